@@ -1,0 +1,39 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>io.freshpipe</groupId>
+    <artifactId>freshpipe-parent</artifactId>
+    <version>0.1.0</version>
+  </parent>
+  <artifactId>freshpipe-cli</artifactId>
+
+  <dependencies>
+    <dependency>
+      <groupId>io.freshpipe</groupId>
+      <artifactId>freshpipe-server</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.freshpipe</groupId>
+      <artifactId>freshpipe-bench</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>info.picocli</groupId>
+      <artifactId>picocli</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>tools.jackson.dataformat</groupId>
+      <artifactId>jackson-dataformat-csv</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>com.tngtech.archunit</groupId>
+      <artifactId>archunit</artifactId>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>org.awaitility</groupId>
+      <artifactId>awaitility</artifactId>
+      <scope>test</scope>
+    </dependency>
+  </dependencies>
+</project>

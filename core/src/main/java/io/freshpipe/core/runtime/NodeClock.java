@@ -1,0 +1,10 @@
+package io.freshpipe.core.runtime;
+
+/** A node's clocks. Any thread may read them. */
+public interface NodeClock {
+  /** Returns a positive reading that never decreases. Its origin is private to one incarnation. */
+  long getMonotonicNanos();
+
+  /** Returns the local wall clock, which may be wrong and may jump. */
+  long getWallMillis();
+}

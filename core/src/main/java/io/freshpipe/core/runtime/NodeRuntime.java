@@ -1,0 +1,22 @@
+package io.freshpipe.core.runtime;
+
+import java.util.concurrent.Executor;
+import java.util.random.RandomGenerator;
+
+/**
+ * Everything through which a node reaches the outside. Production and the simulator each supply
+ * one.
+ *
+ * @param random used only on the event loop; seeded differently at every start
+ * @param eventLoop runs a callback from any thread on the node's single event loop
+ * @param workerWakeup tells idle workers that the background scheduler has a runnable task
+ */
+public record NodeRuntime(
+    NodeClock clock,
+    RandomGenerator random,
+    Executor eventLoop,
+    PeerTransport transport,
+    WalDevice wal,
+    FileStore files,
+    RemoteFiles remoteFiles,
+    Runnable workerWakeup) {}

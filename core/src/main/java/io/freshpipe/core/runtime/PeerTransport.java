@@ -1,0 +1,21 @@
+package io.freshpipe.core.runtime;
+
+import io.freshpipe.protocol.message.NodeAddress;
+import java.util.List;
+
+/**
+ * Carries frames between nodes, on the event loop. Frames may be lost, delayed or duplicated, but
+ * not altered. The receiver passes each to {@code Node.onPeerFrame}. Connections open on demand.
+ */
+public interface PeerTransport {
+  /**
+   * Returns false while frames to {@code nodeId} back up, so that the caller holds back entries.
+   */
+  boolean isWritable(int nodeId);
+
+  /** Sends a frame, or drops it if the peer is unreachable or the bounded send queue is full. */
+  void sendFrame(int nodeId, byte[] frame);
+
+  /** Adds to the addresses that the node's configuration lists. */
+  void updateAddresses(List<NodeAddress> nodes);
+}

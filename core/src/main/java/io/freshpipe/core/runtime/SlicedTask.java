@@ -1,0 +1,22 @@
+package io.freshpipe.core.runtime;
+
+import java.io.IOException;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Background work in short slices. Slices of one task never overlap, but may run on different
+ * threads. A task touches no state that the event loop owns.
+ */
+public interface SlicedTask<T> extends AutoCloseable {
+  /** Does about 250 µs of work, or one I/O call. Returns the result at the end, otherwise null. */
+  @Nullable T runSlice() throws IOException;
+
+  /**
+   * Releases files and memory. Called once, on a worker, after success, failure or cancellation.
+   */
+  @Override
+  default void close() throws IOException {}
+
+  /** Releases a result that is not delivered because the task was cancelled meanwhile. */
+  default void discardResult(T result) {}
+}

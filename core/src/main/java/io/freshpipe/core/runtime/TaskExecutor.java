@@ -1,0 +1,27 @@
+package io.freshpipe.core.runtime;
+
+import java.util.function.Consumer;
+
+/** Runs {@link SlicedTask}s off the event loop. The event loop calls it and gets the callbacks. */
+public interface TaskExecutor {
+  /**
+   * Queues a task. Exactly one callback runs, unless the task is cancelled first. {@code onFailure}
+   * receives an {@link IOException} or a {@code MalformedDataException}; any other exception is a
+   * bug, and stops the node.
+   *
+   * @param jobId tasks of one class share time equally among job ids; within a job, they start in
+   *     submission order
+   */
+  <T> Handle submitTask(
+      WorkClass workClass,
+      int jobId,
+      SlicedTask<T> task,
+      Consumer<T> onSuccess,
+      Consumer<Exception> onFailure);
+
+  /** Controls a submitted task from the event loop. */
+  interface Handle {
+    /** Stops the task at its next slice boundary. No callback runs afterwards. */
+    void cancel();
+  }
+}

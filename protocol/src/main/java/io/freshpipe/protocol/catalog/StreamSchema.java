@@ -1,0 +1,26 @@
+package io.freshpipe.protocol.catalog;
+
+import java.util.List;
+
+/**
+ * A stream's definition. Ids start at 1. Fields are only appended, so a field's index is stable.
+ *
+ * @param eventIdField the input property that holds the event id; {@code event_id} by default
+ * @param eventTimeField the input property that holds the event time; {@code event_time} by default
+ * @param sources the declared producers, or empty
+ */
+public record StreamSchema(
+    int id,
+    String name,
+    long retentionMillis,
+    List<Field> fields,
+    List<KeyBinding> keys,
+    String eventIdField,
+    String eventTimeField,
+    List<String> sources) {
+  /** A named, nullable column. */
+  public record Field(String name, FieldType type) {}
+
+  /** Names the field that holds an entity's key. Entity ids are cluster-wide and start at 1. */
+  public record KeyBinding(int entityId, String entity, int fieldIndex) {}
+}

@@ -1,0 +1,46 @@
+package io.freshpipe.protocol.message;
+
+/**
+ * A message from a client to a node. A frame holds any number of requests. Each gets one {@link
+ * Response} with the same id, in any order.
+ */
+@SuppressWarnings("ArrayRecordComponent") // Buffers are handed over, not copied or compared.
+public sealed interface Request {
+  long requestId();
+
+  /** Asks for {@link Response.Routing}. */
+  record GetRouting(long requestId, long knownMetadataVersion) implements Request {}
+
+  /**
+   * Appends records, in order, at a partition's leader. The client has judged their event times. A
+   * backfill write can wait up to a second for admission before it fails with {@code THROTTLED}.
+   *
+   * @param metadataVersion the version whose catalog encoded the records
+   * @param records concatenated records in the format of {@code RecordCursor}
+   */
+  record Write(
+      long requestId, int partition, long metadataVersion, boolean backfill, byte[] records)
+      implements Request {}
+
+  /**
+   * Reads one key at any replica. The replica answers as soon as its index has reached {@code
+   * minOffset} and, with {@code latest}, a proof instant after the request's arrival. It answers
+   * whatever its bound is; the client judges freshness.
+   *
+   * @param version a view version, or {@code Catalog.ACTIVE_VERSION}
+   * @param waitMillis how long the replica may wait before it fails with {@code BEHIND}
+   */
+  record Read(
+      long requestId,
+      int partition,
+      String view,
+      int version,
+      byte[] key,
+      long minOffset,
+      boolean latest,
+      int waitMillis)
+      implements Request {}
+
+  /** Asks a replica for {@link Response.ReplicaStatus}. */
+  record Inspect(long requestId, int partition) implements Request {}
+}

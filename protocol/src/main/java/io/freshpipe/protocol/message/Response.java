@@ -1,0 +1,82 @@
+package io.freshpipe.protocol.message;
+
+import java.util.BitSet;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A node's answer to the {@link Request} with the same id. */
+@SuppressWarnings("ArrayRecordComponent") // Buffers are handed over, not copied or compared.
+public sealed interface Response {
+  long requestId();
+
+  /**
+   * The node's metadata and cluster time.
+   *
+   * @param table null unless it is newer than the client's
+   */
+  record Routing(long requestId, long clusterTimeMillis, @Nullable RoutingTable table)
+      implements Response {}
+
+  /**
+   * Acknowledges every record of a write. The records that are not duplicates took consecutive
+   * offsets that end at {@code lastOffset}. A duplicate's first copy is at or below {@code
+   * lastOffset}.
+   *
+   * @param duplicates the indexes of the duplicate records in the request
+   */
+  record Written(long requestId, long lastOffset, long sourceTime, BitSet duplicates)
+      implements Response {}
+
+  /**
+   * One key's features.
+   *
+   * @param boundNanos the staleness bound when the node's clock read {@code clockNanos}
+   * @param incarnation identifies the node's process, and so the origin of {@code clockNanos}
+   * @param clockNanos the node's monotonic clock
+   * @param slowestStage the stage that adds most to the bound
+   * @param limitingSource the declared source that sets the bound, as {@code stream/source}
+   * @param features a value with a {@code ValueTag} for each feature and derived feature
+   */
+  record Context(
+      long requestId,
+      long metadataVersion,
+      int viewId,
+      long offset,
+      long evaluatedAt,
+      long boundNanos,
+      long incarnation,
+      long clockNanos,
+      Stage slowestStage,
+      @Nullable String limitingSource,
+      byte[] features)
+      implements Response {}
+
+  /**
+   * A replica's view of its partition.
+   *
+   * @param blockedReason why the replica does not serve reads, or null if it does
+   * @param watermarks one for each {@link Stage}, in order
+   */
+  record ReplicaStatus(
+      long requestId,
+      int leaderId,
+      long term,
+      @Nullable String blockedReason,
+      List<StageWatermark> watermarks)
+      implements Response {}
+
+  /**
+   * A stage's progress.
+   *
+   * @param ageMillis the age of the proof instant, or -1 before the first proof
+   */
+  record StageWatermark(long offset, long sourceTime, long ageMillis) {}
+
+  /**
+   * A request that was not served.
+   *
+   * @param leaderId the partition's leader, or {@code NodeAddress.NO_NODE}
+   */
+  record Failure(long requestId, ErrorCode code, int leaderId, long metadataVersion, String message)
+      implements Response {}
+}

@@ -1,0 +1,183 @@
+package io.freshpipe.protocol.record;
+
+import io.freshpipe.protocol.ByteReader;
+import io.freshpipe.protocol.MalformedDataException;
+import java.util.Arrays;
+
+/**
+ * Iterates over concatenated records. A record is one event's copy for one of its keys:
+ *
+ * <pre>
+ * varint  length of the rest
+ * varint  stream id
+ * varint  entity id
+ * bytes   key       (varint length, UTF-8)
+ * bytes   event id  (varint length, UTF-8)
+ * int64   event time, epoch milliseconds
+ * value*  fields in schema order, each with a {@link ValueTag}
+ * </pre>
+ *
+ * <p>Records describe their own types, so the log and history need no catalog. Fields are decoded
+ * on first access.
+ */
+public final class RecordCursor implements FieldValues {
+  private static final byte[] NO_BYTES = new byte[0];
+
+  private final ByteReader records = new ByteReader(NO_BYTES);
+  private final ByteReader body = new ByteReader(NO_BYTES);
+  private int recordStart;
+  private int streamId;
+  private int entityId;
+  private int keyStart;
+  private int keyLength;
+  private int eventIdStart;
+  private int eventIdLength;
+  private long eventTime;
+  private int decodedFieldCount;
+  private byte[] tags = new byte[16];
+  // A long, the bits of a double, or a string's start and length in the high and low 32 bits.
+  private long[] values = new long[16];
+
+  /** Positions the cursor before the first record. */
+  public void reset(byte[] array, int start, int length) {
+    records.reset(array, start, length);
+  }
+
+  /** Advances to the next record, and returns false if there is none. */
+  public boolean next() {
+    if (!records.hasRemaining()) {
+      return false;
+    }
+    recordStart = records.getPosition();
+    int bodyLength = records.readVarInt();
+    body.reset(records.getArray(), records.skipBytes(bodyLength), bodyLength);
+    streamId = body.readVarInt();
+    entityId = body.readVarInt();
+    keyLength = body.readVarInt();
+    keyStart = body.skipBytes(keyLength);
+    eventIdLength = body.readVarInt();
+    eventIdStart = body.skipBytes(eventIdLength);
+    eventTime = body.readLong();
+    decodedFieldCount = 0;
+    return true;
+  }
+
+  /** Returns the array that all start positions refer to. */
+  public byte[] getArray() {
+    return records.getArray();
+  }
+
+  /** Returns the position of the record's length prefix. */
+  public int getRecordStart() {
+    return recordStart;
+  }
+
+  /** Returns the record's size, with its length prefix. */
+  public int getRecordLength() {
+    return records.getPosition() - recordStart;
+  }
+
+  public int getStreamId() {
+    return streamId;
+  }
+
+  public int getEntityId() {
+    return entityId;
+  }
+
+  public int getKeyStart() {
+    return keyStart;
+  }
+
+  public int getKeyLength() {
+    return keyLength;
+  }
+
+  public int getEventIdStart() {
+    return eventIdStart;
+  }
+
+  public int getEventIdLength() {
+    return eventIdLength;
+  }
+
+  public int getFieldCount() {
+    while (body.hasRemaining()) {
+      decodeField();
+    }
+    return decodedFieldCount;
+  }
+
+  /** Returns a field's {@link ValueTag}. */
+  public int getTag(int fieldIndex) {
+    while (fieldIndex >= decodedFieldCount) {
+      if (!body.hasRemaining()) {
+        return ValueTag.NULL;
+      }
+      decodeField();
+    }
+    return tags[fieldIndex];
+  }
+
+  @Override
+  public long getTimeMillis() {
+    return eventTime;
+  }
+
+  @Override
+  public boolean isNull(int fieldIndex) {
+    return getTag(fieldIndex) == ValueTag.NULL;
+  }
+
+  @Override
+  public long getLong(int fieldIndex) {
+    return isNull(fieldIndex) ? 0 : values[fieldIndex];
+  }
+
+  @Override
+  public double getDouble(int fieldIndex) {
+    return Double.longBitsToDouble(getLong(fieldIndex));
+  }
+
+  @Override
+  public boolean getBoolean(int fieldIndex) {
+    return getTag(fieldIndex) == ValueTag.TRUE;
+  }
+
+  @Override
+  public byte[] getStringArray(int fieldIndex) {
+    return getArray();
+  }
+
+  @Override
+  public int getStringStart(int fieldIndex) {
+    return (int) (getLong(fieldIndex) >>> Integer.SIZE);
+  }
+
+  @Override
+  public int getStringLength(int fieldIndex) {
+    return (int) getLong(fieldIndex);
+  }
+
+  private void decodeField() {
+    if (decodedFieldCount == tags.length) {
+      tags = Arrays.copyOf(tags, decodedFieldCount * 2);
+      values = Arrays.copyOf(values, decodedFieldCount * 2);
+    }
+    int tag = body.readByte();
+    values[decodedFieldCount] =
+        switch (tag) {
+          case ValueTag.NULL, ValueTag.FALSE, ValueTag.TRUE -> 0;
+          case ValueTag.LONG -> body.readSignedVarLong();
+          case ValueTag.DOUBLE -> body.readLong();
+          case ValueTag.STRING -> {
+            int length = body.readVarInt();
+            yield (long) body.skipBytes(length) << Integer.SIZE | length;
+          }
+          default ->
+              throw new MalformedDataException(
+                  "field " + decodedFieldCount + " has the unknown tag " + tag);
+        };
+    tags[decodedFieldCount++] = (byte) tag;
+  }
+}

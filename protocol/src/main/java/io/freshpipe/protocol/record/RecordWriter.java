@@ -1,0 +1,50 @@
+package io.freshpipe.protocol.record;
+
+import io.freshpipe.protocol.ByteWriter;
+
+/** Encodes one event, and writes its record for each key, as {@link RecordCursor} reads it. */
+public final class RecordWriter {
+  private final ByteWriter event = new ByteWriter();
+  private final ByteWriter header = new ByteWriter();
+
+  /** Starts an event. Its fields follow in schema order. */
+  public void beginEvent(byte[] eventId, long eventTime) {
+    event.truncate(0);
+    event.writeBytes(eventId);
+    event.writeLong(eventTime);
+  }
+
+  public void addNull() {
+    event.writeByte(ValueTag.NULL);
+  }
+
+  public void addBoolean(boolean value) {
+    event.writeByte(value ? ValueTag.TRUE : ValueTag.FALSE);
+  }
+
+  public void addLong(long value) {
+    event.writeByte(ValueTag.LONG);
+    event.writeSignedVarLong(value);
+  }
+
+  public void addDouble(double value) {
+    event.writeByte(ValueTag.DOUBLE);
+    event.writeDouble(value);
+  }
+
+  public void addString(String value) {
+    event.writeByte(ValueTag.STRING);
+    event.writeString(value);
+  }
+
+  /** Appends the current event's record for one key to {@code output}. */
+  public void writeRecord(int streamId, int entityId, byte[] key, ByteWriter output) {
+    header.truncate(0);
+    header.writeVarLong(streamId);
+    header.writeVarLong(entityId);
+    header.writeBytes(key);
+    output.writeVarLong((long) header.getSize() + event.getSize());
+    output.writeRaw(header.getArray(), 0, header.getSize());
+    output.writeRaw(event.getArray(), 0, event.getSize());
+  }
+}
