@@ -1,0 +1,43 @@
+package io.freshpipe.core.expression;
+
+import io.freshpipe.protocol.catalog.FieldType;
+import io.freshpipe.protocol.record.FieldValues;
+
+/** A type-checked SQL scalar expression as bytecode. Immutable and thread-safe. */
+public final class CompiledExpression {
+  /** The supertype of generated classes, which is public because they have their own loader. */
+  public interface Evaluator {
+    void evaluate(FieldValues input, Value result);
+  }
+
+  private final FieldType type;
+  private final int[] inputIndexes;
+  private final int plainInputIndex;
+  private final Evaluator evaluator;
+
+  CompiledExpression(FieldType type, int[] inputIndexes, int plainInputIndex, Evaluator evaluator) {
+    this.type = type;
+    this.inputIndexes = inputIndexes;
+    this.plainInputIndex = plainInputIndex;
+    this.evaluator = evaluator;
+  }
+
+  public FieldType getType() {
+    return type;
+  }
+
+  /** Returns the indexes of the variables that the expression names, ascending and distinct. */
+  public int[] getInputIndexes() {
+    return inputIndexes.clone();
+  }
+
+  /** Returns the variable's index if the expression is one variable alone, and otherwise -1. */
+  public int getPlainInputIndex() {
+    return plainInputIndex;
+  }
+
+  /** Evaluates the expression. An overflow or an invalid argument sets the error state. */
+  public void evaluate(FieldValues input, Value result) {
+    evaluator.evaluate(input, result);
+  }
+}

@@ -1,0 +1,92 @@
+package io.freshpipe.core.expression;
+
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The reusable result of an evaluation: null, an error, or a value of the expression's type. A
+ * string may share its array with the input row, so it is valid only until that row changes.
+ */
+public final class Value {
+  private static final byte[] NO_BYTES = new byte[0];
+
+  private boolean isNull = true;
+  private @Nullable String error;
+  // A long, the bits of a double, or a boolean as 0 or 1.
+  private long bits;
+  private byte[] stringArray = NO_BYTES;
+  private int stringStart;
+  private int stringLength;
+
+  /** Returns true for SQL null, and false for an error. */
+  public boolean isNull() {
+    return isNull;
+  }
+
+  public boolean isError() {
+    return error != null;
+  }
+
+  /** Returns the reason. Valid only if {@link #isError}. */
+  public String getError() {
+    return Objects.requireNonNull(error, "the value is not an error");
+  }
+
+  public long getLong() {
+    return bits;
+  }
+
+  /** Returns the double, which may be infinite or NaN. */
+  public double getDouble() {
+    return Double.longBitsToDouble(bits);
+  }
+
+  /** Returns a boolean expression's value, and false for null or an error. */
+  public boolean getBoolean() {
+    return bits != 0;
+  }
+
+  public byte[] getStringArray() {
+    return stringArray;
+  }
+
+  public int getStringStart() {
+    return stringStart;
+  }
+
+  public int getStringLength() {
+    return stringLength;
+  }
+
+  public void setNull() {
+    setLong(0);
+    isNull = true;
+  }
+
+  public void setError(String reason) {
+    setLong(0);
+    error = reason;
+  }
+
+  public void setLong(long value) {
+    isNull = false;
+    error = null;
+    bits = value;
+  }
+
+  public void setDouble(double value) {
+    setLong(Double.doubleToLongBits(value));
+  }
+
+  public void setBoolean(boolean value) {
+    setLong(value ? 1 : 0);
+  }
+
+  /** Refers to UTF-8 bytes, without copying them. */
+  public void setString(byte[] array, int start, int length) {
+    setLong(0);
+    stringArray = array;
+    stringStart = start;
+    stringLength = length;
+  }
+}

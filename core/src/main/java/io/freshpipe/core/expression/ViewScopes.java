@@ -1,0 +1,97 @@
+package io.freshpipe.core.expression;
+
+import io.freshpipe.core.expression.Scope.Variable;
+import io.freshpipe.protocol.catalog.FeatureFunction;
+import io.freshpipe.protocol.catalog.FieldType;
+import io.freshpipe.protocol.catalog.StreamSchema;
+import io.freshpipe.protocol.catalog.ViewDefinition;
+import io.freshpipe.protocol.catalog.ViewDefinition.Feature;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import org.jspecify.annotations.Nullable;
+
+/** The scopes of a view's expressions, and the types of its features. */
+public final class ViewScopes {
+  public static final String EVENT_TIME = "event_time";
+  public static final String EVALUATED_AT = "evaluated_at";
+
+  private ViewScopes() {}
+
+  /** Returns the scope of {@code value} and {@code where}. Indexes are field indexes. */
+  public static Scope createStreamScope(StreamSchema stream) {
+    return new Scope(
+        stream.fields().stream().map(field -> new Variable(field.name(), field.type())).toList(),
+        EVENT_TIME);
+  }
+
+  /**
+   * Returns the scope of a view's first derived feature. Indexes are positions in an answer, so
+   * each derived feature joins the scope of the later ones through {@link Scope#addVariable}.
+   *
+   * @param resultTypes each feature's {@link #getResultType}
+   */
+  public static Scope createDerivedScope(List<Feature> features, List<FieldType> resultTypes) {
+    List<Variable> variables = new ArrayList<>();
+    for (int i = 0; i < features.size(); i++) {
+      Feature feature = features.get(i);
+      boolean isList = feature.function() == FeatureFunction.LAST_N;
+      variables.add(new Variable(feature.name(), isList ? null : resultTypes.get(i)));
+    }
+    return new Scope(variables, EVALUATED_AT);
+  }
+
+  /**
+   * Compiles a view's derived features, in order.
+   *
+   * @param resultTypes each feature's {@link #getResultType}
+   */
+  public static List<CompiledExpression> compileDerived(
+      ViewDefinition view, List<FieldType> resultTypes) {
+    Scope scope = createDerivedScope(view.features(), resultTypes);
+    List<CompiledExpression> expressions = new ArrayList<>();
+    for (ViewDefinition.Derived derived : view.derived()) {
+      CompiledExpression expression = ExpressionCompiler.compile(derived.expression(), scope);
+      expressions.add(expression);
+      scope = scope.addVariable(derived.name(), expression.getType());
+    }
+    return List.copyOf(expressions);
+  }
+
+  /**
+   * Returns the type of a function's result; for {@code last_n}, that of its elements.
+   *
+   * @param valueType the type of {@code value}, or null if the feature has none
+   * @throws ExpressionException if the function does not accept {@code valueType}
+   */
+  public static FieldType getResultType(FeatureFunction function, @Nullable FieldType valueType) {
+    if (function == FeatureFunction.COUNT) {
+      return FieldType.LONG;
+    }
+    String name = function.name().toLowerCase(Locale.ROOT);
+    if (valueType == null) {
+      throw new ExpressionException("function " + name + " requires 'value'");
+    }
+    return switch (function) {
+      case COUNT, COUNT_DISTINCT -> FieldType.LONG;
+      case MIN, MAX, FIRST, LAST, LAST_N -> valueType;
+      case SUM -> requireNumeric(name, valueType);
+      case AVG, STDDEV -> {
+        requireNumeric(name, valueType);
+        yield FieldType.DOUBLE;
+      }
+    };
+  }
+
+  private static FieldType requireNumeric(String functionName, FieldType valueType) {
+    if (valueType != FieldType.LONG && valueType != FieldType.DOUBLE) {
+      throw new ExpressionException(
+          "function "
+              + functionName
+              + " requires a long or double value, but the value is "
+              + valueType.name().toLowerCase(Locale.ROOT)
+              + "; convert it with CAST(... AS BIGINT)");
+    }
+    return valueType;
+  }
+}

@@ -1,0 +1,144 @@
+package io.freshpipe.protocol.catalog;
+
+import io.freshpipe.protocol.ByteReader;
+import io.freshpipe.protocol.ByteWriter;
+import io.freshpipe.protocol.MalformedDataException;
+import io.freshpipe.protocol.catalog.StreamSchema.Field;
+import io.freshpipe.protocol.catalog.StreamSchema.KeyBinding;
+import io.freshpipe.protocol.catalog.ViewDefinition.Derived;
+import io.freshpipe.protocol.catalog.ViewDefinition.Feature;
+import org.jspecify.annotations.Nullable;
+
+/** The binary format of a {@link Catalog}: a version byte, then each component in record order. */
+public final class CatalogCodec {
+  private static final int FORMAT_VERSION = 1;
+
+  private CatalogCodec() {}
+
+  public static void write(Catalog catalog, ByteWriter output) {
+    output.writeByte(FORMAT_VERSION);
+    output.writeList(catalog.streams(), stream -> writeStream(stream, output));
+    output.writeList(catalog.views(), view -> writeView(view, output));
+    output.writeVarLong(catalog.nextViewId());
+  }
+
+  /** Reads a catalog, or throws {@link MalformedDataException}. */
+  public static Catalog read(ByteReader input) {
+    int formatVersion = input.readByte();
+    if (formatVersion != FORMAT_VERSION) {
+      throw new MalformedDataException(
+          "catalog format version is " + formatVersion + "; expected " + FORMAT_VERSION);
+    }
+    return new Catalog(
+        input.readList(() -> readStream(input)),
+        input.readList(() -> readView(input)),
+        input.readVarInt());
+  }
+
+  private static void writeStream(StreamSchema stream, ByteWriter output) {
+    output.writeVarLong(stream.id());
+    output.writeString(stream.name());
+    output.writeVarLong(stream.retentionMillis());
+    output.writeList(
+        stream.fields(),
+        field -> {
+          output.writeString(field.name());
+          output.writeByte(field.type().ordinal());
+        });
+    output.writeList(
+        stream.keys(),
+        key -> {
+          output.writeVarLong(key.entityId());
+          output.writeString(key.entity());
+          output.writeVarLong(key.fieldIndex());
+        });
+    output.writeString(stream.eventIdField());
+    output.writeString(stream.eventTimeField());
+    output.writeList(stream.sources(), output::writeString);
+  }
+
+  private static StreamSchema readStream(ByteReader input) {
+    return new StreamSchema(
+        input.readVarInt(),
+        input.readString(),
+        input.readVarLong(),
+        input.readList(() -> new Field(input.readString(), input.readEnum(FieldType.values()))),
+        input.readList(
+            () -> new KeyBinding(input.readVarInt(), input.readString(), input.readVarInt())),
+        input.readString(),
+        input.readString(),
+        input.readList(input::readString));
+  }
+
+  private static void writeView(ViewEntry view, ByteWriter output) {
+    ViewDefinition definition = view.definition();
+    output.writeVarLong(definition.id());
+    output.writeString(definition.name());
+    output.writeVarLong(definition.version());
+    output.writeVarLong(definition.entityId());
+    output.writeString(definition.entity());
+    output.writeList(definition.features(), feature -> writeFeature(feature, output));
+    output.writeList(
+        definition.derived(),
+        derived -> {
+          output.writeString(derived.name());
+          output.writeString(derived.expression());
+        });
+    output.writeByte(view.state().ordinal());
+    output.writeBoolean(view.active());
+    output.writeVarLong(view.maxReplayRate());
+    writeOptionalString(view.failure(), output);
+  }
+
+  private static ViewEntry readView(ByteReader input) {
+    ViewDefinition definition =
+        new ViewDefinition(
+            input.readVarInt(),
+            input.readString(),
+            input.readVarInt(),
+            input.readVarInt(),
+            input.readString(),
+            input.readList(() -> readFeature(input)),
+            input.readList(() -> new Derived(input.readString(), input.readString())));
+    return new ViewEntry(
+        definition,
+        input.readEnum(ViewState.values()),
+        input.readBoolean(),
+        input.readVarLong(),
+        readOptionalString(input));
+  }
+
+  private static void writeFeature(Feature feature, ByteWriter output) {
+    output.writeString(feature.name());
+    output.writeVarLong(feature.streamId());
+    output.writeByte(feature.function().ordinal());
+    writeOptionalString(feature.value(), output);
+    writeOptionalString(feature.where(), output);
+    output.writeVarLong(feature.windowMillis());
+    output.writeVarLong(feature.resolutionMillis());
+    output.writeVarLong(feature.limit());
+  }
+
+  private static Feature readFeature(ByteReader input) {
+    return new Feature(
+        input.readString(),
+        input.readVarInt(),
+        input.readEnum(FeatureFunction.values()),
+        readOptionalString(input),
+        readOptionalString(input),
+        input.readVarLong(),
+        input.readVarLong(),
+        input.readVarInt());
+  }
+
+  private static void writeOptionalString(@Nullable String value, ByteWriter output) {
+    output.writeBoolean(value != null);
+    if (value != null) {
+      output.writeString(value);
+    }
+  }
+
+  private static @Nullable String readOptionalString(ByteReader input) {
+    return input.readBoolean() ? input.readString() : null;
+  }
+}
