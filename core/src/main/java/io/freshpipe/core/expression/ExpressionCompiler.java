@@ -1,6 +1,7 @@
 package io.freshpipe.core.expression;
 
 /** Compiles SQL scalar expressions. */
+@SuppressWarnings("DoNotCallSuggester")
 public final class ExpressionCompiler {
   private ExpressionCompiler() {}
 

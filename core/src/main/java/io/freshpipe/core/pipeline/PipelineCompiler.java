@@ -3,6 +3,7 @@ package io.freshpipe.core.pipeline;
 import io.freshpipe.protocol.catalog.Catalog;
 
 /** Applies a pipeline file to a catalog. Pure and deterministic. */
+@SuppressWarnings("DoNotCallSuggester")
 public final class PipelineCompiler {
   private PipelineCompiler() {}
 

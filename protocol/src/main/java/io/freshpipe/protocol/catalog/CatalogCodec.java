@@ -10,6 +10,7 @@ import io.freshpipe.protocol.catalog.ViewDefinition.Feature;
 import org.jspecify.annotations.Nullable;
 
 /** The binary format of a {@link Catalog}: a version byte, then each component in record order. */
+@SuppressWarnings("EnumOrdinal") // ByteReader.readEnum reads ordinals.
 public final class CatalogCodec {
   private static final int FORMAT_VERSION = 1;
 
