@@ -252,5 +252,17 @@
         </plugins>
       </build>
     </profile>
+    <!-- The build that ./freshpipe runs. Its own output directory keeps it apart from test builds. -->
+    <profile>
+      <id>launcher</id>
+      <activation>
+        <property>
+          <name>launcher.directory</name>
+        </property>
+      </activation>
+      <build>
+        <directory>${project.basedir}/target/launcher</directory>
+      </build>
+    </profile>
   </profiles>
 </project>

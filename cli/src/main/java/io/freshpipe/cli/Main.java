@@ -1,0 +1,89 @@
+package io.freshpipe.cli;
+
+import java.nio.file.AccessDeniedException;
+import java.nio.file.FileSystemException;
+import java.nio.file.NoSuchFileException;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.ScopeType;
+import picocli.CommandLine.UnmatchedArgumentException;
+
+/** The {@code freshpipe} command. It exits 0 on success, 1 on failure and 2 on a usage error. */
+@Command(
+    name = "freshpipe",
+    description = "Serves per-key decision context with a proven staleness bound.",
+    version = "freshpipe 0.1.0",
+    scope = ScopeType.INHERIT,
+    subcommands = {
+      // One line for each command.
+    })
+public final class Main {
+  // Not the standard help mixin: its --version would be inherited by commands that define their
+  // own.
+  @CommandLine.Option(
+      names = {"-h", "--help"},
+      usageHelp = true,
+      scope = ScopeType.INHERIT,
+      description = "Shows this help.")
+  boolean helpRequested;
+
+  @CommandLine.Option(
+      names = {"-V", "--version"},
+      versionHelp = true,
+      description = "Shows the version.")
+  boolean versionRequested;
+
+  private Main() {}
+
+  public static void main(String[] arguments) {
+    System.exit(createCommandLine().execute(arguments));
+  }
+
+  /** Returns the command tree with its error handling. Tests redirect its output. */
+  public static CommandLine createCommandLine() {
+    return new CommandLine(new Main())
+        .setCaseInsensitiveEnumValuesAllowed(true)
+        .setExpandAtFiles(false)
+        .setParameterExceptionHandler((exception, _) -> reportUsageError(exception))
+        .setExecutionExceptionHandler((exception, command, _) -> reportFailure(exception, command));
+  }
+
+  private static int reportUsageError(ParameterException exception) {
+    CommandLine command = exception.getCommandLine();
+    command.getErr().println("error: " + exception.getMessage());
+    UnmatchedArgumentException.printSuggestions(exception, command.getErr());
+    if (!command.getSubcommands().isEmpty()) {
+      command.usage(command.getErr());
+    } else {
+      command.getErr().println("See '" + command.getCommandSpec().qualifiedName() + " --help'.");
+    }
+    return ExitCode.USAGE;
+  }
+
+  private static int reportFailure(Exception exception, CommandLine command) {
+    command.getErr().println("error: " + describeFailure(exception));
+    if (System.getenv("FRESHPIPE_DEBUG") != null) {
+      exception.printStackTrace(command.getErr());
+    }
+    command.getErr().flush();
+    return ExitCode.SOFTWARE;
+  }
+
+  private static String describeFailure(Throwable failure) {
+    Throwable cause = failure.getCause();
+    String message = failure.getMessage();
+    if (cause != null && (message == null || message.equals(cause.toString()))) {
+      return describeFailure(cause);
+    }
+    return switch (failure) {
+      case NoSuchFileException missing -> missing.getFile() + ": no such file or directory";
+      case AccessDeniedException denied -> denied.getFile() + ": permission denied";
+      case FileSystemException other when other.getReason() == null -> other.toString();
+      case NullPointerException _, IndexOutOfBoundsException _, ClassCastException _ ->
+          "internal error: " + failure + " (set FRESHPIPE_DEBUG=1 for the stack trace)";
+      default -> message == null ? failure.toString() : message;
+    };
+  }
+}
