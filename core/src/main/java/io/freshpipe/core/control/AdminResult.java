@@ -1,0 +1,30 @@
+package io.freshpipe.core.control;
+
+import java.util.List;
+
+/**
+ * The answer to an {@link AdminCommand}.
+ *
+ * @param changes one line for each change that an apply made
+ * @param views the view versions that an applied file names, whether new or not
+ */
+public record AdminResult(
+    Status status, String message, List<String> changes, List<ViewVersion> views) {
+  /** The kind of answer. */
+  public enum Status {
+    OK,
+    /** The command is invalid, or names something that does not exist. */
+    BAD_REQUEST,
+    /** The current state forbids the command. */
+    CONFLICT,
+    /** The metadata group did not answer in time. The command may still take effect. */
+    UNAVAILABLE
+  }
+
+  /** Identifies a version of a view. */
+  public record ViewVersion(String name, int version) {}
+
+  public static AdminResult of(Status status, String message) {
+    return new AdminResult(status, message, List.of(), List.of());
+  }
+}

@@ -1,0 +1,109 @@
+package io.freshpipe.core.control;
+
+import io.freshpipe.protocol.catalog.Catalog;
+import io.freshpipe.protocol.message.NodeAddress;
+import io.freshpipe.protocol.message.RoutingTable;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One immutable version of the cluster's nodes, placement and catalog. Equal versions of a cluster
+ * have equal contents on every node.
+ *
+ * @param nodes in ascending id order, including removed nodes
+ * @param partitions indexed by partition
+ * @param replayedEventCounts the final count of each {@code READY} view version, by view id
+ * @param recentCommands the newest admin commands, oldest first
+ */
+public record ClusterMetadata(
+    long version,
+    String clusterId,
+    List<NodeEntry> nodes,
+    Placement metadataPlacement,
+    List<Placement> partitions,
+    Catalog catalog,
+    Map<Integer, Long> replayedEventCounts,
+    List<CommandOutcome> recentCommands) {
+  /** The id of the Raft group that replicates the metadata. Partitions have ids from 0. */
+  public static final int METADATA_GROUP = -1;
+
+  public static final int MAX_PARTITION_COUNT = 100_000;
+
+  public ClusterMetadata {
+    nodes = List.copyOf(nodes);
+    partitions = List.copyOf(partitions);
+    replayedEventCounts = Collections.unmodifiableMap(new TreeMap<>(replayedEventCounts));
+    recentCommands = List.copyOf(recentCommands);
+  }
+
+  /**
+   * Returns version 1. The result does not depend on the order of {@code foundingNodes}.
+   *
+   * @throws IllegalArgumentException if there are fewer than 3 nodes, an id is repeated or below 1,
+   *     or {@code partitionCount} is out of range
+   */
+  public static ClusterMetadata createInitial(
+      String clusterId, List<NodeInfo> foundingNodes, int partitionCount) {
+    if (partitionCount < 1 || partitionCount > MAX_PARTITION_COUNT) {
+      throw new IllegalArgumentException(
+          "partitionCount is " + partitionCount + ", expected 1 to " + MAX_PARTITION_COUNT);
+    }
+    if (foundingNodes.size() < Placement.REPLICA_COUNT) {
+      throw new IllegalArgumentException(
+          "a cluster needs at least 3 nodes, but foundingNodes has " + foundingNodes.size());
+    }
+    Map<Integer, NodeEntry> nodesById = new TreeMap<>();
+    for (NodeInfo node : foundingNodes) {
+      if (node.id() < 1 || nodesById.put(node.id(), new NodeEntry(node, NodeState.UP)) != null) {
+        throw new IllegalArgumentException("node id " + node.id() + " is repeated or below 1");
+      }
+    }
+    List<NodeEntry> nodes = List.copyOf(nodesById.values());
+    List<Placement> partitions = InitialPlacement.createPlacements(nodes, partitionCount);
+    return new ClusterMetadata(
+        1, clusterId, nodes, partitions.getFirst(), partitions, Catalog.EMPTY, Map.of(), List.of());
+  }
+
+  public int getPartitionCount() {
+    return partitions.size();
+  }
+
+  /** Returns the placement of a partition or of {@link #METADATA_GROUP}. */
+  public Placement getPlacement(int groupId) {
+    return groupId == METADATA_GROUP ? metadataPlacement : partitions.get(groupId);
+  }
+
+  public @Nullable NodeEntry findNode(int nodeId) {
+    int low = 0;
+    int high = nodes.size();
+    while (low < high) {
+      int middle = (low + high) >>> 1;
+      NodeEntry node = nodes.get(middle);
+      if (node.id() == nodeId) {
+        return node;
+      } else if (node.id() < nodeId) {
+        low = middle + 1;
+      } else {
+        high = middle;
+      }
+    }
+    return null;
+  }
+
+  /** Returns the addresses of all nodes that are not removed. */
+  public List<NodeAddress> getAddresses() {
+    return nodes.stream()
+        .filter(node -> node.state() != NodeState.REMOVED)
+        .map(node -> node.info().address())
+        .toList();
+  }
+
+  /** Lists every host as a replica, since the node that a partition leaves may still lead it. */
+  public RoutingTable toRoutingTable() {
+    return new RoutingTable(
+        version, getAddresses(), partitions.stream().map(Placement::hosts).toList(), catalog);
+  }
+}

@@ -1,0 +1,84 @@
+package io.freshpipe.core.control;
+
+import io.freshpipe.protocol.catalog.ViewState;
+import io.freshpipe.protocol.message.Stage;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The metadata joined with the nodes' latest reports.
+ *
+ * @param metadataLeaderId {@link NodeAddress#NO_NODE} in a local status
+ * @param warning null if the metadata leader answered; otherwise it says why the status holds only
+ *     what the answering node knows
+ */
+public record ClusterStatus(
+    String clusterId,
+    long metadataVersion,
+    int metadataLeaderId,
+    @Nullable String warning,
+    List<Node> nodes,
+    List<Partition> partitions,
+    List<View> views) {
+  /** The value of a quantity that no current report gives. */
+  public static final long UNKNOWN = -1;
+
+  /** A node. Its byte counts may be {@link #UNKNOWN}. */
+  public record Node(
+      NodeInfo info,
+      NodeState state,
+      int replicaCount,
+      int leaderCount,
+      long usedMemoryBytes,
+      long memoryLimitBytes,
+      long freeDiskBytes) {
+    public int id() {
+      return info.id();
+    }
+  }
+
+  /**
+   * A partition.
+   *
+   * @param leaderId {@link NodeAddress#NO_NODE} if it has no known leader
+   * @param replicas the target voters, with the preferred leader first
+   * @param leavingReplicas the nodes that it is moving away from
+   * @param watermarkAgeMillis the greatest index watermark age of a serving replica, or {@link
+   *     #UNKNOWN}
+   * @param slowestNodeId the node of that replica, or {@link NodeAddress#NO_NODE}
+   * @param slowestStage the stage that adds the most to that age
+   * @param blockedReason why a replica does not serve
+   */
+  public record Partition(
+      int id,
+      int leaderId,
+      List<Integer> replicas,
+      List<Integer> leavingReplicas,
+      int servingReplicaCount,
+      long watermarkAgeMillis,
+      int slowestNodeId,
+      @Nullable Stage slowestStage,
+      @Nullable String blockedReason) {}
+
+  /**
+   * A view version.
+   *
+   * @param replayedEventCount counts each source event once, and never decreases
+   * @param remainingMillis the estimated time until the replay ends, or {@link #UNKNOWN}
+   * @param maxReplayRate the cap in events a second, or 0 for none
+   * @param holdReason why the replay is slowed or stopped on some node
+   */
+  public record View(
+      int id,
+      String name,
+      int version,
+      ViewState state,
+      boolean active,
+      long replayedEventCount,
+      long totalEventCount,
+      long eventsPerSecond,
+      long remainingMillis,
+      long maxReplayRate,
+      @Nullable String holdReason,
+      @Nullable String failure) {}
+}

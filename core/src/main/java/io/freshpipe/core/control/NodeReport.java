@@ -1,0 +1,56 @@
+package io.freshpipe.core.control;
+
+import io.freshpipe.protocol.message.Stage;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** What a node tells the metadata leader about itself. Each report replaces the previous one. */
+public record NodeReport(
+    List<Replica> replicas,
+    List<View> views,
+    long usedMemoryBytes,
+    long memoryLimitBytes,
+    long freeDiskBytes) {
+  /** The {@code watermarkAgeMillis} of a replica that has no watermark. */
+  public static final long UNKNOWN_AGE = -1;
+
+  /**
+   * One replica of a partition. A replica of the metadata group is ignored.
+   *
+   * @param leaderId {@link NodeAddress#NO_NODE} if unknown
+   * @param serving whether the replica answers reads
+   * @param blockedReason why it does not
+   * @param watermarkAgeMillis the age of its index watermark, or {@link #UNKNOWN_AGE}
+   * @param slowestStage the stage that adds the most to that age
+   */
+  public record Replica(
+      int partition,
+      int leaderId,
+      long term,
+      boolean isLeader,
+      long settledEpoch,
+      boolean serving,
+      @Nullable String blockedReason,
+      long watermarkAgeMillis,
+      Stage slowestStage) {}
+
+  /**
+   * One view version on this node.
+   *
+   * @param holdReason why its replay is slowed or stopped here
+   * @param failure why it cannot be built here; this fails a version that is not yet {@code READY}
+   */
+  public record View(
+      int viewId,
+      List<ViewPartition> partitions,
+      @Nullable String holdReason,
+      @Nullable String failure) {}
+
+  /**
+   * The progress of one view version on one replica. The counts remain after the replay ends.
+   *
+   * @param serving whether the version has joined the live path
+   */
+  public record ViewPartition(
+      int partition, boolean serving, long replayedRecordCount, long totalRecordCount) {}
+}
