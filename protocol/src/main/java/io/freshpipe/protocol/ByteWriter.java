@@ -81,6 +81,12 @@ public final class ByteWriter {
     writeBytes(value.getBytes(StandardCharsets.UTF_8));
   }
 
+  /** Writes an ordinal of one byte. Constants of such an enum may only be appended. */
+  @SuppressWarnings("EnumOrdinal")
+  public void writeEnum(Enum<?> constant) {
+    writeByte(constant.ordinal());
+  }
+
   /** Writes the element count, then each element. */
   public <T> void writeList(Collection<T> elements, Consumer<T> elementWriter) {
     writeVarLong(elements.size());

@@ -1,0 +1,29 @@
+package io.freshpipe.core.freshness;
+
+/**
+ * A stage's progress in one partition. Every event that the log accepted before {@code proofNanos},
+ * and that ever commits, is at or below {@code offset}.
+ *
+ * @param sourceTime the source time of the record at {@code offset}
+ * @param proofNanos a reading of this node's monotonic clock, or {@link #NO_PROOF}
+ */
+public record Watermark(long offset, long sourceTime, long proofNanos) {
+  public static final long NO_PROOF = 0;
+  public static final Watermark INITIAL = new Watermark(0, 0, NO_PROOF);
+
+  /** The monotonic clock may run slow by 1 part in this many: twice the limit of NTP's slew. */
+  private static final long DRIFT_DIVISOR = 1000;
+
+  public boolean hasProof() {
+    return proofNanos != NO_PROOF;
+  }
+
+  /** Returns the staleness bound at {@code nowNanos}, with the drift allowance, rounded up. */
+  public long computeBoundNanos(long nowNanos) {
+    if (!hasProof()) {
+      return Long.MAX_VALUE;
+    }
+    long elapsedNanos = nowNanos - proofNanos;
+    return elapsedNanos + Math.ceilDiv(elapsedNanos, DRIFT_DIVISOR);
+  }
+}

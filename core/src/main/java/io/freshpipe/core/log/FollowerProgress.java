@@ -1,0 +1,79 @@
+package io.freshpipe.core.log;
+
+import io.freshpipe.core.log.RaftMessage.AppendReply;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** What a leader knows about one incarnation of one follower. */
+final class FollowerProgress {
+  private static final long RESPONSIVE_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+
+  final int nodeId;
+  long nextIndex;
+  long matchIndex;
+
+  /** Entries after this index count as in flight. */
+  long windowStartIndex;
+
+  int probeId;
+  long sentCommitIndex;
+  boolean isHeartbeatDue = true;
+
+  /** The latest reply in this term. */
+  @Nullable AppendReply reply;
+
+  long repliedNanos;
+
+  /** Since when the follower has replied without a gap, and with the same fitness. */
+  long stableSinceNanos;
+
+  /** The latest reading of the leader's clock that the follower echoed in this term. */
+  long echoedNanos;
+
+  // Where leader and follower are not a majority, a follower's reading is echoed only after a
+  // majority has confirmed the leadership at a time later than its receipt.
+  @Nullable FrameStamp unconfirmedStamp;
+  long confirmedFollowerNanos;
+
+  FollowerProgress(int nodeId, long nextIndex, int probeId) {
+    this.nodeId = nodeId;
+    this.nextIndex = nextIndex;
+    this.windowStartIndex = nextIndex - 1;
+    this.probeId = probeId;
+  }
+
+  void recordReply(AppendReply newReply, FrameStamp stamp) {
+    if (getFitness(stamp.receivedNanos()) != newReply.fitness()) {
+      stableSinceNanos = stamp.receivedNanos();
+    }
+    reply = newReply;
+    repliedNanos = stamp.receivedNanos();
+    echoedNanos = Math.max(echoedNanos, stamp.echoNanos());
+    matchIndex = Math.max(matchIndex, newReply.matchIndex());
+    windowStartIndex = Math.max(windowStartIndex, matchIndex);
+    nextIndex = Math.max(nextIndex, matchIndex + 1);
+    isHeartbeatDue |= newReply.requestsProof();
+    if (unconfirmedStamp == null) {
+      unconfirmedStamp = stamp;
+    }
+    if (newReply.rejectedAfterIndex() != RaftMessage.NOT_REJECTED
+        && newReply.probeId() == probeId) {
+      restartAfter(Math.max(matchIndex, newReply.rejectedAfterIndex()));
+    }
+  }
+
+  void restartAfter(long index) {
+    nextIndex = index + 1;
+    windowStartIndex = index;
+    probeId++;
+  }
+
+  boolean isResponsive(long nowNanos) {
+    return reply != null && nowNanos - repliedNanos < RESPONSIVE_NANOS;
+  }
+
+  /** Returns the reported fitness; a silent follower counts as stalled. */
+  Fitness getFitness(long nowNanos) {
+    return reply != null && isResponsive(nowNanos) ? reply.fitness() : Fitness.STALLED;
+  }
+}

@@ -1,0 +1,121 @@
+package io.freshpipe.core.log;
+
+import io.freshpipe.core.log.RaftMessage.Append;
+import io.freshpipe.core.log.RaftMessage.AppendReply;
+import org.jspecify.annotations.Nullable;
+
+/** Replication from one leader in one term: storing its entries, and replying. */
+final class Followership {
+  private final int leaderId;
+  private final GroupStorage storage;
+  private final RaftLog log;
+  private final RaftListener listener;
+  // The log agrees with the leader's up to here.
+  private long verifiedIndex;
+  private long rejectedAfterIndex = RaftMessage.NOT_REJECTED;
+  private int probeId;
+  private long repliedMatchIndex;
+  private long repliedCommitIndex;
+  private boolean isReplyDue;
+  private boolean isProofDue;
+  private long contactNanos;
+
+  Followership(int leaderId, GroupStorage storage, RaftListener listener) {
+    this.leaderId = leaderId;
+    this.storage = storage;
+    this.log = storage.getLog();
+    this.listener = listener;
+  }
+
+  int getLeaderId() {
+    return leaderId;
+  }
+
+  long getVerifiedIndex() {
+    return verifiedIndex;
+  }
+
+  long getContactNanos() {
+    return contactNanos;
+  }
+
+  void recordContact(long nowNanos) {
+    contactNanos = nowNanos;
+  }
+
+  /** Asks the leader to echo a new clock reading at once. */
+  void requestProof() {
+    isProofDue = true;
+  }
+
+  void storeEntries(Append append, long commitIndex) {
+    probeId = append.probeId();
+    isReplyDue |= append.requestsReply();
+    if (!log.matches(append.previousIndex(), append.previousTerm())) {
+      rejectedAfterIndex =
+          append.previousIndex() > log.getLastIndex() ? log.getLastIndex() : commitIndex;
+      isReplyDue = true;
+      return;
+    }
+    rejectedAfterIndex = RaftMessage.NOT_REJECTED;
+    verifiedIndex = Math.max(verifiedIndex, append.previousIndex());
+    for (LogEntry entry : append.entries()) {
+      if (!log.matches(entry.index(), entry.term())) {
+        // The next heartbeat is rejected, which makes the leader resend what is skipped here.
+        if (entry.kind() == LogEntry.Kind.DATA && !listener.canAcceptEntries()) {
+          return;
+        }
+        if (entry.index() <= log.getLastIndex()) {
+          discardConflict(entry.index(), commitIndex);
+        }
+        storage.appendEntry(entry);
+        listener.onEntryAppended(entry);
+      }
+      verifiedIndex = Math.max(verifiedIndex, entry.index());
+    }
+  }
+
+  /** Returns the reply to send now, or null if the leader already knows everything. */
+  @Nullable AppendReply takeReply(long commitIndex, Fitness fitness) {
+    long matchIndex = Math.min(verifiedIndex, storage.getDurableIndex());
+    if (!isReplyDue
+        && !isProofDue
+        && matchIndex == repliedMatchIndex
+        && commitIndex == repliedCommitIndex) {
+      return null;
+    }
+    AppendReply reply =
+        new AppendReply(
+            storage.getTerm(),
+            matchIndex,
+            commitIndex,
+            rejectedAfterIndex,
+            probeId,
+            listener.getArchivedOffset(),
+            fitness,
+            listener.acceptsBackfill(),
+            isProofDue);
+    repliedMatchIndex = matchIndex;
+    repliedCommitIndex = commitIndex;
+    rejectedAfterIndex = RaftMessage.NOT_REJECTED;
+    isReplyDue = false;
+    isProofDue = false;
+    return reply;
+  }
+
+  private void discardConflict(long index, long commitIndex) {
+    if (index <= commitIndex) {
+      throw new IllegalStateException(
+          "group "
+              + storage.getGroupId()
+              + ": leader "
+              + leaderId
+              + " conflicts at index "
+              + index
+              + ", at or below commit index "
+              + commitIndex);
+    }
+    log.getEntriesAfter(index - 1).reversed().forEach(listener::onEntryDiscarded);
+    storage.truncateAfter(index - 1);
+  }
+}

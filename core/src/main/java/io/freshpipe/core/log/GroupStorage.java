@@ -1,0 +1,100 @@
+package io.freshpipe.core.log;
+
+import java.util.List;
+
+/**
+ * A group's persistent state: term, vote and log. Every change goes to the shared WAL from here.
+ * Changes are visible at once, and durable later.
+ */
+public final class GroupStorage {
+  private final int groupId;
+  private final SharedWal wal;
+  private final RaftLog log;
+  private long term;
+  private int votedFor;
+  private long durableIndex;
+  private long syncRequestedIndex;
+  // Counts truncations, each of which voids the pending durability callbacks.
+  private long truncationCount;
+
+  GroupStorage(int groupId, SharedWal wal, long term, int votedFor, RaftLog log) {
+    this.groupId = groupId;
+    this.wal = wal;
+    this.term = term;
+    this.votedFor = votedFor;
+    this.log = log;
+    durableIndex = log.getLastIndex();
+    syncRequestedIndex = durableIndex;
+  }
+
+  public int getGroupId() {
+    return groupId;
+  }
+
+  RaftLog getLog() {
+    return log;
+  }
+
+  long getTerm() {
+    return term;
+  }
+
+  int getVotedFor() {
+    return votedFor;
+  }
+
+  long getDurableIndex() {
+    return durableIndex;
+  }
+
+  void setVote(long newTerm, int newVotedFor) {
+    term = newTerm;
+    votedFor = newVotedFor;
+    wal.writeVote(this);
+  }
+
+  void appendEntry(LogEntry entry) {
+    log.appendEntry(entry);
+    wal.writeEntry(groupId, entry);
+  }
+
+  /** Removes the entries after {@code lastIndex}. The next appended entry records it in the WAL. */
+  void truncateAfter(long lastIndex) {
+    log.truncateAfter(lastIndex);
+    limitDurableIndex(lastIndex);
+  }
+
+  void compactThrough(long index, byte[] state) {
+    log.compactThrough(index, state);
+    wal.rewriteGroup(this);
+  }
+
+  void installBase(LogBase base) {
+    log.replaceContents(base, List.of());
+    limitDurableIndex(0);
+    wal.rewriteGroup(this);
+  }
+
+  /** Runs {@code onAdvanced} once the entries appended since the previous call are durable. */
+  void requestSync(Runnable onAdvanced) {
+    long index = log.getLastIndex();
+    if (index <= syncRequestedIndex) {
+      return;
+    }
+    syncRequestedIndex = index;
+    long truncationCountAtRequest = truncationCount;
+    wal.runWhenDurable(
+        () -> {
+          if (truncationCount == truncationCountAtRequest) {
+            durableIndex = index;
+            onAdvanced.run();
+          }
+        });
+  }
+
+  private void limitDurableIndex(long index) {
+    durableIndex = Math.min(durableIndex, index);
+    syncRequestedIndex = durableIndex;
+    truncationCount++;
+  }
+}

@@ -1,0 +1,215 @@
+package io.freshpipe.core.log;
+
+import io.freshpipe.core.log.RaftMessage.Append;
+import io.freshpipe.core.log.RaftMessage.AppendReply;
+import io.freshpipe.core.log.RaftMessage.InstallBase;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
+
+/** Replication for one term as leader: what to send to each follower, and what a majority has. */
+final class Leadership {
+  private static final long MAX_IN_FLIGHT_BYTES = 4 << 20;
+  private static final long MAX_APPEND_BYTES = 1 << 20;
+
+  private final RaftHost host;
+  private final GroupStorage storage;
+  private final RaftLog log;
+  private final RaftListener listener;
+  private final long firstIndex;
+  private final long electedNanos;
+  private final List<FollowerProgress> followers = new ArrayList<>();
+  private Membership membership = Membership.UNKNOWN;
+
+  /** Starts a term whose first entry is about to be appended. */
+  Leadership(RaftHost host, GroupStorage storage, RaftListener listener) {
+    this.host = host;
+    this.storage = storage;
+    this.log = storage.getLog();
+    this.listener = listener;
+    firstIndex = log.getLastIndex() + 1;
+    electedNanos = host.getNowNanos();
+    updateFollowers();
+  }
+
+  /** Returns the index of the term's first entry. */
+  long getFirstIndex() {
+    return firstIndex;
+  }
+
+  long getElectedNanos() {
+    return electedNanos;
+  }
+
+  List<FollowerProgress> getFollowers() {
+    return followers;
+  }
+
+  @Nullable FollowerProgress findFollower(int nodeId) {
+    for (FollowerProgress follower : followers) {
+      if (follower.nodeId == nodeId) {
+        return follower;
+      }
+    }
+    return null;
+  }
+
+  /** Follows a change of the membership. */
+  void updateFollowers() {
+    membership = log.getMembership();
+    List<Integer> members = membership.getMembers();
+    followers.removeIf(follower -> !members.contains(follower.nodeId));
+    for (int member : members) {
+      if (member != host.getNodeId() && findFollower(member) == null) {
+        followers.add(new FollowerProgress(member, log.getLastIndex() + 1, 0));
+      }
+    }
+  }
+
+  /** Voids everything that a restarted follower has acknowledged. */
+  void resetFollower(int nodeId) {
+    followers.replaceAll(
+        follower ->
+            follower.nodeId == nodeId
+                ? new FollowerProgress(nodeId, log.getLastIndex() + 1, follower.probeId + 1)
+                : follower);
+  }
+
+  /** Returns the highest index of this term that a majority holds durably, or 0. */
+  long computeCommitIndex() {
+    long index = computeQuorumValue(storage.getDurableIndex(), follower -> follower.matchIndex);
+    return index >= firstIndex ? index : 0;
+  }
+
+  /** Returns the latest reading of this node's clock before which no newer leader existed. */
+  long computeConfirmedNanos() {
+    return computeQuorumValue(Long.MAX_VALUE, follower -> follower.echoedNanos);
+  }
+
+  /** Returns when a majority was last heard from. */
+  long computeQuorumContactNanos() {
+    return Math.max(
+        electedNanos, computeQuorumValue(Long.MAX_VALUE, follower -> follower.repliedNanos));
+  }
+
+  /** Returns the highest index that some follower knows to be committed. */
+  long computeSharedCommitIndex() {
+    long index = 0;
+    for (FollowerProgress follower : followers) {
+      if (follower.reply != null && membership.isVoter(follower.nodeId)) {
+        index = Math.max(index, follower.reply.commitIndex());
+      }
+    }
+    return index;
+  }
+
+  void requestHeartbeats() {
+    for (FollowerProgress follower : followers) {
+      follower.isHeartbeatDue = true;
+    }
+  }
+
+  /** Sends what each follower lacks. The frames must be built before another one is received. */
+  void sendAppends(long commitIndex) {
+    for (FollowerProgress follower : followers) {
+      if (follower.nextIndex <= log.getBase().index()) {
+        // An offer that the follower turns down is repeated with each heartbeat, not at once.
+        if (!follower.isHeartbeatDue) {
+          continue;
+        }
+        sendMessage(
+            follower,
+            new InstallBase(storage.getTerm(), log.getBase(), computeReplicatedOffset(follower)));
+        follower.restartAfter(log.getBase().index());
+        sendAppend(follower, List.of(), commitIndex);
+        continue;
+      }
+      List<LogEntry> entries = selectEntries(follower);
+      if (follower.isHeartbeatDue || !entries.isEmpty() || follower.sentCommitIndex < commitIndex) {
+        sendAppend(follower, entries, commitIndex);
+      }
+    }
+  }
+
+  private List<LogEntry> selectEntries(FollowerProgress follower) {
+    long previousIndex = follower.nextIndex - 1;
+    if (previousIndex == log.getLastIndex() || !host.canSendEntries(follower.nodeId)) {
+      return List.of();
+    }
+    long allowedBytes =
+        Math.min(
+            MAX_APPEND_BYTES,
+            MAX_IN_FLIGHT_BYTES - log.getBytesBetween(follower.windowStartIndex, previousIndex));
+    List<LogEntry> entries = log.getEntriesAfter(previousIndex);
+    int entryCount = 0;
+    while (entryCount < entries.size() && allowedBytes > 0) {
+      allowedBytes -= entries.get(entryCount++).getMemoryBytes();
+    }
+    return entries.subList(0, entryCount);
+  }
+
+  private void sendAppend(FollowerProgress follower, List<LogEntry> entries, long commitIndex) {
+    long previousIndex = follower.nextIndex - 1;
+    sendMessage(
+        follower,
+        new Append(
+            storage.getTerm(),
+            previousIndex,
+            log.getTerm(previousIndex),
+            entries,
+            commitIndex,
+            log.getLastIndex(),
+            selectEcho(follower),
+            follower.probeId,
+            follower.isHeartbeatDue));
+    follower.nextIndex += entries.size();
+    follower.sentCommitIndex = commitIndex;
+    follower.isHeartbeatDue = false;
+  }
+
+  private long selectEcho(FollowerProgress follower) {
+    if (membership.getQuorumSize() <= 2 && membership.isVoter(follower.nodeId)) {
+      return RaftMessage.FRAME_ECHO;
+    }
+    FrameStamp stamp = follower.unconfirmedStamp;
+    if (stamp != null && computeConfirmedNanos() > stamp.receivedNanos()) {
+      follower.confirmedFollowerNanos = stamp.senderNanos();
+      follower.unconfirmedStamp = null;
+    }
+    return follower.confirmedFollowerNanos;
+  }
+
+  /** Returns the offset up to which two replicas other than {@code receiver} have all history. */
+  private long computeReplicatedOffset(FollowerProgress receiver) {
+    long otherOffset = 0;
+    for (FollowerProgress follower : followers) {
+      AppendReply reply = follower.reply;
+      if (follower.nodeId != receiver.nodeId
+          && reply != null
+          && follower.isResponsive(host.getNowNanos())) {
+        otherOffset = Math.max(otherOffset, reply.archivedOffset());
+      }
+    }
+    return Math.min(otherOffset, listener.getArchivedOffset());
+  }
+
+  private void sendMessage(FollowerProgress follower, RaftMessage message) {
+    host.sendMessage(follower.nodeId, storage.getGroupId(), message);
+  }
+
+  /** Returns the highest value that a majority of the voters has reached. A leader is a voter. */
+  private long computeQuorumValue(long ownValue, ToLongFunction<FollowerProgress> followerValue) {
+    long[] values = new long[membership.voters().size()];
+    int valueCount = 0;
+    values[valueCount++] = ownValue;
+    for (FollowerProgress follower : followers) {
+      if (membership.isVoter(follower.nodeId)) {
+        values[valueCount++] = followerValue.applyAsLong(follower);
+      }
+    }
+    Arrays.sort(values);
+    return values[values.length - membership.getQuorumSize()];
+  }
+}

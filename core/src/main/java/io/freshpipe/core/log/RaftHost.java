@@ -1,0 +1,23 @@
+package io.freshpipe.core.log;
+
+import java.util.random.RandomGenerator;
+
+/** What a node provides to its Raft groups, on the event loop. */
+public interface RaftHost {
+  int getNodeId();
+
+  long getNowNanos();
+
+  RandomGenerator getRandom();
+
+  SharedWal getWal();
+
+  /** Adds a message to the next frame for a peer. */
+  void sendMessage(int peerId, int groupId, RaftMessage message);
+
+  /** Returns false while the connection or the next frame for a peer is full. */
+  boolean canSendEntries(int peerId);
+
+  /** Asks for one call of {@link RaftGroup#flush} before the next frames are sent. */
+  void scheduleFlush(RaftGroup group);
+}

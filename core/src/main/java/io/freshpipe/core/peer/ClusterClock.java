@@ -1,0 +1,91 @@
+package io.freshpipe.core.peer;
+
+import io.freshpipe.core.log.FrameStamp;
+import io.freshpipe.core.runtime.NodeClock;
+import java.util.Arrays;
+import java.util.Iterator;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * The median of this node's wall clock and its peers', so that one wrong clock changes no answer
+ * and deletes nothing. Each clock is kept as an offset from the local monotonic clock, so a peer
+ * that is down keeps its say.
+ */
+public final class ClusterClock {
+  private static final long MAX_SAMPLE_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+  private static final long SAMPLE_LIFETIME_NANOS = TimeUnit.MINUTES.toNanos(10);
+  private static final long AGREEMENT_MILLIS = 1000;
+  private static final int MIN_PEER_COUNT = 2;
+
+  private final NodeClock clock;
+  private final Map<Integer, Sample> samples = new TreeMap<>();
+  private long offsetMillis;
+  private long ownErrorMillis;
+  private boolean isTrusted;
+
+  private record Sample(long offsetMillis, long receivedNanos) {}
+
+  ClusterClock(NodeClock clock) {
+    this.clock = clock;
+    offsetMillis = clock.getWallMillis() - getMonotonicMillis();
+  }
+
+  public long getTimeMillis() {
+    return getMonotonicMillis() + offsetMillis;
+  }
+
+  /** Returns whether enough clocks are known that one wrong clock cannot set the time. */
+  public boolean isTrusted() {
+    return isTrusted;
+  }
+
+  /** Returns how far the local wall clock is ahead of cluster time. */
+  public long getOwnErrorMillis() {
+    return ownErrorMillis;
+  }
+
+  void addSample(FrameStamp stamp, long peerWallMillis) {
+    boolean isFirst = !samples.containsKey(stamp.senderId());
+    // The frame was built after the echoed reading, which bounds how long it was in transit.
+    if (isFirst || stamp.receivedNanos() - stamp.echoNanos() < MAX_SAMPLE_DELAY_NANOS) {
+      samples.put(
+          stamp.senderId(),
+          new Sample(
+              peerWallMillis - TimeUnit.NANOSECONDS.toMillis(stamp.receivedNanos()),
+              stamp.receivedNanos()));
+    }
+    if (isFirst && !isTrusted) {
+      updateMedian();
+    }
+  }
+
+  void updateMedian() {
+    long nowNanos = clock.getMonotonicNanos();
+    Iterator<Sample> iterator = samples.values().iterator();
+    while (samples.size() > MIN_PEER_COUNT && iterator.hasNext()) {
+      if (nowNanos - iterator.next().receivedNanos() > SAMPLE_LIFETIME_NANOS) {
+        iterator.remove();
+      }
+    }
+    long ownOffsetMillis = clock.getWallMillis() - getMonotonicMillis();
+    long[] offsets = new long[samples.size() + 1];
+    int offsetCount = 0;
+    offsets[offsetCount++] = ownOffsetMillis;
+    for (Sample sample : samples.values()) {
+      offsets[offsetCount++] = sample.offsetMillis();
+    }
+    Arrays.sort(offsets);
+    if (samples.size() >= MIN_PEER_COUNT
+        || (samples.size() == 1 && offsets[1] - offsets[0] < AGREEMENT_MILLIS)) {
+      offsetMillis = offsets[offsets.length / 2];
+      isTrusted = true;
+    }
+    ownErrorMillis = ownOffsetMillis - offsetMillis;
+  }
+
+  private long getMonotonicMillis() {
+    return TimeUnit.NANOSECONDS.toMillis(clock.getMonotonicNanos());
+  }
+}

@@ -1,0 +1,9 @@
+package io.freshpipe.core.peer;
+
+/** The kinds of message in a peer frame. The ordinal is the wire code. */
+public enum PeerChannel {
+  /** A group id and a {@code RaftMessage}. */
+  REPLICATION,
+  /** A length and a control plane message. */
+  CONTROL
+}
