@@ -1,0 +1,30 @@
+package io.freshpipe.client;
+
+import java.util.List;
+import java.util.OptionalLong;
+
+/** The answers to one decision's reads, in request order. */
+public record DecisionContext(List<ReadResult> results) {
+  /** Returns the worst status of the results. */
+  public ReadStatus getStatus() {
+    ReadStatus worstStatus = ReadStatus.FRESH;
+    for (ReadResult result : results) {
+      if (result.status().compareTo(worstStatus) > 0) {
+        worstStatus = result.status();
+      }
+    }
+    return worstStatus;
+  }
+
+  /** Returns the highest bound of the results, or empty if one of them has no bound. */
+  public OptionalLong getStalenessBoundMillis() {
+    long highestBound = 0;
+    for (ReadResult result : results) {
+      if (result.stalenessBoundMillis().isEmpty()) {
+        return OptionalLong.empty();
+      }
+      highestBound = Math.max(highestBound, result.stalenessBoundMillis().getAsLong());
+    }
+    return OptionalLong.of(highestBound);
+  }
+}

@@ -1,0 +1,117 @@
+package io.freshpipe.client;
+
+import io.freshpipe.protocol.ByteReader;
+import io.freshpipe.protocol.MalformedDataException;
+import io.freshpipe.protocol.catalog.ViewDefinition;
+import io.freshpipe.protocol.record.ValueTag;
+import java.math.BigInteger;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An answer's features, decoded on first access. A value is null, or a {@link Long}, {@link
+ * Double}, {@link String}, {@link Boolean}, {@link BigInteger} or {@link List}. Thread-safe.
+ */
+public final class Features {
+  public static final Features EMPTY =
+      new Features(new ViewDefinition(0, "", 0, 0, "", List.of(), List.of()), new byte[0]);
+
+  private final ViewDefinition view;
+  private final byte[] encodedValues;
+  private volatile @Nullable Decoded decoded;
+
+  private record Decoded(Map<String, @Nullable Object> values, Map<String, String> errors) {}
+
+  private record FeatureError(String reason) {}
+
+  /** Wraps one tagged value for each feature and derived feature of {@code view}. */
+  public Features(ViewDefinition view, byte[] encodedValues) {
+    this.view = view;
+    this.encodedValues = encodedValues;
+  }
+
+  /**
+   * Returns one feature's value.
+   *
+   * @throws IllegalArgumentException if the answer has no such feature
+   * @throws IllegalStateException if the node could not evaluate the feature
+   */
+  public @Nullable Object getValue(String name) {
+    if (!getValues().containsKey(name)) {
+      throw new IllegalArgumentException(
+          "the answer has no feature '" + name + "'; it has " + getValues().keySet());
+    }
+    String error = getErrors().get(name);
+    if (error != null) {
+      throw new IllegalStateException("feature '" + name + "' could not be evaluated: " + error);
+    }
+    return getValues().get(name);
+  }
+
+  /** Returns all values in definition order. A feature in {@link #getErrors} maps to null. */
+  public Map<String, @Nullable Object> getValues() {
+    return decode().values();
+  }
+
+  /** Returns the reason for each feature that the node could not evaluate. */
+  public Map<String, String> getErrors() {
+    return decode().errors();
+  }
+
+  @Override
+  public String toString() {
+    return getErrors().isEmpty() ? getValues().toString() : getValues() + " errors=" + getErrors();
+  }
+
+  private Decoded decode() {
+    Decoded result = decoded;
+    if (result == null) {
+      List<String> names = new ArrayList<>();
+      view.features().forEach(feature -> names.add(feature.name()));
+      view.derived().forEach(derived -> names.add(derived.name()));
+      Map<String, @Nullable Object> values = new LinkedHashMap<>();
+      Map<String, String> errors = new LinkedHashMap<>();
+      ByteReader reader = new ByteReader(encodedValues);
+      for (String name : names) {
+        Object value = readValue(reader);
+        if (value instanceof FeatureError error) {
+          errors.put(name, error.reason());
+          value = null;
+        }
+        values.put(name, value);
+      }
+      result =
+          new Decoded(Collections.unmodifiableMap(values), Collections.unmodifiableMap(errors));
+      decoded = result;
+    }
+    return result;
+  }
+
+  private static @Nullable Object readValue(ByteReader reader) {
+    int tag = reader.readByte();
+    return switch (tag) {
+      case ValueTag.NULL -> null;
+      case ValueTag.FALSE -> false;
+      case ValueTag.TRUE -> true;
+      case ValueTag.LONG -> Long.valueOf(reader.readSignedVarLong());
+      case ValueTag.DOUBLE -> Double.valueOf(reader.readDouble());
+      case ValueTag.STRING -> reader.readString();
+      case ValueTag.LIST -> readElements(reader);
+      case ValueTag.BIG_INTEGER -> new BigInteger(reader.readBytes());
+      case ValueTag.ERROR -> new FeatureError(reader.readString());
+      default -> throw new MalformedDataException("a feature has the unknown tag " + tag);
+    };
+  }
+
+  private static List<@Nullable Object> readElements(ByteReader reader) {
+    List<@Nullable Object> elements = new ArrayList<>();
+    for (int remainingCount = reader.readVarInt(); remainingCount > 0; remainingCount--) {
+      elements.add(readValue(reader));
+    }
+    return Collections.unmodifiableList(elements);
+  }
+}

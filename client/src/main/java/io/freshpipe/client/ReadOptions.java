@@ -1,0 +1,55 @@
+package io.freshpipe.client;
+
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The options of one decision's reads. Invalid values throw {@link IllegalArgumentException}.
+ *
+ * @param session the session to follow and advance, or null for the client's own
+ */
+public record ReadOptions(
+    Duration maxStaleness,
+    OnStale onStale,
+    Duration timeout,
+    Consistency consistency,
+    @Nullable Session session) {
+  public static final ReadOptions DEFAULT =
+      new ReadOptions(
+          Limits.STALENESS_BUDGET,
+          OnStale.REFUSE,
+          Duration.ofSeconds(1),
+          Consistency.SESSION,
+          null);
+
+  public ReadOptions {
+    if (maxStaleness.isNegative() || maxStaleness.compareTo(Limits.STALENESS_BUDGET) > 0) {
+      throw new IllegalArgumentException(
+          "maxStaleness must be between 0 and the budget of "
+              + Limits.STALENESS_BUDGET.toMillis()
+              + " ms, but is "
+              + maxStaleness);
+    }
+    Limits.checkTimeout(timeout);
+  }
+
+  public ReadOptions withMaxStaleness(Duration newMaxStaleness) {
+    return new ReadOptions(newMaxStaleness, onStale, timeout, consistency, session);
+  }
+
+  public ReadOptions withOnStale(OnStale newOnStale) {
+    return new ReadOptions(maxStaleness, newOnStale, timeout, consistency, session);
+  }
+
+  public ReadOptions withTimeout(Duration newTimeout) {
+    return new ReadOptions(maxStaleness, onStale, newTimeout, consistency, session);
+  }
+
+  public ReadOptions withConsistency(Consistency newConsistency) {
+    return new ReadOptions(maxStaleness, onStale, timeout, newConsistency, session);
+  }
+
+  public ReadOptions withSession(Session newSession) {
+    return new ReadOptions(maxStaleness, onStale, timeout, consistency, newSession);
+  }
+}

@@ -1,0 +1,31 @@
+package io.freshpipe.client;
+
+import java.util.OptionalLong;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The answer for one key.
+ *
+ * @param version the version that answered; without an answer, the requested one
+ * @param stalenessBoundMillis the bound at delivery, with transit; empty if no replica answered
+ * @param evaluatedAt the end of the windows, in epoch milliseconds; 0 if {@code REFUSED}
+ * @param offset the answer reflects exactly the events up to this offset; 0 if {@code REFUSED}
+ * @param partition the key's partition, or -1 if the view is unknown
+ * @param nodeId the node that answered, or {@link NodeAddress#NO_NODE}
+ * @param features empty if {@code REFUSED}
+ * @param cause null if {@code FRESH}
+ * @param error describes {@code cause}, and names the partition and the stage or source
+ */
+public record ReadResult(
+    String view,
+    int version,
+    String key,
+    ReadStatus status,
+    OptionalLong stalenessBoundMillis,
+    long evaluatedAt,
+    long offset,
+    int partition,
+    int nodeId,
+    Features features,
+    @Nullable ReadCause cause,
+    @Nullable String error) {}

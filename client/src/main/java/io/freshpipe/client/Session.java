@@ -1,0 +1,167 @@
+package io.freshpipe.client;
+
+import io.freshpipe.protocol.ByteReader;
+import io.freshpipe.protocol.ByteWriter;
+import io.freshpipe.protocol.MalformedDataException;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Base64;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+
+/**
+ * The highest offset that a reader has observed in each partition. Within a session, a key's offset
+ * never decreases. A session belongs to no client, and moves between processes as a token.
+ * Thread-safe.
+ */
+public final class Session {
+  /** A token is shorter than this many characters. */
+  public static final int TOKEN_LENGTH_LIMIT = 2048;
+
+  private static final int TOKEN_VERSION = 1;
+  // Leaves room for the header and one more entry in the 1,535 bytes that 2,047 characters encode.
+  private static final int MAX_TOKEN_ENTRY_BYTES = 1500;
+
+  // In order of update, so that a token omits the least recently used partitions.
+  private final Map<Integer, Long> offsets = new LinkedHashMap<>();
+  private final Map<PartitionKey, KeyFloor> floors = new HashMap<>();
+  private final boolean hasOmittedPartitions;
+
+  private record PartitionKey(int partition, String key) {}
+
+  /**
+   * The lowest offset that the in-flight reads of one key may deliver. It is per key, so that
+   * replies for different keys of a partition can cross without a second read. Guarded by the
+   * session's monitor.
+   */
+  public final class KeyFloor {
+    private final PartitionKey id;
+    private long offset;
+    private int readCount;
+
+    private KeyFloor(PartitionKey id) {
+      this.id = id;
+    }
+
+    public long getOffset() {
+      synchronized (Session.this) {
+        return offset;
+      }
+    }
+
+    /** Records that a read delivers {@code deliveredOffset}, which covers the session's offset. */
+    public void recordDelivery(long deliveredOffset) {
+      synchronized (Session.this) {
+        offset = Math.max(offset, deliveredOffset);
+        raiseOffset(id.partition(), deliveredOffset);
+      }
+    }
+
+    /** Ends one read. Call it once for each {@link #beginRead}. */
+    public void release() {
+      synchronized (Session.this) {
+        if (--readCount == 0) {
+          floors.remove(id);
+        }
+      }
+    }
+  }
+
+  /** Starts a session that has observed nothing. */
+  public Session() {
+    this(false);
+  }
+
+  private Session(boolean hasOmittedPartitions) {
+    this.hasOmittedPartitions = hasOmittedPartitions;
+  }
+
+  /**
+   * Continues the session that {@link #toToken} encoded.
+   *
+   * @throws IllegalArgumentException if the token is malformed
+   */
+  public static Session fromToken(String token) {
+    try {
+      if (token.length() >= TOKEN_LENGTH_LIMIT) {
+        throw new MalformedDataException(
+            "it has " + token.length() + " characters; expected fewer than " + TOKEN_LENGTH_LIMIT);
+      }
+      return readToken(new ByteReader(Base64.getUrlDecoder().decode(token)));
+    } catch (MalformedDataException | IllegalArgumentException e) {
+      throw new IllegalArgumentException("malformed session token: " + e.getMessage(), e);
+    }
+  }
+
+  /** Returns an opaque, URL-safe token. A read of a partition that it omits uses {@code latest}. */
+  public synchronized String toToken() {
+    List<Map.Entry<Integer, Long>> entries = new ArrayList<>(offsets.entrySet());
+    ByteWriter body = new ByteWriter();
+    int entryCount = 0;
+    while (entryCount < entries.size() && body.getSize() < MAX_TOKEN_ENTRY_BYTES) {
+      Map.Entry<Integer, Long> entry = entries.get(entries.size() - ++entryCount);
+      body.writeVarLong(entry.getKey());
+      body.writeVarLong(entry.getValue());
+    }
+    ByteWriter token = new ByteWriter();
+    token.writeByte(TOKEN_VERSION);
+    token.writeBoolean(hasOmittedPartitions || entryCount < entries.size());
+    token.writeBytes(body.getArray(), 0, body.getSize());
+    return Base64.getUrlEncoder().withoutPadding().encodeToString(token.toByteArray());
+  }
+
+  /** Returns the offset that a read must reach, or empty if a token omitted the partition. */
+  public synchronized OptionalLong getOffset(int partition) {
+    Long offset = offsets.get(partition);
+    if (offset == null) {
+      return hasOmittedPartitions ? OptionalLong.empty() : OptionalLong.of(0);
+    }
+    return OptionalLong.of(offset);
+  }
+
+  /** Makes later reads include a write. An omitted partition's offset stays unknown. */
+  public synchronized void recordWrite(int partition, long offset) {
+    if (getOffset(partition).isPresent()) {
+      raiseOffset(partition, offset);
+    }
+  }
+
+  /** Registers an in-flight read. For the routing core. */
+  public synchronized KeyFloor beginRead(int partition, String key) {
+    KeyFloor floor = floors.computeIfAbsent(new PartitionKey(partition, key), KeyFloor::new);
+    floor.readCount++;
+    return floor;
+  }
+
+  private void raiseOffset(int partition, long offset) {
+    Long previousOffset = offsets.remove(partition);
+    offsets.put(partition, previousOffset == null ? offset : Math.max(previousOffset, offset));
+  }
+
+  private static Session readToken(ByteReader reader) {
+    int version = reader.readByte();
+    if (version != TOKEN_VERSION) {
+      throw new MalformedDataException("its version is " + version + "; expected " + TOKEN_VERSION);
+    }
+    Session session = new Session(reader.readBoolean());
+    ByteReader body = new ByteReader(reader.readBytes());
+    if (reader.hasRemaining()) {
+      throw new MalformedDataException("it has trailing bytes");
+    }
+    Deque<Map.Entry<Integer, Long>> entries = new ArrayDeque<>();
+    while (body.hasRemaining()) {
+      entries.push(Map.entry(body.readVarInt(), body.readVarLong()));
+    }
+    for (Map.Entry<Integer, Long> entry : entries) {
+      if (entry.getValue() < 0) {
+        throw new MalformedDataException("partition " + entry.getKey() + " has a negative offset");
+      }
+      session.raiseOffset(entry.getKey(), entry.getValue());
+    }
+    return session;
+  }
+}

@@ -1,0 +1,253 @@
+package io.freshpipe.protocol.message;
+
+import io.freshpipe.protocol.ByteReader;
+import io.freshpipe.protocol.ByteWriter;
+import io.freshpipe.protocol.MalformedDataException;
+import io.freshpipe.protocol.catalog.CatalogCodec;
+import java.util.BitSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Encodes the messages of the client protocol. A frame is a 4-byte big-endian payload length and
+ * the payload. The first payload in each direction is a {@link Handshake}; every later one is a
+ * concatenation of messages. A message is a type byte, the request id and the record's components.
+ * Invalid input throws {@link MalformedDataException}.
+ */
+@SuppressWarnings("EnumOrdinal") // Ordinals are wire codes, so constants are only appended.
+public final class WireCodec {
+  /** The size of a frame's length prefix, which does not count itself. */
+  public static final int FRAME_HEADER_BYTES = 4;
+
+  /** The limit on a frame's payload. A receiver closes the connection on a larger one. */
+  public static final int MAX_FRAME_BYTES = 16 << 20;
+
+  private static final int GET_ROUTING = 1;
+  private static final int WRITE = 2;
+  private static final int READ = 3;
+  private static final int INSPECT = 4;
+
+  private static final int ROUTING = 65;
+  private static final int WRITTEN = 66;
+  private static final int CONTEXT = 67;
+  private static final int REPLICA_STATUS = 68;
+  private static final int FAILURE = 69;
+
+  private static final Stage[] STAGES = Stage.values();
+  private static final ErrorCode[] ERROR_CODES = ErrorCode.values();
+
+  private WireCodec() {}
+
+  public static void writeRequest(Request request, ByteWriter writer) {
+    if (request instanceof Request.Read read) {
+      writeHeader(READ, read.requestId(), writer);
+      writer.writeVarLong(read.partition());
+      writer.writeString(read.view());
+      writer.writeVarLong(read.version());
+      writer.writeBytes(read.key());
+      writer.writeVarLong(read.minOffset());
+      writer.writeBoolean(read.latest());
+      writer.writeVarLong(read.waitMillis());
+    } else if (request instanceof Request.Write write) {
+      writeHeader(WRITE, write.requestId(), writer);
+      writer.writeVarLong(write.partition());
+      writer.writeVarLong(write.metadataVersion());
+      writer.writeBoolean(write.backfill());
+      writer.writeBytes(write.records());
+    } else if (request instanceof Request.Inspect inspect) {
+      writeHeader(INSPECT, inspect.requestId(), writer);
+      writer.writeVarLong(inspect.partition());
+    } else {
+      writeHeader(GET_ROUTING, request.requestId(), writer);
+      writer.writeSignedVarLong(((Request.GetRouting) request).knownMetadataVersion());
+    }
+  }
+
+  /** Reads the next request of a frame. The result shares no memory with {@code reader}. */
+  public static Request readRequest(ByteReader reader) {
+    int type = reader.readByte();
+    long requestId = reader.readVarLong();
+    return switch (type) {
+      case READ ->
+          new Request.Read(
+              requestId,
+              reader.readVarInt(),
+              reader.readString(),
+              reader.readVarInt(),
+              reader.readBytes(),
+              reader.readVarLong(),
+              reader.readBoolean(),
+              reader.readVarInt());
+      case WRITE ->
+          new Request.Write(
+              requestId,
+              reader.readVarInt(),
+              reader.readVarLong(),
+              reader.readBoolean(),
+              reader.readBytes());
+      case INSPECT -> new Request.Inspect(requestId, reader.readVarInt());
+      case GET_ROUTING -> new Request.GetRouting(requestId, reader.readSignedVarLong());
+      default -> throw new MalformedDataException("unknown request type " + type);
+    };
+  }
+
+  public static void writeResponse(Response response, ByteWriter writer) {
+    if (response instanceof Response.Context context) {
+      writeContext(context, writer);
+    } else if (response instanceof Response.Written written) {
+      writeHeader(WRITTEN, written.requestId(), writer);
+      writer.writeVarLong(written.lastOffset());
+      writer.writeVarLong(written.sourceTime());
+      writer.writeBytes(written.duplicates().toByteArray());
+    } else if (response instanceof Response.Failure failure) {
+      writeHeader(FAILURE, failure.requestId(), writer);
+      writer.writeByte(failure.code().ordinal());
+      writer.writeVarLong(failure.leaderId());
+      writer.writeVarLong(failure.metadataVersion());
+      writer.writeString(failure.message());
+    } else if (response instanceof Response.ReplicaStatus status) {
+      writeReplicaStatus(status, writer);
+    } else {
+      Response.Routing routing = (Response.Routing) response;
+      writeHeader(ROUTING, routing.requestId(), writer);
+      writer.writeVarLong(routing.clusterTimeMillis());
+      RoutingTable table = routing.table();
+      writer.writeBoolean(table != null);
+      if (table != null) {
+        writeRoutingTable(table, writer);
+      }
+    }
+  }
+
+  /** Reads the next response of a frame. The result shares no memory with {@code reader}. */
+  public static Response readResponse(ByteReader reader) {
+    int type = reader.readByte();
+    long requestId = reader.readVarLong();
+    return switch (type) {
+      case CONTEXT -> readContext(requestId, reader);
+      case WRITTEN ->
+          new Response.Written(
+              requestId,
+              reader.readVarLong(),
+              reader.readVarLong(),
+              BitSet.valueOf(reader.readBytes()));
+      case FAILURE ->
+          new Response.Failure(
+              requestId,
+              reader.readEnum(ERROR_CODES),
+              reader.readVarInt(),
+              reader.readVarLong(),
+              reader.readString());
+      case REPLICA_STATUS -> readReplicaStatus(requestId, reader);
+      case ROUTING ->
+          new Response.Routing(
+              requestId,
+              reader.readVarLong(),
+              reader.readBoolean() ? readRoutingTable(reader) : null);
+      default -> throw new MalformedDataException("unknown response type " + type);
+    };
+  }
+
+  public static void writeRoutingTable(RoutingTable table, ByteWriter writer) {
+    writer.writeVarLong(table.metadataVersion());
+    writer.writeList(table.nodes(), node -> writeNodeAddress(node, writer));
+    writer.writeList(
+        table.replicas(), nodeIds -> writer.writeList(nodeIds, id -> writer.writeVarLong(id)));
+    CatalogCodec.write(table.catalog(), writer);
+  }
+
+  public static RoutingTable readRoutingTable(ByteReader reader) {
+    return new RoutingTable(
+        reader.readVarLong(),
+        reader.readList(() -> readNodeAddress(reader)),
+        reader.readList(() -> reader.readList(reader::readVarInt)),
+        CatalogCodec.read(reader));
+  }
+
+  public static void writeNodeAddress(NodeAddress node, ByteWriter writer) {
+    writer.writeVarLong(node.id());
+    writer.writeString(node.peerAddress());
+    writer.writeString(node.clientAddress());
+    writer.writeString(node.httpUrl());
+    writer.writeString(node.kafkaAddress());
+  }
+
+  public static NodeAddress readNodeAddress(ByteReader reader) {
+    return new NodeAddress(
+        reader.readVarInt(),
+        reader.readString(),
+        reader.readString(),
+        reader.readString(),
+        reader.readString());
+  }
+
+  static void writeOptionalString(@Nullable String value, ByteWriter writer) {
+    writer.writeBoolean(value != null);
+    if (value != null) {
+      writer.writeString(value);
+    }
+  }
+
+  static @Nullable String readOptionalString(ByteReader reader) {
+    return reader.readBoolean() ? reader.readString() : null;
+  }
+
+  private static void writeHeader(int type, long requestId, ByteWriter writer) {
+    writer.writeByte(type);
+    writer.writeVarLong(requestId);
+  }
+
+  private static void writeContext(Response.Context context, ByteWriter writer) {
+    writeHeader(CONTEXT, context.requestId(), writer);
+    writer.writeVarLong(context.metadataVersion());
+    writer.writeVarLong(context.viewId());
+    writer.writeVarLong(context.offset());
+    writer.writeVarLong(context.evaluatedAt());
+    writer.writeVarLong(context.boundNanos());
+    writer.writeLong(context.incarnation());
+    writer.writeLong(context.clockNanos());
+    writer.writeByte(context.slowestStage().ordinal());
+    writeOptionalString(context.limitingSource(), writer);
+    writer.writeBytes(context.features());
+  }
+
+  private static Response readContext(long requestId, ByteReader reader) {
+    return new Response.Context(
+        requestId,
+        reader.readVarLong(),
+        reader.readVarInt(),
+        reader.readVarLong(),
+        reader.readVarLong(),
+        reader.readVarLong(),
+        reader.readLong(),
+        reader.readLong(),
+        reader.readEnum(STAGES),
+        readOptionalString(reader),
+        reader.readBytes());
+  }
+
+  private static void writeReplicaStatus(Response.ReplicaStatus status, ByteWriter writer) {
+    writeHeader(REPLICA_STATUS, status.requestId(), writer);
+    writer.writeVarLong(status.leaderId());
+    writer.writeVarLong(status.term());
+    writeOptionalString(status.blockedReason(), writer);
+    writer.writeList(
+        status.watermarks(),
+        watermark -> {
+          writer.writeVarLong(watermark.offset());
+          writer.writeVarLong(watermark.sourceTime());
+          writer.writeSignedVarLong(watermark.ageMillis());
+        });
+  }
+
+  private static Response readReplicaStatus(long requestId, ByteReader reader) {
+    return new Response.ReplicaStatus(
+        requestId,
+        reader.readVarInt(),
+        reader.readVarLong(),
+        readOptionalString(reader),
+        reader.readList(
+            () ->
+                new Response.StageWatermark(
+                    reader.readVarLong(), reader.readVarLong(), reader.readSignedVarLong())));
+  }
+}
