@@ -1,0 +1,148 @@
+package io.freshpipe.core.feature;
+
+import io.freshpipe.protocol.ByteReader;
+import io.freshpipe.protocol.ByteWriter;
+import io.freshpipe.protocol.catalog.FeatureFunction;
+import io.freshpipe.protocol.catalog.FieldType;
+import java.util.Arrays;
+import java.util.EnumMap;
+import java.util.Map;
+
+/**
+ * The cells of a bucket: its number, then for each input an event count and the accumulators that
+ * the input's features need. Built while a view compiles, and read-only afterwards.
+ */
+final class BucketLayout {
+  /** The cells of one input. While its count is 0, its accumulators are unused and not stored. */
+  static final class Group {
+    final Input input;
+    final int countColumn;
+    private Accumulator[] accumulators = {};
+    private final Map<FeatureFunction, Accumulator> accumulatorsByFunction =
+        new EnumMap<>(FeatureFunction.class);
+
+    private Group(Input input, int countColumn) {
+      this.input = input;
+      this.countColumn = countColumn;
+    }
+  }
+
+  private Group[] groups = {};
+  private int stride = 1;
+  private boolean hasStrings;
+
+  /** Returns the group of {@code input}, and adds it if it is new. */
+  Group addGroup(Input input) {
+    for (Group group : groups) {
+      if (group.input.equals(input)) {
+        return group;
+      }
+    }
+    Group group = new Group(input, stride++);
+    groups = appendElement(groups, group);
+    return group;
+  }
+
+  /** Returns the accumulator that evaluates {@code function}, and adds it if it is new. */
+  Accumulator addAccumulator(Group group, FeatureFunction function, long resolutionMillis) {
+    FeatureFunction stored = function == FeatureFunction.AVG ? FeatureFunction.SUM : function;
+    Accumulator accumulator = group.accumulatorsByFunction.get(stored);
+    if (accumulator == null) {
+      accumulator = createAccumulator(group, stored, resolutionMillis);
+      stride += accumulator.getCellCount();
+      hasStrings |= group.input.type() == FieldType.STRING;
+      group.accumulatorsByFunction.put(stored, accumulator);
+      group.accumulators = appendElement(group.accumulators, accumulator);
+    }
+    return accumulator;
+  }
+
+  int getStride() {
+    return stride;
+  }
+
+  BucketPage createPage() {
+    return new BucketPage(stride, hasStrings);
+  }
+
+  boolean isAffectedBy(Update update) {
+    for (Group group : groups) {
+      if (update.isPresent(group.input)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  void addUpdate(BucketPage page, int base, Update update) {
+    for (Group group : groups) {
+      if (update.isPresent(group.input)) {
+        long previousCount = page.cells[base + group.countColumn]++;
+        for (Accumulator accumulator : group.accumulators) {
+          accumulator.addUpdate(page, base, previousCount, update);
+        }
+      }
+    }
+  }
+
+  /** Merges a bucket of {@code page} into the first bucket of {@code total}. */
+  void mergeBucket(BucketPage total, BucketPage page, int base) {
+    for (Group group : groups) {
+      long count = page.cells[base + group.countColumn];
+      if (count != 0) {
+        long totalCount = total.cells[group.countColumn];
+        for (Accumulator accumulator : group.accumulators) {
+          accumulator.mergeBucket(total, totalCount, page, base, count);
+        }
+        total.cells[group.countColumn] = totalCount + count;
+      }
+    }
+  }
+
+  void writeBucket(BucketPage page, int base, ByteWriter output) {
+    for (Group group : groups) {
+      long count = page.cells[base + group.countColumn];
+      output.writeVarLong(count);
+      if (count != 0) {
+        for (Accumulator accumulator : group.accumulators) {
+          accumulator.writeCells(page, base, output);
+        }
+      }
+    }
+  }
+
+  void readBucket(BucketPage page, int base, ByteReader input) {
+    for (Group group : groups) {
+      long count = input.readVarLong();
+      page.cells[base + group.countColumn] = count;
+      if (count != 0) {
+        for (Accumulator accumulator : group.accumulators) {
+          accumulator.readCells(page, base, input);
+        }
+      }
+    }
+  }
+
+  private Accumulator createAccumulator(
+      Group group, FeatureFunction function, long resolutionMillis) {
+    Input input = group.input;
+    boolean isLong = input.type() == FieldType.LONG;
+    if (function == FeatureFunction.SUM) {
+      return isLong ? new LongSum(input, stride) : new DoubleSum(input, stride);
+    }
+    if (function != FeatureFunction.STDDEV) {
+      return new Selection(input, stride, function, resolutionMillis);
+    }
+    if (!isLong) {
+      return new DoubleMoments(input, stride);
+    }
+    LongSum sum = (LongSum) addAccumulator(group, FeatureFunction.SUM, resolutionMillis);
+    return new LongSquareSum(input, stride, sum);
+  }
+
+  private static <T> T[] appendElement(T[] array, T element) {
+    T[] extended = Arrays.copyOf(array, array.length + 1);
+    extended[array.length] = element;
+    return extended;
+  }
+}

@@ -1,0 +1,152 @@
+package io.freshpipe.core.feature;
+
+import io.freshpipe.protocol.ByteReader;
+import io.freshpipe.protocol.ByteWriter;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Non-empty buckets in ascending order. Pages bound the cost of an insertion in the middle. */
+final class BucketList {
+  private static final int MAX_PAGE_BUCKET_COUNT = 256;
+
+  private final BucketLayout layout;
+  private final int stride;
+  // Never empty. A page is empty only if it is the only one.
+  private final List<BucketPage> pages = new ArrayList<>();
+  private BucketPage lastPage;
+  private int bucketCount;
+  private int openedBase;
+
+  BucketList(BucketLayout layout) {
+    this.layout = layout;
+    stride = layout.getStride();
+    lastPage = layout.createPage();
+    pages.add(lastPage);
+  }
+
+  void clear() {
+    if (pages.size() > 1) {
+      pages.subList(0, pages.size() - 1).clear();
+    }
+    lastPage.limit = 0;
+    bucketCount = 0;
+  }
+
+  /** Finds or inserts a bucket, and returns its page. {@link #getOpenedBase} gives its base. */
+  BucketPage openBucket(long bucket) {
+    int lastBase = lastPage.limit - stride;
+    if (lastBase >= 0 && lastPage.cells[lastBase] == bucket) {
+      openedBase = lastBase;
+      return lastPage;
+    }
+    if (lastBase < 0 || lastPage.cells[lastBase] < bucket) {
+      return insertBucket(pages.size() - 1, lastPage.limit, bucket);
+    }
+    int pageIndex = findPageIndex(bucket);
+    BucketPage page = pages.get(pageIndex);
+    openedBase = page.findBase(bucket);
+    if (openedBase < page.limit && page.cells[openedBase] == bucket) {
+      return page;
+    }
+    return insertBucket(pageIndex, openedBase, bucket);
+  }
+
+  int getOpenedBase() {
+    return openedBase;
+  }
+
+  void removeBefore(long firstBucket) {
+    if (bucketCount == 0 || pages.getFirst().cells[0] >= firstBucket) {
+      return;
+    }
+    List<BucketPage> expiredPages = pages.subList(0, findPageIndex(firstBucket));
+    for (BucketPage page : expiredPages) {
+      bucketCount -= page.limit / stride;
+    }
+    expiredPages.clear();
+    BucketPage firstPage = pages.getFirst();
+    int base = firstPage.findBase(firstBucket);
+    bucketCount -= base / stride;
+    firstPage.removeBefore(base);
+    if (firstPage.limit == 0 && pages.size() > 1) {
+      pages.removeFirst();
+    }
+  }
+
+  /** Merges the buckets from {@code firstBucket} to {@code endBucket - 1} into {@code total}. */
+  void mergeRange(long firstBucket, long endBucket, BucketPage total) {
+    for (int i = findPageIndex(firstBucket); i < pages.size(); i++) {
+      BucketPage page = pages.get(i);
+      for (int base = page.findBase(firstBucket); base < page.limit; base += stride) {
+        if (page.cells[base] >= endBucket) {
+          return;
+        }
+        layout.mergeBucket(total, page, base);
+      }
+    }
+  }
+
+  void writeTo(ByteWriter output) {
+    output.writeVarLong(bucketCount);
+    long previousBucket = 0;
+    for (BucketPage page : pages) {
+      for (int base = 0; base < page.limit; base += stride) {
+        output.writeVarLong(page.cells[base] - previousBucket);
+        previousBucket = page.cells[base];
+        layout.writeBucket(page, base, output);
+      }
+    }
+  }
+
+  void readFrom(ByteReader input) {
+    long bucket = 0;
+    for (int remaining = input.readVarInt(); remaining > 0; remaining--) {
+      bucket += input.readVarLong();
+      BucketPage page = openBucket(bucket);
+      layout.readBucket(page, openedBase, input);
+    }
+  }
+
+  int getBucketCount() {
+    return bucketCount;
+  }
+
+  /** Assumes that all pages but the last have the maximum capacity, as the first then has. */
+  long estimateHeapBytes() {
+    return (pages.size() - 1) * pages.getFirst().estimateHeapBytes() + lastPage.estimateHeapBytes();
+  }
+
+  private BucketPage insertBucket(int pageIndex, int base, long bucket) {
+    BucketPage page = pages.get(pageIndex);
+    openedBase = base;
+    if (page.limit == MAX_PAGE_BUCKET_COUNT * stride) {
+      boolean isAppend = page == lastPage && base == page.limit;
+      int splitBase = isAppend ? base : page.limit / 2;
+      BucketPage upper = page.splitAt(splitBase);
+      pages.add(pageIndex + 1, upper);
+      lastPage = pages.getLast();
+      if (base >= splitBase) {
+        page = upper;
+        openedBase = base - splitBase;
+      }
+    }
+    page.insertBucket(openedBase, bucket);
+    bucketCount++;
+    return page;
+  }
+
+  /** Returns the last page that starts at or before {@code bucket}, or else the first page. */
+  private int findPageIndex(long bucket) {
+    int low = 0;
+    int high = pages.size() - 1;
+    while (low < high) {
+      int middle = (low + high + 1) >>> 1;
+      if (pages.get(middle).cells[0] <= bucket) {
+        low = middle;
+      } else {
+        high = middle - 1;
+      }
+    }
+    return low;
+  }
+}

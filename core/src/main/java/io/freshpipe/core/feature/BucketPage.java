@@ -1,0 +1,88 @@
+package io.freshpipe.core.feature;
+
+import java.util.Arrays;
+
+/**
+ * Consecutive buckets of {@code stride} cells each, in ascending order. A bucket's {@code base} is
+ * the index of its first cell, which holds the bucket number. A new bucket's other cells are 0.
+ */
+final class BucketPage {
+  private static final int INITIAL_BUCKET_CAPACITY = 4;
+  private static final int ESTIMATED_STRING_BYTES = 16;
+
+  long[] cells;
+
+  /** Parallel to {@link #cells} if any cell stands for a string, and otherwise empty. */
+  byte[][] strings;
+
+  /** The number of cells in use. */
+  int limit;
+
+  private final int stride;
+
+  BucketPage(int stride, boolean hasStrings) {
+    this.stride = stride;
+    cells = new long[INITIAL_BUCKET_CAPACITY * stride];
+    strings = new byte[hasStrings ? cells.length : 0][];
+  }
+
+  /** Returns the base of the first bucket at or after {@code bucket}, or {@link #limit}. */
+  int findBase(long bucket) {
+    int low = 0;
+    int high = limit / stride;
+    while (low < high) {
+      int middle = (low + high) >>> 1;
+      if (cells[middle * stride] < bucket) {
+        low = middle + 1;
+      } else {
+        high = middle;
+      }
+    }
+    return low * stride;
+  }
+
+  void insertBucket(int base, long bucket) {
+    ensureCapacity(limit + stride);
+    if (base < limit) {
+      copyCells(this, base, base + stride, limit - base);
+    }
+    limit += stride;
+    cells[base] = bucket;
+    Arrays.fill(cells, base + 1, base + stride, 0);
+  }
+
+  void removeBefore(int base) {
+    limit -= base;
+    copyCells(this, base, 0, limit);
+  }
+
+  /** Moves the buckets from {@code base} on to a new page. */
+  BucketPage splitAt(int base) {
+    BucketPage upper = new BucketPage(stride, strings.length > 0);
+    upper.ensureCapacity(limit - base);
+    upper.limit = limit - base;
+    upper.copyCells(this, base, 0, upper.limit);
+    limit = base;
+    return upper;
+  }
+
+  long estimateHeapBytes() {
+    return (long) cells.length * Long.BYTES + (long) strings.length * ESTIMATED_STRING_BYTES;
+  }
+
+  private void ensureCapacity(int cellCount) {
+    if (cellCount > cells.length) {
+      cells = Arrays.copyOf(cells, Math.max(cellCount, 2 * cells.length));
+      if (strings.length > 0) {
+        strings = Arrays.copyOf(strings, cells.length);
+      }
+    }
+  }
+
+  private void copyCells(BucketPage source, int sourceBase, int targetBase, int cellCount) {
+    System.arraycopy(source.cells, sourceBase, cells, targetBase, cellCount);
+    if (strings.length > 0) {
+      System.arraycopy(source.strings, sourceBase, strings, targetBase, cellCount);
+    }
+  }
+}

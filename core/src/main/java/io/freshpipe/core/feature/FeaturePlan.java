@@ -1,0 +1,26 @@
+package io.freshpipe.core.feature;
+
+import io.freshpipe.protocol.catalog.FeatureFunction;
+import org.jspecify.annotations.Nullable;
+
+/** Where a feature's state is in a row, and how to evaluate it. */
+sealed interface FeaturePlan {
+  /**
+   * A function over a {@link BucketSeries}.
+   *
+   * @param totalIndex the position among the view's {@link TotalPlan}s
+   * @param accumulator null for {@code count}
+   */
+  record Bucketed(
+      FeatureFunction function, int totalIndex, int countColumn, @Nullable Accumulator accumulator)
+      implements FeaturePlan {}
+
+  /** A {@code last}, or with {@code isList} a {@code last_n}, over {@link RecentValues}. */
+  record Recent(int sectionIndex, boolean isList) implements FeaturePlan {}
+
+  /** A {@code count_distinct} over a {@link DistinctCounter}. */
+  record Distinct(int sectionIndex, Window window) implements FeaturePlan {}
+
+  /** The merge of a series' buckets in one window, which the window's features share. */
+  record TotalPlan(int sectionIndex, Window window, BucketLayout layout) {}
+}

@@ -1,0 +1,93 @@
+package io.freshpipe.core.feature;
+
+import io.freshpipe.core.expression.Value;
+import io.freshpipe.protocol.ByteReader;
+import io.freshpipe.protocol.ByteWriter;
+import io.freshpipe.protocol.catalog.FeatureFunction;
+import java.math.BigInteger;
+import java.nio.ByteBuffer;
+
+/** An exact sum of squares in three unsigned words, so that the variance has no cancellation. */
+final class LongSquareSum extends Accumulator {
+  private static final int WORD_COUNT = 3;
+
+  /** Precedes a sum in fixed width. Other sums are stored doubled, and so are even. */
+  private static final int WIDE_MARKER = 1;
+
+  private final LongSum sum;
+
+  LongSquareSum(Input input, int column, LongSum sum) {
+    super(input, column);
+    this.sum = sum;
+  }
+
+  @Override
+  int getCellCount() {
+    return WORD_COUNT;
+  }
+
+  @Override
+  void addUpdate(BucketPage page, int base, long previousCount, Update update) {
+    long value = update.getBits(input);
+    addWord(page.cells, base + column, 0, value * value);
+    addWord(page.cells, base + column, 1, Math.multiplyHigh(value, value));
+  }
+
+  @Override
+  void mergeBucket(BucketPage total, long totalCount, BucketPage page, int base, long count) {
+    for (int i = 0; i < WORD_COUNT; i++) {
+      addWord(total.cells, column, i, page.cells[base + column + i]);
+    }
+  }
+
+  @Override
+  void writeCells(BucketPage page, int base, ByteWriter output) {
+    long[] cells = page.cells;
+    int index = base + column;
+    if (cells[index] >= 0 && cells[index + 1] == 0 && cells[index + 2] == 0) {
+      output.writeVarLong(cells[index] << 1);
+      return;
+    }
+    output.writeVarLong(WIDE_MARKER);
+    for (int i = 0; i < WORD_COUNT; i++) {
+      output.writeLong(cells[index + i]);
+    }
+  }
+
+  @Override
+  void readCells(BucketPage page, int base, ByteReader source) {
+    long prefix = source.readVarLong();
+    if (prefix != WIDE_MARKER) {
+      page.cells[base + column] = prefix >>> 1;
+      return;
+    }
+    for (int i = 0; i < WORD_COUNT; i++) {
+      page.cells[base + column + i] = source.readLong();
+    }
+  }
+
+  @Override
+  void evaluateTotal(FeatureFunction function, BucketPage total, long count, Value result) {
+    if (count < 2) {
+      result.setNull();
+      return;
+    }
+    ByteBuffer magnitude = ByteBuffer.allocate(WORD_COUNT * Long.BYTES);
+    for (int i = WORD_COUNT - 1; i >= 0; i--) {
+      magnitude.putLong(total.cells[column + i]);
+    }
+    BigInteger numerator =
+        new BigInteger(1, magnitude.array())
+            .multiply(BigInteger.valueOf(count))
+            .subtract(sum.toBigInteger(total).pow(2));
+    result.setDouble(Math.sqrt(numerator.doubleValue() / count / (count - 1)));
+  }
+
+  private static void addWord(long[] cells, int index, int wordIndex, long word) {
+    long carry = word;
+    for (int i = wordIndex; i < WORD_COUNT && carry != 0; i++) {
+      cells[index + i] += carry;
+      carry = Long.compareUnsigned(cells[index + i], carry) < 0 ? 1 : 0;
+    }
+  }
+}

@@ -1,0 +1,87 @@
+package io.freshpipe.core.feature;
+
+import io.freshpipe.core.expression.Value;
+import io.freshpipe.protocol.ByteReader;
+import io.freshpipe.protocol.ByteWriter;
+import io.freshpipe.protocol.catalog.FeatureFunction;
+import java.math.BigInteger;
+
+/** An exact integer sum, as a signed low word and a signed multiple of 2^64. */
+final class LongSum extends Accumulator {
+  /** Precedes a sum in fixed width. Other sums are stored doubled, and so are even. */
+  private static final int WIDE_MARKER = 1;
+
+  LongSum(Input input, int column) {
+    super(input, column);
+  }
+
+  @Override
+  int getCellCount() {
+    return 2;
+  }
+
+  @Override
+  void addUpdate(BucketPage page, int base, long previousCount, Update update) {
+    addTerm(page.cells, base + column, update.getBits(input));
+  }
+
+  @Override
+  void mergeBucket(BucketPage total, long totalCount, BucketPage page, int base, long count) {
+    addTerm(total.cells, column, page.cells[base + column]);
+    total.cells[column + 1] += page.cells[base + column + 1];
+  }
+
+  @Override
+  void writeCells(BucketPage page, int base, ByteWriter output) {
+    long low = page.cells[base + column];
+    long high = page.cells[base + column + 1];
+    if (high == 0 && (low << 1) >> 1 == low) {
+      output.writeSignedVarLong(low << 1);
+    } else {
+      output.writeSignedVarLong(WIDE_MARKER);
+      output.writeLong(low);
+      output.writeLong(high);
+    }
+  }
+
+  @Override
+  void readCells(BucketPage page, int base, ByteReader source) {
+    long prefix = source.readSignedVarLong();
+    if (prefix == WIDE_MARKER) {
+      page.cells[base + column] = source.readLong();
+      page.cells[base + column + 1] = source.readLong();
+    } else {
+      page.cells[base + column] = prefix >> 1;
+    }
+  }
+
+  @Override
+  void evaluateTotal(FeatureFunction function, BucketPage total, long count, Value result) {
+    if (function == FeatureFunction.SUM) {
+      result.setLong(total.cells[column]);
+    } else if (count == 0) {
+      result.setNull();
+    } else {
+      result.setDouble((total.cells[column + 1] * 0x1p64 + total.cells[column]) / count);
+    }
+  }
+
+  boolean exceedsLongRange(BucketPage total) {
+    return total.cells[column + 1] != 0;
+  }
+
+  BigInteger toBigInteger(BucketPage total) {
+    return BigInteger.valueOf(total.cells[column + 1])
+        .shiftLeft(Long.SIZE)
+        .add(BigInteger.valueOf(total.cells[column]));
+  }
+
+  private static void addTerm(long[] cells, int index, long term) {
+    long low = cells[index];
+    long sum = low + term;
+    cells[index] = sum;
+    if (((low ^ sum) & (term ^ sum)) < 0) {
+      cells[index + 1] += Long.signum(term);
+    }
+  }
+}

@@ -1,0 +1,154 @@
+package io.freshpipe.core.feature;
+
+import io.freshpipe.core.expression.Value;
+import io.freshpipe.protocol.ByteReader;
+import io.freshpipe.protocol.ByteWriter;
+import io.freshpipe.protocol.catalog.FieldType;
+import java.util.Arrays;
+
+/**
+ * The {@code limit} values with the highest ranks, for {@code last} and {@code last_n}. A window
+ * has no upper edge, so these include the newest values of the window at any time.
+ */
+final class RecentValues implements RowSection {
+  private static final int STRING_OVERHEAD_BYTES = 24;
+
+  private final Input input;
+  private final Window window;
+  private final int limit;
+  private final boolean isString;
+  // The entries from start to end - 1 are in use, oldest first.
+  private long[] ranks = new long[2];
+  private long[] values = new long[2];
+  private byte[][] strings = new byte[2][];
+  private int start;
+  private int end;
+  private long minEventTime;
+
+  RecentValues(Input input, Window window, int limit) {
+    this.input = input;
+    this.window = window;
+    this.limit = limit;
+    isString = input.type() == FieldType.STRING;
+  }
+
+  @Override
+  public void clear() {
+    start = 0;
+    end = 0;
+  }
+
+  @Override
+  public void setEvictionTime(long evictionTime) {
+    minEventTime = window.computeMinEventTime(evictionTime);
+  }
+
+  @Override
+  public void addUpdate(Update update) {
+    if (!update.isPresent(input) || update.getEventTime() < minEventTime) {
+      return;
+    }
+    long rank = update.getRank();
+    if (end - start == limit) {
+      if (rank < ranks[start]) {
+        return;
+      }
+      start++;
+    }
+    int index = insertEntry(rank);
+    if (isString) {
+      strings[index] = update.copyString(input);
+    } else {
+      values[index] = update.getBits(input);
+    }
+  }
+
+  /** Returns the number of values in the window at {@code evaluatedAt}. */
+  int countValues(long evaluatedAt) {
+    return end - findFirstIndex(window.computeMinEventTime(evaluatedAt));
+  }
+
+  /** Loads a value into {@code result}. The newest has {@code position} 0. */
+  void loadValue(int position, Value result) {
+    int index = end - 1 - position;
+    if (isString) {
+      result.setString(strings[index], 0, strings[index].length);
+    } else {
+      result.setLong(values[index]);
+    }
+  }
+
+  @Override
+  public void removeExpired() {
+    start = findFirstIndex(minEventTime);
+  }
+
+  @Override
+  public void writeTo(ByteWriter output) {
+    output.writeVarLong(getEntryCount());
+    for (int i = start; i < end; i++) {
+      output.writeVarLong(ranks[i] - (i == start ? 0 : ranks[i - 1]));
+      if (isString) {
+        output.writeBytes(strings[i]);
+      } else {
+        ValueCodec.writeBits(input.type(), values[i], output);
+      }
+    }
+  }
+
+  @Override
+  public void readFrom(ByteReader source) {
+    long rank = 0;
+    for (int remaining = source.readVarInt(); remaining > 0; remaining--) {
+      rank += source.readVarLong();
+      int index = insertEntry(rank);
+      if (isString) {
+        strings[index] = source.readBytes();
+      } else {
+        values[index] = ValueCodec.readBits(input.type(), source);
+      }
+    }
+  }
+
+  @Override
+  public int getEntryCount() {
+    return end - start;
+  }
+
+  /** Takes the newest string's length for that of all strings. */
+  @Override
+  public long estimateHeapBytes() {
+    int stringBytes = isString && end > start ? STRING_OVERHEAD_BYTES + strings[end - 1].length : 0;
+    return (long) ranks.length * (2 * Long.BYTES + Integer.BYTES + stringBytes);
+  }
+
+  private int findFirstIndex(long firstEventTime) {
+    int index = start;
+    while (index < end && Update.extractEventTime(ranks[index]) < firstEventTime) {
+      index++;
+    }
+    return index;
+  }
+
+  /** Inserts an entry after all entries of the same or a lower rank, and returns its index. */
+  private int insertEntry(long rank) {
+    if (start == end) {
+      clear();
+    } else if (end == ranks.length) {
+      int newEnd = start + 2 * (end - start) + 2;
+      ranks = Arrays.copyOfRange(ranks, start, newEnd);
+      values = Arrays.copyOfRange(values, start, newEnd);
+      strings = Arrays.copyOfRange(strings, start, newEnd);
+      end -= start;
+      start = 0;
+    }
+    int index = end++;
+    for (; index > start && ranks[index - 1] > rank; index--) {
+      ranks[index] = ranks[index - 1];
+      values[index] = values[index - 1];
+      strings[index] = strings[index - 1];
+    }
+    ranks[index] = rank;
+    return index;
+  }
+}

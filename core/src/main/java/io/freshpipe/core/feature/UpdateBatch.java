@@ -1,0 +1,114 @@
+package io.freshpipe.core.feature;
+
+import io.freshpipe.protocol.ByteReader;
+import io.freshpipe.protocol.ByteWriter;
+import io.freshpipe.protocol.MalformedDataException;
+import java.util.Arrays;
+
+/** Row updates of one view version, in order. Consecutive updates of one key form a run. */
+public final class UpdateBatch {
+  private static final int FORMAT_VERSION = 1;
+
+  private final ByteWriter bytes = new ByteWriter();
+  // For each run, the position of its key and that of its first update, which follows the key.
+  private int[] positions = new int[8];
+  private int runCount;
+  private int updateCount;
+
+  public void clear() {
+    bytes.truncate(0);
+    runCount = 0;
+    updateCount = 0;
+  }
+
+  public boolean isEmpty() {
+    return updateCount == 0;
+  }
+
+  public int getUpdateCount() {
+    return updateCount;
+  }
+
+  /** Returns the size of the keys and updates. */
+  public int getByteCount() {
+    return bytes.getSize();
+  }
+
+  public void writeTo(ByteWriter output) {
+    output.writeByte(FORMAT_VERSION);
+    output.writeVarLong(updateCount);
+    output.writeVarLong(runCount);
+    for (int run = 0; run < runCount; run++) {
+      output.writeBytes(getArray(), getKeyStart(run), getKeyLength(run));
+      output.writeBytes(getArray(), getUpdatesStart(run), getUpdatesLength(run));
+    }
+  }
+
+  /** Replaces the content with what {@link #writeTo} wrote. */
+  public void readFrom(ByteReader input) {
+    clear();
+    int version = input.readByte();
+    if (version != FORMAT_VERSION) {
+      throw new MalformedDataException(
+          "update batch has format version " + version + ", expected " + FORMAT_VERSION);
+    }
+    updateCount = input.readVarInt();
+    for (int remaining = input.readVarInt(); remaining > 0; remaining--) {
+      int keyLength = input.readVarInt();
+      beginRun(input.getArray(), input.skipBytes(keyLength), keyLength);
+      int updatesLength = input.readVarInt();
+      bytes.writeRaw(input.getArray(), input.skipBytes(updatesLength), updatesLength);
+    }
+  }
+
+  /** Returns the writer to which the caller appends one {@link Update} of the key. */
+  ByteWriter beginUpdate(byte[] keyArray, int keyStart, int keyLength) {
+    int last = runCount - 1;
+    if (last < 0
+        || !Arrays.equals(
+            getArray(),
+            getKeyStart(last),
+            getUpdatesStart(last),
+            keyArray,
+            keyStart,
+            keyStart + keyLength)) {
+      beginRun(keyArray, keyStart, keyLength);
+    }
+    updateCount++;
+    return bytes;
+  }
+
+  int getRunCount() {
+    return runCount;
+  }
+
+  byte[] getArray() {
+    return bytes.getArray();
+  }
+
+  int getKeyStart(int run) {
+    return positions[2 * run];
+  }
+
+  int getKeyLength(int run) {
+    return getUpdatesStart(run) - getKeyStart(run);
+  }
+
+  int getUpdatesStart(int run) {
+    return positions[2 * run + 1];
+  }
+
+  int getUpdatesLength(int run) {
+    return (run + 1 < runCount ? getKeyStart(run + 1) : bytes.getSize()) - getUpdatesStart(run);
+  }
+
+  private void beginRun(byte[] keyArray, int keyStart, int keyLength) {
+    if (2 * runCount == positions.length) {
+      positions = Arrays.copyOf(positions, 2 * positions.length);
+    }
+    positions[2 * runCount] = bytes.getSize();
+    bytes.writeRaw(keyArray, keyStart, keyLength);
+    positions[2 * runCount + 1] = bytes.getSize();
+    runCount++;
+  }
+}

@@ -1,0 +1,113 @@
+package io.freshpipe.core.feature;
+
+import io.freshpipe.core.expression.CompiledExpression;
+import io.freshpipe.core.expression.ViewScopes;
+import io.freshpipe.protocol.catalog.Catalog;
+import io.freshpipe.protocol.catalog.FieldType;
+import io.freshpipe.protocol.catalog.ViewDefinition;
+import io.freshpipe.protocol.catalog.ViewDefinition.Feature;
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** A compiled view version. Thread-safe, and immutable apart from its pool of scratch space. */
+public final class ViewProgram {
+  /** A section of each row, which the updates of one stream feed. */
+  record SectionPlan(int streamIndex, Supplier<RowSection> factory) {}
+
+  final StreamPlan[] streams;
+  final List<SectionPlan> sections;
+  final List<FeaturePlan.TotalPlan> totals;
+  final List<FeaturePlan> features;
+  final List<FieldType> resultTypes;
+  final List<CompiledExpression> derived;
+  final int maxInputCount;
+  final int maxExpressionCount;
+
+  private final ViewDefinition definition;
+  // Holds as many workspaces as threads have used the program at once.
+  private final ArrayDeque<RowWorkspace> idleWorkspaces = new ArrayDeque<>();
+
+  private ViewProgram(ViewDefinition definition, ViewPlanner planner) {
+    this.definition = definition;
+    streams = planner.createStreamPlans();
+    sections = List.copyOf(planner.sections);
+    totals = List.copyOf(planner.totals);
+    features = List.copyOf(planner.features);
+    resultTypes = List.copyOf(planner.resultTypes);
+    derived = ViewScopes.compileDerived(definition, resultTypes);
+    maxInputCount = Arrays.stream(streams).mapToInt(stream -> stream.inputs.length).max().orElse(0);
+    maxExpressionCount =
+        Arrays.stream(streams).mapToInt(stream -> stream.expressions.length).max().orElse(0);
+  }
+
+  /** Compiles a validated definition against the streams of {@code catalog}. */
+  public static ViewProgram compile(ViewDefinition definition, Catalog catalog) {
+    return new ViewProgram(definition, new ViewPlanner(definition, catalog));
+  }
+
+  public ViewDefinition getDefinition() {
+    return definition;
+  }
+
+  /** Returns the ids of the streams that the view uses, ascending. */
+  public int[] getStreamIds() {
+    return Arrays.stream(streams).mapToInt(stream -> stream.streamId).sorted().toArray();
+  }
+
+  /** Returns the indexes of the stream's fields that the view reads, ascending. */
+  public int[] getFieldIndexes(int streamId) {
+    return Arrays.stream(streams)
+        .filter(stream -> stream.streamId == streamId)
+        .flatMap(stream -> Arrays.stream(stream.expressions))
+        .flatMapToInt(expression -> Arrays.stream(expression.getInputIndexes()))
+        .distinct()
+        .sorted()
+        .toArray();
+  }
+
+  /**
+   * Returns the lowest event time that can affect an answer at or after {@code evictionTime}:
+   * {@link Long#MIN_VALUE} with an unbounded {@code last}, and {@link Long#MAX_VALUE} for an unused
+   * stream.
+   */
+  public long computeMinEventTime(int streamId, long evictionTime) {
+    long minEventTime = Long.MAX_VALUE;
+    for (Feature feature : definition.features()) {
+      if (feature.streamId() == streamId) {
+        Window window = new Window(feature.windowMillis(), feature.resolutionMillis());
+        minEventTime = Math.min(minEventTime, window.computeMinEventTime(evictionTime));
+      }
+    }
+    return minEventTime;
+  }
+
+  public Projector createProjector() {
+    return new Projector(this);
+  }
+
+  @Nullable StreamPlan findStream(int streamId) {
+    for (StreamPlan stream : streams) {
+      if (stream.streamId == streamId) {
+        return stream;
+      }
+    }
+    return null;
+  }
+
+  RowWorkspace acquireWorkspace() {
+    RowWorkspace workspace;
+    synchronized (idleWorkspaces) {
+      workspace = idleWorkspaces.pollLast();
+    }
+    return workspace == null ? new RowWorkspace(this) : workspace;
+  }
+
+  void releaseWorkspace(RowWorkspace workspace) {
+    synchronized (idleWorkspaces) {
+      idleWorkspaces.addLast(workspace);
+    }
+  }
+}

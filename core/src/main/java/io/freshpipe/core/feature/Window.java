@@ -1,0 +1,25 @@
+package io.freshpipe.core.feature;
+
+import io.freshpipe.protocol.catalog.ViewDefinition;
+
+/** A feature's window and resolution. Bucket {@code b} starts at {@code b * resolutionMillis}. */
+record Window(long windowMillis, long resolutionMillis) {
+  /** Keeps window arithmetic from overflowing when the time is {@link Long#MIN_VALUE}. */
+  private static final long MIN_TIME = -(1L << 60);
+
+  long computeBucket(long eventTime) {
+    return Math.floorDiv(eventTime, resolutionMillis);
+  }
+
+  /** Returns the oldest bucket of a bounded window at {@code time}. */
+  long computeFirstBucket(long time) {
+    return computeBucket(Math.max(time, MIN_TIME) - windowMillis + 1);
+  }
+
+  /** Returns the lowest event time that is in the window at {@code time}. */
+  long computeMinEventTime(long time) {
+    return windowMillis == ViewDefinition.UNBOUNDED_WINDOW
+        ? Long.MIN_VALUE
+        : computeFirstBucket(time) * resolutionMillis;
+  }
+}
