@@ -1,5 +1,6 @@
 package io.freshpipe.cli;
 
+import io.freshpipe.cli.cluster.ClusterCommand;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.FileSystemException;
 import java.nio.file.NoSuchFileException;
@@ -18,6 +19,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
     scope = ScopeType.INHERIT,
     subcommands = {
       // One line for each command.
+      ClusterCommand.class,
     })
 public final class Main {
   // Not the standard help mixin: its --version would be inherited by commands that define their

@@ -1,0 +1,135 @@
+package io.freshpipe.cli.cluster;
+
+import io.freshpipe.cli.CommandException;
+import io.freshpipe.server.config.DataSizes;
+import io.freshpipe.server.config.NodeConfigFile;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
+/** The {@code cluster up} command. On an existing directory, an omitted option keeps its value. */
+@Command(
+    name = "up",
+    description = "Creates or restarts a cluster, and returns when every node is ready.",
+    sortOptions = false)
+@SuppressWarnings("NullAway.Init") // Fields are injected by picocli.
+final class ClusterUpCommand implements Callable<Integer> {
+  @Spec CommandSpec spec;
+
+  @Option(
+      names = "--data-dir",
+      paramLabel = "DIR",
+      defaultValue = ClusterCommand.DEFAULT_DIRECTORY,
+      description = ClusterCommand.DIRECTORY_DESCRIPTION)
+  Path directory;
+
+  @Option(names = "--nodes", paramLabel = "N", description = "The number of nodes. Default: 3.")
+  @Nullable Integer nodeCount;
+
+  @Option(
+      names = "--partitions",
+      paramLabel = "P",
+      description = "The number of partitions. Default: 20 for each node.")
+  @Nullable Integer partitionCount;
+
+  @Option(
+      names = "--base-port",
+      paramLabel = "PORT",
+      description =
+          "The first node's HTTP port; each further node starts 10 higher. Default: 7001.")
+  @Nullable Integer basePort;
+
+  @Option(
+      names = "--enable-fault-injection",
+      arity = "0..1",
+      fallbackValue = "true",
+      paramLabel = "true|false",
+      description = "Enables POST /v1/faults.")
+  @Nullable Boolean faultInjection;
+
+  @Option(
+      names = "--admission",
+      paramLabel = "POLICY",
+      description = "The replay admission policy. Default: slack.")
+  @Nullable String admissionPolicy;
+
+  @Option(
+      names = "--cpus",
+      paramLabel = "LIST",
+      description = "Pins the nodes to CPUs, such as 0-5.")
+  @Nullable String cpuList;
+
+  @Option(
+      names = "--memory-limit",
+      paramLabel = "SIZE",
+      description =
+          "Each node's memory for rows, such as 2GiB. Default: a share of half the machine.")
+  @Nullable String memoryLimit;
+
+  @Override
+  public Integer call() throws IOException {
+    LocalCluster cluster =
+        LocalCluster.containsCluster(directory) ? reopenCluster() : createCluster();
+    cluster.startAllNodes();
+    PrintWriter output = spec.commandLine().getOut();
+    List<LocalNode> nodes = cluster.getNodes();
+    nodes.forEach(node -> output.println(ClusterCommand.describeNode(node)));
+    output.println("The cluster is ready. Dashboard: " + nodes.getFirst().httpUrl());
+    return ExitCode.OK;
+  }
+
+  private LocalCluster createCluster() throws IOException {
+    int nodes = Objects.requireNonNullElse(nodeCount, ClusterOptions.MIN_NODE_COUNT);
+    ClusterOptions options =
+        ClusterOptions.createDefault(
+            nodes,
+            Objects.requireNonNullElse(partitionCount, nodes * ClusterOptions.PARTITIONS_PER_NODE),
+            Objects.requireNonNullElse(basePort, NodeConfigFile.DEFAULT_BASE_PORT));
+    return LocalCluster.createCluster(directory, applyRuntimeOptions(options));
+  }
+
+  private LocalCluster reopenCluster() throws IOException {
+    LocalCluster cluster = LocalCluster.openCluster(directory);
+    ClusterOptions stored = cluster.getOptions();
+    requireUnchanged("--nodes", nodeCount, stored.nodeCount());
+    requireUnchanged("--partitions", partitionCount, stored.partitionCount());
+    requireUnchanged("--base-port", basePort, stored.basePort());
+    ClusterOptions options = applyRuntimeOptions(stored);
+    if (!options.equals(stored)) {
+      cluster.updateOptions(options);
+      cluster.stopAllNodes();
+    }
+    return cluster;
+  }
+
+  /** Applies the options that may change between restarts. */
+  private ClusterOptions applyRuntimeOptions(ClusterOptions stored) {
+    return new ClusterOptions(
+        stored.nodeCount(),
+        stored.partitionCount(),
+        stored.basePort(),
+        Objects.requireNonNullElse(faultInjection, stored.faultInjection()),
+        admissionPolicy == null ? stored.admissionPolicy() : admissionPolicy,
+        cpuList == null ? stored.cpuList() : cpuList,
+        memoryLimit == null
+            ? stored.memoryLimitBytes()
+            : Long.valueOf(DataSizes.parseSize(memoryLimit)));
+  }
+
+  private void requireUnchanged(String option, @Nullable Integer requested, int stored) {
+    if (requested != null && requested != stored) {
+      throw new CommandException(
+          "%s %d conflicts with the cluster in %s, which has %s %d; omit the option, or use another --data-dir"
+              .formatted(option, requested, directory, option, stored));
+    }
+  }
+}

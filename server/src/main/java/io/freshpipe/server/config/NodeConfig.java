@@ -1,0 +1,28 @@
+package io.freshpipe.server.config;
+
+import java.nio.file.Path;
+import java.util.List;
+
+/**
+ * A node's validated configuration. docs/configuration.md describes each key.
+ *
+ * @param endpoint this node's id, advertised host and ports
+ * @param seeds the nodes through which a node with an empty disk joins
+ * @param foundingNodes the members of a new cluster, for {@code freshpipe format}
+ */
+public record NodeConfig(
+    NodeEndpoint endpoint,
+    String clusterId,
+    Path dataDirectory,
+    String listenHost,
+    List<NodeEndpoint> seeds,
+    List<NodeEndpoint> foundingNodes,
+    long memoryLimitBytes,
+    long diskReserveBytes,
+    boolean faultInjection,
+    String admissionPolicy) {
+
+  public int getNodeId() {
+    return endpoint.id();
+  }
+}

@@ -1,0 +1,154 @@
+package io.freshpipe.server.config;
+
+import com.sun.management.OperatingSystemMXBean;
+import java.io.IOException;
+import java.lang.management.ManagementFactory;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.regex.Pattern;
+import tools.jackson.core.JacksonException;
+import tools.jackson.core.StreamReadFeature;
+import tools.jackson.dataformat.yaml.YAMLMapper;
+
+/** Reads and validates a node's YAML configuration. */
+public final class NodeConfigFile {
+  public static final int DEFAULT_BASE_PORT = 7001;
+  public static final String LOOPBACK_HOST = "127.0.0.1";
+  public static final long MIN_MEMORY_LIMIT_BYTES = 64L << 20;
+
+  private static final String DEFAULT_ZONE = "default";
+  private static final long DEFAULT_DISK_RESERVE_BYTES = 512L << 20;
+  private static final int MAX_NODE_ID = 1_000_000;
+  private static final long MAX_FILE_BYTES = 1 << 20;
+  private static final Pattern CLUSTER_ID = Pattern.compile("[\\w.-]{1,64}");
+  private static final Pattern HOST =
+      Pattern.compile("[\\w.-]{1,253}|[0-9a-fA-F.]*(:[0-9a-fA-F.]*){2,7}");
+  private static final Set<String> WILDCARD_HOSTS = Set.of("0.0.0.0", "::");
+  private static final List<String> KEYS =
+      List.of(
+          "node_id",
+          "cluster_id",
+          "data_dir",
+          "listen_host",
+          "advertised_host",
+          "base_port",
+          "machine",
+          "zone",
+          "seeds",
+          "founding_nodes",
+          "memory_limit",
+          "disk_reserve",
+          "fault_injection",
+          "admission_policy");
+  private static final List<String> ENDPOINT_KEYS =
+      List.of("id", "host", "base_port", "machine", "zone");
+  private static final YAMLMapper YAML =
+      YAMLMapper.builder().enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION).build();
+
+  private NodeConfigFile() {}
+
+  /** Reads a file. A relative {@code data_dir} is resolved against the file's directory. */
+  public static NodeConfig readConfig(Path file) throws IOException {
+    if (Files.size(file) > MAX_FILE_BYTES || Files.isDirectory(file)) {
+      throw new ConfigException(
+          file + " must be a file of at most " + DataSizes.formatSize(MAX_FILE_BYTES));
+    }
+    try {
+      ConfigSection section = new ConfigSection(YAML.readTree(Files.readAllBytes(file)), "", KEYS);
+      return parseConfig(section, file.toAbsolutePath());
+    } catch (JacksonException exception) {
+      throw new ConfigException(file + ": invalid YAML: " + exception.getOriginalMessage().strip());
+    } catch (ConfigException exception) {
+      throw new ConfigException(file + ": " + exception.getMessage());
+    }
+  }
+
+  /** Returns the memory of the machine, or of the cgroup if that is smaller. */
+  public static long getMachineMemoryBytes() {
+    return ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
+  }
+
+  private static NodeConfig parseConfig(ConfigSection section, Path file) {
+    int nodeId = section.getInteger("node_id", 1, MAX_NODE_ID);
+    String clusterId = section.getString("cluster_id");
+    if (!CLUSTER_ID.matcher(clusterId).matches()) {
+      throw section.createValueError("cluster_id", "1 to 64 letters, digits, '.', '_' or '-'");
+    }
+    String listenHost =
+        section.hasKey("listen_host") ? parseHost(section, "listen_host") : LOOPBACK_HOST;
+    String advertisedHost =
+        section.hasKey("advertised_host") ? parseHost(section, "advertised_host") : listenHost;
+    if (WILDCARD_HOSTS.contains(advertisedHost)) {
+      throw new ConfigException(
+          "advertised_host must be set to a host that peers can reach, not " + advertisedHost);
+    }
+    NodeEndpoint endpoint = parseEndpoint(section, nodeId, advertisedHost);
+    List<NodeEndpoint> foundingNodes = parseEndpoints(section, "founding_nodes");
+    List<NodeEndpoint> seeds =
+        section.hasKey("seeds") ? parseEndpoints(section, "seeds") : foundingNodes;
+    if (seeds.isEmpty()) {
+      throw new ConfigException("seeds or founding_nodes must list at least one node");
+    }
+    for (NodeEndpoint founder : foundingNodes) {
+      if (founder.id() == nodeId && !founder.equals(endpoint)) {
+        throw new ConfigException(
+            "founding_nodes lists " + founder + ", but the top-level keys describe " + endpoint);
+      }
+    }
+    return new NodeConfig(
+        endpoint,
+        clusterId,
+        file.resolveSibling(section.getString("data_dir")).normalize(),
+        listenHost,
+        seeds,
+        foundingNodes,
+        section.getSize("memory_limit", MIN_MEMORY_LIMIT_BYTES, getMachineMemoryBytes() / 2),
+        section.getSize("disk_reserve", 0, DEFAULT_DISK_RESERVE_BYTES),
+        section.getFlag("fault_injection"),
+        section.getString("admission_policy", "slack"));
+  }
+
+  private static List<NodeEndpoint> parseEndpoints(ConfigSection parent, String key) {
+    List<NodeEndpoint> endpoints = new ArrayList<>();
+    for (ConfigSection section : parent.getSections(key, ENDPOINT_KEYS)) {
+      NodeEndpoint endpoint =
+          parseEndpoint(
+              section, section.getInteger("id", 1, MAX_NODE_ID), parseHost(section, "host"));
+      for (NodeEndpoint other : endpoints) {
+        if (other.id() == endpoint.id()) {
+          throw new ConfigException(key + " lists node " + other.id() + " twice");
+        }
+        if (other.host().equals(endpoint.host())
+            && Math.abs(other.basePort() - endpoint.basePort()) < NodeEndpoint.PORT_COUNT) {
+          throw new ConfigException(
+              "%s: the ports of nodes %d and %d overlap; each uses %d ports from its base_port"
+                  .formatted(key, other.id(), endpoint.id(), NodeEndpoint.PORT_COUNT));
+        }
+      }
+      endpoints.add(endpoint);
+    }
+    return List.copyOf(endpoints);
+  }
+
+  private static NodeEndpoint parseEndpoint(ConfigSection section, int nodeId, String host) {
+    return new NodeEndpoint(
+        nodeId,
+        host,
+        section.hasKey("base_port")
+            ? section.getInteger("base_port", 1, NodeEndpoint.MAX_BASE_PORT)
+            : DEFAULT_BASE_PORT,
+        section.getString("machine", host),
+        section.getString("zone", DEFAULT_ZONE));
+  }
+
+  private static String parseHost(ConfigSection section, String key) {
+    String host = section.getString(key);
+    if (!HOST.matcher(host).matches()) {
+      throw section.createValueError(key, "a host name or an IP address, without a port");
+    }
+    return host;
+  }
+}

@@ -1,0 +1,40 @@
+package io.freshpipe.server.config;
+
+import io.freshpipe.protocol.message.NodeAddress;
+
+/**
+ * Where a node runs and how others reach it. A node uses four consecutive ports.
+ *
+ * @param machine names the physical machine; a partition's replicas avoid sharing one
+ * @param zone names the failure zone
+ */
+public record NodeEndpoint(int id, String host, int basePort, String machine, String zone) {
+  public static final int PORT_COUNT = 4;
+  public static final int MAX_BASE_PORT = 65_536 - PORT_COUNT;
+
+  public int getHttpPort() {
+    return basePort;
+  }
+
+  public int getKafkaPort() {
+    return basePort + 1;
+  }
+
+  public int getClientPort() {
+    return basePort + 2;
+  }
+
+  public int getPeerPort() {
+    return basePort + 3;
+  }
+
+  public NodeAddress toAddress() {
+    String prefix = (host.contains(":") ? "[" + host + "]" : host) + ":";
+    return new NodeAddress(
+        id,
+        prefix + getPeerPort(),
+        prefix + getClientPort(),
+        "http://" + prefix + getHttpPort(),
+        prefix + getKafkaPort());
+  }
+}
