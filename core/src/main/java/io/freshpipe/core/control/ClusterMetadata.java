@@ -4,8 +4,10 @@ import io.freshpipe.protocol.catalog.Catalog;
 import io.freshpipe.protocol.message.NodeAddress;
 import io.freshpipe.protocol.message.RoutingTable;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -15,7 +17,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param nodes in ascending id order, including removed nodes
  * @param partitions indexed by partition
- * @param replayedEventCounts the final count of each {@code READY} view version, by view id
+ * @param replayedEventCounts the final count of each {@code READY} or {@code FAILED} view version,
+ *     by view id
  * @param recentCommands the newest admin commands, oldest first
  */
 public record ClusterMetadata(
@@ -91,6 +94,20 @@ public record ClusterMetadata(
       }
     }
     return null;
+  }
+
+  @Nullable CommandOutcome findOutcome(long commandId) {
+    return recentCommands.stream()
+        .filter(outcome -> outcome.commandId() == commandId)
+        .findFirst()
+        .orElse(null);
+  }
+
+  /** Returns the nodes that host a replica of any group. */
+  Set<Integer> findHostIds() {
+    Set<Integer> hostIds = new HashSet<>(metadataPlacement.hosts());
+    partitions.forEach(placement -> hostIds.addAll(placement.hosts()));
+    return hostIds;
   }
 
   /** Returns the addresses of all nodes that are not removed. */

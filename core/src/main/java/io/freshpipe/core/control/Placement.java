@@ -25,6 +25,11 @@ public record Placement(List<Integer> target, List<Integer> hosts, long epoch) {
     return hosts.size() > target.size();
   }
 
+  /** Returns the hosts that are not in {@code target}. */
+  public List<Integer> getLeavingHosts() {
+    return hosts.subList(target.size(), hosts.size());
+  }
+
   Placement withTarget(List<Integer> newTarget, long newEpoch) {
     Set<Integer> newHosts = new LinkedHashSet<>(newTarget);
     newHosts.addAll(hosts);

@@ -1,0 +1,189 @@
+package io.freshpipe.core.control;
+
+import io.freshpipe.core.control.AdminCommand.Apply;
+import io.freshpipe.core.control.AdminCommand.Cancel;
+import io.freshpipe.core.control.AdminCommand.Drain;
+import io.freshpipe.core.control.AdminCommand.Drop;
+import io.freshpipe.core.control.AdminCommand.Pause;
+import io.freshpipe.core.control.AdminCommand.Promote;
+import io.freshpipe.core.control.AdminCommand.Resume;
+import io.freshpipe.core.control.AdminCommand.ViewCommand;
+import io.freshpipe.core.control.AdminResult.Status;
+import io.freshpipe.core.control.AdminResult.ViewVersion;
+import io.freshpipe.core.pipeline.ApplyResult;
+import io.freshpipe.core.pipeline.PipelineCompiler;
+import io.freshpipe.core.pipeline.PipelineException;
+import io.freshpipe.protocol.catalog.Catalog;
+import io.freshpipe.protocol.catalog.ViewDefinition;
+import io.freshpipe.protocol.catalog.ViewEntry;
+import io.freshpipe.protocol.catalog.ViewState;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What an admin command does to given metadata. The functions here are pure.
+ *
+ * @param catalog the new catalog, or null if it is unchanged
+ * @param nodes the changed nodes
+ */
+record CommandEffect(AdminResult result, @Nullable Catalog catalog, List<NodeEntry> nodes) {
+  static CommandEffect evaluateCommand(AdminCommand command, ClusterMetadata metadata) {
+    return switch (command) {
+      case Apply apply -> applyPipeline(apply, metadata.catalog());
+      case ViewCommand viewCommand -> changeView(viewCommand, metadata.catalog());
+      case Drain drain -> drainNode(drain.nodeId(), metadata);
+    };
+  }
+
+  MetadataDelta toDelta(long commandId, long version) {
+    return new MetadataDelta(
+        version,
+        nodes,
+        Map.of(),
+        catalog,
+        Map.of(),
+        new CommandOutcome(commandId, version, result));
+  }
+
+  /** Returns a catalog in which {@code view} has another state. */
+  static Catalog changeViewState(
+      Catalog catalog, ViewEntry view, ViewState state, @Nullable String failure) {
+    List<ViewEntry> views = new ArrayList<>(catalog.views());
+    views.set(
+        views.indexOf(view),
+        new ViewEntry(view.definition(), state, view.active(), view.maxReplayRate(), failure));
+    return new Catalog(catalog.streams(), List.copyOf(views), catalog.nextViewId());
+  }
+
+  private static CommandEffect applyPipeline(Apply apply, Catalog catalog) {
+    ApplyResult applied;
+    try {
+      applied = PipelineCompiler.apply(catalog, apply.yaml(), apply.maxRate());
+    } catch (PipelineException e) {
+      return changeNothing(Status.BAD_REQUEST, String.valueOf(e.getMessage()));
+    }
+    List<ViewVersion> views = new ArrayList<>();
+    for (int viewId : applied.viewIds()) {
+      ViewDefinition view = Objects.requireNonNull(applied.catalog().findView(viewId)).definition();
+      views.add(new ViewVersion(view.name(), view.version()));
+    }
+    boolean isChanged = !applied.catalog().equals(catalog);
+    String message =
+        isChanged ? "the pipeline file is applied" : "the pipeline file changes nothing";
+    return new CommandEffect(
+        new AdminResult(Status.OK, message, applied.changes(), List.copyOf(views)),
+        isChanged ? applied.catalog() : null,
+        List.of());
+  }
+
+  private static CommandEffect changeView(ViewCommand command, Catalog catalog) {
+    String subject = "view " + command.view() + " version " + command.version();
+    ViewEntry view =
+        command.version() == Catalog.ACTIVE_VERSION
+            ? null
+            : catalog.findView(command.view(), command.version());
+    if (view == null) {
+      return changeNothing(Status.BAD_REQUEST, subject + " does not exist");
+    }
+    String conflict = findConflict(command, view);
+    if (conflict != null) {
+      return changeNothing(Status.CONFLICT, subject + " is " + conflict);
+    }
+    return switch (command) {
+      case Pause _ ->
+          changeCatalog(
+              subject + " is paused", changeViewState(catalog, view, ViewState.PAUSED, null));
+      case Resume _ ->
+          changeCatalog(
+              subject + " is replaying", changeViewState(catalog, view, ViewState.REPLAYING, null));
+      case Cancel _ -> changeCatalog(subject + " is cancelled", removeView(catalog, view));
+      case Promote _ -> changeCatalog(subject + " is active", activateView(catalog, view));
+      case Drop _ -> changeCatalog(subject + " is dropped", removeView(catalog, view));
+    };
+  }
+
+  /** Returns why the view's state forbids the command, or null. */
+  private static @Nullable String findConflict(ViewCommand command, ViewEntry view) {
+    ViewState state = view.state();
+    return switch (command) {
+      case Pause _, Resume _ ->
+          switch (state) {
+            case REPLAYING, PAUSED -> null;
+            case READY -> "READY; its replay has ended";
+            case FAILED -> "FAILED; cancel it and apply it again";
+          };
+      case Cancel _ -> state == ViewState.READY ? "READY; use drop to delete it" : null;
+      case Promote _ ->
+          state == ViewState.READY ? null : state + "; only a READY version can be promoted";
+      case Drop _ -> {
+        String remedy = state == ViewState.READY ? "promote another version first" : "use cancel";
+        yield view.active() ? "active; " + remedy : null;
+      }
+    };
+  }
+
+  /** Removes a version. If it was active, the newest remaining one takes over, READY ones first. */
+  private static Catalog removeView(Catalog catalog, ViewEntry removed) {
+    List<ViewEntry> views = catalog.views().stream().filter(view -> !view.equals(removed)).toList();
+    Catalog remaining = new Catalog(catalog.streams(), views, catalog.nextViewId());
+    return views.stream()
+        .filter(view -> removed.active() && haveSameName(view, removed))
+        .max(
+            Comparator.comparing((ViewEntry view) -> view.state() == ViewState.READY)
+                .thenComparing(view -> view.state() != ViewState.FAILED)
+                .thenComparingInt(view -> view.definition().version()))
+        .map(successor -> activateView(remaining, successor))
+        .orElse(remaining);
+  }
+
+  private static Catalog activateView(Catalog catalog, ViewEntry selected) {
+    List<ViewEntry> views = new ArrayList<>();
+    for (ViewEntry view : catalog.views()) {
+      boolean isActive = haveSameName(view, selected) ? view.equals(selected) : view.active();
+      views.add(
+          new ViewEntry(
+              view.definition(), view.state(), isActive, view.maxReplayRate(), view.failure()));
+    }
+    return new Catalog(catalog.streams(), List.copyOf(views), catalog.nextViewId());
+  }
+
+  private static boolean haveSameName(ViewEntry first, ViewEntry second) {
+    return first.definition().name().equals(second.definition().name());
+  }
+
+  private static CommandEffect drainNode(int nodeId, ClusterMetadata metadata) {
+    NodeEntry node = metadata.findNode(nodeId);
+    if (node == null) {
+      return changeNothing(Status.BAD_REQUEST, "node " + nodeId + " does not exist");
+    }
+    if (node.state() == NodeState.DRAINING || node.state() == NodeState.REMOVED) {
+      return changeNothing(Status.OK, "node " + nodeId + " is already " + node.state());
+    }
+    long remainingCount =
+        metadata.nodes().stream()
+            .filter(other -> other.id() != nodeId && other.state() == NodeState.UP)
+            .count();
+    if (remainingCount < Placement.REPLICA_COUNT) {
+      return changeNothing(
+          Status.CONFLICT,
+          "draining node %d would leave %d nodes UP; at least %d must remain"
+              .formatted(nodeId, remainingCount, Placement.REPLICA_COUNT));
+    }
+    return new CommandEffect(
+        AdminResult.of(Status.OK, "node " + nodeId + " is draining"),
+        null,
+        List.of(node.withState(NodeState.DRAINING)));
+  }
+
+  private static CommandEffect changeCatalog(String message, Catalog catalog) {
+    return new CommandEffect(AdminResult.of(Status.OK, message), catalog, List.of());
+  }
+
+  private static CommandEffect changeNothing(Status status, String message) {
+    return new CommandEffect(AdminResult.of(status, message), null, List.of());
+  }
+}

@@ -1,0 +1,132 @@
+package io.freshpipe.core.control;
+
+import io.freshpipe.core.control.AdminResult.Status;
+import io.freshpipe.core.control.ControlMessage.AdminReply;
+import io.freshpipe.core.control.ControlMessage.AdminRequest;
+import io.freshpipe.core.runtime.TaskExecutor;
+import io.freshpipe.core.runtime.WorkClass;
+import io.freshpipe.protocol.catalog.Catalog;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs admin commands on the metadata leader, one at a time. Every outcome is committed, an error
+ * too, so a deposed leader never answers from outdated metadata and no command runs twice.
+ */
+final class CommandQueue {
+  static final long COMMAND_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
+
+  private static final long PROPAGATION_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(7);
+  private static final int MAX_PENDING_COUNT = 32;
+
+  private final ControlChannel channel;
+  private final TaskExecutor executor;
+  private final NodeTracker tracker;
+  private final Map<Long, PendingCommand> commands = new LinkedHashMap<>();
+  private boolean isCompiling;
+
+  private static final class PendingCommand {
+    final int originId;
+    final AdminRequest request;
+    final long receivedNanos;
+    long committedNanos;
+    @Nullable Catalog compiledCatalog;
+    @Nullable CommandEffect compiledEffect;
+
+    PendingCommand(int originId, AdminRequest request, long receivedNanos) {
+      this.originId = originId;
+      this.request = request;
+      this.receivedNanos = receivedNanos;
+    }
+  }
+
+  CommandQueue(ControlChannel channel, TaskExecutor executor, NodeTracker tracker) {
+    this.channel = channel;
+    this.executor = executor;
+    this.tracker = tracker;
+  }
+
+  /** Queues a command. If the queue is full, it is dropped, and its origin sends it again. */
+  void addCommand(int originId, AdminRequest request, long nowNanos) {
+    if (commands.size() < MAX_PENDING_COUNT) {
+      commands.putIfAbsent(request.requestId(), new PendingCommand(originId, request, nowNanos));
+    }
+  }
+
+  /** Answers each committed command whose version every running node has. */
+  void sendReplies(ClusterMetadata metadata, long nowNanos) {
+    commands.values().removeIf(command -> finishCommand(command, metadata, nowNanos));
+  }
+
+  /** Returns the delta of the oldest command that is not committed, or null if none is ready. */
+  @Nullable MetadataDelta createDelta(ClusterMetadata metadata) {
+    for (PendingCommand command : commands.values()) {
+      long commandId = command.request.requestId();
+      if (metadata.findOutcome(commandId) == null) {
+        CommandEffect effect = evaluateCommand(command, metadata);
+        return effect == null ? null : effect.toDelta(commandId, metadata.version() + 1);
+      }
+    }
+    return null;
+  }
+
+  private boolean finishCommand(PendingCommand command, ClusterMetadata metadata, long nowNanos) {
+    CommandOutcome outcome = metadata.findOutcome(command.request.requestId());
+    if (outcome == null) {
+      List<CommandOutcome> recent = metadata.recentCommands();
+      if (recent.size() == MetadataDelta.MAX_RECENT_COMMAND_COUNT
+          && recent.getFirst().version() > command.request.baseVersion() + 1) {
+        String message = "too many commands are running at once; this one may have taken effect";
+        sendReply(command, AdminResult.of(Status.UNAVAILABLE, message));
+        return true;
+      }
+      return nowNanos - command.receivedNanos > COMMAND_TIMEOUT_NANOS;
+    }
+    if (command.committedNanos == 0) {
+      command.committedNanos = nowNanos;
+    }
+    boolean isFinished =
+        outcome.result().status() != Status.OK
+            || nowNanos - command.committedNanos > PROPAGATION_TIMEOUT_NANOS
+            || tracker.findNodesBelowVersion(metadata, outcome.version(), nowNanos).isEmpty();
+    if (isFinished) {
+      sendReply(command, outcome.result());
+    }
+    return isFinished;
+  }
+
+  private void sendReply(PendingCommand command, AdminResult result) {
+    channel.sendMessage(command.originId, new AdminReply(command.request.requestId(), result));
+  }
+
+  /** Evaluates a command. A pipeline file is compiled off the event loop; null means "not yet". */
+  private @Nullable CommandEffect evaluateCommand(
+      PendingCommand pending, ClusterMetadata metadata) {
+    AdminCommand command = pending.request.command();
+    if (!(command instanceof AdminCommand.Apply)) {
+      return CommandEffect.evaluateCommand(command, metadata);
+    }
+    if (metadata.catalog().equals(pending.compiledCatalog)) {
+      return pending.compiledEffect;
+    }
+    if (!isCompiling) {
+      isCompiling = true;
+      executor.<CommandEffect>submitTask(
+          WorkClass.RECOVERY,
+          ClusterMetadata.METADATA_GROUP,
+          () -> CommandEffect.evaluateCommand(command, metadata),
+          effect -> {
+            isCompiling = false;
+            pending.compiledCatalog = metadata.catalog();
+            pending.compiledEffect = effect;
+          },
+          failure -> {
+            throw new IllegalStateException("compiling a pipeline file failed", failure);
+          });
+    }
+    return null;
+  }
+}

@@ -1,0 +1,64 @@
+package io.freshpipe.core.control;
+
+import java.util.List;
+import java.util.Map;
+
+/** A message between two control planes. It travels in an {@link Envelope}. */
+sealed interface ControlMessage {
+  /** A message with its sender's cluster id and metadata version (0 if it has no metadata). */
+  record Envelope(String clusterId, long senderVersion, ControlMessage message) {}
+
+  /** A message that only the metadata leader handles. Any other node answers with a hint. */
+  sealed interface LeaderRequest extends ControlMessage {}
+
+  /** Asks for the leader, and asks the leader to register the sender or its new addresses. */
+  record Registration(NodeInfo node) implements LeaderRequest {}
+
+  /**
+   * A node's state.
+   *
+   * @param term the term of the latest heartbeat received before the report was collected
+   * @param round that heartbeat's round
+   */
+  record Report(long term, long round, NodeReport report) implements LeaderRequest {}
+
+  /** Tells the leader the envelope's metadata version. */
+  record VersionAck() implements LeaderRequest {}
+
+  /**
+   * An admin command.
+   *
+   * @param baseVersion the sender's metadata version when it first sent the command
+   */
+  record AdminRequest(long requestId, long baseVersion, AdminCommand command)
+      implements LeaderRequest {}
+
+  record StatusRequest(long requestId) implements LeaderRequest {}
+
+  /**
+   * Announces the leader. A node answers a new term or round with a report at once.
+   *
+   * @param replayedEventCounts by view id, so that a later leader never shows a lower count
+   */
+  record Heartbeat(long term, long round, Map<Integer, Long> replayedEventCounts)
+      implements ControlMessage {}
+
+  /** Names the node that the sender believes to lead, or {@link NodeAddress#NO_NODE}. */
+  record LeaderHint(int leaderId) implements ControlMessage {}
+
+  record AdminReply(long requestId, AdminResult result) implements ControlMessage {}
+
+  record StatusReply(long requestId, ClusterStatus status) implements ControlMessage {}
+
+  /** Asks any node for the metadata after the envelope's version. */
+  record Fetch() implements ControlMessage {}
+
+  /** Committed deltas with consecutive versions. */
+  record Deltas(List<MetadataDelta> deltas) implements ControlMessage {}
+
+  /** Committed metadata, for a node that is too far behind for deltas. */
+  record Snapshot(ClusterMetadata metadata) implements ControlMessage {}
+
+  /** Answers a message from a different cluster. */
+  record Refusal() implements ControlMessage {}
+}

@@ -1,0 +1,340 @@
+package io.freshpipe.core.control;
+
+import io.freshpipe.core.control.AdminResult.Status;
+import io.freshpipe.core.control.ControlMessage.AdminReply;
+import io.freshpipe.core.control.ControlMessage.AdminRequest;
+import io.freshpipe.core.control.ControlMessage.Deltas;
+import io.freshpipe.core.control.ControlMessage.Envelope;
+import io.freshpipe.core.control.ControlMessage.Fetch;
+import io.freshpipe.core.control.ControlMessage.Heartbeat;
+import io.freshpipe.core.control.ControlMessage.LeaderHint;
+import io.freshpipe.core.control.ControlMessage.LeaderRequest;
+import io.freshpipe.core.control.ControlMessage.Refusal;
+import io.freshpipe.core.control.ControlMessage.Registration;
+import io.freshpipe.core.control.ControlMessage.Snapshot;
+import io.freshpipe.core.control.ControlMessage.StatusReply;
+import io.freshpipe.core.control.ControlMessage.StatusRequest;
+import io.freshpipe.core.log.RaftGroup;
+import io.freshpipe.core.runtime.FileStore;
+import io.freshpipe.core.runtime.NodeRuntime;
+import io.freshpipe.core.runtime.TaskExecutor;
+import io.freshpipe.protocol.MalformedDataException;
+import io.freshpipe.protocol.message.NodeAddress;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A node's part of the control plane. It keeps the node's copy of the {@link ClusterMetadata}
+ * current, reports to the metadata leader, forwards admin commands, and acts as the leader while
+ * the node leads the metadata group. The event loop owns it, and runs all callbacks.
+ */
+public final class ControlPlane {
+  /** How long a node is silent before its replicas are replaced, unless configured otherwise. */
+  public static final Duration DEFAULT_REPLACEMENT_DELAY = Duration.ofSeconds(60);
+
+  private static final Logger LOG = LoggerFactory.getLogger(ControlPlane.class);
+  private static final long STATUS_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(1500);
+  private static final long FETCH_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+  private static final int MAX_PIPELINE_LENGTH = 1 << 20;
+
+  private final NodeInfo self;
+  private final String clusterId;
+  private final NodeRuntime runtime;
+  private final TaskExecutor executor;
+  private final ControlHost host;
+  private final long replacementDelayNanos;
+  private final MetadataCache cache;
+  private final MetadataStore store;
+  private final ControlChannel channel;
+  private final NodeReporter reporter;
+  private final RequestForwarder<AdminResult> adminRequests;
+  private final RequestForwarder<ClusterStatus> statusRequests;
+  private final ReplayProgress progress = new ReplayProgress();
+  private @Nullable Controller controller;
+  private @Nullable String clusterIdConflict;
+  private List<NodeEntry> addressedNodes = List.of();
+  private long publishedVersion;
+  private long fetchDeadlineNanos;
+  private boolean isSynchronized;
+
+  public ControlPlane(
+      NodeInfo self,
+      String clusterId,
+      List<Integer> seedIds,
+      NodeRuntime runtime,
+      TaskExecutor executor,
+      ControlHost host) {
+    this(self, clusterId, seedIds, runtime, executor, host, DEFAULT_REPLACEMENT_DELAY);
+  }
+
+  /**
+   * Loads the cached metadata, blocking. It does not call {@code host}.
+   *
+   * @throws IllegalArgumentException if the cached metadata belongs to a different cluster
+   */
+  public ControlPlane(
+      NodeInfo self,
+      String clusterId,
+      List<Integer> seedIds,
+      NodeRuntime runtime,
+      TaskExecutor executor,
+      ControlHost host,
+      Duration replacementDelay) {
+    this.self = self;
+    this.clusterId = clusterId;
+    this.runtime = runtime;
+    this.executor = executor;
+    this.host = host;
+    replacementDelayNanos = replacementDelay.toNanos();
+    cache = new MetadataCache(runtime.files(), executor);
+    ClusterMetadata cached = cache.loadMetadata();
+    if (cached != null && !cached.clusterId().equals(clusterId)) {
+      throw new IllegalArgumentException(
+          "the data directory belongs to cluster %s, but the configured cluster id is %s"
+              .formatted(cached.clusterId(), clusterId));
+    }
+    store = new MetadataStore(cached);
+    publishedVersion = store.getVersion();
+    channel =
+        new ControlChannel(
+            self.id(),
+            clusterId,
+            host,
+            runtime.eventLoop(),
+            store::getVersion,
+            envelope -> dispatchMessage(self.id(), envelope));
+    reporter = new NodeReporter(self, seedIds, channel, host);
+    adminRequests = new RequestForwarder<>(channel, CommandQueue.COMMAND_TIMEOUT_NANOS);
+    statusRequests = new RequestForwarder<>(channel, STATUS_TIMEOUT_NANOS);
+    if (cached != null) {
+      updateAddresses(cached);
+    }
+  }
+
+  /** Writes the metadata cache of a founding node, blocking. */
+  public static void writeInitialCache(FileStore files, ClusterMetadata metadata)
+      throws IOException {
+    MetadataCache.writeFile(files, metadata);
+  }
+
+  /** Returns the newest metadata that this node has, or null until it has any. */
+  public @Nullable ClusterMetadata getMetadata() {
+    return store.getMetadata();
+  }
+
+  /**
+   * Returns whether this node has, since it started, reached a version that a metadata leader
+   * announced. Until then its metadata may come from an outdated cache.
+   */
+  public boolean isSynchronized() {
+    return isSynchronized;
+  }
+
+  /** Applies committed metadata and runs the timers. Called every 10 ms. */
+  public void onTick() {
+    long nowNanos = runtime.clock().getMonotonicNanos();
+    RaftGroup group = host.getMetadataGroup();
+    if (group != null) {
+      store.applyLog(group);
+      publishMetadata();
+    }
+    updateController(nowNanos);
+    ClusterMetadata metadata = store.getMetadata();
+    if (metadata != null) {
+      cache.storeInBackground(metadata, nowNanos);
+    }
+    reporter.onTick(metadata, nowNanos);
+    adminRequests.onTick(reporter.getLeaderId(), nowNanos);
+    statusRequests.onTick(reporter.getLeaderId(), nowNanos);
+  }
+
+  /** Handles a control message. A malformed one is logged and dropped. */
+  public void onMessage(int fromNodeId, byte[] payload) {
+    Envelope envelope;
+    try {
+      envelope = ControlMessageCodec.decodeEnvelope(payload);
+    } catch (MalformedDataException e) {
+      LOG.warn("Dropped a malformed control message from node {}: {}", fromNodeId, e.getMessage());
+      return;
+    }
+    if (envelope.clusterId().equals(clusterId)) {
+      dispatchMessage(fromNodeId, envelope);
+      onPeerVersion(fromNodeId, envelope.senderVersion());
+    } else {
+      refuseMessage(fromNodeId, envelope);
+    }
+  }
+
+  /** Fetches the missing metadata from a peer whose version is newer. */
+  public void onPeerVersion(int peerId, long metadataVersion) {
+    if (metadataVersion > store.getVersion()) {
+      long nowNanos = runtime.clock().getMonotonicNanos();
+      if (nowNanos >= fetchDeadlineNanos) {
+        fetchDeadlineNanos = nowNanos + FETCH_TIMEOUT_NANOS;
+        channel.sendMessage(peerId, new Fetch());
+      }
+    }
+  }
+
+  /**
+   * Runs a command at most once. {@code callback} runs once: when every running node has the
+   * command's effect, or after 10 s.
+   */
+  public void handleAdmin(AdminCommand command, Consumer<AdminResult> callback) {
+    if (command instanceof AdminCommand.Apply apply
+        && apply.yaml().length() > MAX_PIPELINE_LENGTH) {
+      String message =
+          "the pipeline file has %d characters; the limit is %d"
+              .formatted(apply.yaml().length(), MAX_PIPELINE_LENGTH);
+      callback.accept(AdminResult.of(Status.BAD_REQUEST, message));
+      return;
+    }
+    long nowNanos = runtime.clock().getMonotonicNanos();
+    long commandId = runtime.random().nextLong();
+    adminRequests.addRequest(
+        commandId,
+        new AdminRequest(commandId, store.getVersion(), command),
+        callback,
+        () -> findLocalResult(commandId),
+        nowNanos);
+    adminRequests.onTick(reporter.getLeaderId(), nowNanos);
+  }
+
+  /** Gets the metadata leader's status, or after 1.5 s a local status with a warning. */
+  public void getClusterStatus(Consumer<ClusterStatus> callback) {
+    long nowNanos = runtime.clock().getMonotonicNanos();
+    long requestId = runtime.random().nextLong();
+    statusRequests.addRequest(
+        requestId, new StatusRequest(requestId), callback, this::buildLocalStatus, nowNanos);
+    statusRequests.onTick(reporter.getLeaderId(), nowNanos);
+  }
+
+  private void updateController(long nowNanos) {
+    RaftGroup group = host.getMetadataGroup();
+    if (group == null || !group.isLeader() || store.getMetadata() == null) {
+      controller = null;
+      return;
+    }
+    if (controller == null || controller.getTerm() != group.getTerm()) {
+      controller =
+          new Controller(
+              group.getTerm(), channel, store, progress, executor, replacementDelayNanos, nowNanos);
+    }
+    controller.onTick(group, nowNanos);
+  }
+
+  private void dispatchMessage(int senderId, Envelope envelope) {
+    long nowNanos = runtime.clock().getMonotonicNanos();
+    switch (envelope.message()) {
+      case LeaderRequest request ->
+          onLeaderRequest(senderId, envelope.senderVersion(), request, nowNanos);
+      case Heartbeat heartbeat -> {
+        isSynchronized |= store.getVersion() >= envelope.senderVersion();
+        heartbeat.replayedEventCounts().forEach(progress::raiseCount);
+        reporter.onHeartbeat(senderId, heartbeat, store.getMetadata(), nowNanos);
+      }
+      case LeaderHint hint -> reporter.onLeaderHint(senderId, hint);
+      case AdminReply reply -> adminRequests.completeRequest(reply.requestId(), reply.result());
+      case StatusReply reply ->
+          statusRequests.completeRequest(
+              reply.requestId(), StatusBuilder.raiseCounts(reply.status(), progress));
+      case Fetch _ -> {
+        ControlMessage update = store.createUpdate(envelope.senderVersion());
+        if (update != null) {
+          channel.sendMessage(senderId, update);
+        }
+      }
+      case Deltas deltas -> deltas.deltas().forEach(store::applyDelta);
+      case Snapshot snapshot -> store.installSnapshot(snapshot.metadata());
+      case Refusal _ -> {}
+    }
+    publishMetadata();
+  }
+
+  private void onLeaderRequest(
+      int senderId, long senderVersion, LeaderRequest request, long nowNanos) {
+    if (request instanceof Registration registration) {
+      if (registration.node().id() != senderId) {
+        LOG.warn("Node {} tried to register as node {}", senderId, registration.node().id());
+        return;
+      }
+      runtime.transport().updateAddresses(List.of(registration.node().address()));
+    }
+    if (controller != null) {
+      controller.onRequest(senderId, senderVersion, request, nowNanos);
+    } else {
+      RaftGroup group = host.getMetadataGroup();
+      channel.sendMessage(
+          senderId, new LeaderHint(group == null ? reporter.getLeaderId() : group.getLeaderId()));
+    }
+  }
+
+  private void refuseMessage(int senderId, Envelope envelope) {
+    String conflict =
+        "node %d has cluster id %s, but this node has %s"
+            .formatted(senderId, envelope.clusterId(), clusterId);
+    if (clusterIdConflict == null) {
+      LOG.error("Refusing control messages: {}", conflict);
+    }
+    clusterIdConflict = conflict;
+    if (!(envelope.message() instanceof Refusal)) {
+      channel.sendMessage(senderId, new Refusal());
+    }
+  }
+
+  private void publishMetadata() {
+    ClusterMetadata metadata = store.getMetadata();
+    if (metadata != null && metadata.version() > publishedVersion) {
+      publishedVersion = metadata.version();
+      fetchDeadlineNanos = 0;
+      updateAddresses(metadata);
+      progress.removeDroppedViews(metadata.catalog());
+      host.onMetadataChanged(metadata);
+    }
+  }
+
+  private void updateAddresses(ClusterMetadata metadata) {
+    if (!metadata.nodes().equals(addressedNodes)) {
+      addressedNodes = metadata.nodes();
+      runtime.transport().updateAddresses(metadata.getAddresses());
+    }
+  }
+
+  private AdminResult findLocalResult(long commandId) {
+    ClusterMetadata metadata = store.getMetadata();
+    CommandOutcome outcome = metadata == null ? null : metadata.findOutcome(commandId);
+    String effect =
+        outcome != null && outcome.result().status() == Status.OK
+            ? "the command is committed, but may not have reached every node"
+            : "the command may still take effect";
+    return AdminResult.of(Status.UNAVAILABLE, describeUnavailability() + "; " + effect);
+  }
+
+  private ClusterStatus buildLocalStatus() {
+    String warning = describeUnavailability() + "; this is what node " + self.id() + " knows";
+    ClusterMetadata metadata = store.getMetadata();
+    if (metadata == null) {
+      return new ClusterStatus(
+          clusterId, 0, NodeAddress.NO_NODE, warning, List.of(), List.of(), List.of());
+    }
+    Map<Integer, IndexedReport> reports =
+        Map.of(self.id(), new IndexedReport(host.collectReport()));
+    return StatusBuilder.buildStatus(metadata, reports, progress, NodeAddress.NO_NODE, warning);
+  }
+
+  private String describeUnavailability() {
+    ClusterMetadata metadata = store.getMetadata();
+    if (metadata != null) {
+      return "no leader of the metadata group (nodes %s) answered in time"
+          .formatted(metadata.metadataPlacement().hosts());
+    }
+    return clusterIdConflict == null ? "no seed node has answered" : clusterIdConflict;
+  }
+}

@@ -1,0 +1,178 @@
+package io.freshpipe.core.control;
+
+import io.freshpipe.core.control.ControlMessage.AdminRequest;
+import io.freshpipe.core.control.ControlMessage.Heartbeat;
+import io.freshpipe.core.control.ControlMessage.LeaderRequest;
+import io.freshpipe.core.control.ControlMessage.Registration;
+import io.freshpipe.core.control.ControlMessage.Report;
+import io.freshpipe.core.control.ControlMessage.StatusReply;
+import io.freshpipe.core.control.ControlMessage.StatusRequest;
+import io.freshpipe.core.control.ControlMessage.VersionAck;
+import io.freshpipe.core.log.RaftGroup;
+import io.freshpipe.core.runtime.TaskExecutor;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The metadata leader's role for one term. It turns reports and commands into deltas, proposes one
+ * at a time, and pushes the committed ones to the nodes.
+ */
+final class Controller {
+  private static final long PROPOSAL_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
+  private static final long SCAN_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+  private static final long SCAN_INTERVAL_PER_NODE_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
+  private static final long MEASUREMENT_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+  private static final long STALL_THRESHOLD_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+  private static final long FIRST_REPORT_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+  private static final long STATUS_REUSE_PER_PARTITION_NANOS = TimeUnit.MICROSECONDS.toNanos(25);
+  private static final long FIRST_ROUND = 1;
+
+  private final long term;
+  private final long startNanos;
+  private final ControlChannel channel;
+  private final MetadataStore store;
+  private final ReplayProgress progress;
+  private final NodeTracker tracker;
+  private final CommandQueue commands;
+  private final ReadinessTracker readiness;
+  private final TopologyManager topology;
+  private long round = FIRST_ROUND;
+  private long announcedRound;
+  private long announcementNanos;
+  private long pushedVersion;
+  private long proposedVersion;
+  private long proposalDeadlineNanos;
+  private long scanDeadlineNanos;
+  private long measurementDeadlineNanos;
+  private long lastTickNanos;
+  private @Nullable ClusterStatus status;
+  private long statusExpiryNanos;
+
+  Controller(
+      long term,
+      ControlChannel channel,
+      MetadataStore store,
+      ReplayProgress progress,
+      TaskExecutor executor,
+      long replacementDelayNanos,
+      long nowNanos) {
+    this.term = term;
+    this.channel = channel;
+    this.store = store;
+    this.progress = progress;
+    startNanos = nowNanos;
+    lastTickNanos = nowNanos;
+    pushedVersion = store.getVersion();
+    tracker = new NodeTracker(Objects.requireNonNull(store.getMetadata()), nowNanos);
+    commands = new CommandQueue(channel, executor, tracker);
+    readiness = new ReadinessTracker(tracker, progress, () -> ++round);
+    topology = new TopologyManager(tracker, executor, replacementDelayNanos);
+    progress.clearSamples();
+  }
+
+  long getTerm() {
+    return term;
+  }
+
+  void onRequest(int senderId, long senderVersion, LeaderRequest request, long nowNanos) {
+    ClusterMetadata metadata = Objects.requireNonNull(store.getMetadata());
+    tracker.recordMessage(senderId, senderVersion, nowNanos);
+    switch (request) {
+      case Registration registration -> {
+        topology.recordRegistration(registration.node());
+        channel.sendMessage(senderId, createHeartbeat());
+      }
+      case Report report -> {
+        tracker.recordReport(senderId, report.term() == term ? report.round() : 0, report.report());
+        topology.recordReport(report.report(), metadata);
+        channel.sendMessage(senderId, createHeartbeat());
+      }
+      case VersionAck _ -> {}
+      case AdminRequest admin -> commands.addCommand(senderId, admin, nowNanos);
+      case StatusRequest statusRequest -> {
+        // A new leader stays silent until it has the reports; the sender then asks again.
+        if (nowNanos - startNanos > FIRST_REPORT_TIMEOUT_NANOS
+            || tracker.findNodesBelowRound(metadata, FIRST_ROUND, nowNanos).isEmpty()) {
+          channel.sendMessage(
+              senderId, new StatusReply(statusRequest.requestId(), getStatus(metadata, nowNanos)));
+        }
+      }
+    }
+  }
+
+  void onTick(RaftGroup group, long nowNanos) {
+    ClusterMetadata metadata = Objects.requireNonNull(store.getMetadata());
+    if (nowNanos - lastTickNanos > STALL_THRESHOLD_NANOS) {
+      tracker.skipPeriod(nowNanos - lastTickNanos, nowNanos);
+    }
+    lastTickNanos = nowNanos;
+    ControlMessage update = store.createUpdate(pushedVersion);
+    if (update != null) {
+      pushedVersion = metadata.version();
+      channel.broadcastMessage(
+          tracker.findNodesBelowVersion(metadata, pushedVersion, nowNanos), update);
+    }
+    commands.sendReplies(metadata, nowNanos);
+    if (nowNanos >= measurementDeadlineNanos) {
+      measurementDeadlineNanos = nowNanos + MEASUREMENT_INTERVAL_NANOS;
+      tracker.removeExpiredReports(metadata, nowNanos);
+      progress.measureViews(metadata, tracker.getReports().values(), nowNanos);
+    }
+    boolean isProposalPending =
+        proposedVersion > metadata.version() && nowNanos < proposalDeadlineNanos;
+    MetadataDelta delta =
+        isProposalPending || !group.canPropose() ? null : createDelta(metadata, group, nowNanos);
+    if (delta != null) {
+      group.propose(MetadataCodec.encodeDelta(delta));
+      proposedVersion = delta.version();
+      proposalDeadlineNanos = nowNanos + PROPOSAL_TIMEOUT_NANOS;
+    }
+    announceRound(metadata, nowNanos);
+  }
+
+  private @Nullable MetadataDelta createDelta(
+      ClusterMetadata metadata, RaftGroup group, long nowNanos) {
+    MetadataDelta delta = readiness.createReadyDelta(metadata, nowNanos);
+    if (delta == null && nowNanos >= scanDeadlineNanos) {
+      // Every delta costs two messages for each node, so large clusters batch more changes.
+      scanDeadlineNanos =
+          nowNanos
+              + Math.max(
+                  SCAN_INTERVAL_NANOS, metadata.nodes().size() * SCAN_INTERVAL_PER_NODE_NANOS);
+      delta = readiness.createFailureDelta(metadata);
+      if (delta == null) {
+        delta = topology.createDelta(metadata, group, nowNanos);
+      }
+    }
+    return delta == null ? commands.createDelta(metadata) : delta;
+  }
+
+  /** Asks the nodes that have not answered the current round for a report. */
+  private void announceRound(ClusterMetadata metadata, long nowNanos) {
+    if (announcedRound < round || nowNanos - announcementNanos >= SCAN_INTERVAL_NANOS) {
+      announcedRound = round;
+      announcementNanos = nowNanos;
+      channel.broadcastMessage(
+          tracker.findNodesBelowRound(metadata, round, nowNanos), createHeartbeat());
+    }
+  }
+
+  private Heartbeat createHeartbeat() {
+    return new Heartbeat(term, round, progress.copyCounts());
+  }
+
+  /** Reuses a status for a time proportional to its cost, which bounds the time spent on them. */
+  private ClusterStatus getStatus(ClusterMetadata metadata, long nowNanos) {
+    if (status == null
+        || status.metadataVersion() != metadata.version()
+        || nowNanos >= statusExpiryNanos) {
+      status =
+          StatusBuilder.buildStatus(
+              metadata, tracker.getReports(), progress, channel.getNodeId(), null);
+      statusExpiryNanos =
+          nowNanos + metadata.getPartitionCount() * STATUS_REUSE_PER_PARTITION_NANOS;
+    }
+    return status;
+  }
+}

@@ -1,0 +1,48 @@
+package io.freshpipe.core.control;
+
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** A {@link NodeReport} with lookups by partition and view. */
+final class IndexedReport {
+  private final NodeReport report;
+  private final Map<Integer, NodeReport.Replica> replicas = new HashMap<>();
+  private final Map<Integer, NodeReport.View> views = new HashMap<>();
+  private final Set<Long> servedViewPartitions = new HashSet<>();
+
+  IndexedReport(NodeReport report) {
+    this.report = report;
+    report.replicas().forEach(replica -> replicas.put(replica.partition(), replica));
+    for (NodeReport.View view : report.views()) {
+      views.put(view.viewId(), view);
+      for (NodeReport.ViewPartition partition : view.partitions()) {
+        if (partition.serving()) {
+          servedViewPartitions.add(computeKey(view.viewId(), partition.partition()));
+        }
+      }
+    }
+  }
+
+  NodeReport getReport() {
+    return report;
+  }
+
+  NodeReport.@Nullable Replica findReplica(int partition) {
+    return replicas.get(partition);
+  }
+
+  NodeReport.@Nullable View findView(int viewId) {
+    return views.get(viewId);
+  }
+
+  boolean isViewServed(int viewId, int partition) {
+    return servedViewPartitions.contains(computeKey(viewId, partition));
+  }
+
+  private static long computeKey(int viewId, int partition) {
+    return (long) viewId * ClusterMetadata.MAX_PARTITION_COUNT + partition;
+  }
+}

@@ -1,0 +1,112 @@
+package io.freshpipe.core.control;
+
+import io.freshpipe.core.runtime.FileStore;
+import io.freshpipe.core.runtime.TaskExecutor;
+import io.freshpipe.core.runtime.WorkClass;
+import io.freshpipe.protocol.ByteReader;
+import io.freshpipe.protocol.ByteWriter;
+import io.freshpipe.protocol.MalformedDataException;
+import java.io.IOException;
+import java.util.concurrent.TimeUnit;
+import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The node's copy of the metadata on disk: a CRC-32C as an int64, then the length-prefixed encoded
+ * metadata. It is rewritten in the background, so it may be older than what the node has acted on.
+ */
+final class MetadataCache {
+  static final String FILE_NAME = "control/metadata";
+
+  private static final Logger LOG = LoggerFactory.getLogger(MetadataCache.class);
+  private static final String DIRECTORY = "control";
+  private static final int MAX_FILE_BYTES = 256 << 20;
+  private static final long RETRY_DELAY_NANOS = TimeUnit.SECONDS.toNanos(5);
+
+  private final FileStore files;
+  private final TaskExecutor executor;
+  private long storedVersion;
+  private boolean isWriting;
+  private long retryNanos;
+
+  MetadataCache(FileStore files, TaskExecutor executor) {
+    this.files = files;
+    this.executor = executor;
+  }
+
+  /** Reads the file, blocking. Returns null if it is absent or damaged. */
+  @Nullable ClusterMetadata loadMetadata() {
+    try {
+      if (files.listFiles(DIRECTORY).stream().noneMatch(file -> file.name().equals(FILE_NAME))) {
+        return null;
+      }
+      ClusterMetadata metadata = readFile();
+      storedVersion = metadata.version();
+      return metadata;
+    } catch (IOException | MalformedDataException e) {
+      LOG.warn("Cannot read {}; the metadata will come from peers: {}", FILE_NAME, e.toString());
+      return null;
+    }
+  }
+
+  /** Starts to write {@code metadata}, unless it is stored or a write is in progress. */
+  void storeInBackground(ClusterMetadata metadata, long nowNanos) {
+    if (isWriting || metadata.version() <= storedVersion || nowNanos < retryNanos) {
+      return;
+    }
+    isWriting = true;
+    executor.<Long>submitTask(
+        WorkClass.RECOVERY,
+        ClusterMetadata.METADATA_GROUP,
+        () -> {
+          writeFile(files, metadata);
+          return metadata.version();
+        },
+        version -> {
+          isWriting = false;
+          storedVersion = version;
+        },
+        failure -> {
+          isWriting = false;
+          retryNanos = nowNanos + RETRY_DELAY_NANOS;
+          LOG.warn("Cannot write {}; retrying: {}", FILE_NAME, failure.toString());
+        });
+  }
+
+  static void writeFile(FileStore files, ClusterMetadata metadata) throws IOException {
+    byte[] encoded = MetadataCodec.encodeMetadata(metadata);
+    ByteWriter output = new ByteWriter();
+    output.writeLong(computeChecksum(encoded));
+    output.writeBytes(encoded);
+    try (FileStore.Writer writer = files.createFile(FILE_NAME)) {
+      writer.write(output.getArray(), 0, output.getSize());
+      writer.publish();
+    }
+  }
+
+  private ClusterMetadata readFile() throws IOException {
+    try (FileStore.Reader reader = files.openFile(FILE_NAME)) {
+      if (reader.getSizeBytes() > MAX_FILE_BYTES) {
+        throw new MalformedDataException(
+            "size " + reader.getSizeBytes() + " exceeds " + MAX_FILE_BYTES + " bytes");
+      }
+      byte[] contents = new byte[(int) reader.getSizeBytes()];
+      reader.readFully(0, contents, 0, contents.length);
+      ByteReader input = new ByteReader(contents);
+      long expectedChecksum = input.readLong();
+      byte[] encoded = input.readBytes();
+      if (computeChecksum(encoded) != expectedChecksum) {
+        throw new MalformedDataException("checksum mismatch");
+      }
+      return MetadataCodec.decodeMetadata(encoded);
+    }
+  }
+
+  private static long computeChecksum(byte[] bytes) {
+    CRC32C checksum = new CRC32C();
+    checksum.update(bytes);
+    return checksum.getValue();
+  }
+}

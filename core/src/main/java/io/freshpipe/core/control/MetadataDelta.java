@@ -1,0 +1,72 @@
+package io.freshpipe.core.control;
+
+import io.freshpipe.protocol.catalog.Catalog;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The difference between metadata {@code version - 1} and {@code version}. It is the payload of the
+ * metadata group's log entries. Only the first committed delta for a version takes effect, so a
+ * proposal that was computed from outdated metadata is void.
+ *
+ * @param nodes added and changed nodes
+ * @param placements changed placements, by group id
+ * @param catalog the new catalog, or null if it is unchanged
+ */
+record MetadataDelta(
+    long version,
+    List<NodeEntry> nodes,
+    Map<Integer, Placement> placements,
+    @Nullable Catalog catalog,
+    Map<Integer, Long> replayedEventCounts,
+    @Nullable CommandOutcome outcome) {
+  static final int MAX_RECENT_COMMAND_COUNT = 64;
+
+  ClusterMetadata applyTo(ClusterMetadata base) {
+    if (version != base.version() + 1) {
+      throw new IllegalArgumentException(
+          "delta version " + version + " does not follow metadata version " + base.version());
+    }
+    Catalog newCatalog = catalog == null ? base.catalog() : catalog;
+    Map<Integer, Long> newCounts = new TreeMap<>(base.replayedEventCounts());
+    newCounts.putAll(replayedEventCounts);
+    newCounts.keySet().removeIf(viewId -> newCatalog.findView(viewId) == null);
+    List<CommandOutcome> newCommands = new ArrayList<>(base.recentCommands());
+    if (outcome != null) {
+      newCommands.add(outcome);
+      if (newCommands.size() > MAX_RECENT_COMMAND_COUNT) {
+        newCommands.removeFirst();
+      }
+    }
+    return new ClusterMetadata(
+        version,
+        base.clusterId(),
+        nodes.isEmpty() ? base.nodes() : mergeNodes(base),
+        placements.getOrDefault(ClusterMetadata.METADATA_GROUP, base.metadataPlacement()),
+        placements.isEmpty() ? base.partitions() : mergePartitions(base),
+        newCatalog,
+        newCounts,
+        newCommands);
+  }
+
+  private List<NodeEntry> mergeNodes(ClusterMetadata base) {
+    Map<Integer, NodeEntry> nodesById = new TreeMap<>();
+    base.nodes().forEach(node -> nodesById.put(node.id(), node));
+    nodes.forEach(node -> nodesById.put(node.id(), node));
+    return List.copyOf(nodesById.values());
+  }
+
+  private List<Placement> mergePartitions(ClusterMetadata base) {
+    List<Placement> partitions = new ArrayList<>(base.partitions());
+    placements.forEach(
+        (groupId, placement) -> {
+          if (groupId != ClusterMetadata.METADATA_GROUP) {
+            partitions.set(groupId, placement);
+          }
+        });
+    return partitions;
+  }
+}

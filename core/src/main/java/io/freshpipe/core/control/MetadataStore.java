@@ -1,0 +1,95 @@
+package io.freshpipe.core.control;
+
+import io.freshpipe.core.control.ControlMessage.Deltas;
+import io.freshpipe.core.control.ControlMessage.Snapshot;
+import io.freshpipe.core.log.LogBase;
+import io.freshpipe.core.log.LogEntry;
+import io.freshpipe.core.log.RaftGroup;
+import java.util.ArrayDeque;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The newest committed metadata that this node knows, with the deltas that led to it. Updates come
+ * from the metadata group's log and from peers, in any order and any number of times.
+ */
+final class MetadataStore {
+  private static final int MAX_RETAINED_DELTA_COUNT = 64;
+  private static final int COMPACTION_ENTRY_COUNT = 128;
+
+  private final ArrayDeque<MetadataDelta> recentDeltas = new ArrayDeque<>();
+  private @Nullable ClusterMetadata metadata;
+  private @Nullable RaftGroup appliedGroup;
+  private long appliedIndex;
+
+  MetadataStore(@Nullable ClusterMetadata metadata) {
+    this.metadata = metadata;
+  }
+
+  @Nullable ClusterMetadata getMetadata() {
+    return metadata;
+  }
+
+  /** Returns the metadata's version, or 0 if there is none. */
+  long getVersion() {
+    return metadata == null ? 0 : metadata.version();
+  }
+
+  /** Applies a committed delta if it has the next version. */
+  void applyDelta(MetadataDelta delta) {
+    if (metadata != null && delta.version() == metadata.version() + 1) {
+      metadata = delta.applyTo(metadata);
+      recentDeltas.addLast(delta);
+      if (recentDeltas.size() > MAX_RETAINED_DELTA_COUNT) {
+        recentDeltas.removeFirst();
+      }
+    }
+  }
+
+  /** Installs committed metadata if it is newer. */
+  void installSnapshot(ClusterMetadata snapshot) {
+    if (snapshot.version() > getVersion()) {
+      metadata = snapshot;
+      recentDeltas.clear();
+    }
+  }
+
+  /** Returns what a node at {@code peerVersion} lacks, or null if it lacks nothing. */
+  @Nullable ControlMessage createUpdate(long peerVersion) {
+    if (metadata == null || peerVersion >= metadata.version()) {
+      return null;
+    }
+    return metadata.version() - peerVersion > recentDeltas.size()
+        ? new Snapshot(metadata)
+        : new Deltas(recentDeltas.stream().filter(delta -> delta.version() > peerVersion).toList());
+  }
+
+  /** Applies the group's newly committed entries, and compacts its log. */
+  @SuppressWarnings("ReferenceEquality") // A replica that is hosted again is a new instance.
+  void applyLog(RaftGroup group) {
+    if (group != appliedGroup) {
+      appliedGroup = group;
+      appliedIndex = 0;
+    }
+    LogBase base = group.getBase();
+    if (appliedIndex < base.index()) {
+      if (base.state().length > 0) {
+        installSnapshot(MetadataCodec.decodeMetadata(base.state()));
+      }
+      appliedIndex = base.index();
+    }
+    if (metadata == null) {
+      // A founding base is empty, so version 1 must come from a peer.
+      return;
+    }
+    while (appliedIndex < group.getCommitIndex()) {
+      LogEntry entry = group.getEntry(++appliedIndex);
+      if (entry.kind() == LogEntry.Kind.DATA) {
+        applyDelta(MetadataCodec.decodeDelta(entry.payload()));
+      }
+    }
+    if (appliedIndex - base.index() >= COMPACTION_ENTRY_COUNT) {
+      // The state may be newer than appliedIndex; the deltas that it includes are then skipped.
+      group.compact(appliedIndex, MetadataCodec.encodeMetadata(metadata));
+    }
+  }
+}

@@ -1,0 +1,190 @@
+package io.freshpipe.core.control;
+
+import com.dynatrace.hash4j.hashing.Hashing;
+import io.freshpipe.core.control.ControlMessage.Heartbeat;
+import io.freshpipe.core.control.ControlMessage.LeaderHint;
+import io.freshpipe.core.control.ControlMessage.Registration;
+import io.freshpipe.core.control.ControlMessage.Report;
+import io.freshpipe.core.control.ControlMessage.VersionAck;
+import io.freshpipe.protocol.catalog.Catalog;
+import io.freshpipe.protocol.catalog.ViewEntry;
+import io.freshpipe.protocol.catalog.ViewState;
+import io.freshpipe.protocol.message.NodeAddress;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** Finds the metadata leader, keeps this node registered with it, and sends it reports. */
+final class NodeReporter {
+  private static final long MIN_REPORT_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+  private static final long REPORT_INTERVAL_PER_NODE_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
+  private static final long REPLAY_POLL_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(30);
+  private static final long IDLE_POLL_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+  private static final long MIN_REGISTRATION_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+  private static final int MISSED_HEARTBEAT_LIMIT = 3;
+
+  private final NodeInfo self;
+  private final List<Integer> seedIds;
+  private final ControlChannel channel;
+  private final ControlHost host;
+  private int leaderId = NodeAddress.NO_NODE;
+  private int hintedLeaderId = NodeAddress.NO_NODE;
+  private long term;
+  private long round;
+  private long leaderDeadlineNanos;
+  private long registrationDeadlineNanos;
+  private long registrationIntervalNanos = MIN_REGISTRATION_INTERVAL_NANOS;
+  private int nextSeedIndex;
+  private long reportDeadlineNanos;
+  private long pollDeadlineNanos;
+  private long reportedDigest;
+  private long reportedVersion;
+
+  NodeReporter(NodeInfo self, List<Integer> seedIds, ControlChannel channel, ControlHost host) {
+    this.self = self;
+    this.seedIds = seedIds.stream().filter(seedId -> seedId != self.id()).toList();
+    this.channel = channel;
+    this.host = host;
+  }
+
+  /** Returns an interval that keeps the leader at 1,000 periodic reports a second or fewer. */
+  static long computeReportIntervalNanos(@Nullable ClusterMetadata metadata) {
+    int nodeCount = metadata == null ? 0 : metadata.nodes().size();
+    return Math.max(MIN_REPORT_INTERVAL_NANOS, nodeCount * REPORT_INTERVAL_PER_NODE_NANOS);
+  }
+
+  /** Returns the node whose heartbeats are arriving, or {@link NodeAddress#NO_NODE}. */
+  int getLeaderId() {
+    return leaderId;
+  }
+
+  void onHeartbeat(
+      int senderId, Heartbeat heartbeat, @Nullable ClusterMetadata metadata, long nowNanos) {
+    boolean hasLeader = leaderId != NodeAddress.NO_NODE;
+    if (hasLeader && heartbeat.term() < term) {
+      return;
+    }
+    boolean isReportRequested = !hasLeader || heartbeat.term() > term || heartbeat.round() > round;
+    leaderId = senderId;
+    term = heartbeat.term();
+    round = heartbeat.round();
+    leaderDeadlineNanos = nowNanos + MISSED_HEARTBEAT_LIMIT * computeReportIntervalNanos(metadata);
+    registrationIntervalNanos = MIN_REGISTRATION_INTERVAL_NANOS;
+    if (isReportRequested) {
+      reportDeadlineNanos = 0;
+      pollDeadlineNanos = 0;
+      onTick(metadata, nowNanos);
+    }
+  }
+
+  void onLeaderHint(int senderId, LeaderHint hint) {
+    if (senderId == leaderId) {
+      leaderId = NodeAddress.NO_NODE;
+    }
+    // A hint is followed at the next registration, so that stale hints cannot form a message loop.
+    hintedLeaderId = hint.leaderId() == NodeAddress.NO_NODE ? hintedLeaderId : hint.leaderId();
+  }
+
+  void onTick(@Nullable ClusterMetadata metadata, long nowNanos) {
+    if (nowNanos > leaderDeadlineNanos) {
+      leaderId = NodeAddress.NO_NODE;
+    }
+    if (nowNanos >= registrationDeadlineNanos) {
+      sendRegistrationIfNeeded(metadata, nowNanos);
+    }
+    if (leaderId == NodeAddress.NO_NODE || metadata == null) {
+      return;
+    }
+    if (nowNanos >= pollDeadlineNanos) {
+      sendReportIfNeeded(metadata, nowNanos);
+    }
+    if (reportedVersion != metadata.version()) {
+      reportedVersion = metadata.version();
+      channel.sendMessage(leaderId, new VersionAck());
+    }
+  }
+
+  private void sendRegistrationIfNeeded(@Nullable ClusterMetadata metadata, long nowNanos) {
+    NodeEntry entry = metadata == null ? null : metadata.findNode(self.id());
+    Set<Integer> recipientIds = new TreeSet<>();
+    if (leaderId == NodeAddress.NO_NODE) {
+      if (metadata != null) {
+        recipientIds.addAll(metadata.metadataPlacement().hosts());
+      }
+      if (!seedIds.isEmpty()) {
+        nextSeedIndex = (nextSeedIndex + 1) % seedIds.size();
+        recipientIds.add(seedIds.get(nextSeedIndex));
+      }
+      if (metadata != null && metadata.findNode(hintedLeaderId) != null) {
+        recipientIds.add(hintedLeaderId);
+      }
+    } else if (entry == null || !entry.info().equals(self)) {
+      recipientIds.add(leaderId);
+    }
+    channel.broadcastMessage(recipientIds, new Registration(self));
+    registrationDeadlineNanos = nowNanos + registrationIntervalNanos;
+    registrationIntervalNanos =
+        Math.min(2 * registrationIntervalNanos, computeReportIntervalNanos(metadata));
+  }
+
+  private void sendReportIfNeeded(ClusterMetadata metadata, long nowNanos) {
+    NodeReport report = removeReadyViews(host.collectReport(), metadata.catalog());
+    pollDeadlineNanos =
+        nowNanos
+            + (report.views().isEmpty() ? IDLE_POLL_INTERVAL_NANOS : REPLAY_POLL_INTERVAL_NANOS);
+    long digest = computeDigest(report);
+    if (nowNanos >= reportDeadlineNanos || digest != reportedDigest) {
+      reportedDigest = digest;
+      reportedVersion = metadata.version();
+      reportDeadlineNanos = nowNanos + computeReportIntervalNanos(metadata);
+      channel.sendMessage(leaderId, new Report(term, round, report));
+    }
+  }
+
+  /** Removes the views whose progress the leader no longer needs. */
+  private static NodeReport removeReadyViews(NodeReport report, Catalog catalog) {
+    List<NodeReport.View> views = new ArrayList<>();
+    for (NodeReport.View view : report.views()) {
+      ViewEntry entry = catalog.findView(view.viewId());
+      if (entry != null && entry.state() != ViewState.READY) {
+        views.add(view);
+      }
+    }
+    return new NodeReport(
+        report.replicas(),
+        views,
+        report.usedMemoryBytes(),
+        report.memoryLimitBytes(),
+        report.freeDiskBytes());
+  }
+
+  /** Hashes the facts whose change is reported without waiting for the interval. */
+  private static long computeDigest(NodeReport report) {
+    var stream = Hashing.komihash5_0().hashStream();
+    BitSet servingPartitions = new BitSet();
+    for (NodeReport.Replica replica : report.replicas()) {
+      stream.putInt(replica.partition()).putBoolean(replica.isLeader());
+      stream.putLong(replica.isLeader() ? replica.settledEpoch() : 0).putBoolean(replica.serving());
+      if (replica.serving() && replica.partition() >= 0) {
+        servingPartitions.set(replica.partition());
+      }
+    }
+    for (NodeReport.View view : report.views()) {
+      BitSet unfinishedPartitions = (BitSet) servingPartitions.clone();
+      boolean isFinishedEverywhere = true;
+      for (NodeReport.ViewPartition partition : view.partitions()) {
+        isFinishedEverywhere &= partition.serving();
+        if (partition.serving()) {
+          unfinishedPartitions.clear(partition.partition());
+        }
+      }
+      stream.putInt(view.viewId()).putBoolean(view.failure() != null);
+      stream.putBoolean(unfinishedPartitions.isEmpty()).putBoolean(isFinishedEverywhere);
+    }
+    return stream.getAsLong();
+  }
+}

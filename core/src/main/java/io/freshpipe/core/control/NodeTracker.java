@@ -1,0 +1,98 @@
+package io.freshpipe.core.control;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+
+/** The metadata leader's knowledge of the nodes. It lasts for one term and is not replicated. */
+final class NodeTracker {
+  private static final int MISSED_REPORT_LIMIT = 6;
+
+  private final Map<Integer, Contact> contacts = new HashMap<>();
+  // Sorted by node id. Holds the latest report of each node that is running.
+  private final Map<Integer, IndexedReport> reports = new TreeMap<>();
+  private long startNanos;
+  private long silenceTimeoutNanos;
+
+  private static final class Contact {
+    long receivedNanos;
+    long metadataVersion;
+    long reportRound;
+  }
+
+  NodeTracker(ClusterMetadata metadata, long nowNanos) {
+    startNanos = nowNanos;
+    removeExpiredReports(metadata, nowNanos);
+  }
+
+  void recordMessage(int nodeId, long metadataVersion, long nowNanos) {
+    Contact contact = getContact(nodeId);
+    contact.receivedNanos = nowNanos;
+    contact.metadataVersion = metadataVersion;
+  }
+
+  /** Stores a report that was collected after the heartbeat of {@code round}. */
+  void recordReport(int nodeId, long round, NodeReport report) {
+    getContact(nodeId).reportRound = round;
+    reports.put(nodeId, new IndexedReport(report));
+  }
+
+  /** Excludes from every node's silence a period in which this leader could not listen. */
+  void skipPeriod(long durationNanos, long nowNanos) {
+    startNanos += durationNanos;
+    for (Contact contact : contacts.values()) {
+      contact.receivedNanos = Math.min(nowNanos, contact.receivedNanos + durationNanos);
+    }
+  }
+
+  void removeExpiredReports(ClusterMetadata metadata, long nowNanos) {
+    silenceTimeoutNanos = MISSED_REPORT_LIMIT * NodeReporter.computeReportIntervalNanos(metadata);
+    reports.keySet().removeIf(nodeId -> getSilenceNanos(nodeId, nowNanos) > silenceTimeoutNanos);
+  }
+
+  Map<Integer, IndexedReport> getReports() {
+    return reports;
+  }
+
+  /** Returns the time since the node's last message, or since the term began. */
+  long getSilenceNanos(int nodeId, long nowNanos) {
+    Contact contact = contacts.get(nodeId);
+    return nowNanos - (contact == null ? startNanos : contact.receivedNanos);
+  }
+
+  /** Returns whether a node must be assumed to run. A new leader starts from the stored state. */
+  boolean isRunning(NodeEntry node, long nowNanos) {
+    return node.state() != NodeState.REMOVED
+        && (node.state() != NodeState.DOWN || contacts.containsKey(node.id()))
+        && getSilenceNanos(node.id(), nowNanos) <= silenceTimeoutNanos;
+  }
+
+  /** Returns the running nodes that have not confirmed {@code version}. */
+  List<Integer> findNodesBelowVersion(ClusterMetadata metadata, long version, long nowNanos) {
+    return findRunningNodes(metadata, contact -> contact.metadataVersion < version, nowNanos);
+  }
+
+  /** Returns the running nodes that have not answered {@code round} with a report. */
+  List<Integer> findNodesBelowRound(ClusterMetadata metadata, long round, long nowNanos) {
+    return findRunningNodes(metadata, contact -> contact.reportRound < round, nowNanos);
+  }
+
+  private List<Integer> findRunningNodes(
+      ClusterMetadata metadata, Predicate<Contact> isBehind, long nowNanos) {
+    List<Integer> nodeIds = new ArrayList<>();
+    for (NodeEntry node : metadata.nodes()) {
+      Contact contact = contacts.get(node.id());
+      if ((contact == null || isBehind.test(contact)) && isRunning(node, nowNanos)) {
+        nodeIds.add(node.id());
+      }
+    }
+    return nodeIds;
+  }
+
+  private Contact getContact(int nodeId) {
+    return contacts.computeIfAbsent(nodeId, _ -> new Contact());
+  }
+}

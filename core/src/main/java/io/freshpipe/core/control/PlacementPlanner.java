@@ -1,0 +1,290 @@
+package io.freshpipe.core.control;
+
+import io.freshpipe.core.control.PlacementModel.Group;
+import io.freshpipe.core.control.PlacementModel.Node;
+import io.freshpipe.core.runtime.SlicedTask;
+import java.util.ArrayDeque;
+import java.util.Comparator;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Chooses the next placement changes, as new targets by group id. In order of priority, it replaces
+ * the replicas of dead and draining nodes, separates replicas that share a machine or zone,
+ * balances replicas, and balances preferred leaders. Each slice makes at most one search.
+ *
+ * <p>A move that makes two nodes replication peers has a cost, which is higher beyond {@link
+ * #MAX_PEER_COUNT}. That keeps partitions in few copysets. See journal/control-plane.md.
+ */
+final class PlacementPlanner implements SlicedTask<Map<Integer, List<Integer>>> {
+  static final int MAX_PEER_COUNT = 8;
+
+  // All four are fractions of the mean replica count of a node.
+  private static final double BALANCE_TOLERANCE = 0.1;
+  private static final double NEW_PEER_COST = 0.05;
+  private static final double EXCESS_PEER_COST = 0.3;
+  private static final double MAX_LOAD_FOR_SEPARATION = 2;
+
+  private final Input input;
+  private final int maxMovesPerNode;
+  private @Nullable Search search;
+
+  /**
+   * What a plan depends on.
+   *
+   * @param silentIds the nodes that are not running
+   * @param expiredIds those of them that have been silent for longer than the replacement delay
+   */
+  record Input(
+      List<NodeEntry> nodes,
+      Placement metadataPlacement,
+      List<Placement> partitions,
+      Set<Integer> silentIds,
+      Set<Integer> expiredIds) {
+    /** Returns whether a plan for {@code other} is valid here; only finished moves may differ. */
+    boolean hasSameTargetsAndNodes(Input other) {
+      return nodes.equals(other.nodes)
+          && silentIds.equals(other.silentIds)
+          && metadataPlacement.epoch() == other.metadataPlacement.epoch()
+          && IntStream.range(0, partitions.size())
+              .allMatch(i -> partitions.get(i).epoch() == other.partitions.get(i).epoch());
+    }
+  }
+
+  PlacementPlanner(Input input, int maxMovesPerNode) {
+    this.input = input;
+    this.maxMovesPerNode = maxMovesPerNode;
+  }
+
+  /** Runs the whole plan on the calling thread. */
+  Map<Integer, List<Integer>> planTargets() {
+    Map<Integer, List<Integer>> targets = runSlice();
+    while (targets == null) {
+      targets = runSlice();
+    }
+    return targets;
+  }
+
+  @Override
+  public @Nullable Map<Integer, List<Integer>> runSlice() {
+    if (search == null) {
+      search = new Search(new PlacementModel(input), maxMovesPerNode);
+      return null;
+    }
+    return search.runStep() ? null : search.model.getChangedTargets();
+  }
+
+  /** Giving {@code slot} of {@code group} to {@code receiver}. A lower cost is better. */
+  private record Move(Group group, int slot, Node receiver, int conflictCount, double cost) {
+    boolean isBetterThan(@Nullable Move other) {
+      return other == null
+          || conflictCount < other.conflictCount
+          || (conflictCount == other.conflictCount && cost < other.cost);
+    }
+  }
+
+  private static final class Search {
+    private final PlacementModel model;
+    private final int maxMovesPerNode;
+    private final double meanLoad;
+    private final int minConflicts;
+    private final ArrayDeque<Group> damagedGroups = new ArrayDeque<>();
+    private final ArrayDeque<Group> conflictingGroups = new ArrayDeque<>();
+    private final Set<Node> balanceCandidates;
+    private boolean isRepairPending;
+
+    Search(PlacementModel model, int maxMovesPerNode) {
+      this.model = model;
+      this.maxMovesPerNode = maxMovesPerNode;
+      balanceCandidates = new LinkedHashSet<>(model.eligibleNodes);
+      minConflicts = model.computeMinConflicts();
+      int replicaCount =
+          model.nodes.stream()
+              .filter(node -> node.isEligible || node.isEvicted)
+              .mapToInt(Node::getLoad)
+              .sum();
+      meanLoad = (double) replicaCount / Math.max(1, model.eligibleNodes.size());
+      classifyGroup(model.metadataGroup);
+      model.partitions.forEach(this::classifyGroup);
+    }
+
+    /** Makes one search, and returns false when the plan is complete. */
+    boolean runStep() {
+      if (!damagedGroups.isEmpty()) {
+        repairGroup(damagedGroups.removeFirst());
+        return true;
+      }
+      if (isRepairPending) {
+        return false;
+      }
+      if (!conflictingGroups.isEmpty()) {
+        separateReplicas(conflictingGroups.removeFirst());
+        return true;
+      }
+      Node outlier = findOutlier();
+      if (outlier != null) {
+        if (!startMove(findBalancingMove(outlier))) {
+          balanceCandidates.remove(outlier);
+        }
+        return true;
+      }
+      balanceLeaders();
+      return false;
+    }
+
+    private void classifyGroup(Group group) {
+      if (group.target.stream().anyMatch(node -> node.isEvicted)) {
+        damagedGroups.add(group);
+      } else if (group.isStable() && PlacementModel.countGroupConflicts(group) > minConflicts) {
+        conflictingGroups.add(group);
+      }
+    }
+
+    private void repairGroup(Group group) {
+      int slot = -1;
+      for (int i = 0; i < Placement.REPLICA_COUNT; i++) {
+        Node node = group.target.get(i);
+        boolean isDue = node.isEvicted && (!node.isRunning || !group.isMoving());
+        if (isDue && (slot < 0 || !node.isRunning)) {
+          slot = i;
+        }
+      }
+      // Without a quorum the group cannot change its membership.
+      if (slot < 0 || group.hosts.stream().filter(node -> node.isRunning).count() < 2) {
+        return;
+      }
+      Move move = findReceiver(group, slot);
+      isRepairPending |= move != null;
+      startMove(move);
+    }
+
+    private void separateReplicas(Group group) {
+      Move best = null;
+      for (int slot = 0; slot < Placement.REPLICA_COUNT; slot++) {
+        Move move = findReceiver(group, slot);
+        if (move != null && move.conflictCount() < 0 && move.isBetterThan(best)) {
+          best = move;
+        }
+      }
+      startMove(best);
+    }
+
+    /** Finds the best node for a slot. An overloaded node is the last choice. */
+    private @Nullable Move findReceiver(Group group, int slot) {
+      Move best = null;
+      for (Node receiver : model.eligibleNodes) {
+        if (group.target.contains(receiver)) {
+          continue;
+        }
+        Move move = evaluateMove(group, slot, receiver);
+        if (receiver.getLoad() >= MAX_LOAD_FOR_SEPARATION * meanLoad) {
+          move = new Move(group, slot, receiver, Integer.MAX_VALUE, move.cost());
+        }
+        best = move.isBetterThan(best) ? move : best;
+      }
+      return best;
+    }
+
+    /** Returns the node furthest outside the tolerance, or null. */
+    private @Nullable Node findOutlier() {
+      double minLoad = Math.floor(meanLoad * (1 - BALANCE_TOLERANCE) + 1e-9);
+      double maxLoad = Math.ceil(meanLoad * (1 + BALANCE_TOLERANCE) - 1e-9);
+      return balanceCandidates.stream()
+          .filter(node -> node.getLoad() < minLoad || node.getLoad() > maxLoad)
+          .max(Comparator.comparingDouble(node -> Math.abs(node.getLoad() - meanLoad)))
+          .orElse(null);
+    }
+
+    private @Nullable Move findBalancingMove(Node outlier) {
+      Move best = null;
+      if (outlier.getLoad() > meanLoad) {
+        for (Group group : outlier.partitions) {
+          for (Node receiver : model.eligibleNodes) {
+            best = selectBalancingMove(best, group, group.target.indexOf(outlier), receiver);
+          }
+        }
+      } else {
+        for (Group group : model.partitions) {
+          for (int slot = 0; slot < Placement.REPLICA_COUNT; slot++) {
+            best = selectBalancingMove(best, group, slot, outlier);
+          }
+        }
+      }
+      return best;
+    }
+
+    /** Returns the given move if it improves the balance more than {@code best} does. */
+    private @Nullable Move selectBalancingMove(
+        @Nullable Move best, Group group, int slot, Node receiver) {
+      if (group.target.get(slot).getLoad() - receiver.getLoad() < 2
+          || !group.isStable()
+          || group.target.contains(receiver)) {
+        return best;
+      }
+      Move move = evaluateMove(group, slot, receiver);
+      boolean isUseful = move.conflictCount() <= 0 && move.cost() < -1;
+      return isUseful && move.isBetterThan(best) ? move : best;
+    }
+
+    /** Returns a move with its change in conflicts and its cost in replicas. */
+    private Move evaluateMove(Group group, int slot, Node receiver) {
+      Node donor = group.target.get(slot);
+      double cost = receiver.getLoad() - donor.getLoad();
+      int peerCount = receiver.peers.size();
+      for (int offset = 1; offset < Placement.REPLICA_COUNT; offset++) {
+        Node peer = group.getOther(slot, offset);
+        if (!peer.isEvicted && !receiver.peers.containsKey(peer.id)) {
+          peerCount++;
+          boolean isExcess = peerCount > MAX_PEER_COUNT || peer.peers.size() >= MAX_PEER_COUNT;
+          cost += meanLoad * (isExcess ? EXCESS_PEER_COST : NEW_PEER_COST);
+        }
+      }
+      if (group.hosts.contains(receiver)) {
+        // It already holds the data.
+        cost -= meanLoad;
+      }
+      int conflictCount = group.countConflicts(slot, receiver) - group.countConflicts(slot, donor);
+      return new Move(group, slot, receiver, conflictCount, cost);
+    }
+
+    /** Starts a move unless it is null or one of its nodes is at its limit; returns whether so. */
+    private boolean startMove(@Nullable Move move) {
+      if (move == null) {
+        return false;
+      }
+      Group group = move.group();
+      boolean isAtLimit =
+          move.receiver().moveCount >= maxMovesPerNode
+              || group.hosts.stream()
+                  .anyMatch(node -> node.isRunning && node.moveCount >= maxMovesPerNode);
+      if (!isAtLimit) {
+        model.moveReplica(group, move.slot(), move.receiver());
+        if (group.id != ClusterMetadata.METADATA_GROUP) {
+          balanceLeader(group);
+        }
+      }
+      return !isAtLimit;
+    }
+
+    /** Balances the leaders of partitions whose nodes have no move in progress. */
+    private void balanceLeaders() {
+      for (Group group : model.partitions) {
+        if (group.isStable() && group.target.stream().allMatch(node -> node.moveCount == 0)) {
+          balanceLeader(group);
+        }
+      }
+    }
+
+    private void balanceLeader(Group group) {
+      int slot = group.target.get(1).leaderCount <= group.target.get(2).leaderCount ? 1 : 2;
+      Node candidate = group.target.get(slot);
+      if (candidate.isEligible && group.target.get(0).leaderCount - candidate.leaderCount >= 2) {
+        model.moveLeader(group, slot);
+      }
+    }
+  }
+}

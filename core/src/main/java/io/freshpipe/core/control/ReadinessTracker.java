@@ -1,0 +1,125 @@
+package io.freshpipe.core.control;
+
+import io.freshpipe.protocol.catalog.Catalog;
+import io.freshpipe.protocol.catalog.ViewEntry;
+import io.freshpipe.protocol.catalog.ViewState;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides when a view version becomes {@code READY} or {@code FAILED}.
+ *
+ * <p>A stored report may predate a restart of its node. So when the stored reports show a version
+ * as served everywhere, the leader starts a new round, and decides from the reports that answer it.
+ */
+final class ReadinessTracker {
+  private static final int MIN_SERVING_REPLICA_COUNT = 2;
+
+  private final NodeTracker tracker;
+  private final ReplayProgress progress;
+  private final LongSupplier roundStarter;
+  private final Map<Integer, Check> checks = new TreeMap<>();
+
+  private static final class Check {
+    // A scan starts where the last one stopped, so an unfinished replay costs one lookup a tick.
+    int unfinishedPartition;
+    // The round that must confirm the version, or 0.
+    long confirmationRound;
+  }
+
+  ReadinessTracker(NodeTracker tracker, ReplayProgress progress, LongSupplier roundStarter) {
+    this.tracker = tracker;
+    this.progress = progress;
+    this.roundStarter = roundStarter;
+  }
+
+  /** Returns a delta that makes the finished versions {@code READY}, or null if there is none. */
+  @Nullable MetadataDelta createReadyDelta(ClusterMetadata metadata, long nowNanos) {
+    Catalog catalog = metadata.catalog();
+    Map<Integer, Long> eventCounts = new TreeMap<>();
+    for (ViewEntry view : metadata.catalog().views()) {
+      int viewId = view.definition().id();
+      if (view.state() != ViewState.REPLAYING) {
+        checks.remove(viewId);
+      } else if (isConfirmed(viewId, metadata, nowNanos)) {
+        progress.measureViews(metadata, tracker.getReports().values(), nowNanos);
+        eventCounts.put(viewId, progress.raiseCount(viewId, 0));
+        catalog = CommandEffect.changeViewState(catalog, view, ViewState.READY, null);
+      }
+    }
+    checks.keySet().removeIf(viewId -> metadata.catalog().findView(viewId) == null);
+    return eventCounts.isEmpty() ? null : createDelta(metadata, catalog, eventCounts);
+  }
+
+  /** Returns a delta that fails an unfinished version that a node cannot build, or null. */
+  @Nullable MetadataDelta createFailureDelta(ClusterMetadata metadata) {
+    for (Map.Entry<Integer, IndexedReport> entry : tracker.getReports().entrySet()) {
+      for (NodeReport.View report : entry.getValue().getReport().views()) {
+        ViewEntry view =
+            report.failure() == null ? null : metadata.catalog().findView(report.viewId());
+        if (view != null && ReplayProgress.isUnfinished(view)) {
+          String failure = "node " + entry.getKey() + ": " + report.failure();
+          Catalog catalog =
+              CommandEffect.changeViewState(metadata.catalog(), view, ViewState.FAILED, failure);
+          int viewId = report.viewId();
+          return createDelta(metadata, catalog, Map.of(viewId, progress.raiseCount(viewId, 0)));
+        }
+      }
+    }
+    return null;
+  }
+
+  private static MetadataDelta createDelta(
+      ClusterMetadata metadata, Catalog catalog, Map<Integer, Long> eventCounts) {
+    return new MetadataDelta(
+        metadata.version() + 1, List.of(), Map.of(), catalog, eventCounts, null);
+  }
+
+  private boolean isConfirmed(int viewId, ClusterMetadata metadata, long nowNanos) {
+    Check check = checks.computeIfAbsent(viewId, _ -> new Check());
+    if (check.confirmationRound > 0
+        && !tracker.findNodesBelowRound(metadata, check.confirmationRound, nowNanos).isEmpty()) {
+      return false;
+    }
+    int partitionCount = metadata.getPartitionCount();
+    for (int i = 0; i < partitionCount; i++) {
+      if (!isServed(viewId, check.unfinishedPartition, metadata, nowNanos)) {
+        check.confirmationRound = 0;
+        return false;
+      }
+      check.unfinishedPartition = (check.unfinishedPartition + 1) % partitionCount;
+    }
+    if (check.confirmationRound == 0) {
+      check.confirmationRound = roundStarter.getAsLong();
+      return false;
+    }
+    return true;
+  }
+
+  private boolean isServed(int viewId, int partition, ClusterMetadata metadata, long nowNanos) {
+    Placement placement = metadata.getPlacement(partition);
+    int servingCount = 0;
+    for (int nodeId : placement.hosts()) {
+      IndexedReport report = tracker.getReports().get(nodeId);
+      if (report == null) {
+        if (tracker.isRunning(Objects.requireNonNull(metadata.findNode(nodeId)), nowNanos)) {
+          return false;
+        }
+        continue;
+      }
+      NodeReport.Replica replica = report.findReplica(partition);
+      boolean isReplicaServing = replica != null && replica.serving();
+      if (report.isViewServed(viewId, partition)) {
+        servingCount += isReplicaServing ? 1 : 0;
+      } else if (isReplicaServing || !placement.isMoving()) {
+        // Only a replica that is still being copied, or is already removed, is not waited for.
+        return false;
+      }
+    }
+    return servingCount >= MIN_SERVING_REPLICA_COUNT;
+  }
+}

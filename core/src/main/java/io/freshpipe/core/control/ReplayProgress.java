@@ -1,0 +1,124 @@
+package io.freshpipe.core.control;
+
+import io.freshpipe.protocol.catalog.Catalog;
+import io.freshpipe.protocol.catalog.ViewEntry;
+import io.freshpipe.protocol.catalog.ViewState;
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The replay counts that this node knows. The leader computes them from reports; other nodes learn
+ * them from it. No count decreases.
+ */
+final class ReplayProgress {
+  private static final long RATE_WINDOW_NANOS = TimeUnit.SECONDS.toNanos(5);
+
+  private final Map<Integer, Long> replayedEventCounts = new TreeMap<>();
+  private final Map<Integer, Measurement> measurements = new TreeMap<>();
+
+  private record Sample(long nanos, long eventCount) {}
+
+  private static final class Measurement {
+    final long[] partitionCounts;
+    final ArrayDeque<Sample> samples = new ArrayDeque<>();
+    long totalEventCount;
+
+    Measurement(int partitionCount) {
+      partitionCounts = new long[partitionCount];
+    }
+  }
+
+  /** Returns a copy of the counts, by view id. */
+  Map<Integer, Long> copyCounts() {
+    return new TreeMap<>(replayedEventCounts);
+  }
+
+  /** Raises a view's count to at least {@code eventCount}, and returns the result. */
+  long raiseCount(int viewId, long eventCount) {
+    return replayedEventCounts.merge(viewId, eventCount, Math::max);
+  }
+
+  void removeDroppedViews(Catalog catalog) {
+    replayedEventCounts
+        .keySet()
+        .removeIf(viewId -> viewId < catalog.nextViewId() && catalog.findView(viewId) == null);
+    measurements.keySet().removeIf(viewId -> !isUnfinished(catalog.findView(viewId)));
+  }
+
+  /** Discards the samples of an earlier term, which would distort the rates. */
+  void clearSamples() {
+    measurements.values().forEach(measurement -> measurement.samples.clear());
+  }
+
+  /** Updates each unfinished view. A partition counts as far as its slowest reported replica. */
+  void measureViews(ClusterMetadata metadata, Collection<IndexedReport> reports, long nowNanos) {
+    for (ViewEntry view : metadata.catalog().views()) {
+      if (isUnfinished(view)) {
+        measureView(view.definition().id(), metadata.getPartitionCount(), reports, nowNanos);
+      }
+    }
+  }
+
+  long getTotalEventCount(int viewId) {
+    Measurement measurement = measurements.get(viewId);
+    return measurement == null ? 0 : measurement.totalEventCount;
+  }
+
+  long computeEventsPerSecond(int viewId) {
+    Measurement measurement = measurements.get(viewId);
+    if (measurement == null || measurement.samples.size() < 2) {
+      return 0;
+    }
+    Sample first = measurement.samples.getFirst();
+    Sample last = measurement.samples.getLast();
+    double seconds = Math.max(1, last.nanos() - first.nanos()) / 1e9;
+    return Math.round((double) (last.eventCount() - first.eventCount()) / seconds);
+  }
+
+  static boolean isUnfinished(@Nullable ViewEntry view) {
+    return view != null
+        && (view.state() == ViewState.REPLAYING || view.state() == ViewState.PAUSED);
+  }
+
+  private void measureView(
+      int viewId, int partitionCount, Collection<IndexedReport> reports, long nowNanos) {
+    long[] slowestCounts = new long[partitionCount];
+    long[] totalCounts = new long[partitionCount];
+    Arrays.fill(slowestCounts, Long.MAX_VALUE);
+    for (IndexedReport report : reports) {
+      NodeReport.View view = report.findView(viewId);
+      if (view == null) {
+        continue;
+      }
+      for (NodeReport.ViewPartition replica : view.partitions()) {
+        int partition = replica.partition();
+        if (partition < partitionCount) {
+          slowestCounts[partition] =
+              Math.min(slowestCounts[partition], replica.replayedRecordCount());
+          totalCounts[partition] = Math.max(totalCounts[partition], replica.totalRecordCount());
+        }
+      }
+    }
+    Measurement measurement =
+        measurements.computeIfAbsent(viewId, _ -> new Measurement(partitionCount));
+    long[] counts = measurement.partitionCounts;
+    long eventCount = 0;
+    measurement.totalEventCount = 0;
+    for (int partition = 0; partition < partitionCount; partition++) {
+      if (slowestCounts[partition] != Long.MAX_VALUE) {
+        counts[partition] = Math.max(counts[partition], slowestCounts[partition]);
+      }
+      eventCount += counts[partition];
+      measurement.totalEventCount += Math.max(counts[partition], totalCounts[partition]);
+    }
+    measurement.samples.addLast(new Sample(nowNanos, raiseCount(viewId, eventCount)));
+    while (nowNanos - measurement.samples.getFirst().nanos() > RATE_WINDOW_NANOS) {
+      measurement.samples.removeFirst();
+    }
+  }
+}

@@ -1,0 +1,176 @@
+package io.freshpipe.core.control;
+
+import io.freshpipe.protocol.catalog.ViewDefinition;
+import io.freshpipe.protocol.catalog.ViewEntry;
+import io.freshpipe.protocol.catalog.ViewState;
+import io.freshpipe.protocol.message.NodeAddress;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Joins the metadata with node reports into a {@link ClusterStatus}. */
+final class StatusBuilder {
+  private final ClusterMetadata metadata;
+  private final Map<Integer, IndexedReport> reports;
+  private final ReplayProgress progress;
+  private final Map<Integer, Integer> replicaCounts = new HashMap<>();
+  private final Map<Integer, Integer> leaderCounts = new HashMap<>();
+
+  private StatusBuilder(
+      ClusterMetadata metadata, Map<Integer, IndexedReport> reports, ReplayProgress progress) {
+    this.metadata = metadata;
+    this.reports = reports;
+    this.progress = progress;
+  }
+
+  /** Builds a status from {@code reports}, which are sorted by node id. */
+  static ClusterStatus buildStatus(
+      ClusterMetadata metadata,
+      Map<Integer, IndexedReport> reports,
+      ReplayProgress progress,
+      int metadataLeaderId,
+      @Nullable String warning) {
+    StatusBuilder builder = new StatusBuilder(metadata, reports, progress);
+    List<ClusterStatus.Partition> partitions =
+        IntStream.range(0, metadata.getPartitionCount()).mapToObj(builder::buildPartition).toList();
+    for (ClusterStatus.Partition partition : partitions) {
+      builder.leaderCounts.merge(partition.leaderId(), 1, Integer::sum);
+      for (int nodeId : metadata.getPlacement(partition.id()).hosts()) {
+        builder.replicaCounts.merge(nodeId, 1, Integer::sum);
+      }
+    }
+    return new ClusterStatus(
+        metadata.clusterId(),
+        metadata.version(),
+        metadataLeaderId,
+        warning,
+        metadata.nodes().stream().map(builder::buildNode).toList(),
+        partitions,
+        metadata.catalog().views().stream().map(builder::buildView).toList());
+  }
+
+  /** Returns {@code status} with no replay count below what this node has already seen. */
+  static ClusterStatus raiseCounts(ClusterStatus status, ReplayProgress progress) {
+    List<ClusterStatus.View> views = new ArrayList<>();
+    for (ClusterStatus.View view : status.views()) {
+      long eventCount = progress.raiseCount(view.id(), view.replayedEventCount());
+      views.add(
+          new ClusterStatus.View(
+              view.id(),
+              view.name(),
+              view.version(),
+              view.state(),
+              view.active(),
+              eventCount,
+              Math.max(eventCount, view.totalEventCount()),
+              view.eventsPerSecond(),
+              view.remainingMillis(),
+              view.maxReplayRate(),
+              view.holdReason(),
+              view.failure()));
+    }
+    return new ClusterStatus(
+        status.clusterId(),
+        status.metadataVersion(),
+        status.metadataLeaderId(),
+        status.warning(),
+        status.nodes(),
+        status.partitions(),
+        List.copyOf(views));
+  }
+
+  private ClusterStatus.Node buildNode(NodeEntry node) {
+    IndexedReport indexed = reports.get(node.id());
+    NodeReport report = indexed == null ? null : indexed.getReport();
+    return new ClusterStatus.Node(
+        node.info(),
+        node.state(),
+        replicaCounts.getOrDefault(node.id(), 0),
+        leaderCounts.getOrDefault(node.id(), 0),
+        report == null ? ClusterStatus.UNKNOWN : report.usedMemoryBytes(),
+        report == null ? ClusterStatus.UNKNOWN : report.memoryLimitBytes(),
+        report == null ? ClusterStatus.UNKNOWN : report.freeDiskBytes());
+  }
+
+  private ClusterStatus.Partition buildPartition(int partition) {
+    Placement placement = metadata.getPlacement(partition);
+    int leaderId = NodeAddress.NO_NODE;
+    long highestTerm = -1;
+    int servingCount = 0;
+    int slowestNodeId = NodeAddress.NO_NODE;
+    NodeReport.Replica slowest = null;
+    String blockedReason = null;
+    for (int nodeId : placement.hosts()) {
+      IndexedReport report = reports.get(nodeId);
+      NodeReport.Replica replica = report == null ? null : report.findReplica(partition);
+      if (replica == null) {
+        continue;
+      }
+      if (replica.term() > highestTerm
+          || (replica.term() == highestTerm && leaderId == NodeAddress.NO_NODE)) {
+        highestTerm = replica.term();
+        leaderId = replica.leaderId();
+      }
+      if (replica.serving()) {
+        servingCount++;
+        if (slowest == null || replica.watermarkAgeMillis() > slowest.watermarkAgeMillis()) {
+          slowest = replica;
+          slowestNodeId = nodeId;
+        }
+      }
+      if (blockedReason == null && replica.blockedReason() != null) {
+        blockedReason = "node " + nodeId + ": " + replica.blockedReason();
+      }
+    }
+    return new ClusterStatus.Partition(
+        partition,
+        leaderId,
+        placement.target(),
+        placement.getLeavingHosts(),
+        servingCount,
+        slowest == null ? ClusterStatus.UNKNOWN : slowest.watermarkAgeMillis(),
+        slowestNodeId,
+        slowest == null ? null : slowest.slowestStage(),
+        blockedReason);
+  }
+
+  private ClusterStatus.View buildView(ViewEntry view) {
+    ViewDefinition definition = view.definition();
+    int viewId = definition.id();
+    long eventCount =
+        progress.raiseCount(viewId, metadata.replayedEventCounts().getOrDefault(viewId, 0L));
+    long totalCount = Math.max(eventCount, progress.getTotalEventCount(viewId));
+    boolean isReplaying = view.state() == ViewState.REPLAYING;
+    long rate = isReplaying ? progress.computeEventsPerSecond(viewId) : 0;
+    long remainingMillis = view.state() == ViewState.READY ? 0 : ClusterStatus.UNKNOWN;
+    if (rate > 0) {
+      remainingMillis = (totalCount - eventCount) * 1000 / rate;
+    }
+    return new ClusterStatus.View(
+        viewId,
+        definition.name(),
+        definition.version(),
+        view.state(),
+        view.active(),
+        eventCount,
+        totalCount,
+        rate,
+        remainingMillis,
+        view.maxReplayRate(),
+        isReplaying ? findHoldReason(viewId) : null,
+        view.failure());
+  }
+
+  private @Nullable String findHoldReason(int viewId) {
+    for (Map.Entry<Integer, IndexedReport> entry : reports.entrySet()) {
+      NodeReport.View view = entry.getValue().findView(viewId);
+      if (view != null && view.holdReason() != null) {
+        return "node " + entry.getKey() + ": " + view.holdReason();
+      }
+    }
+    return null;
+  }
+}
