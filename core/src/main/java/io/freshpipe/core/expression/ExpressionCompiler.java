@@ -1,12 +1,75 @@
 package io.freshpipe.core.expression;
 
-/** Compiles SQL scalar expressions. */
-@SuppressWarnings("DoNotCallSuggester")
+import io.freshpipe.protocol.catalog.FieldType;
+import org.codehaus.commons.compiler.CompileException;
+import org.codehaus.janino.ClassBodyEvaluator;
+
+/** Compiles SQL scalar expressions: parses, checks types, and generates a class with Janino. */
 public final class ExpressionCompiler {
+  /**
+   * The static properties of a valid expression.
+   *
+   * @param plainInputIndex as {@link CompiledExpression#getPlainInputIndex}
+   */
+  public record Analysis(FieldType type, int plainInputIndex) {}
+
+  private record Translation(Analysis analysis, Binder binder, CodeGenerator code) {}
+
   private ExpressionCompiler() {}
+
+  /** Makes every check of {@link #compile}, without the cost of loading a class. */
+  public static Analysis analyze(String sql, Scope scope) {
+    return translate(sql, scope).analysis();
+  }
 
   /** Compiles {@code sql}, or throws {@link ExpressionException}. */
   public static CompiledExpression compile(String sql, Scope scope) {
-    throw new ExpressionException("code generation is not implemented: " + sql + " in " + scope);
+    Translation translation = translate(sql, scope);
+    ClassBodyEvaluator compiler = new ClassBodyEvaluator();
+    compiler.setParentClassLoader(ExpressionCompiler.class.getClassLoader());
+    compiler.setImplementedInterfaces(new Class<?>[] {CompiledExpression.Evaluator.class});
+    try {
+      compiler.cook(translation.code().getClassBody());
+      Object evaluator = compiler.getClazz().getConstructor().newInstance();
+      compiler.getClazz().getField("constants").set(evaluator, translation.code().getConstants());
+      return new CompiledExpression(
+          translation.analysis().type(),
+          translation.binder().getInputIndexes(),
+          translation.analysis().plainInputIndex(),
+          (CompiledExpression.Evaluator) evaluator);
+    } catch (CompileException | ReflectiveOperationException e) {
+      throw new IllegalStateException(
+          "generated invalid code for " + Suggestions.quoteText(sql), e);
+    }
+  }
+
+  private static Translation translate(String sql, Scope scope) {
+    SqlSyntax syntax = new SqlSyntax(sql);
+    Binder binder = new Binder(syntax, scope);
+    try {
+      Term root = binder.bind(syntax.parse());
+      int plainInputIndex = root instanceof Term.Input input ? input.index() : -1;
+      return new Translation(
+          new Analysis(root.type(), plainInputIndex), binder, new CodeGenerator(root));
+    } catch (ExpressionException e) {
+      throw addQuotingHint(e, sql, scope);
+    }
+  }
+
+  private static ExpressionException addQuotingHint(
+      ExpressionException error, String sql, Scope scope) {
+    for (Scope.Variable variable : scope.variables()) {
+      String name = variable.name();
+      if (SqlSyntax.requiresQuotes(name) && sql.contains(name) && !sql.contains('"' + name + '"')) {
+        return new ExpressionException(
+            error.getMessage()
+                + " (the name "
+                + name
+                + " must be in SQL double quotes: \""
+                + name
+                + "\")");
+      }
+    }
+    return error;
   }
 }

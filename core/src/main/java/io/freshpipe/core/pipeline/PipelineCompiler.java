@@ -1,14 +1,197 @@
 package io.freshpipe.core.pipeline;
 
+import io.freshpipe.protocol.ByteWriter;
 import io.freshpipe.protocol.catalog.Catalog;
+import io.freshpipe.protocol.catalog.CatalogCodec;
+import io.freshpipe.protocol.catalog.StreamSchema;
+import io.freshpipe.protocol.catalog.ViewDefinition;
+import io.freshpipe.protocol.catalog.ViewEntry;
+import io.freshpipe.protocol.catalog.ViewState;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
 
 /** Applies a pipeline file to a catalog. Pure and deterministic. */
-@SuppressWarnings("DoNotCallSuggester")
 public final class PipelineCompiler {
-  private PipelineCompiler() {}
+  private static final int MAX_STREAMS = 1024;
+  private static final int MAX_VIEW_VERSIONS = 1024;
+  private static final int MAX_CATALOG_BYTES = 1 << 20;
 
-  /** Returns the catalog with the file's additions, or throws {@link PipelineException}. */
+  private final Diagnostics diagnostics = new Diagnostics();
+  private final List<StreamSchema> streams;
+  private final List<ViewEntry> views;
+  private final List<Integer> viewIds = new ArrayList<>();
+  private final List<String> changes = new ArrayList<>();
+  private final long maxReplayRate;
+  private int nextViewId;
+
+  private PipelineCompiler(Catalog current, long maxReplayRate) {
+    streams = new ArrayList<>(current.streams());
+    views = new ArrayList<>(current.views());
+    nextViewId = current.nextViewId();
+    this.maxReplayRate = maxReplayRate;
+  }
+
+  /**
+   * Returns the catalog with the file's additions, or throws {@link PipelineException}.
+   *
+   * @param maxReplayRate the cap on the replay of each version that the file names, in events a
+   *     second; 0 leaves a new replay uncapped and a running one unchanged
+   */
   public static ApplyResult apply(Catalog current, String yaml, long maxReplayRate) {
-    throw new PipelineException("pipeline files are not implemented");
+    if (maxReplayRate < 0) {
+      throw new PipelineException(
+          "the maximum replay rate is " + maxReplayRate + "; expected 0 or more");
+    }
+    return new PipelineCompiler(current, maxReplayRate).applyFile(yaml);
+  }
+
+  private ApplyResult applyFile(String yaml) {
+    YamlValue.Section file =
+        YamlReader.readDocument(yaml, diagnostics).readSection("streams", "views");
+    diagnostics.runStep(
+        () ->
+            file.readEntries("streams", MAX_STREAMS)
+                .forEach(stream -> diagnostics.runStep(() -> applyStream(stream))));
+    // Views are checked against valid streams only, so that one error is not reported many times.
+    diagnostics.throwIfFailed();
+    diagnostics.runStep(
+        () ->
+            file.readEntries("views", MAX_VIEW_VERSIONS)
+                .forEach(view -> diagnostics.runStep(() -> applyView(view))));
+    diagnostics.throwIfFailed();
+    Catalog catalog = buildCatalog();
+    ByteWriter encoded = new ByteWriter();
+    CatalogCodec.write(catalog, encoded);
+    if (streams.size() > MAX_STREAMS
+        || views.size() > MAX_VIEW_VERSIONS
+        || encoded.getSize() > MAX_CATALOG_BYTES) {
+      throw new PipelineException(
+          String.format(
+              Locale.ROOT,
+              "the catalog would have %d streams, %d view versions and %d bytes; the limits are %d, %d and %d; drop unused versions",
+              streams.size(),
+              views.size(),
+              encoded.getSize(),
+              MAX_STREAMS,
+              MAX_VIEW_VERSIONS,
+              MAX_CATALOG_BYTES));
+    }
+    return new ApplyResult(catalog, List.copyOf(viewIds), List.copyOf(changes));
+  }
+
+  private Catalog buildCatalog() {
+    return new Catalog(List.copyOf(streams), List.copyOf(views), nextViewId);
+  }
+
+  private void applyStream(YamlValue value) {
+    StreamSchema stream = new StreamCompiler(buildCatalog(), value, diagnostics).compile();
+    if (stream.id() > streams.size()) {
+      streams.add(stream);
+      changes.add("added stream " + stream.name());
+      return;
+    }
+    StreamSchema previous = streams.set(stream.id() - 1, stream);
+    stream.fields().stream()
+        .skip(previous.fields().size())
+        .forEach(
+            field -> changes.add("added field " + field.name() + " to stream " + stream.name()));
+    stream.sources().stream()
+        .skip(previous.sources().size())
+        .forEach(source -> changes.add("added source " + source + " to stream " + stream.name()));
+  }
+
+  private void applyView(YamlValue value) {
+    Catalog catalog = buildCatalog();
+    int previousErrorCount = diagnostics.getErrorCount();
+    ViewDefinition view = new ViewCompiler(catalog, value, diagnostics).compile();
+    if (diagnostics.getErrorCount() > previousErrorCount) {
+      return;
+    }
+    ViewEntry active = catalog.findView(view.name(), Catalog.ACTIVE_VERSION);
+    if (active != null && active.definition().entityId() != view.entityId()) {
+      throw value.createError(
+          "all versions of a view must have the entity '"
+              + active.definition().entity()
+              + "'; use another view name");
+    }
+    String label = "view " + view.name() + " version " + view.version();
+    ViewEntry existing = catalog.findView(view.name(), view.version());
+    if (existing == null) {
+      views.add(startReplay(view, active == null));
+      changes.add("added " + label);
+      return;
+    }
+    requireUnchanged(value, existing.definition(), view);
+    if (existing.state() == ViewState.FAILED) {
+      views.set(views.indexOf(existing), startReplay(view, existing.active()));
+      changes.add("restarted the failed replay of " + label);
+      return;
+    }
+    viewIds.add(existing.definition().id());
+    if (existing.state() != ViewState.READY
+        && maxReplayRate != 0
+        && maxReplayRate != existing.maxReplayRate()) {
+      views.set(
+          views.indexOf(existing),
+          new ViewEntry(
+              existing.definition(), existing.state(), existing.active(), maxReplayRate, null));
+      changes.add("capped the replay of " + label + " at " + maxReplayRate + " events a second");
+    }
+  }
+
+  private ViewEntry startReplay(ViewDefinition view, boolean active) {
+    viewIds.add(nextViewId++);
+    return new ViewEntry(view, ViewState.REPLAYING, active, maxReplayRate, null);
+  }
+
+  private void requireUnchanged(YamlValue value, ViewDefinition existing, ViewDefinition view) {
+    Map<String, Object> previous = indexFeatures(existing);
+    Map<String, Object> current = indexFeatures(view);
+    Set<String> changedNames = new TreeSet<>(previous.keySet());
+    changedNames.addAll(current.keySet());
+    changedNames.removeIf(name -> Objects.equals(previous.get(name), current.get(name)));
+    if (!changedNames.isEmpty()) {
+      long nextVersion =
+          1L
+              + views.stream()
+                  .map(ViewEntry::definition)
+                  .filter(other -> other.name().equals(view.name()))
+                  .mapToInt(ViewDefinition::version)
+                  .max()
+                  .orElseThrow();
+      throw value.createError(
+          "version "
+              + view.version()
+              + " already exists and is immutable, but the file changes "
+              + String.join(", ", changedNames)
+              + "; use 'version: "
+              + nextVersion
+              + "'");
+    }
+  }
+
+  /** Returns all features by name, since the order of a YAML mapping has no meaning. */
+  private static Map<String, Object> indexFeatures(ViewDefinition view) {
+    Map<String, Object> features = new HashMap<>();
+    view.features().forEach(feature -> features.put(feature.name(), feature));
+    view.derived().forEach(derived -> features.put(derived.name(), derived));
+    return features;
+  }
+
+  /** Formats a duration in the largest unit that divides it. */
+  static String formatDuration(long millis) {
+    long[] unitMillis = {86_400_000, 3_600_000, 60_000, 1000};
+    for (int i = 0; i < unitMillis.length; i++) {
+      if (millis % unitMillis[i] == 0) {
+        return Long.toString(millis / unitMillis[i]) + "dhms".charAt(i);
+      }
+    }
+    return millis + "ms";
   }
 }

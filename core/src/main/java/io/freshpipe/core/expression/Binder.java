@@ -1,0 +1,323 @@
+package io.freshpipe.core.expression;
+
+import static io.freshpipe.core.expression.Suggestions.quoteText;
+import static io.freshpipe.core.expression.Terms.coerce;
+import static io.freshpipe.core.expression.Terms.createCall;
+import static io.freshpipe.core.expression.Terms.createComparison;
+import static io.freshpipe.core.expression.Terms.createNumeric;
+import static io.freshpipe.core.expression.Terms.negateIf;
+import static io.freshpipe.protocol.catalog.FieldType.BOOLEAN;
+import static io.freshpipe.protocol.catalog.FieldType.DOUBLE;
+import static io.freshpipe.protocol.catalog.FieldType.LONG;
+import static io.freshpipe.protocol.catalog.FieldType.STRING;
+
+import io.freshpipe.protocol.catalog.FieldType;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Objects;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import net.sf.jsqlparser.expression.BinaryExpression;
+import net.sf.jsqlparser.expression.BooleanValue;
+import net.sf.jsqlparser.expression.CaseExpression;
+import net.sf.jsqlparser.expression.CastExpression;
+import net.sf.jsqlparser.expression.Expression;
+import net.sf.jsqlparser.expression.Function;
+import net.sf.jsqlparser.expression.LongValue;
+import net.sf.jsqlparser.expression.NotExpression;
+import net.sf.jsqlparser.expression.NullValue;
+import net.sf.jsqlparser.expression.SignedExpression;
+import net.sf.jsqlparser.expression.StringValue;
+import net.sf.jsqlparser.expression.TrimFunction;
+import net.sf.jsqlparser.expression.WhenClause;
+import net.sf.jsqlparser.expression.operators.conditional.AndExpression;
+import net.sf.jsqlparser.expression.operators.conditional.OrExpression;
+import net.sf.jsqlparser.expression.operators.relational.Between;
+import net.sf.jsqlparser.expression.operators.relational.ExpressionList;
+import net.sf.jsqlparser.expression.operators.relational.InExpression;
+import net.sf.jsqlparser.expression.operators.relational.IsBooleanExpression;
+import net.sf.jsqlparser.expression.operators.relational.IsDistinctExpression;
+import net.sf.jsqlparser.expression.operators.relational.IsNullExpression;
+import net.sf.jsqlparser.expression.operators.relational.LikeExpression;
+import net.sf.jsqlparser.expression.operators.relational.ParenthesedExpressionList;
+import net.sf.jsqlparser.schema.Column;
+import org.jspecify.annotations.Nullable;
+
+/** Resolves the names of one syntax tree and checks its types, which gives a {@link Term}. */
+final class Binder {
+  private static final Pattern PLACEHOLDER = Pattern.compile("\\bx?\\d+\\b");
+
+  private final SqlSyntax syntax;
+  private final Scope scope;
+  private final Terms terms = new Terms();
+  private final ScalarFunctions functions = new ScalarFunctions(terms);
+  private final BitSet inputIndexes = new BitSet();
+
+  Binder(SqlSyntax syntax, Scope scope) {
+    this.syntax = syntax;
+    this.scope = scope;
+  }
+
+  int[] getInputIndexes() {
+    return inputIndexes.stream().toArray();
+  }
+
+  Term bind(Expression expression) {
+    return switch (expression) {
+      case Column column -> bindName(syntax.getText(column.getColumnName()));
+      case LongValue number -> bindNumber(syntax.getText(number.getStringValue()));
+      case StringValue string -> new Term.Literal(STRING, syntax.getText(string.getValue()));
+      case BooleanValue bool -> new Term.Literal(BOOLEAN, bool.getValue());
+      case NullValue _ -> Terms.NULL;
+      case ParenthesedExpressionList<?> list when list.size() == 1 -> bind(list.getFirst());
+      case SignedExpression signed -> bindSigned(signed);
+      case NotExpression not -> negateIf(true, bind(not.getExpression()));
+      case AndExpression and ->
+          Terms.createAnd(List.of(bind(and.getLeftExpression()), bind(and.getRightExpression())));
+      case OrExpression or ->
+          Terms.createOr(List.of(bind(or.getLeftExpression()), bind(or.getRightExpression())));
+      case IsNullExpression test ->
+          negateIf(test.isNot(), Terms.createNullTest(bindOperand(test.getLeftExpression())));
+      case IsBooleanExpression test -> bindBooleanTest(test);
+      case IsDistinctExpression test ->
+          negateIf(
+              !test.isNot(),
+              terms.createNotDistinct(
+                  bindOperand(test.getLeftExpression()), bindOperand(test.getRightExpression())));
+      case InExpression in
+          when in.getRightExpression() instanceof ParenthesedExpressionList<?> list
+              && !list.isEmpty() ->
+          negateIf(in.isNot(), terms.createIn(bindOperand(in.getLeftExpression()), bindAll(list)));
+      case Between between -> negateIf(between.isNot(), bindBetween(between));
+      case LikeExpression like -> negateIf(like.isNot(), bindLike(like));
+      case BinaryExpression binary -> bindBinary(binary);
+      case CaseExpression cases ->
+          cases.getSwitchExpression() == null
+              ? bindCase(cases, null)
+              : terms.share(bind(cases.getSwitchExpression()), subject -> bindCase(cases, subject));
+      case CastExpression cast when !cast.isImplicitCast() -> bindCast(cast);
+      case TrimFunction trim
+          when trim.getExpression() != null || trim.getFromExpression() != null ->
+          bindTrim(trim);
+      case Function function -> bindFunction(function);
+      default -> throw createUnsupportedError(expression);
+    };
+  }
+
+  /** Binds an operator's operand, where JSqlParser gives NOT a higher precedence than SQL does. */
+  private Term bindOperand(Expression operand) {
+    if (operand instanceof NotExpression) {
+      throw new ExpressionException("NOT is ambiguous as an operand; add parentheses");
+    }
+    return bind(operand);
+  }
+
+  private List<Term> bindAll(ExpressionList<?> expressions) {
+    return expressions.stream().map(this::bind).toList();
+  }
+
+  private Term bindName(String name) {
+    if (name.equalsIgnoreCase(scope.timeVariable())) {
+      return createCall(LONG, "input.getTimeMillis()");
+    }
+    List<String> names = new ArrayList<>();
+    for (Scope.Variable variable : scope.variables()) {
+      if (variable.name().equalsIgnoreCase(name)) {
+        FieldType type = variable.type();
+        if (type == null) {
+          throw new ExpressionException(
+              quoteText(name) + " is a last_n list, which an expression cannot read");
+        }
+        inputIndexes.set(names.size());
+        return new Term.Input(type, names.size());
+      }
+      names.add(variable.name());
+    }
+    names.add(scope.timeVariable());
+    throw new ExpressionException(
+        "unknown name " + quoteText(name) + Suggestions.suggestName(name, names));
+  }
+
+  private static Term bindNumber(String text) {
+    if (!text.matches("-?\\d+")) {
+      double value = Double.parseDouble(text);
+      if (Double.isInfinite(value)) {
+        throw new ExpressionException(quoteText(text) + " is outside the double range");
+      }
+      return new Term.Literal(DOUBLE, value);
+    }
+    try {
+      return new Term.Literal(LONG, Long.parseLong(text));
+    } catch (NumberFormatException e) {
+      throw new ExpressionException(
+          quoteText(text) + " is outside the long range; append .0 for a double");
+    }
+  }
+
+  private Term bindSigned(SignedExpression signed) {
+    if (signed.getSign() == '+') {
+      return createNumeric("+", "$0", "$0", bindOperand(signed.getExpression()));
+    }
+    return signed.getExpression() instanceof LongValue number
+        ? bindNumber("-" + syntax.getText(number.getStringValue()))
+        : createNumeric("-", "Math.negateExact($0)", "-$0", bindOperand(signed.getExpression()));
+  }
+
+  private Term bindBinary(BinaryExpression binary) {
+    Term left = bindOperand(binary.getLeftExpression());
+    Term right = bindOperand(binary.getRightExpression());
+    return switch (binary.getStringExpression()) {
+      case "+" -> createNumeric("+", "Math.addExact($0, $1)", "$0 + $1", left, right);
+      case "-" -> createNumeric("-", "Math.subtractExact($0, $1)", "$0 - $1", left, right);
+      case "*" -> createNumeric("*", "Math.multiplyExact($0, $1)", "$0 * $1", left, right);
+      case "%" -> createNumeric("%", "SqlNumbers.computeRemainder($0, $1)", "$0 % $1", left, right);
+      case "/" ->
+          createCall(DOUBLE, "$0 / $1", coerce("/", left, DOUBLE), coerce("/", right, DOUBLE));
+      case "||" -> Terms.createConcatenation(left, right);
+      case "=" -> createComparison("==", left, right);
+      case "<>", "!=" -> createComparison("!=", left, right);
+      case "<" -> createComparison("<", left, right);
+      case "<=" -> createComparison("<=", left, right);
+      case ">" -> createComparison(">", left, right);
+      case ">=" -> createComparison(">=", left, right);
+      default -> throw createUnsupportedError(binary);
+    };
+  }
+
+  private Term bindBooleanTest(IsBooleanExpression test) {
+    Term operand =
+        coerce(
+            test.isTrue() ? "IS TRUE" : "IS FALSE", bindOperand(test.getLeftExpression()), BOOLEAN);
+    return negateIf(
+        test.isNot(),
+        Terms.createCoalesce(List.of(negateIf(!test.isTrue(), operand), Terms.FALSE)));
+  }
+
+  private Term bindBetween(Between between) {
+    List<Term> operands =
+        Terms.unify(
+            "BETWEEN",
+            List.of(
+                bindOperand(between.getLeftExpression()),
+                bindOperand(between.getBetweenExpressionStart()),
+                bindOperand(between.getBetweenExpressionEnd())));
+    return terms.share(
+        operands.getFirst(),
+        value ->
+            Terms.createAnd(
+                List.of(
+                    createComparison(">=", value, operands.get(1)),
+                    createComparison("<=", value, operands.get(2)))));
+  }
+
+  private Term bindLike(LikeExpression like) {
+    List<Term> operands = new ArrayList<>();
+    for (Expression operand : List.of(like.getLeftExpression(), like.getRightExpression())) {
+      Term text = coerce("LIKE", bindOperand(operand), STRING);
+      boolean ignoresCase = like.getLikeKeyWord() == LikeExpression.KeyWord.ILIKE;
+      operands.add(ignoresCase ? functions.createFunctionCall("lower", List.of(text)) : text);
+    }
+    long escape = SqlStrings.NO_ESCAPE;
+    if (like.getEscape() != null) {
+      String text =
+          like.getEscape() instanceof StringValue string ? syntax.getText(string.getValue()) : "";
+      if (!text.matches("[\\p{Punct}&&[^%_]]")) {
+        throw new ExpressionException(
+            "ESCAPE requires one ASCII punctuation character that is not a wildcard, such as '!'");
+      }
+      escape = text.charAt(0);
+    }
+    operands.add(new Term.Literal(LONG, escape));
+    return new Term.Call(BOOLEAN, "SqlStrings.matchesPattern($0, $1, $2)", operands, null);
+  }
+
+  private Term bindCase(CaseExpression cases, @Nullable Term subject) {
+    List<Term> conditions = new ArrayList<>();
+    List<Term> results = new ArrayList<>();
+    for (WhenClause clause : cases.getWhenClauses()) {
+      Term condition = bind(clause.getWhenExpression());
+      conditions.add(subject == null ? condition : createComparison("==", subject, condition));
+      results.add(bind(clause.getThenExpression()));
+    }
+    results.add(cases.getElseExpression() == null ? Terms.NULL : bind(cases.getElseExpression()));
+    return Terms.createCase(conditions, results);
+  }
+
+  private Term bindCast(CastExpression cast) {
+    String typeName =
+        restoreText(cast.getColDataType().toString())
+            .toUpperCase(Locale.ROOT)
+            .replaceAll("\\s+", " ");
+    return terms.share(
+        bind(cast.getLeftExpression()),
+        operand -> {
+          Term converted =
+              switch (typeName) {
+                case "BIGINT", "LONG" -> Terms.createCast(operand, LONG);
+                case "INTEGER", "INT" ->
+                    createCall(LONG, "(long) Math.toIntExact($0)", Terms.createCast(operand, LONG));
+                case "DOUBLE", "DOUBLE PRECISION" -> Terms.createCast(operand, DOUBLE);
+                case "VARCHAR", "TEXT", "STRING" -> Terms.createCast(operand, STRING);
+                case "BOOLEAN", "BOOL" -> Terms.createCast(operand, BOOLEAN);
+                default ->
+                    throw new ExpressionException(
+                        "unsupported CAST type "
+                            + quoteText(typeName)
+                            + Suggestions.suggestName(
+                                typeName,
+                                List.of("BIGINT", "INTEGER", "DOUBLE", "VARCHAR", "BOOLEAN")));
+              };
+          return "TRY_CAST".equals(cast.keyword)
+              ? new Term.Try(converted.type(), converted)
+              : converted;
+        });
+  }
+
+  private Term bindTrim(TrimFunction trim) {
+    List<Term> arguments =
+        Stream.of(trim.getExpression(), trim.getFromExpression())
+            .filter(Objects::nonNull)
+            .map(this::bind)
+            .toList();
+    String name =
+        switch (trim.getTrimSpecification()) {
+          case LEADING -> "ltrim";
+          case TRAILING -> "rtrim";
+          case BOTH -> "trim";
+          case null -> "trim";
+        };
+    return functions.createFunctionCall(
+        name, trim.isUsingFromKeyword() ? arguments.reversed() : arguments);
+  }
+
+  private Term bindFunction(Function function) {
+    ExpressionList<?> parameters = function.getParameters();
+    String expectedText = function.getName() + "(" + Objects.toString(parameters, "") + ")";
+    if (function.getName().equals("SUBSTRING")
+        && function.getNamedParameters() != null
+        && String.join(" ", function.getNamedParameters().getNames())
+            .strip()
+            .matches("FROM( FOR)?")) {
+      parameters = function.getNamedParameters();
+    } else if (!function.toString().equals(expectedText)) {
+      // The call has a clause, such as DISTINCT, that must not be ignored.
+      throw createUnsupportedError(function);
+    }
+    return functions.createFunctionCall(
+        syntax.getText(function.getName()), parameters == null ? List.of() : bindAll(parameters));
+  }
+
+  private ExpressionException createUnsupportedError(Expression expression) {
+    return new ExpressionException(
+        "unsupported syntax: " + quoteText(restoreText(expression.toString())));
+  }
+
+  private String restoreText(String normalized) {
+    return PLACEHOLDER
+        .matcher(normalized)
+        .replaceAll(
+            match -> java.util.regex.Matcher.quoteReplacement(syntax.getText(match.group())));
+  }
+}

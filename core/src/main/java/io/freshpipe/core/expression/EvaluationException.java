@@ -1,0 +1,16 @@
+package io.freshpipe.core.expression;
+
+/** An operation has no result for its arguments. Generated code catches it. */
+public final class EvaluationException extends ArithmeticException {
+  private static final long serialVersionUID = 1;
+
+  EvaluationException(String message) {
+    super(message);
+  }
+
+  /** Skips the stack trace, since every event of a stream can fail. */
+  @Override
+  public synchronized Throwable fillInStackTrace() {
+    return this;
+  }
+}

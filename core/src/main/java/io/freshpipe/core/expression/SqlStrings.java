@@ -1,0 +1,237 @@
+package io.freshpipe.core.expression;
+
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+import java.util.function.IntPredicate;
+
+/** The string operations that generated code calls. A string is UTF-8: array, start and length. */
+public final class SqlStrings {
+  /** The largest magnitude of a position or a length in {@code substring}. */
+  public static final long MAX_POSITION = 0xFFFF_FFFFL;
+
+  /** An escape character that equals no byte. */
+  static final long NO_ESCAPE = 256;
+
+  private static final int MAX_RESULT_BYTES = 1 << 20;
+
+  private SqlStrings() {}
+
+  public static byte[] encodeUtf8(String text) {
+    return text.getBytes(StandardCharsets.UTF_8);
+  }
+
+  static String decodeUtf8(byte[] array, int start, int length) {
+    return new String(array, start, length, StandardCharsets.UTF_8);
+  }
+
+  /** Compares by unsigned bytes, which is code point order. */
+  public static int compareStrings(
+      byte[] left, int leftStart, int leftLength, byte[] right, int rightStart, int rightLength) {
+    return Arrays.compareUnsigned(
+        left, leftStart, leftStart + leftLength, right, rightStart, rightStart + rightLength);
+  }
+
+  public static boolean containsString(byte[][] sorted, byte[] array, int start, int length) {
+    int low = 0;
+    int high = sorted.length;
+    while (low < high) {
+      int middle = (low + high) >>> 1;
+      int order = compareStrings(array, start, length, sorted[middle], 0, sorted[middle].length);
+      if (order == 0) {
+        return true;
+      } else if (order < 0) {
+        high = middle;
+      } else {
+        low = middle + 1;
+      }
+    }
+    return false;
+  }
+
+  public static boolean startsWith(
+      byte[] array, int start, int length, byte[] prefix, int prefixStart, int prefixLength) {
+    return prefixLength <= length
+        && compareStrings(array, start, prefixLength, prefix, prefixStart, prefixLength) == 0;
+  }
+
+  public static boolean endsWith(
+      byte[] array, int start, int length, byte[] suffix, int suffixStart, int suffixLength) {
+    return suffixLength <= length
+        && compareStrings(
+                array,
+                start + length - suffixLength,
+                suffixLength,
+                suffix,
+                suffixStart,
+                suffixLength)
+            == 0;
+  }
+
+  /** Matches a LIKE pattern. Only the latest {@code %} is retried, so time is at most quadratic. */
+  public static boolean matchesPattern(
+      byte[] text,
+      int start,
+      int length,
+      byte[] pattern,
+      int patternStart,
+      int patternLength,
+      long escape) {
+    int end = start + length;
+    int patternEnd = patternStart + patternLength;
+    int position = start;
+    int patternPosition = patternStart;
+    int retryPosition = start;
+    int retryPatternPosition = -1;
+    while (position < end) {
+      if (patternPosition < patternEnd) {
+        byte symbol = pattern[patternPosition++];
+        if (symbol == '%') {
+          retryPosition = position;
+          retryPatternPosition = patternPosition;
+          continue;
+        }
+        if (symbol == '_') {
+          position = skipCodePoint(text, position, end);
+          continue;
+        }
+        if (symbol == escape && patternPosition == patternEnd) {
+          throw new EvaluationException("the LIKE pattern ends with its escape character");
+        }
+        if (text[position++] == (symbol == escape ? pattern[patternPosition++] : symbol)) {
+          continue;
+        }
+      }
+      if (retryPatternPosition < 0) {
+        return false;
+      }
+      retryPosition = skipCodePoint(text, retryPosition, end);
+      position = retryPosition;
+      patternPosition = retryPatternPosition;
+    }
+    while (patternPosition < patternEnd && pattern[patternPosition] == '%') {
+      patternPosition++;
+    }
+    return patternPosition == patternEnd;
+  }
+
+  public static long countCodePoints(byte[] array, int start, int length) {
+    int end = start + length;
+    long count = 0;
+    for (int position = start; position < end; position = skipCodePoint(array, position, end)) {
+      count++;
+    }
+    return count;
+  }
+
+  /**
+   * Returns up to {@code count} code points.
+   *
+   * @param position counts from 1, or from the end if it is negative
+   * @param count selects the code points before {@code position} if it is negative
+   */
+  public static byte[] getSubstring(
+      byte[] array, int start, int length, long position, long count) {
+    if (Math.max(position, count) > MAX_POSITION || Math.min(position, count) < -MAX_POSITION) {
+      throw new EvaluationException(
+          "substring position " + position + " or length " + count + " is out of range");
+    }
+    long index = position < 0 ? countCodePoints(array, start, length) + position : position - 1;
+    int end = start + length;
+    return Arrays.copyOfRange(
+        array,
+        findCodePoint(array, start, end, Math.min(index, index + count)),
+        findCodePoint(array, start, end, Math.max(index, index + count)));
+  }
+
+  public static byte[] concatenate(
+      byte[] left, int leftStart, int leftLength, byte[] right, int rightStart, int rightLength) {
+    if (leftLength > MAX_RESULT_BYTES - rightLength) {
+      throw new EvaluationException(
+          "a concatenation exceeds the limit of " + MAX_RESULT_BYTES + " bytes");
+    }
+    byte[] result = new byte[leftLength + rightLength];
+    System.arraycopy(left, leftStart, result, 0, leftLength);
+    System.arraycopy(right, rightStart, result, leftLength, rightLength);
+    return result;
+  }
+
+  /** Maps each code point by itself, with no locale. */
+  public static byte[] convertCase(byte[] array, int start, int length, boolean toUpper) {
+    byte[] result = new byte[length];
+    for (int i = 0; i < length; i++) {
+      if (array[start + i] < 0) {
+        int[] codePoints =
+            decodeUtf8(array, start, length)
+                .codePoints()
+                .map(codePoint -> convertCodePoint(codePoint, toUpper))
+                .toArray();
+        return encodeUtf8(new String(codePoints, 0, codePoints.length));
+      }
+      result[i] = (byte) convertCodePoint(array[start + i], toUpper);
+    }
+    return result;
+  }
+
+  public static byte[] trimSpaces(
+      byte[] array, int start, int length, boolean leading, boolean trailing) {
+    return trimMatching(
+        decodeUtf8(array, start, length),
+        codePoint -> Character.getType(codePoint) == Character.SPACE_SEPARATOR,
+        leading,
+        trailing);
+  }
+
+  public static byte[] trimCharacters(
+      byte[] array,
+      int start,
+      int length,
+      byte[] set,
+      int setStart,
+      int setLength,
+      boolean leading,
+      boolean trailing) {
+    String characters = decodeUtf8(set, setStart, setLength);
+    return trimMatching(
+        decodeUtf8(array, start, length),
+        codePoint -> characters.indexOf(codePoint) >= 0,
+        leading,
+        trailing);
+  }
+
+  private static byte[] trimMatching(
+      String text, IntPredicate isTrimmed, boolean leading, boolean trailing) {
+    int start = 0;
+    int end = text.length();
+    while (leading && start < end && isTrimmed.test(text.codePointAt(start))) {
+      start = text.offsetByCodePoints(start, 1);
+    }
+    while (trailing && start < end && isTrimmed.test(text.codePointBefore(end))) {
+      end = text.offsetByCodePoints(end, -1);
+    }
+    return encodeUtf8(text.substring(start, end));
+  }
+
+  private static int convertCodePoint(int codePoint, boolean toUpper) {
+    if (!toUpper) {
+      return Character.toLowerCase(codePoint);
+    }
+    return codePoint == 'ß' ? 'ẞ' : Character.toUpperCase(codePoint);
+  }
+
+  /** Returns the position of the code point at {@code index}, clamped to the string. */
+  private static int findCodePoint(byte[] array, int start, int end, long index) {
+    int position = start;
+    for (long i = 0; i < index && position < end; i++) {
+      position = skipCodePoint(array, position, end);
+    }
+    return position;
+  }
+
+  private static int skipCodePoint(byte[] array, int position, int end) {
+    int next = position + 1;
+    while (next < end && (array[next] & 0xC0) == 0x80) {
+      next++;
+    }
+    return next;
+  }
+}

@@ -1,0 +1,199 @@
+package io.freshpipe.core.pipeline;
+
+import static io.freshpipe.core.expression.Suggestions.quoteText;
+import static io.freshpipe.core.expression.Suggestions.suggestName;
+
+import io.freshpipe.core.expression.ViewScopes;
+import io.freshpipe.protocol.catalog.Catalog;
+import io.freshpipe.protocol.catalog.FieldType;
+import io.freshpipe.protocol.catalog.StreamSchema;
+import io.freshpipe.protocol.catalog.StreamSchema.Field;
+import io.freshpipe.protocol.catalog.StreamSchema.KeyBinding;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Merges one stream of a pipeline file with the catalog's stream of that name, if there is one. */
+final class StreamCompiler {
+  private static final int MAX_FIELDS = 1024;
+  private static final int MAX_KEYS = 16;
+  private static final int MAX_SOURCES = 256;
+
+  private final Catalog catalog;
+  private final Diagnostics diagnostics;
+  private final String name;
+  private final YamlValue.Section section;
+  private final @Nullable StreamSchema existing;
+  private final List<Field> fields = new ArrayList<>();
+  private final List<KeyBinding> keys = new ArrayList<>();
+  private final Set<String> sources = new LinkedHashSet<>();
+
+  StreamCompiler(Catalog catalog, YamlValue stream, Diagnostics diagnostics) {
+    this.catalog = catalog;
+    this.diagnostics = diagnostics;
+    name = stream.getName();
+    section =
+        stream.readSection(
+            "retention", "fields", "keys", "event_id_field", "event_time_field", "sources");
+    existing = catalog.findStream(name);
+    if (existing != null) {
+      fields.addAll(existing.fields());
+      keys.addAll(existing.keys());
+      sources.addAll(existing.sources());
+    }
+  }
+
+  /** Returns the merged stream, which is incomplete if an error was recorded. */
+  StreamSchema compile() {
+    boolean hasValidFields = true;
+    for (YamlValue field : section.readEntries("fields", MAX_FIELDS)) {
+      hasValidFields &= diagnostics.runStep(() -> addField(field));
+    }
+    if (hasValidFields) {
+      diagnostics.runStep(this::addKeys);
+    }
+    diagnostics.runStep(this::addSources);
+    String eventIdField =
+        readSetting(
+            "event_id_field", YamlValue::readFieldName, StreamSchema::eventIdField, "event_id");
+    String eventTimeField =
+        readSetting(
+            "event_time_field",
+            YamlValue::readFieldName,
+            StreamSchema::eventTimeField,
+            ViewScopes.EVENT_TIME);
+    if (eventIdField.equals(eventTimeField)) {
+      throw section
+          .value()
+          .createError("event_id_field and event_time_field are both " + quoteText(eventIdField));
+    }
+    long retentionMillis =
+        readSetting(
+            "retention", YamlValue::readDurationMillis, StreamSchema::retentionMillis, null);
+    return new StreamSchema(
+        existing == null ? catalog.streams().size() + 1 : existing.id(),
+        name,
+        retentionMillis,
+        List.copyOf(fields),
+        List.copyOf(keys),
+        eventIdField,
+        eventTimeField,
+        List.copyOf(sources));
+  }
+
+  /** Reads a setting that cannot change. A new stream requires it if there is no default. */
+  private <T> T readSetting(
+      String key,
+      Function<YamlValue, T> reader,
+      Function<StreamSchema, T> getter,
+      @Nullable T defaultValue) {
+    YamlValue value = section.findValue(key);
+    if (existing == null) {
+      return value == null && defaultValue != null
+          ? defaultValue
+          : reader.apply(section.getValue(key));
+    }
+    T current = getter.apply(existing);
+    if (value != null && !reader.apply(value).equals(current)) {
+      throw value.createError(
+          "the "
+              + key
+              + " of an existing stream cannot change from "
+              + (current instanceof Long millis ? PipelineCompiler.formatDuration(millis) : current)
+              + "; define a new stream");
+    }
+    return current;
+  }
+
+  private void addField(YamlValue value) {
+    Field field = new Field(value.getFieldName(), value.readEnum("type", FieldType.values()));
+    if (field.name().equalsIgnoreCase(ViewScopes.EVENT_TIME)) {
+      throw value.createError("event_time is predefined; remove it from 'fields'");
+    }
+    for (Field other : fields) {
+      if (other.equals(field)) {
+        return;
+      } else if (other.name().equals(field.name())) {
+        throw value.createError(
+            "the type of an existing field cannot change from "
+                + other.type().name().toLowerCase(Locale.ROOT)
+                + "; add a field with another name");
+      } else if (other.name().equalsIgnoreCase(field.name())) {
+        throw value.createError(
+            "the name differs from "
+                + quoteText(other.name())
+                + " only by case, which SQL ignores");
+      }
+    }
+    fields.add(field);
+    value.requireSize(fields.size(), MAX_FIELDS);
+  }
+
+  private void addKeys() {
+    List<YamlValue> entries = section.readEntries("keys", MAX_KEYS);
+    if (existing == null && entries.isEmpty()) {
+      throw section
+          .value()
+          .createError("'keys' requires at least one entry, such as {card: card_id}");
+    }
+    entries.forEach(key -> diagnostics.runStep(() -> addKey(key)));
+  }
+
+  private void addKey(YamlValue value) {
+    String entity = value.getName();
+    String fieldName = value.readText();
+    List<String> fieldNames = fields.stream().map(Field::name).toList();
+    int fieldIndex = fieldNames.indexOf(fieldName);
+    if (fieldIndex < 0) {
+      throw value.createError(
+          "unknown field " + quoteText(fieldName) + suggestName(fieldName, fieldNames));
+    }
+    FieldType type = fields.get(fieldIndex).type();
+    if (type != FieldType.STRING && type != FieldType.LONG) {
+      throw value.createError("key field " + quoteText(fieldName) + " must be a string or a long");
+    }
+    KeyBinding key = new KeyBinding(resolveEntityId(entity), entity, fieldIndex);
+    if (existing == null) {
+      keys.add(key);
+    } else if (!keys.contains(key)) {
+      throw value.createError(
+          "the keys of an existing stream cannot change, since its history is stored by key;"
+              + " define a new stream and backfill it");
+    }
+  }
+
+  private int resolveEntityId(String entity) {
+    int maxEntityId = 0;
+    for (KeyBinding key :
+        Stream.concat(
+                catalog.streams().stream().flatMap(stream -> stream.keys().stream()), keys.stream())
+            .toList()) {
+      if (key.entity().equals(entity)) {
+        return key.entityId();
+      }
+      maxEntityId = Math.max(maxEntityId, key.entityId());
+    }
+    return maxEntityId + 1;
+  }
+
+  private void addSources() {
+    YamlValue list = section.findValue("sources");
+    if (list == null) {
+      return;
+    }
+    Set<String> listed = new LinkedHashSet<>();
+    for (YamlValue source : list.readList(MAX_SOURCES)) {
+      String sourceName = source.readName();
+      if (!listed.add(sourceName)) {
+        throw source.createError("duplicate source " + quoteText(sourceName));
+      }
+    }
+    sources.addAll(listed);
+    list.requireSize(sources.size(), MAX_SOURCES);
+  }
+}

@@ -1,0 +1,225 @@
+package io.freshpipe.core.pipeline;
+
+import static io.freshpipe.core.expression.Suggestions.quoteText;
+import static io.freshpipe.core.expression.Suggestions.suggestName;
+import static io.freshpipe.core.pipeline.PipelineCompiler.formatDuration;
+
+import io.freshpipe.core.expression.ExpressionCompiler;
+import io.freshpipe.core.expression.ExpressionCompiler.Analysis;
+import io.freshpipe.core.expression.ExpressionException;
+import io.freshpipe.core.expression.Scope;
+import io.freshpipe.core.expression.ViewScopes;
+import io.freshpipe.protocol.catalog.Catalog;
+import io.freshpipe.protocol.catalog.FeatureFunction;
+import io.freshpipe.protocol.catalog.FieldType;
+import io.freshpipe.protocol.catalog.StreamSchema;
+import io.freshpipe.protocol.catalog.StreamSchema.KeyBinding;
+import io.freshpipe.protocol.catalog.ViewDefinition;
+import io.freshpipe.protocol.catalog.ViewDefinition.Derived;
+import io.freshpipe.protocol.catalog.ViewDefinition.Feature;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Supplier;
+
+/** Checks one view of a pipeline file against the streams, and resolves its defaults. */
+final class ViewCompiler {
+  private static final int MAX_FEATURES = 1024;
+  private static final int MAX_LIST_LENGTH = 1000;
+  private static final int DEFAULT_BUCKET_COUNT = 30;
+
+  private final Catalog catalog;
+  private final Diagnostics diagnostics;
+  private final YamlValue.Section section;
+  private final Set<String> names = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
+  private final List<Feature> features = new ArrayList<>();
+  private final List<FieldType> resultTypes = new ArrayList<>();
+
+  ViewCompiler(Catalog catalog, YamlValue view, Diagnostics diagnostics) {
+    this.catalog = catalog;
+    this.diagnostics = diagnostics;
+    section = view.readSection("version", "entity", "features", "derived");
+  }
+
+  /** Returns the definition with the next view id. It is incomplete if an error was recorded. */
+  ViewDefinition compile() {
+    KeyBinding entity = resolveEntity(section.getValue("entity"));
+    List<YamlValue> entries = section.getValue("features").readEntries(MAX_FEATURES);
+    if (entries.isEmpty()) {
+      throw section.getValue("features").createError("a view requires at least one feature");
+    }
+    entries.forEach(feature -> diagnostics.runStep(() -> addFeature(feature, entity.entity())));
+    // After an invalid feature, a derived feature that names it would report a second error.
+    List<Derived> derived = features.size() == entries.size() ? compileDerived() : List.of();
+    return new ViewDefinition(
+        catalog.nextViewId(),
+        section.value().getName(),
+        section.getValue("version").readPositiveInt(Integer.MAX_VALUE),
+        entity.entityId(),
+        entity.entity(),
+        List.copyOf(features),
+        derived);
+  }
+
+  private KeyBinding resolveEntity(YamlValue value) {
+    String entity = value.readText();
+    List<KeyBinding> keys =
+        catalog.streams().stream().flatMap(stream -> stream.keys().stream()).toList();
+    return keys.stream()
+        .filter(key -> key.entity().equals(entity))
+        .findFirst()
+        .orElseThrow(
+            () ->
+                value.createError(
+                    "no stream has the entity "
+                        + quoteText(entity)
+                        + " in its keys"
+                        + suggestName(
+                            entity, keys.stream().map(KeyBinding::entity).distinct().toList())));
+  }
+
+  private StreamSchema resolveStream(YamlValue value, String entity) {
+    String name = value.readText();
+    StreamSchema stream = catalog.findStream(name);
+    if (stream == null) {
+      throw value.createError(
+          "unknown stream "
+              + quoteText(name)
+              + suggestName(name, catalog.streams().stream().map(StreamSchema::name).toList()));
+    }
+    if (stream.keys().stream().noneMatch(key -> key.entity().equals(entity))) {
+      throw value.createError(
+          "stream " + name + " has no key for the view's entity " + quoteText(entity));
+    }
+    return stream;
+  }
+
+  private void addFeature(YamlValue entry, String entity) {
+    String name = reserveName(entry);
+    int previousErrorCount = diagnostics.getErrorCount();
+    YamlValue.Section feature =
+        entry.readSection("stream", "function", "value", "where", "window", "resolution", "n");
+    if (diagnostics.getErrorCount() > previousErrorCount) {
+      return;
+    }
+    StreamSchema stream = resolveStream(feature.getValue("stream"), entity);
+    FeatureFunction function =
+        feature.getValue("function").readEnum("function", FeatureFunction.values());
+    Scope scope = ViewScopes.createStreamScope(stream);
+    YamlValue value = feature.findValue("value");
+    YamlValue where = feature.findValue("where");
+    Analysis analysis = value == null ? null : analyzeExpression(value, scope);
+    if (where != null && analyzeExpression(where, scope).type() != FieldType.BOOLEAN) {
+      throw where.createError("expected a boolean expression, such as a comparison");
+    }
+    FieldType resultType =
+        locateErrors(
+            entry,
+            () -> ViewScopes.getResultType(function, analysis == null ? null : analysis.type()));
+    boolean isPlainField = where == null && analysis != null && analysis.plainInputIndex() >= 0;
+    long windowMillis = resolveWindow(feature, function, stream, isPlainField);
+    features.add(
+        new Feature(
+            name,
+            stream.id(),
+            function,
+            value == null ? null : value.readText(),
+            where == null ? null : where.readText(),
+            windowMillis,
+            resolveResolution(feature, windowMillis),
+            resolveLimit(feature, function)));
+    resultTypes.add(resultType);
+  }
+
+  private static long resolveWindow(
+      YamlValue.Section feature,
+      FeatureFunction function,
+      StreamSchema stream,
+      boolean isPlainField) {
+    YamlValue window = feature.findValue("window");
+    if (window == null) {
+      if (function != FeatureFunction.LAST) {
+        throw feature
+            .value()
+            .createError("'window' is required; only the function last may omit it");
+      }
+      return isPlainField ? ViewDefinition.UNBOUNDED_WINDOW : stream.retentionMillis();
+    }
+    long windowMillis = window.readDurationMillis();
+    if (windowMillis > stream.retentionMillis()) {
+      throw window.createError(
+          "window "
+              + formatDuration(windowMillis)
+              + " is longer than the retention "
+              + formatDuration(stream.retentionMillis())
+              + " of stream "
+              + stream.name());
+    }
+    return windowMillis;
+  }
+
+  private static long resolveResolution(YamlValue.Section feature, long windowMillis) {
+    YamlValue resolution = feature.findValue("resolution");
+    if (resolution == null) {
+      return Math.max(1, windowMillis / DEFAULT_BUCKET_COUNT);
+    }
+    long resolutionMillis = resolution.readDurationMillis();
+    if (windowMillis == ViewDefinition.UNBOUNDED_WINDOW) {
+      throw resolution.createError("'resolution' has no effect without 'window'; remove it");
+    }
+    if (resolutionMillis > windowMillis) {
+      throw resolution.createError(
+          "resolution "
+              + formatDuration(resolutionMillis)
+              + " is longer than the window "
+              + formatDuration(windowMillis));
+    }
+    return resolutionMillis;
+  }
+
+  private static int resolveLimit(YamlValue.Section feature, FeatureFunction function) {
+    if (function == FeatureFunction.LAST_N) {
+      return feature.getValue("n").readPositiveInt(MAX_LIST_LENGTH);
+    }
+    if (feature.findValue("n") != null) {
+      throw feature.getValue("n").createError("only the function last_n takes 'n'");
+    }
+    return 0;
+  }
+
+  /** Stops at the first error, since each derived feature depends on the types before it. */
+  private List<Derived> compileDerived() {
+    Scope scope = ViewScopes.createDerivedScope(features, resultTypes);
+    List<Derived> derived = new ArrayList<>();
+    for (YamlValue entry : section.readEntries("derived", MAX_FEATURES)) {
+      String name = reserveName(entry);
+      scope = scope.addVariable(name, analyzeExpression(entry, scope).type());
+      derived.add(new Derived(name, entry.readText()));
+    }
+    return List.copyOf(derived);
+  }
+
+  private String reserveName(YamlValue entry) {
+    String name = entry.getName();
+    if (name.equalsIgnoreCase(ViewScopes.EVALUATED_AT)) {
+      throw entry.createError("evaluated_at is predefined; rename the feature");
+    }
+    if (!names.add(name)) {
+      throw entry.createError("the view already has a feature with this name, ignoring case");
+    }
+    return name;
+  }
+
+  private static Analysis analyzeExpression(YamlValue value, Scope scope) {
+    return locateErrors(value, () -> ExpressionCompiler.analyze(value.readText(), scope));
+  }
+
+  private static <T> T locateErrors(YamlValue location, Supplier<T> step) {
+    try {
+      return step.get();
+    } catch (ExpressionException e) {
+      throw location.createError(e.getMessage());
+    }
+  }
+}
