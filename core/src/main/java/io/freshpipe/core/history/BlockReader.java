@@ -1,0 +1,109 @@
+package io.freshpipe.core.history;
+
+import io.freshpipe.core.history.BlockIndex.Block;
+import java.io.IOException;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+
+/**
+ * Decodes selected columns of selected blocks of a section, in ascending order. It reads a column's
+ * pages for neighboring blocks of a stripe at once, and neighboring columns too.
+ */
+final class BlockReader {
+  private static final int MAX_UNSELECTED_BLOCKS_IN_READ = 8;
+  private static final int MAX_UNSELECTED_BYTES_IN_READ = 32 << 10;
+
+  private final SegmentFile file;
+  private final List<Block> blocks;
+  private final BitSet selectedBlocks;
+  private final int[] columnIndexes;
+  private final DecodedColumn[] columns;
+  // For each of columns, the difference between a page's file position and its position in buffer.
+  private final long[] bufferOrigins;
+  private byte[] buffer = new byte[0];
+  private int lastBufferedBlock = -1;
+
+  /**
+   * {@code columns} receives the values, and is parallel to the ascending {@code columnIndexes}.
+   */
+  BlockReader(
+      SegmentFile file,
+      BlockIndex index,
+      BitSet selectedBlocks,
+      int[] columnIndexes,
+      DecodedColumn[] columns) {
+    this.file = file;
+    this.blocks = index.blocks();
+    this.selectedBlocks = selectedBlocks;
+    this.columnIndexes = columnIndexes;
+    this.columns = columns;
+    bufferOrigins = new long[columns.length];
+  }
+
+  /** Decodes a block, with absolute values in the offset and time columns. */
+  BlockSummary decodeBlock(int blockIndex) throws IOException {
+    if (blockIndex > lastBufferedBlock) {
+      fillBuffer(blockIndex);
+    }
+    Block block = blocks.get(blockIndex);
+    for (int i = 0; i < columns.length; i++) {
+      int column = columnIndexes[i];
+      if (column >= block.pageLengths().length) {
+        columns[i].fillWithNulls();
+        continue;
+      }
+      int start = (int) (block.pagePositions()[column] - bufferOrigins[i]);
+      file.decodeColumn(buffer, start, block.pageLengths()[column], columns[i]);
+      if (column == SegmentFormat.OFFSET_COLUMN || column == SegmentFormat.TIME_COLUMN) {
+        columns[i].accumulateDeltas(block.summary().recordCount());
+      }
+    }
+    return block.summary();
+  }
+
+  private void fillBuffer(int firstBlockIndex) throws IOException {
+    lastBufferedBlock = findLastBlockOfRead(firstBlockIndex);
+    Block first = blocks.get(firstBlockIndex);
+    Block last = blocks.get(lastBufferedBlock);
+    int bufferPosition = 0;
+    long readStart = first.pagePositions()[columnIndexes[0]];
+    long readEnd = readStart;
+    for (int i = 0; i < columns.length && columnIndexes[i] < first.pageLengths().length; i++) {
+      int column = columnIndexes[i];
+      long columnStart = first.pagePositions()[column];
+      if (columnStart - readEnd > MAX_UNSELECTED_BYTES_IN_READ) {
+        bufferPosition = readSpan(readStart, readEnd, bufferPosition);
+        readStart = columnStart;
+      }
+      readEnd = last.pagePositions()[column] + last.pageLengths()[column];
+      bufferOrigins[i] = readStart - bufferPosition;
+    }
+    readSpan(readStart, readEnd, bufferPosition);
+  }
+
+  private int findLastBlockOfRead(int firstBlockIndex) {
+    Block first = blocks.get(firstBlockIndex);
+    int lastIndex = firstBlockIndex;
+    while (true) {
+      int nextIndex = selectedBlocks.nextSetBit(lastIndex + 1);
+      if (nextIndex < 0
+          || nextIndex - lastIndex - 1 > MAX_UNSELECTED_BLOCKS_IN_READ
+          || blocks.get(nextIndex).stripeIndex() != first.stripeIndex()
+          || blocks.get(nextIndex).pageLengths().length != first.pageLengths().length) {
+        return lastIndex;
+      }
+      lastIndex = nextIndex;
+    }
+  }
+
+  /** Returns the buffer position after the bytes that it read. */
+  private int readSpan(long start, long end, int bufferPosition) throws IOException {
+    int bufferEnd = Math.toIntExact(bufferPosition + end - start);
+    if (buffer.length < bufferEnd) {
+      buffer = Arrays.copyOf(buffer, bufferEnd + bufferEnd / 8);
+    }
+    file.readFully(start, buffer, bufferPosition, bufferEnd - bufferPosition);
+    return bufferEnd;
+  }
+}

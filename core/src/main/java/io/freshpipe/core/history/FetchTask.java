@@ -1,0 +1,127 @@
+package io.freshpipe.core.history;
+
+import io.freshpipe.core.runtime.FileStore;
+import io.freshpipe.core.runtime.RemoteFiles;
+import io.freshpipe.core.runtime.SlicedTask;
+import io.freshpipe.protocol.MalformedDataException;
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.Deque;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Copies and verifies one segment that fills the newest missing offsets that a peer has. It passes
+ * over damaged files and unreachable peers, and fails if no peer has a usable file.
+ */
+final class FetchTask implements SlicedTask<FetchTask.Result> {
+  private final SegmentDirectory directory;
+  private final RemoteFiles remoteFiles;
+  private final List<OffsetRange> gaps;
+  private final long sequence;
+  private final Deque<Integer> remainingPeerIds;
+  private final Deque<SegmentName> candidates = new ArrayDeque<>();
+  private int peerId;
+  private String lastFailure = "none lists such a segment";
+  private @Nullable SegmentName localName;
+  private @Nullable FileVerifier source;
+  private FileStore.@Nullable Writer destination;
+
+  record Result(Segment segment, int peerId) {}
+
+  /** {@code gaps} is in offset order, and {@code peerIds} in order of preference. */
+  FetchTask(
+      SegmentDirectory directory,
+      RemoteFiles remoteFiles,
+      List<OffsetRange> gaps,
+      List<Integer> peerIds,
+      long sequence) {
+    this.directory = directory;
+    this.remoteFiles = remoteFiles;
+    this.gaps = gaps;
+    this.sequence = sequence;
+    remainingPeerIds = new ArrayDeque<>(peerIds);
+  }
+
+  @Override
+  public @Nullable Result runSlice() throws IOException {
+    if (source == null && candidates.isEmpty() && remainingPeerIds.isEmpty()) {
+      throw new IOException("no peer supplies " + gaps.getLast() + ": " + lastFailure);
+    }
+    try {
+      return runStep();
+    } catch (MalformedDataException e) {
+      abandonCopy(e);
+    } catch (IOException e) {
+      candidates.clear();
+      abandonCopy(e);
+    }
+    return null;
+  }
+
+  @Override
+  public void close() throws IOException {
+    try (FileVerifier _ = source;
+        FileStore.Writer _ = destination) {
+      source = null;
+      destination = null;
+    }
+  }
+
+  private @Nullable Result runStep() throws IOException {
+    if (source == null || destination == null || localName == null) {
+      if (candidates.isEmpty()) {
+        listNextPeer();
+      } else {
+        startCopy(candidates.remove());
+      }
+      return null;
+    }
+    if (source.hasRemaining()) {
+      destination.write(source.getChunk(), 0, source.readChunk());
+      return null;
+    }
+    SegmentSummary summary = source.verifyFile();
+    directory.publishFile(destination);
+    return new Result(new Segment(directory, localName, source.getSizeBytes(), summary), peerId);
+  }
+
+  private void listNextPeer() throws IOException {
+    peerId = remainingPeerIds.remove();
+    List<SegmentName> names = new ArrayList<>();
+    for (FileStore.FileInfo file : remoteFiles.listFiles(peerId, directory.getPath())) {
+      SegmentName name = SegmentName.parse(file.name());
+      if (name != null && findNewestMissingOffset(name) > 0) {
+        names.add(name);
+      }
+    }
+    names.sort(
+        Comparator.comparingLong(this::findNewestMissingOffset)
+            .thenComparingLong(SegmentName::sequence)
+            .reversed());
+    candidates.addAll(names);
+  }
+
+  /** Returns the highest missing offset in a segment, or 0 if it has none. */
+  private long findNewestMissingOffset(SegmentName name) {
+    for (OffsetRange gap : gaps.reversed()) {
+      if (gap.overlaps(name.getOffsets())) {
+        return Math.min(gap.throughOffset(), name.lastOffset());
+      }
+    }
+    return 0;
+  }
+
+  private void startCopy(SegmentName name) throws IOException {
+    source = new FileVerifier(remoteFiles.openFile(peerId, directory.getPath(name)), name);
+    localName = new SegmentName(name.firstOffset(), name.lastOffset(), sequence);
+    destination = directory.createFile(localName);
+  }
+
+  private void abandonCopy(Exception cause) throws IOException {
+    lastFailure = "copying from node " + peerId + " failed with " + cause;
+    close();
+  }
+}

@@ -1,0 +1,60 @@
+package io.freshpipe.core.history;
+
+import io.freshpipe.core.runtime.FileStore;
+import io.freshpipe.protocol.MalformedDataException;
+import java.io.Closeable;
+import java.io.IOException;
+import java.util.zip.CRC32C;
+
+/** Reads a whole local or remote segment in large chunks, and verifies its checksum at the end. */
+final class FileVerifier implements Closeable {
+  private static final int CHUNK_BYTES = 1 << 20;
+
+  private final FileStore.Reader file;
+  private final SegmentName name;
+  private final byte[] chunk;
+  private final CRC32C checksum = new CRC32C();
+  private long position;
+
+  FileVerifier(FileStore.Reader file, SegmentName name) {
+    this.file = file;
+    this.name = name;
+    chunk = new byte[(int) Math.min(CHUNK_BYTES, file.getSizeBytes())];
+  }
+
+  boolean hasRemaining() {
+    return position < file.getSizeBytes();
+  }
+
+  /** Reads the next bytes into {@link #getChunk}, and returns their count. */
+  int readChunk() throws IOException {
+    long remainingBytes = file.getSizeBytes() - position;
+    int length = (int) Math.min(chunk.length, remainingBytes);
+    file.readFully(position, chunk, 0, length);
+    checksum.update(chunk, 0, Math.clamp(remainingBytes - SegmentFormat.TRAILER_BYTES, 0, length));
+    position += length;
+    return length;
+  }
+
+  byte[] getChunk() {
+    return chunk;
+  }
+
+  long getSizeBytes() {
+    return file.getSizeBytes();
+  }
+
+  /** Returns the summary after the last chunk, or throws if the file is damaged. */
+  SegmentSummary verifyFile() throws IOException {
+    SegmentFooter footer = SegmentFooter.read(file, name);
+    if (footer.fileChecksum() != checksum.getValue()) {
+      throw new MalformedDataException(name.formatFileName() + " fails its file checksum");
+    }
+    return footer.summary();
+  }
+
+  @Override
+  public void close() throws IOException {
+    file.close();
+  }
+}

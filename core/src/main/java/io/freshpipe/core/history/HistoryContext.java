@@ -1,0 +1,19 @@
+package io.freshpipe.core.history;
+
+import io.freshpipe.protocol.catalog.Catalog;
+import java.util.List;
+
+/**
+ * The state of a replica that drives its history's background work.
+ *
+ * @param sealedOffset offsets from 1 to this one must be in history
+ * @param urgentAfterOffset missing offsets above this one keep the replica from serving
+ * @param peerIds the other nodes that hold the partition
+ * @param logTimeMillis the source time of the committed log, which retention follows
+ */
+public record HistoryContext(
+    long sealedOffset,
+    long urgentAfterOffset,
+    List<Integer> peerIds,
+    Catalog catalog,
+    long logTimeMillis) {}

@@ -1,0 +1,77 @@
+package io.freshpipe.core.history;
+
+import io.freshpipe.core.runtime.TaskExecutor;
+
+/**
+ * What the partitions of one node share, so that memory and open files do not grow with their
+ * number: the lookup cache, and the limits on concurrent rewrites, fetches and scrubs.
+ */
+public final class HistoryResources {
+  public static final long DEFAULT_CACHE_BYTES = 64L << 20;
+  public static final long DEFAULT_MIN_FREE_BYTES = 1L << 30;
+
+  private final TaskExecutor executor;
+  private final TaskExecutor rewriteExecutor;
+  private final TaskExecutor urgentFetchExecutor;
+  private final TaskExecutor backgroundFetchExecutor;
+  private final TaskExecutor scrubExecutor;
+  private final LookupCache cache;
+  private final long minFreeBytes;
+  private int partitionCount;
+
+  public HistoryResources(TaskExecutor executor) {
+    this(executor, DEFAULT_CACHE_BYTES, DEFAULT_MIN_FREE_BYTES);
+  }
+
+  /**
+   * Creates the resources of one node.
+   *
+   * @param minFreeBytes with less free disk space, merging and non-urgent fetches stop, and
+   *     snapshots no longer keep superseded files
+   */
+  public HistoryResources(TaskExecutor executor, long cacheBytes, long minFreeBytes) {
+    this.executor = executor;
+    this.minFreeBytes = minFreeBytes;
+    rewriteExecutor = new LimitedExecutor(executor, 2);
+    urgentFetchExecutor = new LimitedExecutor(executor, 8);
+    backgroundFetchExecutor = new LimitedExecutor(executor, 4);
+    scrubExecutor = new LimitedExecutor(executor, 1);
+    cache = new LookupCache(cacheBytes);
+  }
+
+  TaskExecutor getExecutor() {
+    return executor;
+  }
+
+  TaskExecutor getRewriteExecutor() {
+    return rewriteExecutor;
+  }
+
+  TaskExecutor getUrgentFetchExecutor() {
+    return urgentFetchExecutor;
+  }
+
+  TaskExecutor getBackgroundFetchExecutor() {
+    return backgroundFetchExecutor;
+  }
+
+  TaskExecutor getScrubExecutor() {
+    return scrubExecutor;
+  }
+
+  LookupCache getCache() {
+    return cache;
+  }
+
+  long getMinFreeBytes() {
+    return minFreeBytes;
+  }
+
+  int getPartitionCount() {
+    return partitionCount;
+  }
+
+  void adjustPartitionCount(int difference) {
+    partitionCount += difference;
+  }
+}

@@ -1,0 +1,55 @@
+package io.freshpipe.core.history;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
+
+/**
+ * The segments of a partition at one instant. Their files stay until the snapshot is closed, unless
+ * the disk runs short of space; reads then fail with an {@link IOException}. Thread-safe.
+ */
+public final class HistorySnapshot implements AutoCloseable {
+  private final List<SegmentRange> ranges;
+  private final AtomicBoolean closed = new AtomicBoolean();
+
+  HistorySnapshot(List<SegmentRange> ranges) {
+    this.ranges = ranges;
+    ranges.forEach(range -> range.getSegment().pin());
+  }
+
+  /**
+   * Lists the offsets above {@code afterOffset} up to {@code throughOffset}, in order. The caller
+   * must have checked {@link PartitionHistory#covers} for them just before pinning the snapshot.
+   */
+  public List<SegmentRange> getRanges(long afterOffset, long throughOffset) {
+    List<SegmentRange> selected = new ArrayList<>();
+    long coveredOffset = afterOffset;
+    for (SegmentRange range : ranges) {
+      if (coveredOffset < throughOffset && range.getOffsets().contains(coveredOffset + 1)) {
+        long lastOffset = Math.min(throughOffset, range.getLastOffset());
+        selected.add(
+            new SegmentRange(range.getSegment(), new OffsetRange(coveredOffset, lastOffset)));
+        coveredOffset = lastOffset;
+      }
+    }
+    if (coveredOffset < throughOffset) {
+      throw new IllegalArgumentException(
+          "the snapshot lacks offset "
+              + (coveredOffset + 1)
+              + "; throughOffset is "
+              + throughOffset);
+    }
+    return selected;
+  }
+
+  List<SegmentRange> getAllRanges() {
+    return ranges;
+  }
+
+  @Override
+  public void close() {
+    if (!closed.getAndSet(true)) {
+      ranges.forEach(range -> range.getSegment().unpin());
+    }
+  }
+}

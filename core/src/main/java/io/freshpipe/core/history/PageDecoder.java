@@ -1,0 +1,42 @@
+package io.freshpipe.core.history;
+
+import com.github.luben.zstd.ZstdDecompressCtx;
+import io.freshpipe.protocol.ByteReader;
+import java.io.Closeable;
+import org.jspecify.annotations.Nullable;
+
+/** Verifies and decompresses the pages of {@link PageEncoder}. */
+final class PageDecoder implements Closeable {
+  private @Nullable ZstdDecompressCtx decompressor;
+
+  /** Returns an array that starts with the page's contents: {@code buffer}, if they fit in it. */
+  byte[] decodePage(byte[] source, int start, int length, byte[] buffer) {
+    SegmentFormat.verifyChecksum(source, start, length);
+    ByteReader header = new ByteReader(source, start, length);
+    int rawLength = header.readVarInt();
+    int payloadStart = header.getPosition();
+    int payloadLength = start + length - SegmentFormat.CHECKSUM_BYTES - payloadStart;
+    byte[] contents = buffer.length >= rawLength ? buffer : new byte[rawLength + rawLength / 8];
+    if (payloadLength == rawLength) {
+      System.arraycopy(source, payloadStart, contents, 0, rawLength);
+      return contents;
+    }
+    if (decompressor == null) {
+      decompressor = new ZstdDecompressCtx();
+    }
+    decompressor.decompressByteArray(contents, 0, rawLength, source, payloadStart, payloadLength);
+    return contents;
+  }
+
+  /** Returns a reader of the page's contents, in a new array. */
+  ByteReader decodePage(byte[] source, int start, int length) {
+    return new ByteReader(decodePage(source, start, length, new byte[0]));
+  }
+
+  @Override
+  public void close() {
+    if (decompressor != null) {
+      decompressor.close();
+    }
+  }
+}

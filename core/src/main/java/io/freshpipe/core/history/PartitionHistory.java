@@ -1,0 +1,287 @@
+package io.freshpipe.core.history;
+
+import io.freshpipe.core.runtime.NodeRuntime;
+import io.freshpipe.core.runtime.SlicedTask;
+import io.freshpipe.core.runtime.TaskExecutor;
+import io.freshpipe.core.runtime.WorkClass;
+import io.freshpipe.protocol.record.RecordBatch;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The sealed records of one partition replica, in immutable segment files. The event loop owns it
+ * and receives all callbacks, never within the call that requested them.
+ */
+public final class PartitionHistory {
+  private static final Logger LOGGER = LoggerFactory.getLogger(PartitionHistory.class);
+  private static final long LOAD_RETRY_DELAY_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  private final int partition;
+  private final NodeRuntime runtime;
+  private final HistoryResources resources;
+  private final SegmentSet segments;
+  private final TaskGroup tasks;
+  private final GapFetcher urgentFetcher;
+  private final GapFetcher backgroundFetcher;
+  private final SegmentMaintenance maintenance;
+  private final List<Runnable> actionsAfterLoad = new ArrayList<>();
+  private long loadRetryNanos = Long.MAX_VALUE;
+  private boolean loaded;
+  private boolean closed;
+  private long sealedOffset;
+
+  /** Creates a history that shares no resources with other partitions. */
+  public PartitionHistory(int partition, NodeRuntime runtime, TaskExecutor executor) {
+    this(partition, runtime, new HistoryResources(executor));
+  }
+
+  /** Starts loading the partition's segment summaries in the background. */
+  public PartitionHistory(int partition, NodeRuntime runtime, HistoryResources resources) {
+    this.partition = partition;
+    this.runtime = runtime;
+    this.resources = resources;
+    segments = new SegmentSet(new SegmentDirectory(runtime.files(), partition));
+    tasks = new TaskGroup(partition);
+    urgentFetcher =
+        new GapFetcher(
+            segments, runtime, tasks, resources.getUrgentFetchExecutor(), WorkClass.RECOVERY);
+    backgroundFetcher =
+        new GapFetcher(
+            segments,
+            runtime,
+            tasks,
+            resources.getBackgroundFetchExecutor(),
+            WorkClass.MAINTENANCE);
+    maintenance = new SegmentMaintenance(segments, runtime, tasks, resources);
+    resources.adjustPartitionCount(1);
+    startLoad();
+  }
+
+  public boolean isLoaded() {
+    return loaded;
+  }
+
+  /**
+   * Stores contiguous committed batches, with at least one record, which may overlap existing
+   * segments. They are durable before {@code onSealed} runs.
+   */
+  public void sealBatches(
+      List<RecordBatch> batches, Runnable onSealed, Consumer<Exception> onFailure) {
+    if (batches.isEmpty() || batches.getLast().getLastOffset() < batches.getFirst().firstOffset()) {
+      throw new IllegalArgumentException("batches has no records");
+    }
+    List<RecordBatch> copy = List.copyOf(batches);
+    runAfterLoad(
+        () ->
+            submitTask(
+                WorkClass.SEALING,
+                new SealTask(segments.getDirectory(), copy, segments.allocateSequence()),
+                segment -> {
+                  segments.addSegments(List.of(segment));
+                  onSealed.run();
+                },
+                onFailure));
+  }
+
+  /** Drives repair, retention, merging and scrubbing. Call it about every 100 ms. */
+  public void onTick(HistoryContext context) {
+    sealedOffset = context.sealedOffset();
+    if (closed) {
+      return;
+    }
+    if (!loaded) {
+      if (runtime.clock().getMonotonicNanos() >= loadRetryNanos) {
+        startLoad();
+      }
+      return;
+    }
+    long urgentAfterOffset = Math.clamp(context.urgentAfterOffset(), 0, sealedOffset);
+    urgentFetcher.requireOffsets(
+        new OffsetRange(urgentAfterOffset, sealedOffset), context.peerIds());
+    boolean defersBackground = urgentFetcher.isProgressing() || maintenance.isDiskShort();
+    backgroundFetcher.requireOffsets(
+        new OffsetRange(0, defersBackground ? 0 : urgentAfterOffset), context.peerIds());
+    maintenance.onTick(context);
+  }
+
+  /** Returns true if intact segments hold all offsets above the first, up to the second. */
+  public boolean covers(long afterOffset, long throughOffset) {
+    return segments.refreshCoverage().covers(new OffsetRange(afterOffset, throughOffset));
+  }
+
+  /** Pins the segments that the preceding call of {@link #covers} judged. */
+  public HistorySnapshot pinSnapshot() {
+    return new HistorySnapshot(segments.getCoverage().ranges());
+  }
+
+  /** Returns false if missing offsets, as of the last tick, could hold an event with this time. */
+  public boolean canFindDuplicates(long eventTime) {
+    return loaded && eventTime > segments.refreshCoverage().getMaxMissingEventTime(sealedOffset);
+  }
+
+  /**
+   * Finds which candidates are in history with the same stream, entity, key, event id and event
+   * time. The answer is exact: the lookup fails if missing offsets could change it.
+   *
+   * @param records concatenated records, which must not change until a callback runs
+   * @param candidates the indexes of the records to look up; {@code onResult} receives a subset
+   */
+  public void findDuplicates(
+      byte[] records,
+      BitSet candidates,
+      Consumer<BitSet> onResult,
+      Consumer<Exception> onFailure,
+      WorkClass workClass) {
+    BitSet copy = (BitSet) candidates.clone();
+    runAfterLoad(
+        () -> {
+          long maxMissingTime = segments.refreshCoverage().getMaxMissingEventTime(sealedOffset);
+          DuplicateLookupTask task =
+              new DuplicateLookupTask(
+                  pinSnapshot(), resources.getCache(), records, copy, maxMissingTime);
+          submitTask(workClass, task, onResult, onFailure);
+        });
+  }
+
+  /**
+   * Yields at least every live record whose source time or event time is {@code minTimeMillis} or
+   * later. It fails if an offset between {@link #getRecentAfterOffset} and the sealed offset of the
+   * last tick is missing.
+   *
+   * @param onDone receives an upper bound of the event times of the records that were not yielded,
+   *     or {@link Long#MIN_VALUE} if there are none
+   */
+  public void scanRecentRecords(
+      long minTimeMillis,
+      RecentRecordConsumer consumer,
+      LongConsumer onDone,
+      Consumer<Exception> onFailure) {
+    runAfterLoad(
+        () -> {
+          long maxMissingTime = segments.refreshCoverage().getMaxMissingEventTime(sealedOffset);
+          SlicedTask<Long> task =
+              maxMissingTime != Long.MIN_VALUE && maxMissingTime >= minTimeMillis
+                  ? () -> {
+                    throw new IOException("history lacks records since " + minTimeMillis);
+                  }
+                  : new RecentScanTask(pinSnapshot(), minTimeMillis, maxMissingTime, consumer);
+          submitTask(WorkClass.RECOVERY, task, onDone::accept, onFailure);
+        });
+  }
+
+  /** Returns an offset up to which no record has a source time or event time that recent, or 0. */
+  public long getRecentAfterOffset(long minTimeMillis) {
+    for (SegmentRange range : segments.refreshCoverage().ranges().reversed()) {
+      long maxSourceTime = range.getSegment().getSummary().maxSourceTime();
+      if (maxSourceTime + Coverage.MAX_EVENT_TIME_LEAD_MILLIS < minTimeMillis) {
+        return range.getLastOffset();
+      }
+    }
+    return 0;
+  }
+
+  /** Returns the highest event time in any segment, or {@link Long#MIN_VALUE}. */
+  public long getMaxEventTime() {
+    return segments.getSegments().stream()
+        .mapToLong(segment -> segment.getSummary().getMaxEventTime())
+        .max()
+        .orElse(Long.MIN_VALUE);
+  }
+
+  /** Returns the size of all segment files, including superseded ones that are still pinned. */
+  public long getDiskBytes() {
+    return segments.getDiskBytes();
+  }
+
+  /** Returns the number of stored records. It is an upper bound while segments overlap. */
+  public long getRecordCount() {
+    long recordCount = 0;
+    for (SegmentRange range : segments.refreshCoverage().ranges()) {
+      long offsetCount = range.getLastOffset() - range.getFirstOffset() + 1;
+      recordCount += Math.min(offsetCount, range.getSegment().getSummary().getRecordCount());
+    }
+    return recordCount;
+  }
+
+  /** Returns how many offsets up to the sealed offset of the last tick have no intact segment. */
+  public long getMissingOffsetCount() {
+    return segments.refreshCoverage().findGaps(new OffsetRange(0, sealedOffset)).stream()
+        .mapToLong(gap -> gap.throughOffset() - gap.afterOffset())
+        .sum();
+  }
+
+  /** Cancels all tasks. No callback of an earlier call runs afterwards. */
+  public void close() {
+    if (!closed) {
+      closed = true;
+      actionsAfterLoad.clear();
+      tasks.cancelAll();
+      resources.adjustPartitionCount(-1);
+    }
+  }
+
+  /**
+   * Closes the history and deletes all of the partition's files, including those that are not
+   * history. A failure is logged, and leaves valid files.
+   */
+  public void deleteAll(Runnable onDeleted) {
+    close();
+    resources
+        .getExecutor()
+        .submitTask(
+            WorkClass.SEALING,
+            partition,
+            () -> {
+              segments.getDirectory().deletePartition();
+              return true;
+            },
+            _ -> onDeleted.run(),
+            cause -> {
+              LOGGER.warn("Cannot delete partition {}: {}", partition, cause.toString());
+              onDeleted.run();
+            });
+  }
+
+  private void startLoad() {
+    loadRetryNanos = Long.MAX_VALUE;
+    submitTask(
+        WorkClass.RECOVERY,
+        new LoadTask(segments.getDirectory()),
+        found -> {
+          segments.addSegments(found);
+          loaded = true;
+          actionsAfterLoad.forEach(Runnable::run);
+          actionsAfterLoad.clear();
+        },
+        cause -> {
+          LOGGER.warn("Cannot list the history of partition {}: {}", partition, cause.toString());
+          loadRetryNanos = runtime.clock().getMonotonicNanos() + LOAD_RETRY_DELAY_NANOS;
+        });
+  }
+
+  private void runAfterLoad(Runnable action) {
+    if (closed) {
+      return;
+    }
+    if (loaded) {
+      action.run();
+    } else {
+      actionsAfterLoad.add(action);
+    }
+  }
+
+  private <T> void submitTask(
+      WorkClass workClass,
+      SlicedTask<T> task,
+      Consumer<T> onSuccess,
+      Consumer<Exception> onFailure) {
+    tasks.submitTask(resources.getExecutor(), workClass, task, onSuccess, onFailure);
+  }
+}

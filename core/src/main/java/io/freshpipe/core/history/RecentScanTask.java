@@ -1,0 +1,103 @@
+package io.freshpipe.core.history;
+
+import io.freshpipe.core.runtime.SlicedTask;
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.Iterator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Yields the live records whose source time or event time may be {@code minTimeMillis} or later,
+ * and returns an upper bound of the event times of all others.
+ */
+final class RecentScanTask implements SlicedTask<Long> {
+  private static final int RECORDS_PER_SLICE = 1024;
+
+  private final HistorySnapshot snapshot;
+  private final long minTimeMillis;
+  private final RecentRecordConsumer consumer;
+  private final Iterator<SegmentRange> ranges;
+  private final Deque<SectionScan> scans = new ArrayDeque<>();
+  private @Nullable SegmentScanner scanner;
+  private long maxOmittedTime;
+
+  private record SectionScan(SegmentRange range, long sectionId, long maxSourceTime) {}
+
+  RecentScanTask(
+      HistorySnapshot snapshot,
+      long minTimeMillis,
+      long maxMissingEventTime,
+      RecentRecordConsumer consumer) {
+    this.snapshot = snapshot;
+    this.minTimeMillis = minTimeMillis;
+    this.consumer = consumer;
+    ranges = snapshot.getAllRanges().iterator();
+    maxOmittedTime = maxMissingEventTime;
+  }
+
+  @Override
+  public @Nullable Long runSlice() throws IOException {
+    while (ranges.hasNext()) {
+      planScans(ranges.next());
+    }
+    SectionScan scan = scans.peek();
+    if (scan == null) {
+      return maxOmittedTime;
+    }
+    if (scanner == null) {
+      scanner =
+          new SegmentScanner(scan.range(), scan.sectionId(), new int[0], true, Long.MIN_VALUE);
+    }
+    for (int i = 0; i < RECORDS_PER_SLICE; i++) {
+      if (!scanner.next()) {
+        scanner.close();
+        scanner = null;
+        scans.remove();
+        break;
+      }
+      visitRecord(scan, scanner);
+    }
+    return null;
+  }
+
+  @Override
+  public void close() throws IOException {
+    snapshot.close();
+    if (scanner != null) {
+      scanner.close();
+    }
+  }
+
+  private void planScans(SegmentRange range) {
+    SegmentSummary summary = range.getSegment().getSummary();
+    for (SectionSummary section : summary.sections()) {
+      boolean hasLiveRecords = section.maxLiveTime() != Long.MIN_VALUE;
+      if (hasLiveRecords
+          && Math.max(summary.maxLiveSourceTime(), section.maxLiveTime()) >= minTimeMillis) {
+        scans.add(new SectionScan(range, section.sectionId(), summary.maxLiveSourceTime()));
+      } else {
+        maxOmittedTime = Math.max(maxOmittedTime, section.maxTime());
+      }
+    }
+  }
+
+  private void visitRecord(SectionScan scan, SegmentScanner record) {
+    long eventTime = record.getTimeMillis();
+    if (record.isBackfill() || Math.max(scan.maxSourceTime(), eventTime) < minTimeMillis) {
+      maxOmittedTime = Math.max(maxOmittedTime, eventTime);
+      return;
+    }
+    consumer.accept(
+        SegmentFormat.getStreamId(scan.sectionId()),
+        SegmentFormat.getEntityId(scan.sectionId()),
+        record.getKeyArray(),
+        record.getKeyStart(),
+        record.getKeyLength(),
+        record.getEventIdArray(),
+        record.getEventIdStart(),
+        record.getEventIdLength(),
+        eventTime,
+        scan.maxSourceTime());
+  }
+}

@@ -1,0 +1,97 @@
+package io.freshpipe.core.history;
+
+import io.freshpipe.protocol.ByteReader;
+import io.freshpipe.protocol.ByteWriter;
+import java.io.IOException;
+import java.util.Arrays;
+
+/**
+ * Finds the expired records that hold a key's newest non-null value of a retained field, in a first
+ * pass over a section, and then selects the records to keep in a second pass in the same order.
+ */
+final class RetainedRecords {
+  private static final int RECORDS_PER_STEP = 2048;
+  private static final long NO_OFFSET = 0;
+
+  private final long cutoffTime;
+  private final int[] fieldIndexes;
+  private final long[] newestOffsets;
+  private final long[] newestTimes;
+  private final boolean[] newestIsBackfill;
+  private final ByteWriter retainedOffsets = new ByteWriter();
+  private final ByteReader remainingOffsets = new ByteReader(new byte[0]);
+  private byte[] key = new byte[0];
+  private long nextRetainedOffset = NO_OFFSET;
+
+  RetainedRecords(RetentionRule rule) {
+    cutoffTime = rule.cutoffTime();
+    fieldIndexes = rule.retainedFields().stream().toArray();
+    newestOffsets = new long[fieldIndexes.length];
+    newestTimes = new long[fieldIndexes.length];
+    newestIsBackfill = new boolean[fieldIndexes.length];
+  }
+
+  /** Does one step of the first pass, and returns true when that is complete. */
+  boolean runSearchStep(MergingCursor records) throws IOException {
+    if (records.startNextInput()) {
+      return false;
+    }
+    for (int i = 0; i < RECORDS_PER_STEP; i++) {
+      SortedRecords record = records.next();
+      if (record == null) {
+        finishKey();
+        remainingOffsets.reset(retainedOffsets.getArray(), 0, retainedOffsets.getSize());
+        advanceRetainedOffset();
+        return true;
+      }
+      if (!record.hasKey(key, 0, key.length)) {
+        finishKey();
+        key = record.copyKey();
+      }
+      updateNewest(record);
+    }
+    return false;
+  }
+
+  /** Judges the next record of the second pass. */
+  boolean isKept(SortedRecords record) {
+    if (record.getOffset() == nextRetainedOffset) {
+      advanceRetainedOffset();
+      return true;
+    }
+    return record.getTimeMillis() >= cutoffTime;
+  }
+
+  /** The order is that of {@code last}: event time, then backfilled before live, then offset. */
+  private void updateNewest(SortedRecords record) {
+    long time = record.getTimeMillis();
+    for (int i = 0; i < fieldIndexes.length; i++) {
+      boolean isNewer =
+          newestOffsets[i] == NO_OFFSET
+              || time > newestTimes[i]
+              || (time == newestTimes[i] && (newestIsBackfill[i] || !record.isBackfill()));
+      if (isNewer && !record.isNull(fieldIndexes[i])) {
+        newestOffsets[i] = record.getOffset();
+        newestTimes[i] = time;
+        newestIsBackfill[i] = record.isBackfill();
+      }
+    }
+  }
+
+  private void finishKey() {
+    Arrays.sort(newestOffsets);
+    long previousOffset = NO_OFFSET;
+    for (long offset : newestOffsets) {
+      if (offset != previousOffset) {
+        retainedOffsets.writeVarLong(offset);
+      }
+      previousOffset = offset;
+    }
+    Arrays.fill(newestOffsets, NO_OFFSET);
+  }
+
+  private void advanceRetainedOffset() {
+    nextRetainedOffset =
+        remainingOffsets.hasRemaining() ? remainingOffsets.readVarLong() : NO_OFFSET;
+  }
+}

@@ -1,0 +1,136 @@
+package io.freshpipe.core.history;
+
+import java.util.Arrays;
+import java.util.List;
+
+/** Chooses the adjacent ranges to rewrite next, for retention or for size-tiered merging. */
+final class RewritePlanner {
+  /** Live segments stay unmerged for this long, so that their source times remain precise. */
+  static final long RECENT_MILLIS = 3 * 60_000;
+
+  private static final int MIN_FAN_IN = 8;
+  private static final int MAX_FAN_IN = 16;
+  private static final long MAX_RECORD_COUNT = 2 << 20;
+  private static final long MAX_SEGMENT_BYTES = 128L << 20;
+
+  // A weight is a size in bytes that also enforces MAX_RECORD_COUNT.
+  private static final long MIN_RECORD_WEIGHT = MAX_SEGMENT_BYTES / MAX_RECORD_COUNT;
+  private static final long MIN_WEIGHT = 64 << 10;
+
+  // Above this weight, an output spans at most a sixteenth of the shortest retention, so that
+  // retention and short windows skip whole files.
+  private static final long MAX_WEIGHT_OF_ANY_SPAN = 4 << 20;
+  private static final int MIN_SPANS_PER_RETENTION = 16;
+
+  private final List<SegmentRange> ranges;
+  private final List<RetentionRule> rules;
+  private final long logTimeMillis;
+  private final long maxSpanMillis;
+
+  RewritePlanner(List<SegmentRange> ranges, List<RetentionRule> rules, long logTimeMillis) {
+    this.ranges = ranges;
+    this.rules = rules;
+    this.logTimeMillis = logTimeMillis;
+    maxSpanMillis =
+        rules.stream()
+            .filter(rule -> rule.retentionMillis() > 0)
+            .mapToLong(rule -> rule.retentionMillis() / MIN_SPANS_PER_RETENTION)
+            .min()
+            .orElse(Long.MAX_VALUE);
+  }
+
+  /** Returns the oldest range that has expired records and whose output fits, or an empty list. */
+  List<SegmentRange> planRetention(long freeBytes) {
+    for (SegmentRange range : ranges) {
+      boolean isDue = false;
+      boolean isOutputEmpty = true;
+      for (SectionSummary section : range.getSegment().getSummary().sections()) {
+        RetentionRule rule = RetentionRule.selectRule(rules, section.sectionId());
+        isDue |= rule.requiresRewrite(section);
+        isOutputEmpty &= section.maxTime() < rule.cutoffTime() && rule.retainedFields().isEmpty();
+      }
+      boolean fits = isOutputEmpty || range.getSegment().getSizeBytes() * 2 < freeBytes;
+      if (isDue && fits && !isRecent(range)) {
+        return List.of(range);
+      }
+    }
+    return List.of();
+  }
+
+  /** Returns the merge with the smallest inputs, or an empty list. */
+  List<SegmentRange> planMerge() {
+    long[] weights = ranges.stream().mapToLong(RewritePlanner::computeWeight).toArray();
+    List<SegmentRange> best = List.of();
+    long bestMeanWeight = Long.MAX_VALUE;
+    for (int start = 0; start < ranges.size(); start++) {
+      int end = findMergeEnd(start, weights);
+      if (end > start) {
+        long meanWeight = Arrays.stream(weights, start, end).sum() / (end - start);
+        if (meanWeight < bestMeanWeight) {
+          bestMeanWeight = meanWeight;
+          best = ranges.subList(start, end);
+        }
+      }
+    }
+    return best;
+  }
+
+  /**
+   * Returns the exclusive end of the longest worthwhile merge from {@code start}, or {@code start}.
+   * A merge must grow its largest input fourfold, or by half if the output can grow no further.
+   */
+  private int findMergeEnd(int start, long[] weights) {
+    int bestEnd = start;
+    long totalWeight = 0;
+    long largestWeight = 0;
+    long oldestTime = Long.MAX_VALUE;
+    long newestTime = Long.MIN_VALUE;
+    for (int index = start; index < Math.min(ranges.size(), start + MAX_FAN_IN); index++) {
+      SegmentRange range = ranges.get(index);
+      if (isRecent(range)
+          || (index > start
+              && ranges.get(index - 1).getLastOffset() + 1 < range.getFirstOffset())) {
+        break;
+      }
+      SegmentSummary summary = range.getSegment().getSummary();
+      if (!isFullyPurged(summary)) {
+        oldestTime = Math.min(oldestTime, summary.getMaxEventTime());
+        newestTime = Math.max(newestTime, summary.getMaxEventTime());
+      }
+      long newWeight = totalWeight + weights[index];
+      boolean exceedsSpan = newestTime > oldestTime && newestTime - oldestTime > maxSpanMillis;
+      if (newWeight > MAX_SEGMENT_BYTES || (exceedsSpan && newWeight > MAX_WEIGHT_OF_ANY_SPAN)) {
+        return index - start >= 2 && largestWeight * 3 <= totalWeight * 2 ? index : bestEnd;
+      }
+      totalWeight = newWeight;
+      largestWeight = Math.max(largestWeight, weights[index]);
+      if (index - start + 1 >= MIN_FAN_IN && largestWeight * 4 <= totalWeight) {
+        bestEnd = index + 1;
+      }
+    }
+    return bestEnd;
+  }
+
+  private boolean isRecent(SegmentRange range) {
+    return range.getSegment().getSummary().maxLiveSourceTime() >= logTimeMillis - RECENT_MILLIS;
+  }
+
+  /** Purged segments merge whatever their size, since the output has one value for each key. */
+  private static long computeWeight(SegmentRange range) {
+    Segment segment = range.getSegment();
+    long weight =
+        Math.max(segment.getSizeBytes(), segment.getSummary().getRecordCount() * MIN_RECORD_WEIGHT);
+    long maxWeight =
+        isFullyPurged(segment.getSummary()) ? MAX_SEGMENT_BYTES / MIN_FAN_IN : Long.MAX_VALUE;
+    return Math.clamp(weight, MIN_WEIGHT, maxWeight);
+  }
+
+  private static boolean isFullyPurged(SegmentSummary summary) {
+    for (SectionSummary section : summary.sections()) {
+      if (!section.isFullyPurged()) {
+        return false;
+      }
+    }
+    return true;
+  }
+}

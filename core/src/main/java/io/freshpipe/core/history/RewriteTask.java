@@ -1,0 +1,115 @@
+package io.freshpipe.core.history;
+
+import io.freshpipe.core.runtime.SlicedTask;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.TreeSet;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Streams adjacent ranges into one new segment, and drops the records that have expired. */
+final class RewriteTask implements SlicedTask<Segment> {
+  private final SegmentDirectory directory;
+  private final SegmentName name;
+  private final HistorySnapshot inputs;
+  private final List<RetentionRule> rules;
+  private final TreeSet<Long> remainingSectionIds = new TreeSet<>();
+  private final List<SegmentScanner> scanners = new ArrayList<>();
+  private long maxSourceTime = Long.MIN_VALUE;
+  private long maxLiveSourceTime = Long.MIN_VALUE;
+  private @Nullable SegmentWriter writer;
+  private @Nullable RetentionSearch search;
+
+  private record RetentionSearch(long sectionId, RetainedRecords retained, MergingCursor records) {}
+
+  RewriteTask(
+      SegmentDirectory directory,
+      List<SegmentRange> ranges,
+      List<RetentionRule> rules,
+      long sequence) {
+    this.directory = directory;
+    this.rules = rules;
+    inputs = new HistorySnapshot(ranges);
+    name =
+        new SegmentName(
+            ranges.getFirst().getFirstOffset(), ranges.getLast().getLastOffset(), sequence);
+    for (SegmentRange range : ranges) {
+      SegmentSummary summary = range.getSegment().getSummary();
+      maxSourceTime = Math.max(maxSourceTime, summary.maxSourceTime());
+      maxLiveSourceTime = Math.max(maxLiveSourceTime, summary.maxLiveSourceTime());
+      summary.sections().forEach(section -> remainingSectionIds.add(section.sectionId()));
+    }
+  }
+
+  @Override
+  public @Nullable Segment runSlice() throws IOException {
+    if (writer == null) {
+      writer = new SegmentWriter(directory, name);
+    } else if (search != null) {
+      if (search.retained().runSearchStep(search.records())) {
+        startCopy(writer, search.sectionId(), search.retained(), Long.MIN_VALUE);
+        search = null;
+      }
+    } else if (!writer.runStep()) {
+      Long sectionId = remainingSectionIds.pollFirst();
+      if (sectionId == null) {
+        return writer.publishSegment(maxSourceTime, maxLiveSourceTime);
+      }
+      startSection(writer, sectionId);
+    }
+    return null;
+  }
+
+  @Override
+  public void close() throws IOException {
+    try (inputs;
+        SegmentWriter _ = writer) {
+      closeScanners();
+    }
+  }
+
+  private void startSection(SegmentWriter output, long sectionId) throws IOException {
+    RetentionRule rule = RetentionRule.selectRule(rules, sectionId);
+    RetainedRecords retained = new RetainedRecords(rule);
+    boolean hasExpiredRecords =
+        findSections(sectionId).anyMatch(section -> section.minTime() < rule.cutoffTime());
+    if (hasExpiredRecords && !rule.retainedFields().isEmpty()) {
+      openScanners(sectionId, rule.retainedFields().stream().toArray(), false, Long.MIN_VALUE);
+      search = new RetentionSearch(sectionId, retained, new MergingCursor(scanners));
+    } else {
+      startCopy(output, sectionId, retained, rule.cutoffTime());
+    }
+  }
+
+  private void startCopy(
+      SegmentWriter output, long sectionId, RetainedRecords retained, long minEventTime)
+      throws IOException {
+    int fieldCount = findSections(sectionId).mapToInt(SectionSummary::fieldCount).max().orElse(0);
+    openScanners(sectionId, IntStream.range(0, fieldCount).toArray(), true, minEventTime);
+    RetentionRule rule = RetentionRule.selectRule(rules, sectionId);
+    output.startSection(sectionId, rule, scanners, retained::isKept);
+  }
+
+  private Stream<SectionSummary> findSections(long sectionId) {
+    return inputs.getAllRanges().stream()
+        .flatMap(range -> range.getSegment().getSummary().sections().stream())
+        .filter(section -> section.sectionId() == sectionId);
+  }
+
+  private void openScanners(
+      long sectionId, int[] fieldIndexes, boolean readsEventIds, long minEventTime)
+      throws IOException {
+    closeScanners();
+    for (SegmentRange range : inputs.getAllRanges()) {
+      scanners.add(new SegmentScanner(range, sectionId, fieldIndexes, readsEventIds, minEventTime));
+    }
+  }
+
+  private void closeScanners() throws IOException {
+    while (!scanners.isEmpty()) {
+      scanners.removeLast().close();
+    }
+  }
+}

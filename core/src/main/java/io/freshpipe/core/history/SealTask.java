@@ -1,0 +1,95 @@
+package io.freshpipe.core.history;
+
+import io.freshpipe.core.runtime.SlicedTask;
+import io.freshpipe.protocol.record.RecordBatch;
+import io.freshpipe.protocol.record.RecordCursor;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** Sorts contiguous batches into one segment, as short runs that are then merged. */
+final class SealTask implements SlicedTask<Segment> {
+  private static final int RECORDS_PER_SLICE = 4096;
+
+  private final SegmentDirectory directory;
+  private final SegmentName name;
+  private final List<RecordBatch> batches;
+  private final RecordCursor cursor = new RecordCursor();
+  private final NavigableMap<Long, List<SortedRun>> runsBySection = new TreeMap<>();
+  private int batchIndex;
+  private long nextOffset;
+  private long maxSourceTime = Long.MIN_VALUE;
+  private long maxLiveSourceTime = Long.MIN_VALUE;
+  private @Nullable SegmentWriter writer;
+
+  SealTask(SegmentDirectory directory, List<RecordBatch> batches, long sequence) {
+    this.directory = directory;
+    this.batches = batches;
+    nextOffset = batches.getFirst().firstOffset();
+    name = new SegmentName(nextOffset, batches.getLast().getLastOffset(), sequence);
+    startBatch();
+  }
+
+  @Override
+  public @Nullable Segment runSlice() throws IOException {
+    if (batchIndex < batches.size()) {
+      collectRecords();
+    } else if (writer == null) {
+      writer = new SegmentWriter(directory, name);
+    } else if (!writer.runStep()) {
+      Map.Entry<Long, List<SortedRun>> section = runsBySection.pollFirstEntry();
+      if (section == null) {
+        return writer.publishSegment(maxSourceTime, maxLiveSourceTime);
+      }
+      writer.startSection(section.getKey(), RetentionRule.KEEP_ALL, section.getValue(), _ -> true);
+    }
+    return null;
+  }
+
+  @Override
+  public void close() throws IOException {
+    if (writer != null) {
+      writer.close();
+    }
+  }
+
+  private void collectRecords() {
+    for (int i = 0; i < RECORDS_PER_SLICE && batchIndex < batches.size(); i++) {
+      RecordBatch batch = batches.get(batchIndex);
+      if (cursor.next()) {
+        long sectionId = SegmentFormat.computeSectionId(cursor.getStreamId(), cursor.getEntityId());
+        List<SortedRun> runs = runsBySection.computeIfAbsent(sectionId, _ -> new ArrayList<>());
+        if (runs.isEmpty() || runs.getLast().isFull()) {
+          runs.add(new SortedRun());
+        }
+        runs.getLast().addRecord(batch, cursor, nextOffset++);
+      } else {
+        requireNextOffset(batch.getLastOffset() + 1);
+        if (++batchIndex < batches.size()) {
+          startBatch();
+        }
+      }
+    }
+  }
+
+  private void startBatch() {
+    RecordBatch batch = batches.get(batchIndex);
+    requireNextOffset(batch.firstOffset());
+    batch.resetCursor(cursor);
+    maxSourceTime = Math.max(maxSourceTime, batch.sourceTime());
+    if (!batch.backfill() && batch.recordCount() > 0) {
+      maxLiveSourceTime = Math.max(maxLiveSourceTime, batch.sourceTime());
+    }
+  }
+
+  private void requireNextOffset(long expectedOffset) {
+    if (nextOffset != expectedOffset) {
+      throw new IllegalArgumentException(
+          "batch " + batchIndex + " implies offset " + expectedOffset + ", not " + nextOffset);
+    }
+  }
+}

@@ -1,0 +1,160 @@
+package io.freshpipe.core.history;
+
+import io.freshpipe.protocol.ByteWriter;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Encodes one section into stripes, a block index and a filter. */
+final class SectionEncoder {
+  private static final int MAX_STRIPE_BLOCKS = 64;
+  private static final int MAX_STRIPE_BYTES = 2 << 20;
+  private static final int FILTER_PAGES_PER_STEP = 64;
+
+  private final long sectionId;
+  private final RetentionRule retention;
+  private final PageEncoder pageEncoder;
+  private final SegmentOutput output;
+  private final long dataPosition;
+  private final BlockBuilder block = new BlockBuilder();
+  private final ByteWriter scratch = new ByteWriter();
+  private final List<ByteWriter> stripeColumns = new ArrayList<>();
+  private final ByteWriter stripeIndex = new ByteWriter();
+  private final ByteWriter index = new ByteWriter();
+  private final List<long[]> eventHashesByBlock = new ArrayList<>();
+  private final BitSet singleKeyBlocks = new BitSet();
+  private int stripeBlockCount;
+  private long stripeBytes;
+  private long recordCount;
+  private long filterEntryCount;
+  private long minTime = Long.MAX_VALUE;
+  private long maxTime = Long.MIN_VALUE;
+  private long maxLiveTime = Long.MIN_VALUE;
+  private long indexPosition;
+  private int indexLength;
+  private @Nullable EventFilter filter;
+  private int filteredBlockCount;
+  private int writtenFilterPageCount;
+
+  SectionEncoder(
+      long sectionId, RetentionRule retention, PageEncoder pageEncoder, SegmentOutput output) {
+    this.sectionId = sectionId;
+    this.retention = retention;
+    this.pageEncoder = pageEncoder;
+    this.output = output;
+    dataPosition = output.getPosition();
+  }
+
+  /** Adds a record. Of one that has expired, it stores only the retained fields. */
+  void addRecord(SortedRecords record) {
+    long time = record.getTimeMillis();
+    block.addRecord(record, time < retention.cutoffTime() ? retention.retainedFields() : null);
+    recordCount++;
+    minTime = Math.min(minTime, time);
+    maxTime = Math.max(maxTime, time);
+    if (!record.isBackfill()) {
+      maxLiveTime = Math.max(maxLiveTime, time);
+    }
+  }
+
+  boolean isEmpty() {
+    return recordCount == 0;
+  }
+
+  /** Returns true if {@link #encodeBlock} must run before the next record. */
+  boolean isBlockFull() {
+    return block.isFull();
+  }
+
+  void encodeBlock() {
+    long[] eventHashes = block.copyEventHashes();
+    BlockSummary summary = block.finishBlock();
+    singleKeyBlocks.set(eventHashesByBlock.size(), summary.hasSingleKey());
+    eventHashesByBlock.add(eventHashes);
+    filterEntryCount += eventHashes.length * (summary.hasSingleKey() ? 2L : 1L);
+    summary.writeTo(stripeIndex);
+    List<ColumnBuilder> columns = block.getColumns();
+    stripeIndex.writeVarLong(columns.size());
+    for (int i = 0; i < columns.size(); i++) {
+      if (i == stripeColumns.size()) {
+        stripeColumns.add(new ByteWriter());
+      }
+      scratch.truncate(0);
+      columns.get(i).flushTo(scratch);
+      int pageLength = pageEncoder.writePage(scratch, stripeColumns.get(i));
+      stripeIndex.writeVarLong(pageLength);
+      stripeBytes += pageLength;
+    }
+    if (++stripeBlockCount == MAX_STRIPE_BLOCKS || stripeBytes >= MAX_STRIPE_BYTES) {
+      flushStripe();
+    }
+  }
+
+  /** Does one step of ending a section that is not empty. Returns its summary after the last. */
+  @Nullable SectionSummary runFinishStep() {
+    if (!block.isEmpty()) {
+      encodeBlock();
+    } else if (filter == null) {
+      writeIndex();
+      filter = new EventFilter(filterEntryCount);
+    } else if (filteredBlockCount < eventHashesByBlock.size()) {
+      addBlockToFilter(filter, filteredBlockCount++);
+    } else {
+      int endPage = Math.min(filter.getPageCount(), writtenFilterPageCount + FILTER_PAGES_PER_STEP);
+      while (writtenFilterPageCount < endPage) {
+        filter.writePage(writtenFilterPageCount++, output.getBuffer());
+      }
+      return endPage == filter.getPageCount() ? createSummary(filter) : null;
+    }
+    return null;
+  }
+
+  private void flushStripe() {
+    for (ByteWriter column : stripeColumns) {
+      output.getBuffer().writeRaw(column.getArray(), 0, column.getSize());
+      column.truncate(0);
+    }
+    index.writeVarLong(stripeBlockCount);
+    index.writeRaw(stripeIndex.getArray(), 0, stripeIndex.getSize());
+    stripeIndex.truncate(0);
+    stripeBlockCount = 0;
+    stripeBytes = 0;
+  }
+
+  private void writeIndex() {
+    if (stripeBlockCount > 0) {
+      flushStripe();
+    }
+    index.writeVarLong(0);
+    indexPosition = output.getPosition();
+    indexLength = pageEncoder.writePage(index, output.getBuffer());
+  }
+
+  private void addBlockToFilter(EventFilter target, int blockIndex) {
+    boolean hasSingleKey = singleKeyBlocks.get(blockIndex);
+    for (long eventHash : eventHashesByBlock.get(blockIndex)) {
+      target.addEntry(eventHash, eventHash);
+      if (hasSingleKey) {
+        target.addEntry(eventHash, EventFilter.hashLocation(eventHash, blockIndex));
+      }
+    }
+  }
+
+  private SectionSummary createSummary(EventFilter completeFilter) {
+    return new SectionSummary(
+        sectionId,
+        recordCount,
+        block.getColumns().size() - SegmentFormat.FIRST_FIELD_COLUMN,
+        minTime,
+        maxTime,
+        maxLiveTime,
+        retention.cutoffTime(),
+        retention.hashRetainedFields(),
+        dataPosition,
+        indexPosition,
+        indexLength,
+        completeFilter.getPageCount(),
+        completeFilter.getPageBytes());
+  }
+}

@@ -1,0 +1,105 @@
+package io.freshpipe.core.history;
+
+import io.freshpipe.core.runtime.FileStore;
+import io.freshpipe.protocol.MalformedDataException;
+import java.io.IOException;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A published segment file, with its health and its pin count. Thread-safe. */
+final class Segment {
+  private static final Logger LOGGER = LoggerFactory.getLogger(Segment.class);
+
+  /** A file that failed with an I/O error may be intact, so it is verified again later. */
+  enum Health {
+    INTACT,
+    UNREADABLE,
+    CORRUPT
+  }
+
+  private final SegmentDirectory directory;
+  private final SegmentName name;
+  private final long sizeBytes;
+  private final AtomicInteger pinCount = new AtomicInteger();
+  private volatile SegmentSummary summary;
+  private volatile Health health = Health.INTACT;
+
+  Segment(SegmentDirectory directory, SegmentName name, long sizeBytes, SegmentSummary summary) {
+    this.directory = directory;
+    this.name = name;
+    this.sizeBytes = sizeBytes;
+    this.summary = summary;
+  }
+
+  /** Creates a segment whose summary could not be read. */
+  static Segment createDamaged(
+      SegmentDirectory directory, SegmentName name, long sizeBytes, Exception cause) {
+    SegmentSummary placeholder =
+        new SegmentSummary(name.firstOffset(), name.lastOffset(), 0, 0, List.of());
+    Segment segment = new Segment(directory, name, sizeBytes, placeholder);
+    segment.markDamaged(cause);
+    return segment;
+  }
+
+  SegmentName getName() {
+    return name;
+  }
+
+  String getPath() {
+    return directory.getPath(name);
+  }
+
+  long getSizeBytes() {
+    return sizeBytes;
+  }
+
+  SegmentSummary getSummary() {
+    return summary;
+  }
+
+  Health getHealth() {
+    return health;
+  }
+
+  boolean isIntact() {
+    return health == Health.INTACT;
+  }
+
+  FileStore.Reader openFile() throws IOException {
+    return directory.getFiles().openFile(getPath());
+  }
+
+  /** Withdraws the segment from coverage, so that its offsets are fetched from a peer. */
+  synchronized void markDamaged(Exception cause) {
+    if (health == Health.INTACT) {
+      LOGGER.warn("History segment {} cannot be read: {}", getPath(), cause.toString());
+    }
+    if (health != Health.CORRUPT) {
+      health = cause instanceof MalformedDataException ? Health.CORRUPT : Health.UNREADABLE;
+    }
+    directory.signalHealthChange();
+  }
+
+  /** Records that the whole file has passed its checksum. */
+  synchronized void markVerified(SegmentSummary verifiedSummary) {
+    if (health == Health.UNREADABLE) {
+      summary = verifiedSummary;
+      health = Health.INTACT;
+      directory.signalHealthChange();
+    }
+  }
+
+  void pin() {
+    pinCount.incrementAndGet();
+  }
+
+  void unpin() {
+    pinCount.decrementAndGet();
+  }
+
+  boolean isPinned() {
+    return pinCount.get() > 0;
+  }
+}

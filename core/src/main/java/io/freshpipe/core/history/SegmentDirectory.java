@@ -1,0 +1,79 @@
+package io.freshpipe.core.history;
+
+import io.freshpipe.core.runtime.FileStore;
+import java.io.IOException;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.locks.ReadWriteLock;
+import java.util.concurrent.locks.ReentrantReadWriteLock;
+
+/** The files of one partition's history. Thread-safe. */
+final class SegmentDirectory {
+  private final FileStore files;
+  private final String partitionPath;
+  private final AtomicBoolean healthChanged = new AtomicBoolean();
+  // Keeps the last slice of a cancelled task from recreating a deleted partition.
+  private final ReadWriteLock deletionLock = new ReentrantReadWriteLock();
+  private boolean deleted;
+
+  SegmentDirectory(FileStore files, int partition) {
+    this.files = files;
+    partitionPath = "partitions/" + partition;
+  }
+
+  FileStore getFiles() {
+    return files;
+  }
+
+  String getPath() {
+    return partitionPath + "/history";
+  }
+
+  String getPath(SegmentName name) {
+    return getPath() + "/" + name.formatFileName();
+  }
+
+  FileStore.Writer createFile(SegmentName name) throws IOException {
+    deletionLock.readLock().lock();
+    try {
+      requireNotDeleted();
+      return files.createFile(getPath(name));
+    } finally {
+      deletionLock.readLock().unlock();
+    }
+  }
+
+  void publishFile(FileStore.Writer file) throws IOException {
+    deletionLock.readLock().lock();
+    try {
+      requireNotDeleted();
+      file.publish();
+    } finally {
+      deletionLock.readLock().unlock();
+    }
+  }
+
+  void deletePartition() throws IOException {
+    deletionLock.writeLock().lock();
+    try {
+      deleted = true;
+    } finally {
+      deletionLock.writeLock().unlock();
+    }
+    files.deletePath(partitionPath);
+  }
+
+  void signalHealthChange() {
+    healthChanged.set(true);
+  }
+
+  /** Returns true if a segment was found damaged, or intact again, since the last call. */
+  boolean consumeHealthChange() {
+    return healthChanged.get() && healthChanged.getAndSet(false);
+  }
+
+  private void requireNotDeleted() throws IOException {
+    if (deleted) {
+      throw new IOException(partitionPath + " has been deleted");
+    }
+  }
+}

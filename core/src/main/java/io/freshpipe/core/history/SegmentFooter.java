@@ -1,0 +1,53 @@
+package io.freshpipe.core.history;
+
+import io.freshpipe.core.runtime.FileStore;
+import io.freshpipe.protocol.ByteReader;
+import io.freshpipe.protocol.MalformedDataException;
+import java.io.IOException;
+
+/** The summary of a segment file, and the checksum of all its bytes before the trailer. */
+record SegmentFooter(SegmentSummary summary, long fileChecksum) {
+  private static final int FIRST_READ_BYTES = 4096;
+
+  /** Reads the footer, and verifies that it has the offsets of {@code name}. */
+  static SegmentFooter read(FileStore.Reader file, SegmentName name) throws IOException {
+    long bodyBytes = file.getSizeBytes() - SegmentFormat.TRAILER_BYTES;
+    if (bodyBytes <= 0) {
+      throw new MalformedDataException("the file has only " + file.getSizeBytes() + " bytes");
+    }
+    byte[] tail = readTail(file, (int) Math.min(file.getSizeBytes(), FIRST_READ_BYTES));
+    ByteReader trailer = new ByteReader(tail);
+    trailer.skipBytes(tail.length - SegmentFormat.TRAILER_BYTES);
+    long summaryLength = trailer.readLong();
+    long fileChecksum = trailer.readLong();
+    long magic = trailer.readLong();
+    if (magic != SegmentFormat.MAGIC) {
+      throw new MalformedDataException(
+          "unknown magic number or version " + Long.toHexString(magic));
+    }
+    if (summaryLength <= 0 || summaryLength > Math.min(bodyBytes, 1 << 30)) {
+      throw new MalformedDataException("invalid summary length " + summaryLength);
+    }
+    int footerLength = (int) summaryLength + SegmentFormat.TRAILER_BYTES;
+    if (footerLength > tail.length) {
+      tail = readTail(file, footerLength);
+    }
+    try (PageDecoder decoder = new PageDecoder()) {
+      SegmentSummary summary =
+          SegmentSummary.read(
+              decoder.decodePage(tail, tail.length - footerLength, (int) summaryLength));
+      if (summary.firstOffset() != name.firstOffset()
+          || summary.lastOffset() != name.lastOffset()) {
+        throw new MalformedDataException(
+            "the file holds offsets " + summary.firstOffset() + " to " + summary.lastOffset());
+      }
+      return new SegmentFooter(summary, fileChecksum);
+    }
+  }
+
+  private static byte[] readTail(FileStore.Reader file, int length) throws IOException {
+    byte[] tail = new byte[length];
+    file.readFully(file.getSizeBytes() - length, tail, 0, length);
+    return tail;
+  }
+}

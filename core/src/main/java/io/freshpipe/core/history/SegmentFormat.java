@@ -1,0 +1,70 @@
+package io.freshpipe.core.history;
+
+import io.freshpipe.protocol.MalformedDataException;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
+import java.util.zip.CRC32C;
+
+/** The constants and checksums of the segment format, which docs/formats.md describes. */
+final class SegmentFormat {
+  /** The last 8 bytes of a file: "FPHIST", a zero byte and the format version. */
+  static final long MAGIC = 0x01_00_54_53_49_48_50_46L;
+
+  /** The summary's length, the checksum of all bytes before the trailer, and {@link #MAGIC}. */
+  static final int TRAILER_BYTES = 3 * Long.BYTES;
+
+  static final int CHECKSUM_BYTES = Integer.BYTES;
+  static final int MAX_BLOCK_RECORDS = 1024;
+
+  // Columns 0 and 1 have one value for each run of equal keys; the others, one for each record.
+  static final int KEY_COLUMN = 0;
+  static final int RUN_LENGTH_COLUMN = 1;
+  static final int OFFSET_COLUMN = 2;
+  static final int TIME_COLUMN = 3;
+  static final int EVENT_ID_COLUMN = 4;
+  static final int FIRST_FIELD_COLUMN = 5;
+
+  /** A value tag for a string that equals the record's key, and is therefore not stored. */
+  static final int KEY_TAG = 64;
+
+  /** Replaces a column's common tag when each value has its own. */
+  static final int MIXED_TAGS = 255;
+
+  private static final VarHandle INT_VIEW =
+      MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.LITTLE_ENDIAN);
+
+  private SegmentFormat() {}
+
+  /** Returns a value that identifies a section, and orders the sections of a file. */
+  static long computeSectionId(int streamId, int entityId) {
+    return (long) streamId << Integer.SIZE | entityId;
+  }
+
+  static int getStreamId(long sectionId) {
+    return (int) (sectionId >>> Integer.SIZE);
+  }
+
+  static int getEntityId(long sectionId) {
+    return (int) sectionId;
+  }
+
+  /** Sets the last 4 bytes of a page to the checksum of the others. */
+  static void writeChecksum(byte[] array, int start, int length) {
+    INT_VIEW.set(array, start + length - CHECKSUM_BYTES, computeChecksum(array, start, length));
+  }
+
+  static void verifyChecksum(byte[] array, int start, int length) {
+    if (length < CHECKSUM_BYTES
+        || (int) INT_VIEW.get(array, start + length - CHECKSUM_BYTES)
+            != computeChecksum(array, start, length)) {
+      throw new MalformedDataException("a page of " + length + " bytes fails its checksum");
+    }
+  }
+
+  private static int computeChecksum(byte[] array, int start, int length) {
+    CRC32C checksum = new CRC32C();
+    checksum.update(array, start, length - CHECKSUM_BYTES);
+    return (int) checksum.getValue();
+  }
+}

@@ -1,0 +1,69 @@
+package io.freshpipe.core.history;
+
+import io.freshpipe.core.runtime.FileStore;
+import io.freshpipe.protocol.ByteWriter;
+import java.io.Closeable;
+import java.io.IOException;
+import java.util.zip.CRC32C;
+
+/** Buffers a new segment's bytes, and writes them in bounded chunks under one checksum. */
+final class SegmentOutput implements Closeable {
+  private static final int CHUNK_BYTES = 256 << 10;
+
+  private final FileStore.Writer file;
+  private final ByteWriter buffer = new ByteWriter();
+  private final CRC32C checksum = new CRC32C();
+  private int flushedBufferBytes;
+  private long writtenBytes;
+
+  SegmentOutput(FileStore.Writer file) {
+    this.file = file;
+  }
+
+  ByteWriter getBuffer() {
+    return buffer;
+  }
+
+  /** Returns the file position of the next byte that is appended to the buffer. */
+  long getPosition() {
+    return writtenBytes + buffer.getSize() - flushedBufferBytes;
+  }
+
+  /** Writes one chunk if a whole one has been buffered, and returns whether it did. */
+  boolean flushChunk() throws IOException {
+    if (buffer.getSize() < CHUNK_BYTES) {
+      return false;
+    }
+    writeBuffered(Math.min(CHUNK_BYTES, buffer.getSize() - flushedBufferBytes));
+    return true;
+  }
+
+  /** Writes the summary and the trailer, and returns the file, which is ready to be published. */
+  FileStore.Writer finishFile(SegmentSummary summary, PageEncoder pageEncoder) throws IOException {
+    ByteWriter footer = new ByteWriter();
+    summary.writeTo(footer);
+    int summaryLength = pageEncoder.writePage(footer, buffer);
+    writeBuffered(buffer.getSize() - flushedBufferBytes);
+    buffer.writeLong(summaryLength);
+    buffer.writeLong(checksum.getValue());
+    buffer.writeLong(SegmentFormat.MAGIC);
+    writeBuffered(SegmentFormat.TRAILER_BYTES);
+    return file;
+  }
+
+  @Override
+  public void close() throws IOException {
+    file.close();
+  }
+
+  private void writeBuffered(int length) throws IOException {
+    checksum.update(buffer.getArray(), flushedBufferBytes, length);
+    file.write(buffer.getArray(), flushedBufferBytes, length);
+    writtenBytes += length;
+    flushedBufferBytes += length;
+    if (flushedBufferBytes == buffer.getSize()) {
+      buffer.truncate(0);
+      flushedBufferBytes = 0;
+    }
+  }
+}

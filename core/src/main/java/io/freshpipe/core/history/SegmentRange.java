@@ -1,0 +1,55 @@
+package io.freshpipe.core.history;
+
+/** Contiguous offsets that one segment supplies. Immutable, so any thread may use it. */
+public final class SegmentRange {
+  private final Segment segment;
+  private final OffsetRange offsets;
+
+  SegmentRange(Segment segment, OffsetRange offsets) {
+    this.segment = segment;
+    this.offsets = offsets;
+  }
+
+  public long getFirstOffset() {
+    return offsets.afterOffset() + 1;
+  }
+
+  public long getLastOffset() {
+    return offsets.throughOffset();
+  }
+
+  /**
+   * Returns the number of records of a stream and entity. It is an upper bound if the range is only
+   * a part of its segment.
+   */
+  public long getRecordCount(int streamId, int entityId) {
+    SectionSummary section =
+        segment.getSummary().findSection(SegmentFormat.computeSectionId(streamId, entityId));
+    long offsetCount = offsets.throughOffset() - offsets.afterOffset();
+    return section == null ? 0 : Math.min(section.recordCount(), offsetCount);
+  }
+
+  /**
+   * Creates a scanner, which does no I/O before its first {@code next}.
+   *
+   * @param fieldIndexes the fields to read
+   * @param minEventTime the scanner may omit records with an earlier event time
+   */
+  public SegmentScanner openScanner(
+      int streamId, int entityId, int[] fieldIndexes, long minEventTime) {
+    long sectionId = SegmentFormat.computeSectionId(streamId, entityId);
+    return new SegmentScanner(this, sectionId, fieldIndexes, false, minEventTime);
+  }
+
+  Segment getSegment() {
+    return segment;
+  }
+
+  OffsetRange getOffsets() {
+    return offsets;
+  }
+
+  boolean coversWholeSegment() {
+    return offsets.equals(segment.getName().getOffsets());
+  }
+}

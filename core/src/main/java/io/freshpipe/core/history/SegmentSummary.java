@@ -1,0 +1,63 @@
+package io.freshpipe.core.history;
+
+import io.freshpipe.protocol.ByteReader;
+import io.freshpipe.protocol.ByteWriter;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The footer of a segment, and the only part that stays in memory.
+ *
+ * @param maxSourceTime the source time of the last batch
+ * @param maxLiveSourceTime that of the last batch that was not backfilled, or {@link
+ *     Long#MIN_VALUE}
+ */
+record SegmentSummary(
+    long firstOffset,
+    long lastOffset,
+    long maxSourceTime,
+    long maxLiveSourceTime,
+    List<SectionSummary> sections) {
+  static SegmentSummary read(ByteReader reader) {
+    return new SegmentSummary(
+        reader.readVarLong(),
+        reader.readVarLong(),
+        reader.readLong(),
+        reader.readLong(),
+        reader.readList(() -> SectionSummary.read(reader)));
+  }
+
+  void writeTo(ByteWriter writer) {
+    writer.writeVarLong(firstOffset);
+    writer.writeVarLong(lastOffset);
+    writer.writeLong(maxSourceTime);
+    writer.writeLong(maxLiveSourceTime);
+    writer.writeList(sections, section -> section.writeTo(writer));
+  }
+
+  @Nullable SectionSummary findSection(long sectionId) {
+    for (SectionSummary section : sections) {
+      if (section.sectionId() == sectionId) {
+        return section;
+      }
+    }
+    return null;
+  }
+
+  long getRecordCount() {
+    long recordCount = 0;
+    for (SectionSummary section : sections) {
+      recordCount += section.recordCount();
+    }
+    return recordCount;
+  }
+
+  /** Returns the highest event time, or {@link Long#MIN_VALUE} if there is no record. */
+  long getMaxEventTime() {
+    long maxTime = Long.MIN_VALUE;
+    for (SectionSummary section : sections) {
+      maxTime = Math.max(maxTime, section.maxTime());
+    }
+    return maxTime;
+  }
+}

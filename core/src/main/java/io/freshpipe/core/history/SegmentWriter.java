@@ -1,0 +1,109 @@
+package io.freshpipe.core.history;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** Writes and publishes one segment, section by section, in steps of about one slice each. */
+final class SegmentWriter implements Closeable {
+  private static final int RECORDS_PER_STEP = 512;
+
+  private final SegmentDirectory directory;
+  private final SegmentName name;
+  private final SegmentOutput output;
+  private final PageEncoder pageEncoder = new PageEncoder();
+  private final List<SectionSummary> sections = new ArrayList<>();
+  private @Nullable PendingSection pending;
+
+  SegmentWriter(SegmentDirectory directory, SegmentName name) throws IOException {
+    this.directory = directory;
+    this.name = name;
+    output = new SegmentOutput(directory.createFile(name));
+  }
+
+  /** Starts a section with the records of {@code inputs} that {@code isIncluded} accepts. */
+  void startSection(
+      long sectionId,
+      RetentionRule retention,
+      List<? extends SortedRecords> inputs,
+      Predicate<SortedRecords> isIncluded) {
+    SectionEncoder encoder = new SectionEncoder(sectionId, retention, pageEncoder, output);
+    pending = new PendingSection(encoder, new MergingCursor(inputs), isIncluded);
+  }
+
+  /** Does one step. Returns false if none remains, so that a section may start or the file end. */
+  boolean runStep() throws IOException {
+    if (output.flushChunk()) {
+      return true;
+    }
+    if (pending == null) {
+      return false;
+    }
+    if (pending.runStep()) {
+      pending = null;
+    }
+    return true;
+  }
+
+  Segment publishSegment(long maxSourceTime, long maxLiveSourceTime) throws IOException {
+    SegmentSummary summary =
+        new SegmentSummary(
+            name.firstOffset(),
+            name.lastOffset(),
+            maxSourceTime,
+            maxLiveSourceTime,
+            List.copyOf(sections));
+    directory.publishFile(output.finishFile(summary, pageEncoder));
+    return new Segment(directory, name, output.getPosition(), summary);
+  }
+
+  @Override
+  public void close() throws IOException {
+    pageEncoder.close();
+    output.close();
+  }
+
+  private final class PendingSection {
+    private final SectionEncoder encoder;
+    private final MergingCursor records;
+    private final Predicate<SortedRecords> isIncluded;
+    private boolean exhausted;
+
+    PendingSection(
+        SectionEncoder encoder, MergingCursor records, Predicate<SortedRecords> isIncluded) {
+      this.encoder = encoder;
+      this.records = records;
+      this.isIncluded = isIncluded;
+    }
+
+    /** Returns true when the section is complete. */
+    boolean runStep() throws IOException {
+      if (exhausted) {
+        SectionSummary summary = encoder.runFinishStep();
+        return summary != null && sections.add(summary);
+      }
+      if (encoder.isBlockFull()) {
+        encoder.encodeBlock();
+      } else if (!records.startNextInput()) {
+        copyRecords();
+      }
+      return exhausted && encoder.isEmpty();
+    }
+
+    private void copyRecords() throws IOException {
+      for (int i = 0; i < RECORDS_PER_STEP && !encoder.isBlockFull(); i++) {
+        SortedRecords record = records.next();
+        if (record == null) {
+          exhausted = true;
+          return;
+        }
+        if (isIncluded.test(record)) {
+          encoder.addRecord(record);
+        }
+      }
+    }
+  }
+}
