@@ -1,0 +1,127 @@
+package io.freshpipe.core.node;
+
+import io.freshpipe.core.admission.BackgroundScheduler;
+import io.freshpipe.core.control.ClusterMetadata;
+import io.freshpipe.core.feature.RowMemory;
+import io.freshpipe.core.history.HistoryResources;
+import io.freshpipe.core.index.UpdateBatchPool;
+import io.freshpipe.core.log.RaftGroup;
+import io.freshpipe.core.log.RaftHost;
+import io.freshpipe.core.log.RaftMessage;
+import io.freshpipe.core.log.RaftMessageCodec;
+import io.freshpipe.core.log.SharedWal;
+import io.freshpipe.core.partition.PartitionHost;
+import io.freshpipe.core.partition.ResourceLimits;
+import io.freshpipe.core.peer.ClusterClock;
+import io.freshpipe.core.peer.PeerChannel;
+import io.freshpipe.core.peer.PeerNetwork;
+import io.freshpipe.core.runtime.NodeRuntime;
+import io.freshpipe.protocol.ByteWriter;
+import io.freshpipe.protocol.catalog.Catalog;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/** The services that all groups and stages of a node share, on the event loop. */
+final class NodeContext implements RaftHost, PartitionHost {
+  private static final long DISK_STALL_NANOS = TimeUnit.MILLISECONDS.toNanos(400);
+
+  private final int nodeId;
+  private final NodeRuntime runtime;
+  private final SharedWal wal;
+  private final NetworkFaults faults;
+  private final PeerNetwork network;
+  private final BackgroundScheduler scheduler;
+  private final HistoryResources historyResources;
+  private final ResourceLimits limits;
+  private final UpdateBatchPool updatePool = new UpdateBatchPool();
+  private final ByteWriter scratchBuffer = new ByteWriter();
+  private final List<RaftGroup> unflushedGroups = new ArrayList<>();
+  private @Nullable ClusterMetadata metadata;
+  private boolean isShuttingDown;
+  private boolean isDiskStalled;
+
+  NodeContext(NodeSettings settings, NodeRuntime runtime) {
+    this.nodeId = settings.self().id();
+    this.runtime = runtime;
+    wal = new SharedWal(runtime.wal(), runtime.clock());
+    faults = new NetworkFaults(runtime.clock());
+    network = new PeerNetwork(nodeId, runtime, faults::isPeerBlocked);
+    scheduler = new BackgroundScheduler(runtime);
+    historyResources = new HistoryResources(scheduler);
+    limits = new ResourceLimits(settings.rowMemoryLimitBytes(), settings.heapBytes(), settings.tuning(), new RowMemory(), wal, runtime.files());
+  }
+
+  @Override public int getNodeId() { return nodeId; }
+
+  @Override public long getNowNanos() { return runtime.clock().getMonotonicNanos(); }
+
+  @Override public RandomGenerator getRandom() { return runtime.random(); }
+
+  @Override public SharedWal getWal() { return wal; }
+
+  @Override
+  public void sendMessage(int peerId, int groupId, RaftMessage message) {
+    ByteWriter writer = network.beginMessage(peerId, PeerChannel.REPLICATION);
+    writer.writeSignedVarLong(groupId);
+    RaftMessageCodec.writeMessage(message, writer);
+  }
+
+  @Override public boolean canSendEntries(int peerId) { return network.canSendEntries(peerId); }
+
+  @Override public void scheduleFlush(RaftGroup group) { unflushedGroups.add(group); }
+
+  @Override public RaftHost getRaftHost() { return this; }
+
+  @Override public NodeRuntime getRuntime() { return runtime; }
+
+  @Override public BackgroundScheduler getScheduler() { return scheduler; }
+
+  @Override public ClusterClock getClusterClock() { return network.getClusterClock(); }
+
+  @Override public ResourceLimits getLimits() { return limits; }
+
+  @Override public HistoryResources getHistoryResources() { return historyResources; }
+
+  @Override public Catalog getCatalog() { return metadata == null ? Catalog.EMPTY : metadata.catalog(); }
+
+  @Override public long getMetadataVersion() { return metadata == null ? 0 : metadata.version(); }
+
+  @Override public int getPartitionCount() { return metadata == null ? 0 : metadata.getPartitionCount(); }
+
+  @Override public boolean isUnfitToLead() { return isShuttingDown || isDiskStalled; }
+
+  @Nullable ClusterMetadata getMetadata() { return metadata; }
+
+  void setMetadata(ClusterMetadata metadata) { this.metadata = metadata; }
+
+  PeerNetwork getNetwork() { return network; }
+
+  NetworkFaults getFaults() { return faults; }
+
+  UpdateBatchPool getUpdatePool() { return updatePool; }
+
+  /** Returns an empty buffer that is valid until the next call. */
+  ByteWriter takeScratchBuffer() {
+    scratchBuffer.truncate(0);
+    return scratchBuffer;
+  }
+
+  boolean isShuttingDown() { return isShuttingDown; }
+
+  void beginShutdown() { isShuttingDown = true; }
+
+  void checkDiskStall(long nowNanos) { isDiskStalled = wal.getPendingNanos(nowNanos) > DISK_STALL_NANOS; }
+
+  boolean hasUnflushedWork() { return !unflushedGroups.isEmpty() || wal.hasUnflushedWork() || network.hasScheduledFrames(); }
+
+  /** Writes one WAL batch and sends one frame to each peer, and returns the number of frames. */
+  int flush() {
+    unflushedGroups.forEach(RaftGroup::flush);
+    unflushedGroups.clear();
+    wal.flush();
+    return network.sendFrames(getMetadataVersion());
+  }
+}

@@ -1,0 +1,25 @@
+package io.freshpipe.core.node;
+
+import io.freshpipe.core.control.NodeReport;
+import io.freshpipe.core.runtime.WorkClass;
+import io.freshpipe.protocol.message.Response;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * A sample of a node's gauges and counters.
+ *
+ * @param slackNanos what is left of the freshness budget for background work
+ * @param allowedWorkers the mean number of workers that replay may keep busy
+ * @param backgroundNanos the worker time that each class has used since the start
+ * @param clockErrorMillis how far the local wall clock is ahead of cluster time
+ */
+public record NodeMetrics(List<Partition> partitions, NodeReport report, long slackNanos, double allowedWorkers, Map<WorkClass, Long> backgroundNanos, long logTailBytes, long recentIdBytes, long sentFrameCount, long sentFrameBytes, long clockErrorMillis) {
+  /**
+   * One replica.
+   *
+   * @param watermarks one for each {@link Stage}, in order
+   * @param missingOffsetCount the history that is still to be copied from peers
+   */
+  public record Partition(int partition, boolean isLeader, List<Response.StageWatermark> watermarks, long historyBytes, long historyRecordCount, long missingOffsetCount) {}
+}

@@ -1,0 +1,17 @@
+package io.freshpipe.core.node;
+
+import io.freshpipe.core.admission.AdmissionPolicy;
+import io.freshpipe.core.control.NodeInfo;
+import io.freshpipe.core.partition.LogTuning;
+import java.util.List;
+
+/**
+ * A node's configuration, as the core needs it.
+ *
+ * @param seedIds the nodes to ask for metadata when the disk has none
+ * @param rowMemoryLimitBytes the limit on off-heap feature rows
+ * @param heapBytes the size of the Java heap, of which log entries and recent ids get a share
+ * @param workerCount the number of general background workers
+ * @param replacementDelayMillis how long a node must be down before its replicas are replaced
+ */
+public record NodeSettings(NodeInfo self, String clusterId, List<Integer> seedIds, long rowMemoryLimitBytes, long heapBytes, int workerCount, AdmissionPolicy admissionPolicy, long replacementDelayMillis, LogTuning tuning) {}

@@ -1,0 +1,142 @@
+package io.freshpipe.core.node;
+
+import io.freshpipe.core.control.NodeReport;
+import io.freshpipe.core.freshness.StageGate;
+import io.freshpipe.core.freshness.Watermark;
+import io.freshpipe.core.history.PartitionHistory;
+import io.freshpipe.core.index.Index;
+import io.freshpipe.core.index.IndexBatch;
+import io.freshpipe.core.log.GroupStorage;
+import io.freshpipe.core.log.RaftGroup;
+import io.freshpipe.core.partition.PartitionLog;
+import io.freshpipe.core.processor.Processor;
+import io.freshpipe.core.replay.PartitionStages;
+import io.freshpipe.core.replay.ViewManager;
+import io.freshpipe.protocol.message.Response;
+import io.freshpipe.protocol.message.Stage;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** One partition on one node: its log, processor and index, and the reads that wait on them. */
+final class Replica implements PartitionLog.Downstream {
+  private final NodeContext context;
+  private final ViewManager views;
+  private final LiveScheduler liveScheduler;
+  private final int partition;
+  private final PartitionLog log;
+  private final Processor processor;
+  private final Index index;
+  private final ReadQueue reads;
+  private boolean isScheduled;
+
+  Replica(NodeContext context, GroupStorage storage, ViewManager views, LiveScheduler liveScheduler) {
+    this.context = context;
+    this.views = views;
+    this.liveScheduler = liveScheduler;
+    partition = storage.getGroupId();
+    log = new PartitionLog(context, storage, this);
+    processor = new Processor(log, context.getUpdatePool());
+    index = new Index(log.getMark(), context.getUpdatePool());
+    PartitionStages stages = new PartitionStages(partition, log, processor, index);
+    reads = new ReadQueue(context, stages);
+    views.addPartition(stages);
+  }
+
+  PartitionLog getLog() { return log; }
+
+  RaftGroup getGroup() { return log.getGroup(); }
+
+  ReadQueue getReads() { return reads; }
+
+  Watermark getIndexWatermark() { return index.getMark().watermark(); }
+
+  StageGate<?> getGate(Stage stage) {
+    return switch (stage) {
+      case LOG -> log.getGate();
+      case PROCESSOR -> processor.getGate();
+      case INDEX -> index.getGate();
+    };
+  }
+
+  @Override
+  public void onLogAdvanced() {
+    if (!isScheduled) {
+      isScheduled = true;
+      liveScheduler.scheduleReplica(this);
+    }
+  }
+
+  @Override
+  public long getProcessedIndex() { return index.getMark().index(); }
+
+  @Override
+  public boolean isServing() { return getIndexWatermark().hasProof() && views.isServing(partition); }
+
+  @Override
+  public long getUrgentAfterOffset() { return views.getUrgentAfterOffset(partition); }
+
+  /**
+   * Moves one batch through the processor and one through the index.
+   *
+   * @return the work done, in records; 0 if there was none, which ends the replica's scheduling
+   */
+  int runStages(long nowNanos) {
+    if (!isScheduled) { return 0; }
+    if (processor.getMark().index() < getGroup().getBase().index()) {
+      views.detachViews(partition);
+      processor.skipTo(log.getBaseMark());
+      index.skipTo(log.getBaseMark());
+    }
+    IndexBatch processed = index.hasQueueSpace() ? processor.processNextBatch(nowNanos) : null;
+    if (processed != null) { index.enqueueBatch(processed); }
+    IndexBatch committed = index.commitNextBatch(nowNanos);
+    if (committed != null) { reads.answerWaitingReads(nowNanos); }
+    isScheduled = processed != null || committed != null;
+    return isScheduled ? 1 + Math.max(processed == null ? 0 : processed.recordCount(), committed == null ? 0 : committed.recordCount()) : 0;
+  }
+
+  void onTick(long nowNanos) {
+    log.onTick(nowNanos);
+    if (!index.getMark().equals(log.getMark())) { onLogAdvanced(); }
+    reads.answerWaitingReads(nowNanos);
+  }
+
+  void runHousekeeping(long nowNanos) {
+    log.runHousekeeping(nowNanos);
+    index.sweepRows();
+  }
+
+  void delete(Runnable onDeleted) {
+    isScheduled = false;
+    reads.failAll();
+    views.removePartition(partition);
+    log.delete(onDeleted);
+  }
+
+  /** Returns why the replica cannot serve fresh reads of every {@code READY} version, or null. */
+  @Nullable String findBlockedReason() {
+    String reason = getGroup().getBlockedReason();
+    if (reason != null || isServing()) { return reason; }
+    return getIndexWatermark().hasProof() ? "the replica is building its views" : "the replica is catching up with a leader";
+  }
+
+  List<Response.StageWatermark> describeWatermarks(long nowNanos) {
+    return Stream.of(log.getMark(), processor.getMark(), index.getMark()).map(mark -> new Response.StageWatermark(mark.getOffset(), mark.getSourceTime(), computeAgeMillis(mark.watermark(), nowNanos))).toList();
+  }
+
+  NodeReport.Replica createReport(long nowNanos) {
+    RaftGroup group = getGroup();
+    String reason = findBlockedReason();
+    return new NodeReport.Replica(partition, group.getLeaderId(), group.getTerm(), group.isLeader(), group.getSettledEpoch(), reason == null, reason, computeAgeMillis(getIndexWatermark(), nowNanos), reads.findSlowestStage(nowNanos));
+  }
+
+  NodeMetrics.Partition collectMetrics() {
+    PartitionHistory history = log.getHistory();
+    return new NodeMetrics.Partition(partition, getGroup().isLeader(), describeWatermarks(context.getNowNanos()), history.getDiskBytes(), history.getRecordCount(), history.getMissingOffsetCount());
+  }
+
+  private static long computeAgeMillis(Watermark watermark, long nowNanos) {
+    return watermark.hasProof() ? Math.ceilDiv(watermark.computeBoundNanos(nowNanos), 1_000_000) : NodeReport.UNKNOWN_AGE;
+  }
+}

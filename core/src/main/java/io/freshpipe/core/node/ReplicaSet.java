@@ -1,0 +1,105 @@
+package io.freshpipe.core.node;
+
+import io.freshpipe.core.control.ClusterMetadata;
+import io.freshpipe.core.control.Placement;
+import io.freshpipe.core.log.Fitness;
+import io.freshpipe.core.log.GroupStorage;
+import io.freshpipe.core.log.LogBase;
+import io.freshpipe.core.log.RaftGroup;
+import io.freshpipe.core.log.RaftListener;
+import io.freshpipe.core.replay.ViewManager;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The groups that a node hosts. It creates and deletes them as the placement changes. */
+final class ReplicaSet {
+  private static final Logger LOGGER = LoggerFactory.getLogger(ReplicaSet.class);
+
+  private final NodeContext context;
+  private final ViewManager views;
+  private final LiveScheduler liveScheduler;
+  private final Map<Integer, RaftGroup> groups = new HashMap<>();
+  private final Map<Integer, Replica> replicasByPartition = new HashMap<>();
+  private final List<Replica> replicas = new ArrayList<>();
+  // Partitions whose files are still being deleted, and which cannot be created again until then.
+  private final Set<Integer> deletingPartitions = new HashSet<>();
+
+  ReplicaSet(NodeContext context, ViewManager views, LiveScheduler liveScheduler) {
+    this.context = context;
+    this.views = views;
+    this.liveScheduler = liveScheduler;
+  }
+
+  List<Replica> getReplicas() { return replicas; }
+
+  @Nullable Replica findReplica(int partition) { return replicasByPartition.get(partition); }
+
+  @Nullable RaftGroup findGroup(int groupId) { return groups.get(groupId); }
+
+  Collection<RaftGroup> getGroups() { return groups.values(); }
+
+  void openGroup(GroupStorage storage) {
+    int groupId = storage.getGroupId();
+    if (groupId == ClusterMetadata.METADATA_GROUP) {
+      groups.put(groupId, new RaftGroup(context, storage, new RaftListener() {
+        @Override
+        public Fitness getFitness() { return context.isUnfitToLead() ? Fitness.STALLED : Fitness.SERVING; }
+      }));
+    } else {
+      Replica replica = new Replica(context, storage, views, liveScheduler);
+      groups.put(groupId, replica.getGroup());
+      replicasByPartition.put(groupId, replica);
+      replicas.add(replica);
+    }
+  }
+
+  void applyPlacement() {
+    ClusterMetadata metadata = Objects.requireNonNull(context.getMetadata());
+    int nodeId = context.getNodeId();
+    for (int groupId = ClusterMetadata.METADATA_GROUP; groupId < metadata.getPartitionCount(); groupId++) {
+      Placement placement = metadata.getPlacement(groupId);
+      boolean isHost = placement.hosts().contains(nodeId);
+      if (isHost && !groups.containsKey(groupId) && !deletingPartitions.contains(groupId)) {
+        openGroup(context.getWal().createGroup(groupId, LogBase.EMPTY));
+      }
+      RaftGroup group = groups.get(groupId);
+      if (group == null) { continue; }
+      // A log that is ahead of the metadata may hold a membership that the node has yet to learn of.
+      if (!isHost && group.getMembership().epoch() <= placement.epoch()) {
+        deleteGroup(group);
+        continue;
+      }
+      group.setTarget(placement.target(), placement.epoch());
+      Replica replica = replicasByPartition.get(groupId);
+      if (replica != null) { replica.getLog().setPeerIds(placement.hosts().stream().filter(hostId -> hostId != nodeId).toList()); }
+    }
+    context.getLimits().setReplicaCount(replicas.size());
+    views.applyCatalog();
+  }
+
+  private void deleteGroup(RaftGroup group) {
+    int groupId = group.getGroupId();
+    LOGGER.info("deleting the replica of group {}, which has moved to other nodes", groupId);
+    groups.remove(groupId);
+    Replica replica = replicasByPartition.remove(groupId);
+    if (replica == null) {
+      group.delete();
+      return;
+    }
+    replicas.remove(replica);
+    deletingPartitions.add(groupId);
+    replica.delete(() -> {
+      deletingPartitions.remove(groupId);
+      applyPlacement();
+    });
+  }
+}

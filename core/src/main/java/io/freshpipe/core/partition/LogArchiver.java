@@ -1,0 +1,91 @@
+package io.freshpipe.core.partition;
+
+import io.freshpipe.core.freshness.LogMark;
+import io.freshpipe.core.log.RaftGroup;
+import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Moves a partition's committed entries from memory into sealed history, and then compacts the log.
+ */
+final class LogArchiver {
+  private static final Logger LOGGER = LoggerFactory.getLogger(LogArchiver.class);
+  private static final long RETRY_NANOS = TimeUnit.SECONDS.toNanos(1);
+  private static final int MAX_UNCOMPACTED_SEALS = 3;
+  private static final long MAX_IDLE_ENTRIES = 256;
+
+  private final PartitionLog log;
+  private final PartitionHost host;
+  private LogMark sealedMark;
+  private long sealDeadlineNanos;
+  private long retryNanos;
+  // Identifies the seal in progress; 0 if there is none.
+  private long sealingIndex;
+  private boolean hasFailed;
+
+  LogArchiver(PartitionLog log, PartitionHost host, LogMark baseMark) {
+    this.log = log;
+    this.host = host;
+    sealedMark = baseMark;
+  }
+
+  LogMark getSealedMark() { return sealedMark; }
+
+  /** Starts again from a base that the leader has supplied. */
+  void restartFrom(LogMark baseMark) {
+    sealedMark = baseMark;
+    sealingIndex = 0;
+  }
+
+  /** Starts a seal if enough entries up to {@code committedMark} have collected. */
+  void sealIfDue(LogMark committedMark, long nowNanos) {
+    LogTuning tuning = host.getLimits().getTuning();
+    long unsealedBytes = log.getGroup().getBytesBetween(sealedMark.index(), committedMark.index());
+    if (committedMark.getOffset() == sealedMark.getOffset() || sealDeadlineNanos == 0) {
+      // The random part keeps the partitions of a node from sealing together.
+      sealDeadlineNanos = nowNanos + tuning.sealAgeNanos() / 2 + host.getRuntime().random().nextLong(tuning.sealAgeNanos());
+    }
+    boolean isEarly = host.getLimits().isEarlySealDue(unsealedBytes);
+    boolean isDue = unsealedBytes >= tuning.sealBytes() || nowNanos >= sealDeadlineNanos || isEarly;
+    if (sealingIndex != 0 || nowNanos < retryNanos || committedMark.index() <= sealedMark.index()) { return; }
+    if (committedMark.getOffset() == sealedMark.getOffset()) {
+      if (committedMark.index() - sealedMark.index() > MAX_IDLE_ENTRIES) { sealedMark = committedMark; }
+    } else if (isDue) {
+      startSeal(committedMark);
+    }
+  }
+
+  /**
+   * Drops the sealed entries once the processor and the followers have them, or memory is short. Whoever still needs them then reads history.
+   */
+  void compactIfDue(long processedIndex) {
+    RaftGroup group = log.getGroup();
+    if (sealedMark.index() <= group.getBase().index()) { return; }
+    boolean isNeeded = Math.min(processedIndex, group.getReplicatedIndex()) < sealedMark.index();
+    boolean isLarge = group.getBytesBetween(0, sealedMark.index()) > host.getLimits().getTuning().sealBytes() * MAX_UNCOMPACTED_SEALS;
+    if (!isNeeded || isLarge || host.getLimits().findLiveShortage() != null) {
+      group.compact(sealedMark.index(), PartitionLog.encodeBaseState(sealedMark));
+    }
+  }
+
+  private void startSeal(LogMark mark) {
+    sealingIndex = mark.index();
+    log.getHistory().sealBatches(log.collectBatches(sealedMark.getOffset(), mark.index()),
+        () -> {
+          if (sealingIndex == mark.index()) {
+            sealingIndex = 0;
+            sealedMark = mark;
+            sealDeadlineNanos = 0;
+            hasFailed = false;
+            log.updateHistoryContext();
+          }
+        },
+        failure -> {
+          if (!hasFailed) { LOGGER.warn("partition {}: sealing failed, and will be retried: {}", log.getGroup().getGroupId(), failure.toString()); }
+          hasFailed = true;
+          sealingIndex = sealingIndex == mark.index() ? 0 : sealingIndex;
+          retryNanos = host.getNowNanos() + RETRY_NANOS;
+        });
+  }
+}

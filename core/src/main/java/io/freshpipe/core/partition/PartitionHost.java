@@ -1,0 +1,34 @@
+package io.freshpipe.core.partition;
+
+import io.freshpipe.core.admission.BackgroundScheduler;
+import io.freshpipe.core.history.HistoryResources;
+import io.freshpipe.core.log.RaftHost;
+import io.freshpipe.core.peer.ClusterClock;
+import io.freshpipe.core.runtime.NodeRuntime;
+import io.freshpipe.protocol.catalog.Catalog;
+
+/** What a node provides to the stages of its partitions, on the event loop. */
+public interface PartitionHost {
+  RaftHost getRaftHost();
+
+  NodeRuntime getRuntime();
+
+  BackgroundScheduler getScheduler();
+
+  ClusterClock getClusterClock();
+
+  ResourceLimits getLimits();
+
+  Catalog getCatalog();
+
+  long getMetadataVersion();
+
+  int getPartitionCount();
+
+  HistoryResources getHistoryResources();
+
+  /** Returns whether the node's disk is stalled or the node is shutting down. */
+  boolean isUnfitToLead();
+
+  default long getNowNanos() { return getRaftHost().getNowNanos(); }
+}

@@ -1,0 +1,62 @@
+package io.freshpipe.core.partition;
+
+import io.freshpipe.protocol.MalformedDataException;
+import io.freshpipe.protocol.Partitioner;
+import io.freshpipe.protocol.catalog.Catalog;
+import io.freshpipe.protocol.catalog.StreamSchema;
+import io.freshpipe.protocol.record.RecordCursor;
+import io.freshpipe.protocol.record.ValueTag;
+import java.util.Arrays;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** Checks a client's records at the leader, so that no later stage meets a malformed one. */
+final class RecordValidator {
+  private static final int MAX_KEY_BYTES = 4096;
+  private static final int MAX_RECORD_BYTES = 2 << 20;
+  // The client judges times once for all keys of an event. This limit only stops a broken client.
+  private static final long MAX_LEAD_MILLIS = TimeUnit.HOURS.toMillis(1);
+
+  private RecordValidator() {}
+
+  /** Returns the number of records, or throws {@link MalformedDataException}. */
+  static int validateRecords(RecordCursor record, Catalog catalog, int partition, int partitionCount, long nowMillis) {
+    int recordCount = 0;
+    while (record.next()) {
+      StreamSchema stream = catalog.findStream(record.getStreamId());
+      String problem = stream == null ? "unknown stream id " + record.getStreamId() : findProblem(record, stream, nowMillis);
+      if (problem == null && Partitioner.computePartition(record.getEntityId(), Arrays.copyOfRange(record.getArray(), record.getKeyStart(), record.getKeyStart() + record.getKeyLength()), partitionCount) != partition) {
+        problem = "the key does not belong to partition " + partition;
+      }
+      if (problem != null) { throw new MalformedDataException("record " + recordCount + ": " + problem); }
+      recordCount++;
+    }
+    return recordCount;
+  }
+
+  private static @Nullable String findProblem(RecordCursor record, StreamSchema stream, long nowMillis) {
+    if (record.getKeyLength() > MAX_KEY_BYTES || record.getEventIdLength() > MAX_KEY_BYTES || record.getRecordLength() > MAX_RECORD_BYTES) {
+      return "the key or event id exceeds " + MAX_KEY_BYTES + " bytes, or the record " + MAX_RECORD_BYTES;
+    }
+    long eventTime = record.getTimeMillis();
+    if (eventTime > nowMillis + MAX_LEAD_MILLIS || eventTime < nowMillis - 2 * stream.retentionMillis() - TimeUnit.DAYS.toMillis(30)) {
+      return "event time " + eventTime + " is far outside the retention";
+    }
+    boolean hasEntity = false;
+    for (StreamSchema.KeyBinding key : stream.keys()) { hasEntity |= key.entityId() == record.getEntityId(); }
+    if (!hasEntity) { return "stream " + stream.name() + " has no key for entity id " + record.getEntityId(); }
+    int fieldCount = record.getFieldCount();
+    if (fieldCount > stream.fields().size()) { return fieldCount + " fields, but stream " + stream.name() + " has " + stream.fields().size(); }
+    for (int i = 0; i < fieldCount; i++) {
+      int tag = record.getTag(i);
+      boolean hasType = switch (stream.fields().get(i).type()) {
+        case STRING -> tag == ValueTag.STRING;
+        case LONG -> tag == ValueTag.LONG;
+        case DOUBLE -> tag == ValueTag.DOUBLE && Double.isFinite(record.getDouble(i));
+        case BOOLEAN -> tag == ValueTag.FALSE || tag == ValueTag.TRUE;
+      };
+      if (!hasType && tag != ValueTag.NULL) { return "field " + stream.fields().get(i).name() + " has the wrong type"; }
+    }
+    return null;
+  }
+}

@@ -1,0 +1,96 @@
+package io.freshpipe.core.processor;
+
+import io.freshpipe.core.feature.UpdateBatch;
+import io.freshpipe.core.freshness.LogMark;
+import io.freshpipe.core.freshness.StageGate;
+import io.freshpipe.core.index.IndexBatch;
+import io.freshpipe.core.index.UpdateBatchPool;
+import io.freshpipe.core.partition.PartitionLog;
+import io.freshpipe.protocol.record.RecordBatch;
+import io.freshpipe.protocol.record.RecordCursor;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The processor stage of one replica. It reads committed entries, evaluates each attached view's expressions, and passes the row updates on with the watermark that they complete.
+ */
+public final class Processor {
+  private static final int TARGET_BATCH_RECORDS = 256;
+
+  private final PartitionLog log;
+  private final UpdateBatchPool pool;
+  private final List<ViewProjection> projections = new ArrayList<>();
+  private final StageGate<LogMark> gate = new StageGate<>();
+  private final RecordCursor cursor = new RecordCursor();
+  private LogMark mark;
+  // The log's mark that the processor is working toward. Its proof applies only on arrival.
+  private LogMark target;
+  private long batchCount;
+
+  public Processor(PartitionLog log, UpdateBatchPool pool) {
+    this.log = log;
+    this.pool = pool;
+    mark = log.getMark();
+    target = mark;
+  }
+
+  /** Returns the processor's watermark. */
+  public LogMark getMark() { return mark; }
+
+  public StageGate<?> getGate() { return gate; }
+
+  public void attachView(ViewProjection projection) { projections.add(projection); }
+
+  public void detachView(int viewId) { projections.removeIf(projection -> projection.getViewId() == viewId); }
+
+  /** Continues from {@code newMark}, after the entries before it have left the log. */
+  public void skipTo(LogMark newMark) {
+    mark = newMark;
+    target = newMark;
+    gate.dropPendingCommit();
+  }
+
+  /** Returns the next batch for the index, or null if the processor has caught up. */
+  public @Nullable IndexBatch processNextBatch(long nowNanos) {
+    if (mark.equals(target)) {
+      target = Objects.requireNonNullElse(gate.pass(log.getMark(), nowNanos), target);
+      if (mark.equals(target)) { return null; }
+    }
+    @Nullable UpdateBatch[] updates = new UpdateBatch[projections.size()];
+    int recordCount = 0;
+    while (mark.index() < target.index() && recordCount < TARGET_BATCH_RECORDS) {
+      RecordBatch batch = log.getBatch(mark.index() + 1);
+      if (batch != null) {
+        projectBatch(batch, updates);
+        recordCount += batch.recordCount();
+      }
+      mark = mark.advance(batch);
+    }
+    if (mark.index() == target.index()) { mark = target; }
+    List<IndexBatch.ViewUpdates> views = new ArrayList<>();
+    for (int i = 0; i < updates.length; i++) {
+      UpdateBatch viewUpdates = updates[i];
+      if (viewUpdates != null) { views.add(new IndexBatch.ViewUpdates(projections.get(i).getViewId(), viewUpdates)); }
+    }
+    return new IndexBatch(++batchCount, mark, recordCount, views);
+  }
+
+  private void projectBatch(RecordBatch batch, @Nullable UpdateBatch[] updates) {
+    batch.resetCursor(cursor);
+    for (long offset = batch.firstOffset(); cursor.next(); offset++) {
+      for (int i = 0; i < updates.length; i++) {
+        ViewProjection projection = projections.get(i);
+        if (projection.isInput(cursor)) {
+          UpdateBatch viewUpdates = updates[i];
+          if (viewUpdates == null) {
+            viewUpdates = pool.takeBatch();
+            updates[i] = viewUpdates;
+          }
+          projection.projectRecord(cursor, offset, batch.backfill(), viewUpdates);
+        }
+      }
+    }
+  }
+}

@@ -1,0 +1,199 @@
+package io.freshpipe.core.replay;
+
+import io.freshpipe.core.feature.ViewProgram;
+import io.freshpipe.core.feature.ViewRows;
+import io.freshpipe.core.history.HistorySnapshot;
+import io.freshpipe.core.history.SegmentRange;
+import io.freshpipe.core.history.SegmentScanner;
+import io.freshpipe.core.runtime.NodeRuntime;
+import io.freshpipe.core.runtime.SlicedTask;
+import io.freshpipe.protocol.MalformedDataException;
+import io.freshpipe.protocol.record.RecordBatch;
+import java.io.Closeable;
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Advances a {@link ViewBuild} in the background: it loads a checkpoint, folds segments, folds batches from the log's tail, and writes checkpoints on the way. Replay, restart, catch-up and periodic checkpoints are all this task.
+ */
+final class BuildTask implements SlicedTask<BuildTask.Result> {
+  private static final Logger LOGGER = LoggerFactory.getLogger(BuildTask.class);
+  private static final long PROGRESS_CHECKPOINT_NANOS = TimeUnit.SECONDS.toNanos(30);
+  /** Folding a record takes about as long as loading this many bytes of rows, times four. */
+  private static final long ROW_BYTES_PER_RECORD = 25;
+
+  private final NodeRuntime runtime;
+  private final ReplayJob job;
+  private final ViewBuild build;
+  private final Plan plan;
+  private final ArrayDeque<SegmentRange> ranges;
+  private final ArrayDeque<RecordBatch> batches;
+  private final int[] streamIds;
+  private boolean needsLoading;
+  private CheckpointFile.@Nullable Reader reader;
+  private CheckpointFile.@Nullable Writer writer;
+  private @Nullable SegmentScanner scanner;
+  private int streamIndex;
+  private long scannedSkipCount;
+  private long checkpointOffset;
+  private long checkpointNanos;
+  private boolean isFinalCheckpointConsidered;
+  private boolean isHandedOver;
+
+  /**
+   * What a task does.
+   *
+   * @param checkpointOffset the newest checkpoint on disk; it is loaded if the build is behind it
+   * @param history pinned segments, which the task releases
+   * @param cappedThroughOffset later records arrived during the replay, and do not count against its rate cap, so that a replay slower than live traffic still ends
+   * @param forcesCheckpoint whether to write a checkpoint at the end, however little was folded
+   */
+  record Plan(int partition, long checkpointOffset, HistorySnapshot history, List<SegmentRange> ranges, List<RecordBatch> batches, long evictionTime, long cappedThroughOffset, long minCheckpointRecords, boolean forcesCheckpoint) {}
+
+  /** The advanced build, and the offset of its newest checkpoint. */
+  record Result(ViewBuild build, long checkpointOffset) {}
+
+  /** Takes over {@code build}, and closes it unless the task succeeds. */
+  BuildTask(NodeRuntime runtime, ReplayJob job, ViewBuild build, Plan plan) {
+    this.runtime = runtime;
+    this.job = job;
+    this.build = build;
+    this.plan = plan;
+    ranges = new ArrayDeque<>(plan.ranges());
+    batches = new ArrayDeque<>(plan.batches());
+    streamIds = build.getProgram().getStreamIds();
+    checkpointOffset = plan.checkpointOffset();
+    needsLoading = build.getOffset() < checkpointOffset;
+    checkpointNanos = runtime.clock().getMonotonicNanos();
+  }
+
+  /** Returns whether folding {@code recordCount} records again would cost more than a checkpoint. */
+  static boolean isCheckpointWorthwhile(long recordCount, ViewRows rows, long minCheckpointRecords) {
+    return recordCount >= minCheckpointRecords && recordCount >= rows.getMemoryBytes() / ROW_BYTES_PER_RECORD;
+  }
+
+  @Override
+  public @Nullable Result runSlice() throws IOException {
+    if (needsLoading) {
+      loadCheckpointBlock();
+    } else if (writer != null) {
+      writeCheckpointBlock(writer);
+    } else if (!ranges.isEmpty()) {
+      foldRangeSlice(ranges.getFirst());
+    } else if (!batches.isEmpty()) {
+      foldBatchSlice();
+    } else if (!isFinalCheckpointConsidered) {
+      isFinalCheckpointConsidered = true;
+      if (plan.forcesCheckpoint() || isCheckpointWorthwhile(build.getOffset() - checkpointOffset, build.getRows(), plan.minCheckpointRecords())) { startCheckpoint(); }
+    } else {
+      isHandedOver = true;
+      return new Result(build, checkpointOffset);
+    }
+    return null;
+  }
+
+  @Override
+  public void close() throws IOException {
+    try (HistorySnapshot _ = plan.history(); Closeable _ = reader; Closeable _ = writer; Closeable _ = scanner) {
+      if (!isHandedOver) { build.close(); }
+    }
+  }
+
+  @Override
+  public void discardResult(Result result) { result.build().close(); }
+
+  private void loadCheckpointBlock() throws IOException {
+    CheckpointFile checkpoint = getCheckpoint(checkpointOffset);
+    if (reader == null) { reader = new CheckpointFile.Reader(runtime.files().openFile(checkpoint.getName()), checkpoint); }
+    try {
+      needsLoading = reader.readNextBlock(build.getRows());
+    } catch (MalformedDataException e) {
+      runtime.files().deletePath(checkpoint.getName());
+      throw e;
+    }
+    if (!needsLoading) {
+      build.setOffset(checkpointOffset);
+      build.addFoldedCount(reader.getFoldedCount());
+    }
+  }
+
+  private void foldRangeSlice(SegmentRange range) throws IOException {
+    ViewProgram program = build.getProgram();
+    int streamId = streamIds[streamIndex];
+    if (scanner == null) {
+      scanner = range.openScanner(streamId, program.getDefinition().entityId(), program.getFieldIndexes(streamId), program.computeMinEventTime(streamId, plan.evictionTime()));
+      scannedSkipCount = 0;
+    }
+    int maxCount = job.getSliceRecordCount();
+    int readCount = build.foldSection(scanner, streamId, maxCount, plan.evictionTime());
+    long recordCount = readCount + scanner.getSkippedRecordCount() - scannedSkipCount;
+    scannedSkipCount = scanner.getSkippedRecordCount();
+    build.addFoldedCount(recordCount);
+    chargeRecords(recordCount);
+    if (readCount == maxCount) { return; }
+    scanner.close();
+    scanner = null;
+    if (++streamIndex == streamIds.length) {
+      streamIndex = 0;
+      build.setOffset(ranges.removeFirst().getLastOffset());
+      if (runtime.clock().getMonotonicNanos() - checkpointNanos > PROGRESS_CHECKPOINT_NANOS && !ranges.isEmpty()) { startCheckpoint(); }
+    }
+  }
+
+  private void foldBatchSlice() {
+    // Records in arrival order cost several times as much as records sorted by key.
+    int remainingCount = job.getSliceRecordCount() / 2;
+    do {
+      RecordBatch batch = batches.removeFirst();
+      chargeRecords(build.foldBatch(batch, plan.evictionTime()));
+      remainingCount -= batch.recordCount();
+    } while (remainingCount > 0 && !batches.isEmpty());
+  }
+
+  private void chargeRecords(long recordCount) {
+    if (build.getOffset() <= plan.cappedThroughOffset()) { job.chargeRecords(recordCount); }
+  }
+
+  private void startCheckpoint() throws IOException {
+    if (build.getOffset() > checkpointOffset) {
+      try {
+        writer = new CheckpointFile.Writer(runtime.files(), getCheckpoint(build.getOffset()), build);
+      } catch (IOException e) {
+        abandonCheckpoint(e);
+      }
+    }
+  }
+
+  private void writeCheckpointBlock(CheckpointFile.Writer checkpointWriter) throws IOException {
+    try {
+      if (checkpointWriter.writeNextBlock()) { return; }
+    } catch (IOException e) {
+      abandonCheckpoint(e);
+      return;
+    }
+    endCheckpoint();
+    checkpointOffset = build.getOffset();
+    long newestOffset = checkpointOffset;
+    new DeleteCheckpointsTask(runtime.files(), plan.partition(), file -> file.viewId() == job.getViewId() && file.offset() < newestOffset).runSlice();
+  }
+
+  /** A checkpoint only saves time, so a full disk does not fail the build. */
+  private void abandonCheckpoint(IOException cause) throws IOException {
+    LOGGER.warn("partition {}: skipped a checkpoint of view {}: {}", plan.partition(), job.getViewId(), cause.toString());
+    endCheckpoint();
+  }
+
+  private void endCheckpoint() throws IOException {
+    try (Closeable _ = writer) {
+      writer = null;
+      checkpointNanos = runtime.clock().getMonotonicNanos();
+    }
+  }
+
+  private CheckpointFile getCheckpoint(long offset) { return new CheckpointFile(plan.partition(), job.getViewId(), offset); }
+}

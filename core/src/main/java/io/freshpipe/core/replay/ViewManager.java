@@ -1,0 +1,153 @@
+package io.freshpipe.core.replay;
+
+import io.freshpipe.core.control.NodeReport;
+import io.freshpipe.core.feature.ViewProgram;
+import io.freshpipe.core.partition.PartitionHost;
+import io.freshpipe.core.runtime.WorkClass;
+import io.freshpipe.protocol.catalog.Catalog;
+import io.freshpipe.protocol.catalog.ViewEntry;
+import io.freshpipe.protocol.catalog.ViewState;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Keeps every view version of the catalog built on every replica of a node. */
+public final class ViewManager {
+  private static final Logger LOGGER = LoggerFactory.getLogger(ViewManager.class);
+
+  private final PartitionHost host;
+  private final int maxBuildCount;
+  private final Map<Integer, PartitionStages> partitions = new TreeMap<>();
+  private final Map<Integer, LocalView> views = new TreeMap<>();
+
+  /** A view version with its replicas, by partition. */
+  private record LocalView(ReplayJob job, Map<Integer, ViewReplica> replicas) {}
+
+  public ViewManager(PartitionHost host, int workerCount) {
+    this.host = host;
+    // One more than the workers, so that none idles during a hand-over.
+    this.maxBuildCount = workerCount + 1;
+  }
+
+  public void addPartition(PartitionStages stages) {
+    partitions.put(stages.partition(), stages);
+    views.values().forEach(view -> addReplica(view, stages));
+    deleteObsoleteCheckpoints(stages.partition());
+  }
+
+  public void removePartition(int partition) {
+    partitions.remove(partition);
+    for (LocalView view : views.values()) { Objects.requireNonNull(view.replicas().remove(partition)).release(); }
+  }
+
+  /** Starts and stops view versions to match the host's catalog. */
+  public void applyCatalog() {
+    Catalog catalog = host.getCatalog();
+    List<Integer> removedIds = views.keySet().stream().filter(viewId -> !isBuilt(catalog.findView(viewId))).toList();
+    for (int viewId : removedIds) {
+      Objects.requireNonNull(views.remove(viewId)).replicas().values().forEach(ViewReplica::release);
+      host.getScheduler().setReplayThrottle(viewId, null);
+    }
+    if (!removedIds.isEmpty()) { partitions.keySet().forEach(this::deleteObsoleteCheckpoints); }
+    for (ViewEntry entry : catalog.views()) {
+      if (isBuilt(entry)) {
+        LocalView view = views.computeIfAbsent(entry.definition().id(), _ -> createView(entry, catalog));
+        // Every replica folds its partition's events, and the cap counts each event once.
+        view.job().update(entry.state(), (double) entry.maxReplayRate() * partitions.size() / host.getPartitionCount(), host.getNowNanos());
+        if (entry.state() == ViewState.READY) { view.job().setFailure(null); }
+        continueBuilds(view);
+      }
+    }
+  }
+
+  /** Starts the builds and the checkpoint that are due. Called about every 100 ms. */
+  public void runHousekeeping() {
+    if (host.getLimits().isRowMemoryCritical()) { releaseNewestReplay(); }
+    views.values().forEach(this::continueBuilds);
+    for (LocalView view : views.values()) {
+      if (view.replicas().values().stream().anyMatch(ViewReplica::isCheckpointing)) { return; }
+    }
+    for (LocalView view : views.values()) {
+      for (ViewReplica replica : view.replicas().values()) { if (replica.startCheckpointIfDue()) { return; } }
+    }
+  }
+
+  /** Takes a partition's views off the live path, because its processor must skip entries. */
+  public void detachViews(int partition) { views.values().forEach(view -> getReplica(view, partition).leaveLivePath()); }
+
+  /** Returns whether a partition has every {@code READY} version on its live path. */
+  public boolean isServing(int partition) {
+    for (LocalView view : views.values()) {
+      if (view.job().getState() == ViewState.READY && !getReplica(view, partition).isAttached()) { return false; }
+    }
+    return true;
+  }
+
+  /** Returns the offset after which a partition needs history before it can serve. */
+  public long getUrgentAfterOffset(int partition) {
+    long offset = Long.MAX_VALUE;
+    for (LocalView view : views.values()) { offset = Math.min(offset, getReplica(view, partition).getUrgentAfterOffset()); }
+    return offset;
+  }
+
+  /** Describes each version's progress, with what the admission controller says holds it back. */
+  public List<NodeReport.View> createReports(@Nullable String admissionHoldReason) {
+    return views.values().stream().map(view -> {
+      List<NodeReport.ViewPartition> reports = view.replicas().values().stream().map(ViewReplica::createReport).toList();
+      boolean isBuilt = reports.stream().allMatch(NodeReport.ViewPartition::serving);
+      return new NodeReport.View(view.job().getViewId(), reports, isBuilt ? null : findHoldReason(view.job(), admissionHoldReason), view.job().getFailure());
+    }).toList();
+  }
+
+  private @Nullable String findHoldReason(ReplayJob job, @Nullable String admissionHoldReason) {
+    if (job.getState() != ViewState.REPLAYING) { return null; }
+    if (host.getLimits().isRowMemoryShort()) { return "free memory is down to the reserve for live traffic"; }
+    if (admissionHoldReason != null) { return admissionHoldReason; }
+    if (job.getActiveBuildCount() == 0) { return "waiting for a quorum or for history from other replicas"; }
+    return job.isCapped() ? "the rate cap" : null;
+  }
+
+  private LocalView createView(ViewEntry entry, Catalog catalog) {
+    ReplayJob job = new ReplayJob(ViewProgram.compile(entry.definition(), catalog), host.getLimits());
+    host.getScheduler().setReplayThrottle(job.getViewId(), job);
+    LocalView view = new LocalView(job, new TreeMap<>());
+    partitions.values().forEach(stages -> addReplica(view, stages));
+    return view;
+  }
+
+  private void addReplica(LocalView view, PartitionStages stages) {
+    view.replicas().put(stages.partition(), new ViewReplica(host, stages, view.job(), () -> continueBuilds(view)));
+  }
+
+  private void continueBuilds(LocalView view) {
+    if (view.job().getFailure() == null) {
+      for (ViewReplica replica : view.replicas().values()) { replica.continueBuild(maxBuildCount); }
+    }
+  }
+
+  private void releaseNewestReplay() {
+    for (LocalView view : List.copyOf(views.values()).reversed()) {
+      if (view.job().getState() != ViewState.READY && view.job().getFailure() == null) {
+        view.job().setFailure("node " + host.getRaftHost().getNodeId() + " needs the replay's memory for live traffic; raise memory_limit, add nodes or drop a version");
+        LOGGER.warn("view {}: {}", view.job().getViewId(), view.job().getFailure());
+        view.replicas().values().forEach(ViewReplica::release);
+        return;
+      }
+    }
+  }
+
+  private void deleteObsoleteCheckpoints(int partition) {
+    Catalog catalog = host.getCatalog();
+    // A view id beyond the catalog's belongs to metadata that this node has yet to learn again.
+    DeleteCheckpointsTask task = new DeleteCheckpointsTask(host.getRuntime().files(), partition, file -> file.viewId() < catalog.nextViewId() && !isBuilt(catalog.findView(file.viewId())));
+    host.getScheduler().submitTask(WorkClass.MAINTENANCE, 0, task, _ -> {}, failure -> LOGGER.warn("partition {}: deleting checkpoints failed: {}", partition, failure.toString()));
+  }
+
+  private static boolean isBuilt(@Nullable ViewEntry entry) { return entry != null && entry.state() != ViewState.FAILED; }
+
+  private static ViewReplica getReplica(LocalView view, int partition) { return Objects.requireNonNull(view.replicas().get(partition)); }
+}
