@@ -188,6 +188,8 @@ public final class Node {
   /** Frees all row memory. No worker may be running, and the node is not used afterwards. */
   public void releaseMemory() { context.getLimits().getRowMemory().close(); }
 
+  ReplicaSet getReplicaSet() { return replicaSet; }
+
   private void runTick(long nowNanos) {
     List<Replica> replicas = replicaSet.getReplicas();
     long latenessNanos = nowNanos - tickDeadlineNanos;

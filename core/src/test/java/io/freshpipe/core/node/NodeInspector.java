@@ -1,0 +1,23 @@
+package io.freshpipe.core.node;
+
+import io.freshpipe.core.freshness.Watermark;
+import io.freshpipe.core.log.Fitness;
+import io.freshpipe.core.log.RaftGroup;
+import java.util.Collection;
+
+/** Shows the simulator's invariants what a node keeps to itself. */
+public final class NodeInspector {
+  private NodeInspector() {}
+
+  public static Collection<RaftGroup> getGroups(Node node) { return node.getReplicaSet().getGroups(); }
+
+  /** Returns the watermark of a partition's index, or null if the node has no such replica. */
+  public static Watermark findIndexWatermark(Node node, int partition) {
+    Replica replica = node.getReplicaSet().findReplica(partition);
+    return replica == null ? null : replica.getIndexWatermark();
+  }
+
+  public static boolean holdsAllData(Node node) {
+    return node.getReplicaSet().getReplicas().stream().allMatch(replica -> replica.getLog().getFitness() == Fitness.SERVING);
+  }
+}

@@ -1,0 +1,29 @@
+package io.freshpipe.core.simulation;
+
+import io.freshpipe.core.runtime.NodeClock;
+import java.util.function.LongSupplier;
+import java.util.random.RandomGenerator;
+
+/** A process's clocks: a monotonic one with its own origin and drift, and a wall clock. */
+final class SimulatedClock implements NodeClock {
+  private static final double MAX_DRIFT = 500e-6;
+
+  private final Timeline timeline;
+  private final LongSupplier wallErrorMillis;
+  private final long originNanos;
+  private final double rate;
+
+  SimulatedClock(Timeline timeline, RandomGenerator random, LongSupplier wallErrorMillis) {
+    this.timeline = timeline;
+    this.wallErrorMillis = wallErrorMillis;
+    originNanos = random.nextLong(1, 1000 * Timeline.SECOND);
+    rate = 1 + random.nextDouble(-MAX_DRIFT, MAX_DRIFT);
+  }
+
+  @Override public long getMonotonicNanos() { return originNanos + (long) (timeline.getNowNanos() * rate); }
+
+  @Override public long getWallMillis() { return timeline.getWallMillis() + wallErrorMillis.getAsLong(); }
+
+  /** Returns the true instant of a monotonic reading. */
+  long convertToTrueNanos(long readingNanos) { return (long) ((readingNanos - originNanos) / rate); }
+}

@@ -1,0 +1,96 @@
+package io.freshpipe.core.simulation;
+
+import io.freshpipe.core.admission.AdmissionPolicy;
+import io.freshpipe.core.control.AdminCommand;
+import io.freshpipe.core.control.AdminResult;
+import io.freshpipe.core.control.ClusterMetadata;
+import io.freshpipe.core.control.NodeInfo;
+import io.freshpipe.core.node.Node;
+import io.freshpipe.core.node.NodeSettings;
+import io.freshpipe.core.partition.LogTuning;
+import io.freshpipe.protocol.message.NodeAddress;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+
+/** The machines, network and time of one simulation. */
+final class SimulatedCluster implements AutoCloseable {
+  private static final String CLUSTER_ID = "simulation";
+  private static final long HEAP_BYTES = 1L << 30;
+
+  private final RandomGenerator random;
+  private final Shape shape;
+  private final Timeline timeline = new Timeline();
+  private final SimulatedNetwork network;
+  private final LogObserver observer = new LogObserver(timeline);
+  private final List<SimulatedMachine> machines = new ArrayList<>();
+
+  /** What varies between clusters. */
+  record Shape(int nodeCount, int partitionCount, long networkDelayNanos, long rowMemoryLimitBytes, long replacementDelayMillis, LogTuning tuning) {}
+
+  SimulatedCluster(RandomGenerator random, Shape shape) {
+    this.random = random;
+    this.shape = shape;
+    network = new SimulatedNetwork(timeline, random, shape.networkDelayNanos());
+    ClusterMetadata metadata = ClusterMetadata.createInitial(CLUSTER_ID, IntStream.rangeClosed(1, shape.nodeCount()).mapToObj(SimulatedCluster::createNodeInfo).toList(), shape.partitionCount());
+    for (int i = 0; i < shape.nodeCount(); i++) { formatMachine(addMachine(), metadata); }
+    machines.forEach(SimulatedMachine::startProcess);
+  }
+
+  static NodeInfo createNodeInfo(int nodeId) {
+    String host = "machine-" + nodeId;
+    return new NodeInfo(new NodeAddress(nodeId, host + ":4", host + ":3", "http://" + host + ":1", host + ":2"), host, "zone");
+  }
+
+  RandomGenerator getRandom() { return random; }
+
+  Shape getShape() { return shape; }
+
+  Timeline getTimeline() { return timeline; }
+
+  SimulatedNetwork getNetwork() { return network; }
+
+  LogObserver getObserver() { return observer; }
+
+  List<SimulatedMachine> getMachines() { return machines; }
+
+  SimulatedMachine pickMachine() { return machines.get(random.nextInt(machines.size())); }
+
+  /** Returns a node's process, or null while it is down. */
+  SimulatedProcess findProcess(int nodeId) { return machines.get(nodeId - 1).getProcess(); }
+
+  /** Adds a machine with an empty disk, whose process is not started. */
+  SimulatedMachine addMachine() {
+    machines.add(new SimulatedMachine(this, machines.size() + 1));
+    return machines.getLast();
+  }
+
+  /** Sends an operator's command to a node. If that node is down or dies, there is no reply. */
+  void sendAdminCommand(SimulatedMachine machine, AdminCommand command, Consumer<AdminResult> reply) {
+    SimulatedProcess process = machine.getProcess();
+    if (process != null) { process.runOnLoop(() -> process.getNode().handleAdmin(command, reply)); }
+  }
+
+  /** Returns the newest metadata that any node has. */
+  ClusterMetadata getNewestMetadata() { return observer.getNewestMetadata(); }
+
+  NodeSettings createSettings(int nodeId, int workerCount) {
+    List<Integer> seedIds = IntStream.rangeClosed(1, Math.min(5, shape.nodeCount())).boxed().toList();
+    return new NodeSettings(createNodeInfo(nodeId), CLUSTER_ID, seedIds, shape.rowMemoryLimitBytes(), HEAP_BYTES, workerCount, AdmissionPolicy.SLACK, shape.replacementDelayMillis(), shape.tuning());
+  }
+
+  @Override
+  public void close() { machines.forEach(SimulatedMachine::killProcess); }
+
+  private void formatMachine(SimulatedMachine machine, ClusterMetadata metadata) {
+    try {
+      Node.formatStorage(machine.getId(), metadata, machine.getDisk().openWal(_ -> {}), machine.getDisk().getFiles(), new SimulatedClock(timeline, random, () -> 0), () -> {});
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}
