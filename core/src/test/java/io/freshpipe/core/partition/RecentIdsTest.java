@@ -1,0 +1,87 @@
+package io.freshpipe.core.partition;
+
+import java.nio.charset.StandardCharsets;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+class RecentIdsTest {
+  private static final long NOW = 1_799_323_200_000L;
+
+  private final RecentIds ids = new RecentIds();
+
+  @Test
+  void countsRestampedLiveResendOnceWithinTwoMinutesOnly() {
+    selectIdentity("c-1", "p-1");
+    ids.addRecord(NOW, true, NOW);
+
+    assertThat(ids.containsCopy(NOW + 120_000, true, NOW + 120_000)).isTrue();
+    assertThat(ids.containsCopy(NOW + 130_000, true, NOW + 130_000)).isFalse();
+    assertThat(ids.containsCopy(NOW, true, NOW + 130_000)).isTrue();
+  }
+
+  @Test
+  void matchesBackfillOnlyWithTheSameEventTime() {
+    selectIdentity("c-1", "live");
+    ids.addRecord(NOW, true, NOW);
+    assertThat(ids.containsCopy(NOW, false, NOW)).isTrue();
+    assertThat(ids.containsCopy(NOW - 1, false, NOW)).isFalse();
+
+    selectIdentity("c-1", "backfilled");
+    ids.addRecord(NOW - 5, false, NOW);
+    assertThat(ids.containsCopy(NOW - 5, true, NOW)).isTrue();
+    assertThat(ids.containsCopy(NOW, true, NOW)).isFalse();
+  }
+
+  @Test
+  void separatesKeyFromEventId() {
+    selectIdentity("1", "23");
+    ids.addRecord(NOW, true, NOW);
+
+    selectIdentity("12", "3");
+    assertThat(ids.containsCopy(NOW, true, NOW)).isFalse();
+  }
+
+  @Test
+  void forgetsRecordWhoseEntryWasDiscarded() {
+    selectIdentity("c-1", "p-1");
+    ids.addRecord(NOW, true, NOW);
+    ids.discardRecord(NOW);
+
+    assertThat(ids.containsCopy(NOW, true, NOW)).isFalse();
+  }
+
+  @Test
+  void evictsOnlyWhatAHistoryLookupWouldFind() {
+    SplittableRandom random = new SplittableRandom(1);
+    int recordCount = 50_000;
+    long[] eventTimes = new long[recordCount];
+    long sourceTime = NOW;
+    for (int i = 0; i < recordCount; i++) {
+      sourceTime = NOW + i * 20L;
+      boolean isLive = random.nextInt(10) > 0;
+      eventTimes[i] = isLive ? sourceTime + random.nextLong(-600_000, 300_000) : NOW - random.nextLong(1_000_000);
+      ids.setEvictionLimit(new RecentIds.EvictionLimit(sourceTime - 30_000, sourceTime));
+      selectIdentity("c-" + i % 100, "p-" + i);
+      ids.addRecord(eventTimes[i], isLive, sourceTime);
+    }
+
+    int evictedCount = 0;
+    for (int i = 0; i < recordCount; i++) {
+      selectIdentity("c-" + i % 100, "p-" + i);
+      if (!ids.containsCopy(eventTimes[i], true, sourceTime)) {
+        evictedCount++;
+        assertThat(ids.needsHistoryLookup(eventTimes[i])).isTrue();
+        assertThat(NOW + i * 20L).isLessThan(sourceTime - 30_000);
+      }
+    }
+    assertThat(evictedCount).isGreaterThan(recordCount / 2);
+  }
+
+  private void selectIdentity(String key, String eventId) {
+    byte[] keyBytes = key.getBytes(StandardCharsets.UTF_8);
+    byte[] idBytes = eventId.getBytes(StandardCharsets.UTF_8);
+    ids.selectIdentity(1, 1, keyBytes, 0, keyBytes.length, idBytes, 0, idBytes.length);
+  }
+}

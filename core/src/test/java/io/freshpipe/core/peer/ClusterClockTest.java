@@ -1,0 +1,47 @@
+package io.freshpipe.core.peer;
+
+import io.freshpipe.core.log.FrameStamp;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.Test;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import io.freshpipe.core.runtime.ManualClock;
+
+class ClusterClockTest {
+  private static final long YEAR_MILLIS = TimeUnit.DAYS.toMillis(365);
+
+  private final ManualClock clock = new ManualClock();
+  private final long trueMillis = clock.getWallMillis();
+
+  @Test
+  void outvotesItsOwnWrongClock() {
+    clock.stepWallClock(YEAR_MILLIS);
+    ClusterClock clusterClock = new ClusterClock(clock);
+
+    addSample(clusterClock, 2, trueMillis);
+    assertThat(clusterClock.isTrusted()).isFalse();
+    addSample(clusterClock, 3, trueMillis);
+
+    assertThat(clusterClock.isTrusted()).isTrue();
+    assertThat(clusterClock.getTimeMillis()).isEqualTo(trueMillis);
+    assertThat(clusterClock.getOwnErrorMillis()).isEqualTo(YEAR_MILLIS);
+  }
+
+  @Test
+  void ignoresAJumpWhileOnePeerIsDown() {
+    ClusterClock clusterClock = new ClusterClock(clock);
+    addSample(clusterClock, 2, trueMillis);
+    addSample(clusterClock, 3, trueMillis);
+
+    clock.advanceMillis(3_600_000);
+    addSample(clusterClock, 2, trueMillis + YEAR_MILLIS);
+    clusterClock.updateMedian();
+
+    assertThat(clusterClock.getTimeMillis()).isEqualTo(trueMillis + 3_600_000);
+  }
+
+  private void addSample(ClusterClock clusterClock, int peerId, long wallMillis) {
+    long nowNanos = clock.getMonotonicNanos();
+    clusterClock.addSample(new FrameStamp(peerId, 1, nowNanos, nowNanos), wallMillis);
+  }
+}
