@@ -6,7 +6,10 @@ import org.jspecify.annotations.Nullable;
 /**
  * Sets the allowance of background work from the slack in the freshness budget.
  *
- * <p>Slack is the budget, minus the worst index watermark age on this node, minus the queueing delay before the log, minus a reserve for an election. With no slack, or no signal, the allowance is zero. Otherwise it grows while the live delay stays within a margin of its baseline, and halves when it does not.
+ * <p>Slack is the budget, minus the worst index watermark age on this node, minus the queueing
+ * delay before the log, minus a reserve for an election. With no slack, or no signal, the allowance
+ * is zero. Otherwise it grows while the live delay stays within a margin of its baseline, and
+ * halves when it does not.
  */
 public final class AdmissionController {
   public static final long BUDGET_NANOS = TimeUnit.SECONDS.toNanos(2);
@@ -26,7 +29,8 @@ public final class AdmissionController {
   private long slackNanos;
   private long updatedNanos;
 
-  public AdmissionController(AdmissionPolicy policy, BackgroundScheduler scheduler, int workerCount) {
+  public AdmissionController(
+      AdmissionPolicy policy, BackgroundScheduler scheduler, int workerCount) {
     this.policy = policy;
     this.scheduler = scheduler;
     this.workerCount = workerCount;
@@ -48,21 +52,35 @@ public final class AdmissionController {
     } else if (slackNanos <= 0) {
       allowedWorkers = 0;
     } else {
-      if (baselineNanos < 0) { baselineNanos = (double) delayNanos; }
-      baselineNanos += (delayNanos - baselineNanos) * elapsedSeconds / (delayNanos > baselineNanos ? BASELINE_RISE_SECONDS : BASELINE_FALL_SECONDS);
-      allowedWorkers = delayNanos > baselineNanos + MARGIN_NANOS ? allowedWorkers / 2 : allowedWorkers + workerCount * elapsedSeconds / FULL_GROWTH_SECONDS;
+      if (baselineNanos < 0) {
+        baselineNanos = (double) delayNanos;
+      }
+      baselineNanos +=
+          (delayNanos - baselineNanos)
+              * elapsedSeconds
+              / (delayNanos > baselineNanos ? BASELINE_RISE_SECONDS : BASELINE_FALL_SECONDS);
+      allowedWorkers =
+          delayNanos > baselineNanos + MARGIN_NANOS
+              ? allowedWorkers / 2
+              : allowedWorkers + workerCount * elapsedSeconds / FULL_GROWTH_SECONDS;
       allowedWorkers = Math.clamp(allowedWorkers, MIN_WORKERS, workerCount);
     }
     scheduler.setAllowance(allowedWorkers);
   }
 
-  public long getSlackNanos() { return slackNanos; }
+  public long getSlackNanos() {
+    return slackNanos;
+  }
 
-  public double getAllowedWorkers() { return allowedWorkers; }
+  public double getAllowedWorkers() {
+    return allowedWorkers;
+  }
 
   /** Returns why replay runs below the node's capacity, or null. */
   public @Nullable String getHoldReason() {
-    if (allowedWorkers == 0) { return "no slack in the freshness budget"; }
+    if (allowedWorkers == 0) {
+      return "no slack in the freshness budget";
+    }
     return allowedWorkers < workerCount / 2.0 ? "live latency is above its baseline" : null;
   }
 }

@@ -1,8 +1,8 @@
 package io.freshpipe.core.admission;
 
-
 /**
- * How replay and backfill are admitted. Only {@link #SLACK} protects live context; the others exist to measure what it gains (journal/admission-control-law.md), and are never right in production.
+ * How replay and backfill are admitted. Only {@link #SLACK} protects live context; the others exist
+ * to measure what it gains (journal/admission-control-law.md), and are never right in production.
  */
 public enum AdmissionPolicy {
   /** No limit. */

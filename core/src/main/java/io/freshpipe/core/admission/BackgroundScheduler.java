@@ -20,9 +20,12 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Decides which slice of background work runs next. Worker threads call {@link #runNextSlice}; the event loop calls the rest.
+ * Decides which slice of background work runs next. Worker threads call {@link #runNextSlice}; the
+ * event loop calls the rest.
  *
- * <p>Live lookups go first, then recovery and sealing, which need no permit. Maintenance has a guaranteed minimum, and shares the admission controller's allowance with replay. A permit is worker time, so that it covers a slice's CPU time and its wait for the disk or the network.
+ * <p>Live lookups go first, then recovery and sealing, which need no permit. Maintenance has a
+ * guaranteed minimum, and shares the admission controller's allowance with replay. A permit is
+ * worker time, so that it covers a slice's CPU time and its wait for the disk or the network.
  */
 public final class BackgroundScheduler implements TaskExecutor {
   private static final long IDLE_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
@@ -59,7 +62,11 @@ public final class BackgroundScheduler implements TaskExecutor {
     }
 
     @Nullable Task<?> findIdleTask() {
-      for (Task<?> task : tasks) { if (!task.isRunning) { return task; } }
+      for (Task<?> task : tasks) {
+        if (!task.isRunning) {
+          return task;
+        }
+      }
       return null;
     }
   }
@@ -81,7 +88,9 @@ public final class BackgroundScheduler implements TaskExecutor {
     }
 
     @Override
-    public void cancel() { cancelTask(this); }
+    public void cancel() {
+      cancelTask(this);
+    }
 
     /** Runs a slice, and returns whether the task has ended. */
     boolean runSlice() {
@@ -92,7 +101,9 @@ public final class BackgroundScheduler implements TaskExecutor {
       } catch (IOException | MalformedDataException e) {
         failure = e;
       }
-      if (result == null && failure == null && !isCancelled) { return false; }
+      if (result == null && failure == null && !isCancelled) {
+        return false;
+      }
       try {
         work.close();
       } catch (IOException e) {
@@ -103,11 +114,20 @@ public final class BackgroundScheduler implements TaskExecutor {
     }
 
     private void deliverOutcome(@Nullable T result, @Nullable Exception failure) {
-      eventLoop.execute(() -> {
-        if (result != null && (isCancelled || failure != null)) { work.discardResult(result); }
-        if (isCancelled) { return; }
-        if (failure != null) { onFailure.accept(failure); } else { onSuccess.accept(Objects.requireNonNull(result)); }
-      });
+      eventLoop.execute(
+          () -> {
+            if (result != null && (isCancelled || failure != null)) {
+              work.discardResult(result);
+            }
+            if (isCancelled) {
+              return;
+            }
+            if (failure != null) {
+              onFailure.accept(failure);
+            } else {
+              onSuccess.accept(Objects.requireNonNull(result));
+            }
+          });
     }
   }
 
@@ -115,14 +135,24 @@ public final class BackgroundScheduler implements TaskExecutor {
     clock = runtime.clock();
     eventLoop = runtime.eventLoop();
     workerWakeup = runtime.workerWakeup();
-    maintenanceMinimum.setRate(MAINTENANCE_MINIMUM_WORKERS * NANOS_PER_SECOND, clock.getMonotonicNanos());
+    maintenanceMinimum.setRate(
+        MAINTENANCE_MINIMUM_WORKERS * NANOS_PER_SECOND, clock.getMonotonicNanos());
   }
 
   @Override
-  public <T> Handle submitTask(WorkClass workClass, int jobId, SlicedTask<T> work, Consumer<T> onSuccess, Consumer<Exception> onFailure) {
+  public <T> Handle submitTask(
+      WorkClass workClass,
+      int jobId,
+      SlicedTask<T> work,
+      Consumer<T> onSuccess,
+      Consumer<Exception> onFailure) {
     Task<T> task;
     synchronized (this) {
-      Job job = getJobs(workClass).stream().filter(candidate -> candidate.id == jobId).findAny().orElse(null);
+      Job job =
+          getJobs(workClass).stream()
+              .filter(candidate -> candidate.id == jobId)
+              .findAny()
+              .orElse(null);
       if (job == null) {
         job = new Job(workClass, jobId);
         getJobs(workClass).add(job);
@@ -146,7 +176,9 @@ public final class BackgroundScheduler implements TaskExecutor {
     synchronized (this) {
       waitNanos = IDLE_WAIT_NANOS;
       task = selectTask(liveOnly, startNanos);
-      if (task == null) { return Math.max(MIN_WAIT_NANOS, waitNanos); }
+      if (task == null) {
+        return Math.max(MIN_WAIT_NANOS, waitNanos);
+      }
       task.isRunning = true;
     }
     boolean hasEnded = task.runSlice();
@@ -162,12 +194,16 @@ public final class BackgroundScheduler implements TaskExecutor {
       allowedWorkers = workers;
       allowance.setRate(workers * NANOS_PER_SECOND, clock.getMonotonicNanos());
     }
-    if (isResumed) { workerWakeup.run(); }
+    if (isResumed) {
+      workerWakeup.run();
+    }
   }
 
   /** Takes a permit for backfill work that runs on the event loop, if one is free. */
   public synchronized boolean tryTakePermit(long costNanos) {
-    if (allowance.computeWaitNanos(clock.getMonotonicNanos()) > BURST_NANOS) { return false; }
+    if (allowance.computeWaitNanos(clock.getMonotonicNanos()) > BURST_NANOS) {
+      return false;
+    }
     allowance.charge((double) costNanos);
     usedNanos.merge(WorkClass.REPLAY, costNanos, Long::sum);
     return true;
@@ -175,20 +211,36 @@ public final class BackgroundScheduler implements TaskExecutor {
 
   /** Sets or, with null, removes the throttle of a {@link WorkClass#REPLAY} job. */
   public synchronized void setReplayThrottle(int jobId, @Nullable JobThrottle throttle) {
-    if (throttle == null) { replayThrottles.remove(jobId); } else { replayThrottles.put(jobId, throttle); }
+    if (throttle == null) {
+      replayThrottles.remove(jobId);
+    } else {
+      replayThrottles.put(jobId, throttle);
+    }
   }
 
   /** Returns the worker time that a class has used since the start. */
-  public synchronized long getUsedNanos(WorkClass workClass) { return usedNanos.getOrDefault(workClass, 0L); }
+  public synchronized long getUsedNanos(WorkClass workClass) {
+    return usedNanos.getOrDefault(workClass, 0L);
+  }
 
-  private List<Job> getJobs(WorkClass workClass) { return jobs.computeIfAbsent(workClass, key -> new ArrayList<>()); }
+  private List<Job> getJobs(WorkClass workClass) {
+    return jobs.computeIfAbsent(workClass, key -> new ArrayList<>());
+  }
 
   private @Nullable Task<?> selectTask(boolean liveOnly, long nowNanos) {
     Task<?> task = selectLeastServed(WorkClass.LIVE, null, nowNanos);
-    if (task != null || liveOnly) { return task; }
-    if (!cancelledTasks.isEmpty()) { return cancelledTasks.removeFirst(); }
-    task = selectLeastServed(WorkClass.RECOVERY, selectLeastServed(WorkClass.SEALING, null, nowNanos), nowNanos);
-    if (task != null) { return task; }
+    if (task != null || liveOnly) {
+      return task;
+    }
+    if (!cancelledTasks.isEmpty()) {
+      return cancelledTasks.removeFirst();
+    }
+    task =
+        selectLeastServed(
+            WorkClass.RECOVERY, selectLeastServed(WorkClass.SEALING, null, nowNanos), nowNanos);
+    if (task != null) {
+      return task;
+    }
     task = selectLeastServed(WorkClass.MAINTENANCE, null, nowNanos);
     if (task != null && isDue(maintenanceMinimum.computeWaitNanos(nowNanos))) {
       task.usesMinimum = true;
@@ -199,21 +251,31 @@ public final class BackgroundScheduler implements TaskExecutor {
   }
 
   /** Returns the runnable task, of the class or {@code rival}, whose job has had the least time. */
-  private @Nullable Task<?> selectLeastServed(WorkClass workClass, @Nullable Task<?> rival, long nowNanos) {
+  private @Nullable Task<?> selectLeastServed(
+      WorkClass workClass, @Nullable Task<?> rival, long nowNanos) {
     Task<?> selected = rival;
     for (Job job : getJobs(workClass)) {
       // A job that was absent or throttled gets no credit for that time.
-      job.virtualNanos = Math.max(job.virtualNanos, (isMetered(workClass) ? meteredVirtualNanos : unmeteredVirtualNanos) - BURST_NANOS);
-      if (selected != null && selected.job.virtualNanos <= job.virtualNanos) { continue; }
+      job.virtualNanos =
+          Math.max(
+              job.virtualNanos,
+              (isMetered(workClass) ? meteredVirtualNanos : unmeteredVirtualNanos) - BURST_NANOS);
+      if (selected != null && selected.job.virtualNanos <= job.virtualNanos) {
+        continue;
+      }
       Task<?> task = job.findIdleTask();
       JobThrottle throttle = workClass == WorkClass.REPLAY ? replayThrottles.get(job.id) : null;
-      if (task != null && (throttle == null || isDue(throttle.computeWaitNanos(nowNanos)))) { selected = task; }
+      if (task != null && (throttle == null || isDue(throttle.computeWaitNanos(nowNanos)))) {
+        selected = task;
+      }
     }
     return selected;
   }
 
   private boolean isDue(long remainingNanos) {
-    if (remainingNanos > 0) { waitNanos = Math.min(waitNanos, remainingNanos); }
+    if (remainingNanos > 0) {
+      waitNanos = Math.min(waitNanos, remainingNanos);
+    }
     return remainingNanos == 0;
   }
 
@@ -236,14 +298,18 @@ public final class BackgroundScheduler implements TaskExecutor {
       removeTask(task);
     } else {
       task.isRunning = false;
-      if (task.isCancelled) { cancelTask(task); }
+      if (task.isCancelled) {
+        cancelTask(task);
+      }
     }
   }
 
   private void cancelTask(Task<?> task) {
     synchronized (this) {
       task.isCancelled = true;
-      if (task.isRunning || !removeTask(task)) { return; }
+      if (task.isRunning || !removeTask(task)) {
+        return;
+      }
       cancelledTasks.addLast(task);
     }
     workerWakeup.run();
@@ -251,7 +317,9 @@ public final class BackgroundScheduler implements TaskExecutor {
 
   private boolean removeTask(Task<?> task) {
     boolean isRemoved = task.job.tasks.remove(task);
-    if (task.job.tasks.isEmpty()) { getJobs(task.job.workClass).remove(task.job); }
+    if (task.job.tasks.isEmpty()) {
+      getJobs(task.job.workClass).remove(task.job);
+    }
     return isRemoved;
   }
 
@@ -260,5 +328,7 @@ public final class BackgroundScheduler implements TaskExecutor {
     bucket.limitDebt((double) MAX_DEBT_NANOS);
   }
 
-  private static boolean isMetered(WorkClass workClass) { return workClass == WorkClass.MAINTENANCE || workClass == WorkClass.REPLAY; }
+  private static boolean isMetered(WorkClass workClass) {
+    return workClass == WorkClass.MAINTENANCE || workClass == WorkClass.REPLAY;
+  }
 }

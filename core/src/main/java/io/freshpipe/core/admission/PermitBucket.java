@@ -10,28 +10,37 @@ public final class PermitBucket {
   private long refilledNanos;
 
   /** Creates an empty bucket that saves up at most {@code burstNanos} of its rate. */
-  public PermitBucket(long burstNanos) { this.burstNanos = burstNanos; }
+  public PermitBucket(long burstNanos) {
+    this.burstNanos = burstNanos;
+  }
 
   public void setRate(double unitsPerSecond, long nowNanos) {
     refill(nowNanos);
     ratePerNano = unitsPerSecond / TimeUnit.SECONDS.toNanos(1);
   }
 
-  public void charge(double units) { balance -= units; }
+  public void charge(double units) {
+    balance -= units;
+  }
 
   /** Cancels the debt beyond {@code maxDebt} units. */
-  public void limitDebt(double maxDebt) { balance = Math.max(balance, -maxDebt); }
+  public void limitDebt(double maxDebt) {
+    balance = Math.max(balance, -maxDebt);
+  }
 
   /** Returns 0 if work may start, else how long to wait; {@link Long#MAX_VALUE} at rate 0. */
   public long computeWaitNanos(long nowNanos) {
     refill(nowNanos);
-    if (ratePerNano == 0) { return Long.MAX_VALUE; }
+    if (ratePerNano == 0) {
+      return Long.MAX_VALUE;
+    }
     return balance >= 0 ? 0 : (long) Math.ceil(-balance / ratePerNano);
   }
 
   private void refill(long nowNanos) {
     if (nowNanos > refilledNanos) {
-      balance = Math.min(burstNanos * ratePerNano, balance + (nowNanos - refilledNanos) * ratePerNano);
+      balance =
+          Math.min(burstNanos * ratePerNano, balance + (nowNanos - refilledNanos) * ratePerNano);
       refilledNanos = nowNanos;
     }
   }

@@ -3,7 +3,8 @@ package io.freshpipe.core.freshness;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Slows a stage's commits during a drill. A slowed commit publishes what the stage had when that commit began.
+ * Slows a stage's commits during a drill. A slowed commit publishes what the stage had when that
+ * commit began.
  */
 public final class StageGate<T> {
   private long delayNanos;
@@ -17,7 +18,9 @@ public final class StageGate<T> {
   }
 
   /** Returns the delay of each commit at {@code nowNanos}; 0 outside a drill. */
-  public long getDelayNanos(long nowNanos) { return nowNanos < expiryNanos ? delayNanos : 0; }
+  public long getDelayNanos(long nowNanos) {
+    return nowNanos < expiryNanos ? delayNanos : 0;
+  }
 
   /** Returns what the stage may publish now, given that it has {@code latest}; or null. */
   public @Nullable T pass(T latest, long nowNanos) {
@@ -26,11 +29,15 @@ public final class StageGate<T> {
       return latest;
     }
     T finishedCommit = pendingCommit;
-    if (finishedCommit != null && nowNanos - pendingSinceNanos < delayNanos) { return null; }
+    if (finishedCommit != null && nowNanos - pendingSinceNanos < delayNanos) {
+      return null;
+    }
     pendingCommit = latest;
     pendingSinceNanos = nowNanos;
     return finishedCommit;
   }
 
-  public void dropPendingCommit() { pendingCommit = null; }
+  public void dropPendingCommit() {
+    pendingCommit = null;
+  }
 }

@@ -9,7 +9,9 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The index stage of one replica: the rows that reads see. A commit applies a batch's updates and publishes its watermark in one step of the event loop, so an answer's row, offset and bound always belong together. All attached view versions are at the same offset.
+ * The index stage of one replica: the rows that reads see. A commit applies a batch's updates and
+ * publishes its watermark in one step of the event loop, so an answer's row, offset and bound
+ * always belong together. All attached view versions are at the same offset.
  */
 public final class Index {
   private static final int MAX_QUEUED_BATCHES = 2048;
@@ -30,13 +32,21 @@ public final class Index {
   }
 
   /** Returns the index's watermark. */
-  public LogMark getMark() { return mark; }
+  public LogMark getMark() {
+    return mark;
+  }
 
-  public StageGate<?> getGate() { return gate; }
+  public StageGate<?> getGate() {
+    return gate;
+  }
 
-  public boolean hasQueueSpace() { return queue.size() < MAX_QUEUED_BATCHES && queuedRecordCount < MAX_QUEUED_RECORDS; }
+  public boolean hasQueueSpace() {
+    return queue.size() < MAX_QUEUED_BATCHES && queuedRecordCount < MAX_QUEUED_RECORDS;
+  }
 
-  public boolean isQueueEmpty() { return queue.isEmpty(); }
+  public boolean isQueueEmpty() {
+    return queue.isEmpty();
+  }
 
   public void enqueueBatch(IndexBatch batch) {
     queue.addLast(batch);
@@ -45,35 +55,50 @@ public final class Index {
 
   /** Commits the next batch that is due, and returns it; or null if there is none. */
   public @Nullable IndexBatch commitNextBatch(long nowNanos) {
-    if (queue.isEmpty()) { return null; }
+    if (queue.isEmpty()) {
+      return null;
+    }
     Long sequence = gate.pass(queue.getLast().sequence(), nowNanos);
     releasedSequence = sequence == null ? releasedSequence : sequence;
-    if (queue.getFirst().sequence() > releasedSequence) { return null; }
+    if (queue.getFirst().sequence() > releasedSequence) {
+      return null;
+    }
     IndexBatch batch = queue.removeFirst();
     queuedRecordCount -= batch.recordCount();
     for (IndexBatch.ViewUpdates view : batch.views()) {
       ViewRows rows = rowsByViewId.get(view.viewId());
-      if (rows != null) { rows.applyUpdates(view.updates(), batch.mark().getSourceTime()); }
+      if (rows != null) {
+        rows.applyUpdates(view.updates(), batch.mark().getSourceTime());
+      }
       pool.returnBatch(view.updates());
     }
     mark = batch.mark();
     return batch;
   }
 
-  public @Nullable ViewRows findRows(int viewId) { return rowsByViewId.get(viewId); }
+  public @Nullable ViewRows findRows(int viewId) {
+    return rowsByViewId.get(viewId);
+  }
 
   /** Takes over rows that are at exactly the index's offset. The queue must be empty. */
   public void attachRows(int viewId, ViewRows rows) {
-    if (!queue.isEmpty()) { throw new IllegalStateException("view " + viewId + " cannot attach while " + queue.size() + " batches are queued"); }
+    if (!queue.isEmpty()) {
+      throw new IllegalStateException(
+          "view " + viewId + " cannot attach while " + queue.size() + " batches are queued");
+    }
     rowsByViewId.put(viewId, rows);
   }
 
   /** Gives up a view's rows, which are at the index's offset; or returns null. */
-  public @Nullable ViewRows detachRows(int viewId) { return rowsByViewId.remove(viewId); }
+  public @Nullable ViewRows detachRows(int viewId) {
+    return rowsByViewId.remove(viewId);
+  }
 
   /** Drops the queue and continues from {@code newMark}. No rows may be attached. */
   public void skipTo(LogMark newMark) {
-    if (!rowsByViewId.isEmpty()) { throw new IllegalStateException("views " + rowsByViewId.keySet() + " would miss records"); }
+    if (!rowsByViewId.isEmpty()) {
+      throw new IllegalStateException("views " + rowsByViewId.keySet() + " would miss records");
+    }
     queue.clear();
     queuedRecordCount = 0;
     mark = newMark;
@@ -81,6 +106,8 @@ public final class Index {
 
   /** Frees what has expired in a few rows of each view. */
   public void sweepRows() {
-    for (ViewRows rows : rowsByViewId.values()) { rows.sweepExpiredRows(mark.getSourceTime(), SWEPT_ROWS_PER_CALL); }
+    for (ViewRows rows : rowsByViewId.values()) {
+      rows.sweepExpiredRows(mark.getSourceTime(), SWEPT_ROWS_PER_CALL);
+    }
   }
 }

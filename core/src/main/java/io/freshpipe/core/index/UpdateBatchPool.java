@@ -9,7 +9,9 @@ public final class UpdateBatchPool {
 
   private final ArrayDeque<UpdateBatch> freeBatches = new ArrayDeque<>();
 
-  public UpdateBatch takeBatch() { return freeBatches.isEmpty() ? new UpdateBatch() : freeBatches.removeLast(); }
+  public UpdateBatch takeBatch() {
+    return freeBatches.isEmpty() ? new UpdateBatch() : freeBatches.removeLast();
+  }
 
   public void returnBatch(UpdateBatch batch) {
     if (freeBatches.size() < MAX_FREE_COUNT) {

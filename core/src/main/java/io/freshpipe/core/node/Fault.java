@@ -11,7 +11,8 @@ public sealed interface Fault {
    *
    * @param partition null for all partitions
    */
-  record SlowStage(Stage stage, @Nullable Integer partition, long delayMillis, long durationMillis) implements Fault {}
+  record SlowStage(Stage stage, @Nullable Integer partition, long delayMillis, long durationMillis)
+      implements Fault {}
 
   /** Drops all traffic to and from the peers. */
   record DropTraffic(List<Integer> peerIds, long durationMillis) implements Fault {}

@@ -8,6 +8,7 @@ import io.freshpipe.core.control.ClusterMetadata;
 import io.freshpipe.core.control.ClusterStatus;
 import io.freshpipe.core.control.ControlHost;
 import io.freshpipe.core.control.ControlPlane;
+import io.freshpipe.core.control.MetadataCodec;
 import io.freshpipe.core.control.NodeReport;
 import io.freshpipe.core.control.Placement;
 import io.freshpipe.core.log.FrameStamp;
@@ -31,6 +32,7 @@ import io.freshpipe.protocol.message.NodeAddress;
 import io.freshpipe.protocol.message.Request;
 import io.freshpipe.protocol.message.Response;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;
@@ -40,7 +42,8 @@ import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One node, with no I/O of its own: it takes frames, requests and time, and acts through its {@link NodeRuntime}. The event loop calls every method, unless it says otherwise.
+ * One node, with no I/O of its own: it takes frames, requests and time, and acts through its {@link
+ * NodeRuntime}. The event loop calls every method, unless it says otherwise.
  */
 public final class Node {
   private static final long MILLISECOND = 1_000_000;
@@ -64,17 +67,31 @@ public final class Node {
   private long flushAllowedNanos;
   private int nextHousekeepingIndex;
 
-  /** Recovers the node from its disk. It blocks, so it runs before the event loop serves the node. */
+  /**
+   * Recovers the node from its disk. It blocks, so it runs before the event loop serves the node.
+   */
   public Node(NodeSettings settings, NodeRuntime runtime) throws IOException {
     context = new NodeContext(settings, runtime);
     liveScheduler = new LiveScheduler(runtime.clock());
     views = new ViewManager(context, settings.workerCount());
     replicaSet = new ReplicaSet(context, views, liveScheduler);
-    admission = new AdmissionController(settings.admissionPolicy(), context.getScheduler(), settings.workerCount());
+    admission =
+        new AdmissionController(
+            settings.admissionPolicy(), context.getScheduler(), settings.workerCount());
     context.getWal().recoverGroups().forEach(replicaSet::openGroup);
-    control = new ControlPlane(settings.self(), settings.clusterId(), settings.seedIds(), runtime, context.getScheduler(), new ControlAdapter());
+    control =
+        new ControlPlane(
+            settings.self(),
+            settings.clusterId(),
+            settings.seedIds(),
+            runtime,
+            context.getScheduler(),
+            new ControlAdapter(),
+            Duration.ofMillis(settings.replacementDelayMillis()));
     ClusterMetadata metadata = control.getMetadata();
-    if (metadata != null) { applyMetadata(metadata); }
+    if (metadata != null) {
+      applyMetadata(metadata);
+    }
     tickDeadlineNanos = context.getNowNanos();
   }
 
@@ -83,15 +100,30 @@ public final class Node {
    *
    * @param onDurable runs as a callback of {@code device}, once the storage is complete
    */
-  public static void formatStorage(int nodeId, ClusterMetadata metadata, WalDevice device, FileStore files, NodeClock clock, Runnable onDurable) throws IOException {
+  public static void formatStorage(
+      int nodeId,
+      ClusterMetadata metadata,
+      WalDevice device,
+      FileStore files,
+      NodeClock clock,
+      Runnable onDurable)
+      throws IOException {
     SharedWal wal = new SharedWal(device, clock);
-    if (!wal.recoverGroups().isEmpty()) { throw new IOException("the storage of node " + nodeId + " already holds replicas"); }
+    if (!wal.recoverGroups().isEmpty()) {
+      throw new IOException("the storage of node " + nodeId + " already holds replicas");
+    }
     ControlPlane.writeInitialCache(files, metadata);
-    for (int groupId = ClusterMetadata.METADATA_GROUP; groupId < metadata.getPartitionCount(); groupId++) {
+    for (int groupId = ClusterMetadata.METADATA_GROUP;
+        groupId < metadata.getPartitionCount();
+        groupId++) {
       Placement placement = metadata.getPlacement(groupId);
       if (placement.target().contains(nodeId)) {
-        byte[] state = groupId == ClusterMetadata.METADATA_GROUP ? ControlPlane.encodeFoundingState(metadata) : new byte[0];
-        wal.createGroup(groupId, LogBase.createFounding(placement.target(), placement.epoch(), state));
+        byte[] state =
+            groupId == ClusterMetadata.METADATA_GROUP
+                ? MetadataCodec.encodeMetadata(metadata)
+                : new byte[0];
+        wal.createGroup(
+            groupId, LogBase.createFounding(placement.target(), placement.epoch(), state));
       }
     }
     wal.runWhenDurable(onDurable);
@@ -99,50 +131,98 @@ public final class Node {
   }
 
   /** Returns the scheduler that worker threads drive. Any thread may call this. */
-  public BackgroundScheduler getScheduler() { return context.getScheduler(); }
+  public BackgroundScheduler getScheduler() {
+    return context.getScheduler();
+  }
 
   /** Any thread may call this. */
-  public NetworkFaults getFaults() { return context.getFaults(); }
+  public NetworkFaults getFaults() {
+    return context.getFaults();
+  }
 
-  public @Nullable ClusterMetadata getMetadata() { return context.getMetadata(); }
+  public @Nullable ClusterMetadata getMetadata() {
+    return context.getMetadata();
+  }
 
-  public void onPeerFrame(byte[] frame) { context.getNetwork().receiveFrame(frame, receiver); }
+  public void onPeerFrame(byte[] frame) {
+    context.getNetwork().receiveFrame(frame, receiver);
+  }
 
   public void onClientRequest(Request request, Consumer<Response> reply) {
     switch (request) {
       case Request.GetRouting routing -> reply.accept(describeRouting(routing));
-      case Request.Write write -> withReplica(write, write.partition(), reply, replica -> replica.getLog().submitWrite(write, reply));
-      case Request.Read read -> withReplica(read, read.partition(), reply, replica -> replica.getReads().submitRead(read, reply));
-      case Request.Inspect inspect -> withReplica(inspect, inspect.partition(), reply, replica -> reply.accept(new Response.ReplicaStatus(inspect.requestId(), replica.getGroup().getLeaderId(), replica.getGroup().getTerm(), replica.findBlockedReason(), replica.describeWatermarks(context.getNowNanos()))));
+      case Request.Write write ->
+          withReplica(
+              write,
+              write.partition(),
+              reply,
+              replica -> replica.getLog().submitWrite(write, reply));
+      case Request.Read read ->
+          withReplica(
+              read, read.partition(), reply, replica -> replica.getReads().submitRead(read, reply));
+      case Request.Inspect inspect ->
+          withReplica(
+              inspect,
+              inspect.partition(),
+              reply,
+              replica ->
+                  reply.accept(
+                      new Response.ReplicaStatus(
+                          inspect.requestId(),
+                          replica.getGroup().getLeaderId(),
+                          replica.getGroup().getTerm(),
+                          replica.findBlockedReason(),
+                          replica.describeWatermarks(context.getNowNanos()))));
     }
   }
 
   /** Does the work that is due, and returns the monotonic time by which to call it again. */
   public long runDutyCycle() {
     long nowNanos = context.getNowNanos();
-    if (nowNanos >= tickDeadlineNanos) { runTick(nowNanos); }
-    if (nowNanos >= flushAllowedNanos && context.hasUnflushedWork()) {
-      flushAllowedNanos = nowNanos + Math.min(MAX_FLUSH_PAUSE_NANOS, context.flush() * FLUSH_PAUSE_NANOS_PER_FRAME);
+    if (nowNanos >= tickDeadlineNanos) {
+      runTick(nowNanos);
     }
-    if (liveScheduler.runCycle()) { return nowNanos; }
-    return context.hasUnflushedWork() ? Math.min(flushAllowedNanos, tickDeadlineNanos) : tickDeadlineNanos;
+    if (nowNanos >= flushAllowedNanos && context.hasUnflushedWork()) {
+      flushAllowedNanos =
+          nowNanos + Math.min(MAX_FLUSH_PAUSE_NANOS, context.flush() * FLUSH_PAUSE_NANOS_PER_FRAME);
+    }
+    if (liveScheduler.runCycle()) {
+      return nowNanos;
+    }
+    return context.hasUnflushedWork()
+        ? Math.min(flushAllowedNanos, tickDeadlineNanos)
+        : tickDeadlineNanos;
   }
 
-  public void handleAdmin(AdminCommand command, Consumer<AdminResult> reply) { control.handleAdmin(command, reply); }
+  public void handleAdmin(AdminCommand command, Consumer<AdminResult> reply) {
+    control.handleAdmin(command, reply);
+  }
 
-  public void getClusterStatus(Consumer<ClusterStatus> reply) { control.getClusterStatus(reply); }
+  public void getClusterStatus(Consumer<ClusterStatus> reply) {
+    control.getClusterStatus(reply);
+  }
 
   /** Returns null if every replica serves fresh reads and knows a leader, or else the reason. */
   public @Nullable String getReadiness() {
     ClusterMetadata metadata = context.getMetadata();
-    if (context.isShuttingDown()) { return "the node is shutting down"; }
-    if (metadata == null || metadata.findNode(context.getNodeId()) == null || !context.getClusterClock().isTrusted()) { return "the node has not yet heard from the cluster"; }
+    if (context.isShuttingDown()) {
+      return "the node is shutting down";
+    }
+    if (metadata == null
+        || metadata.findNode(context.getNodeId()) == null
+        || !context.getClusterClock().isTrusted()) {
+      return "the node has not yet heard from the cluster";
+    }
     for (Replica replica : replicaSet.getReplicas()) {
       String reason = replica.findBlockedReason();
-      if (reason == null && replica.getIndexWatermark().computeBoundNanos(context.getNowNanos()) > AdmissionController.BUDGET_NANOS) {
+      if (reason == null
+          && replica.getIndexWatermark().computeBoundNanos(context.getNowNanos())
+              > AdmissionController.BUDGET_NANOS) {
         reason = "the watermark is older than the budget";
       }
-      if (reason != null) { return "partition " + replica.getGroup().getGroupId() + ": " + reason; }
+      if (reason != null) {
+        return "partition " + replica.getGroup().getGroupId() + ": " + reason;
+      }
     }
     return null;
   }
@@ -151,10 +231,28 @@ public final class Node {
   public boolean injectFault(Fault fault) {
     long nowNanos = context.getNowNanos();
     switch (fault) {
-      case Fault.DropTraffic drop -> drop.peerIds().forEach(peerId -> context.getFaults().blockPeer(peerId, nowNanos + drop.durationMillis() * MILLISECOND));
+      case Fault.DropTraffic drop ->
+          drop.peerIds()
+              .forEach(
+                  peerId ->
+                      context
+                          .getFaults()
+                          .blockPeer(peerId, nowNanos + drop.durationMillis() * MILLISECOND));
       case Fault.SlowStage slow -> {
-        List<Replica> replicas = replicaSet.getReplicas().stream().filter(replica -> slow.partition() == null || slow.partition() == replica.getGroup().getGroupId()).toList();
-        replicas.forEach(replica -> replica.getGate(slow.stage()).injectDelay(slow.delayMillis() * MILLISECOND, nowNanos + slow.durationMillis() * MILLISECOND));
+        List<Replica> replicas =
+            replicaSet.getReplicas().stream()
+                .filter(
+                    replica ->
+                        slow.partition() == null
+                            || slow.partition() == replica.getGroup().getGroupId())
+                .toList();
+        replicas.forEach(
+            replica ->
+                replica
+                    .getGate(slow.stage())
+                    .injectDelay(
+                        slow.delayMillis() * MILLISECOND,
+                        nowNanos + slow.durationMillis() * MILLISECOND));
         return slow.partition() == null || !replicas.isEmpty();
       }
     }
@@ -162,50 +260,79 @@ public final class Node {
   }
 
   /**
-   * Lets the blocked groups among those selected go on without the reports that the restart rule needs, and returns their ids.
+   * Lets the blocked groups among those selected go on without the reports that the restart rule
+   * needs, and returns their ids.
    */
   public List<Integer> trustDisk(IntPredicate isGroupSelected) {
     List<Integer> groupIds = new ArrayList<>();
     for (RaftGroup group : replicaSet.getGroups()) {
-      if (isGroupSelected.test(group.getGroupId()) && group.trustDisk()) { groupIds.add(group.getGroupId()); }
+      if (isGroupSelected.test(group.getGroupId()) && group.trustDisk()) {
+        groupIds.add(group.getGroupId());
+      }
     }
     return groupIds;
   }
 
   /** Starts handing over the node's leaderships. */
-  public void beginShutdown() { context.beginShutdown(); }
+  public void beginShutdown() {
+    context.beginShutdown();
+  }
 
-  public boolean hasLeaderships() { return replicaSet.getGroups().stream().anyMatch(RaftGroup::isLeader); }
+  public boolean hasLeaderships() {
+    return replicaSet.getGroups().stream().anyMatch(RaftGroup::isLeader);
+  }
 
   public NodeMetrics collectMetrics() {
     Map<WorkClass, Long> backgroundNanos = new EnumMap<>(WorkClass.class);
-    for (WorkClass workClass : WorkClass.values()) { backgroundNanos.put(workClass, getScheduler().getUsedNanos(workClass)); }
+    for (WorkClass workClass : WorkClass.values()) {
+      backgroundNanos.put(workClass, getScheduler().getUsedNanos(workClass));
+    }
     ResourceLimits limits = context.getLimits();
     PeerNetwork network = context.getNetwork();
-    return new NodeMetrics(replicaSet.getReplicas().stream().map(Replica::collectMetrics).toList(), createReport(), admission.getSlackNanos(), admission.getAllowedWorkers(), backgroundNanos, limits.getTailBytes(), limits.getRecentIdBytes(), network.getSentFrameCount(), network.getSentBytes(), context.getClusterClock().getOwnErrorMillis());
+    return new NodeMetrics(
+        replicaSet.getReplicas().stream().map(Replica::collectMetrics).toList(),
+        createReport(),
+        admission.getSlackNanos(),
+        admission.getAllowedWorkers(),
+        backgroundNanos,
+        limits.getTailBytes(),
+        limits.getRecentIdBytes(),
+        network.getSentFrameCount(),
+        network.getSentBytes(),
+        context.getClusterClock().getOwnErrorMillis());
   }
 
   /** Frees all row memory. No worker may be running, and the node is not used afterwards. */
-  public void releaseMemory() { context.getLimits().getRowMemory().close(); }
+  public void releaseMemory() {
+    context.getLimits().getRowMemory().close();
+  }
 
-  ReplicaSet getReplicaSet() { return replicaSet; }
+  ReplicaSet getReplicaSet() {
+    return replicaSet;
+  }
 
   private void runTick(long nowNanos) {
     List<Replica> replicas = replicaSet.getReplicas();
     long latenessNanos = nowNanos - tickDeadlineNanos;
-    long tickNanos = Math.clamp(replicas.size() * TICK_NANOS_PER_REPLICA, MIN_TICK_NANOS, MAX_TICK_NANOS);
+    long tickNanos =
+        Math.clamp(replicas.size() * TICK_NANOS_PER_REPLICA, MIN_TICK_NANOS, MAX_TICK_NANOS);
     tickDeadlineNanos = nowNanos + tickNanos;
     context.checkDiskStall(nowNanos);
     long worstAgeNanos = 0;
     for (Replica replica : replicas) {
       replica.onTick(nowNanos);
       // A new learner has no watermark yet, and serves nobody.
-      if (replica.getGroup().getMembership().isVoter(context.getNodeId())) { worstAgeNanos = Math.max(worstAgeNanos, replica.getIndexWatermark().computeBoundNanos(nowNanos)); }
+      if (replica.getGroup().getMembership().isVoter(context.getNodeId())) {
+        worstAgeNanos =
+            Math.max(worstAgeNanos, replica.getIndexWatermark().computeBoundNanos(nowNanos));
+      }
     }
     admission.updateAllowance(worstAgeNanos, latenessNanos, nowNanos);
     context.getLimits().setHasSlack(admission.getAllowedWorkers() > 0);
     // Each tick takes a share of the replicas, so that housekeeping causes no pause.
-    for (long count = Math.ceilDiv(replicas.size() * tickNanos, HOUSEKEEPING_NANOS); count > 0; count--) {
+    for (long count = Math.ceilDiv(replicas.size() * tickNanos, HOUSEKEEPING_NANOS);
+        count > 0;
+        count--) {
       nextHousekeepingIndex = (nextHousekeepingIndex + 1) % replicas.size();
       replicas.get(nextHousekeepingIndex).runHousekeeping(nowNanos);
     }
@@ -216,49 +343,72 @@ public final class Node {
       views.runHousekeeping();
     }
     RaftGroup metadataGroup = replicaSet.findGroup(ClusterMetadata.METADATA_GROUP);
-    if (metadataGroup != null) { metadataGroup.onTick(nowNanos); }
+    if (metadataGroup != null) {
+      metadataGroup.onTick(nowNanos);
+    }
     control.onTick();
   }
 
   private void applyMetadata(ClusterMetadata metadata) {
     context.setMetadata(metadata);
-    context.getRuntime().transport().updateAddresses(metadata.getAddresses());
+
     replicaSet.applyPlacement();
   }
 
   private Response describeRouting(Request.GetRouting request) {
     ClusterMetadata metadata = context.getMetadata();
     if (metadata == null || !context.getClusterClock().isTrusted()) {
-      return createFailure(request, ErrorCode.UNAVAILABLE, "node " + context.getNodeId() + " has not yet heard from the cluster");
+      return createFailure(
+          request,
+          ErrorCode.UNAVAILABLE,
+          "node " + context.getNodeId() + " has not yet heard from the cluster");
     }
-    return new Response.Routing(request.requestId(), context.getClusterClock().getTimeMillis(), metadata.version() > request.knownMetadataVersion() ? metadata.toRoutingTable() : null);
+    return new Response.Routing(
+        request.requestId(),
+        context.getClusterClock().getTimeMillis(),
+        metadata.version() > request.knownMetadataVersion() ? metadata.toRoutingTable() : null);
   }
 
-  private void withReplica(Request request, int partition, Consumer<Response> reply, Consumer<Replica> action) {
+  private void withReplica(
+      Request request, int partition, Consumer<Response> reply, Consumer<Replica> action) {
     Replica replica = replicaSet.findReplica(partition);
     if (replica == null) {
-      reply.accept(createFailure(request, ErrorCode.NOT_REPLICA, "node " + context.getNodeId() + " has no replica of partition " + partition));
+      reply.accept(
+          createFailure(
+              request,
+              ErrorCode.NOT_REPLICA,
+              "node " + context.getNodeId() + " has no replica of partition " + partition));
     } else {
       action.accept(replica);
     }
   }
 
   private Response createFailure(Request request, ErrorCode code, String message) {
-    return new Response.Failure(request.requestId(), code, NodeAddress.NO_NODE, context.getMetadataVersion(), message);
+    return new Response.Failure(
+        request.requestId(), code, NodeAddress.NO_NODE, context.getMetadataVersion(), message);
   }
 
   private NodeReport createReport() {
     long nowNanos = context.getNowNanos();
     ResourceLimits limits = context.getLimits();
-    return new NodeReport(replicaSet.getReplicas().stream().map(replica -> replica.createReport(nowNanos)).toList(), views.createReports(admission.getHoldReason()), limits.getRowMemory().getUsedBytes(), limits.getRowLimitBytes(), context.getRuntime().files().getFreeBytes());
+    return new NodeReport(
+        replicaSet.getReplicas().stream().map(replica -> replica.createReport(nowNanos)).toList(),
+        views.createReports(admission.getHoldReason()),
+        limits.getRowMemory().getUsedBytes(),
+        limits.getRowLimitBytes(),
+        context.getRuntime().files().getFreeBytes());
   }
 
   private final class FrameReceiver implements PeerNetwork.Receiver {
     @Override
-    public void onPeerRestarted(int peerId) { replicaSet.getGroups().forEach(group -> group.onPeerRestarted(peerId)); }
+    public void onPeerRestarted(int peerId) {
+      replicaSet.getGroups().forEach(group -> group.onPeerRestarted(peerId));
+    }
 
     @Override
-    public void onPeerMetadataVersion(int peerId, long metadataVersion) { control.onPeerVersion(peerId, metadataVersion); }
+    public void onPeerMetadataVersion(int peerId, long metadataVersion) {
+      control.onPeerVersion(peerId, metadataVersion);
+    }
 
     @Override
     public void onPeerMessage(PeerChannel channel, ByteReader reader, FrameStamp stamp) {
@@ -266,7 +416,9 @@ public final class Node {
         case REPLICATION -> {
           RaftGroup group = replicaSet.findGroup(Math.toIntExact(reader.readSignedVarLong()));
           RaftMessage message = RaftMessageCodec.readMessage(reader);
-          if (group != null) { group.onMessage(message, stamp); }
+          if (group != null) {
+            group.onMessage(message, stamp);
+          }
         }
         case CONTROL -> control.onMessage(stamp.senderId(), reader.readBytes());
       }
@@ -275,15 +427,23 @@ public final class Node {
 
   private final class ControlAdapter implements ControlHost {
     @Override
-    public void sendControlMessage(int nodeId, byte[] payload) { context.getNetwork().beginMessage(nodeId, PeerChannel.CONTROL).writeBytes(payload); }
+    public void sendControlMessage(int nodeId, byte[] payload) {
+      context.getNetwork().beginMessage(nodeId, PeerChannel.CONTROL).writeBytes(payload);
+    }
 
     @Override
-    public void onMetadataChanged(ClusterMetadata metadata) { applyMetadata(metadata); }
+    public void onMetadataChanged(ClusterMetadata metadata) {
+      applyMetadata(metadata);
+    }
 
     @Override
-    public @Nullable RaftGroup getMetadataGroup() { return replicaSet.findGroup(ClusterMetadata.METADATA_GROUP); }
+    public @Nullable RaftGroup getMetadataGroup() {
+      return replicaSet.findGroup(ClusterMetadata.METADATA_GROUP);
+    }
 
     @Override
-    public NodeReport collectReport() { return createReport(); }
+    public NodeReport collectReport() {
+      return createReport();
+    }
   }
 }

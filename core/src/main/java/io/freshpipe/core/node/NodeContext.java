@@ -51,16 +51,35 @@ final class NodeContext implements RaftHost, PartitionHost {
     network = new PeerNetwork(nodeId, runtime, faults::isPeerBlocked);
     scheduler = new BackgroundScheduler(runtime);
     historyResources = new HistoryResources(scheduler);
-    limits = new ResourceLimits(settings.rowMemoryLimitBytes(), settings.heapBytes(), settings.tuning(), new RowMemory(), wal, runtime.files());
+    limits =
+        new ResourceLimits(
+            settings.rowMemoryLimitBytes(),
+            settings.heapBytes(),
+            settings.tuning(),
+            new RowMemory(),
+            wal,
+            runtime.files());
   }
 
-  @Override public int getNodeId() { return nodeId; }
+  @Override
+  public int getNodeId() {
+    return nodeId;
+  }
 
-  @Override public long getNowNanos() { return runtime.clock().getMonotonicNanos(); }
+  @Override
+  public long getNowNanos() {
+    return runtime.clock().getMonotonicNanos();
+  }
 
-  @Override public RandomGenerator getRandom() { return runtime.random(); }
+  @Override
+  public RandomGenerator getRandom() {
+    return runtime.random();
+  }
 
-  @Override public SharedWal getWal() { return wal; }
+  @Override
+  public SharedWal getWal() {
+    return wal;
+  }
 
   @Override
   public void sendMessage(int peerId, int groupId, RaftMessage message) {
@@ -69,39 +88,85 @@ final class NodeContext implements RaftHost, PartitionHost {
     RaftMessageCodec.writeMessage(message, writer);
   }
 
-  @Override public boolean canSendEntries(int peerId) { return network.canSendEntries(peerId); }
+  @Override
+  public boolean canSendEntries(int peerId) {
+    return network.canSendEntries(peerId);
+  }
 
-  @Override public void scheduleFlush(RaftGroup group) { unflushedGroups.add(group); }
+  @Override
+  public void scheduleFlush(RaftGroup group) {
+    unflushedGroups.add(group);
+  }
 
-  @Override public RaftHost getRaftHost() { return this; }
+  @Override
+  public RaftHost getRaftHost() {
+    return this;
+  }
 
-  @Override public NodeRuntime getRuntime() { return runtime; }
+  @Override
+  public NodeRuntime getRuntime() {
+    return runtime;
+  }
 
-  @Override public BackgroundScheduler getScheduler() { return scheduler; }
+  @Override
+  public BackgroundScheduler getScheduler() {
+    return scheduler;
+  }
 
-  @Override public ClusterClock getClusterClock() { return network.getClusterClock(); }
+  @Override
+  public ClusterClock getClusterClock() {
+    return network.getClusterClock();
+  }
 
-  @Override public ResourceLimits getLimits() { return limits; }
+  @Override
+  public ResourceLimits getLimits() {
+    return limits;
+  }
 
-  @Override public HistoryResources getHistoryResources() { return historyResources; }
+  @Override
+  public HistoryResources getHistoryResources() {
+    return historyResources;
+  }
 
-  @Override public Catalog getCatalog() { return metadata == null ? Catalog.EMPTY : metadata.catalog(); }
+  @Override
+  public Catalog getCatalog() {
+    return metadata == null ? Catalog.EMPTY : metadata.catalog();
+  }
 
-  @Override public long getMetadataVersion() { return metadata == null ? 0 : metadata.version(); }
+  @Override
+  public long getMetadataVersion() {
+    return metadata == null ? 0 : metadata.version();
+  }
 
-  @Override public int getPartitionCount() { return metadata == null ? 0 : metadata.getPartitionCount(); }
+  @Override
+  public int getPartitionCount() {
+    return metadata == null ? 0 : metadata.getPartitionCount();
+  }
 
-  @Override public boolean isUnfitToLead() { return isShuttingDown || isDiskStalled; }
+  @Override
+  public boolean isUnfitToLead() {
+    return isShuttingDown || isDiskStalled;
+  }
 
-  @Nullable ClusterMetadata getMetadata() { return metadata; }
+  @Nullable ClusterMetadata getMetadata() {
+    return metadata;
+  }
 
-  void setMetadata(ClusterMetadata metadata) { this.metadata = metadata; }
+  void setMetadata(ClusterMetadata metadata) {
+    this.metadata = metadata;
+  }
 
-  PeerNetwork getNetwork() { return network; }
+  PeerNetwork getNetwork() {
+    return network;
+  }
 
-  NetworkFaults getFaults() { return faults; }
+  NetworkFaults getFaults() {
+    return faults;
+  }
 
-  UpdateBatchPool getUpdatePool() { return updatePool; }
+  UpdateBatchPool getUpdatePool() {
+    return updatePool;
+  }
 
   /** Returns an empty buffer that is valid until the next call. */
   ByteWriter takeScratchBuffer() {
@@ -109,13 +174,21 @@ final class NodeContext implements RaftHost, PartitionHost {
     return scratchBuffer;
   }
 
-  boolean isShuttingDown() { return isShuttingDown; }
+  boolean isShuttingDown() {
+    return isShuttingDown;
+  }
 
-  void beginShutdown() { isShuttingDown = true; }
+  void beginShutdown() {
+    isShuttingDown = true;
+  }
 
-  void checkDiskStall(long nowNanos) { isDiskStalled = wal.getPendingNanos(nowNanos) > DISK_STALL_NANOS; }
+  void checkDiskStall(long nowNanos) {
+    isDiskStalled = wal.getPendingNanos(nowNanos) > DISK_STALL_NANOS;
+  }
 
-  boolean hasUnflushedWork() { return !unflushedGroups.isEmpty() || wal.hasUnflushedWork() || network.hasScheduledFrames(); }
+  boolean hasUnflushedWork() {
+    return !unflushedGroups.isEmpty() || wal.hasUnflushedWork() || network.hasScheduledFrames();
+  }
 
   /** Writes one WAL batch and sends one frame to each peer, and returns the number of frames. */
   int flush() {

@@ -14,12 +14,28 @@ import java.util.Map;
  * @param backgroundNanos the worker time that each class has used since the start
  * @param clockErrorMillis how far the local wall clock is ahead of cluster time
  */
-public record NodeMetrics(List<Partition> partitions, NodeReport report, long slackNanos, double allowedWorkers, Map<WorkClass, Long> backgroundNanos, long logTailBytes, long recentIdBytes, long sentFrameCount, long sentFrameBytes, long clockErrorMillis) {
+public record NodeMetrics(
+    List<Partition> partitions,
+    NodeReport report,
+    long slackNanos,
+    double allowedWorkers,
+    Map<WorkClass, Long> backgroundNanos,
+    long logTailBytes,
+    long recentIdBytes,
+    long sentFrameCount,
+    long sentFrameBytes,
+    long clockErrorMillis) {
   /**
    * One replica.
    *
    * @param watermarks one for each {@link Stage}, in order
    * @param missingOffsetCount the history that is still to be copied from peers
    */
-  public record Partition(int partition, boolean isLeader, List<Response.StageWatermark> watermarks, long historyBytes, long historyRecordCount, long missingOffsetCount) {}
+  public record Partition(
+      int partition,
+      boolean isLeader,
+      List<Response.StageWatermark> watermarks,
+      long historyBytes,
+      long historyRecordCount,
+      long missingOffsetCount) {}
 }

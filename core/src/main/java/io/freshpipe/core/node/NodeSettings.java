@@ -14,4 +14,13 @@ import java.util.List;
  * @param workerCount the number of general background workers
  * @param replacementDelayMillis how long a node must be down before its replicas are replaced
  */
-public record NodeSettings(NodeInfo self, String clusterId, List<Integer> seedIds, long rowMemoryLimitBytes, long heapBytes, int workerCount, AdmissionPolicy admissionPolicy, long replacementDelayMillis, LogTuning tuning) {}
+public record NodeSettings(
+    NodeInfo self,
+    String clusterId,
+    List<Integer> seedIds,
+    long rowMemoryLimitBytes,
+    long heapBytes,
+    int workerCount,
+    AdmissionPolicy admissionPolicy,
+    long replacementDelayMillis,
+    LogTuning tuning) {}

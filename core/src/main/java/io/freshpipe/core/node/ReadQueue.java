@@ -8,6 +8,7 @@ import io.freshpipe.protocol.catalog.Catalog;
 import io.freshpipe.protocol.catalog.ViewEntry;
 import io.freshpipe.protocol.catalog.ViewState;
 import io.freshpipe.protocol.message.ErrorCode;
+import io.freshpipe.protocol.message.Request.Read;
 import io.freshpipe.protocol.message.Response;
 import io.freshpipe.protocol.message.Stage;
 import java.util.ArrayList;
@@ -16,8 +17,6 @@ import java.util.Locale;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
-
-import io.freshpipe.protocol.message.Request.Read;
 
 /** Answers a replica's reads from its index, and holds those that must wait for it to advance. */
 final class ReadQueue {
@@ -29,7 +28,8 @@ final class ReadQueue {
   private final List<PendingRead> waitingReads = new ArrayList<>();
 
   /** A read whose answer needs a proof instant after {@code minProofNanos}. */
-  private record PendingRead(Read request, Consumer<Response> reply, long minProofNanos, long deadlineNanos) {}
+  private record PendingRead(
+      Read request, Consumer<Response> reply, long minProofNanos, long deadlineNanos) {}
 
   ReadQueue(NodeContext context, PartitionStages stages) {
     this.context = context;
@@ -38,18 +38,32 @@ final class ReadQueue {
 
   void submitRead(Read request, Consumer<Response> reply) {
     long nowNanos = context.getNowNanos();
-    PendingRead read = new PendingRead(request, reply, request.latest() ? nowNanos : Watermark.NO_PROOF, nowNanos + TimeUnit.MILLISECONDS.toNanos(Math.min(request.waitMillis(), MAX_WAIT_MILLIS)));
-    if (tryAnswer(read, nowNanos)) { return; }
+    PendingRead read =
+        new PendingRead(
+            request,
+            reply,
+            request.latest() ? nowNanos : Watermark.NO_PROOF,
+            nowNanos
+                + TimeUnit.MILLISECONDS.toNanos(Math.min(request.waitMillis(), MAX_WAIT_MILLIS)));
+    if (tryAnswer(read, nowNanos)) {
+      return;
+    }
     if (waitingReads.size() >= MAX_WAITING_READS) {
       fail(read, ErrorCode.OVERLOADED, MAX_WAITING_READS + " reads already wait for the index");
       return;
     }
     waitingReads.add(read);
-    if (request.latest()) { stages.log().getGroup().requestProof(); }
+    if (request.latest()) {
+      stages.log().getGroup().requestProof();
+    }
   }
 
   /** Answers the reads that the index has reached, and fails those past their deadline. */
-  void answerWaitingReads(long nowNanos) { if (!waitingReads.isEmpty()) { waitingReads.removeIf(read -> tryAnswer(read, nowNanos)); } }
+  void answerWaitingReads(long nowNanos) {
+    if (!waitingReads.isEmpty()) {
+      waitingReads.removeIf(read -> tryAnswer(read, nowNanos));
+    }
+  }
 
   void failAll() {
     waitingReads.forEach(read -> fail(read, ErrorCode.NOT_REPLICA, "the replica has moved"));
@@ -62,7 +76,10 @@ final class ReadQueue {
     long processorProofNanos = stages.processor().getMark().watermark().proofNanos();
     long processorDelayNanos = logProofNanos - processorProofNanos;
     long indexDelayNanos = processorProofNanos - stages.index().getMark().watermark().proofNanos();
-    if (logProofNanos == Watermark.NO_PROOF || nowNanos - logProofNanos >= Math.max(processorDelayNanos, indexDelayNanos)) { return Stage.LOG; }
+    if (logProofNanos == Watermark.NO_PROOF
+        || nowNanos - logProofNanos >= Math.max(processorDelayNanos, indexDelayNanos)) {
+      return Stage.LOG;
+    }
     return processorDelayNanos >= indexDelayNanos ? Stage.PROCESSOR : Stage.INDEX;
   }
 
@@ -73,19 +90,67 @@ final class ReadQueue {
     ViewRows rows = view == null ? null : stages.index().findRows(view.definition().id());
     Watermark watermark = stages.index().getMark().watermark();
     if (view == null) {
-      fail(read, ErrorCode.UNKNOWN_VIEW, "there is no view " + request.view() + (request.version() == Catalog.ACTIVE_VERSION ? "" : " with version " + request.version()));
+      fail(
+          read,
+          ErrorCode.UNKNOWN_VIEW,
+          "there is no view "
+              + request.view()
+              + (request.version() == Catalog.ACTIVE_VERSION
+                  ? ""
+                  : " with version " + request.version()));
     } else if (view.state() != ViewState.READY) {
-      fail(read, ErrorCode.VIEW_NOT_READY, "version " + view.definition().version() + " of view " + request.view() + " is " + view.state());
+      fail(
+          read,
+          ErrorCode.VIEW_NOT_READY,
+          "version "
+              + view.definition().version()
+              + " of view "
+              + request.view()
+              + " is "
+              + view.state());
     } else if (rows == null || !context.getClusterClock().isTrusted()) {
-      fail(read, ErrorCode.UNAVAILABLE, Objects.requireNonNullElse(stages.log().getGroup().getBlockedReason(), "the replica is still building view " + request.view()));
-    } else if (watermark.proofNanos() > read.minProofNanos() && watermark.offset() >= request.minOffset()) {
-      long evaluatedAt = Math.max(context.getClusterClock().getTimeMillis(), Math.max(watermark.sourceTime(), rows.getEvictionTime()));
+      fail(
+          read,
+          ErrorCode.UNAVAILABLE,
+          Objects.requireNonNullElse(
+              stages.log().getGroup().getBlockedReason(),
+              "the replica is still building view " + request.view()));
+    } else if (watermark.proofNanos() > read.minProofNanos()
+        && watermark.offset() >= request.minOffset()) {
+      long evaluatedAt =
+          Math.max(
+              context.getClusterClock().getTimeMillis(),
+              Math.max(watermark.sourceTime(), rows.getEvictionTime()));
       ByteWriter features = context.takeScratchBuffer();
       rows.writeFeatures(request.key(), evaluatedAt, features);
-      read.reply().accept(new Response.Context(request.requestId(), context.getMetadataVersion(), view.definition().id(), watermark.offset(), evaluatedAt, watermark.computeBoundNanos(nowNanos), context.getNetwork().getIncarnation(), nowNanos, findSlowestStage(nowNanos), null, features.toByteArray()));
+      read.reply()
+          .accept(
+              new Response.Context(
+                  request.requestId(),
+                  context.getMetadataVersion(),
+                  view.definition().id(),
+                  watermark.offset(),
+                  evaluatedAt,
+                  watermark.computeBoundNanos(nowNanos),
+                  context.getNetwork().getIncarnation(),
+                  nowNanos,
+                  findSlowestStage(nowNanos),
+                  null,
+                  features.toByteArray()));
     } else if (nowNanos >= read.deadlineNanos()) {
-      String need = watermark.offset() < request.minOffset() ? "the session's offset " + request.minOffset() : "a quorum's confirmation of the latest writes";
-      fail(read, ErrorCode.BEHIND, "the " + findSlowestStage(nowNanos).name().toLowerCase(Locale.ROOT) + " stage of partition " + stages.partition() + " has not reached " + need);
+      String need =
+          watermark.offset() < request.minOffset()
+              ? "the session's offset " + request.minOffset()
+              : "a quorum's confirmation of the latest writes";
+      fail(
+          read,
+          ErrorCode.BEHIND,
+          "the "
+              + findSlowestStage(nowNanos).name().toLowerCase(Locale.ROOT)
+              + " stage of partition "
+              + stages.partition()
+              + " has not reached "
+              + need);
     } else {
       return false;
     }
@@ -93,6 +158,13 @@ final class ReadQueue {
   }
 
   private void fail(PendingRead read, ErrorCode code, String message) {
-    read.reply().accept(new Response.Failure(read.request().requestId(), code, stages.log().getGroup().getLeaderId(), context.getMetadataVersion(), message));
+    read.reply()
+        .accept(
+            new Response.Failure(
+                read.request().requestId(),
+                code,
+                stages.log().getGroup().getLeaderId(),
+                context.getMetadataVersion(),
+                message));
   }
 }

@@ -30,7 +30,8 @@ final class Replica implements PartitionLog.Downstream {
   private final ReadQueue reads;
   private boolean isScheduled;
 
-  Replica(NodeContext context, GroupStorage storage, ViewManager views, LiveScheduler liveScheduler) {
+  Replica(
+      NodeContext context, GroupStorage storage, ViewManager views, LiveScheduler liveScheduler) {
     this.context = context;
     this.views = views;
     this.liveScheduler = liveScheduler;
@@ -43,13 +44,21 @@ final class Replica implements PartitionLog.Downstream {
     views.addPartition(stages);
   }
 
-  PartitionLog getLog() { return log; }
+  PartitionLog getLog() {
+    return log;
+  }
 
-  RaftGroup getGroup() { return log.getGroup(); }
+  RaftGroup getGroup() {
+    return log.getGroup();
+  }
 
-  ReadQueue getReads() { return reads; }
+  ReadQueue getReads() {
+    return reads;
+  }
 
-  Watermark getIndexWatermark() { return index.getMark().watermark(); }
+  Watermark getIndexWatermark() {
+    return index.getMark().watermark();
+  }
 
   StageGate<?> getGate(Stage stage) {
     return switch (stage) {
@@ -68,13 +77,19 @@ final class Replica implements PartitionLog.Downstream {
   }
 
   @Override
-  public long getProcessedIndex() { return index.getMark().index(); }
+  public long getProcessedIndex() {
+    return index.getMark().index();
+  }
 
   @Override
-  public boolean isServing() { return getIndexWatermark().hasProof() && views.isServing(partition); }
+  public boolean isServing() {
+    return getIndexWatermark().hasProof() && views.isServing(partition);
+  }
 
   @Override
-  public long getUrgentAfterOffset() { return views.getUrgentAfterOffset(partition); }
+  public long getUrgentAfterOffset() {
+    return views.getUrgentAfterOffset(partition);
+  }
 
   /**
    * Moves one batch through the processor and one through the index.
@@ -82,23 +97,36 @@ final class Replica implements PartitionLog.Downstream {
    * @return the work done, in records; 0 if there was none, which ends the replica's scheduling
    */
   int runStages(long nowNanos) {
-    if (!isScheduled) { return 0; }
+    if (!isScheduled) {
+      return 0;
+    }
     if (processor.getMark().index() < getGroup().getBase().index()) {
       views.detachViews(partition);
       processor.skipTo(log.getBaseMark());
       index.skipTo(log.getBaseMark());
     }
     IndexBatch processed = index.hasQueueSpace() ? processor.processNextBatch(nowNanos) : null;
-    if (processed != null) { index.enqueueBatch(processed); }
+    if (processed != null) {
+      index.enqueueBatch(processed);
+    }
     IndexBatch committed = index.commitNextBatch(nowNanos);
-    if (committed != null) { reads.answerWaitingReads(nowNanos); }
+    if (committed != null) {
+      reads.answerWaitingReads(nowNanos);
+    }
     isScheduled = processed != null || committed != null;
-    return isScheduled ? 1 + Math.max(processed == null ? 0 : processed.recordCount(), committed == null ? 0 : committed.recordCount()) : 0;
+    return isScheduled
+        ? 1
+            + Math.max(
+                processed == null ? 0 : processed.recordCount(),
+                committed == null ? 0 : committed.recordCount())
+        : 0;
   }
 
   void onTick(long nowNanos) {
     log.onTick(nowNanos);
-    if (!index.getMark().equals(log.getMark())) { onLogAdvanced(); }
+    if (!index.getMark().equals(log.getMark())) {
+      onLogAdvanced();
+    }
     reads.answerWaitingReads(nowNanos);
   }
 
@@ -117,26 +145,54 @@ final class Replica implements PartitionLog.Downstream {
   /** Returns why the replica cannot serve fresh reads of every {@code READY} version, or null. */
   @Nullable String findBlockedReason() {
     String reason = getGroup().getBlockedReason();
-    if (reason != null || isServing()) { return reason; }
-    return getIndexWatermark().hasProof() ? "the replica is building its views" : "the replica is catching up with a leader";
+    if (reason != null || isServing()) {
+      return reason;
+    }
+    return getIndexWatermark().hasProof()
+        ? "the replica is building its views"
+        : "the replica is catching up with a leader";
   }
 
   List<Response.StageWatermark> describeWatermarks(long nowNanos) {
-    return Stream.of(log.getMark(), processor.getMark(), index.getMark()).map(mark -> new Response.StageWatermark(mark.getOffset(), mark.getSourceTime(), computeAgeMillis(mark.watermark(), nowNanos))).toList();
+    return Stream.of(log.getMark(), processor.getMark(), index.getMark())
+        .map(
+            mark ->
+                new Response.StageWatermark(
+                    mark.getOffset(),
+                    mark.getSourceTime(),
+                    computeAgeMillis(mark.watermark(), nowNanos)))
+        .toList();
   }
 
   NodeReport.Replica createReport(long nowNanos) {
     RaftGroup group = getGroup();
     String reason = findBlockedReason();
-    return new NodeReport.Replica(partition, group.getLeaderId(), group.getTerm(), group.isLeader(), group.getSettledEpoch(), reason == null, reason, computeAgeMillis(getIndexWatermark(), nowNanos), reads.findSlowestStage(nowNanos));
+    return new NodeReport.Replica(
+        partition,
+        group.getLeaderId(),
+        group.getTerm(),
+        group.isLeader(),
+        group.getSettledEpoch(),
+        reason == null,
+        reason,
+        computeAgeMillis(getIndexWatermark(), nowNanos),
+        reads.findSlowestStage(nowNanos));
   }
 
   NodeMetrics.Partition collectMetrics() {
     PartitionHistory history = log.getHistory();
-    return new NodeMetrics.Partition(partition, getGroup().isLeader(), describeWatermarks(context.getNowNanos()), history.getDiskBytes(), history.getRecordCount(), history.getMissingOffsetCount());
+    return new NodeMetrics.Partition(
+        partition,
+        getGroup().isLeader(),
+        describeWatermarks(context.getNowNanos()),
+        history.getDiskBytes(),
+        history.getRecordCount(),
+        history.getMissingOffsetCount());
   }
 
   private static long computeAgeMillis(Watermark watermark, long nowNanos) {
-    return watermark.hasProof() ? Math.ceilDiv(watermark.computeBoundNanos(nowNanos), 1_000_000) : NodeReport.UNKNOWN_AGE;
+    return watermark.hasProof()
+        ? Math.ceilDiv(watermark.computeBoundNanos(nowNanos), 1_000_000)
+        : NodeReport.UNKNOWN_AGE;
   }
 }

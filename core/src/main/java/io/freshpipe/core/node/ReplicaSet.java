@@ -39,21 +39,36 @@ final class ReplicaSet {
     this.liveScheduler = liveScheduler;
   }
 
-  List<Replica> getReplicas() { return replicas; }
+  List<Replica> getReplicas() {
+    return replicas;
+  }
 
-  @Nullable Replica findReplica(int partition) { return replicasByPartition.get(partition); }
+  @Nullable Replica findReplica(int partition) {
+    return replicasByPartition.get(partition);
+  }
 
-  @Nullable RaftGroup findGroup(int groupId) { return groups.get(groupId); }
+  @Nullable RaftGroup findGroup(int groupId) {
+    return groups.get(groupId);
+  }
 
-  Collection<RaftGroup> getGroups() { return groups.values(); }
+  Collection<RaftGroup> getGroups() {
+    return groups.values();
+  }
 
   void openGroup(GroupStorage storage) {
     int groupId = storage.getGroupId();
     if (groupId == ClusterMetadata.METADATA_GROUP) {
-      groups.put(groupId, new RaftGroup(context, storage, new RaftListener() {
-        @Override
-        public Fitness getFitness() { return context.isUnfitToLead() ? Fitness.STALLED : Fitness.SERVING; }
-      }));
+      groups.put(
+          groupId,
+          new RaftGroup(
+              context,
+              storage,
+              new RaftListener() {
+                @Override
+                public Fitness getFitness() {
+                  return context.isUnfitToLead() ? Fitness.STALLED : Fitness.SERVING;
+                }
+              }));
     } else {
       Replica replica = new Replica(context, storage, views, liveScheduler);
       groups.put(groupId, replica.getGroup());
@@ -65,22 +80,31 @@ final class ReplicaSet {
   void applyPlacement() {
     ClusterMetadata metadata = Objects.requireNonNull(context.getMetadata());
     int nodeId = context.getNodeId();
-    for (int groupId = ClusterMetadata.METADATA_GROUP; groupId < metadata.getPartitionCount(); groupId++) {
+    for (int groupId = ClusterMetadata.METADATA_GROUP;
+        groupId < metadata.getPartitionCount();
+        groupId++) {
       Placement placement = metadata.getPlacement(groupId);
       boolean isHost = placement.hosts().contains(nodeId);
       if (isHost && !groups.containsKey(groupId) && !deletingPartitions.contains(groupId)) {
         openGroup(context.getWal().createGroup(groupId, LogBase.EMPTY));
       }
       RaftGroup group = groups.get(groupId);
-      if (group == null) { continue; }
-      // A log that is ahead of the metadata may hold a membership that the node has yet to learn of.
+      if (group == null) {
+        continue;
+      }
+      // A log that is ahead of the metadata may hold a membership that the node has yet to learn
+      // of.
       if (!isHost && group.getMembership().epoch() <= placement.epoch()) {
         deleteGroup(group);
         continue;
       }
       group.setTarget(placement.target(), placement.epoch());
       Replica replica = replicasByPartition.get(groupId);
-      if (replica != null) { replica.getLog().setPeerIds(placement.hosts().stream().filter(hostId -> hostId != nodeId).toList()); }
+      if (replica != null) {
+        replica
+            .getLog()
+            .setPeerIds(placement.hosts().stream().filter(hostId -> hostId != nodeId).toList());
+      }
     }
     context.getLimits().setReplicaCount(replicas.size());
     views.applyCatalog();
@@ -97,9 +121,10 @@ final class ReplicaSet {
     }
     replicas.remove(replica);
     deletingPartitions.add(groupId);
-    replica.delete(() -> {
-      deletingPartitions.remove(groupId);
-      applyPlacement();
-    });
+    replica.delete(
+        () -> {
+          deletingPartitions.remove(groupId);
+          applyPlacement();
+        });
   }
 }

@@ -30,7 +30,9 @@ final class LogArchiver {
     sealedMark = baseMark;
   }
 
-  LogMark getSealedMark() { return sealedMark; }
+  LogMark getSealedMark() {
+    return sealedMark;
+  }
 
   /** Starts again from a base that the leader has supplied. */
   void restartFrom(LogMark baseMark) {
@@ -44,26 +46,38 @@ final class LogArchiver {
     long unsealedBytes = log.getGroup().getBytesBetween(sealedMark.index(), committedMark.index());
     if (committedMark.getOffset() == sealedMark.getOffset() || sealDeadlineNanos == 0) {
       // The random part keeps the partitions of a node from sealing together.
-      sealDeadlineNanos = nowNanos + tuning.sealAgeNanos() / 2 + host.getRuntime().random().nextLong(tuning.sealAgeNanos());
+      sealDeadlineNanos =
+          nowNanos
+              + tuning.sealAgeNanos() / 2
+              + host.getRuntime().random().nextLong(tuning.sealAgeNanos());
     }
     boolean isEarly = host.getLimits().isEarlySealDue(unsealedBytes);
     boolean isDue = unsealedBytes >= tuning.sealBytes() || nowNanos >= sealDeadlineNanos || isEarly;
-    if (sealingIndex != 0 || nowNanos < retryNanos || committedMark.index() <= sealedMark.index()) { return; }
+    if (sealingIndex != 0 || nowNanos < retryNanos || committedMark.index() <= sealedMark.index()) {
+      return;
+    }
     if (committedMark.getOffset() == sealedMark.getOffset()) {
-      if (committedMark.index() - sealedMark.index() > MAX_IDLE_ENTRIES) { sealedMark = committedMark; }
+      if (committedMark.index() - sealedMark.index() > MAX_IDLE_ENTRIES) {
+        sealedMark = committedMark;
+      }
     } else if (isDue) {
       startSeal(committedMark);
     }
   }
 
   /**
-   * Drops the sealed entries once the processor and the followers have them, or memory is short. Whoever still needs them then reads history.
+   * Drops the sealed entries once the processor and the followers have them, or memory is short.
+   * Whoever still needs them then reads history.
    */
   void compactIfDue(long processedIndex) {
     RaftGroup group = log.getGroup();
-    if (sealedMark.index() <= group.getBase().index()) { return; }
+    if (sealedMark.index() <= group.getBase().index()) {
+      return;
+    }
     boolean isNeeded = Math.min(processedIndex, group.getReplicatedIndex()) < sealedMark.index();
-    boolean isLarge = group.getBytesBetween(0, sealedMark.index()) > host.getLimits().getTuning().sealBytes() * MAX_UNCOMPACTED_SEALS;
+    boolean isLarge =
+        group.getBytesBetween(0, sealedMark.index())
+            > host.getLimits().getTuning().sealBytes() * MAX_UNCOMPACTED_SEALS;
     if (!isNeeded || isLarge || host.getLimits().findLiveShortage() != null) {
       group.compact(sealedMark.index(), PartitionLog.encodeBaseState(sealedMark));
     }
@@ -71,21 +85,28 @@ final class LogArchiver {
 
   private void startSeal(LogMark mark) {
     sealingIndex = mark.index();
-    log.getHistory().sealBatches(log.collectBatches(sealedMark.getOffset(), mark.index()),
-        () -> {
-          if (sealingIndex == mark.index()) {
-            sealingIndex = 0;
-            sealedMark = mark;
-            sealDeadlineNanos = 0;
-            hasFailed = false;
-            log.updateHistoryContext();
-          }
-        },
-        failure -> {
-          if (!hasFailed) { LOGGER.warn("partition {}: sealing failed, and will be retried: {}", log.getGroup().getGroupId(), failure.toString()); }
-          hasFailed = true;
-          sealingIndex = sealingIndex == mark.index() ? 0 : sealingIndex;
-          retryNanos = host.getNowNanos() + RETRY_NANOS;
-        });
+    log.getHistory()
+        .sealBatches(
+            log.collectBatches(sealedMark.getOffset(), mark.index()),
+            () -> {
+              if (sealingIndex == mark.index()) {
+                sealingIndex = 0;
+                sealedMark = mark;
+                sealDeadlineNanos = 0;
+                hasFailed = false;
+                log.updateHistoryContext();
+              }
+            },
+            failure -> {
+              if (!hasFailed) {
+                LOGGER.warn(
+                    "partition {}: sealing failed, and will be retried: {}",
+                    log.getGroup().getGroupId(),
+                    failure.toString());
+              }
+              hasFailed = true;
+              sealingIndex = sealingIndex == mark.index() ? 0 : sealingIndex;
+              retryNanos = host.getNowNanos() + RETRY_NANOS;
+            });
   }
 }

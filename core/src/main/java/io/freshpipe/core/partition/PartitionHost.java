@@ -30,5 +30,7 @@ public interface PartitionHost {
   /** Returns whether the node's disk is stalled or the node is shutting down. */
   boolean isUnfitToLead();
 
-  default long getNowNanos() { return getRaftHost().getNowNanos(); }
+  default long getNowNanos() {
+    return getRaftHost().getNowNanos();
+  }
 }

@@ -29,7 +29,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The log stage of one replica: a Raft group whose entries are record batches. It assigns offsets and source times, removes duplicates, seals history, and publishes the log's watermark.
+ * The log stage of one replica: a Raft group whose entries are record batches. It assigns offsets
+ * and source times, removes duplicates, seals history, and publishes the log's watermark.
  */
 public final class PartitionLog implements RaftListener {
   private static final Logger LOGGER = LoggerFactory.getLogger(PartitionLog.class);
@@ -82,7 +83,8 @@ public final class PartitionLog implements RaftListener {
     this.host = host;
     this.downstream = downstream;
     group = new RaftGroup(host.getRaftHost(), storage, this);
-    history = new PartitionHistory(storage.getGroupId(), host.getRuntime(), host.getHistoryResources());
+    history =
+        new PartitionHistory(storage.getGroupId(), host.getRuntime(), host.getHistoryResources());
     mark = decodeBase(group.getBase());
     archiver = new LogArchiver(this, host, mark);
     writes = new WriteQueue(this, host);
@@ -91,36 +93,60 @@ public final class PartitionLog implements RaftListener {
     collectBatches(lastOffset, group.getLastIndex()).forEach(this::trackLastBatch);
   }
 
-  public RaftGroup getGroup() { return group; }
+  public RaftGroup getGroup() {
+    return group;
+  }
 
-  public PartitionHistory getHistory() { return history; }
+  public PartitionHistory getHistory() {
+    return history;
+  }
 
-  public StageGate<?> getGate() { return gate; }
+  public StageGate<?> getGate() {
+    return gate;
+  }
 
   /** Returns the log's watermark. */
-  public LogMark getMark() { return mark; }
+  public LogMark getMark() {
+    return mark;
+  }
 
   /** Returns the mark of the log's base, up to which records are only in history. */
-  public LogMark getBaseMark() { return decodeBase(group.getBase()); }
+  public LogMark getBaseMark() {
+    return decodeBase(group.getBase());
+  }
 
-  public LogMark getSealedMark() { return archiver.getSealedMark(); }
+  public LogMark getSealedMark() {
+    return archiver.getSealedMark();
+  }
 
-  public List<Integer> getPeerIds() { return peerIds; }
+  public List<Integer> getPeerIds() {
+    return peerIds;
+  }
 
-  public void setPeerIds(List<Integer> peerIds) { this.peerIds = peerIds; }
+  public void setPeerIds(List<Integer> peerIds) {
+    this.peerIds = peerIds;
+  }
 
-  public void submitWrite(Request.Write request, Consumer<Response> reply) { writes.submitWrite(request, reply); }
+  public void submitWrite(Request.Write request, Consumer<Response> reply) {
+    writes.submitWrite(request, reply);
+  }
 
   /** Returns the records of an entry after the base, or null if it has none. */
-  public @Nullable RecordBatch getBatch(long index) { return decodeBatch(group.getEntry(index)); }
+  public @Nullable RecordBatch getBatch(long index) {
+    return decodeBatch(group.getEntry(index));
+  }
 
-  /** Returns the batches in memory after {@code afterOffset}, up to the entry {@code throughIndex}. */
+  /**
+   * Returns the batches in memory after {@code afterOffset}, up to the entry {@code throughIndex}.
+   */
   public List<RecordBatch> collectBatches(long afterOffset, long throughIndex) {
     List<RecordBatch> batches = new ArrayList<>();
     for (long index = throughIndex; index > group.getBase().index(); index--) {
       RecordBatch batch = getBatch(index);
       if (batch != null) {
-        if (batch.getLastOffset() <= afterOffset) { break; }
+        if (batch.getLastOffset() <= afterOffset) {
+          break;
+        }
         batches.add(batch);
       }
     }
@@ -165,19 +191,33 @@ public final class PartitionLog implements RaftListener {
   @Override
   public void onEntryAppended(LogEntry entry) {
     RecordBatch batch = decodeBatch(entry);
-    if (batch == null) { return; }
+    if (batch == null) {
+      return;
+    }
     if (batch.firstOffset() != lastOffset + 1) {
-      throw new IllegalStateException("partition " + group.getGroupId() + ": entry " + entry.index() + " starts at offset " + batch.firstOffset() + ", but the last offset is " + lastOffset);
+      throw new IllegalStateException(
+          "partition "
+              + group.getGroupId()
+              + ": entry "
+              + entry.index()
+              + " starts at offset "
+              + batch.firstOffset()
+              + ", but the last offset is "
+              + lastOffset);
     }
     trackLastBatch(batch);
     // A leader has added the ids while it searched for duplicates.
-    if (recentIds != null && !group.isLeader()) { addIds(batch, recentIds); }
+    if (recentIds != null && !group.isLeader()) {
+      addIds(batch, recentIds);
+    }
   }
 
   @Override
   public void onEntryDiscarded(LogEntry entry) {
     RecordBatch batch = decodeBatch(entry);
-    if (batch == null) { return; }
+    if (batch == null) {
+      return;
+    }
     lastOffset = batch.firstOffset() - 1;
     batch.resetCursor(cursor);
     while (recentIds != null && cursor.next()) {
@@ -188,21 +228,32 @@ public final class PartitionLog implements RaftListener {
 
   @Override
   public void onProgress() {
-    Commit commit = gate.pass(new Commit(group.getCommitIndex(), group.getReadableIndex(), group.getProofNanos()), host.getNowNanos());
-    if (commit == null) { return; }
+    Commit commit =
+        gate.pass(
+            new Commit(group.getCommitIndex(), group.getReadableIndex(), group.getProofNanos()),
+            host.getNowNanos());
+    if (commit == null) {
+      return;
+    }
     writes.acknowledgeThrough(commit.commitIndex());
-    if (commit.readableIndex() > mark.index() || commit.proofNanos() > mark.watermark().proofNanos()) {
-      while (mark.index() < commit.readableIndex()) { mark = mark.advance(getBatch(mark.index() + 1)); }
+    if (commit.readableIndex() > mark.index()
+        || commit.proofNanos() > mark.watermark().proofNanos()) {
+      while (mark.index() < commit.readableIndex()) {
+        mark = mark.advance(getBatch(mark.index() + 1));
+      }
       mark = mark.withProof(commit.proofNanos());
       downstream.onLogAdvanced();
     }
   }
 
   @Override
-  public void onLeadershipLost() { writes.failAll(); }
+  public void onLeadershipLost() {
+    writes.failAll();
+  }
 
   /**
-   * Requires the history that fewer than two other replicas have sealed. Otherwise this replica could lead without it, and make a follower discard the last copy of an acknowledged record.
+   * Requires the history that fewer than two other replicas have sealed. Otherwise this replica
+   * could lead without it, and make a follower discard the last copy of an acknowledged record.
    */
   @Override
   public boolean prepareBaseInstall(LogBase base, long replicatedOffset) {
@@ -226,24 +277,35 @@ public final class PartitionLog implements RaftListener {
   }
 
   @Override
-  public boolean canAcceptEntries() { return findShortage() == null; }
+  public boolean canAcceptEntries() {
+    return findShortage() == null;
+  }
 
   @Override
   public boolean acceptsBackfill() {
     return host.getLimits().findBackfillShortage() == null
         && getTailBytes() < getTailLimitBytes() / 2
-        && group.getBytesBetween(downstream.getProcessedIndex(), mark.index()) < MAX_BACKFILL_UNPROCESSED_BYTES;
+        && group.getBytesBetween(downstream.getProcessedIndex(), mark.index())
+            < MAX_BACKFILL_UNPROCESSED_BYTES;
   }
 
   @Override
   public Fitness getFitness() {
-    if (host.isUnfitToLead() || gate.getDelayNanos(host.getNowNanos()) > STALL_NANOS || findShortage() != null) { return Fitness.STALLED; }
-    if (recentIds == null || !isHistoryComplete) { return Fitness.INCOMPLETE; }
+    if (host.isUnfitToLead()
+        || gate.getDelayNanos(host.getNowNanos()) > STALL_NANOS
+        || findShortage() != null) {
+      return Fitness.STALLED;
+    }
+    if (recentIds == null || !isHistoryComplete) {
+      return Fitness.INCOMPLETE;
+    }
     return downstream.isServing() ? Fitness.SERVING : Fitness.COMPLETE;
   }
 
   @Override
-  public long getArchivedOffset() { return isHistoryComplete ? getSealedMark().getOffset() : 0; }
+  public long getArchivedOffset() {
+    return isHistoryComplete ? getSealedMark().getOffset() : 0;
+  }
 
   static byte[] encodeBaseState(LogMark baseMark) {
     ByteWriter writer = new ByteWriter();
@@ -253,52 +315,94 @@ public final class PartitionLog implements RaftListener {
     return writer.toByteArray();
   }
 
-  @Nullable RecentIds getRecentIds() { return recentIds; }
+  @Nullable RecentIds getRecentIds() {
+    return recentIds;
+  }
 
-  RecentIds.EvictionLimit getEvictionLimit() { return new RecentIds.EvictionLimit(getSealedMark().getSourceTime(), mark.getSourceTime()); }
+  RecentIds.EvictionLimit getEvictionLimit() {
+    return new RecentIds.EvictionLimit(getSealedMark().getSourceTime(), mark.getSourceTime());
+  }
 
-  long getLastOffset() { return lastOffset; }
+  long getLastOffset() {
+    return lastOffset;
+  }
 
-  long getLastSourceTime() { return lastSourceTime; }
-
-  boolean isHistoryComplete() { return isHistoryComplete; }
+  long getLastSourceTime() {
+    return lastSourceTime;
+  }
 
   /** Returns why the replica takes no more records, or null. */
   @Nullable String findShortage() {
-    return getTailBytes() > getTailLimitBytes() ? "the partition's unsealed entries have reached their memory limit; the disk is slow or full" : host.getLimits().findLiveShortage();
+    return getTailBytes() > getTailLimitBytes()
+        ? "the partition's unsealed entries have reached their memory limit; the disk is slow or full"
+        : host.getLimits().findLiveShortage();
   }
 
   void appendBatch(int recordCount, long sourceTime, boolean backfill, ByteWriter records) {
-    group.propose(RecordBatch.create(lastOffset + 1, recordCount, sourceTime, backfill, records).payload());
+    group.propose(
+        RecordBatch.create(lastOffset + 1, recordCount, sourceTime, backfill, records).payload());
   }
 
   /** Tells history what it must hold, and what it may drop. */
   void updateHistoryContext() {
     long sealedOffset = getSealedMark().getOffset();
-    if (offeredBase != null && (offeredBase.offset() <= mark.getOffset() || group.isLeader())) { offeredBase = null; }
+    if (offeredBase != null && (offeredBase.offset() <= mark.getOffset() || group.isLeader())) {
+      offeredBase = null;
+    }
     long urgentAfterOffset = Math.min(sealedOffset, downstream.getUrgentAfterOffset());
     if (recentIds == null && history.isLoaded()) {
-      urgentAfterOffset = Math.min(urgentAfterOffset, history.getRecentAfterOffset(computeRecentMinTime()));
+      urgentAfterOffset =
+          Math.min(urgentAfterOffset, history.getRecentAfterOffset(computeRecentMinTime()));
     }
-    // Retention follows the log's time, on which replicas agree; in an idle partition, cluster time.
-    long logTime = Math.max(mark.getSourceTime(), host.getClusterClock().isTrusted() ? host.getClusterClock().getTimeMillis() : 0);
-    history.onTick(offeredBase == null
-        ? new HistoryContext(sealedOffset, urgentAfterOffset, peerIds, host.getCatalog(), logTime)
-        : new HistoryContext(offeredBase.offset(), offeredBase.replicatedOffset(), peerIds, host.getCatalog(), logTime));
+    // Retention follows the log's time, on which replicas agree; in an idle partition, cluster
+    // time.
+    long logTime =
+        Math.max(
+            mark.getSourceTime(),
+            host.getClusterClock().isTrusted() ? host.getClusterClock().getTimeMillis() : 0);
+    history.onTick(
+        offeredBase == null
+            ? new HistoryContext(
+                sealedOffset, urgentAfterOffset, peerIds, host.getCatalog(), logTime)
+            : new HistoryContext(
+                offeredBase.offset(),
+                offeredBase.replicatedOffset(),
+                peerIds,
+                host.getCatalog(),
+                logTime));
     isHistoryComplete = history.isLoaded() && history.covers(0, sealedOffset);
   }
 
   /** Returns the time from which records belong in the table of recent ids. */
-  private long computeRecentMinTime() { return mark.getSourceTime() - RecentIds.RESEND_WINDOW_MILLIS; }
+  private long computeRecentMinTime() {
+    return mark.getSourceTime() - RecentIds.RESEND_WINDOW_MILLIS;
+  }
 
   private void loadRecentIds() {
     long sealedOffset = getSealedMark().getOffset();
-    if (offeredBase != null || !history.isLoaded() || !history.covers(Math.min(sealedOffset, history.getRecentAfterOffset(computeRecentMinTime())), sealedOffset)) { return; }
+    if (offeredBase != null
+        || !history.isLoaded()
+        || !history.covers(
+            Math.min(sealedOffset, history.getRecentAfterOffset(computeRecentMinTime())),
+            sealedOffset)) {
+      return;
+    }
     RecentIds ids = new RecentIds();
     loadingIds = ids;
-    history.scanRecentRecords(computeRecentMinTime(),
-        (streamId, entityId, keyArray, keyStart, keyLength, idArray, idStart, idLength, eventTime, sourceTime) -> {
-          ids.selectIdentity(streamId, entityId, keyArray, keyStart, keyLength, idArray, idStart, idLength);
+    history.scanRecentRecords(
+        computeRecentMinTime(),
+        (streamId,
+            entityId,
+            keyArray,
+            keyStart,
+            keyLength,
+            idArray,
+            idStart,
+            idLength,
+            eventTime,
+            sourceTime) -> {
+          ids.selectIdentity(
+              streamId, entityId, keyArray, keyStart, keyLength, idArray, idStart, idLength);
           ids.addRecord(eventTime, true, sourceTime);
         },
         horizon -> {
@@ -310,8 +414,13 @@ public final class PartitionLog implements RaftListener {
           }
         },
         failure -> {
-          LOGGER.warn("partition {}: loading recent event ids failed: {}", group.getGroupId(), failure.toString());
-          if (Objects.equals(loadingIds, ids)) { loadingIds = null; }
+          LOGGER.warn(
+              "partition {}: loading recent event ids failed: {}",
+              group.getGroupId(),
+              failure.toString());
+          if (Objects.equals(loadingIds, ids)) {
+            loadingIds = null;
+          }
         });
   }
 
@@ -328,9 +437,14 @@ public final class PartitionLog implements RaftListener {
     lastSourceTime = Math.max(lastSourceTime, batch.sourceTime());
   }
 
-  private long getTailBytes() { return group.getBytesBetween(0, group.getLastIndex()); }
+  private long getTailBytes() {
+    return group.getBytesBetween(0, group.getLastIndex());
+  }
 
-  private long getTailLimitBytes() { return Math.max(MIN_TAIL_LIMIT_BYTES, host.getLimits().getTuning().sealBytes() * MAX_TAIL_SEALS); }
+  private long getTailLimitBytes() {
+    return Math.max(
+        MIN_TAIL_LIMIT_BYTES, host.getLimits().getTuning().sealBytes() * MAX_TAIL_SEALS);
+  }
 
   private void accountMemory(long tailBytes, long idBytes) {
     host.getLimits().addUsage(tailBytes - accountedTailBytes, idBytes - accountedIdBytes);
@@ -343,12 +457,20 @@ public final class PartitionLog implements RaftListener {
   }
 
   private static LogMark decodeBase(LogBase base) {
-    if (base.state().length == 0) { return new LogMark(base.index(), Watermark.INITIAL); }
+    if (base.state().length == 0) {
+      return new LogMark(base.index(), Watermark.INITIAL);
+    }
     ByteReader reader = new ByteReader(base.state());
     int version = reader.readByte();
     if (version != BASE_STATE_VERSION) {
-      throw new MalformedDataException("log base has format version " + version + ", but this release reads " + BASE_STATE_VERSION);
+      throw new MalformedDataException(
+          "log base has format version "
+              + version
+              + ", but this release reads "
+              + BASE_STATE_VERSION);
     }
-    return new LogMark(base.index(), new Watermark(reader.readVarLong(), reader.readVarLong(), Watermark.NO_PROOF));
+    return new LogMark(
+        base.index(),
+        new Watermark(reader.readVarLong(), reader.readVarLong(), Watermark.NO_PROOF));
   }
 }

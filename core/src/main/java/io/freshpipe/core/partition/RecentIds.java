@@ -10,7 +10,10 @@ import java.util.Arrays;
 /**
  * The identities of a partition's recent records, for finding duplicates without reading history.
  *
- * <p>A record stays until it is sealed and, if live, until both its source time and its event time are older than the resend window. The horizon rises before a record becomes evictable, so an absent record's event time is at or below it. An identity is a 96-bit hash of stream, entity, key and event id. The table is sharded so that no rebuild pauses the event loop for long.
+ * <p>A record stays until it is sealed and, if live, until both its source time and its event time
+ * are older than the resend window. The horizon rises before a record becomes evictable, so an
+ * absent record's event time is at or below it. An identity is a 96-bit hash of stream, entity, key
+ * and event id. The table is sharded so that no rebuild pauses the event loop for long.
  */
 final class RecentIds {
   /** The promised 2 minutes, and a margin for rounding and for clock error between leaders. */
@@ -21,7 +24,8 @@ final class RecentIds {
   private static final int MIN_SLOT_COUNT = 16;
   private static final long[] NO_SLOTS = new long[0];
 
-  // A slot is three longs: 64 hash bits (0 if free); 32 hash bits, the live flag and the source time in seconds since SOURCE_EPOCH_SECONDS; and the event time (DISCARDED for a tombstone).
+  // A slot is three longs: 64 hash bits (0 if free); 32 hash bits, the live flag and the source
+  // time in seconds since SOURCE_EPOCH_SECONDS; and the event time (DISCARDED for a tombstone).
   private static final int SLOT_LONGS = 3;
   private static final long HASH_MASK = 0xFFFF_FFFF_0000_0000L;
   private static final long LIVE_FLAG = 1L << 31;
@@ -41,14 +45,32 @@ final class RecentIds {
   /** Records with a source time before {@code sealedBeforeMillis} are in history. */
   record EvictionLimit(long sealedBeforeMillis, long logTimeMillis) {}
 
-  RecentIds() { Arrays.fill(shards, NO_SLOTS); }
+  RecentIds() {
+    Arrays.fill(shards, NO_SLOTS);
+  }
 
   /** Selects the identity that the next calls refer to. */
   void selectIdentity(RecordCursor record) {
-    selectIdentity(record.getStreamId(), record.getEntityId(), record.getArray(), record.getKeyStart(), record.getKeyLength(), record.getArray(), record.getEventIdStart(), record.getEventIdLength());
+    selectIdentity(
+        record.getStreamId(),
+        record.getEntityId(),
+        record.getArray(),
+        record.getKeyStart(),
+        record.getKeyLength(),
+        record.getArray(),
+        record.getEventIdStart(),
+        record.getEventIdLength());
   }
 
-  void selectIdentity(int streamId, int entityId, byte[] keyArray, int keyStart, int keyLength, byte[] idArray, int idStart, int idLength) {
+  void selectIdentity(
+      int streamId,
+      int entityId,
+      byte[] keyArray,
+      int keyStart,
+      int keyLength,
+      byte[] idArray,
+      int idStart,
+      int idLength) {
     identity.truncate(0);
     identity.writeVarLong(streamId);
     identity.writeVarLong(entityId);
@@ -59,14 +81,24 @@ final class RecentIds {
     hashLow = hash.getLeastSignificantBits() & HASH_MASK;
   }
 
-  /** Returns whether the table holds a copy of the selected record, which arrives at {@code nowMillis}. */
+  /**
+   * Returns whether the table holds a copy of the selected record, which arrives at {@code
+   * nowMillis}.
+   */
   boolean containsCopy(long eventTime, boolean isLive, long nowMillis) {
     long[] slots = shards[getShardIndex(hashHigh)];
-    if (slots.length == 0) { return false; }
-    for (int slot = getHomeSlot(hashHigh, slots); slots[slot] != 0; slot = getNextSlot(slot, slots)) {
+    if (slots.length == 0) {
+      return false;
+    }
+    for (int slot = getHomeSlot(hashHigh, slots);
+        slots[slot] != 0;
+        slot = getNextSlot(slot, slots)) {
       if (matchesIdentity(slots, slot)) {
-        boolean isRecentLive = isLive(slots, slot) && nowMillis - getSourceMillis(slots, slot) <= RESEND_WINDOW_MILLIS;
-        if (slots[slot + 2] == eventTime || (isLive && isRecentLive)) { return true; }
+        boolean isRecentLive =
+            isLive(slots, slot) && nowMillis - getSourceMillis(slots, slot) <= RESEND_WINDOW_MILLIS;
+        if (slots[slot + 2] == eventTime || (isLive && isRecentLive)) {
+          return true;
+        }
       }
     }
     return false;
@@ -74,18 +106,30 @@ final class RecentIds {
 
   void addRecord(long eventTime, boolean isLive, long sourceTime) {
     int shardIndex = getShardIndex(hashHigh);
-    if (usedSlotCounts[shardIndex] * 5L * SLOT_LONGS >= shards[shardIndex].length * 4L) { rebuildShard(shardIndex); }
+    if (usedSlotCounts[shardIndex] * 5L * SLOT_LONGS >= shards[shardIndex].length * 4L) {
+      rebuildShard(shardIndex);
+    }
     long sourceSeconds = Math.clamp(sourceTime / 1000 - SOURCE_EPOCH_SECONDS, 0, LIVE_FLAG - 1);
-    insertSlot(shards[shardIndex], hashHigh, hashLow | (isLive ? LIVE_FLAG : 0) | sourceSeconds, eventTime);
+    insertSlot(
+        shards[shardIndex],
+        hashHigh,
+        hashLow | (isLive ? LIVE_FLAG : 0) | sourceSeconds,
+        eventTime);
     usedSlotCounts[shardIndex]++;
-    if (!isLive) { raiseHorizon(eventTime); }
+    if (!isLive) {
+      raiseHorizon(eventTime);
+    }
   }
 
   /** Removes the selected record, whose entry has left the log. */
   void discardRecord(long eventTime) {
     long[] slots = shards[getShardIndex(hashHigh)];
-    if (slots.length == 0) { return; }
-    for (int slot = getHomeSlot(hashHigh, slots); slots[slot] != 0; slot = getNextSlot(slot, slots)) {
+    if (slots.length == 0) {
+      return;
+    }
+    for (int slot = getHomeSlot(hashHigh, slots);
+        slots[slot] != 0;
+        slot = getNextSlot(slot, slots)) {
       if (matchesIdentity(slots, slot) && slots[slot + 2] == eventTime) {
         slots[slot + 2] = DISCARDED;
         return;
@@ -94,9 +138,13 @@ final class RecentIds {
   }
 
   /** Returns whether a copy of a record with this event time could be in history only. */
-  boolean needsHistoryLookup(long eventTime) { return eventTime <= horizonMillis; }
+  boolean needsHistoryLookup(long eventTime) {
+    return eventTime <= horizonMillis;
+  }
 
-  void raiseHorizon(long eventTime) { horizonMillis = Math.max(horizonMillis, eventTime); }
+  void raiseHorizon(long eventTime) {
+    horizonMillis = Math.max(horizonMillis, eventTime);
+  }
 
   void setEvictionLimit(EvictionLimit limit) {
     evictionLimit = limit;
@@ -105,11 +153,15 @@ final class RecentIds {
 
   /** Evicts from one shard, so that the table shrinks after its traffic has stopped. */
   void sweepNextShard() {
-    if (usedSlotCounts[nextSweptShard] > 0) { rebuildShard(nextSweptShard); }
+    if (usedSlotCounts[nextSweptShard] > 0) {
+      rebuildShard(nextSweptShard);
+    }
     nextSweptShard = (nextSweptShard + 1) % SHARD_COUNT;
   }
 
-  long getMemoryBytes() { return memoryBytes; }
+  long getMemoryBytes() {
+    return memoryBytes;
+  }
 
   private void rebuildShard(int shardIndex) {
     long[] oldSlots = shards[shardIndex];
@@ -122,7 +174,9 @@ final class RecentIds {
     }
     long[] slots = new long[Math.max(MIN_SLOT_COUNT, keptCount * 2) * SLOT_LONGS];
     for (int slot = 0; slot < oldSlots.length; slot += SLOT_LONGS) {
-      if (oldSlots[slot] != 0) { insertSlot(slots, oldSlots[slot], oldSlots[slot + 1], oldSlots[slot + 2]); }
+      if (oldSlots[slot] != 0) {
+        insertSlot(slots, oldSlots[slot], oldSlots[slot + 1], oldSlots[slot + 2]);
+      }
     }
     memoryBytes += (long) (slots.length - oldSlots.length) * Long.BYTES;
     shards[shardIndex] = slots;
@@ -132,30 +186,48 @@ final class RecentIds {
   private boolean isEvictable(long[] slots, int slot) {
     long eventTime = slots[slot + 2];
     long sourceMillis = getSourceMillis(slots, slot);
-    boolean isExpired = !isLive(slots, slot) || Math.max(sourceMillis, eventTime) < evictionLimit.logTimeMillis() - RESEND_WINDOW_MILLIS;
-    return eventTime == DISCARDED || (isExpired && sourceMillis < evictionLimit.sealedBeforeMillis());
+    boolean isExpired =
+        !isLive(slots, slot)
+            || Math.max(sourceMillis, eventTime)
+                < evictionLimit.logTimeMillis() - RESEND_WINDOW_MILLIS;
+    return eventTime == DISCARDED
+        || (isExpired && sourceMillis < evictionLimit.sealedBeforeMillis());
   }
 
   private boolean matchesIdentity(long[] slots, int slot) {
-    return slots[slot] == hashHigh && (slots[slot + 1] & HASH_MASK) == hashLow && slots[slot + 2] != DISCARDED;
+    return slots[slot] == hashHigh
+        && (slots[slot + 1] & HASH_MASK) == hashLow
+        && slots[slot + 2] != DISCARDED;
   }
 
   private static void insertSlot(long[] slots, long first, long second, long eventTime) {
     int slot = getHomeSlot(first, slots);
-    while (slots[slot] != 0) { slot = getNextSlot(slot, slots); }
+    while (slots[slot] != 0) {
+      slot = getNextSlot(slot, slots);
+    }
     slots[slot] = first;
     slots[slot + 1] = second;
     slots[slot + 2] = eventTime;
   }
 
-  private static boolean isLive(long[] slots, int slot) { return (slots[slot + 1] & LIVE_FLAG) != 0; }
+  private static boolean isLive(long[] slots, int slot) {
+    return (slots[slot + 1] & LIVE_FLAG) != 0;
+  }
 
   /** Returns the source time, rounded up to the last millisecond of its second. */
-  private static long getSourceMillis(long[] slots, int slot) { return ((slots[slot + 1] & (LIVE_FLAG - 1)) + SOURCE_EPOCH_SECONDS) * 1000 + 999; }
+  private static long getSourceMillis(long[] slots, int slot) {
+    return ((slots[slot + 1] & (LIVE_FLAG - 1)) + SOURCE_EPOCH_SECONDS) * 1000 + 999;
+  }
 
-  private static int getShardIndex(long hash) { return (int) hash & (SHARD_COUNT - 1); }
+  private static int getShardIndex(long hash) {
+    return (int) hash & (SHARD_COUNT - 1);
+  }
 
-  private static int getHomeSlot(long hash, long[] slots) { return (int) Math.unsignedMultiplyHigh(hash, slots.length / SLOT_LONGS) * SLOT_LONGS; }
+  private static int getHomeSlot(long hash, long[] slots) {
+    return (int) Math.unsignedMultiplyHigh(hash, slots.length / SLOT_LONGS) * SLOT_LONGS;
+  }
 
-  private static int getNextSlot(int slot, long[] slots) { return slot + SLOT_LONGS == slots.length ? 0 : slot + SLOT_LONGS; }
+  private static int getNextSlot(int slot, long[] slots) {
+    return slot + SLOT_LONGS == slots.length ? 0 : slot + SLOT_LONGS;
+  }
 }

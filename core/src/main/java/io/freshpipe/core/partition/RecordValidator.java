@@ -20,42 +20,72 @@ final class RecordValidator {
   private RecordValidator() {}
 
   /** Returns the number of records, or throws {@link MalformedDataException}. */
-  static int validateRecords(RecordCursor record, Catalog catalog, int partition, int partitionCount, long nowMillis) {
+  static int validateRecords(
+      RecordCursor record, Catalog catalog, int partition, int partitionCount, long nowMillis) {
     int recordCount = 0;
     while (record.next()) {
       StreamSchema stream = catalog.findStream(record.getStreamId());
-      String problem = stream == null ? "unknown stream id " + record.getStreamId() : findProblem(record, stream, nowMillis);
-      if (problem == null && Partitioner.computePartition(record.getEntityId(), Arrays.copyOfRange(record.getArray(), record.getKeyStart(), record.getKeyStart() + record.getKeyLength()), partitionCount) != partition) {
+      String problem =
+          stream == null
+              ? "unknown stream id " + record.getStreamId()
+              : findProblem(record, stream, nowMillis);
+      if (problem == null
+          && Partitioner.computePartition(
+                  record.getEntityId(),
+                  Arrays.copyOfRange(
+                      record.getArray(),
+                      record.getKeyStart(),
+                      record.getKeyStart() + record.getKeyLength()),
+                  partitionCount)
+              != partition) {
         problem = "the key does not belong to partition " + partition;
       }
-      if (problem != null) { throw new MalformedDataException("record " + recordCount + ": " + problem); }
+      if (problem != null) {
+        throw new MalformedDataException("record " + recordCount + ": " + problem);
+      }
       recordCount++;
     }
     return recordCount;
   }
 
-  private static @Nullable String findProblem(RecordCursor record, StreamSchema stream, long nowMillis) {
-    if (record.getKeyLength() > MAX_KEY_BYTES || record.getEventIdLength() > MAX_KEY_BYTES || record.getRecordLength() > MAX_RECORD_BYTES) {
-      return "the key or event id exceeds " + MAX_KEY_BYTES + " bytes, or the record " + MAX_RECORD_BYTES;
+  private static @Nullable String findProblem(
+      RecordCursor record, StreamSchema stream, long nowMillis) {
+    if (record.getKeyLength() > MAX_KEY_BYTES
+        || record.getEventIdLength() > MAX_KEY_BYTES
+        || record.getRecordLength() > MAX_RECORD_BYTES) {
+      return "the key or event id exceeds "
+          + MAX_KEY_BYTES
+          + " bytes, or the record "
+          + MAX_RECORD_BYTES;
     }
     long eventTime = record.getTimeMillis();
-    if (eventTime > nowMillis + MAX_LEAD_MILLIS || eventTime < nowMillis - 2 * stream.retentionMillis() - TimeUnit.DAYS.toMillis(30)) {
+    if (eventTime > nowMillis + MAX_LEAD_MILLIS
+        || eventTime < nowMillis - 2 * stream.retentionMillis() - TimeUnit.DAYS.toMillis(30)) {
       return "event time " + eventTime + " is far outside the retention";
     }
     boolean hasEntity = false;
-    for (StreamSchema.KeyBinding key : stream.keys()) { hasEntity |= key.entityId() == record.getEntityId(); }
-    if (!hasEntity) { return "stream " + stream.name() + " has no key for entity id " + record.getEntityId(); }
+    for (StreamSchema.KeyBinding key : stream.keys()) {
+      hasEntity |= key.entityId() == record.getEntityId();
+    }
+    if (!hasEntity) {
+      return "stream " + stream.name() + " has no key for entity id " + record.getEntityId();
+    }
     int fieldCount = record.getFieldCount();
-    if (fieldCount > stream.fields().size()) { return fieldCount + " fields, but stream " + stream.name() + " has " + stream.fields().size(); }
+    if (fieldCount > stream.fields().size()) {
+      return fieldCount + " fields, but stream " + stream.name() + " has " + stream.fields().size();
+    }
     for (int i = 0; i < fieldCount; i++) {
       int tag = record.getTag(i);
-      boolean hasType = switch (stream.fields().get(i).type()) {
-        case STRING -> tag == ValueTag.STRING;
-        case LONG -> tag == ValueTag.LONG;
-        case DOUBLE -> tag == ValueTag.DOUBLE && Double.isFinite(record.getDouble(i));
-        case BOOLEAN -> tag == ValueTag.FALSE || tag == ValueTag.TRUE;
-      };
-      if (!hasType && tag != ValueTag.NULL) { return "field " + stream.fields().get(i).name() + " has the wrong type"; }
+      boolean hasType =
+          switch (stream.fields().get(i).type()) {
+            case STRING -> tag == ValueTag.STRING;
+            case LONG -> tag == ValueTag.LONG;
+            case DOUBLE -> tag == ValueTag.DOUBLE && Double.isFinite(record.getDouble(i));
+            case BOOLEAN -> tag == ValueTag.FALSE || tag == ValueTag.TRUE;
+          };
+      if (!hasType && tag != ValueTag.NULL) {
+        return "field " + stream.fields().get(i).name() + " has the wrong type";
+      }
     }
     return null;
   }

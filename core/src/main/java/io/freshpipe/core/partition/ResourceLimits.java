@@ -6,7 +6,8 @@ import io.freshpipe.core.runtime.FileStore;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A node's use of memory and disk against its limits. As a resource runs short, backfill stops first, then replay, and live writes last.
+ * A node's use of memory and disk against its limits. As a resource runs short, backfill stops
+ * first, then replay, and live writes last.
  */
 public final class ResourceLimits {
   private static final double BACKGROUND_STOP_FRACTION = 0.85;
@@ -28,7 +29,13 @@ public final class ResourceLimits {
   private int replicaCount;
   private boolean hasSlack;
 
-  public ResourceLimits(long rowLimitBytes, long heapBytes, LogTuning tuning, RowMemory rowMemory, SharedWal wal, FileStore files) {
+  public ResourceLimits(
+      long rowLimitBytes,
+      long heapBytes,
+      LogTuning tuning,
+      RowMemory rowMemory,
+      SharedWal wal,
+      FileStore files) {
     this.rowLimitBytes = rowLimitBytes;
     this.tailLimitBytes = Math.min(MAX_TAIL_BYTES, heapBytes / 5);
     this.recentIdLimitBytes = heapBytes * 2 / 5;
@@ -38,17 +45,29 @@ public final class ResourceLimits {
     this.files = files;
   }
 
-  public LogTuning getTuning() { return tuning; }
+  public LogTuning getTuning() {
+    return tuning;
+  }
 
-  public RowMemory getRowMemory() { return rowMemory; }
+  public RowMemory getRowMemory() {
+    return rowMemory;
+  }
 
-  public long getRowLimitBytes() { return rowLimitBytes; }
+  public long getRowLimitBytes() {
+    return rowLimitBytes;
+  }
 
-  public long getTailBytes() { return tailBytes; }
+  public long getTailBytes() {
+    return tailBytes;
+  }
 
-  public long getRecentIdBytes() { return recentIdBytes; }
+  public long getRecentIdBytes() {
+    return recentIdBytes;
+  }
 
-  public void setHasSlack(boolean hasSlack) { this.hasSlack = hasSlack; }
+  public void setHasSlack(boolean hasSlack) {
+    this.hasSlack = hasSlack;
+  }
 
   void addUsage(long tailDeltaBytes, long recentIdDeltaBytes) {
     tailBytes += tailDeltaBytes;
@@ -56,31 +75,54 @@ public final class ResourceLimits {
   }
 
   /** Returns whether memory is short enough that a log with this much unsealed should seal now. */
-  boolean isEarlySealDue(long unsealedBytes) { return tailBytes > tailLimitBytes / 3 && unsealedBytes * replicaCount >= tailBytes; }
+  boolean isEarlySealDue(long unsealedBytes) {
+    return tailBytes > tailLimitBytes / 3 && unsealedBytes * replicaCount >= tailBytes;
+  }
 
-  public void setReplicaCount(int replicaCount) { this.replicaCount = replicaCount; }
+  public void setReplicaCount(int replicaCount) {
+    this.replicaCount = replicaCount;
+  }
 
   /** Returns whether replays must pause for lack of memory. Any thread may call it. */
-  public boolean isRowMemoryShort() { return rowMemory.getUsedBytes() > rowLimitBytes * BACKGROUND_STOP_FRACTION; }
+  public boolean isRowMemoryShort() {
+    return rowMemory.getUsedBytes() > rowLimitBytes * BACKGROUND_STOP_FRACTION;
+  }
 
   /** Returns whether replays must give up their memory. */
-  public boolean isRowMemoryCritical() { return rowMemory.getUsedBytes() > rowLimitBytes * REPLAY_RELEASE_FRACTION; }
+  public boolean isRowMemoryCritical() {
+    return rowMemory.getUsedBytes() > rowLimitBytes * REPLAY_RELEASE_FRACTION;
+  }
 
-  public boolean isRowMemoryFull() { return rowMemory.getUsedBytes() > rowLimitBytes; }
+  public boolean isRowMemoryFull() {
+    return rowMemory.getUsedBytes() > rowLimitBytes;
+  }
 
   /** Returns why the node takes no more records, or null. */
   public @Nullable String findLiveShortage() {
-    if (tailBytes > tailLimitBytes) { return "unsealed log entries have reached their memory limit; the disk is slow or full"; }
-    if (wal.getPendingBytes() > MAX_WAL_BACKLOG_BYTES) { return "the write-ahead log is behind; the disk is slow or full"; }
-    if (recentIdBytes > recentIdLimitBytes) { return "recent event ids have reached their memory limit; the event rate is too high"; }
+    if (tailBytes > tailLimitBytes) {
+      return "unsealed log entries have reached their memory limit; the disk is slow or full";
+    }
+    if (wal.getPendingBytes() > MAX_WAL_BACKLOG_BYTES) {
+      return "the write-ahead log is behind; the disk is slow or full";
+    }
+    if (recentIdBytes > recentIdLimitBytes) {
+      return "recent event ids have reached their memory limit; the event rate is too high";
+    }
     return isRowMemoryFull() ? "feature rows have reached the node's memory limit" : null;
   }
 
   /** Returns why the node takes no backfill now, or null. */
   public @Nullable String findBackfillShortage() {
-    if (files.getFreeBytes() < BACKFILL_DISK_RESERVE_BYTES) { return "free disk space is down to the reserve for live writes"; }
-    if (isRowMemoryShort() || recentIdBytes > recentIdLimitBytes * BACKGROUND_STOP_FRACTION) { return "free memory is down to the reserve for live writes"; }
-    if (tailBytes > tailLimitBytes * 2 / 3 || wal.getPendingBytes() > MAX_BACKFILL_WAL_BACKLOG_BYTES) { return "the disk is behind"; }
+    if (files.getFreeBytes() < BACKFILL_DISK_RESERVE_BYTES) {
+      return "free disk space is down to the reserve for live writes";
+    }
+    if (isRowMemoryShort() || recentIdBytes > recentIdLimitBytes * BACKGROUND_STOP_FRACTION) {
+      return "free memory is down to the reserve for live writes";
+    }
+    if (tailBytes > tailLimitBytes * 2 / 3
+        || wal.getPendingBytes() > MAX_BACKFILL_WAL_BACKLOG_BYTES) {
+      return "the disk is behind";
+    }
     return hasSlack ? null : "no slack in the freshness budget";
   }
 }

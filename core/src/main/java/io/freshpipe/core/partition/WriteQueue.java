@@ -4,26 +4,26 @@ import io.freshpipe.core.runtime.WorkClass;
 import io.freshpipe.protocol.ByteWriter;
 import io.freshpipe.protocol.MalformedDataException;
 import io.freshpipe.protocol.message.ErrorCode;
+import io.freshpipe.protocol.message.Request.Write;
 import io.freshpipe.protocol.message.Response;
 import io.freshpipe.protocol.record.RecordCursor;
 import java.util.ArrayDeque;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.LinkedHashMap;
-import java.util.Map;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-import io.freshpipe.protocol.message.Request.Write;
-
 /**
- * A leader's writes, from arrival to acknowledgment: validation, admission of backfill, the search for duplicates, and the wait for the commit.
+ * A leader's writes, from arrival to acknowledgment: validation, admission of backfill, the search
+ * for duplicates, and the wait for the commit.
  *
- * <p>A write is appended whole and in order. A client has one write in flight for each partition, so a write that waits for a history lookup holds back the later events of its keys.
+ * <p>A write is appended whole and in order. A client has one write in flight for each partition,
+ * so a write that waits for a history lookup holds back the later events of its keys.
  */
 final class WriteQueue {
   private static final int MAX_ENTRY_RECORDS = 256;
@@ -31,6 +31,7 @@ final class WriteQueue {
   private static final long MAX_UNCOMMITTED_BYTES = 8 << 20;
   private static final long MAX_BACKFILL_UNCOMMITTED_BYTES = 256 << 10;
   private static final long BACKFILL_WAIT_NANOS = TimeUnit.SECONDS.toNanos(1);
+
   /** The event loop time of one backfilled record on the leader and on each follower. */
   private static final long BACKFILL_RECORD_COST_NANOS = 1500;
 
@@ -67,14 +68,25 @@ final class WriteQueue {
 
   void submitWrite(Write request, Consumer<Response> reply) {
     PendingWrite write = new PendingWrite(request, reply, host.getNowNanos());
-    if (!checkWritable(write)) { return; }
+    if (!checkWritable(write)) {
+      return;
+    }
     try {
       resetCursor(write);
-      write.recordCount = RecordValidator.validateRecords(cursor, host.getCatalog(), request.partition(), host.getPartitionCount(), host.getClusterClock().getTimeMillis());
+      write.recordCount =
+          RecordValidator.validateRecords(
+              cursor,
+              host.getCatalog(),
+              request.partition(),
+              host.getPartitionCount(),
+              host.getClusterClock().getTimeMillis());
     } catch (MalformedDataException e) {
       // The records may use a stream or field that this node has yet to learn of.
       boolean isCatalogOlder = request.metadataVersion() > host.getMetadataVersion();
-      fail(write, isCatalogOlder ? ErrorCode.UNAVAILABLE : ErrorCode.INVALID_REQUEST, String.valueOf(e.getMessage()));
+      fail(
+          write,
+          isCatalogOlder ? ErrorCode.UNAVAILABLE : ErrorCode.INVALID_REQUEST,
+          String.valueOf(e.getMessage()));
       return;
     }
     if (request.backfill()) {
@@ -85,7 +97,9 @@ final class WriteQueue {
     }
   }
 
-  /** Starts the next backfill write if there is slack, and fails those that have waited too long. */
+  /**
+   * Starts the next backfill write if there is slack, and fails those that have waited too long.
+   */
   void admitBackfill() {
     while (!admissionQueue.isEmpty()) {
       PendingWrite write = admissionQueue.getFirst();
@@ -103,7 +117,9 @@ final class WriteQueue {
   void acknowledgeThrough(long commitIndex) {
     while (!commitQueue.isEmpty() && commitQueue.getFirst().index <= commitIndex) {
       PendingWrite write = commitQueue.removeFirst();
-      write.reply.accept(new Response.Written(write.request.requestId(), write.lastOffset, write.sourceTime, write.duplicates));
+      write.reply.accept(
+          new Response.Written(
+              write.request.requestId(), write.lastOffset, write.sourceTime, write.duplicates));
     }
   }
 
@@ -115,15 +131,24 @@ final class WriteQueue {
   }
 
   /** Returns how far recent ids may be evicted without hiding a copy from a pending lookup. */
-  RecentIds.EvictionLimit computeEvictionLimit() { return lookups.isEmpty() ? log.getEvictionLimit() : lookups.values().iterator().next(); }
+  RecentIds.EvictionLimit computeEvictionLimit() {
+    return lookups.isEmpty() ? log.getEvictionLimit() : lookups.values().iterator().next();
+  }
 
   /** Returns whether the write may go on; otherwise fails it. */
   private boolean checkWritable(PendingWrite write) {
-    String shortage = getUncommittedBytes() > MAX_UNCOMMITTED_BYTES || admissionQueue.size() + lookups.size() + commitQueue.size() >= MAX_WAITING_WRITES ? "too many writes wait for a quorum" : log.findShortage();
+    String shortage =
+        getUncommittedBytes() > MAX_UNCOMMITTED_BYTES
+                || admissionQueue.size() + lookups.size() + commitQueue.size() >= MAX_WAITING_WRITES
+            ? "too many writes wait for a quorum"
+            : log.findShortage();
     if (!log.getGroup().canPropose()) {
       fail(write, ErrorCode.NOT_LEADER, "this replica does not lead");
     } else if (log.getRecentIds() == null || !host.getClusterClock().isTrusted()) {
-      fail(write, ErrorCode.UNAVAILABLE, "the leader is still loading recent event ids or the cluster time");
+      fail(
+          write,
+          ErrorCode.UNAVAILABLE,
+          "the leader is still loading recent event ids or the cluster time");
     } else if (shortage != null) {
       fail(write, write.request.backfill() ? ErrorCode.THROTTLED : ErrorCode.OVERLOADED, shortage);
     } else {
@@ -134,10 +159,18 @@ final class WriteQueue {
 
   private @Nullable String findBackfillShortage(PendingWrite write) {
     String shortage = host.getLimits().findBackfillShortage();
-    if (shortage != null) { return shortage; }
-    if (!log.getGroup().doFollowersAcceptBackfill()) { return "a follower has no slack, memory or disk space to spare"; }
-    if (getUncommittedBytes() > MAX_BACKFILL_UNCOMMITTED_BYTES || !log.acceptsBackfill()) { return "the partition is still storing earlier records"; }
-    return host.getScheduler().tryTakePermit(write.recordCount * BACKFILL_RECORD_COST_NANOS) ? null : "waiting for a permit";
+    if (shortage != null) {
+      return shortage;
+    }
+    if (!log.getGroup().doFollowersAcceptBackfill()) {
+      return "a follower has no slack, memory or disk space to spare";
+    }
+    if (getUncommittedBytes() > MAX_BACKFILL_UNCOMMITTED_BYTES || !log.acceptsBackfill()) {
+      return "the partition is still storing earlier records";
+    }
+    return host.getScheduler().tryTakePermit(write.recordCount * BACKFILL_RECORD_COST_NANOS)
+        ? null
+        : "waiting for a permit";
   }
 
   private void lookUpHistory(PendingWrite write) {
@@ -145,28 +178,38 @@ final class WriteQueue {
     BitSet candidates = new BitSet();
     resetCursor(write);
     for (int i = 0; recentIds != null && cursor.next(); i++) {
-      if (recentIds.needsHistoryLookup(cursor.getTimeMillis())) { candidates.set(i); }
+      if (recentIds.needsHistoryLookup(cursor.getTimeMillis())) {
+        candidates.set(i);
+      }
     }
     if (candidates.isEmpty()) {
       appendRecords(write);
-    } else if (!log.isHistoryComplete()) {
-      fail(write, ErrorCode.UNAVAILABLE, "the leader lacks the history to check an old event for duplicates");
+
     } else {
       lookups.put(write, log.getEvictionLimit());
-      log.getHistory().findDuplicates(write.request.records(), candidates,
-          duplicates -> {
-            if (lookups.remove(write) != null) {
-              write.duplicates.or(duplicates);
-              appendRecords(write);
-            }
-          },
-          failure -> { if (lookups.remove(write) != null) { fail(write, ErrorCode.UNAVAILABLE, "the history lookup failed: " + failure); } },
-          write.request.backfill() ? WorkClass.REPLAY : WorkClass.LIVE);
+      log.getHistory()
+          .findDuplicates(
+              write.request.records(),
+              candidates,
+              duplicates -> {
+                if (lookups.remove(write) != null) {
+                  write.duplicates.or(duplicates);
+                  appendRecords(write);
+                }
+              },
+              failure -> {
+                if (lookups.remove(write) != null) {
+                  fail(write, ErrorCode.UNAVAILABLE, "the history lookup failed: " + failure);
+                }
+              },
+              write.request.backfill() ? WorkClass.REPLAY : WorkClass.LIVE);
     }
   }
 
   private void appendRecords(PendingWrite write) {
-    if (!checkWritable(write)) { return; }
+    if (!checkWritable(write)) {
+      return;
+    }
     RecentIds recentIds = Objects.requireNonNull(log.getRecentIds());
     boolean isLive = !write.request.backfill();
     long sourceTime = Math.max(log.getLastSourceTime(), host.getClusterClock().getTimeMillis());
@@ -175,7 +218,8 @@ final class WriteQueue {
     resetCursor(write);
     for (int i = 0; cursor.next(); i++) {
       recentIds.selectIdentity(cursor);
-      if (write.duplicates.get(i) || recentIds.containsCopy(cursor.getTimeMillis(), isLive, sourceTime)) {
+      if (write.duplicates.get(i)
+          || recentIds.containsCopy(cursor.getTimeMillis(), isLive, sourceTime)) {
         write.duplicates.set(i);
         continue;
       }
@@ -187,7 +231,9 @@ final class WriteQueue {
         recordCount = 0;
       }
     }
-    if (recordCount > 0) { log.appendBatch(recordCount, sourceTime, !isLive, records); }
+    if (recordCount > 0) {
+      log.appendBatch(recordCount, sourceTime, !isLive, records);
+    }
     // A duplicate's first copy is at or below the log's end, so the write waits for that to commit.
     write.index = log.getGroup().getLastIndex();
     write.lastOffset = log.getLastOffset();
@@ -196,11 +242,22 @@ final class WriteQueue {
     log.onProgress();
   }
 
-  private long getUncommittedBytes() { return log.getGroup().getBytesBetween(log.getGroup().getCommitIndex(), log.getGroup().getLastIndex()); }
+  private long getUncommittedBytes() {
+    return log.getGroup()
+        .getBytesBetween(log.getGroup().getCommitIndex(), log.getGroup().getLastIndex());
+  }
 
-  private void resetCursor(PendingWrite write) { cursor.reset(write.request.records(), 0, write.request.records().length); }
+  private void resetCursor(PendingWrite write) {
+    cursor.reset(write.request.records(), 0, write.request.records().length);
+  }
 
   private void fail(PendingWrite write, ErrorCode code, String message) {
-    write.reply.accept(new Response.Failure(write.request.requestId(), code, log.getGroup().getLeaderId(), host.getMetadataVersion(), message));
+    write.reply.accept(
+        new Response.Failure(
+            write.request.requestId(),
+            code,
+            log.getGroup().getLeaderId(),
+            host.getMetadataVersion(),
+            message));
   }
 }

@@ -14,7 +14,8 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The processor stage of one replica. It reads committed entries, evaluates each attached view's expressions, and passes the row updates on with the watermark that they complete.
+ * The processor stage of one replica. It reads committed entries, evaluates each attached view's
+ * expressions, and passes the row updates on with the watermark that they complete.
  */
 public final class Processor {
   private static final int TARGET_BATCH_RECORDS = 256;
@@ -37,13 +38,21 @@ public final class Processor {
   }
 
   /** Returns the processor's watermark. */
-  public LogMark getMark() { return mark; }
+  public LogMark getMark() {
+    return mark;
+  }
 
-  public StageGate<?> getGate() { return gate; }
+  public StageGate<?> getGate() {
+    return gate;
+  }
 
-  public void attachView(ViewProjection projection) { projections.add(projection); }
+  public void attachView(ViewProjection projection) {
+    projections.add(projection);
+  }
 
-  public void detachView(int viewId) { projections.removeIf(projection -> projection.getViewId() == viewId); }
+  public void detachView(int viewId) {
+    projections.removeIf(projection -> projection.getViewId() == viewId);
+  }
 
   /** Continues from {@code newMark}, after the entries before it have left the log. */
   public void skipTo(LogMark newMark) {
@@ -56,7 +65,9 @@ public final class Processor {
   public @Nullable IndexBatch processNextBatch(long nowNanos) {
     if (mark.equals(target)) {
       target = Objects.requireNonNullElse(gate.pass(log.getMark(), nowNanos), target);
-      if (mark.equals(target)) { return null; }
+      if (mark.equals(target)) {
+        return null;
+      }
     }
     @Nullable UpdateBatch[] updates = new UpdateBatch[projections.size()];
     int recordCount = 0;
@@ -68,11 +79,15 @@ public final class Processor {
       }
       mark = mark.advance(batch);
     }
-    if (mark.index() == target.index()) { mark = target; }
+    if (mark.index() == target.index()) {
+      mark = target;
+    }
     List<IndexBatch.ViewUpdates> views = new ArrayList<>();
     for (int i = 0; i < updates.length; i++) {
       UpdateBatch viewUpdates = updates[i];
-      if (viewUpdates != null) { views.add(new IndexBatch.ViewUpdates(projections.get(i).getViewId(), viewUpdates)); }
+      if (viewUpdates != null) {
+        views.add(new IndexBatch.ViewUpdates(projections.get(i).getViewId(), viewUpdates));
+      }
     }
     return new IndexBatch(++batchCount, mark, recordCount, views);
   }

@@ -22,15 +22,30 @@ public final class ViewProjection {
     Arrays.stream(program.getStreamIds()).forEach(streamIds::set);
   }
 
-  public int getViewId() { return program.getDefinition().id(); }
+  public int getViewId() {
+    return program.getDefinition().id();
+  }
 
-  public Projector getProjector() { return projector; }
+  public Projector getProjector() {
+    return projector;
+  }
 
   /** Returns whether the record at the cursor is an input of the view. */
-  public boolean isInput(RecordCursor record) { return record.getEntityId() == entityId && streamIds.get(record.getStreamId()); }
+  public boolean isInput(RecordCursor record) {
+    return record.getEntityId() == entityId && streamIds.get(record.getStreamId());
+  }
 
-  public void projectRecord(RecordCursor record, long offset, boolean backfill, UpdateBatch output) {
-    projector.projectEvent(record.getStreamId(), record.getArray(), record.getKeyStart(), record.getKeyLength(), record, offset, backfill, output);
+  public void projectRecord(
+      RecordCursor record, long offset, boolean backfill, UpdateBatch output) {
+    projector.projectEvent(
+        record.getStreamId(),
+        record.getArray(),
+        record.getKeyStart(),
+        record.getKeyLength(),
+        record,
+        offset,
+        backfill,
+        output);
   }
 
   /** Projects the view's inputs in a batch, and returns their number. */

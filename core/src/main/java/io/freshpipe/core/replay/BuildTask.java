@@ -19,11 +19,14 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Advances a {@link ViewBuild} in the background: it loads a checkpoint, folds segments, folds batches from the log's tail, and writes checkpoints on the way. Replay, restart, catch-up and periodic checkpoints are all this task.
+ * Advances a {@link ViewBuild} in the background: it loads a checkpoint, folds segments, folds
+ * batches from the log's tail, and writes checkpoints on the way. Replay, restart, catch-up and
+ * periodic checkpoints are all this task.
  */
 final class BuildTask implements SlicedTask<BuildTask.Result> {
   private static final Logger LOGGER = LoggerFactory.getLogger(BuildTask.class);
   private static final long PROGRESS_CHECKPOINT_NANOS = TimeUnit.SECONDS.toNanos(30);
+
   /** Folding a record takes about as long as loading this many bytes of rows, times four. */
   private static final long ROW_BYTES_PER_RECORD = 25;
 
@@ -50,10 +53,20 @@ final class BuildTask implements SlicedTask<BuildTask.Result> {
    *
    * @param checkpointOffset the newest checkpoint on disk; it is loaded if the build is behind it
    * @param history pinned segments, which the task releases
-   * @param cappedThroughOffset later records arrived during the replay, and do not count against its rate cap, so that a replay slower than live traffic still ends
+   * @param cappedThroughOffset later records arrived during the replay, and do not count against
+   *     its rate cap, so that a replay slower than live traffic still ends
    * @param forcesCheckpoint whether to write a checkpoint at the end, however little was folded
    */
-  record Plan(int partition, long checkpointOffset, HistorySnapshot history, List<SegmentRange> ranges, List<RecordBatch> batches, long evictionTime, long cappedThroughOffset, long minCheckpointRecords, boolean forcesCheckpoint) {}
+  record Plan(
+      int partition,
+      long checkpointOffset,
+      HistorySnapshot history,
+      List<SegmentRange> ranges,
+      List<RecordBatch> batches,
+      long evictionTime,
+      long cappedThroughOffset,
+      long minCheckpointRecords,
+      boolean forcesCheckpoint) {}
 
   /** The advanced build, and the offset of its newest checkpoint. */
   record Result(ViewBuild build, long checkpointOffset) {}
@@ -72,9 +85,13 @@ final class BuildTask implements SlicedTask<BuildTask.Result> {
     checkpointNanos = runtime.clock().getMonotonicNanos();
   }
 
-  /** Returns whether folding {@code recordCount} records again would cost more than a checkpoint. */
-  static boolean isCheckpointWorthwhile(long recordCount, ViewRows rows, long minCheckpointRecords) {
-    return recordCount >= minCheckpointRecords && recordCount >= rows.getMemoryBytes() / ROW_BYTES_PER_RECORD;
+  /**
+   * Returns whether folding {@code recordCount} records again would cost more than a checkpoint.
+   */
+  static boolean isCheckpointWorthwhile(
+      long recordCount, ViewRows rows, long minCheckpointRecords) {
+    return recordCount >= minCheckpointRecords
+        && recordCount >= rows.getMemoryBytes() / ROW_BYTES_PER_RECORD;
   }
 
   @Override
@@ -89,7 +106,11 @@ final class BuildTask implements SlicedTask<BuildTask.Result> {
       foldBatchSlice();
     } else if (!isFinalCheckpointConsidered) {
       isFinalCheckpointConsidered = true;
-      if (plan.forcesCheckpoint() || isCheckpointWorthwhile(build.getOffset() - checkpointOffset, build.getRows(), plan.minCheckpointRecords())) { startCheckpoint(); }
+      if (plan.forcesCheckpoint()
+          || isCheckpointWorthwhile(
+              build.getOffset() - checkpointOffset, build.getRows(), plan.minCheckpointRecords())) {
+        startCheckpoint();
+      }
     } else {
       isHandedOver = true;
       return new Result(build, checkpointOffset);
@@ -99,17 +120,27 @@ final class BuildTask implements SlicedTask<BuildTask.Result> {
 
   @Override
   public void close() throws IOException {
-    try (HistorySnapshot _ = plan.history(); Closeable _ = reader; Closeable _ = writer; Closeable _ = scanner) {
-      if (!isHandedOver) { build.close(); }
+    try (HistorySnapshot _ = plan.history();
+        Closeable _ = reader;
+        Closeable _ = writer;
+        Closeable _ = scanner) {
+      if (!isHandedOver) {
+        build.close();
+      }
     }
   }
 
   @Override
-  public void discardResult(Result result) { result.build().close(); }
+  public void discardResult(Result result) {
+    result.build().close();
+  }
 
   private void loadCheckpointBlock() throws IOException {
     CheckpointFile checkpoint = getCheckpoint(checkpointOffset);
-    if (reader == null) { reader = new CheckpointFile.Reader(runtime.files().openFile(checkpoint.getName()), checkpoint); }
+    if (reader == null) {
+      reader =
+          new CheckpointFile.Reader(runtime.files().openFile(checkpoint.getName()), checkpoint);
+    }
     try {
       needsLoading = reader.readNextBlock(build.getRows());
     } catch (MalformedDataException e) {
@@ -126,7 +157,12 @@ final class BuildTask implements SlicedTask<BuildTask.Result> {
     ViewProgram program = build.getProgram();
     int streamId = streamIds[streamIndex];
     if (scanner == null) {
-      scanner = range.openScanner(streamId, program.getDefinition().entityId(), program.getFieldIndexes(streamId), program.computeMinEventTime(streamId, plan.evictionTime()));
+      scanner =
+          range.openScanner(
+              streamId,
+              program.getDefinition().entityId(),
+              program.getFieldIndexes(streamId),
+              program.computeMinEventTime(streamId, plan.evictionTime()));
       scannedSkipCount = 0;
     }
     int maxCount = job.getSliceRecordCount();
@@ -135,13 +171,18 @@ final class BuildTask implements SlicedTask<BuildTask.Result> {
     scannedSkipCount = scanner.getSkippedRecordCount();
     build.addFoldedCount(recordCount);
     chargeRecords(recordCount);
-    if (readCount == maxCount) { return; }
+    if (readCount == maxCount) {
+      return;
+    }
     scanner.close();
     scanner = null;
     if (++streamIndex == streamIds.length) {
       streamIndex = 0;
       build.setOffset(ranges.removeFirst().getLastOffset());
-      if (runtime.clock().getMonotonicNanos() - checkpointNanos > PROGRESS_CHECKPOINT_NANOS && !ranges.isEmpty()) { startCheckpoint(); }
+      if (runtime.clock().getMonotonicNanos() - checkpointNanos > PROGRESS_CHECKPOINT_NANOS
+          && !ranges.isEmpty()) {
+        startCheckpoint();
+      }
     }
   }
 
@@ -156,13 +197,16 @@ final class BuildTask implements SlicedTask<BuildTask.Result> {
   }
 
   private void chargeRecords(long recordCount) {
-    if (build.getOffset() <= plan.cappedThroughOffset()) { job.chargeRecords(recordCount); }
+    if (build.getOffset() <= plan.cappedThroughOffset()) {
+      job.chargeRecords(recordCount);
+    }
   }
 
   private void startCheckpoint() throws IOException {
     if (build.getOffset() > checkpointOffset) {
       try {
-        writer = new CheckpointFile.Writer(runtime.files(), getCheckpoint(build.getOffset()), build);
+        writer =
+            new CheckpointFile.Writer(runtime.files(), getCheckpoint(build.getOffset()), build);
       } catch (IOException e) {
         abandonCheckpoint(e);
       }
@@ -171,7 +215,9 @@ final class BuildTask implements SlicedTask<BuildTask.Result> {
 
   private void writeCheckpointBlock(CheckpointFile.Writer checkpointWriter) throws IOException {
     try {
-      if (checkpointWriter.writeNextBlock()) { return; }
+      if (checkpointWriter.writeNextBlock()) {
+        return;
+      }
     } catch (IOException e) {
       abandonCheckpoint(e);
       return;
@@ -179,12 +225,20 @@ final class BuildTask implements SlicedTask<BuildTask.Result> {
     endCheckpoint();
     checkpointOffset = build.getOffset();
     long newestOffset = checkpointOffset;
-    new DeleteCheckpointsTask(runtime.files(), plan.partition(), file -> file.viewId() == job.getViewId() && file.offset() < newestOffset).runSlice();
+    new DeleteCheckpointsTask(
+            runtime.files(),
+            plan.partition(),
+            file -> file.viewId() == job.getViewId() && file.offset() < newestOffset)
+        .runSlice();
   }
 
   /** A checkpoint only saves time, so a full disk does not fail the build. */
   private void abandonCheckpoint(IOException cause) throws IOException {
-    LOGGER.warn("partition {}: skipped a checkpoint of view {}: {}", plan.partition(), job.getViewId(), cause.toString());
+    LOGGER.warn(
+        "partition {}: skipped a checkpoint of view {}: {}",
+        plan.partition(),
+        job.getViewId(),
+        cause.toString());
     endCheckpoint();
   }
 
@@ -195,5 +249,7 @@ final class BuildTask implements SlicedTask<BuildTask.Result> {
     }
   }
 
-  private CheckpointFile getCheckpoint(long offset) { return new CheckpointFile(plan.partition(), job.getViewId(), offset); }
+  private CheckpointFile getCheckpoint(long offset) {
+    return new CheckpointFile(plan.partition(), job.getViewId(), offset);
+  }
 }

@@ -1,5 +1,7 @@
 package io.freshpipe.core.replay;
 
+import com.github.luben.zstd.Zstd;
+import com.github.luben.zstd.ZstdException;
 import io.freshpipe.core.feature.CheckpointCursor;
 import io.freshpipe.core.feature.ViewRows;
 import io.freshpipe.core.runtime.FileStore;
@@ -12,9 +14,6 @@ import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.Comparator;
 import java.util.List;
-
-import com.github.luben.zstd.Zstd;
-import com.github.luben.zstd.ZstdException;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.zip.CRC32C;
@@ -22,25 +21,38 @@ import java.util.zip.CRC32C;
 /**
  * A file with one view version's rows in one partition, at an offset.
  *
- * <p>It is a sequence of blocks: compressed size, plain size and CRC32C as little-endian int32, then zstd data. The first block holds the format versions, partition, view id, offset and the count of folded records. Each further block holds a chunk of rows. An empty block ends the file.
+ * <p>It is a sequence of blocks: compressed size, plain size and CRC32C as little-endian int32,
+ * then zstd data. The first block holds the format versions, partition, view id, offset and the
+ * count of folded records. Each further block holds a chunk of rows. An empty block ends the file.
  */
 record CheckpointFile(int partition, int viewId, long offset) {
   private static final int FORMAT_VERSION = 1;
   private static final int BLOCK_HEADER_BYTES = 3 * Integer.BYTES;
   private static final int COMPRESSION_LEVEL = 1;
   private static final int READ_AHEAD_BYTES = 1 << 20;
-  private static final Pattern NAME_PATTERN = Pattern.compile(".*/(\\d{1,9})-(\\d{1,18})\\.checkpoint");
+  private static final Pattern NAME_PATTERN =
+      Pattern.compile(".*/(\\d{1,9})-(\\d{1,18})\\.checkpoint");
 
-  static String getDirectory(int partition) { return "partitions/" + partition + "/checkpoints"; }
+  static String getDirectory(int partition) {
+    return "partitions/" + partition + "/checkpoints";
+  }
 
   /** Returns the checkpoints among a partition's files, in ascending offset order. */
   static List<CheckpointFile> parseListing(int partition, List<FileStore.FileInfo> files) {
-    return files.stream().map(file -> NAME_PATTERN.matcher(file.name())).filter(Matcher::matches)
-        .map(name -> new CheckpointFile(partition, Integer.parseInt(name.group(1)), Long.parseLong(name.group(2))))
-        .sorted(Comparator.comparingLong(CheckpointFile::offset)).toList();
+    return files.stream()
+        .map(file -> NAME_PATTERN.matcher(file.name()))
+        .filter(Matcher::matches)
+        .map(
+            name ->
+                new CheckpointFile(
+                    partition, Integer.parseInt(name.group(1)), Long.parseLong(name.group(2))))
+        .sorted(Comparator.comparingLong(CheckpointFile::offset))
+        .toList();
   }
 
-  String getName() { return getDirectory(partition) + "/" + viewId + "-" + offset + ".checkpoint"; }
+  String getName() {
+    return getDirectory(partition) + "/" + viewId + "-" + offset + ".checkpoint";
+  }
 
   /** Writes the file, one block for each call. */
   static final class Writer implements Closeable {
@@ -62,20 +74,39 @@ record CheckpointFile(int partition, int viewId, long offset) {
     /** Returns false once the file is published. */
     boolean writeNextBlock() throws IOException {
       flushBlock();
-      if (rows.writeChunk(block)) { return true; }
-      if (block.getSize() > 0) { flushBlock(); }
+      if (rows.writeChunk(block)) {
+        return true;
+      }
+      if (block.getSize() > 0) {
+        flushBlock();
+      }
       flushBlock();
       file.publish();
       return false;
     }
 
     @Override
-    public void close() throws IOException { file.close(); }
+    public void close() throws IOException {
+      file.close();
+    }
 
     private void flushBlock() throws IOException {
       byte[] output = new byte[BLOCK_HEADER_BYTES + (int) Zstd.compressBound(block.getSize())];
-      int compressedSize = (int) Zstd.compressByteArray(output, BLOCK_HEADER_BYTES, output.length - BLOCK_HEADER_BYTES, block.getArray(), 0, block.getSize(), COMPRESSION_LEVEL);
-      ByteBuffer.wrap(output).order(ByteOrder.LITTLE_ENDIAN).putInt(compressedSize).putInt(block.getSize()).putInt(computeChecksum(output, BLOCK_HEADER_BYTES, compressedSize, block.getSize()));
+      int compressedSize =
+          (int)
+              Zstd.compressByteArray(
+                  output,
+                  BLOCK_HEADER_BYTES,
+                  output.length - BLOCK_HEADER_BYTES,
+                  block.getArray(),
+                  0,
+                  block.getSize(),
+                  COMPRESSION_LEVEL);
+      ByteBuffer.wrap(output)
+          .order(ByteOrder.LITTLE_ENDIAN)
+          .putInt(compressedSize)
+          .putInt(block.getSize())
+          .putInt(computeChecksum(output, BLOCK_HEADER_BYTES, compressedSize, block.getSize()));
       file.write(output, 0, BLOCK_HEADER_BYTES + compressedSize);
       block.truncate(0);
     }
@@ -95,14 +126,23 @@ record CheckpointFile(int partition, int viewId, long offset) {
     }
 
     /** Returns how many of the view's input records the checkpoint holds. */
-    long getFoldedCount() { return foldedCount; }
+    long getFoldedCount() {
+      return foldedCount;
+    }
 
     /** Returns false at the end of the file. */
     boolean readNextBlock(ViewRows rows) throws IOException {
       ByteReader block = readBlock();
       if (foldedCount < 0) {
-        boolean isExpected = block.readVarInt() == FORMAT_VERSION && block.readVarInt() == ViewRows.ROW_FORMAT_VERSION && checkpoint.equals(new CheckpointFile(block.readVarInt(), block.readVarInt(), block.readVarLong()));
-        if (!isExpected) { throw createDamageError("has another format version or identity"); }
+        boolean isExpected =
+            block.readVarInt() == FORMAT_VERSION
+                && block.readVarInt() == ViewRows.ROW_FORMAT_VERSION
+                && checkpoint.equals(
+                    new CheckpointFile(
+                        block.readVarInt(), block.readVarInt(), block.readVarLong()));
+        if (!isExpected) {
+          throw createDamageError("has another format version or identity");
+        }
         foldedCount = block.readVarLong();
       } else if (block.hasRemaining()) {
         rows.readCheckpointChunk(block);
@@ -113,7 +153,9 @@ record CheckpointFile(int partition, int viewId, long offset) {
     }
 
     @Override
-    public void close() throws IOException { file.close(); }
+    public void close() throws IOException {
+      file.close();
+    }
 
     private ByteReader readBlock() throws IOException {
       fillBuffer(BLOCK_HEADER_BYTES);
@@ -121,10 +163,14 @@ record CheckpointFile(int partition, int viewId, long offset) {
       int plainSize = buffer.getInt();
       int checksum = buffer.getInt();
       fillBuffer(compressedSize);
-      if (checksum != computeChecksum(buffer.array(), buffer.position(), compressedSize, plainSize)) { throw createDamageError("fails its checksum"); }
+      if (checksum
+          != computeChecksum(buffer.array(), buffer.position(), compressedSize, plainSize)) {
+        throw createDamageError("fails its checksum");
+      }
       byte[] plain = new byte[plainSize];
       try {
-        Zstd.decompressByteArray(plain, 0, plainSize, buffer.array(), buffer.position(), compressedSize);
+        Zstd.decompressByteArray(
+            plain, 0, plainSize, buffer.array(), buffer.position(), compressedSize);
       } catch (ZstdException e) {
         throw createDamageError("does not decompress: " + e.getMessage());
       }
@@ -134,16 +180,25 @@ record CheckpointFile(int partition, int viewId, long offset) {
 
     private void fillBuffer(int neededBytes) throws IOException {
       long unreadBytes = file.getSizeBytes() - filePosition;
-      if (neededBytes < 0 || neededBytes - buffer.remaining() > unreadBytes) { throw createDamageError("is truncated"); }
-      if (buffer.remaining() >= neededBytes) { return; }
+      if (neededBytes < 0 || neededBytes - buffer.remaining() > unreadBytes) {
+        throw createDamageError("is truncated");
+      }
+      if (buffer.remaining() >= neededBytes) {
+        return;
+      }
       int readBytes = (int) Math.min(unreadBytes, Math.max(READ_AHEAD_BYTES, neededBytes));
-      ByteBuffer filled = ByteBuffer.allocate(buffer.remaining() + readBytes).order(ByteOrder.LITTLE_ENDIAN).put(buffer);
+      ByteBuffer filled =
+          ByteBuffer.allocate(buffer.remaining() + readBytes)
+              .order(ByteOrder.LITTLE_ENDIAN)
+              .put(buffer);
       file.readFully(filePosition, filled.array(), filled.position(), readBytes);
       filePosition += readBytes;
       buffer = filled.rewind();
     }
 
-    private MalformedDataException createDamageError(String problem) { return new MalformedDataException(checkpoint.getName() + " " + problem); }
+    private MalformedDataException createDamageError(String problem) {
+      return new MalformedDataException(checkpoint.getName() + " " + problem);
+    }
   }
 
   private static int computeChecksum(byte[] array, int start, int length, int plainSize) {

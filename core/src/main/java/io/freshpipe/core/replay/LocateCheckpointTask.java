@@ -11,7 +11,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Finds a view's newest checkpoint in a partition, and returns its offset; 0 if there is none. If peers are given and one has a newer checkpoint, that one is copied first.
+ * Finds a view's newest checkpoint in a partition, and returns its offset; 0 if there is none. If
+ * peers are given and one has a newer checkpoint, that one is copied first.
  */
 final class LocateCheckpointTask implements SlicedTask<Long> {
   private static final Logger LOGGER = LoggerFactory.getLogger(LocateCheckpointTask.class);
@@ -36,14 +37,25 @@ final class LocateCheckpointTask implements SlicedTask<Long> {
 
   @Override
   public @Nullable Long runSlice() throws IOException {
-    if (localOffset < 0) { localOffset = findNewestOffset(runtime.files().listFiles(CheckpointFile.getDirectory(partition))); }
+    if (localOffset < 0) {
+      localOffset =
+          findNewestOffset(runtime.files().listFiles(CheckpointFile.getDirectory(partition)));
+    }
     try {
-      if (source != null && destination != null) { return copyChunk(source, destination) ? null : Long.valueOf(copiedOffset); }
-      if (unaskedPeerIds.isEmpty()) { return localOffset; }
+      if (source != null && destination != null) {
+        return copyChunk(source, destination) ? null : Long.valueOf(copiedOffset);
+      }
+      if (unaskedPeerIds.isEmpty()) {
+        return localOffset;
+      }
       askPeer(unaskedPeerIds.removeFirst());
     } catch (IOException e) {
       // A checkpoint can be recomputed from history, so no peer is waited for.
-      LOGGER.debug("partition {}: could not copy a checkpoint of view {}: {}", partition, viewId, e.toString());
+      LOGGER.debug(
+          "partition {}: could not copy a checkpoint of view {}: {}",
+          partition,
+          viewId,
+          e.toString());
       close();
     }
     return null;
@@ -51,14 +63,17 @@ final class LocateCheckpointTask implements SlicedTask<Long> {
 
   @Override
   public void close() throws IOException {
-    try (FileStore.Reader _ = source; FileStore.Writer _ = destination) {
+    try (FileStore.Reader _ = source;
+        FileStore.Writer _ = destination) {
       source = null;
       destination = null;
     }
   }
 
   private void askPeer(int peerId) throws IOException {
-    copiedOffset = findNewestOffset(runtime.remoteFiles().listFiles(peerId, CheckpointFile.getDirectory(partition)));
+    copiedOffset =
+        findNewestOffset(
+            runtime.remoteFiles().listFiles(peerId, CheckpointFile.getDirectory(partition)));
     if (copiedOffset > localOffset) {
       String name = new CheckpointFile(partition, viewId, copiedOffset).getName();
       copiedBytes = 0;
@@ -81,6 +96,10 @@ final class LocateCheckpointTask implements SlicedTask<Long> {
   }
 
   private long findNewestOffset(List<FileStore.FileInfo> files) {
-    return CheckpointFile.parseListing(partition, files).stream().filter(file -> file.viewId() == viewId).mapToLong(CheckpointFile::offset).max().orElse(0);
+    return CheckpointFile.parseListing(partition, files).stream()
+        .filter(file -> file.viewId() == viewId)
+        .mapToLong(CheckpointFile::offset)
+        .max()
+        .orElse(0);
   }
 }

@@ -6,6 +6,7 @@ import io.freshpipe.core.feature.ViewProgram;
 import io.freshpipe.core.partition.ResourceLimits;
 import io.freshpipe.core.runtime.WorkClass;
 import io.freshpipe.protocol.catalog.ViewState;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -16,7 +17,8 @@ final class ReplayJob implements JobThrottle {
   private static final int MAX_SLICE_RECORDS = 1024;
   private static final int SLICES_PER_SECOND_WHEN_CAPPED = 20;
 
-  private final ViewProgram program;
+  private final int viewId;
+  private volatile @Nullable ViewProgram program;
   private final ResourceLimits limits;
   private final PermitBucket rateLimit = new PermitBucket(RATE_BURST_NANOS);
   private volatile ViewState state = ViewState.REPLAYING;
@@ -25,21 +27,39 @@ final class ReplayJob implements JobThrottle {
   private int activeBuildCount;
   private @Nullable String failure;
 
-  ReplayJob(ViewProgram program, ResourceLimits limits) {
-    this.program = program;
+  ReplayJob(int viewId, ResourceLimits limits) {
+    this.viewId = viewId;
     this.limits = limits;
   }
 
-  ViewProgram getProgram() { return program; }
+  boolean isCompiled() {
+    return program != null;
+  }
 
-  int getViewId() { return program.getDefinition().id(); }
+  void setProgram(ViewProgram program) {
+    this.program = program;
+  }
 
-  ViewState getState() { return state; }
+  ViewProgram getProgram() {
+    return Objects.requireNonNull(program);
+  }
 
-  boolean isCapped() { return maxRecordsPerSecond > 0 && state != ViewState.READY; }
+  int getViewId() {
+    return viewId;
+  }
+
+  ViewState getState() {
+    return state;
+  }
+
+  boolean isCapped() {
+    return maxRecordsPerSecond > 0 && state != ViewState.READY;
+  }
 
   /** Rebuilding a {@code READY} version is recovery, which live reads wait for. */
-  WorkClass getWorkClass() { return state == ViewState.READY ? WorkClass.RECOVERY : WorkClass.REPLAY; }
+  WorkClass getWorkClass() {
+    return state == ViewState.READY ? WorkClass.RECOVERY : WorkClass.REPLAY;
+  }
 
   synchronized void update(ViewState newState, double newMaxRecordsPerSecond, long nowNanos) {
     state = newState;
@@ -48,22 +68,39 @@ final class ReplayJob implements JobThrottle {
   }
 
   int getSliceRecordCount() {
-    return isCapped() ? Math.clamp((long) (maxRecordsPerSecond / SLICES_PER_SECOND_WHEN_CAPPED), 1, MAX_SLICE_RECORDS) : MAX_SLICE_RECORDS;
+    return isCapped()
+        ? Math.clamp(
+            (long) (maxRecordsPerSecond / SLICES_PER_SECOND_WHEN_CAPPED), 1, MAX_SLICE_RECORDS)
+        : MAX_SLICE_RECORDS;
   }
 
-  synchronized void chargeRecords(long recordCount) { if (isCapped()) { rateLimit.charge((double) recordCount); } }
+  synchronized void chargeRecords(long recordCount) {
+    if (isCapped()) {
+      rateLimit.charge((double) recordCount);
+    }
+  }
 
   @Override
   public synchronized long computeWaitNanos(long nowNanos) {
-    if (state == ViewState.PAUSED || limits.isRowMemoryShort()) { return HOLD_NANOS; }
+    if (state == ViewState.PAUSED || limits.isRowMemoryShort()) {
+      return HOLD_NANOS;
+    }
     return isCapped() ? rateLimit.computeWaitNanos(nowNanos) : 0;
   }
 
-  int getActiveBuildCount() { return activeBuildCount; }
+  int getActiveBuildCount() {
+    return activeBuildCount;
+  }
 
-  void addActiveBuilds(int delta) { activeBuildCount += delta; }
+  void addActiveBuilds(int delta) {
+    activeBuildCount += delta;
+  }
 
-  @Nullable String getFailure() { return failure; }
+  @Nullable String getFailure() {
+    return failure;
+  }
 
-  void setFailure(@Nullable String reason) { failure = reason; }
+  void setFailure(@Nullable String reason) {
+    failure = reason;
+  }
 }

@@ -11,7 +11,8 @@ import io.freshpipe.protocol.record.RecordCursor;
 import java.io.IOException;
 
 /**
- * One view version's rows in one partition while they are off the live path: the fold of the log up to an offset. One task at a time owns it; the event loop may read the folded count.
+ * One view version's rows in one partition while they are off the live path: the fold of the log up
+ * to an offset. One task at a time owns it; the event loop may read the folded count.
  */
 final class ViewBuild implements AutoCloseable {
   private final ViewProgram program;
@@ -30,27 +31,42 @@ final class ViewBuild implements AutoCloseable {
     this.foldedCount = foldedCount;
   }
 
-  ViewProgram getProgram() { return program; }
+  ViewProgram getProgram() {
+    return program;
+  }
 
-  ViewProjection getProjection() { return projection; }
+  ViewProjection getProjection() {
+    return projection;
+  }
 
-  ViewRows getRows() { return rows; }
+  ViewRows getRows() {
+    return rows;
+  }
 
-  long getOffset() { return offset; }
+  long getOffset() {
+    return offset;
+  }
 
   /** Records that every input up to {@code newOffset} has been folded. */
-  void setOffset(long newOffset) { offset = newOffset; }
+  void setOffset(long newOffset) {
+    offset = newOffset;
+  }
 
   /** Returns how many of the view's input records the rows account for. */
-  long getFoldedCount() { return foldedCount; }
+  long getFoldedCount() {
+    return foldedCount;
+  }
 
   @SuppressWarnings("NonAtomicVolatileUpdate") // Only the owner writes.
-  void addFoldedCount(long recordCount) { foldedCount += recordCount; }
+  void addFoldedCount(long recordCount) {
+    foldedCount += recordCount;
+  }
 
   /** Folds the batch that follows the offset, and returns the number of inputs in it. */
   int foldBatch(RecordBatch batch, long evictionTime) {
     if (batch.firstOffset() != offset + 1) {
-      throw new IllegalStateException("batch at offset " + batch.firstOffset() + " does not follow offset " + offset);
+      throw new IllegalStateException(
+          "batch at offset " + batch.firstOffset() + " does not follow offset " + offset);
     }
     int inputCount = projection.projectBatch(batch, cursor, updates);
     applyUpdates(evictionTime);
@@ -60,11 +76,20 @@ final class ViewBuild implements AutoCloseable {
   }
 
   /** Folds up to {@code maxCount} records of a segment's section, and returns how many it read. */
-  int foldSection(SegmentScanner scanner, int streamId, int maxCount, long evictionTime) throws IOException {
+  int foldSection(SegmentScanner scanner, int streamId, int maxCount, long evictionTime)
+      throws IOException {
     Projector projector = projection.getProjector();
     int recordCount = 0;
     while (recordCount < maxCount && scanner.next()) {
-      projector.projectEvent(streamId, scanner.getKeyArray(), scanner.getKeyStart(), scanner.getKeyLength(), scanner, scanner.getOffset(), scanner.isBackfill(), updates);
+      projector.projectEvent(
+          streamId,
+          scanner.getKeyArray(),
+          scanner.getKeyStart(),
+          scanner.getKeyLength(),
+          scanner,
+          scanner.getOffset(),
+          scanner.isBackfill(),
+          updates);
       recordCount++;
     }
     applyUpdates(evictionTime);
@@ -72,7 +97,9 @@ final class ViewBuild implements AutoCloseable {
   }
 
   @Override
-  public void close() { rows.close(); }
+  public void close() {
+    rows.close();
+  }
 
   private void applyUpdates(long evictionTime) {
     rows.applyUpdates(updates, evictionTime);

@@ -41,24 +41,39 @@ public final class ViewManager {
 
   public void removePartition(int partition) {
     partitions.remove(partition);
-    for (LocalView view : views.values()) { Objects.requireNonNull(view.replicas().remove(partition)).release(); }
+    for (LocalView view : views.values()) {
+      Objects.requireNonNull(view.replicas().remove(partition)).release();
+    }
   }
 
   /** Starts and stops view versions to match the host's catalog. */
   public void applyCatalog() {
     Catalog catalog = host.getCatalog();
-    List<Integer> removedIds = views.keySet().stream().filter(viewId -> !isBuilt(catalog.findView(viewId))).toList();
+    List<Integer> removedIds =
+        views.keySet().stream().filter(viewId -> !isBuilt(catalog.findView(viewId))).toList();
     for (int viewId : removedIds) {
-      Objects.requireNonNull(views.remove(viewId)).replicas().values().forEach(ViewReplica::release);
+      Objects.requireNonNull(views.remove(viewId))
+          .replicas()
+          .values()
+          .forEach(ViewReplica::release);
       host.getScheduler().setReplayThrottle(viewId, null);
     }
-    if (!removedIds.isEmpty()) { partitions.keySet().forEach(this::deleteObsoleteCheckpoints); }
+    if (!removedIds.isEmpty()) {
+      partitions.keySet().forEach(this::deleteObsoleteCheckpoints);
+    }
     for (ViewEntry entry : catalog.views()) {
       if (isBuilt(entry)) {
-        LocalView view = views.computeIfAbsent(entry.definition().id(), _ -> createView(entry, catalog));
+        LocalView view =
+            views.computeIfAbsent(entry.definition().id(), _ -> createView(entry, catalog));
         // Every replica folds its partition's events, and the cap counts each event once.
-        view.job().update(entry.state(), (double) entry.maxReplayRate() * partitions.size() / host.getPartitionCount(), host.getNowNanos());
-        if (entry.state() == ViewState.READY) { view.job().setFailure(null); }
+        view.job()
+            .update(
+                entry.state(),
+                (double) entry.maxReplayRate() * partitions.size() / host.getPartitionCount(),
+                host.getNowNanos());
+        if (entry.state() == ViewState.READY) {
+          view.job().setFailure(null);
+        }
         continueBuilds(view);
       }
     }
@@ -66,23 +81,35 @@ public final class ViewManager {
 
   /** Starts the builds and the checkpoint that are due. Called about every 100 ms. */
   public void runHousekeeping() {
-    if (host.getLimits().isRowMemoryCritical()) { releaseNewestReplay(); }
+    if (host.getLimits().isRowMemoryCritical()) {
+      releaseNewestReplay();
+    }
     views.values().forEach(this::continueBuilds);
     for (LocalView view : views.values()) {
-      if (view.replicas().values().stream().anyMatch(ViewReplica::isCheckpointing)) { return; }
+      if (view.replicas().values().stream().anyMatch(ViewReplica::isCheckpointing)) {
+        return;
+      }
     }
     for (LocalView view : views.values()) {
-      for (ViewReplica replica : view.replicas().values()) { if (replica.startCheckpointIfDue()) { return; } }
+      for (ViewReplica replica : view.replicas().values()) {
+        if (replica.startCheckpointIfDue()) {
+          return;
+        }
+      }
     }
   }
 
   /** Takes a partition's views off the live path, because its processor must skip entries. */
-  public void detachViews(int partition) { views.values().forEach(view -> getReplica(view, partition).leaveLivePath()); }
+  public void detachViews(int partition) {
+    views.values().forEach(view -> getReplica(view, partition).leaveLivePath());
+  }
 
   /** Returns whether a partition has every {@code READY} version on its live path. */
   public boolean isServing(int partition) {
     for (LocalView view : views.values()) {
-      if (view.job().getState() == ViewState.READY && !getReplica(view, partition).isAttached()) { return false; }
+      if (view.job().getState() == ViewState.READY && !getReplica(view, partition).isAttached()) {
+        return false;
+      }
     }
     return true;
   }
@@ -90,49 +117,89 @@ public final class ViewManager {
   /** Returns the offset after which a partition needs history before it can serve. */
   public long getUrgentAfterOffset(int partition) {
     long offset = Long.MAX_VALUE;
-    for (LocalView view : views.values()) { offset = Math.min(offset, getReplica(view, partition).getUrgentAfterOffset()); }
+    for (LocalView view : views.values()) {
+      offset = Math.min(offset, getReplica(view, partition).getUrgentAfterOffset());
+    }
     return offset;
   }
 
   /** Describes each version's progress, with what the admission controller says holds it back. */
   public List<NodeReport.View> createReports(@Nullable String admissionHoldReason) {
-    return views.values().stream().map(view -> {
-      List<NodeReport.ViewPartition> reports = view.replicas().values().stream().map(ViewReplica::createReport).toList();
-      boolean isBuilt = reports.stream().allMatch(NodeReport.ViewPartition::serving);
-      return new NodeReport.View(view.job().getViewId(), reports, isBuilt ? null : findHoldReason(view.job(), admissionHoldReason), view.job().getFailure());
-    }).toList();
+    return views.values().stream()
+        .map(
+            view -> {
+              List<NodeReport.ViewPartition> reports =
+                  view.replicas().values().stream().map(ViewReplica::createReport).toList();
+              boolean isBuilt = reports.stream().allMatch(NodeReport.ViewPartition::serving);
+              return new NodeReport.View(
+                  view.job().getViewId(),
+                  reports,
+                  isBuilt ? null : findHoldReason(view.job(), admissionHoldReason),
+                  view.job().getFailure());
+            })
+        .toList();
   }
 
   private @Nullable String findHoldReason(ReplayJob job, @Nullable String admissionHoldReason) {
-    if (job.getState() != ViewState.REPLAYING) { return null; }
-    if (host.getLimits().isRowMemoryShort()) { return "free memory is down to the reserve for live traffic"; }
-    if (admissionHoldReason != null) { return admissionHoldReason; }
-    if (job.getActiveBuildCount() == 0) { return "waiting for a quorum or for history from other replicas"; }
+    if (job.getState() != ViewState.REPLAYING) {
+      return null;
+    }
+    if (host.getLimits().isRowMemoryShort()) {
+      return "free memory is down to the reserve for live traffic";
+    }
+    if (admissionHoldReason != null) {
+      return admissionHoldReason;
+    }
+    if (job.getActiveBuildCount() == 0) {
+      return "waiting for a quorum or for history from other replicas";
+    }
     return job.isCapped() ? "the rate cap" : null;
   }
 
   private LocalView createView(ViewEntry entry, Catalog catalog) {
-    ReplayJob job = new ReplayJob(ViewProgram.compile(entry.definition(), catalog), host.getLimits());
+    ReplayJob job = new ReplayJob(entry.definition().id(), host.getLimits());
     host.getScheduler().setReplayThrottle(job.getViewId(), job);
     LocalView view = new LocalView(job, new TreeMap<>());
     partitions.values().forEach(stages -> addReplica(view, stages));
+    // Compiling takes about 10 ms for each expression, too long for the event loop.
+    host.getScheduler()
+        .submitTask(
+            WorkClass.RECOVERY,
+            job.getViewId(),
+            () -> ViewProgram.compile(entry.definition(), catalog),
+            program -> {
+              job.setProgram(program);
+              continueBuilds(view);
+            },
+            failure -> job.setFailure("the view does not compile: " + failure));
     return view;
   }
 
   private void addReplica(LocalView view, PartitionStages stages) {
-    view.replicas().put(stages.partition(), new ViewReplica(host, stages, view.job(), () -> continueBuilds(view)));
+    view.replicas()
+        .put(
+            stages.partition(),
+            new ViewReplica(host, stages, view.job(), () -> continueBuilds(view)));
   }
 
   private void continueBuilds(LocalView view) {
-    if (view.job().getFailure() == null) {
-      for (ViewReplica replica : view.replicas().values()) { replica.continueBuild(maxBuildCount); }
+    if (view.job().isCompiled()
+        && view.job().getFailure() == null
+        && views.containsKey(view.job().getViewId())) {
+      for (ViewReplica replica : view.replicas().values()) {
+        replica.continueBuild(maxBuildCount);
+      }
     }
   }
 
   private void releaseNewestReplay() {
     for (LocalView view : List.copyOf(views.values()).reversed()) {
       if (view.job().getState() != ViewState.READY && view.job().getFailure() == null) {
-        view.job().setFailure("node " + host.getRaftHost().getNodeId() + " needs the replay's memory for live traffic; raise memory_limit, add nodes or drop a version");
+        view.job()
+            .setFailure(
+                "node "
+                    + host.getRaftHost().getNodeId()
+                    + " needs the replay's memory for live traffic; raise memory_limit, add nodes or drop a version");
         LOGGER.warn("view {}: {}", view.job().getViewId(), view.job().getFailure());
         view.replicas().values().forEach(ViewReplica::release);
         return;
@@ -143,11 +210,30 @@ public final class ViewManager {
   private void deleteObsoleteCheckpoints(int partition) {
     Catalog catalog = host.getCatalog();
     // A view id beyond the catalog's belongs to metadata that this node has yet to learn again.
-    DeleteCheckpointsTask task = new DeleteCheckpointsTask(host.getRuntime().files(), partition, file -> file.viewId() < catalog.nextViewId() && !isBuilt(catalog.findView(file.viewId())));
-    host.getScheduler().submitTask(WorkClass.MAINTENANCE, 0, task, _ -> {}, failure -> LOGGER.warn("partition {}: deleting checkpoints failed: {}", partition, failure.toString()));
+    DeleteCheckpointsTask task =
+        new DeleteCheckpointsTask(
+            host.getRuntime().files(),
+            partition,
+            file ->
+                file.viewId() < catalog.nextViewId() && !isBuilt(catalog.findView(file.viewId())));
+    host.getScheduler()
+        .submitTask(
+            WorkClass.MAINTENANCE,
+            0,
+            task,
+            _ -> {},
+            failure ->
+                LOGGER.warn(
+                    "partition {}: deleting checkpoints failed: {}",
+                    partition,
+                    failure.toString()));
   }
 
-  private static boolean isBuilt(@Nullable ViewEntry entry) { return entry != null && entry.state() != ViewState.FAILED; }
+  private static boolean isBuilt(@Nullable ViewEntry entry) {
+    return entry != null && entry.state() != ViewState.FAILED;
+  }
 
-  private static ViewReplica getReplica(LocalView view, int partition) { return Objects.requireNonNull(view.replicas().get(partition)); }
+  private static ViewReplica getReplica(LocalView view, int partition) {
+    return Objects.requireNonNull(view.replicas().get(partition));
+  }
 }

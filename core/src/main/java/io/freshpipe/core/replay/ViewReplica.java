@@ -22,7 +22,10 @@ import org.slf4j.LoggerFactory;
 /**
  * Brings one view version in one partition onto the live path, and keeps its checkpoint recent.
  *
- * <p>It locates a checkpoint, then runs {@link BuildTask}s until only a few records separate the rows from the index. It folds those on the event loop, and attaches the rows at exactly the index's offset. The rows are the version's own until then, so a replay cannot overwrite a live value.
+ * <p>It locates a checkpoint, then runs {@link BuildTask}s until only a few records separate the
+ * rows from the index. It folds those on the event loop, and attaches the rows at exactly the
+ * index's offset. The rows are the version's own until then, so a replay cannot overwrite a live
+ * value.
  */
 final class ViewReplica {
   private static final Logger LOGGER = LoggerFactory.getLogger(ViewReplica.class);
@@ -57,38 +60,75 @@ final class ViewReplica {
     this.onTaskEnded = onTaskEnded;
   }
 
-  boolean isAttached() { return isAttached; }
+  boolean isAttached() {
+    return isAttached;
+  }
 
-  boolean isCheckpointing() { return isAttached && task != null; }
+  boolean isCheckpointing() {
+    return isAttached && task != null;
+  }
 
   /** Returns the offset after which history is needed for this view to serve. */
   long getUrgentAfterOffset() {
-    return isAttached || job.getState() != ViewState.READY || checkpointOffset == UNKNOWN_OFFSET || !(hasAskedPeers || build != null) ? Long.MAX_VALUE : getResumeOffset();
+    return isAttached
+            || job.getState() != ViewState.READY
+            || checkpointOffset == UNKNOWN_OFFSET
+            || !(hasAskedPeers || build != null)
+        ? Long.MAX_VALUE
+        : getResumeOffset();
   }
 
   NodeReport.ViewPartition createReport() {
     long foldedCount = build == null || isAttached ? joinedCount : build.getFoldedCount();
-    if (estimatedCount == UNKNOWN_OFFSET && log.getHistory().isLoaded() && log.getMark().watermark().hasProof()) { estimatedCount = estimateInputCount(); }
-    return new NodeReport.ViewPartition(stages.partition(), isAttached, foldedCount, isAttached ? foldedCount : Math.max(foldedCount, estimatedCount));
+    if (estimatedCount == UNKNOWN_OFFSET
+        && job.isCompiled()
+        && log.getHistory().isLoaded()
+        && log.getMark().watermark().hasProof()) {
+      estimatedCount = estimateInputCount();
+    }
+    return new NodeReport.ViewPartition(
+        stages.partition(),
+        isAttached,
+        foldedCount,
+        isAttached ? foldedCount : Math.max(foldedCount, estimatedCount));
   }
 
   /** Takes the next step toward the live path. At most {@code maxBuildCount} of a job's run. */
   void continueBuild(int maxBuildCount) {
-    if (task != null && taskClass == WorkClass.REPLAY && job.getWorkClass() != WorkClass.REPLAY) { discardBuild(); }
-    if (isAttached || task != null || host.getNowNanos() < retryNanos || !log.getHistory().isLoaded() || !log.getMark().watermark().hasProof()) { return; }
-    if (job.getState() == ViewState.PAUSED || (!isActive && job.getActiveBuildCount() >= maxBuildCount)) { return; }
-    if (log.getSealedMark().getOffset() == 0 && checkpointOffset == UNKNOWN_OFFSET && stages.index().getMark().getOffset() == 0) { checkpointOffset = 0; }
+    if (task != null && taskClass == WorkClass.REPLAY && job.getWorkClass() != WorkClass.REPLAY) {
+      discardBuild();
+    }
+    if (isAttached
+        || task != null
+        || host.getNowNanos() < retryNanos
+        || !log.getHistory().isLoaded()
+        || !log.getMark().watermark().hasProof()) {
+      return;
+    }
+    if (job.getState() == ViewState.PAUSED
+        || (!isActive && job.getActiveBuildCount() >= maxBuildCount)) {
+      return;
+    }
+    if (log.getSealedMark().getOffset() == 0
+        && checkpointOffset == UNKNOWN_OFFSET
+        && stages.index().getMark().getOffset() == 0) {
+      checkpointOffset = 0;
+    }
     long resumeOffset = getResumeOffset();
     long indexOffset = stages.index().getMark().getOffset();
     if (checkpointOffset == UNKNOWN_OFFSET) {
       locateCheckpoint(List.of());
-    } else if (resumeOffset < log.getBaseMark().getOffset() && !log.getHistory().covers(resumeOffset, log.getSealedMark().getOffset())) {
+    } else if (resumeOffset < log.getBaseMark().getOffset()
+        && !log.getHistory().covers(resumeOffset, log.getSealedMark().getOffset())) {
       setActive(false);
-      if (build == null && !hasAskedPeers) { locateCheckpoint(log.getPeerIds()); }
-    } else if (resumeOffset > indexOffset || stages.index().getMark().index() < log.getGroup().getBase().index()) {
+      if (build == null && !hasAskedPeers) {
+        locateCheckpoint(log.getPeerIds());
+      }
+    } else if (resumeOffset > indexOffset
+        || stages.index().getMark().index() < log.getGroup().getBase().index()) {
       // The index has yet to reach the checkpoint, or to leave entries that are compacted.
       setActive(false);
-    } else if (resumeOffset == indexOffset && (build != null || resumeOffset == 0) || canJoinFrom(resumeOffset, indexOffset)) {
+    } else if (indexOffset == 0 || canJoinFrom(resumeOffset, indexOffset)) {
       joinLivePath();
     } else if (!host.getLimits().isRowMemoryFull()) {
       startBuild();
@@ -99,17 +139,26 @@ final class ViewReplica {
   boolean startCheckpointIfDue() {
     ViewRows rows = stages.index().findRows(job.getViewId());
     long sealedOffset = log.getSealedMark().getOffset();
-    if (rows == null || task != null || host.getNowNanos() < retryNanos || host.getLimits().isRowMemoryShort()
-        || !BuildTask.isCheckpointWorthwhile(sealedOffset - checkpointOffset, rows, host.getLimits().getTuning().minCheckpointRecords())
+    if (rows == null
+        || task != null
+        || host.getNowNanos() < retryNanos
+        || host.getLimits().isRowMemoryShort()
+        || !BuildTask.isCheckpointWorthwhile(
+            sealedOffset - checkpointOffset,
+            rows,
+            host.getLimits().getTuning().minCheckpointRecords())
         || !log.getHistory().covers(checkpointOffset, sealedOffset)) {
       return false;
     }
     retryNanos = host.getNowNanos() + CHECKPOINT_RETRY_NANOS;
-    submitTask(WorkClass.MAINTENANCE, createTask(createEmptyBuild(), checkpointOffset, sealedOffset, List.of(), true), result -> {
-      retryNanos = result.checkpointOffset() > checkpointOffset ? 0 : retryNanos;
-      checkpointOffset = result.checkpointOffset();
-      result.build().close();
-    });
+    submitTask(
+        WorkClass.MAINTENANCE,
+        createTask(createEmptyBuild(), checkpointOffset, sealedOffset, List.of(), true),
+        result -> {
+          retryNanos = result.checkpointOffset() > checkpointOffset ? 0 : retryNanos;
+          checkpointOffset = result.checkpointOffset();
+          result.build().close();
+        });
     return true;
   }
 
@@ -121,7 +170,8 @@ final class ViewReplica {
       stages.processor().detachView(job.getViewId());
       isAttached = false;
       retryNanos = 0;
-      build = new ViewBuild(job.getProgram(), rows, stages.index().getMark().getOffset(), joinedCount);
+      build =
+          new ViewBuild(job.getProgram(), rows, stages.index().getMark().getOffset(), joinedCount);
       // The cancelled task may have replaced the checkpoint, which these rows do not need.
       checkpointOffset = Math.min(checkpointOffset, build.getOffset());
     }
@@ -133,43 +183,92 @@ final class ViewReplica {
     discardBuild();
   }
 
-  private long getResumeOffset() { return build == null ? checkpointOffset : build.getOffset(); }
+  private long getResumeOffset() {
+    return build == null ? checkpointOffset : build.getOffset();
+  }
 
   private boolean canJoinFrom(long resumeOffset, long indexOffset) {
-    return build != null && resumeOffset >= log.getBaseMark().getOffset() && indexOffset - resumeOffset <= MAX_JOIN_RECORDS;
+    return build != null
+        && resumeOffset >= log.getBaseMark().getOffset()
+        && indexOffset - resumeOffset <= MAX_JOIN_RECORDS;
   }
 
   private void locateCheckpoint(List<Integer> peerIds) {
     hasAskedPeers = !peerIds.isEmpty();
-    submitTask(job.getWorkClass(), new LocateCheckpointTask(host.getRuntime(), stages.partition(), job.getViewId(), peerIds), offset -> checkpointOffset = offset);
+    submitTask(
+        job.getWorkClass(),
+        new LocateCheckpointTask(host.getRuntime(), stages.partition(), job.getViewId(), peerIds),
+        offset -> checkpointOffset = offset);
   }
 
   private void startBuild() {
     setActive(true);
     LogMark indexMark = stages.index().getMark();
     boolean isFirstPass = build == null;
-    if (cappedThroughOffset == UNKNOWN_OFFSET) { cappedThroughOffset = indexMark.getOffset(); }
+    if (cappedThroughOffset == UNKNOWN_OFFSET) {
+      cappedThroughOffset = indexMark.getOffset();
+    }
     long resumeOffset = getResumeOffset();
-    long historyEndOffset = resumeOffset < log.getBaseMark().getOffset() ? log.getSealedMark().getOffset() : resumeOffset;
+    long historyEndOffset =
+        resumeOffset < log.getBaseMark().getOffset()
+            ? log.getSealedMark().getOffset()
+            : resumeOffset;
     ViewBuild taskBuild = build == null ? createEmptyBuild() : build;
     build = taskBuild;
-    BuildTask buildTask = createTask(taskBuild, resumeOffset, historyEndOffset, log.collectBatches(historyEndOffset, indexMark.index()), isFirstPass && job.isCapped());
-    submitTask(job.getWorkClass(), buildTask, result -> checkpointOffset = result.checkpointOffset());
+    BuildTask buildTask =
+        createTask(
+            taskBuild,
+            resumeOffset,
+            historyEndOffset,
+            log.collectBatches(historyEndOffset, indexMark.index()),
+            isFirstPass && job.isCapped());
+    submitTask(
+        job.getWorkClass(), buildTask, result -> checkpointOffset = result.checkpointOffset());
   }
 
-  private BuildTask createTask(ViewBuild taskBuild, long afterOffset, long throughOffset, List<RecordBatch> batches, boolean forcesCheckpoint) {
+  private BuildTask createTask(
+      ViewBuild taskBuild,
+      long afterOffset,
+      long throughOffset,
+      List<RecordBatch> batches,
+      boolean forcesCheckpoint) {
     HistorySnapshot history = log.getHistory().pinSnapshot();
-    List<SegmentRange> ranges = afterOffset < throughOffset ? history.getRanges(afterOffset, throughOffset) : List.of();
-    return new BuildTask(host.getRuntime(), job, taskBuild, new BuildTask.Plan(stages.partition(), checkpointOffset, history, ranges, batches, stages.index().getMark().getSourceTime(), cappedThroughOffset, host.getLimits().getTuning().minCheckpointRecords(), forcesCheckpoint));
+    List<SegmentRange> ranges =
+        afterOffset < throughOffset ? history.getRanges(afterOffset, throughOffset) : List.of();
+    return new BuildTask(
+        host.getRuntime(),
+        job,
+        taskBuild,
+        new BuildTask.Plan(
+            stages.partition(),
+            checkpointOffset,
+            history,
+            ranges,
+            batches,
+            stages.index().getMark().getSourceTime(),
+            cappedThroughOffset,
+            host.getLimits().getTuning().minCheckpointRecords(),
+            forcesCheckpoint));
   }
 
   private void joinLivePath() {
-    if (!stages.index().isQueueEmpty()) { return; }
+    if (!stages.index().isQueueEmpty()) {
+      return;
+    }
     LogMark indexMark = stages.index().getMark();
     ViewBuild joiningBuild = build == null ? createEmptyBuild() : build;
-    log.collectBatches(joiningBuild.getOffset(), indexMark.index()).forEach(batch -> joiningBuild.foldBatch(batch, indexMark.getSourceTime()));
+    log.collectBatches(joiningBuild.getOffset(), indexMark.index())
+        .forEach(batch -> joiningBuild.foldBatch(batch, indexMark.getSourceTime()));
     if (joiningBuild.getOffset() != indexMark.getOffset()) {
-      throw new IllegalStateException("partition " + stages.partition() + ": view " + job.getViewId() + " is at offset " + joiningBuild.getOffset() + ", but the index at " + indexMark.getOffset());
+      throw new IllegalStateException(
+          "partition "
+              + stages.partition()
+              + ": view "
+              + job.getViewId()
+              + " is at offset "
+              + joiningBuild.getOffset()
+              + ", but the index at "
+              + indexMark.getOffset());
     }
     stages.index().attachRows(job.getViewId(), joiningBuild.getRows());
     stages.processor().attachView(joiningBuild.getProjection());
@@ -181,22 +280,33 @@ final class ViewReplica {
 
   private <T> void submitTask(WorkClass workClass, SlicedTask<T> work, Consumer<T> onSuccess) {
     taskClass = workClass;
-    task = host.getScheduler().submitTask(workClass, job.getViewId(), work,
-        result -> {
-          task = null;
-          onSuccess.accept(result);
-          onTaskEnded.run();
-        },
-        failure -> {
-          LOGGER.warn("partition {}: building view {} failed, and will be retried: {}", stages.partition(), job.getViewId(), failure.toString());
-          task = null;
-          forgetBuild();
-          retryNanos = host.getNowNanos() + RETRY_NANOS;
-        });
+    task =
+        host.getScheduler()
+            .submitTask(
+                workClass,
+                job.getViewId(),
+                work,
+                result -> {
+                  task = null;
+                  onSuccess.accept(result);
+                  onTaskEnded.run();
+                },
+                failure -> {
+                  LOGGER.warn(
+                      "partition {}: building view {} failed, and will be retried: {}",
+                      stages.partition(),
+                      job.getViewId(),
+                      failure.toString());
+                  task = null;
+                  forgetBuild();
+                  retryNanos = host.getNowNanos() + RETRY_NANOS;
+                });
   }
 
   private void discardBuild() {
-    if (task == null && build != null) { build.close(); }
+    if (task == null && build != null) {
+      build.close();
+    }
     cancelTask();
     forgetBuild();
   }
@@ -223,19 +333,28 @@ final class ViewReplica {
     }
   }
 
-  private ViewBuild createEmptyBuild() { return new ViewBuild(job.getProgram(), new ViewRows(job.getProgram(), host.getLimits().getRowMemory()), 0, 0); }
+  private ViewBuild createEmptyBuild() {
+    return new ViewBuild(
+        job.getProgram(), new ViewRows(job.getProgram(), host.getLimits().getRowMemory()), 0, 0);
+  }
 
   /** Counts the view's inputs in history, and assumes the same share of the log's tail. */
   private long estimateInputCount() {
     long sealedOffset = log.getSealedMark().getOffset();
     long tailCount = log.getMark().getOffset() - sealedOffset;
-    if (sealedOffset == 0 || !log.getHistory().covers(0, sealedOffset)) { return log.getMark().getOffset(); }
+    if (sealedOffset == 0 || !log.getHistory().covers(0, sealedOffset)) {
+      return log.getMark().getOffset();
+    }
     long inputCount = 0;
     try (HistorySnapshot history = log.getHistory().pinSnapshot()) {
       for (SegmentRange range : history.getRanges(0, sealedOffset)) {
-        for (int streamId : job.getProgram().getStreamIds()) { inputCount += range.getRecordCount(streamId, job.getProgram().getDefinition().entityId()); }
+        for (int streamId : job.getProgram().getStreamIds()) {
+          inputCount += range.getRecordCount(streamId, job.getProgram().getDefinition().entityId());
+        }
       }
     }
-    return inputCount + (long) (tailCount * ((double) inputCount / Math.max(1, log.getHistory().getRecordCount())));
+    return inputCount
+        + (long)
+            (tailCount * ((double) inputCount / Math.max(1, log.getHistory().getRecordCount())));
   }
 }

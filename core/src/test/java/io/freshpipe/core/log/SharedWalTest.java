@@ -1,5 +1,8 @@
 package io.freshpipe.core.log;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.freshpipe.core.runtime.ManualClock;
 import io.freshpipe.core.runtime.WalDevice;
 import java.io.IOException;
 import java.util.ArrayDeque;
@@ -7,9 +10,6 @@ import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
-
-import static org.assertj.core.api.Assertions.assertThat;
-import io.freshpipe.core.runtime.ManualClock;
 
 class SharedWalTest {
   private static final LogBase FOUNDING = LogBase.createFounding(List.of(1, 2, 3), 1, new byte[0]);
@@ -23,7 +23,10 @@ class SharedWalTest {
     final ArrayDeque<Runnable> pendingCallbacks = new ArrayDeque<>();
     long fileCount;
 
-    @Override public void recoverBatches(BatchConsumer consumer) { files.forEach(consumer::accept); }
+    @Override
+    public void recoverBatches(BatchConsumer consumer) {
+      files.forEach(consumer::accept);
+    }
 
     @Override
     public long appendBatch(byte[] batch, Runnable onDurable) {
@@ -32,9 +35,16 @@ class SharedWalTest {
       return fileCount;
     }
 
-    @Override public void releaseFilesBefore(long fileNumber) { files.headMap(fileNumber).clear(); }
+    @Override
+    public void releaseFilesBefore(long fileNumber) {
+      files.headMap(fileNumber).clear();
+    }
 
-    void syncAll() { while (!pendingCallbacks.isEmpty()) { pendingCallbacks.removeFirst().run(); } }
+    void syncAll() {
+      while (!pendingCallbacks.isEmpty()) {
+        pendingCallbacks.removeFirst().run();
+      }
+    }
   }
 
   @Test
@@ -86,7 +96,9 @@ class SharedWalTest {
     }
 
     assertThat(device.files.firstKey()).isGreaterThan(50);
-    assertThat(recoverGroups()).extracting(group -> group.getLog().getLastIndex()).containsExactly(2L, 99L);
+    assertThat(recoverGroups())
+        .extracting(group -> group.getLog().getLastIndex())
+        .containsExactly(2L, 99L);
   }
 
   @Test
@@ -105,7 +117,11 @@ class SharedWalTest {
     assertThat(device.files).containsOnlyKeys(2L);
   }
 
-  private List<GroupStorage> recoverGroups() throws IOException { return new SharedWal(device, new ManualClock()).recoverGroups(); }
+  private List<GroupStorage> recoverGroups() throws IOException {
+    return new SharedWal(device, new ManualClock()).recoverGroups();
+  }
 
-  private static LogEntry createEntry(long index, long term, int payloadBytes) { return new LogEntry(index, term, LogEntry.Kind.DATA, new byte[payloadBytes]); }
+  private static LogEntry createEntry(long index, long term, int payloadBytes) {
+    return new LogEntry(index, term, LogEntry.Kind.DATA, new byte[payloadBytes]);
+  }
 }

@@ -9,7 +9,9 @@ import java.util.Collection;
 public final class NodeInspector {
   private NodeInspector() {}
 
-  public static Collection<RaftGroup> getGroups(Node node) { return node.getReplicaSet().getGroups(); }
+  public static Collection<RaftGroup> getGroups(Node node) {
+    return node.getReplicaSet().getGroups();
+  }
 
   /** Returns the watermark of a partition's index, or null if the node has no such replica. */
   public static Watermark findIndexWatermark(Node node, int partition) {
@@ -18,6 +20,7 @@ public final class NodeInspector {
   }
 
   public static boolean holdsAllData(Node node) {
-    return node.getReplicaSet().getReplicas().stream().allMatch(replica -> replica.getLog().getFitness() == Fitness.SERVING);
+    return node.getReplicaSet().getReplicas().stream()
+        .allMatch(replica -> replica.getLog().getFitness() == Fitness.SERVING);
   }
 }

@@ -1,10 +1,10 @@
 package io.freshpipe.core.partition;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.nio.charset.StandardCharsets;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
-
-import static org.assertj.core.api.Assertions.assertThat;
 
 class RecentIdsTest {
   private static final long NOW = 1_799_323_200_000L;
@@ -61,7 +61,10 @@ class RecentIdsTest {
     for (int i = 0; i < recordCount; i++) {
       sourceTime = NOW + i * 20L;
       boolean isLive = random.nextInt(10) > 0;
-      eventTimes[i] = isLive ? sourceTime + random.nextLong(-600_000, 300_000) : NOW - random.nextLong(1_000_000);
+      eventTimes[i] =
+          isLive
+              ? sourceTime + random.nextLong(-600_000, 300_000)
+              : NOW - random.nextLong(1_000_000);
       ids.setEvictionLimit(new RecentIds.EvictionLimit(sourceTime - 30_000, sourceTime));
       selectIdentity("c-" + i % 100, "p-" + i);
       ids.addRecord(eventTimes[i], isLive, sourceTime);

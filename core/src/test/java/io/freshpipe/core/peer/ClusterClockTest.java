@@ -1,11 +1,11 @@
 package io.freshpipe.core.peer;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.freshpipe.core.log.FrameStamp;
+import io.freshpipe.core.runtime.ManualClock;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
-
-import static org.assertj.core.api.Assertions.assertThat;
-import io.freshpipe.core.runtime.ManualClock;
 
 class ClusterClockTest {
   private static final long YEAR_MILLIS = TimeUnit.DAYS.toMillis(365);

@@ -1,11 +1,11 @@
 package io.freshpipe.core.peer;
 
-import io.freshpipe.protocol.ByteReader;
-import org.junit.jupiter.api.Test;
-
 import static org.assertj.core.api.Assertions.assertThat;
+
 import io.freshpipe.core.peer.PeerLink.Receipt;
 import io.freshpipe.core.runtime.ManualClock;
+import io.freshpipe.protocol.ByteReader;
+import org.junit.jupiter.api.Test;
 
 class PeerLinkTest {
   private final ManualClock clock = new ManualClock();
@@ -47,6 +47,7 @@ class PeerLinkTest {
   }
 
   private Receipt deliverFrame(byte[] frame, PeerLink link) {
-    return link.receiveHeader(PeerLink.Header.readFrom(new ByteReader(frame)), clock.getMonotonicNanos());
+    return link.receiveHeader(
+        PeerLink.Header.readFrom(new ByteReader(frame)), clock.getMonotonicNanos());
   }
 }

@@ -1,8 +1,13 @@
 package io.freshpipe.core.simulation;
 
+import static io.freshpipe.core.simulation.Timeline.MILLISECOND;
+import static io.freshpipe.core.simulation.Timeline.SECOND;
+
 import io.freshpipe.core.control.AdminCommand;
 import io.freshpipe.core.node.Fault;
+import io.freshpipe.core.node.NodeInspector;
 import io.freshpipe.core.runtime.MemoryFileStore;
+import io.freshpipe.core.simulation.SimulatedNetwork.Link;
 import io.freshpipe.protocol.message.NodeAddress;
 import io.freshpipe.protocol.message.Stage;
 import java.util.ArrayList;
@@ -12,13 +17,9 @@ import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 
-import static io.freshpipe.core.simulation.Timeline.MILLISECOND;
-import static io.freshpipe.core.simulation.Timeline.SECOND;
-import io.freshpipe.core.node.NodeInspector;
-import io.freshpipe.core.simulation.SimulatedNetwork.Link;
-
 /**
- * Injects random faults, which may overlap freely. The exceptions follow the product's assumptions: one disk at a time loses data, and one wall clock is wrong.
+ * Injects random faults, which may overlap freely. The exceptions follow the product's assumptions:
+ * one disk at a time loses data, and one wall clock is wrong.
  */
 final class FaultInjector {
   private static final int MAX_NODE_COUNT = 6;
@@ -39,7 +40,27 @@ final class FaultInjector {
   private long healthySinceNanos;
   private boolean isStopped;
 
-  enum Kind { KILL, POWER_LOSS, POWER_LOSS_EVERYWHERE, SHUTDOWN, PAUSE, EMPTY_DISK, OLD_DISK, CORRUPT_WAL, CORRUPT_FILE, ISOLATE, CUT_LINKS, DELAY_LINKS, LOSSY_NETWORK, SLOW_DISK, FULL_DISK, SLOW_STAGE, WRONG_CLOCK, ADD_NODE, DRAIN_NODE }
+  enum Kind {
+    KILL,
+    POWER_LOSS,
+    POWER_LOSS_EVERYWHERE,
+    SHUTDOWN,
+    PAUSE,
+    EMPTY_DISK,
+    OLD_DISK,
+    CORRUPT_WAL,
+    CORRUPT_FILE,
+    ISOLATE,
+    CUT_LINKS,
+    DELAY_LINKS,
+    LOSSY_NETWORK,
+    SLOW_DISK,
+    FULL_DISK,
+    SLOW_STAGE,
+    WRONG_CLOCK,
+    ADD_NODE,
+    DRAIN_NODE
+  }
 
   FaultInjector(SimulatedCluster cluster, List<Integer> clientIds, Consumer<String> trace) {
     this.cluster = cluster;
@@ -48,33 +69,51 @@ final class FaultInjector {
     this.clientIds = clientIds;
     this.trace = trace;
     // A run with a few kinds reaches their deep interactions more often than one with all.
-    for (int count = random.nextInt(2, 12); count > 0; count--) { kinds.add(Kind.values()[random.nextInt(Kind.values().length)]); }
+    for (int count = random.nextInt(2, 12); count > 0; count--) {
+      kinds.add(cluster.pickOne(List.of(Kind.values())));
+    }
     kinds.add(random.nextBoolean() ? Kind.CUT_LINKS : Kind.ISOLATE);
-    if (random.nextBoolean()) { kinds.add(random.nextBoolean() ? Kind.EMPTY_DISK : Kind.OLD_DISK); }
+    if (random.nextBoolean()) {
+      kinds.add(random.nextBoolean() ? Kind.EMPTY_DISK : Kind.OLD_DISK);
+    }
     meanGapNanos = random.nextLong(150, 1200) * MILLISECOND;
     wrongClockMachine = cluster.pickMachine();
   }
 
   void start() {
-    cluster.getMachines().forEach(machine -> backups.put(machine.getId(), machine.getDisk().copy()));
+    cluster
+        .getMachines()
+        .forEach(machine -> backups.put(machine.getId(), machine.getDisk().copy()));
     scheduleNextFault();
     watchHealth();
   }
 
   /** Injects no more faults. Those in progress end within {@link #MAX_FAULT_NANOS}. */
-  void stop() { isStopped = true; }
+  void stop() {
+    isStopped = true;
+  }
 
   private void scheduleNextFault() {
-    timeline.schedule((long) (meanGapNanos * random.nextExponential()), () -> {
-      if (!isStopped) {
-        Kind kind = kinds.get(random.nextInt(kinds.size()));
-        SimulatedMachine machine = cluster.pickMachine();
-        long durationNanos = random.nextLong(MILLISECOND, random.nextInt(5) == 0 ? MAX_FAULT_NANOS : 1500 * MILLISECOND);
-        trace.accept(kind + " on node " + machine.getId() + " for " + durationNanos / MILLISECOND + " ms");
-        injectFault(kind, machine, durationNanos);
-        scheduleNextFault();
-      }
-    });
+    timeline.schedule(
+        (long) (meanGapNanos * random.nextExponential()),
+        () -> {
+          if (!isStopped) {
+            Kind kind = cluster.pickOne(kinds);
+            SimulatedMachine machine = cluster.pickMachine();
+            long durationNanos =
+                random.nextLong(
+                    MILLISECOND, random.nextInt(5) == 0 ? MAX_FAULT_NANOS : 1500 * MILLISECOND);
+            trace.accept(
+                kind
+                    + " on node "
+                    + machine.getId()
+                    + " for "
+                    + durationNanos / MILLISECOND
+                    + " ms");
+            injectFault(kind, machine, durationNanos);
+            scheduleNextFault();
+          }
+        });
   }
 
   private void injectFault(Kind kind, SimulatedMachine machine, long durationNanos) {
@@ -82,9 +121,12 @@ final class FaultInjector {
     switch (kind) {
       case KILL -> restartAfter(machine, durationNanos);
       case POWER_LOSS -> cutPower(machine, durationNanos);
-      case POWER_LOSS_EVERYWHERE -> cluster.getMachines().forEach(each -> cutPower(each, random.nextLong(SECOND)));
+      case POWER_LOSS_EVERYWHERE ->
+          cluster.getMachines().forEach(each -> cutPower(each, random.nextLong(SECOND)));
       case SHUTDOWN -> {
-        if (process != null) { process.runOnLoop(process.getNode()::beginShutdown); }
+        if (process != null) {
+          process.runOnLoop(process.getNode()::beginShutdown);
+        }
         timeline.schedule(durationNanos / 4, () -> restartAfter(machine, durationNanos / 2));
       }
       case PAUSE -> {
@@ -93,10 +135,21 @@ final class FaultInjector {
           timeline.schedule(durationNanos, process::resume);
         }
       }
-      case EMPTY_DISK, OLD_DISK, CORRUPT_WAL, CORRUPT_FILE -> loseData(kind, selectDataLossMachine(machine), random.nextBoolean() ? durationNanos : MILLISECOND);
+      case EMPTY_DISK, OLD_DISK, CORRUPT_WAL, CORRUPT_FILE ->
+          loseData(
+              kind,
+              selectDataLossMachine(machine),
+              random.nextBoolean() ? durationNanos : MILLISECOND);
       case ISOLATE -> isolateNode(machine.getId(), durationNanos);
-      case CUT_LINKS -> pickLinks().forEach(link -> cluster.getNetwork().cutLink(link, durationNanos));
-      case DELAY_LINKS -> pickLinks().forEach(link -> cluster.getNetwork().delayLink(link, random.nextLong(600 * MILLISECOND), durationNanos));
+      case CUT_LINKS ->
+          pickLinks().forEach(link -> cluster.getNetwork().cutLink(link, durationNanos));
+      case DELAY_LINKS ->
+          pickLinks()
+              .forEach(
+                  link ->
+                      cluster
+                          .getNetwork()
+                          .delayLink(link, random.nextLong(600 * MILLISECOND), durationNanos));
       case LOSSY_NETWORK -> {
         cluster.getNetwork().setFaultProbability(random.nextDouble(0.3));
         timeline.schedule(durationNanos, () -> cluster.getNetwork().setFaultProbability(0));
@@ -107,9 +160,17 @@ final class FaultInjector {
       }
       case FULL_DISK -> fillDisk(machine, durationNanos);
       case SLOW_STAGE -> slowStage(process, durationNanos);
-      case WRONG_CLOCK -> wrongClockMachine.setWallErrorMillis(random.nextLong(-3_600_000, 3_600_000) * (random.nextBoolean() ? 1 : 1000));
-      case ADD_NODE -> { if (cluster.getMachines().size() < MAX_NODE_COUNT) { cluster.addMachine().startProcess(); } }
-      case DRAIN_NODE -> cluster.sendAdminCommand(cluster.pickMachine(), new AdminCommand.Drain(machine.getId()), _ -> {});
+      case WRONG_CLOCK ->
+          wrongClockMachine.setWallErrorMillis(
+              random.nextLong(-3_600_000, 3_600_000) * (random.nextBoolean() ? 1 : 1000));
+      case ADD_NODE -> {
+        if (cluster.getMachines().size() < MAX_NODE_COUNT) {
+          cluster.addMachine().startProcess();
+        }
+      }
+      case DRAIN_NODE ->
+          cluster.sendAdminCommand(
+              cluster.pickMachine(), new AdminCommand.Drain(machine.getId()), _ -> {});
     }
   }
 
@@ -119,19 +180,28 @@ final class FaultInjector {
   }
 
   private void cutPower(SimulatedMachine machine, long durationNanos) {
-    if (machine.getProcess() != null) { machine.getDisk().loseUnsyncedBatches(random); }
+    if (machine.getProcess() != null) {
+      machine.getDisk().loseUnsyncedBatches(random);
+    }
     restartAfter(machine, durationNanos);
   }
 
   private SimulatedMachine selectDataLossMachine(SimulatedMachine candidate) {
-    boolean isRepaired = dataLossMachine == null || (!hasLatentDamage && timeline.getNowNanos() - healthySinceNanos > SECOND);
+    boolean isRepaired =
+        dataLossMachine == null
+            || (!hasLatentDamage && timeline.getNowNanos() - healthySinceNanos > SECOND);
     dataLossMachine = isRepaired ? candidate : dataLossMachine;
     healthySinceNanos = timeline.getNowNanos();
     return dataLossMachine;
   }
 
   private void loseData(Kind kind, SimulatedMachine machine, long durationNanos) {
-    trace.accept("  the data loss hits node " + machine.getId() + ", down for " + durationNanos / MILLISECOND + " ms");
+    trace.accept(
+        "  the data loss hits node "
+            + machine.getId()
+            + ", down for "
+            + durationNanos / MILLISECOND
+            + " ms");
     if (kind == Kind.CORRUPT_FILE) {
       hasLatentDamage = true;
       machine.getDisk().corruptFile(random);
@@ -141,7 +211,10 @@ final class FaultInjector {
     if (kind == Kind.CORRUPT_WAL) {
       machine.getDisk().corruptWal(random);
     } else {
-      machine.replaceDisk(kind == Kind.OLD_DISK ? backups.getOrDefault(machine.getId(), new SimulatedDisk()).copy() : new SimulatedDisk());
+      machine.replaceDisk(
+          kind == Kind.OLD_DISK
+              ? backups.getOrDefault(machine.getId(), new SimulatedDisk()).copy()
+              : new SimulatedDisk());
       machine.getDisk().getFiles().setCapacityBytes(Long.MAX_VALUE);
     }
   }
@@ -149,13 +222,26 @@ final class FaultInjector {
   /** Takes backups, and notes since when the machine that lost data has held everything again. */
   private void watchHealth() {
     SimulatedMachine machine = cluster.pickMachine();
-    if (random.nextInt(4) == 0) { backups.put(machine.getId(), machine.getDisk().copy()); }
+    if (random.nextInt(4) == 0) {
+      backups.put(machine.getId(), machine.getDisk().copy());
+    }
     SimulatedProcess process = dataLossMachine == null ? null : dataLossMachine.getProcess();
-    boolean isHealthy = process != null && process.isRunning() && process.getNode().getReadiness() == null && NodeInspector.holdsAllData(process.getNode())
-        && process.getNode().getMetadata().version() == cluster.getNewestMetadata().version()
-        && NodeInspector.getGroups(process.getNode()).stream().allMatch(group -> group.getLeaderId() != NodeAddress.NO_NODE && group.getLastIndex() >= cluster.getObserver().getCommitIndex(group.getGroupId()));
+    boolean isHealthy =
+        process != null
+            && process.isRunning()
+            && process.getNode().getReadiness() == null
+            && NodeInspector.holdsAllData(process.getNode())
+            && process.getNode().getMetadata().version() == cluster.getNewestMetadata().version()
+            && NodeInspector.getGroups(process.getNode()).stream()
+                .allMatch(
+                    group ->
+                        group.getLeaderId() != NodeAddress.NO_NODE
+                            && group.getLastIndex()
+                                >= cluster.getObserver().getCommitIndex(group.getGroupId()));
     healthySinceNanos = isHealthy ? healthySinceNanos : timeline.getNowNanos();
-    if (!isStopped) { timeline.schedule(100 * MILLISECOND, this::watchHealth); }
+    if (!isStopped) {
+      timeline.schedule(100 * MILLISECOND, this::watchHealth);
+    }
   }
 
   private void isolateNode(int nodeId, long durationNanos) {
@@ -172,7 +258,9 @@ final class FaultInjector {
     for (int count = random.nextInt(1, 4); count > 0; count--) {
       Link link = new Link(cluster.pickMachine().getId(), cluster.pickMachine().getId());
       links.add(link);
-      if (random.nextBoolean()) { links.add(new Link(link.toId(), link.fromId())); }
+      if (random.nextBoolean()) {
+        links.add(link.reverse());
+      }
     }
     return links;
   }
@@ -184,7 +272,14 @@ final class FaultInjector {
   }
 
   private void slowStage(SimulatedProcess process, long durationNanos) {
-    Fault fault = new Fault.SlowStage(Stage.values()[random.nextInt(Stage.values().length)], random.nextBoolean() ? null : random.nextInt(cluster.getShape().partitionCount()), random.nextLong(3000), durationNanos / MILLISECOND);
-    if (process != null && process.isRunning()) { process.runOnLoop(() -> process.getNode().injectFault(fault)); }
+    Fault fault =
+        new Fault.SlowStage(
+            cluster.pickOne(List.of(Stage.values())),
+            random.nextBoolean() ? null : random.nextInt(cluster.getShape().partitionCount()),
+            random.nextLong(3000),
+            durationNanos / MILLISECOND);
+    if (process != null && process.isRunning()) {
+      process.runOnLoop(() -> process.getNode().injectFault(fault));
+    }
   }
 }

@@ -5,6 +5,7 @@ import io.freshpipe.core.freshness.Watermark;
 import io.freshpipe.core.log.LogEntry;
 import io.freshpipe.core.log.LogPosition;
 import io.freshpipe.core.log.RaftGroup;
+import io.freshpipe.core.node.NodeInspector;
 import io.freshpipe.protocol.record.RecordBatch;
 import io.freshpipe.protocol.record.RecordCursor;
 import java.nio.charset.StandardCharsets;
@@ -15,10 +16,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 
-import io.freshpipe.core.node.NodeInspector;
-
 /**
- * Watches every replica after every step. It checks Raft's invariants, and builds the true log of each partition, with the true instant at which each record was accepted.
+ * Watches every replica after every step. It checks Raft's invariants, and builds the true log of
+ * each partition, with the true instant at which each record was accepted.
  */
 final class LogObserver {
   private static final long CLOCK_ROUNDING_NANOS = 10;
@@ -29,13 +29,22 @@ final class LogObserver {
   private ClusterMetadata newestMetadata;
 
   /** A committed record. */
-  record TrueRecord(long offset, long acceptedNanos, boolean backfill, int streamId, String key, String eventId, long eventTime, Long amount) {}
+  record TrueRecord(
+      long offset,
+      long acceptedNanos,
+      boolean backfill,
+      int streamId,
+      String key,
+      String eventId,
+      long eventTime,
+      Long amount) {}
 
   private static final class GroupTruth {
     final Map<Long, Integer> leaderByTerm = new HashMap<>();
     final Map<LogPosition, Long> acceptedNanos = new HashMap<>();
     final Map<Long, LogEntry> committedEntries = new HashMap<>();
     final List<TrueRecord> records = new ArrayList<>();
+
     /** The latest true instant that any replica has claimed for each offset. */
     final Map<Long, Long> proofByOffset = new TreeMap<>();
   }
@@ -47,65 +56,117 @@ final class LogObserver {
     long proofNanos;
   }
 
-  LogObserver(Timeline timeline) { this.timeline = timeline; }
+  LogObserver(Timeline timeline) {
+    this.timeline = timeline;
+  }
 
-  ClusterMetadata getNewestMetadata() { return newestMetadata; }
+  ClusterMetadata getNewestMetadata() {
+    return newestMetadata;
+  }
 
   /** Returns a partition's committed records; the index of each is its offset minus 1. */
-  List<TrueRecord> getRecords(int partition) { return getTruth(partition).records; }
+  List<TrueRecord> getRecords(int partition) {
+    return getTruth(partition).records;
+  }
 
-  long getCommitIndex(int groupId) { return getTruth(groupId).committedEntries.size() + 1L; }
+  long getCommitIndex(int groupId) {
+    return getTruth(groupId).committedEntries.size() + 1L;
+  }
 
   void observeNode(SimulatedProcess process) {
     ClusterMetadata metadata = process.getNode().getMetadata();
-    if (metadata != null && (newestMetadata == null || metadata.version() > newestMetadata.version())) { newestMetadata = metadata; }
+    if (metadata != null
+        && (newestMetadata == null || metadata.version() > newestMetadata.version())) {
+      newestMetadata = metadata;
+    }
     for (RaftGroup group : NodeInspector.getGroups(process.getNode())) {
       GroupTruth truth = getTruth(group.getGroupId());
       Progress progress = progressByReplica.computeIfAbsent(group, _ -> new Progress());
-      if (group.isLeader()) { observeLeader(process.getNodeId(), group, truth, progress); }
-      for (long index = Math.max(progress.commitIndex, group.getBase().index()) + 1; index <= group.getCommitIndex(); index++) {
+      if (group.isLeader()) {
+        observeLeader(process.getNodeId(), group, truth, progress);
+      }
+      for (long index = Math.max(progress.commitIndex, group.getBase().index()) + 1;
+          index <= group.getCommitIndex();
+          index++) {
         observeCommit(process.getNodeId(), group, truth, group.getEntry(index));
       }
       progress.commitIndex = group.getCommitIndex();
       Watermark watermark = NodeInspector.findIndexWatermark(process.getNode(), group.getGroupId());
       if (watermark != null && watermark.proofNanos() > progress.proofNanos) {
         progress.proofNanos = watermark.proofNanos();
-        truth.proofByOffset.merge(watermark.offset(), process.getClock().convertToTrueNanos(watermark.proofNanos()), Math::max);
+        truth.proofByOffset.merge(
+            watermark.offset(),
+            process.getClock().convertToTrueNanos(watermark.proofNanos()),
+            Math::max);
       }
     }
   }
 
   /** Checks that no record was accepted before an instant that a lower offset claimed. */
   void checkWatermarks() {
-    groups.forEach((partition, truth) -> truth.proofByOffset.forEach((offset, proofNanos) -> {
-      if (offset < truth.records.size()) {
-        TrueRecord next = truth.records.get(offset.intValue());
-        if (next.acceptedNanos() + CLOCK_ROUNDING_NANOS < proofNanos) {
-          throw new InvariantViolation("true watermark", "partition " + partition + " claimed offset " + offset + " at " + proofNanos + ", but then committed " + next);
-        }
-      }
-    }));
+    groups.forEach(
+        (partition, truth) ->
+            truth.proofByOffset.forEach(
+                (offset, proofNanos) -> {
+                  if (offset < truth.records.size()) {
+                    TrueRecord next = truth.records.get(offset.intValue());
+                    if (next.acceptedNanos() + CLOCK_ROUNDING_NANOS < proofNanos) {
+                      throw new InvariantViolation(
+                          "true watermark",
+                          "partition "
+                              + partition
+                              + " claimed offset "
+                              + offset
+                              + " at "
+                              + proofNanos
+                              + ", but then committed "
+                              + next);
+                    }
+                  }
+                }));
   }
 
   private void observeLeader(int nodeId, RaftGroup group, GroupTruth truth, Progress progress) {
     if (progress.leaderTerm != group.getTerm()) {
       Integer otherId = truth.leaderByTerm.put(group.getTerm(), nodeId);
       if (otherId != null) {
-        throw new InvariantViolation("one leader in a term", "group " + group.getGroupId() + " elected nodes " + otherId + " and " + nodeId + " in term " + group.getTerm());
+        throw new InvariantViolation(
+            "one leader in a term",
+            "group "
+                + group.getGroupId()
+                + " elected nodes "
+                + otherId
+                + " and "
+                + nodeId
+                + " in term "
+                + group.getTerm());
       }
       progress.leaderTerm = group.getTerm();
       progress.leaderLastIndex = group.getBase().index();
     }
     while (progress.leaderLastIndex < group.getLastIndex()) {
       LogEntry entry = group.getEntry(++progress.leaderLastIndex);
-      truth.acceptedNanos.putIfAbsent(new LogPosition(entry.term(), entry.index()), timeline.getNowNanos());
+      truth.acceptedNanos.putIfAbsent(
+          new LogPosition(entry.term(), entry.index()), timeline.getNowNanos());
     }
   }
 
   private static void observeCommit(int nodeId, RaftGroup group, GroupTruth truth, LogEntry entry) {
     LogEntry first = truth.committedEntries.putIfAbsent(entry.index(), entry);
-    if (first != null && (first.term() != entry.term() || !Arrays.equals(first.payload(), entry.payload()))) {
-      throw new InvariantViolation("committed entries agree", "group " + group.getGroupId() + " index " + entry.index() + " has term " + entry.term() + " on node " + nodeId + ", but was committed with term " + first.term());
+    if (first != null
+        && (first.term() != entry.term() || !Arrays.equals(first.payload(), entry.payload()))) {
+      throw new InvariantViolation(
+          "committed entries agree",
+          "group "
+              + group.getGroupId()
+              + " index "
+              + entry.index()
+              + " has term "
+              + entry.term()
+              + " on node "
+              + nodeId
+              + ", but was committed with term "
+              + first.term());
     }
     if (first == null && entry.kind() == LogEntry.Kind.DATA && group.getGroupId() >= 0) {
       RecordBatch batch = RecordBatch.decode(entry.payload());
@@ -113,12 +174,25 @@ final class LogObserver {
       RecordCursor cursor = new RecordCursor();
       batch.resetCursor(cursor);
       while (cursor.next()) {
-        truth.records.add(new TrueRecord(truth.records.size() + 1L, acceptedNanos, batch.backfill(), cursor.getStreamId(), decodeText(cursor, cursor.getKeyStart(), cursor.getKeyLength()), decodeText(cursor, cursor.getEventIdStart(), cursor.getEventIdLength()), cursor.getTimeMillis(), cursor.isNull(0) ? null : cursor.getLong(0)));
+        truth.records.add(
+            new TrueRecord(
+                truth.records.size() + 1L,
+                acceptedNanos,
+                batch.backfill(),
+                cursor.getStreamId(),
+                decodeText(cursor, cursor.getKeyStart(), cursor.getKeyLength()),
+                decodeText(cursor, cursor.getEventIdStart(), cursor.getEventIdLength()),
+                cursor.getTimeMillis(),
+                cursor.isNull(0) ? null : cursor.getLong(0)));
       }
     }
   }
 
-  private static String decodeText(RecordCursor cursor, int start, int length) { return new String(cursor.getArray(), start, length, StandardCharsets.UTF_8); }
+  private static String decodeText(RecordCursor cursor, int start, int length) {
+    return new String(cursor.getArray(), start, length, StandardCharsets.UTF_8);
+  }
 
-  private GroupTruth getTruth(int groupId) { return groups.computeIfAbsent(groupId, _ -> new GroupTruth()); }
+  private GroupTruth getTruth(int groupId) {
+    return groups.computeIfAbsent(groupId, _ -> new GroupTruth());
+  }
 }

@@ -20,10 +20,18 @@ final class SimulatedClock implements NodeClock {
     rate = 1 + random.nextDouble(-MAX_DRIFT, MAX_DRIFT);
   }
 
-  @Override public long getMonotonicNanos() { return originNanos + (long) (timeline.getNowNanos() * rate); }
+  @Override
+  public long getMonotonicNanos() {
+    return originNanos + (long) (timeline.getNowNanos() * rate);
+  }
 
-  @Override public long getWallMillis() { return timeline.getWallMillis() + wallErrorMillis.getAsLong(); }
+  @Override
+  public long getWallMillis() {
+    return timeline.getWallMillis() + wallErrorMillis.getAsLong();
+  }
 
   /** Returns the true instant of a monotonic reading. */
-  long convertToTrueNanos(long readingNanos) { return (long) ((readingNanos - originNanos) / rate); }
+  long convertToTrueNanos(long readingNanos) {
+    return (long) ((readingNanos - originNanos) / rate);
+  }
 }

@@ -30,38 +30,75 @@ final class SimulatedCluster implements AutoCloseable {
   private final List<SimulatedMachine> machines = new ArrayList<>();
 
   /** What varies between clusters. */
-  record Shape(int nodeCount, int partitionCount, long networkDelayNanos, long rowMemoryLimitBytes, long replacementDelayMillis, LogTuning tuning) {}
+  record Shape(
+      int nodeCount,
+      int partitionCount,
+      long networkDelayNanos,
+      long rowMemoryLimitBytes,
+      long replacementDelayMillis,
+      LogTuning tuning) {}
 
   SimulatedCluster(RandomGenerator random, Shape shape) {
     this.random = random;
     this.shape = shape;
     network = new SimulatedNetwork(timeline, random, shape.networkDelayNanos());
-    ClusterMetadata metadata = ClusterMetadata.createInitial(CLUSTER_ID, IntStream.rangeClosed(1, shape.nodeCount()).mapToObj(SimulatedCluster::createNodeInfo).toList(), shape.partitionCount());
-    for (int i = 0; i < shape.nodeCount(); i++) { formatMachine(addMachine(), metadata); }
+    ClusterMetadata metadata =
+        ClusterMetadata.createInitial(
+            CLUSTER_ID,
+            IntStream.rangeClosed(1, shape.nodeCount())
+                .mapToObj(SimulatedCluster::createNodeInfo)
+                .toList(),
+            shape.partitionCount());
+    for (int i = 0; i < shape.nodeCount(); i++) {
+      formatMachine(addMachine(), metadata);
+    }
     machines.forEach(SimulatedMachine::startProcess);
   }
 
   static NodeInfo createNodeInfo(int nodeId) {
     String host = "machine-" + nodeId;
-    return new NodeInfo(new NodeAddress(nodeId, host + ":4", host + ":3", "http://" + host + ":1", host + ":2"), host, "zone");
+    return new NodeInfo(
+        new NodeAddress(nodeId, host + ":4", host + ":3", "http://" + host + ":1", host + ":2"),
+        host,
+        "zone");
   }
 
-  RandomGenerator getRandom() { return random; }
+  RandomGenerator getRandom() {
+    return random;
+  }
 
-  Shape getShape() { return shape; }
+  Shape getShape() {
+    return shape;
+  }
 
-  Timeline getTimeline() { return timeline; }
+  Timeline getTimeline() {
+    return timeline;
+  }
 
-  SimulatedNetwork getNetwork() { return network; }
+  SimulatedNetwork getNetwork() {
+    return network;
+  }
 
-  LogObserver getObserver() { return observer; }
+  LogObserver getObserver() {
+    return observer;
+  }
 
-  List<SimulatedMachine> getMachines() { return machines; }
+  List<SimulatedMachine> getMachines() {
+    return machines;
+  }
 
-  SimulatedMachine pickMachine() { return machines.get(random.nextInt(machines.size())); }
+  SimulatedMachine pickMachine() {
+    return pickOne(machines);
+  }
+
+  <T> T pickOne(List<T> candidates) {
+    return candidates.get(random.nextInt(candidates.size()));
+  }
 
   /** Returns a node's process, or null while it is down. */
-  SimulatedProcess findProcess(int nodeId) { return machines.get(nodeId - 1).getProcess(); }
+  SimulatedProcess findProcess(int nodeId) {
+    return machines.get(nodeId - 1).getProcess();
+  }
 
   /** Adds a machine with an empty disk, whose process is not started. */
   SimulatedMachine addMachine() {
@@ -70,25 +107,48 @@ final class SimulatedCluster implements AutoCloseable {
   }
 
   /** Sends an operator's command to a node. If that node is down or dies, there is no reply. */
-  void sendAdminCommand(SimulatedMachine machine, AdminCommand command, Consumer<AdminResult> reply) {
+  void sendAdminCommand(
+      SimulatedMachine machine, AdminCommand command, Consumer<AdminResult> reply) {
     SimulatedProcess process = machine.getProcess();
-    if (process != null) { process.runOnLoop(() -> process.getNode().handleAdmin(command, reply)); }
+    if (process != null) {
+      process.runOnLoop(() -> process.getNode().handleAdmin(command, reply));
+    }
   }
 
   /** Returns the newest metadata that any node has. */
-  ClusterMetadata getNewestMetadata() { return observer.getNewestMetadata(); }
+  ClusterMetadata getNewestMetadata() {
+    return observer.getNewestMetadata();
+  }
 
   NodeSettings createSettings(int nodeId, int workerCount) {
-    List<Integer> seedIds = IntStream.rangeClosed(1, Math.min(5, shape.nodeCount())).boxed().toList();
-    return new NodeSettings(createNodeInfo(nodeId), CLUSTER_ID, seedIds, shape.rowMemoryLimitBytes(), HEAP_BYTES, workerCount, AdmissionPolicy.SLACK, shape.replacementDelayMillis(), shape.tuning());
+    List<Integer> seedIds =
+        IntStream.rangeClosed(1, Math.min(5, shape.nodeCount())).boxed().toList();
+    return new NodeSettings(
+        createNodeInfo(nodeId),
+        CLUSTER_ID,
+        seedIds,
+        shape.rowMemoryLimitBytes(),
+        HEAP_BYTES,
+        workerCount,
+        AdmissionPolicy.SLACK,
+        shape.replacementDelayMillis(),
+        shape.tuning());
   }
 
   @Override
-  public void close() { machines.forEach(SimulatedMachine::killProcess); }
+  public void close() {
+    machines.forEach(SimulatedMachine::killProcess);
+  }
 
   private void formatMachine(SimulatedMachine machine, ClusterMetadata metadata) {
     try {
-      Node.formatStorage(machine.getId(), metadata, machine.getDisk().openWal(_ -> {}), machine.getDisk().getFiles(), new SimulatedClock(timeline, random, () -> 0), () -> {});
+      Node.formatStorage(
+          machine.getId(),
+          metadata,
+          machine.getDisk().openWal(_ -> {}),
+          machine.getDisk().getFiles(),
+          new SimulatedClock(timeline, random, () -> 0),
+          () -> {});
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

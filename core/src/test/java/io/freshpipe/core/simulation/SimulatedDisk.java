@@ -20,11 +20,17 @@ final class SimulatedDisk {
   @SuppressWarnings("ArrayRecordComponent")
   private record StoredBatch(long fileNumber, byte[] bytes) {}
 
-  SimulatedDisk() { this(new MemoryFileStore()); }
+  SimulatedDisk() {
+    this(new MemoryFileStore());
+  }
 
-  private SimulatedDisk(MemoryFileStore files) { this.files = files; }
+  private SimulatedDisk(MemoryFileStore files) {
+    this.files = files;
+  }
 
-  MemoryFileStore getFiles() { return files; }
+  MemoryFileStore getFiles() {
+    return files;
+  }
 
   SimulatedDisk copy() {
     SimulatedDisk copy = new SimulatedDisk(files.copy());
@@ -34,13 +40,18 @@ final class SimulatedDisk {
   }
 
   /** Loses some of the batches that are not synced, as a power failure does. */
-  void loseUnsyncedBatches(RandomGenerator random) { truncateWal(random.nextInt(syncedCount, batches.size() + 1)); }
+  void loseUnsyncedBatches(RandomGenerator random) {
+    truncateWal(random.nextInt(syncedCount, batches.size() + 1));
+  }
 
   /** Damages one batch, which ends recovery there. */
-  void corruptWal(RandomGenerator random) { truncateWal(random.nextInt(batches.size() + 1)); }
+  void corruptWal(RandomGenerator random) {
+    truncateWal(random.nextInt(batches.size() + 1));
+  }
 
   void corruptFile(RandomGenerator random) {
-    List<FileStore.FileInfo> candidates = files.listAllFiles().stream().filter(file -> file.sizeBytes() > 0).toList();
+    List<FileStore.FileInfo> candidates =
+        files.listAllFiles().stream().filter(file -> file.sizeBytes() > 0).toList();
     if (!candidates.isEmpty()) {
       FileStore.FileInfo file = candidates.get(random.nextInt(candidates.size()));
       files.corruptByte(file.name(), random.nextLong(file.sizeBytes()));
@@ -65,10 +76,11 @@ final class SimulatedDisk {
         long fileNumber = appendedBytes / FILE_BYTES;
         appendedBytes += batch.length;
         batches.add(new StoredBatch(fileNumber, batch));
-        syncScheduler.accept(() -> {
-          syncedCount++;
-          onDurable.run();
-        });
+        syncScheduler.accept(
+            () -> {
+              syncedCount++;
+              onDurable.run();
+            });
         return fileNumber;
       }
 

@@ -1,6 +1,5 @@
 package io.freshpipe.core.simulation;
 
-
 /** A node's disk and wall clock, and the process that runs on them, if any. */
 final class SimulatedMachine {
   private final SimulatedCluster cluster;
@@ -15,24 +14,44 @@ final class SimulatedMachine {
     this.id = id;
   }
 
-  int getId() { return id; }
+  int getId() {
+    return id;
+  }
 
-  SimulatedDisk getDisk() { return disk; }
+  SimulatedDisk getDisk() {
+    return disk;
+  }
 
-  void replaceDisk(SimulatedDisk newDisk) { disk = newDisk; }
+  void replaceDisk(SimulatedDisk newDisk) {
+    disk = newDisk;
+  }
 
   /** Returns the process, or null while the node is down. */
-  SimulatedProcess getProcess() { return process; }
+  SimulatedProcess getProcess() {
+    return process;
+  }
 
-  long getWallErrorMillis() { return wallErrorMillis; }
+  long getWallErrorMillis() {
+    return wallErrorMillis;
+  }
 
-  void setWallErrorMillis(long errorMillis) { wallErrorMillis = errorMillis; }
+  void setWallErrorMillis(long errorMillis) {
+    wallErrorMillis = errorMillis;
+  }
 
-  void setExtraDiskNanos(long nanos) { extraDiskNanos = nanos; }
+  void setExtraDiskNanos(long nanos) {
+    extraDiskNanos = nanos;
+  }
 
-  long drawDiskNanos() { return cluster.getRandom().nextLong(200_000, 3 * Timeline.MILLISECOND) + extraDiskNanos; }
+  long drawDiskNanos() {
+    return cluster.getRandom().nextLong(200_000, 3 * Timeline.MILLISECOND) + extraDiskNanos;
+  }
 
-  void startProcess() { if (process == null) { process = new SimulatedProcess(cluster, this); } }
+  void startProcess() {
+    if (process == null) {
+      process = new SimulatedProcess(cluster, this);
+    }
+  }
 
   void killProcess() {
     if (process != null) {

@@ -4,7 +4,9 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.random.RandomGenerator;
 
-/** Delays, drops, duplicates and reorders messages between endpoints. Clients have ids above 100. */
+/**
+ * Delays, drops, duplicates and reorders messages between endpoints. Clients have ids above 100.
+ */
 final class SimulatedNetwork {
   private final Timeline timeline;
   private final RandomGenerator random;
@@ -14,7 +16,11 @@ final class SimulatedNetwork {
   private final Map<Link, Long> lastArrivalNanos = new HashMap<>();
   private double faultProbability;
 
-  record Link(int fromId, int toId) {}
+  record Link(int fromId, int toId) {
+    Link reverse() {
+      return new Link(/* fromId= */ toId, /* toId= */ fromId);
+    }
+  }
 
   SimulatedNetwork(Timeline timeline, RandomGenerator random, long baseDelayNanos) {
     this.timeline = timeline;
@@ -23,11 +29,15 @@ final class SimulatedNetwork {
   }
 
   /** Sets the probability of each of loss, duplication and reordering for a peer frame. */
-  void setFaultProbability(double probability) { faultProbability = probability; }
+  void setFaultProbability(double probability) {
+    faultProbability = probability;
+  }
 
   void cutLink(Link link, long durationNanos) {
     cutCounts.merge(link, 1, Integer::sum);
-    timeline.schedule(durationNanos, () -> cutCounts.computeIfPresent(link, (_, count) -> count == 1 ? null : count - 1));
+    timeline.schedule(
+        durationNanos,
+        () -> cutCounts.computeIfPresent(link, (_, count) -> count == 1 ? null : count - 1));
   }
 
   void delayLink(Link link, long delayNanos, long durationNanos) {
@@ -35,12 +45,18 @@ final class SimulatedNetwork {
     timeline.schedule(durationNanos, () -> extraDelayNanos.remove(link));
   }
 
-  boolean isCut(int fromId, int toId) { return cutCounts.containsKey(new Link(fromId, toId)); }
+  boolean isCut(int fromId, int toId) {
+    return cutCounts.containsKey(new Link(fromId, toId));
+  }
 
   /** Sends a message that may be lost, duplicated or delivered long after later ones. */
   void sendUnreliably(int fromId, int toId, Runnable delivery) {
-    if (isCut(fromId, toId) || random.nextDouble() < faultProbability) { return; }
-    if (random.nextDouble() < faultProbability) { timeline.schedule(random.nextLong(2 * Timeline.SECOND), delivery); }
+    if (isCut(fromId, toId) || random.nextDouble() < faultProbability) {
+      return;
+    }
+    if (random.nextDouble() < faultProbability) {
+      timeline.schedule(random.nextLong(2 * Timeline.SECOND), delivery);
+    }
     if (random.nextDouble() < faultProbability) {
       timeline.schedule(random.nextLong(50 * Timeline.MILLISECOND), delivery);
     } else {
@@ -50,7 +66,12 @@ final class SimulatedNetwork {
 
   void sendInOrder(int fromId, int toId, Runnable delivery) {
     Link link = new Link(fromId, toId);
-    long arrivalNanos = timeline.getNowNanos() + baseDelayNanos + random.nextLong(baseDelayNanos) + extraDelayNanos.getOrDefault(link, 0L);
-    timeline.schedule(lastArrivalNanos.merge(link, arrivalNanos, Math::max) - timeline.getNowNanos(), delivery);
+    long arrivalNanos =
+        timeline.getNowNanos()
+            + baseDelayNanos
+            + random.nextLong(baseDelayNanos)
+            + extraDelayNanos.getOrDefault(link, 0L);
+    timeline.schedule(
+        lastArrivalNanos.merge(link, arrivalNanos, Math::max) - timeline.getNowNanos(), delivery);
   }
 }

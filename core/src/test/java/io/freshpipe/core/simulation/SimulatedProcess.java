@@ -33,7 +33,16 @@ final class SimulatedProcess implements PeerTransport, RemoteFiles {
     this.machine = machine;
     timeline = cluster.getTimeline();
     clock = new SimulatedClock(timeline, cluster.getRandom(), machine::getWallErrorMillis);
-    NodeRuntime runtime = new NodeRuntime(clock, new SplittableRandom(cluster.getRandom().nextLong()), action -> timeline.schedule(0, () -> runOnLoop(action)), this, machine.getDisk().openWal(this::scheduleSync), machine.getDisk().getFiles(), this, () -> scheduleWorker(0));
+    NodeRuntime runtime =
+        new NodeRuntime(
+            clock,
+            new SplittableRandom(cluster.getRandom().nextLong()),
+            action -> timeline.schedule(0, () -> runOnLoop(action)),
+            this,
+            machine.getDisk().openWal(this::scheduleSync),
+            machine.getDisk().getFiles(),
+            this,
+            () -> scheduleWorker(0));
     try {
       node = new Node(cluster.createSettings(machine.getId(), WORKER_COUNT), runtime);
     } catch (IOException e) {
@@ -42,85 +51,131 @@ final class SimulatedProcess implements PeerTransport, RemoteFiles {
     runOnLoop(() -> {});
   }
 
-  Node getNode() { return node; }
+  Node getNode() {
+    return node;
+  }
 
-  int getNodeId() { return machine.getId(); }
+  int getNodeId() {
+    return machine.getId();
+  }
 
-  SimulatedClock getClock() { return clock; }
+  SimulatedClock getClock() {
+    return clock;
+  }
 
-  boolean isAlive() { return isAlive; }
+  boolean isAlive() {
+    return isAlive;
+  }
 
-  boolean isRunning() { return isAlive && !isPaused; }
+  boolean isRunning() {
+    return isAlive && !isPaused;
+  }
 
   void kill() {
     isAlive = false;
     node.releaseMemory();
   }
 
-  void pause() { isPaused = true; }
+  void pause() {
+    isPaused = true;
+  }
 
   void resume() {
     isPaused = false;
-    while (!deferredActions.isEmpty()) { runInProcess(deferredActions.removeFirst()); }
+    while (!deferredActions.isEmpty()) {
+      runInProcess(deferredActions.removeFirst());
+    }
   }
 
   /** Runs an action on the event loop, and then the node's duty cycle. */
   void runOnLoop(Runnable action) {
-    runInProcess(() -> {
-      action.run();
-      cluster.getObserver().observeNode(this);
-      long dueNanos = clock.convertToTrueNanos(node.runDutyCycle()) + 1000;
-      cluster.getObserver().observeNode(this);
-      if (dueNanos < timerDueNanos) {
-        timerDueNanos = dueNanos;
-        timeline.schedule(dueNanos - timeline.getNowNanos(), () -> {
-          if (timerDueNanos == dueNanos) { runOnLoop(() -> timerDueNanos = Long.MAX_VALUE); }
+    runInProcess(
+        () -> {
+          action.run();
+          cluster.getObserver().observeNode(this);
+          long dueNanos = clock.convertToTrueNanos(node.runDutyCycle()) + 1000;
+          cluster.getObserver().observeNode(this);
+          if (dueNanos < timerDueNanos) {
+            timerDueNanos = dueNanos;
+            timeline.schedule(
+                dueNanos - timeline.getNowNanos(),
+                () -> {
+                  if (timerDueNanos == dueNanos) {
+                    runOnLoop(() -> timerDueNanos = Long.MAX_VALUE);
+                  }
+                });
+          }
         });
-      }
-    });
   }
 
-  @Override public boolean isWritable(int nodeId) { return true; }
+  @Override
+  public boolean isWritable(int nodeId) {
+    return true;
+  }
 
   @Override
   public void sendFrame(int nodeId, byte[] frame) {
-    cluster.getNetwork().sendUnreliably(getNodeId(), nodeId, () -> {
-      SimulatedProcess peer = cluster.findProcess(nodeId);
-      if (peer != null) { peer.runOnLoop(() -> peer.node.onPeerFrame(frame)); }
-    });
+    cluster
+        .getNetwork()
+        .sendUnreliably(
+            getNodeId(),
+            nodeId,
+            () -> {
+              SimulatedProcess peer = cluster.findProcess(nodeId);
+              if (peer != null) {
+                peer.runOnLoop(() -> peer.node.onPeerFrame(frame));
+              }
+            });
   }
 
-  @Override public void updateAddresses(List<NodeAddress> nodes) {}
+  @Override
+  public void updateAddresses(List<NodeAddress> nodes) {}
 
   @Override
-  public List<FileStore.FileInfo> listFiles(int nodeId, String directory) throws IOException { return getPeerFiles(nodeId).listFiles(directory); }
+  public List<FileStore.FileInfo> listFiles(int nodeId, String directory) throws IOException {
+    return getPeerFiles(nodeId).listFiles(directory);
+  }
 
   @Override
   public FileStore.Reader openFile(int nodeId, String name) throws IOException {
     FileStore.Reader reader = getPeerFiles(nodeId).openFile(name);
     return new FileStore.Reader() {
-      @Override public long getSizeBytes() { return reader.getSizeBytes(); }
+      @Override
+      public long getSizeBytes() {
+        return reader.getSizeBytes();
+      }
 
       @Override
-      public void readFully(long position, byte[] destination, int start, int length) throws IOException {
+      public void readFully(long position, byte[] destination, int start, int length)
+          throws IOException {
         getPeerFiles(nodeId);
         reader.readFully(position, destination, start, length);
       }
 
-      @Override public void close() throws IOException { reader.close(); }
+      @Override
+      public void close() throws IOException {
+        reader.close();
+      }
     };
   }
 
   private FileStore getPeerFiles(int nodeId) throws IOException {
     SimulatedProcess peer = cluster.findProcess(nodeId);
-    if (peer == null || !peer.isRunning() || cluster.getNetwork().isCut(getNodeId(), nodeId) || cluster.getNetwork().isCut(nodeId, getNodeId())) {
+    if (peer == null
+        || !peer.isRunning()
+        || cluster.getNetwork().isCut(getNodeId(), nodeId)
+        || cluster.getNetwork().isCut(nodeId, getNodeId())) {
       throw new IOException("node " + nodeId + " is unreachable");
     }
     return peer.machine.getDisk().getFiles();
   }
 
   private void runInProcess(Runnable action) {
-    if (isAlive && isPaused) { deferredActions.addLast(action); } else if (isAlive) { action.run(); }
+    if (isAlive && isPaused) {
+      deferredActions.addLast(action);
+    } else if (isAlive) {
+      action.run();
+    }
   }
 
   private void scheduleSync(Runnable onSynced) {
@@ -132,14 +187,17 @@ final class SimulatedProcess implements PeerTransport, RemoteFiles {
     long dueNanos = timeline.getNowNanos() + delayNanos + machine.drawDiskNanos() / 4;
     if (dueNanos < workerDueNanos) {
       workerDueNanos = dueNanos;
-      timeline.schedule(dueNanos - timeline.getNowNanos(), () -> {
-        if (workerDueNanos == dueNanos) {
-          runInProcess(() -> {
-            workerDueNanos = Long.MAX_VALUE;
-            scheduleWorker(node.getScheduler().runNextSlice(false));
+      timeline.schedule(
+          dueNanos - timeline.getNowNanos(),
+          () -> {
+            if (workerDueNanos == dueNanos) {
+              runInProcess(
+                  () -> {
+                    workerDueNanos = Long.MAX_VALUE;
+                    scheduleWorker(node.getScheduler().runNextSlice(false));
+                  });
+            }
           });
-        }
-      });
     }
   }
 }

@@ -7,6 +7,7 @@ import java.util.function.BooleanSupplier;
 final class Timeline {
   static final long MILLISECOND = 1_000_000;
   static final long SECOND = 1000 * MILLISECOND;
+
   /** The true wall time at instant 0: 2027-01-07T12:00:00Z. */
   static final long EPOCH_MILLIS = 1_799_323_200_000L;
 
@@ -17,23 +18,35 @@ final class Timeline {
   private record Action(long dueNanos, long sequence, Runnable body) implements Comparable<Action> {
     @Override
     public int compareTo(Action other) {
-      return dueNanos != other.dueNanos ? Long.compare(dueNanos, other.dueNanos) : Long.compare(sequence, other.sequence);
+      return dueNanos != other.dueNanos
+          ? Long.compare(dueNanos, other.dueNanos)
+          : Long.compare(sequence, other.sequence);
     }
   }
 
-  long getNowNanos() { return nowNanos; }
+  long getNowNanos() {
+    return nowNanos;
+  }
 
-  long getWallMillis() { return EPOCH_MILLIS + nowNanos / MILLISECOND; }
+  long getWallMillis() {
+    return EPOCH_MILLIS + nowNanos / MILLISECOND;
+  }
 
-  long getActionCount() { return actionCount; }
+  long getActionCount() {
+    return actionCount;
+  }
 
-  void schedule(long delayNanos, Runnable body) { actions.add(new Action(nowNanos + Math.max(0, delayNanos), actionCount++, body)); }
+  void schedule(long delayNanos, Runnable body) {
+    actions.add(new Action(nowNanos + Math.max(0, delayNanos), actionCount++, body));
+  }
 
   /** Runs until {@code condition} holds, checked every 100 ms, and returns whether it does. */
   boolean runUntil(BooleanSupplier condition, long timeoutNanos) {
     long deadlineNanos = nowNanos + timeoutNanos;
     while (!condition.getAsBoolean()) {
-      if (nowNanos >= deadlineNanos) { return false; }
+      if (nowNanos >= deadlineNanos) {
+        return false;
+      }
       runFor(100 * MILLISECOND);
     }
     return true;
