@@ -1,0 +1,103 @@
+package io.freshpipe.server.disk;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.channels.OverlappingFileLockException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.util.Set;
+
+/** Exclusive use of a node's data directory, which is marked with the node's identity. */
+public final class DataDirectory implements Closeable {
+  private static final int FORMAT_VERSION = 1;
+  private static final String LOCK_NAME = "lock";
+  private static final String IDENTITY_NAME = "identity";
+  private static final String TEMPORARY_IDENTITY_NAME = "identity.tmp";
+  private static final Set<String> IGNORED_NAMES =
+      Set.of(LOCK_NAME, TEMPORARY_IDENTITY_NAME, "lost+found");
+
+  private final Path root;
+  private final FileChannel lockChannel;
+
+  private DataDirectory(Path root, FileChannel lockChannel) {
+    this.root = root;
+    this.lockChannel = lockChannel;
+  }
+
+  /** Locks a directory, which must be absent, empty, or the data of this very node. */
+  public static DataDirectory openDirectory(Path path, String clusterId, int nodeId)
+      throws IOException {
+    Path root = path.toAbsolutePath();
+    FileOperations.createDirectoriesDurably(root);
+    FileChannel lockChannel =
+        FileChannel.open(
+            root.resolve(LOCK_NAME), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+    try {
+      if (lockChannel.tryLock() == null) {
+        throw new OverlappingFileLockException();
+      }
+      checkIdentity(
+          root,
+          "format_version=%d cluster_id=%s node_id=%d"
+              .formatted(FORMAT_VERSION, clusterId, nodeId));
+      return new DataDirectory(root, lockChannel);
+    } catch (OverlappingFileLockException exception) {
+      lockChannel.close();
+      throw new IOException("data_dir " + root + " is in use by another node", exception);
+    } catch (IOException exception) {
+      lockChannel.close();
+      throw exception;
+    }
+  }
+
+  public static boolean isEmptyOrAbsent(Path root) throws IOException {
+    return Files.notExists(root)
+        || FileOperations.listDirectory(root).stream()
+            .allMatch(entry -> IGNORED_NAMES.contains(String.valueOf(entry.getFileName())));
+  }
+
+  public Path getWalDirectory() {
+    return root.resolve("wal");
+  }
+
+  public Path getFilesDirectory() {
+    return root.resolve("files");
+  }
+
+  public Path getTemporaryDirectory() {
+    return root.resolve("tmp");
+  }
+
+  @Override
+  public void close() throws IOException {
+    lockChannel.close();
+  }
+
+  private static void checkIdentity(Path root, String expectedIdentity) throws IOException {
+    Path identityFile = root.resolve(IDENTITY_NAME);
+    if (Files.exists(identityFile)) {
+      String identity =
+          new String(Files.readAllBytes(identityFile), StandardCharsets.UTF_8).strip();
+      if (!identity.equals(expectedIdentity)) {
+        throw new IOException(
+            "%s contains '%s', but the configuration requires '%s'; correct the configuration, or empty data_dir to copy the data from peers"
+                .formatted(identityFile, identity, expectedIdentity));
+      }
+    } else if (isEmptyOrAbsent(root)) {
+      Path temporaryFile =
+          Files.writeString(root.resolve(TEMPORARY_IDENTITY_NAME), expectedIdentity + "\n");
+      FileOperations.syncPath(temporaryFile);
+      Files.move(temporaryFile, identityFile, StandardCopyOption.ATOMIC_MOVE);
+      FileOperations.syncPath(root);
+    } else {
+      throw new IOException(
+          "data_dir "
+              + root
+              + " is not empty and has no identity file, so it is not a node's data directory");
+    }
+  }
+}

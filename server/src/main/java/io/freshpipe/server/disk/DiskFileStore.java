@@ -1,0 +1,244 @@
+package io.freshpipe.server.disk;
+
+import io.freshpipe.core.runtime.FileStore;
+import java.io.EOFException;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.BasicFileAttributes;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.regex.Pattern;
+
+/** A {@link FileStore} on a local file system, which keeps its files out of the page cache. */
+public final class DiskFileStore implements FileStore {
+  private static final int CHUNK_BYTES = FileOperations.SYNC_INTERVAL_BYTES;
+  private static final long READ_EVICTION_INTERVAL_BYTES = 8 << 20;
+  private static final int MAX_NAME_LENGTH = 1024;
+  private static final Pattern NAME_COMPONENT = Pattern.compile("(?!\\.\\.?$)[\\w.@=+,-]+");
+
+  private final Path root;
+  private final Path temporaryDirectory;
+  private final long reserveBytes;
+  private final java.nio.file.FileStore volume;
+  private final AtomicLong nextTemporaryId = new AtomicLong();
+  private final Object directoryCreationLock = new Object();
+  private volatile long freeBytes;
+
+  /**
+   * Opens the store, and deletes the unpublished files of an earlier process.
+   *
+   * @param reserveBytes free space that writers leave to the WAL
+   */
+  public DiskFileStore(DataDirectory directory, long reserveBytes) throws IOException {
+    this.root = directory.getFilesDirectory();
+    this.temporaryDirectory = directory.getTemporaryDirectory();
+    this.reserveBytes = reserveBytes;
+    FileOperations.createDirectoriesDurably(root);
+    FileOperations.createDirectoriesDurably(temporaryDirectory);
+    for (Path file : FileOperations.listDirectory(temporaryDirectory)) {
+      FileOperations.deleteRecursively(file);
+    }
+    this.volume = Files.getFileStore(root);
+    sampleFreeBytes();
+  }
+
+  /** Measures the free space above the reserve, for {@link #getFreeBytes}, and returns it. */
+  public long sampleFreeBytes() throws IOException {
+    long sample = Math.max(0, volume.getUsableSpace() - reserveBytes);
+    freeBytes = sample;
+    return sample;
+  }
+
+  @Override
+  public long getFreeBytes() {
+    return freeBytes;
+  }
+
+  @Override
+  public List<FileInfo> listFiles(String directory) throws IOException {
+    List<Path> entries;
+    try {
+      entries = FileOperations.listDirectory(directory.isEmpty() ? root : resolveName(directory));
+    } catch (NoSuchFileException absent) {
+      return List.of();
+    }
+    List<FileInfo> files = new ArrayList<>();
+    for (Path entry : entries) {
+      try {
+        BasicFileAttributes attributes = Files.readAttributes(entry, BasicFileAttributes.class);
+        if (attributes.isRegularFile()) {
+          files.add(new FileInfo(root.relativize(entry).toString(), attributes.size()));
+        }
+      } catch (NoSuchFileException _) {
+        // Another thread deleted the file after the listing.
+      }
+    }
+    return files;
+  }
+
+  @Override
+  public Reader openFile(String name) throws IOException {
+    return new DiskReader(resolveName(name));
+  }
+
+  @Override
+  public Writer createFile(String name) throws IOException {
+    return new DiskWriter(resolveName(name));
+  }
+
+  @Override
+  public void deletePath(String name) throws IOException {
+    Path path = resolveName(name);
+    if (Files.exists(path)) {
+      FileOperations.deleteRecursively(path);
+      FileOperations.syncPath(Objects.requireNonNull(path.getParent()));
+    }
+  }
+
+  /** Resolves a name. Peers supply names too, so none may lead out of the store. */
+  private Path resolveName(String name) throws IOException {
+    if (name.length() > MAX_NAME_LENGTH
+        || name.startsWith("/")
+        || name.isEmpty()
+        || !Arrays.stream(name.split("/", 0)).allMatch(NAME_COMPONENT.asMatchPredicate())) {
+      throw new IOException("'" + name + "' is not a relative name inside the file store");
+    }
+    return root.resolve(name);
+  }
+
+  private static final class DiskReader implements Reader {
+    private final Path file;
+    private final FileChannel channel;
+    private final long sizeBytes;
+    private long cachedBytes;
+    private long cachedEnd;
+
+    DiskReader(Path file) throws IOException {
+      this.file = file;
+      this.channel = FileChannel.open(file, StandardOpenOption.READ);
+      this.sizeBytes = channel.size();
+    }
+
+    @Override
+    public long getSizeBytes() {
+      return sizeBytes;
+    }
+
+    @Override
+    public void readFully(long position, byte[] destination, int start, int length)
+        throws IOException {
+      int copiedBytes = 0;
+      while (copiedBytes < length) {
+        // The JDK keeps a native buffer of each thread's largest transfer, hence the chunks.
+        ByteBuffer chunk =
+            ByteBuffer.wrap(
+                destination, start + copiedBytes, Math.min(CHUNK_BYTES, length - copiedBytes));
+        int chunkBytes = position < 0 ? -1 : channel.read(chunk, position + copiedBytes);
+        if (chunkBytes < 0) {
+          throw new EOFException(
+              "cannot read %d bytes at position %d of %s, which has %d"
+                  .formatted(length, position, file, sizeBytes));
+        }
+        copiedBytes += chunkBytes;
+      }
+      cachedBytes += length;
+      cachedEnd = Math.max(cachedEnd, position + length);
+      if (cachedBytes >= READ_EVICTION_INTERVAL_BYTES) {
+        // The kernel's readahead beyond cachedEnd stays.
+        PageCache.evictRange(file, 0, cachedEnd);
+        cachedBytes = 0;
+        cachedEnd = 0;
+      }
+    }
+
+    @Override
+    public void close() throws IOException {
+      channel.close();
+      PageCache.evictFile(file);
+    }
+  }
+
+  private final class DiskWriter implements Writer {
+    private final Path file;
+    private final Path temporaryFile;
+    private final FileChannel channel;
+    private long sizeBytes;
+    private boolean failed;
+
+    DiskWriter(Path file) throws IOException {
+      this.file = file;
+      this.temporaryFile =
+          temporaryDirectory.resolve(Long.toString(nextTemporaryId.incrementAndGet()));
+      this.channel =
+          FileChannel.open(temporaryFile, StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE);
+    }
+
+    @Override
+    public void write(byte[] source, int start, int length) throws IOException {
+      requireIntact();
+      failed = true;
+      for (int copiedBytes = 0; copiedBytes < length; ) {
+        int unsyncedBytes = (int) (sizeBytes % CHUNK_BYTES);
+        if (unsyncedBytes == 0 && sampleFreeBytes() < CHUNK_BYTES) {
+          throw new IOException(
+              "cannot write "
+                  + file
+                  + ": free space is down to the disk_reserve of "
+                  + reserveBytes
+                  + " bytes");
+        }
+        int chunkBytes = Math.min(CHUNK_BYTES - unsyncedBytes, length - copiedBytes);
+        FileOperations.writeFully(
+            channel, ByteBuffer.wrap(source, start + copiedBytes, chunkBytes), sizeBytes);
+        copiedBytes += chunkBytes;
+        sizeBytes += chunkBytes;
+        if (sizeBytes % CHUNK_BYTES == 0) {
+          syncContents();
+        }
+      }
+      failed = false;
+    }
+
+    @Override
+    public void publish() throws IOException {
+      requireIntact();
+      failed = true;
+      syncContents();
+      channel.close();
+      Path directory = Objects.requireNonNull(file.getParent());
+      // Without the lock, a second writer could use a directory whose entry is not yet durable.
+      synchronized (directoryCreationLock) {
+        FileOperations.createDirectoriesDurably(directory);
+      }
+      Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
+      FileOperations.syncPath(directory);
+    }
+
+    @Override
+    public void close() throws IOException {
+      channel.close();
+      Files.deleteIfExists(temporaryFile);
+    }
+
+    /** A repeated fsync can succeed although the first lost the data, so a failure is final. */
+    private void requireIntact() throws IOException {
+      if (failed) {
+        throw new IOException("the writer of " + file + " has failed or is already published");
+      }
+    }
+
+    private void syncContents() throws IOException {
+      channel.force(false);
+      PageCache.evictFile(temporaryFile);
+    }
+  }
+}

@@ -1,0 +1,116 @@
+package io.freshpipe.server.disk;
+
+import io.freshpipe.core.runtime.WalDevice.BatchConsumer;
+import io.freshpipe.protocol.ByteWriter;
+import io.freshpipe.server.disk.WalFormat.FileHeader;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.OptionalLong;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Reads the intact prefix of the WAL, and erases everything after it. */
+final class WalRecovery {
+  private static final Logger LOGGER = LoggerFactory.getLogger(WalRecovery.class);
+
+  private final WalDirectory directory;
+  private final WalFormat format;
+  private final BatchConsumer consumer;
+  private final Map<Long, Long> saltsByFileNumber = new HashMap<>();
+  private final ByteWriter partialBatch = new ByteWriter();
+
+  /** The position of the next fragment. */
+  private long position;
+
+  /** The position at which the batch that is being read began, or -1 if that file is released. */
+  private long batchPosition = -1;
+
+  /** The position after the last whole batch. */
+  private long endPosition;
+
+  /**
+   * Where appending resumes.
+   *
+   * @param salt the salt of the file at {@code endPosition}, or empty if that file does not exist
+   */
+  record Result(long firstFileNumber, long endPosition, OptionalLong salt) {}
+
+  WalRecovery(WalDirectory directory, WalFormat format, BatchConsumer consumer) {
+    this.directory = directory;
+    this.format = format;
+    this.consumer = consumer;
+  }
+
+  Result recoverBatches() throws IOException {
+    long firstFileNumber = directory.readFirstFileNumber();
+    position = format.getFirstPosition(firstFileNumber);
+    endPosition = position;
+    for (long fileNumber = firstFileNumber;
+        format.getFileNumber(position) == fileNumber;
+        fileNumber++) {
+      readFile(fileNumber);
+    }
+    long endFileNumber = format.getFileNumber(endPosition);
+    Long salt = saltsByFileNumber.get(endFileNumber);
+    LOGGER.info(
+        "The WAL runs from file {} to offset {} of file {}",
+        firstFileNumber,
+        format.getOffset(endPosition),
+        endFileNumber);
+
+    // Intact fragments after the end would return once new batches led up to them.
+    directory.discardFilesFrom(salt == null ? endFileNumber : endFileNumber + 1);
+    if (salt != null) {
+      directory.fillWithZeros(directory.getFile(endFileNumber), format.getOffset(endPosition));
+    }
+    directory.releaseFilesBefore(firstFileNumber);
+    return new Result(
+        firstFileNumber, endPosition, salt == null ? OptionalLong.empty() : OptionalLong.of(salt));
+  }
+
+  /** Advances {@code position} over the file's intact fragments. */
+  private void readFile(long fileNumber) throws IOException {
+    Path file = directory.getFile(fileNumber);
+    if (Files.notExists(file)) {
+      return;
+    }
+    // A killed process may have left batches only in the page cache.
+    FileOperations.syncPath(file);
+    ByteBuffer contents = ByteBuffer.wrap(Files.readAllBytes(file));
+    PageCache.evictFile(file);
+    FileHeader header = format.decodeFileHeader(contents);
+    if (header == null || header.fileNumber() != fileNumber) {
+      LOGGER.warn("{} has a damaged header; discarding the WAL from there on", file);
+      return;
+    }
+    saltsByFileNumber.put(fileNumber, header.salt());
+    while (format.getFileNumber(position) == fileNumber) {
+      int offset = format.getOffset(position);
+      int descriptor = WalFormat.decodeFragment(contents, offset, header.salt());
+      if (descriptor < 0) {
+        return;
+      }
+      acceptFragment(descriptor, contents.array(), offset + WalFormat.FRAGMENT_HEADER_BYTES);
+    }
+  }
+
+  private void acceptFragment(int descriptor, byte[] contents, int start) {
+    int length = descriptor & WalFormat.LENGTH_MASK;
+    if ((descriptor & WalFormat.FIRST_FRAGMENT) != 0) {
+      batchPosition = position;
+      partialBatch.truncate(0);
+    }
+    partialBatch.writeRaw(contents, start, length);
+    position = format.skipFragment(position, length);
+    if ((descriptor & WalFormat.LAST_FRAGMENT) != 0) {
+      if (batchPosition >= 0) {
+        consumer.accept(format.getFileNumber(batchPosition), partialBatch.toByteArray());
+      }
+      endPosition = position;
+    }
+  }
+}

@@ -1,0 +1,85 @@
+package io.freshpipe.server.disk;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.ClosedChannelException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import org.jspecify.annotations.Nullable;
+
+/** Writes fragments into prepared files. Owned by the WAL's writer thread. */
+final class WalWriter implements Closeable {
+  private static final byte[] ZERO_PAGE = new byte[WalFormat.PAGE_BYTES];
+
+  private final WalDirectory directory;
+  private final WalFormat format;
+  private final WalFileSupplier supplier;
+
+  /** The bytes that are not yet written, which belong at {@code bufferOffset} of the open file. */
+  private final ByteBuffer buffer;
+
+  private @Nullable OpenFile openFile;
+  private int bufferOffset;
+  private long position;
+
+  private record OpenFile(long number, long salt, Path path, FileChannel channel) {}
+
+  WalWriter(WalDirectory directory, WalFormat format, WalFileSupplier supplier, long position) {
+    this.directory = directory;
+    this.format = format;
+    this.supplier = supplier;
+    this.position = position;
+    this.buffer = ByteBuffer.allocateDirect(format.fileBytes());
+  }
+
+  /** Buffers a batch. It blocks while the next file is not prepared. */
+  void writeBatch(byte[] batch) throws IOException {
+    int start = 0;
+    do {
+      long salt = openCurrentFile().salt();
+      int length = format.getFragmentLength(position, batch.length - start);
+      WalFormat.encodeFragment(buffer, salt, batch, start, length);
+      position = format.skipFragment(position, length);
+      start += length;
+    } while (start < batch.length);
+  }
+
+  /** Makes all buffered batches durable. */
+  void syncBatches() throws IOException {
+    if (openFile == null || buffer.position() == 0) {
+      return;
+    }
+    int endOffset = bufferOffset + buffer.position();
+    // A write of part of an uncached page would first read that page from the disk.
+    buffer.put(ZERO_PAGE, 0, Math.floorMod(-endOffset, WalFormat.PAGE_BYTES));
+    FileOperations.writeFully(openFile.channel(), buffer.flip(), bufferOffset);
+    openFile.channel().force(false);
+    buffer.clear();
+    bufferOffset = endOffset;
+  }
+
+  @Override
+  public void close() throws IOException {
+    if (openFile != null) {
+      openFile.channel().close();
+      PageCache.evictFile(openFile.path());
+      openFile = null;
+    }
+  }
+
+  private OpenFile openCurrentFile() throws IOException {
+    long fileNumber = format.getFileNumber(position);
+    if (openFile == null || openFile.number() != fileNumber) {
+      syncBatches();
+      close();
+      long salt = supplier.takeFile(fileNumber).orElseThrow(ClosedChannelException::new);
+      Path path = directory.getFile(fileNumber);
+      openFile =
+          new OpenFile(fileNumber, salt, path, FileChannel.open(path, StandardOpenOption.WRITE));
+      bufferOffset = format.getOffset(position);
+    }
+    return openFile;
+  }
+}

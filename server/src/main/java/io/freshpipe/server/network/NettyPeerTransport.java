@@ -1,0 +1,164 @@
+package io.freshpipe.server.network;
+
+import io.freshpipe.core.runtime.PeerTransport;
+import io.freshpipe.protocol.MalformedDataException;
+import io.freshpipe.protocol.message.NodeAddress;
+import io.netty.bootstrap.Bootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelOption;
+import io.netty.util.concurrent.Future;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+
+/** A {@link PeerTransport} over TCP, on the node's event loop. */
+public final class NettyPeerTransport implements PeerTransport {
+  static final int TICK_MILLIS = 100;
+  private static final int CONNECT_TIMEOUT_MILLIS = 3000;
+  private static final long HELLO_TIMEOUT_SECONDS = 10;
+
+  private final NodeLoop loop;
+  private final PeerDirectory directory;
+  private final Bootstrap bootstrap;
+  private final Map<Integer, PeerSession> sessions = new HashMap<>();
+  private Consumer<byte[]> receiver = _ -> {};
+
+  public NettyPeerTransport(NodeLoop loop, PeerDirectory directory) {
+    this.loop = loop;
+    this.directory = directory;
+    // A TLS handler belongs in this initializer, and first in the listener's pipeline.
+    this.bootstrap =
+        new Bootstrap()
+            .group(loop.getEventLoop())
+            .channel(Sockets.getSocketChannelClass())
+            .option(ChannelOption.TCP_NODELAY, true)
+            .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS)
+            .handler(Sockets.createInitializer(_ -> {}));
+  }
+
+  /** Listens on the peer port, and starts to pass frames to {@code frameReceiver}. */
+  public Channel bindListener(
+      InetSocketAddress address, Consumer<byte[]> frameReceiver, FileServer fileServer)
+      throws IOException {
+    loop.getEventLoop().execute(() -> receiver = frameReceiver);
+    Channel listener =
+        Sockets.bindListener(
+            loop.getEventLoop(),
+            address,
+            channel -> channel.pipeline().addLast(new HelloHandler(channel, fileServer)));
+    Future<?> _ =
+        loop.getEventLoop()
+            .scheduleWithFixedDelay(
+                () -> loop.runGuarded(() -> sessions.values().forEach(PeerSession::onTick)),
+                TICK_MILLIS,
+                TICK_MILLIS,
+                TimeUnit.MILLISECONDS);
+    return listener;
+  }
+
+  @Override
+  public boolean isWritable(int nodeId) {
+    return getSession(nodeId).isWritable();
+  }
+
+  @Override
+  public void sendFrame(int nodeId, byte[] frame) {
+    if (frame.length > PeerConnection.MAX_PEER_FRAME_BYTES) {
+      throw new IllegalArgumentException(
+          "a frame of "
+              + frame.length
+              + " bytes exceeds the limit of "
+              + PeerConnection.MAX_PEER_FRAME_BYTES);
+    }
+    if (nodeId == directory.getNodeId()) {
+      loop.execute(() -> receiver.accept(frame));
+    } else {
+      getSession(nodeId).sendFrame(frame);
+    }
+  }
+
+  @Override
+  public void updateAddresses(List<NodeAddress> nodes) {
+    nodes.forEach(directory::updateAddress);
+  }
+
+  PeerDirectory getDirectory() {
+    return directory;
+  }
+
+  void deliverFrame(byte[] frame) {
+    loop.runCallback(() -> receiver.accept(frame));
+  }
+
+  /** Resolves a peer's address off the event loop, and runs one callback on it. */
+  void resolveAddress(
+      int nodeId, Consumer<InetSocketAddress> onSuccess, Consumer<Exception> onFailure) {
+    Thread.startVirtualThread(
+        () -> {
+          InetSocketAddress address;
+          try {
+            address = directory.resolveAddress(nodeId);
+          } catch (IOException | IllegalArgumentException | IndexOutOfBoundsException exception) {
+            loop.execute(() -> onFailure.accept(exception));
+            return;
+          }
+          loop.execute(() -> onSuccess.accept(address));
+        });
+  }
+
+  ChannelFuture connectAddress(InetSocketAddress address) {
+    return bootstrap.connect(address);
+  }
+
+  private PeerSession getSession(int nodeId) {
+    return sessions.computeIfAbsent(nodeId, id -> new PeerSession(id, this));
+  }
+
+  /** Reads the hello of an accepted connection, and hands the connection to its owner. */
+  private final class HelloHandler extends FrameHandler {
+    private final FileServer fileServer;
+    private final Future<?> timeout;
+
+    HelloHandler(Channel channel, FileServer fileServer) {
+      super(channel);
+      this.fileServer = fileServer;
+      this.timeout =
+          channel
+              .eventLoop()
+              .schedule(this::closeConnection, HELLO_TIMEOUT_SECONDS, TimeUnit.SECONDS);
+    }
+
+    @Override
+    int getMaxFrameBytes() {
+      return MAX_HANDSHAKE_BYTES;
+    }
+
+    @Override
+    void onFrame(byte[] payload) {
+      PeerHello hello;
+      try {
+        hello = directory.acceptHello(payload);
+      } catch (MalformedDataException exception) {
+        sendLastFrame(PeerHello.encodeReply(String.valueOf(exception.getMessage())));
+        return;
+      }
+      timeout.cancel(false);
+      // The dialer sends nothing before the reply, so no bytes are buffered here.
+      channel.pipeline().remove(this);
+      if (hello.fileTransfer()) {
+        fileServer.acceptConnection(channel, hello.sender().id());
+        return;
+      }
+      PeerSession session = getSession(hello.sender().id());
+      PeerConnection connection = new PeerConnection(channel, session, true, hello.connectMillis());
+      channel.pipeline().addLast(connection);
+      connection.sendFrame(PeerHello.encodeReply(""));
+      session.acceptConnection(connection);
+    }
+  }
+}

@@ -1,0 +1,126 @@
+package io.freshpipe.server.network;
+
+import io.freshpipe.protocol.MalformedDataException;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.WriteBufferWaterMark;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.zip.CRC32C;
+
+/**
+ * A connection that carries peer frames in both directions, each followed by its CRC32C. An empty
+ * frame is a keepalive: it answers traffic that gets no other answer, so silence means a failure.
+ * Time is counted in maintenance ticks, which do not advance while this process is paused.
+ */
+final class PeerConnection extends FrameHandler {
+  static final int MAX_PEER_FRAME_BYTES = 128 << 20;
+  private static final WriteBufferWaterMark WATER_MARK = new WriteBufferWaterMark(1 << 20, 2 << 20);
+  private static final long MAX_UNSENT_BYTES = 32 << 20;
+  private static final int KEEPALIVE_TICKS = 2;
+  private static final int SILENCE_TIMEOUT_TICKS = 7;
+  private static final int HANDSHAKE_TIMEOUT_TICKS = 20;
+  private static final int MAX_ROUND_TRIP_MILLIS = 3000;
+
+  private final PeerSession session;
+  private final int roundTripTicks;
+  private boolean established;
+
+  /** Ticks since the first frame that the peer has not followed with any bytes, or -1. */
+  private int silentTicks = -1;
+
+  /** Ticks since the first frame bytes that this end has not followed with any frame, or -1. */
+  private int unansweredTicks = -1;
+
+  /** Creates an end that is {@code established} if it accepted the hello, or awaits the reply. */
+  PeerConnection(Channel channel, PeerSession session, boolean established, int roundTripMillis) {
+    super(channel);
+    this.session = session;
+    this.established = established;
+    this.roundTripTicks =
+        Math.min(roundTripMillis, MAX_ROUND_TRIP_MILLIS) / NettyPeerTransport.TICK_MILLIS;
+    this.silentTicks = established ? -1 : 0;
+    channel.config().setWriteBufferWaterMark(WATER_MARK);
+  }
+
+  boolean isUsable() {
+    return established && !isClosed();
+  }
+
+  /** Sends a frame, or drops it if the send queue is full. */
+  void sendPeerFrame(byte[] frame) {
+    silentTicks = Math.max(silentTicks, 0);
+    if (channel.bytesBeforeWritable() < MAX_UNSENT_BYTES) {
+      unansweredTicks = -1;
+      sendBuffer(
+          allocateFrame(frame.length + Integer.BYTES)
+              .writeBytes(frame)
+              .writeInt(computeChecksum(frame, frame.length)));
+    }
+  }
+
+  void onTick() {
+    int timeoutTicks =
+        (established ? SILENCE_TIMEOUT_TICKS : HANDSHAKE_TIMEOUT_TICKS) + 2 * roundTripTicks;
+    if (isClosed()) {
+      return;
+    }
+    if (silentTicks >= 0 && ++silentTicks >= timeoutTicks) {
+      session.reportFailure("silent for " + silentTicks * NettyPeerTransport.TICK_MILLIS + " ms");
+      // A reset discards the unsent bytes, which the kernel would otherwise keep retransmitting.
+      channel.config().setOption(ChannelOption.SO_LINGER, 0);
+      closeConnection();
+    } else if (unansweredTicks >= 0 && ++unansweredTicks >= KEEPALIVE_TICKS) {
+      unansweredTicks = -1;
+      sendBuffer(allocateFrame(0));
+    }
+  }
+
+  @Override
+  public void channelRead(ChannelHandlerContext context, Object message) throws Exception {
+    silentTicks = -1;
+    super.channelRead(context, message);
+    if (established && actualReadableBytes() >= Integer.BYTES) {
+      // A large frame can take longer to arrive than the sender's silence timeout.
+      unansweredTicks = Math.max(unansweredTicks, 0);
+    }
+  }
+
+  @Override
+  int getMaxFrameBytes() {
+    return established ? MAX_PEER_FRAME_BYTES + Integer.BYTES : MAX_HANDSHAKE_BYTES;
+  }
+
+  @Override
+  void onFrame(byte[] payload) {
+    if (!established) {
+      onReply(PeerHello.decodeReply(payload));
+    } else if (payload.length > 0) {
+      int frameBytes = payload.length - Integer.BYTES;
+      if (frameBytes < 0
+          || ByteBuffer.wrap(payload).getInt(frameBytes) != computeChecksum(payload, frameBytes)) {
+        throw new MalformedDataException(
+            "a peer frame of " + payload.length + " bytes fails its checksum");
+      }
+      unansweredTicks = Math.max(unansweredTicks, 0);
+      session.deliverFrame(Arrays.copyOf(payload, frameBytes));
+    }
+  }
+
+  private void onReply(String refusalReason) {
+    if (refusalReason.isEmpty()) {
+      established = true;
+      session.onEstablished();
+    } else {
+      session.reportFailure("refused: " + refusalReason);
+      closeConnection();
+    }
+  }
+
+  private static int computeChecksum(byte[] bytes, int length) {
+    CRC32C checksum = new CRC32C();
+    checksum.update(bytes, 0, length);
+    return (int) checksum.getValue();
+  }
+}

@@ -1,0 +1,60 @@
+package io.freshpipe.server.network;
+
+import io.freshpipe.protocol.ByteReader;
+import io.freshpipe.protocol.ByteWriter;
+import io.freshpipe.protocol.MalformedDataException;
+import io.freshpipe.protocol.message.NodeAddress;
+import io.freshpipe.protocol.message.WireCodec;
+
+/**
+ * The first frame on the peer port. The reply is a string: empty to accept, or the reason to
+ * refuse.
+ *
+ * @param fileTransfer whether the connection carries {@link FileProtocol}, not peer frames
+ * @param connectMillis the duration of the TCP handshake, as an estimate of the round trip
+ */
+record PeerHello(
+    String clusterId, NodeAddress sender, int targetId, boolean fileTransfer, int connectMillis) {
+  private static final long MAGIC = 0x5245455050524646L;
+  private static final int VERSION = 1;
+
+  static PeerHello decodeHello(byte[] payload) {
+    ByteReader reader = new ByteReader(payload);
+    if (reader.readLong() != MAGIC) {
+      throw new MalformedDataException("this port serves only the peer protocol");
+    }
+    int version = reader.readVarInt();
+    if (version != VERSION) {
+      throw new MalformedDataException(
+          "peer protocol version " + version + " is not supported; expected " + VERSION);
+    }
+    return new PeerHello(
+        reader.readString(),
+        WireCodec.readNodeAddress(reader),
+        reader.readVarInt(),
+        reader.readBoolean(),
+        reader.readVarInt());
+  }
+
+  static ByteWriter encodeReply(String refusalReason) {
+    ByteWriter writer = new ByteWriter();
+    writer.writeString(refusalReason);
+    return writer;
+  }
+
+  static String decodeReply(byte[] payload) {
+    return new ByteReader(payload).readString();
+  }
+
+  ByteWriter encodeHello() {
+    ByteWriter writer = new ByteWriter();
+    writer.writeLong(MAGIC);
+    writer.writeVarLong(VERSION);
+    writer.writeString(clusterId);
+    WireCodec.writeNodeAddress(sender, writer);
+    writer.writeVarLong(targetId);
+    writer.writeBoolean(fileTransfer);
+    writer.writeVarLong(connectMillis);
+    return writer;
+  }
+}

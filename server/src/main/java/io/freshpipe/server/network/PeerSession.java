@@ -1,0 +1,175 @@
+package io.freshpipe.server.network;
+
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import java.net.InetSocketAddress;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The connections with one peer. If both nodes dial, both send on the connection that the lower id
+ * dialed, so that TCP acknowledgments travel with the replies. Owned by the event loop.
+ */
+final class PeerSession {
+  private static final Logger LOGGER = LoggerFactory.getLogger(PeerSession.class);
+  private static final int MAX_QUEUED_BYTES = 256 << 10;
+  private static final int MAX_QUEUED_TICKS = 10;
+  // Attempts overlap: a new one finds a healed network soon, and an old one suits a long round
+  // trip.
+  private static final int DIAL_INTERVAL_TICKS = 2;
+
+  private final int peerId;
+  private final NettyPeerTransport transport;
+  private final List<Channel> dialAttempts = new ArrayList<>();
+  private final List<byte[]> queuedFrames = new ArrayList<>();
+  private @Nullable PeerConnection dialed;
+  private @Nullable PeerConnection accepted;
+  private @Nullable String lastFailure;
+  private int queuedBytes;
+  private int queuedTicks;
+  private int ticksUntilDial;
+  private boolean resolving;
+
+  PeerSession(int peerId, NettyPeerTransport transport) {
+    this.peerId = peerId;
+    this.transport = transport;
+  }
+
+  boolean isWritable() {
+    PeerConnection connection = selectConnection();
+    if (connection == null) {
+      maybeDial();
+    }
+    return connection != null && connection.channel.isWritable();
+  }
+
+  void sendFrame(byte[] frame) {
+    PeerConnection connection = selectConnection();
+    if (connection != null) {
+      connection.sendPeerFrame(frame);
+      return;
+    }
+    if (queuedBytes < MAX_QUEUED_BYTES) {
+      queuedFrames.add(frame);
+      queuedBytes += frame.length;
+    }
+    maybeDial();
+  }
+
+  void deliverFrame(byte[] frame) {
+    transport.deliverFrame(frame);
+  }
+
+  void onTick() {
+    ticksUntilDial = Math.max(0, ticksUntilDial - 1);
+    if (dialed != null) {
+      dialed.onTick();
+    }
+    if (accepted != null) {
+      accepted.onTick();
+    }
+    if (!queuedFrames.isEmpty()) {
+      maybeDial();
+      if (++queuedTicks >= MAX_QUEUED_TICKS) {
+        clearQueue();
+      }
+    }
+  }
+
+  /** Adopts a connection that the peer dialed. The peer has abandoned its previous one. */
+  void acceptConnection(PeerConnection connection) {
+    if (accepted != null) {
+      accepted.closeConnection();
+    }
+    accepted = connection;
+    onEstablished();
+  }
+
+  void onEstablished() {
+    if (lastFailure != null) {
+      LOGGER.info("Connected with node {}", peerId);
+      lastFailure = null;
+    }
+    List<byte[]> frames = List.copyOf(queuedFrames);
+    clearQueue();
+    frames.forEach(this::sendFrame);
+  }
+
+  /** Logs a failure unless it repeats the previous one. */
+  void reportFailure(String reason) {
+    if (!reason.equals(lastFailure)) {
+      LOGGER.info("No connection with node {}: {}", peerId, reason);
+      lastFailure = reason;
+    }
+  }
+
+  private @Nullable PeerConnection selectConnection() {
+    boolean canUseDialed = dialed != null && dialed.isUsable();
+    boolean canUseAccepted = accepted != null && accepted.isUsable();
+    if (canUseDialed && (!canUseAccepted || transport.getDirectory().getNodeId() < peerId)) {
+      return dialed;
+    }
+    return canUseAccepted ? accepted : null;
+  }
+
+  private void clearQueue() {
+    queuedFrames.clear();
+    queuedBytes = 0;
+    queuedTicks = 0;
+  }
+
+  private boolean hasDialedConnection() {
+    return dialed != null && !dialed.isClosed();
+  }
+
+  private void maybeDial() {
+    if (ticksUntilDial > 0 || resolving || hasDialedConnection()) {
+      return;
+    }
+    ticksUntilDial = DIAL_INTERVAL_TICKS;
+    resolving = true;
+    transport.resolveAddress(
+        peerId,
+        address -> {
+          resolving = false;
+          dialAddress(address);
+        },
+        failure -> {
+          resolving = false;
+          reportFailure(failure.toString());
+        });
+  }
+
+  private void dialAddress(InetSocketAddress address) {
+    long startNanos = System.nanoTime();
+    ChannelFuture attempt = transport.connectAddress(address);
+    dialAttempts.add(attempt.channel());
+    ChannelFuture _ =
+        attempt.addListener(
+            _ -> {
+              boolean superseded = !dialAttempts.remove(attempt.channel()) || hasDialedConnection();
+              if (superseded) {
+                ChannelFuture _ = attempt.channel().close();
+              } else if (attempt.isSuccess()) {
+                sendHello(
+                    attempt.channel(),
+                    (int) TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos));
+              } else {
+                reportFailure("cannot connect to " + address);
+              }
+            });
+  }
+
+  private void sendHello(Channel channel, int connectMillis) {
+    dialAttempts.clear();
+    PeerConnection connection = new PeerConnection(channel, this, false, connectMillis);
+    dialed = connection;
+    channel.pipeline().addLast(connection);
+    connection.sendFrame(
+        transport.getDirectory().createHello(peerId, false, connectMillis).encodeHello());
+  }
+}

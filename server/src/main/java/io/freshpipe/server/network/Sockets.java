@@ -1,0 +1,82 @@
+package io.freshpipe.server.network;
+
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.epoll.Epoll;
+import io.netty.channel.epoll.EpollIoHandler;
+import io.netty.channel.epoll.EpollServerSocketChannel;
+import io.netty.channel.epoll.EpollSocketChannel;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.SocketChannel;
+import io.netty.channel.socket.nio.NioServerSocketChannel;
+import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.util.function.Consumer;
+
+/** Creates event loops and listeners, on epoll where it is available. */
+public final class Sockets {
+  private Sockets() {}
+
+  public static EventLoopGroup createEventLoops(String threadName, int threadCount) {
+    return new MultiThreadIoEventLoopGroup(
+        threadCount,
+        new DefaultThreadFactory(threadName, true),
+        Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
+  }
+
+  /** Listens on {@code address}, and passes each accepted connection to {@code initializer}. */
+  public static Channel bindListener(
+      EventLoopGroup eventLoops, InetSocketAddress address, Consumer<Channel> initializer)
+      throws IOException {
+    ChannelFuture binding =
+        new ServerBootstrap()
+            .group(eventLoops)
+            .channel(
+                Epoll.isAvailable() ? EpollServerSocketChannel.class : NioServerSocketChannel.class)
+            .option(ChannelOption.SO_REUSEADDR, true)
+            .childOption(ChannelOption.TCP_NODELAY, true)
+            .childOption(ChannelOption.SO_KEEPALIVE, true)
+            .childHandler(createInitializer(initializer))
+            .bind(address)
+            .awaitUninterruptibly();
+    if (!binding.isSuccess()) {
+      throw new IOException(
+          "cannot listen on "
+              + address.getHostString()
+              + ":"
+              + address.getPort()
+              + ": "
+              + binding.cause(),
+          binding.cause());
+    }
+    return binding.channel();
+  }
+
+  static Class<? extends SocketChannel> getSocketChannelClass() {
+    return Epoll.isAvailable() ? EpollSocketChannel.class : NioSocketChannel.class;
+  }
+
+  static ChannelInitializer<Channel> createInitializer(Consumer<Channel> initializer) {
+    return new ChannelInitializer<>() {
+      @Override
+      protected void initChannel(Channel channel) {
+        initializer.accept(channel);
+      }
+    };
+  }
+
+  /** Parses {@code host:port} and resolves the host, which can block. */
+  static InetSocketAddress resolveAddress(String hostAndPort) {
+    int separator = hostAndPort.lastIndexOf(':');
+    return new InetSocketAddress(
+        hostAndPort.substring(0, separator),
+        Integer.parseInt(hostAndPort.substring(separator + 1)));
+  }
+}
