@@ -1,5 +1,6 @@
 package io.freshpipe.core.history;
 
+import io.freshpipe.protocol.record.RecordBatch;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -10,8 +11,8 @@ import java.util.List;
  * @param gaps in offset order; the last one extends to {@link Long#MAX_VALUE}
  */
 record Coverage(List<SegmentRange> ranges, List<Gap> gaps) {
-  /** The limit of 5 minutes on an event time's lead over cluster time, and 1 minute of margin. */
-  static final long MAX_EVENT_TIME_LEAD_MILLIS = 6 * 60_000;
+  /** A leader refuses an event time more than 1 hour ahead of its clock. This adds a margin. */
+  private static final long MAX_EVENT_TIME_LEAD_MILLIS = 65 * 60_000;
 
   /** Missing offsets, with an upper bound of their event times. */
   record Gap(OffsetRange offsets, long maxEventTime) {}
@@ -20,7 +21,7 @@ record Coverage(List<SegmentRange> ranges, List<Gap> gaps) {
   static Coverage resolve(List<Segment> segments) {
     List<Segment> intact = segments.stream().filter(Segment::isIntact).toList();
     List<SegmentRange> ranges = new ArrayList<>();
-    List<Gap> gaps = new ArrayList<>();
+
     long coveredOffset = 0;
     int index = 0;
     while (index < intact.size()) {
@@ -33,17 +34,27 @@ record Coverage(List<SegmentRange> ranges, List<Gap> gaps) {
           longest = candidate;
         }
       }
-      if (afterOffset > coveredOffset) {
-        long maxEventTime = longest.getSummary().maxSourceTime() + MAX_EVENT_TIME_LEAD_MILLIS;
-        gaps.add(new Gap(new OffsetRange(coveredOffset, afterOffset), maxEventTime));
-      }
+
       if (longest.getName().lastOffset() > afterOffset) {
         coveredOffset = longest.getName().lastOffset();
         ranges.add(new SegmentRange(longest, new OffsetRange(afterOffset, coveredOffset)));
       }
     }
-    gaps.add(new Gap(new OffsetRange(coveredOffset, Long.MAX_VALUE), Long.MAX_VALUE));
-    return new Coverage(List.copyOf(ranges), List.copyOf(gaps));
+    return new Coverage(List.copyOf(ranges), computeGaps(ranges));
+  }
+
+  /** Returns an upper bound of the event times of all offsets before {@code batch}. */
+  long computeMaxPrecedingTime(RecordBatch batch) {
+    if (batch.firstOffset() == 1) {
+      return Long.MIN_VALUE;
+    }
+    long maxTime = batch.sourceTime() + MAX_EVENT_TIME_LEAD_MILLIS;
+    for (SegmentRange range : ranges) {
+      if (range.getLastOffset() >= batch.firstOffset() - 1) {
+        maxTime = Math.min(maxTime, range.getSegment().getSummary().maxPrefixTime());
+      }
+    }
+    return maxTime;
   }
 
   boolean covers(OffsetRange offsets) {
@@ -78,5 +89,18 @@ record Coverage(List<SegmentRange> ranges, List<Gap> gaps) {
       }
     }
     return maxTime;
+  }
+
+  private static List<Gap> computeGaps(List<SegmentRange> ranges) {
+    List<Gap> gaps = new ArrayList<>();
+    long throughOffset = Long.MAX_VALUE;
+    long maxTime = Long.MAX_VALUE;
+    for (SegmentRange range : ranges.reversed()) {
+      gaps.add(new Gap(new OffsetRange(range.getLastOffset(), throughOffset), maxTime));
+      throughOffset = range.getFirstOffset() - 1;
+      maxTime = Math.min(maxTime, range.getSegment().getSummary().maxPrefixTime());
+    }
+    gaps.add(new Gap(new OffsetRange(0, throughOffset), maxTime));
+    return gaps.reversed().stream().filter(gap -> !gap.offsets().isEmpty()).toList();
   }
 }

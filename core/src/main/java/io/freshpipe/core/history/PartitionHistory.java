@@ -82,7 +82,11 @@ public final class PartitionHistory {
         () ->
             submitTask(
                 WorkClass.SEALING,
-                new SealTask(segments.getDirectory(), copy, segments.allocateSequence()),
+                new SealTask(
+                    segments.getDirectory(),
+                    copy,
+                    segments.allocateSequence(),
+                    segments.getCoverage()),
                 segment -> {
                   segments.addSegments(List.of(segment));
                   onSealed.run();
@@ -179,8 +183,7 @@ public final class PartitionHistory {
   /** Returns an offset up to which no record has a source time or event time that recent, or 0. */
   public long getRecentAfterOffset(long minTimeMillis) {
     for (SegmentRange range : segments.refreshCoverage().ranges().reversed()) {
-      long maxSourceTime = range.getSegment().getSummary().maxSourceTime();
-      if (maxSourceTime + Coverage.MAX_EVENT_TIME_LEAD_MILLIS < minTimeMillis) {
+      if (range.getSegment().getSummary().maxPrefixTime() < minTimeMillis) {
         return range.getLastOffset();
       }
     }

@@ -67,9 +67,7 @@ record RetentionRule(long cutoffTime, BitSet retainedFields, long retentionMilli
         if (feature.windowMillis() == ViewDefinition.UNBOUNDED_WINDOW) {
           markFields(stream, Objects.requireNonNullElse(feature.value(), ""), retainedFields);
         } else {
-          // A window can exceed a retention that was shortened after the view was applied.
-          long excessMillis = Math.max(0, feature.windowMillis() - stream.retentionMillis());
-          marginMillis = Math.max(marginMillis, excessMillis + feature.resolutionMillis());
+          marginMillis = Math.max(marginMillis, feature.resolutionMillis());
         }
       }
     }

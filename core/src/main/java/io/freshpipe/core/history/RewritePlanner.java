@@ -26,11 +26,15 @@ final class RewritePlanner {
   private final List<RetentionRule> rules;
   private final long logTimeMillis;
   private final long maxSpanMillis;
+  // In an idle partition, scans for recent records count back from the last record, not from now.
+  private final long sealedSourceTime;
 
   RewritePlanner(List<SegmentRange> ranges, List<RetentionRule> rules, long logTimeMillis) {
     this.ranges = ranges;
     this.rules = rules;
     this.logTimeMillis = logTimeMillis;
+    sealedSourceTime =
+        ranges.isEmpty() ? 0 : ranges.getLast().getSegment().getSummary().maxSourceTime();
     maxSpanMillis =
         rules.stream()
             .filter(rule -> rule.retentionMillis() > 0)
@@ -50,7 +54,7 @@ final class RewritePlanner {
         isOutputEmpty &= section.maxTime() < rule.cutoffTime() && rule.retainedFields().isEmpty();
       }
       boolean fits = isOutputEmpty || range.getSegment().getSizeBytes() * 2 < freeBytes;
-      if (isDue && fits && !isRecent(range)) {
+      if (isDue && fits && !isRecent(range, logTimeMillis)) {
         return List.of(range);
       }
     }
@@ -87,7 +91,7 @@ final class RewritePlanner {
     long newestTime = Long.MIN_VALUE;
     for (int index = start; index < Math.min(ranges.size(), start + MAX_FAN_IN); index++) {
       SegmentRange range = ranges.get(index);
-      if (isRecent(range)
+      if (isRecent(range, Math.min(logTimeMillis, sealedSourceTime))
           || (index > start
               && ranges.get(index - 1).getLastOffset() + 1 < range.getFirstOffset())) {
         break;
@@ -111,8 +115,8 @@ final class RewritePlanner {
     return bestEnd;
   }
 
-  private boolean isRecent(SegmentRange range) {
-    return range.getSegment().getSummary().maxLiveSourceTime() >= logTimeMillis - RECENT_MILLIS;
+  private static boolean isRecent(SegmentRange range, long nowMillis) {
+    return range.getSegment().getSummary().maxLiveSourceTime() >= nowMillis - RECENT_MILLIS;
   }
 
   /** Purged segments merge whatever their size, since the output has one value for each key. */

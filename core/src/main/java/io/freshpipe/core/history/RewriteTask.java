@@ -55,7 +55,9 @@ final class RewriteTask implements SlicedTask<Segment> {
     } else if (!writer.runStep()) {
       Long sectionId = remainingSectionIds.pollFirst();
       if (sectionId == null) {
-        return writer.publishSegment(maxSourceTime, maxLiveSourceTime);
+        long maxPrefixTime =
+            inputs.getAllRanges().getLast().getSegment().getSummary().maxPrefixTime();
+        return writer.publishSegment(maxSourceTime, maxLiveSourceTime, maxPrefixTime);
       }
       startSection(writer, sectionId);
     }

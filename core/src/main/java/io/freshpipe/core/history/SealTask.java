@@ -20,17 +20,20 @@ final class SealTask implements SlicedTask<Segment> {
   private final List<RecordBatch> batches;
   private final RecordCursor cursor = new RecordCursor();
   private final NavigableMap<Long, List<SortedRun>> runsBySection = new TreeMap<>();
+  private final long maxPrecedingTime;
   private int batchIndex;
   private long nextOffset;
   private long maxSourceTime = Long.MIN_VALUE;
   private long maxLiveSourceTime = Long.MIN_VALUE;
   private @Nullable SegmentWriter writer;
 
-  SealTask(SegmentDirectory directory, List<RecordBatch> batches, long sequence) {
+  SealTask(
+      SegmentDirectory directory, List<RecordBatch> batches, long sequence, Coverage coverage) {
     this.directory = directory;
     this.batches = batches;
     nextOffset = batches.getFirst().firstOffset();
     name = new SegmentName(nextOffset, batches.getLast().getLastOffset(), sequence);
+    maxPrecedingTime = coverage.computeMaxPrecedingTime(batches.getFirst());
     startBatch();
   }
 
@@ -43,7 +46,7 @@ final class SealTask implements SlicedTask<Segment> {
     } else if (!writer.runStep()) {
       Map.Entry<Long, List<SortedRun>> section = runsBySection.pollFirstEntry();
       if (section == null) {
-        return writer.publishSegment(maxSourceTime, maxLiveSourceTime);
+        return writer.publishSegment(maxSourceTime, maxLiveSourceTime, maxPrecedingTime);
       }
       writer.startSection(section.getKey(), RetentionRule.KEEP_ALL, section.getValue(), _ -> true);
     }

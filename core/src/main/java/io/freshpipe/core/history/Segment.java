@@ -37,7 +37,7 @@ final class Segment {
   static Segment createDamaged(
       SegmentDirectory directory, SegmentName name, long sizeBytes, Exception cause) {
     SegmentSummary placeholder =
-        new SegmentSummary(name.firstOffset(), name.lastOffset(), 0, 0, List.of());
+        new SegmentSummary(name.firstOffset(), name.lastOffset(), 0, 0, Long.MAX_VALUE, List.of());
     Segment segment = new Segment(directory, name, sizeBytes, placeholder);
     segment.markDamaged(cause);
     return segment;

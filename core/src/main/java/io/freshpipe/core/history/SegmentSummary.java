@@ -11,17 +11,21 @@ import org.jspecify.annotations.Nullable;
  * @param maxSourceTime the source time of the last batch
  * @param maxLiveSourceTime that of the last batch that was not backfilled, or {@link
  *     Long#MIN_VALUE}
+ * @param maxPrefixTime an upper bound of the event times and source times of all offsets from 1 to
+ *     {@code lastOffset}
  */
 record SegmentSummary(
     long firstOffset,
     long lastOffset,
     long maxSourceTime,
     long maxLiveSourceTime,
+    long maxPrefixTime,
     List<SectionSummary> sections) {
   static SegmentSummary read(ByteReader reader) {
     return new SegmentSummary(
         reader.readVarLong(),
         reader.readVarLong(),
+        reader.readLong(),
         reader.readLong(),
         reader.readLong(),
         reader.readList(() -> SectionSummary.read(reader)));
@@ -32,6 +36,7 @@ record SegmentSummary(
     writer.writeVarLong(lastOffset);
     writer.writeLong(maxSourceTime);
     writer.writeLong(maxLiveSourceTime);
+    writer.writeLong(maxPrefixTime);
     writer.writeList(sections, section -> section.writeTo(writer));
   }
 

@@ -48,13 +48,20 @@ final class SegmentWriter implements Closeable {
     return true;
   }
 
-  Segment publishSegment(long maxSourceTime, long maxLiveSourceTime) throws IOException {
+  /** {@code maxPrecedingTime} bounds the event times of all offsets before the segment. */
+  Segment publishSegment(long maxSourceTime, long maxLiveSourceTime, long maxPrecedingTime)
+      throws IOException {
+    long maxPrefixTime = Math.max(maxSourceTime, maxPrecedingTime);
+    for (SectionSummary section : sections) {
+      maxPrefixTime = Math.max(maxPrefixTime, section.maxTime());
+    }
     SegmentSummary summary =
         new SegmentSummary(
             name.firstOffset(),
             name.lastOffset(),
             maxSourceTime,
             maxLiveSourceTime,
+            maxPrefixTime,
             List.copyOf(sections));
     directory.publishFile(output.finishFile(summary, pageEncoder));
     return new Segment(directory, name, output.getPosition(), summary);
