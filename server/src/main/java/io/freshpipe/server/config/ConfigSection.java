@@ -1,5 +1,6 @@
 package io.freshpipe.server.config;
 
+import io.freshpipe.core.expression.Suggestions;
 import java.util.ArrayList;
 import java.util.List;
 import tools.jackson.databind.JsonNode;
@@ -21,7 +22,7 @@ final class ConfigSection {
     for (String key : mapping.propertyNames()) {
       if (!knownKeys.contains(key)) {
         throw new ConfigException(
-            "unknown key '" + keyPrefix + key + "'; expected one of " + knownKeys);
+            "unknown key '" + keyPrefix + key + "'" + Suggestions.suggestName(key, knownKeys));
       }
     }
   }

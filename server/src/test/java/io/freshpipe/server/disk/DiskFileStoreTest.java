@@ -1,0 +1,135 @@
+package io.freshpipe.server.disk;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
+
+import io.freshpipe.core.runtime.FileStore;
+import io.freshpipe.core.runtime.FileStore.FileInfo;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class DiskFileStoreTest {
+  @TempDir Path root;
+  private DataDirectory directory;
+  private DiskFileStore store;
+
+  @BeforeEach
+  void openStore() throws IOException {
+    directory = DataDirectory.openDirectory(root.resolve("data"), "test", 1);
+    store = new DiskFileStore(directory, 0);
+  }
+
+  @AfterEach
+  void closeDirectory() throws IOException {
+    directory.close();
+  }
+
+  @Test
+  void fileIsVisibleOnlyAfterPublishing() throws IOException {
+    byte[] contents = new byte[(9 << 20) + 17];
+    new SplittableRandom(1).nextBytes(contents);
+    try (FileStore.Writer writer = store.createFile("history/7/a.segment")) {
+      writer.write(contents, 0, 5);
+      writer.write(contents, 5, contents.length - 5);
+      assertThat(store.listFiles("history/7")).isEmpty();
+      writer.publish();
+    }
+    assertThat(store.listFiles("history/7"))
+        .containsExactly(new FileInfo("history/7/a.segment", contents.length));
+    assertThat(store.listFiles("history")).isEmpty();
+    try (FileStore.Reader reader = store.openFile("history/7/a.segment")) {
+      byte[] copy = new byte[contents.length];
+      reader.readFully(0, copy, 0, copy.length);
+      assertThat(Arrays.mismatch(copy, contents)).isEqualTo(-1);
+      assertThatIOException().isThrownBy(() -> reader.readFully(contents.length - 1, copy, 0, 2));
+    }
+  }
+
+  @Test
+  void openFileSurvivesReplacementAndDeletion() throws IOException {
+    publishFile("a/b/c", 1);
+    try (FileStore.Reader reader = store.openFile("a/b/c")) {
+      publishFile("a/b/c", 2);
+      store.deletePath("a");
+      store.deletePath("a");
+      byte[] contents = new byte[1];
+      reader.readFully(0, contents, 0, 1);
+      assertThat(contents).containsExactly(1);
+    }
+    assertThat(directory.getFilesDirectory()).isEmptyDirectory();
+  }
+
+  @Test
+  void unpublishedFilesAreRemovedOnCloseAndAtStart() throws IOException {
+    store.createFile("discarded").close();
+    assertThat(directory.getTemporaryDirectory()).isEmptyDirectory();
+    Files.writeString(directory.getTemporaryDirectory().resolve("1"), "left by a crash");
+    assertThat(new DiskFileStore(directory, 0).listFiles("")).isEmpty();
+    assertThat(directory.getTemporaryDirectory()).isEmptyDirectory();
+  }
+
+  @Test
+  void writerFailsAtTheReserveAndCannotPublishAfterwards() throws IOException {
+    DiskFileStore fullStore = new DiskFileStore(directory, Long.MAX_VALUE);
+    assertThat(fullStore.getFreeBytes()).isZero();
+    try (FileStore.Writer writer = fullStore.createFile("a")) {
+      assertThatIOException()
+          .isThrownBy(() -> writer.write(new byte[1], 0, 1))
+          .withMessageContaining("disk_reserve");
+      assertThatIOException().isThrownBy(writer::publish);
+    }
+    assertThat(fullStore.listFiles("")).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"../identity", "a/../../identity", "..", ".", "", "a//b", "a\0b"})
+  void refusesNamesOutsideTheStore(String name) {
+    assertThatIOException()
+        .isThrownBy(() -> store.openFile(name))
+        .withMessageContaining("not a relative name");
+    assertThatIOException().isThrownBy(() -> store.createFile(name));
+    assertThatIOException().isThrownBy(() -> store.deletePath(name));
+  }
+
+  @Test
+  void refusesAnAbsoluteName() {
+    assertThatIOException()
+        .isThrownBy(() -> store.openFile(root.resolve("data/identity").toString()))
+        .withMessageContaining("not a relative name");
+  }
+
+  @Test
+  void dataDirectoryBelongsToOneNodeAtATime() throws IOException {
+    Path path = root.resolve("data");
+    assertThatIOException()
+        .isThrownBy(() -> DataDirectory.openDirectory(path, "test", 1))
+        .withMessageContaining("in use");
+    directory.close();
+    assertThatIOException()
+        .isThrownBy(() -> DataDirectory.openDirectory(path, "test", 2))
+        .withMessageContaining("node_id=1");
+    assertThatIOException()
+        .isThrownBy(() -> DataDirectory.openDirectory(path, "other", 1))
+        .withMessageContaining("cluster_id=test");
+    assertThatIOException()
+        .isThrownBy(() -> DataDirectory.openDirectory(root, "test", 1))
+        .withMessageContaining("not empty");
+    directory = DataDirectory.openDirectory(path, "test", 1);
+  }
+
+  private void publishFile(String name, int value) throws IOException {
+    try (FileStore.Writer writer = store.createFile(name)) {
+      writer.write(new byte[] {(byte) value}, 0, 1);
+      writer.publish();
+    }
+  }
+}
