@@ -1,6 +1,8 @@
 package io.freshpipe.cli;
 
 import io.freshpipe.cli.cluster.ClusterCommand;
+import io.freshpipe.cli.node.FormatCommand;
+import io.freshpipe.cli.node.NodeCommand;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.FileSystemException;
 import java.nio.file.NoSuchFileException;
@@ -20,6 +22,8 @@ import picocli.CommandLine.UnmatchedArgumentException;
     subcommands = {
       // One line for each command.
       ClusterCommand.class,
+      NodeCommand.class,
+      FormatCommand.class,
     })
 public final class Main {
   // Not the standard help mixin: its --version would be inherited by commands that define their

@@ -1,26 +1,83 @@
 package io.freshpipe.server;
 
+import io.freshpipe.core.control.ClusterMetadata;
+import io.freshpipe.core.control.Placement;
+import io.freshpipe.core.node.Node;
 import io.freshpipe.server.config.ConfigException;
 import io.freshpipe.server.config.NodeConfig;
+import io.freshpipe.server.config.NodeEndpoint;
+import io.freshpipe.server.disk.DataDirectory;
+import io.freshpipe.server.disk.DiskFileStore;
+import io.freshpipe.server.disk.DiskWal;
+import io.freshpipe.server.process.SystemClock;
 import java.io.IOException;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
 
-/** Creates a founding node's storage. This is the only way in which a cluster comes to exist. */
+/** Creates the storage of a cluster's founding nodes. An empty disk never founds a cluster. */
 public final class StorageFormatter {
-  private static final int MAX_PARTITION_COUNT = 65_536;
+  private final ClusterMetadata metadata;
 
-  private StorageFormatter() {}
+  /** Computes the placement, which is the same wherever the founding nodes and the count are. */
+  public StorageFormatter(NodeConfig config, int partitionCount) {
+    checkPartitionCount(partitionCount);
+    if (config.foundingNodes().size() < Placement.REPLICA_COUNT) {
+      throw new ConfigException(
+          "founding_nodes must list at least "
+              + Placement.REPLICA_COUNT
+              + " nodes, but lists "
+              + config.foundingNodes().size());
+    }
+    metadata =
+        ClusterMetadata.createInitial(
+            config.clusterId(),
+            config.foundingNodes().stream().map(NodeEndpoint::toNodeInfo).toList(),
+            partitionCount);
+  }
 
   public static void checkPartitionCount(int partitionCount) {
-    if (partitionCount < 1 || partitionCount > MAX_PARTITION_COUNT) {
+    if (partitionCount < 1 || partitionCount > ClusterMetadata.MAX_PARTITION_COUNT) {
       throw new ConfigException(
-          "--partitions must be from 1 to " + MAX_PARTITION_COUNT + ", but is " + partitionCount);
+          "--partitions must be from 1 to "
+              + ClusterMetadata.MAX_PARTITION_COUNT
+              + ", but is "
+              + partitionCount);
     }
   }
 
   /** Formats the data directory of {@code config}, which must be empty or absent. */
-  public static void formatStorage(NodeConfig config, int partitionCount) throws IOException {
-    checkPartitionCount(partitionCount);
-    throw new IOException(
-        "cannot format " + config.dataDirectory() + ": the node is not wired yet");
+  public void formatStorage(NodeConfig config) throws IOException {
+    if (metadata.findNode(config.getNodeId()) == null) {
+      throw new ConfigException(
+          "node "
+              + config.getNodeId()
+              + " is not in founding_nodes; start it without formatting, and it joins through its seeds");
+    }
+    if (!DataDirectory.isEmptyOrAbsent(config.dataDirectory())) {
+      throw new IOException(
+          "data_dir " + config.dataDirectory() + " is not empty; refusing to format it");
+    }
+    Queue<Runnable> callbacks = new ConcurrentLinkedQueue<>();
+    CompletableFuture<Boolean> outcome = new CompletableFuture<>();
+    try (DataDirectory directory =
+            DataDirectory.openDirectory(
+                config.dataDirectory(), config.clusterId(), config.getNodeId());
+        DiskWal wal =
+            new DiskWal(
+                directory.getWalDirectory(), callbacks::add, outcome::completeExceptionally)) {
+      Node.formatStorage(
+          config.getNodeId(),
+          metadata,
+          wal,
+          new DiskFileStore(directory, config.diskReserveBytes()),
+          new SystemClock(),
+          () -> outcome.complete(true));
+    }
+    // Closing the WAL has drained its queue.
+    callbacks.forEach(Runnable::run);
+    if (!outcome.getNow(false)) {
+      throw new IOException("formatting " + config.dataDirectory() + " did not complete");
+    }
   }
 }

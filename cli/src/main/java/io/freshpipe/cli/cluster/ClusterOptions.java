@@ -1,6 +1,7 @@
 package io.freshpipe.cli.cluster;
 
 import io.freshpipe.cli.CommandException;
+import io.freshpipe.server.config.DataSizes;
 import io.freshpipe.server.config.NodeConfigFile;
 import io.freshpipe.server.config.NodeEndpoint;
 import org.jspecify.annotations.Nullable;
@@ -32,6 +33,19 @@ public record ClusterOptions(
       throw new CommandException(
           "--nodes must be from %d to %d, since each partition has three replicas, but is %d"
               .formatted(MIN_NODE_COUNT, MAX_NODE_COUNT, nodeCount));
+    }
+    // Checked here, so that an invalid value is never stored in cluster.json.
+    NodeProcesses.countCpus(cpuList);
+    if (admissionPolicy != null) {
+      NodeConfigFile.parseAdmissionPolicy(admissionPolicy);
+    }
+    if (memoryLimitBytes != null && memoryLimitBytes < NodeConfigFile.MIN_MEMORY_LIMIT_BYTES) {
+      throw new CommandException(
+          "--memory-limit must be at least "
+              + DataSizes.formatSize(NodeConfigFile.MIN_MEMORY_LIMIT_BYTES)
+              + ", but is "
+              + memoryLimitBytes
+              + " bytes");
     }
     int maxBasePort = NodeEndpoint.MAX_BASE_PORT - (nodeCount - 1) * PORT_STRIDE;
     if (basePort < 1 || basePort > maxBasePort) {

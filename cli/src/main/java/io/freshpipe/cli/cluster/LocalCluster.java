@@ -3,6 +3,7 @@ package io.freshpipe.cli.cluster;
 import io.freshpipe.cli.CommandException;
 import io.freshpipe.cli.cluster.ClusterDirectory.Manifest;
 import io.freshpipe.server.StorageFormatter;
+import io.freshpipe.server.config.NodeConfig;
 import io.freshpipe.server.config.NodeEndpoint;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -45,7 +46,6 @@ public final class LocalCluster {
   /** Formats the nodes of a new cluster. {@link #startAllNodes} starts them. */
   public static LocalCluster createCluster(Path root, ClusterOptions options) throws IOException {
     StorageFormatter.checkPartitionCount(options.partitionCount());
-    NodeProcesses.countCpus(options.cpuList());
     for (int nodeId = 1; nodeId <= options.nodeCount(); nodeId++) {
       requireFreePorts(options.getEndpoint(nodeId), Duration.ZERO);
     }
@@ -66,9 +66,13 @@ public final class LocalCluster {
                 + " has no cluster.json; use another directory");
       }
     }
+    List<NodeConfig> configs = new ArrayList<>();
     for (LocalNode node : manifest.nodes()) {
-      StorageFormatter.formatStorage(
-          directory.writeConfig(manifest, node.id()), options.partitionCount());
+      configs.add(directory.writeConfig(manifest, node.id()));
+    }
+    StorageFormatter formatter = new StorageFormatter(configs.getFirst(), options.partitionCount());
+    for (NodeConfig config : configs) {
+      formatter.formatStorage(config);
     }
     directory.writeManifest(manifest);
     return new LocalCluster(directory);
@@ -109,7 +113,6 @@ public final class LocalCluster {
 
   /** Stores options that take effect at each node's next start. */
   void updateOptions(ClusterOptions options) throws IOException {
-    NodeProcesses.countCpus(options.cpuList());
     directory.updateManifest(manifest -> directory.replaceOptions(manifest, options));
   }
 

@@ -1,6 +1,8 @@
 package io.freshpipe.server.config;
 
+import io.freshpipe.core.admission.AdmissionPolicy;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 
 /**
@@ -20,7 +22,8 @@ public record NodeConfig(
     long memoryLimitBytes,
     long diskReserveBytes,
     boolean faultInjection,
-    String admissionPolicy) {
+    AdmissionPolicy admissionPolicy,
+    Duration replacementDelay) {
 
   public int getNodeId() {
     return endpoint.id();

@@ -1,12 +1,17 @@
 package io.freshpipe.server.config;
 
 import com.sun.management.OperatingSystemMXBean;
+import io.freshpipe.core.admission.AdmissionPolicy;
+import io.freshpipe.core.control.ControlPlane;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Locale;
 import java.util.Set;
 import java.util.regex.Pattern;
 import tools.jackson.core.JacksonException;
@@ -42,7 +47,8 @@ public final class NodeConfigFile {
           "memory_limit",
           "disk_reserve",
           "fault_injection",
-          "admission_policy");
+          "admission_policy",
+          "replacement_delay_seconds");
   private static final List<String> ENDPOINT_KEYS =
       List.of("id", "host", "base_port", "machine", "zone");
   private static final YAMLMapper YAML =
@@ -108,7 +114,26 @@ public final class NodeConfigFile {
         section.getSize("memory_limit", MIN_MEMORY_LIMIT_BYTES, getMachineMemoryBytes() / 2),
         section.getSize("disk_reserve", 0, DEFAULT_DISK_RESERVE_BYTES),
         section.getFlag("fault_injection"),
-        section.getString("admission_policy", "slack"));
+        parseAdmissionPolicy(section.getString("admission_policy", "slack")),
+        section.hasKey("replacement_delay_seconds")
+            ? Duration.ofSeconds(
+                section.getInteger("replacement_delay_seconds", 1, Integer.MAX_VALUE))
+            : ControlPlane.DEFAULT_REPLACEMENT_DELAY);
+  }
+
+  /** Parses a policy's name in any case, with hyphens or underscores. */
+  public static AdmissionPolicy parseAdmissionPolicy(String name) {
+    for (AdmissionPolicy policy : AdmissionPolicy.values()) {
+      if (policy.name().equalsIgnoreCase(name.replace('-', '_'))) {
+        return policy;
+      }
+    }
+    throw new ConfigException(
+        "admission_policy must be one of "
+            + Arrays.toString(AdmissionPolicy.values()).toLowerCase(Locale.ROOT)
+            + ", but is '"
+            + name
+            + "'");
   }
 
   private static List<NodeEndpoint> parseEndpoints(ConfigSection parent, String key) {

@@ -1,5 +1,6 @@
 package io.freshpipe.server.config;
 
+import io.freshpipe.core.control.NodeInfo;
 import io.freshpipe.protocol.message.NodeAddress;
 
 /**
@@ -26,6 +27,10 @@ public record NodeEndpoint(int id, String host, int basePort, String machine, St
 
   public int getPeerPort() {
     return basePort + 3;
+  }
+
+  public NodeInfo toNodeInfo() {
+    return new NodeInfo(toAddress(), machine, zone);
   }
 
   public NodeAddress toAddress() {

@@ -1,0 +1,53 @@
+package io.freshpipe.cli.node;
+
+import io.freshpipe.server.StorageFormatter;
+import io.freshpipe.server.config.NodeConfig;
+import io.freshpipe.server.config.NodeConfigFile;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
+/** The {@code format} command. */
+@Command(
+    name = "format",
+    description =
+        "Creates a founding node's storage. Run it once on each founding node of a new cluster.")
+@SuppressWarnings("NullAway.Init") // Fields are injected by picocli.
+public final class FormatCommand implements Callable<Integer> {
+  @Spec CommandSpec spec;
+
+  @Option(
+      names = "--config",
+      paramLabel = "FILE",
+      required = true,
+      description = "The node's YAML configuration.")
+  Path configFile;
+
+  @Option(
+      names = "--partitions",
+      paramLabel = "P",
+      required = true,
+      description = "The number of partitions, equal on all founding nodes.")
+  int partitionCount;
+
+  @Override
+  public Integer call() throws IOException {
+    NodeConfig config = NodeConfigFile.readConfig(configFile);
+    new StorageFormatter(config, partitionCount).formatStorage(config);
+    spec.commandLine()
+        .getOut()
+        .println(
+            "Formatted %s for node %d of cluster %s, with %d partitions."
+                .formatted(
+                    config.dataDirectory(),
+                    config.getNodeId(),
+                    config.clusterId(),
+                    partitionCount));
+    return ExitCode.OK;
+  }
+}

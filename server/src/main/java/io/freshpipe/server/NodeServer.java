@@ -1,0 +1,153 @@
+package io.freshpipe.server;
+
+import io.freshpipe.core.node.Node;
+import io.freshpipe.core.node.NodeSettings;
+import io.freshpipe.core.partition.LogTuning;
+import io.freshpipe.core.runtime.NodeRuntime;
+import io.freshpipe.server.config.NodeConfig;
+import io.freshpipe.server.config.NodeEndpoint;
+import io.freshpipe.server.disk.DataDirectory;
+import io.freshpipe.server.disk.DiskFileStore;
+import io.freshpipe.server.disk.DiskWal;
+import io.freshpipe.server.network.ClientListener;
+import io.freshpipe.server.network.FileServer;
+import io.freshpipe.server.network.NettyPeerTransport;
+import io.freshpipe.server.network.NodeLoop;
+import io.freshpipe.server.network.PeerDirectory;
+import io.freshpipe.server.network.SocketRemoteFiles;
+import io.freshpipe.server.network.Sockets;
+import io.freshpipe.server.process.FatalErrors;
+import io.freshpipe.server.process.SystemClock;
+import io.freshpipe.server.process.WorkerPool;
+import io.netty.channel.EventLoopGroup;
+import io.netty.util.concurrent.Future;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.util.Objects;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.IntPredicate;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Wires a {@link Node} to the disk, the network and its threads. It lasts as long as the process:
+ * every exit is safe, since recovery is the same as after a crash.
+ */
+public final class NodeServer {
+  private static final Logger LOGGER = LoggerFactory.getLogger(NodeServer.class);
+  private static final int MIN_WORKER_COUNT = 2;
+  private static final long FREE_SPACE_SAMPLE_MILLIS = 500;
+  private static final Duration HANDOVER_TIMEOUT = Duration.ofSeconds(2);
+  private static final Duration HANDOVER_POLL_INTERVAL = Duration.ofMillis(20);
+  private static final Duration RESPONSE_DRAIN_TIME = Duration.ofMillis(100);
+
+  private final NodeConfig config;
+
+  @SuppressWarnings({"unused", "FieldCanBeLocal"}) // Garbage collection would release the lock.
+  private final DataDirectory directory;
+
+  private final NodeLoop loop;
+  private final Node node;
+
+  /** Recovers the node from its data directory, and starts to serve. */
+  public NodeServer(NodeConfig config) throws IOException {
+    this.config = config;
+    directory =
+        DataDirectory.openDirectory(config.dataDirectory(), config.clusterId(), config.getNodeId());
+    SystemClock clock = new SystemClock();
+    loop =
+        new NodeLoop(Sockets.createEventLoops("node", 1).next(), clock, FatalErrors::haltProcess);
+    PeerDirectory peers =
+        new PeerDirectory(
+            config.clusterId(),
+            config.endpoint().toAddress(),
+            config.seeds().stream().map(NodeEndpoint::toAddress).toList());
+    NettyPeerTransport transport = new NettyPeerTransport(loop, peers);
+    DiskFileStore files = new DiskFileStore(directory, config.diskReserveBytes());
+    WorkerPool workers = new WorkerPool();
+    // The node owns the injected faults, but needs the runtime first.
+    AtomicReference<IntPredicate> faults = new AtomicReference<>(_ -> false);
+    IntPredicate isPeerBlocked = peerId -> Objects.requireNonNull(faults.get()).test(peerId);
+    NodeSettings settings = createSettings(config);
+    node =
+        new Node(
+            settings,
+            new NodeRuntime(
+                clock,
+                new SplittableRandom(new SecureRandom().nextLong()),
+                loop,
+                transport,
+                new DiskWal(directory.getWalDirectory(), loop, FatalErrors::haltProcess),
+                files,
+                new SocketRemoteFiles(peers, isPeerBlocked),
+                workers::wakeWorkers));
+    faults.set(node.getFaults()::isPeerBlocked);
+
+    loop.startNode(node::runDutyCycle);
+    workers.startWorkers(settings.workerCount(), node.getScheduler()::runNextSlice);
+    EventLoopGroup fileLoops = Sockets.createEventLoops("files", 1);
+    Future<?> _ =
+        fileLoops.scheduleWithFixedDelay(
+            () -> sampleFreeSpace(files), 0, FREE_SPACE_SAMPLE_MILLIS, TimeUnit.MILLISECONDS);
+    NodeEndpoint endpoint = config.endpoint();
+    transport.bindListener(
+        getListenAddress(endpoint.getPeerPort()),
+        node::onPeerFrame,
+        new FileServer(files, fileLoops, isPeerBlocked));
+    ClientListener.bindListener(
+        loop, getListenAddress(endpoint.getClientPort()), node::onClientRequest);
+    LOGGER.info(
+        "Node {} of cluster {} is running at {}",
+        config.getNodeId(),
+        config.clusterId(),
+        endpoint.toAddress().httpUrl());
+  }
+
+  /** Hands the node's leaderships to other replicas, and returns when the process may exit. */
+  public void prepareExit() {
+    LOGGER.info("Handing over leaderships before the exit");
+    loop.execute(node::beginShutdown);
+    long deadlineNanos = System.nanoTime() + HANDOVER_TIMEOUT.toNanos();
+    boolean hasLeaderships = true;
+    while (hasLeaderships && System.nanoTime() - deadlineNanos < 0) {
+      LockSupport.parkNanos(HANDOVER_POLL_INTERVAL.toNanos());
+      hasLeaderships =
+          CompletableFuture.supplyAsync(node::hasLeaderships, loop)
+              .completeOnTimeout(true, HANDOVER_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
+              .join();
+    }
+    LockSupport.parkNanos(RESPONSE_DRAIN_TIME.toNanos());
+    LOGGER.info(hasLeaderships ? "Exiting with leaderships that no peer took over" : "Exiting");
+  }
+
+  private static NodeSettings createSettings(NodeConfig config) {
+    return new NodeSettings(
+        config.endpoint().toNodeInfo(),
+        config.clusterId(),
+        config.seeds().stream().map(NodeEndpoint::id).toList(),
+        config.memoryLimitBytes(),
+        Runtime.getRuntime().maxMemory(),
+        Math.max(MIN_WORKER_COUNT, Runtime.getRuntime().availableProcessors()),
+        config.admissionPolicy(),
+        config.replacementDelay().toMillis(),
+        LogTuning.DEFAULT);
+  }
+
+  private InetSocketAddress getListenAddress(int port) {
+    return new InetSocketAddress(config.listenHost(), port);
+  }
+
+  private static void sampleFreeSpace(DiskFileStore files) {
+    try {
+      files.sampleFreeBytes();
+    } catch (IOException exception) {
+      FatalErrors.haltProcess(exception);
+    }
+  }
+}
