@@ -1,0 +1,94 @@
+package io.freshpipe.client;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.HttpURLConnection;
+import java.net.InetSocketAddress;
+import java.net.URI;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Parses client addresses, and fetches them from a node's HTTP API. */
+final class Addresses {
+  private static final int MAX_BOOTSTRAP_BYTES = 1 << 20;
+  private static final int MAX_PORT = 65_535;
+
+  private Addresses() {}
+
+  /** Parses {@code host:port} without resolving it. An IPv6 host is in brackets. */
+  static InetSocketAddress parseAddress(String address) {
+    int separatorIndex = address.lastIndexOf(':');
+    String port = address.substring(separatorIndex + 1);
+    if (separatorIndex < 1
+        || address.contains("/")
+        || !port.matches("\\d{1,5}")
+        || Integer.parseInt(port) > MAX_PORT) {
+      throw new IllegalArgumentException(
+          "expected an address of the form host:port, but got '" + address + "'");
+    }
+    return InetSocketAddress.createUnresolved(
+        address.substring(0, separatorIndex), Integer.parseInt(port));
+  }
+
+  /**
+   * Returns the client addresses among {@code entries}, and those from the first URL that answers.
+   */
+  static List<String> resolveBootstrap(
+      List<String> entries, @Nullable String authToken, Duration timeout) {
+    List<String> addresses = new ArrayList<>();
+    List<String> urls = new ArrayList<>();
+    entries.forEach(
+        entry ->
+            (entry.startsWith("http://") || entry.startsWith("https://") ? urls : addresses)
+                .add(entry));
+    addresses.forEach(Addresses::parseAddress);
+    List<String> errors = new ArrayList<>();
+    for (String url : urls) {
+      try {
+        addresses.addAll(fetchAddresses(url, authToken, timeout));
+        break;
+      } catch (IOException | IllegalArgumentException e) {
+        errors.add(url + ": " + e.getMessage());
+      }
+    }
+    if (addresses.isEmpty() && !errors.isEmpty()) {
+      throw new FreshpipeException("cannot bootstrap from " + String.join("; ", errors));
+    }
+    return addresses;
+  }
+
+  private static List<String> fetchAddresses(
+      String url, @Nullable String authToken, Duration timeout) throws IOException {
+    URI uri = URI.create(url.replaceFirst("/+$", "") + "/v1/bootstrap");
+    HttpURLConnection connection = (HttpURLConnection) uri.toURL().openConnection();
+    try {
+      connection.setConnectTimeout((int) timeout.toMillis());
+      connection.setReadTimeout((int) timeout.toMillis());
+      connection.setInstanceFollowRedirects(false);
+      if (authToken != null) {
+        connection.setRequestProperty("Authorization", "Bearer " + authToken);
+      }
+      if (connection.getResponseCode() != HttpURLConnection.HTTP_OK) {
+        throw new IOException("GET /v1/bootstrap returned HTTP " + connection.getResponseCode());
+      }
+      try (InputStream body = connection.getInputStream()) {
+        List<String> addresses =
+            new String(body.readNBytes(MAX_BOOTSTRAP_BYTES), StandardCharsets.UTF_8)
+                .lines()
+                .map(String::strip)
+                .filter(line -> !line.isEmpty())
+                .toList();
+        if (addresses.isEmpty()) {
+          throw new IOException("GET /v1/bootstrap returned no address");
+        }
+        addresses.forEach(Addresses::parseAddress);
+        return addresses;
+      }
+    } finally {
+      connection.disconnect();
+    }
+  }
+}

@@ -1,0 +1,16 @@
+package io.freshpipe.client;
+
+/**
+ * A client's counters since its start.
+ *
+ * @param unknownFieldCount ignored properties of the valid events that were written
+ * @param resentWriteCount write requests after a batch's first
+ * @param hedgedReadCount read requests after a key's first
+ * @param bufferedBytes the estimated memory of the events that have no result yet
+ */
+public record ClientMetrics(
+    long unknownFieldCount,
+    long resentWriteCount,
+    long hedgedReadCount,
+    long sentFrameCount,
+    long bufferedBytes) {}

@@ -1,0 +1,102 @@
+package io.freshpipe.client;
+
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A validated event as one record for each of its keys, or the reason why it is invalid. Immutable.
+ */
+public final class EncodedEvent {
+  // Approximate heap costs, so that the buffer limit also bounds small events.
+  private static final int OVERHEAD_BYTES_PER_OBJECT = 64;
+
+  private final List<KeyRecord> records;
+  private final long eventTime;
+  private final @Nullable String error;
+  private final int unknownFieldCount;
+  private final @Nullable Input input;
+
+  /** The event's copy for one key, in the format of {@code RecordCursor}. */
+  @SuppressWarnings("ArrayRecordComponent") // The bytes are handed over, not copied or compared.
+  public record KeyRecord(String entity, int partition, byte[] bytes) {}
+
+  /** The input of an event that a newer catalog may encode differently. */
+  record Input(
+      String stream,
+      Map<String, ? extends @Nullable Object> properties,
+      OptionalLong importStartMillis) {}
+
+  private EncodedEvent(
+      List<KeyRecord> records,
+      long eventTime,
+      @Nullable String error,
+      int unknownFieldCount,
+      @Nullable Input input) {
+    this.records = records;
+    this.eventTime = eventTime;
+    this.error = error;
+    this.unknownFieldCount = unknownFieldCount;
+    this.input = input;
+  }
+
+  /**
+   * Creates an event that a write reports as {@code REJECTED}, such as a row that did not parse.
+   */
+  public static EncodedEvent createInvalid(String error) {
+    return new EncodedEvent(List.of(), 0, error, 0, null);
+  }
+
+  static EncodedEvent createValid(List<KeyRecord> records, long eventTime) {
+    return new EncodedEvent(Collections.unmodifiableList(records), eventTime, null, 0, null);
+  }
+
+  EncodedEvent withInput(Input newInput, int newUnknownFieldCount) {
+    return new EncodedEvent(records, eventTime, error, newUnknownFieldCount, newInput);
+  }
+
+  /** Returns why the event is invalid, or null if it is valid. */
+  public @Nullable String getError() {
+    return error;
+  }
+
+  /** Returns the event time of a valid event, in epoch milliseconds. */
+  public long getEventTime() {
+    return eventTime;
+  }
+
+  public int getUnknownFieldCount() {
+    return unknownFieldCount;
+  }
+
+  public List<KeyRecord> getRecords() {
+    return records;
+  }
+
+  /**
+   * Returns whether the event names a stream or field that the client's catalog lacks. A write then
+   * refreshes the catalog and encodes the event again.
+   */
+  public boolean isProvisional() {
+    return input != null;
+  }
+
+  @Nullable Input getInput() {
+    return input;
+  }
+
+  long estimateHeapBytes() {
+    long byteCount = OVERHEAD_BYTES_PER_OBJECT;
+    for (KeyRecord record : records) {
+      byteCount += OVERHEAD_BYTES_PER_OBJECT + record.bytes().length;
+    }
+    if (input != null) {
+      for (Object value : input.properties().values()) {
+        byteCount += OVERHEAD_BYTES_PER_OBJECT + (value instanceof String text ? text.length() : 0);
+      }
+    }
+    return byteCount;
+  }
+}

@@ -1,0 +1,241 @@
+package io.freshpipe.client;
+
+import io.freshpipe.protocol.ByteWriter;
+import io.freshpipe.protocol.Partitioner;
+import io.freshpipe.protocol.catalog.FieldType;
+import io.freshpipe.protocol.catalog.StreamSchema;
+import io.freshpipe.protocol.record.RecordWriter;
+import java.nio.charset.StandardCharsets;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.OptionalLong;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Builds the events of one stream by field index, with no map and no boxing. It holds the rules
+ * that every input path shares. A builder is reusable, and is for one thread.
+ */
+public final class EventBuilder {
+  private final EventEncoder encoder;
+  private final OptionalLong importStartMillis;
+  private final StreamSchema schema;
+  private final RecordWriter recordWriter = new RecordWriter();
+  private final ByteWriter output = new ByteWriter();
+  private final boolean[] isPresent;
+  // A long, a boolean as 0 or 1, or the bits of a double.
+  private final long[] numbers;
+  private final String[] strings;
+  private String eventId = "";
+  private long eventTime;
+
+  EventBuilder(EventEncoder encoder, StreamSchema schema, OptionalLong importStartMillis) {
+    this.encoder = encoder;
+    this.schema = schema;
+    this.importStartMillis = importStartMillis;
+    isPresent = new boolean[schema.fields().size()];
+    numbers = new long[isPresent.length];
+    strings = new String[isPresent.length];
+  }
+
+  /**
+   * Returns a field's index, which never changes.
+   *
+   * @throws IllegalArgumentException if the stream had no such field when this builder was created
+   */
+  public int getFieldIndex(String name) {
+    for (int i = 0; i < isPresent.length; i++) {
+      if (schema.fields().get(i).name().equals(name)) {
+        return i;
+      }
+    }
+    throw new IllegalArgumentException(
+        "stream '" + schema.name() + "' has no field '" + name + "'");
+  }
+
+  /** Starts an event in which every field is null. */
+  public EventBuilder begin(String newEventId, long eventTimeMillis) {
+    eventId = newEventId;
+    eventTime = eventTimeMillis;
+    Arrays.fill(isPresent, false);
+    return this;
+  }
+
+  /**
+   * Sets a field. Every setter throws {@link IllegalArgumentException} for a field of another type.
+   */
+  public EventBuilder setString(int fieldIndex, @Nullable String value) {
+    setNumber(fieldIndex, FieldType.STRING, 0);
+    if (value == null) {
+      isPresent[fieldIndex] = false;
+    } else {
+      strings[fieldIndex] = value;
+    }
+    return this;
+  }
+
+  public EventBuilder setLong(int fieldIndex, long value) {
+    return setNumber(fieldIndex, FieldType.LONG, value);
+  }
+
+  public EventBuilder setDouble(int fieldIndex, double value) {
+    return setNumber(fieldIndex, FieldType.DOUBLE, Double.doubleToRawLongBits(value));
+  }
+
+  public EventBuilder setBoolean(int fieldIndex, boolean value) {
+    return setNumber(fieldIndex, FieldType.BOOLEAN, value ? 1 : 0);
+  }
+
+  /**
+   * Validates and encodes the event. An invalid event has an error, and is later {@code REJECTED}.
+   */
+  public EncodedEvent build() {
+    try {
+      if (eventId.isEmpty()) {
+        throw new IllegalArgumentException(schema.eventIdField() + " must not be empty");
+      }
+      Limits.checkText(schema.eventIdField(), eventId, Limits.MAX_EVENT_ID_BYTES);
+      checkEventTime();
+      recordWriter.beginEvent(eventId.getBytes(StandardCharsets.UTF_8), eventTime);
+      for (int i = 0; i < isPresent.length; i++) {
+        encodeField(i);
+      }
+      return EncodedEvent.createValid(encodeRecords(), eventTime);
+    } catch (IllegalArgumentException e) {
+      return EncodedEvent.createInvalid(String.valueOf(e.getMessage()));
+    }
+  }
+
+  /** Builds an event from properties by name, and ignores the unknown ones. */
+  EncodedEvent buildFromProperties(Map<String, ? extends @Nullable Object> properties) {
+    try {
+      begin(
+          InputValues.toEventId(schema.eventIdField(), properties.get(schema.eventIdField())),
+          InputValues.toEpochMillis(
+              schema.eventTimeField(), properties.get(schema.eventTimeField())));
+      for (int i = 0; i < isPresent.length; i++) {
+        Object value = properties.get(schema.fields().get(i).name());
+        if (value != null) {
+          setValue(i, value);
+        }
+      }
+    } catch (IllegalArgumentException e) {
+      return EncodedEvent.createInvalid(String.valueOf(e.getMessage()));
+    }
+    return build();
+  }
+
+  private void setValue(int fieldIndex, Object value) {
+    StreamSchema.Field field = schema.fields().get(fieldIndex);
+    if (field.type() == FieldType.LONG) {
+      boolean isEventTime = field.name().equals(schema.eventTimeField());
+      setLong(fieldIndex, isEventTime ? eventTime : InputValues.toLong(field.name(), value));
+    } else if (field.type() == FieldType.STRING && value instanceof String text) {
+      setString(fieldIndex, text);
+    } else if (field.type() == FieldType.DOUBLE && value instanceof Number number) {
+      setDouble(fieldIndex, number.doubleValue());
+    } else if (field.type() == FieldType.BOOLEAN && value instanceof Boolean flag) {
+      setBoolean(fieldIndex, flag);
+    } else {
+      throw InputValues.createTypeError(
+          field.name(), "a " + field.type().name().toLowerCase(Locale.ROOT), value);
+    }
+  }
+
+  private EventBuilder setNumber(int fieldIndex, FieldType type, long value) {
+    StreamSchema.Field field = schema.fields().get(fieldIndex);
+    if (field.type() != type) {
+      throw new IllegalArgumentException(
+          "field '" + field.name() + "' has type " + field.type() + ", not " + type);
+    }
+    isPresent[fieldIndex] = true;
+    numbers[fieldIndex] = value;
+    return this;
+  }
+
+  private void checkEventTime() {
+    long clusterTime = encoder.getClusterTimeMillis();
+    long retentionMillis = encoder.getRetentionMillis(schema);
+    if (importStartMillis.isPresent() && eventTime > importStartMillis.getAsLong()) {
+      throw createTimeError(
+          "is after the import began at " + Instant.ofEpochMilli(importStartMillis.getAsLong()));
+    } else if (eventTime > clusterTime + Limits.MAX_EVENT_TIME_LEAD_MILLIS) {
+      throw createTimeError(
+          "is over 5 minutes ahead of the cluster time " + Instant.ofEpochMilli(clusterTime));
+    } else if (eventTime < clusterTime - retentionMillis) {
+      throw createTimeError(
+          "is older than the stream's retention, which starts at "
+              + Instant.ofEpochMilli(clusterTime - retentionMillis));
+    }
+  }
+
+  private IllegalArgumentException createTimeError(String reason) {
+    return new IllegalArgumentException(
+        schema.eventTimeField() + " " + Instant.ofEpochMilli(eventTime) + " " + reason);
+  }
+
+  private void encodeField(int fieldIndex) {
+    if (!isPresent[fieldIndex]) {
+      recordWriter.addNull();
+      return;
+    }
+    StreamSchema.Field field = schema.fields().get(fieldIndex);
+    switch (field.type()) {
+      case LONG -> recordWriter.addLong(numbers[fieldIndex]);
+      case BOOLEAN -> recordWriter.addBoolean(numbers[fieldIndex] != 0);
+      case DOUBLE -> {
+        double value = Double.longBitsToDouble(numbers[fieldIndex]);
+        if (!Double.isFinite(value)) {
+          throw InputValues.createTypeError(field.name(), "a finite double", value);
+        }
+        recordWriter.addDouble(value);
+      }
+      case STRING -> {
+        Limits.checkText(field.name(), strings[fieldIndex], Limits.MAX_EVENT_BYTES);
+        recordWriter.addString(strings[fieldIndex]);
+      }
+    }
+  }
+
+  private List<EncodedEvent.KeyRecord> encodeRecords() {
+    int partitionCount = encoder.getPartitionCount();
+    List<EncodedEvent.KeyRecord> records = new ArrayList<>(schema.keys().size());
+    for (StreamSchema.KeyBinding binding : schema.keys()) {
+      if (!isPresent[binding.fieldIndex()]) {
+        continue;
+      }
+      byte[] key = encodeKey(binding.fieldIndex());
+      output.truncate(0);
+      recordWriter.writeRecord(schema.id(), binding.entityId(), key, output);
+      if (output.getSize() > Limits.MAX_EVENT_BYTES) {
+        throw new IllegalArgumentException(
+            "the event takes "
+                + output.getSize()
+                + " bytes; the limit is "
+                + Limits.MAX_EVENT_BYTES);
+      }
+      int partition = Partitioner.computePartition(binding.entityId(), key, partitionCount);
+      records.add(new EncodedEvent.KeyRecord(binding.entity(), partition, output.toByteArray()));
+    }
+    if (records.isEmpty()) {
+      throw new IllegalArgumentException(
+          "the event has no key: expected a value in one of "
+              + schema.keys().stream()
+                  .map(key -> schema.fields().get(key.fieldIndex()).name())
+                  .toList());
+    }
+    return records;
+  }
+
+  private byte[] encodeKey(int fieldIndex) {
+    StreamSchema.Field field = schema.fields().get(fieldIndex);
+    // A pipeline's key fields are strings or longs.
+    String key =
+        field.type() == FieldType.STRING ? strings[fieldIndex] : Long.toString(numbers[fieldIndex]);
+    Limits.checkText(field.name(), key, Limits.MAX_KEY_BYTES);
+    return key.getBytes(StandardCharsets.UTF_8);
+  }
+}

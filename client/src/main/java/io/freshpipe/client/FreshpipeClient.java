@@ -1,0 +1,374 @@
+package io.freshpipe.client;
+
+import io.freshpipe.client.routing.RoutingConfig;
+import io.freshpipe.client.routing.RoutingCore;
+import io.freshpipe.protocol.message.Handshake;
+import io.freshpipe.protocol.message.NodeAddress;
+import io.freshpipe.protocol.message.RoutingTable;
+import io.netty.channel.EventLoop;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Writes events and reads context. Thread-safe; one instance serves a whole process.
+ *
+ * <p>Futures complete on the client's event loop, so their callbacks must not block. A write or
+ * read reports cluster failures in its result. Its future fails only for an invalid argument or a
+ * closed client.
+ */
+public final class FreshpipeClient implements AutoCloseable {
+  private static final int BACKFILL_BUFFER_BYTES = 32 << 20;
+  private static final Duration MAX_CLOSE_DELAY = Duration.ofSeconds(5);
+
+  private final @Nullable EventLoopGroup ownedGroup;
+  private final NettyDriver driver;
+  private final RoutingCore core;
+  private final WriteBuffer liveBuffer;
+  private final WriteBuffer backfillBuffer = new WriteBuffer(BACKFILL_BUFFER_BYTES);
+  private final long maxBlockNanos;
+  private final Duration connectTimeout;
+
+  /** The settings of a client. Only {@link #bootstrap} is required. */
+  public static final class Builder {
+    private final List<String> bootstrapEntries = new ArrayList<>();
+    private @Nullable String authToken;
+    private @Nullable EventLoop eventLoop;
+    private int preferredNodeId = NodeAddress.NO_NODE;
+    private IntPredicate blockedNodes = nodeId -> false;
+    private int maxBufferedBytes = 64 << 20;
+    private Duration maxLinger = RoutingConfig.DEFAULT_MAX_LINGER;
+    private @Nullable Duration maxBlock;
+    private Duration connectTimeout = Duration.ofSeconds(10);
+
+    private Builder() {}
+
+    /** Adds nodes to start from: client addresses as {@code host:port}, or HTTP URLs. */
+    public Builder bootstrap(String... addressesOrUrls) {
+      return bootstrap(List.of(addressesOrUrls));
+    }
+
+    public Builder bootstrap(Collection<String> addressesOrUrls) {
+      bootstrapEntries.addAll(addressesOrUrls);
+      return this;
+    }
+
+    public Builder authToken(@Nullable String token) {
+      if (token != null && token.length() > Handshake.MAX_TOKEN_LENGTH) {
+        throw new IllegalArgumentException(
+            "authToken exceeds the limit of " + Handshake.MAX_TOKEN_LENGTH + " characters");
+      }
+      authToken = token;
+      return this;
+    }
+
+    /** Runs the client on an NIO or epoll event loop, in place of a thread of its own. */
+    public Builder eventLoop(EventLoop loop) {
+      eventLoop = loop;
+      return this;
+    }
+
+    /** Reads from this node whenever it has a healthy replica, as suits a client on its machine. */
+    public Builder preferredNode(int nodeId) {
+      preferredNodeId = nodeId;
+      return this;
+    }
+
+    /**
+     * Drops all traffic to and from a node while {@code predicate} selects its id. For fault
+     * drills.
+     */
+    public Builder blockedNodes(IntPredicate predicate) {
+      blockedNodes = predicate;
+      return this;
+    }
+
+    /** Limits the memory of the live events that have no result yet. The default is 64 MiB. */
+    public Builder maxBufferedBytes(long byteCount) {
+      if (byteCount < 1 || byteCount > Integer.MAX_VALUE) {
+        throw new IllegalArgumentException(
+            "maxBufferedBytes must be positive and under 2 GiB, but is " + byteCount);
+      }
+      maxBufferedBytes = (int) byteCount;
+      return this;
+    }
+
+    /** Limits how long a write waits to share a frame with others. The default is 10 ms. */
+    public Builder maxLinger(Duration duration) {
+      maxLinger = duration;
+      return this;
+    }
+
+    /**
+     * Limits how long a write blocks on a full buffer before its result is {@code UNKNOWN}. The
+     * default is 60 s, or 0 with {@link #eventLoop}. A write on the event loop never blocks.
+     */
+    public Builder maxBlock(Duration duration) {
+      maxBlock = duration;
+      return this;
+    }
+
+    /**
+     * Limits the wait for a routing table in {@link #connect} and in a refresh. The default is 10
+     * s.
+     */
+    public Builder connectTimeout(Duration timeout) {
+      Limits.checkTimeout(timeout);
+      connectTimeout = timeout;
+      return this;
+    }
+
+    /**
+     * Starts a client whose requests wait for the routing table. Blocks only to fetch a bootstrap
+     * URL.
+     */
+    @SuppressWarnings("FutureReturnValueIgnored") // The task only triggers the first poll.
+    public FreshpipeClient build() {
+      FreshpipeClient client = new FreshpipeClient(this);
+      client.driver.submit(future -> {});
+      return client;
+    }
+
+    /**
+     * Starts a client, and blocks until it has the routing table.
+     *
+     * @throws FreshpipeException on a refused handshake, or if no node answers in time
+     */
+    public FreshpipeClient connect() {
+      FreshpipeClient client = new FreshpipeClient(this);
+      try {
+        Object outcome =
+            client.awaitResult(
+                CompletableFuture.anyOf(
+                    client.refreshRouting(), client.driver.getHandshakeRefusal()));
+        if (outcome instanceof String refusal) {
+          throw new FreshpipeException(refusal);
+        }
+        return client;
+      } catch (RuntimeException e) {
+        client.close();
+        throw e;
+      }
+    }
+  }
+
+  private FreshpipeClient(Builder builder) {
+    connectTimeout = builder.connectTimeout;
+    RoutingConfig config =
+        new RoutingConfig(
+            Addresses.resolveBootstrap(builder.bootstrapEntries, builder.authToken, connectTimeout),
+            builder.maxLinger,
+            builder.preferredNodeId,
+            builder.blockedNodes);
+    EventLoop eventLoop = builder.eventLoop;
+    maxBlockNanos =
+        TimeUnit.NANOSECONDS.convert(
+            Objects.requireNonNullElse(
+                builder.maxBlock, eventLoop == null ? Duration.ofSeconds(60) : Duration.ZERO));
+    if (eventLoop == null) {
+      ownedGroup =
+          new MultiThreadIoEventLoopGroup(
+              1, new DefaultThreadFactory("freshpipe-client", true), NioIoHandler.newFactory());
+      eventLoop = ownedGroup.next();
+    } else {
+      ownedGroup = null;
+    }
+    liveBuffer = new WriteBuffer(builder.maxBufferedBytes);
+    driver = new NettyDriver(eventLoop, config, builder.authToken);
+    core = driver.getCore();
+  }
+
+  public static Builder builder() {
+    return new Builder();
+  }
+
+  /**
+   * Validates and encodes an event on the caller's thread, and sends nothing. An invalid event has
+   * an error; this method does not throw.
+   */
+  public EncodedEvent encode(String stream, Map<String, ? extends @Nullable Object> properties) {
+    return core.getEncoder().encode(stream, properties);
+  }
+
+  /**
+   * Refreshes the catalog, blocking, and returns a builder for the stream's current fields.
+   *
+   * @throws IllegalArgumentException for an unknown stream
+   */
+  public EventBuilder newEventBuilder(String stream) {
+    awaitResult(refreshRouting());
+    return core.getEncoder().newEventBuilder(stream, OptionalLong.empty());
+  }
+
+  /**
+   * Writes events, with results in the same order. A key's events from one thread keep their order.
+   */
+  public CompletableFuture<List<WriteResult>> write(
+      List<EncodedEvent> events, WriteOptions options) {
+    List<EncodedEvent> copy = List.copyOf(events);
+    return submitWrite(
+        copy,
+        liveBuffer,
+        Math.min(maxBlockNanos, options.timeout().toNanos()),
+        callback -> core.write(copy, options, callback));
+  }
+
+  public CompletableFuture<List<WriteResult>> write(List<EncodedEvent> events) {
+    return write(events, WriteOptions.DEFAULT);
+  }
+
+  public CompletableFuture<WriteResult> write(EncodedEvent event, WriteOptions options) {
+    return write(List.of(event), options).thenApply(results -> results.get(0));
+  }
+
+  public CompletableFuture<WriteResult> write(EncodedEvent event) {
+    return write(event, WriteOptions.DEFAULT);
+  }
+
+  public CompletableFuture<WriteResult> write(
+      String stream, Map<String, ? extends @Nullable Object> properties) {
+    return write(encode(stream, properties));
+  }
+
+  public List<WriteResult> writeBlocking(List<EncodedEvent> events, WriteOptions options) {
+    return awaitResult(write(events, options));
+  }
+
+  public WriteResult writeBlocking(
+      String stream, Map<String, ? extends @Nullable Object> properties) {
+    return awaitResult(write(stream, properties));
+  }
+
+  /** Refreshes the catalog, blocking, and begins an import at the current cluster time. */
+  public Backfill beginBackfill() {
+    awaitResult(refreshRouting());
+    return new Backfill(this, core.getEncoder(), core.getClusterTimeMillis());
+  }
+
+  /** Reads one decision's context, with results in the same order. */
+  public CompletableFuture<DecisionContext> read(List<KeyRead> reads, ReadOptions options) {
+    List<KeyRead> copy = List.copyOf(reads);
+    return driver.submit(future -> core.read(copy, options, future::complete));
+  }
+
+  public CompletableFuture<DecisionContext> read(List<KeyRead> reads) {
+    return read(reads, ReadOptions.DEFAULT);
+  }
+
+  public DecisionContext readBlocking(List<KeyRead> reads, ReadOptions options) {
+    return awaitResult(read(reads, options));
+  }
+
+  public DecisionContext readBlocking(List<KeyRead> reads) {
+    return readBlocking(reads, ReadOptions.DEFAULT);
+  }
+
+  /** Asks every replica of a partition for its status, and waits at most 500 ms. */
+  public CompletableFuture<List<ReplicaInspection>> inspectPartition(int partition) {
+    return driver.submit(future -> core.inspectPartition(partition, future::complete));
+  }
+
+  /**
+   * Fetches the routing table, or fails with {@link FreshpipeException} after the connect timeout.
+   */
+  public CompletableFuture<RoutingTable> refreshRouting() {
+    return driver.submit(
+        future ->
+            core.refreshRouting(
+                connectTimeout,
+                future::complete,
+                error -> future.completeExceptionally(new FreshpipeException(error))));
+  }
+
+  /** Returns the cached table. Throws {@link FreshpipeException} until the first has arrived. */
+  public RoutingTable getRoutingTable() {
+    return core.getRoutingTable();
+  }
+
+  /** Estimates cluster time from the nodes' clocks and the local monotonic clock. */
+  public long getClusterTimeMillis() {
+    return core.getClusterTimeMillis();
+  }
+
+  /** Returns the session of the reads that name none. */
+  public Session getSession() {
+    return core.getSession();
+  }
+
+  public ClientMetrics getMetrics() {
+    return core.getMetrics((long) liveBuffer.getUsedBytes() + backfillBuffer.getUsedBytes());
+  }
+
+  /**
+   * Waits for live writes for up to 5 s, or {@code maxBlock} if that is less. Then ends the
+   * remaining writes as {@code UNKNOWN} and the remaining reads as their timeout would.
+   */
+  @Override
+  @SuppressWarnings(
+      "FutureReturnValueIgnored") // The task fails only if the event loop has stopped.
+  public void close() {
+    if (!driver.isOnEventLoop()) {
+      liveBuffer.awaitEmpty(Math.min(maxBlockNanos, MAX_CLOSE_DELAY.toNanos()));
+    }
+    driver.submit(future -> driver.stop());
+    if (ownedGroup != null) {
+      ownedGroup.shutdownGracefully(0, MAX_CLOSE_DELAY.toSeconds(), TimeUnit.SECONDS);
+      if (!driver.isOnEventLoop()) {
+        ownedGroup.terminationFuture().awaitUninterruptibly(MAX_CLOSE_DELAY.toMillis());
+      }
+    }
+  }
+
+  CompletableFuture<List<WriteResult>> writeBackfill(List<EncodedEvent> events) {
+    List<EncodedEvent> copy = List.copyOf(events);
+    return submitWrite(
+        copy,
+        backfillBuffer,
+        Long.MAX_VALUE,
+        callback -> core.writeBackfill(copy, WriteOptions.DEFAULT, callback));
+  }
+
+  private CompletableFuture<List<WriteResult>> submitWrite(
+      List<EncodedEvent> events,
+      WriteBuffer buffer,
+      long blockNanos,
+      Consumer<Consumer<List<WriteResult>>> write) {
+    int byteCount = buffer.computeReservation(events);
+    if (!buffer.reserveBytes(byteCount, driver.isOnEventLoop() ? 0 : blockNanos)) {
+      return CompletableFuture.completedFuture(buffer.createFullResults(events));
+    }
+    return driver.submit(
+        future ->
+            write.accept(
+                results -> {
+                  buffer.releaseBytes(byteCount);
+                  future.complete(results);
+                }),
+        () -> buffer.releaseBytes(byteCount));
+  }
+
+  private <T> T awaitResult(CompletableFuture<T> future) {
+    if (driver.isOnEventLoop()) {
+      throw new IllegalStateException("a blocking call on the client's event loop would deadlock");
+    }
+    try {
+      return future.join();
+    } catch (CompletionException e) {
+      throw e.getCause() instanceof RuntimeException cause ? cause : e;
+    }
+  }
+}

@@ -1,0 +1,286 @@
+package io.freshpipe.client;
+
+import io.freshpipe.client.routing.ClientTransport;
+import io.freshpipe.client.routing.RoutingConfig;
+import io.freshpipe.client.routing.RoutingCore;
+import io.freshpipe.protocol.ByteReader;
+import io.freshpipe.protocol.ByteWriter;
+import io.freshpipe.protocol.MalformedDataException;
+import io.freshpipe.protocol.message.Handshake;
+import io.freshpipe.protocol.message.WireCodec;
+import io.netty.bootstrap.Bootstrap;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoop;
+import io.netty.channel.IoEventLoop;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.channel.epoll.EpollSocketChannel;
+import io.netty.channel.nio.NioIoHandle;
+import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.handler.codec.LengthFieldBasedFrameDecoder;
+import io.netty.handler.codec.TooLongFrameException;
+import java.net.InetSocketAddress;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Runs a {@link RoutingCore} on one Netty event loop, which owns all state here. */
+// Failures of channel futures arrive as exceptionCaught or channelInactive.
+@SuppressWarnings("FutureReturnValueIgnored")
+final class NettyDriver implements ClientTransport {
+  private final EventLoop eventLoop;
+  private final @Nullable String authToken;
+  private final RoutingCore core;
+  private final Map<Long, Connection> connections = new HashMap<>();
+  private final CompletableFuture<String> handshakeRefusal = new CompletableFuture<>();
+  private boolean isPollQueued;
+  private boolean isClosed;
+  private @Nullable Future<?> pollTimer;
+  private long pollTimerDueNanos;
+
+  NettyDriver(EventLoop eventLoop, RoutingConfig config, @Nullable String authToken) {
+    this.eventLoop = eventLoop;
+    this.authToken = authToken;
+    core = new RoutingCore(config, System::nanoTime, new SplittableRandom(), this);
+  }
+
+  /** Only the core's thread-safe methods may be used outside {@link #submit}. */
+  RoutingCore getCore() {
+    return core;
+  }
+
+  /** Completes with the reason when a node first refuses a handshake. */
+  CompletableFuture<String> getHandshakeRefusal() {
+    return handshakeRefusal;
+  }
+
+  boolean isOnEventLoop() {
+    return eventLoop.inEventLoop();
+  }
+
+  /**
+   * Runs {@code operation} on the event loop, where it arranges to complete the future.
+   * Thread-safe.
+   */
+  <T> CompletableFuture<T> submit(Consumer<CompletableFuture<T>> operation, Runnable onRefused) {
+    CompletableFuture<T> future = new CompletableFuture<>();
+    try {
+      eventLoop.execute(
+          () -> {
+            try {
+              operation.accept(future);
+            } catch (RuntimeException e) {
+              onRefused.run();
+              future.completeExceptionally(e);
+            }
+            requestPoll();
+          });
+    } catch (RejectedExecutionException e) {
+      onRefused.run();
+      future.completeExceptionally(new FreshpipeException("the client is closed"));
+    }
+    return future;
+  }
+
+  <T> CompletableFuture<T> submit(Consumer<CompletableFuture<T>> operation) {
+    return submit(operation, () -> {});
+  }
+
+  void stop() {
+    isClosed = true;
+    if (pollTimer != null) {
+      pollTimer.cancel(false);
+    }
+    core.close();
+  }
+
+  @Override
+  public void connect(long connectionId, String address) {
+    Connection connection = new Connection(connectionId, address);
+    connections.put(connectionId, connection);
+    // Name resolution blocks, so it runs off the event loop.
+    CompletableFuture.supplyAsync(
+            () -> {
+              InetSocketAddress unresolved = Addresses.parseAddress(address);
+              return new InetSocketAddress(unresolved.getHostString(), unresolved.getPort());
+            })
+        .whenCompleteAsync(
+            (resolved, error) -> {
+              if (error != null || resolved.isUnresolved()) {
+                connection.fail("cannot resolve the address");
+              } else if (connections.containsKey(connectionId)) {
+                connection.open(resolved);
+              }
+            },
+            eventLoop);
+  }
+
+  @Override
+  public void send(long connectionId, byte[] payload) {
+    Objects.requireNonNull(connections.get(connectionId)).sendFrame(payload);
+  }
+
+  @Override
+  public void close(long connectionId) {
+    Connection connection = connections.remove(connectionId);
+    if (connection != null && connection.channel != null) {
+      connection.channel.close();
+    }
+  }
+
+  /** Polls after the tasks that are already queued, so that their requests share frames. */
+  private void requestPoll() {
+    if (!isPollQueued && !isClosed) {
+      isPollQueued = true;
+      eventLoop.execute(this::poll);
+    }
+  }
+
+  private void poll() {
+    isPollQueued = false;
+    if (isClosed) {
+      return;
+    }
+    long delayNanos = core.poll();
+    long dueNanos = System.nanoTime() + delayNanos;
+    if (delayNanos == 0) {
+      requestPoll();
+    } else if (pollTimer == null
+        || dueNanos - pollTimerDueNanos < -TimeUnit.MICROSECONDS.toNanos(100)) {
+      if (pollTimer != null) {
+        pollTimer.cancel(false);
+      }
+      pollTimerDueNanos = dueNanos;
+      pollTimer = eventLoop.schedule(this::onPollTimer, delayNanos, TimeUnit.NANOSECONDS);
+    }
+  }
+
+  private void onPollTimer() {
+    pollTimer = null;
+    requestPoll();
+  }
+
+  private final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
+    private final long connectionId;
+    private final String address;
+    private @Nullable Channel channel;
+    private boolean isEstablished;
+
+    Connection(long connectionId, String address) {
+      this.connectionId = connectionId;
+      this.address = address;
+    }
+
+    void open(InetSocketAddress socketAddress) {
+      boolean isNio =
+          eventLoop instanceof IoEventLoop ioLoop && ioLoop.isCompatible(NioIoHandle.class);
+      Class<? extends Channel> channelClass =
+          isNio ? NioSocketChannel.class : EpollSocketChannel.class;
+      ChannelFuture future =
+          new Bootstrap()
+              .group(eventLoop)
+              .channel(channelClass)
+              .option(ChannelOption.TCP_NODELAY, true)
+              .handler(
+                  new ChannelInitializer<>() {
+                    @Override
+                    protected void initChannel(Channel newChannel) {
+                      int headerBytes = WireCodec.FRAME_HEADER_BYTES;
+                      newChannel
+                          .pipeline()
+                          .addLast(
+                              new LengthFieldBasedFrameDecoder(
+                                  WireCodec.MAX_FRAME_BYTES + headerBytes,
+                                  0,
+                                  headerBytes,
+                                  0,
+                                  headerBytes),
+                              Connection.this);
+                    }
+                  })
+              .connect(socketAddress);
+      channel = future.channel();
+      future.addListener(
+          result -> {
+            if (result.isSuccess()) {
+              ByteWriter hello = new ByteWriter();
+              Handshake.writeHello(authToken, hello);
+              sendFrame(hello.toByteArray());
+            } else {
+              fail("cannot connect: " + result.cause().getMessage());
+            }
+          });
+    }
+
+    void sendFrame(byte[] payload) {
+      Channel openChannel = Objects.requireNonNull(channel);
+      ByteBuf frame = openChannel.alloc().ioBuffer(WireCodec.FRAME_HEADER_BYTES + payload.length);
+      openChannel.writeAndFlush(
+          frame.writeInt(payload.length).writeBytes(payload), openChannel.voidPromise());
+    }
+
+    @Override
+    protected void channelRead0(ChannelHandlerContext handlerContext, ByteBuf frame) {
+      byte[] payload = ByteBufUtil.getBytes(frame);
+      if (isEstablished) {
+        core.onFrame(connectionId, payload);
+      } else {
+        String refusal = Handshake.readReply(new ByteReader(payload));
+        if (refusal != null) {
+          failHandshake(refusal);
+          return;
+        }
+        isEstablished = true;
+        core.onConnected(connectionId);
+      }
+      requestPoll();
+    }
+
+    @Override
+    public void channelInactive(ChannelHandlerContext handlerContext) {
+      fail(
+          isEstablished
+              ? "the connection was closed"
+              : "the connection was closed during the handshake");
+    }
+
+    @Override
+    public void exceptionCaught(ChannelHandlerContext handlerContext, Throwable cause) {
+      if (!isEstablished && cause instanceof TooLongFrameException) {
+        failHandshake("the peer does not speak the freshpipe client protocol");
+      } else if (!isEstablished && cause instanceof MalformedDataException) {
+        failHandshake(String.valueOf(cause.getMessage()));
+      } else {
+        fail(cause.toString());
+      }
+    }
+
+    private void failHandshake(String reason) {
+      handshakeRefusal.complete(address + ": handshake failed: " + reason);
+      fail("handshake failed: " + reason);
+    }
+
+    /** Reports in a task of its own, since a failed write calls this from inside the core. */
+    void fail(String reason) {
+      if (connections.containsKey(connectionId)) {
+        eventLoop.execute(
+            () -> {
+              core.onDisconnected(connectionId, reason);
+              requestPoll();
+            });
+      }
+    }
+  }
+}

@@ -1,0 +1,58 @@
+package io.freshpipe.client;
+
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+
+/** Bounds the memory of the events that have no result yet. Thread-safe. */
+final class WriteBuffer {
+  private final int capacityBytes;
+  // Fair, so that small writes do not starve a large one.
+  private final Semaphore freeBytes;
+
+  WriteBuffer(int capacityBytes) {
+    this.capacityBytes = capacityBytes;
+    freeBytes = new Semaphore(capacityBytes, true);
+  }
+
+  /** Returns the bytes to reserve. A batch above the capacity reserves the whole buffer. */
+  int computeReservation(List<EncodedEvent> events) {
+    long byteCount = 0;
+    for (EncodedEvent event : events) {
+      byteCount += event.estimateHeapBytes();
+    }
+    return (int) Math.min(byteCount, capacityBytes);
+  }
+
+  /** Returns false if the bytes are not free within {@code timeoutNanos}, or on an interrupt. */
+  boolean reserveBytes(int byteCount, long timeoutNanos) {
+    try {
+      return freeBytes.tryAcquire(byteCount, timeoutNanos, TimeUnit.NANOSECONDS);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      return false;
+    }
+  }
+
+  void releaseBytes(int byteCount) {
+    freeBytes.release(byteCount);
+  }
+
+  void awaitEmpty(long timeoutNanos) {
+    if (reserveBytes(capacityBytes, timeoutNanos)) {
+      releaseBytes(capacityBytes);
+    }
+  }
+
+  int getUsedBytes() {
+    return capacityBytes - freeBytes.availablePermits();
+  }
+
+  List<WriteResult> createFullResults(List<EncodedEvent> events) {
+    String error =
+        "the event was not sent: the client's write buffer of " + capacityBytes + " bytes is full";
+    return Collections.nCopies(
+        events.size(), WriteResult.createFailure(WriteStatus.UNKNOWN, error));
+  }
+}

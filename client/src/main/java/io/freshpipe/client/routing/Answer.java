@@ -1,0 +1,51 @@
+package io.freshpipe.client.routing;
+
+import static io.freshpipe.client.routing.Scheduler.MILLISECOND;
+
+import io.freshpipe.protocol.catalog.ViewDefinition;
+import io.freshpipe.protocol.message.Response;
+import java.util.Locale;
+
+/**
+ * One replica's answer for a key.
+ *
+ * @param nodeBoundNanos the node's bound, plus the time that its clock did not count
+ */
+record Answer(
+    int nodeId,
+    ViewDefinition view,
+    Response.Context context,
+    long nodeBoundNanos,
+    long sentAt,
+    long receivedAt) {
+  /** Leaves room to add to a bound without overflow. */
+  static final long MAX_BOUND_NANOS = Long.MAX_VALUE / 4;
+
+  // Allows the client's clock to run 0.1% slow.
+  private static final long DRIFT_DIVISOR = 1000;
+
+  /**
+   * Returns the bound at {@code now}, rounded up. The node answered no earlier than {@code sentAt}.
+   */
+  long computeBoundMillis(long now) {
+    long elapsed = now - sentAt;
+    return (nodeBoundNanos + elapsed + elapsed / DRIFT_DIVISOR + MILLISECOND - 1) / MILLISECOND;
+  }
+
+  boolean isFresherThan(Answer other) {
+    return sentAt - nodeBoundNanos > other.sentAt - other.nodeBoundNanos;
+  }
+
+  /** Names what adds most to the bound at {@code now}. */
+  String describeLargestDelay(long now) {
+    long shortfall = nodeBoundNanos - context.boundNanos();
+    if (now - sentAt > nodeBoundNanos) {
+      return "most of it is the time since the request was sent";
+    } else if (shortfall > context.boundNanos()) {
+      return "the node's clock lost " + shortfall / MILLISECOND + " ms";
+    } else if (context.limitingSource() != null) {
+      return "source " + context.limitingSource() + " is behind";
+    }
+    return "the slowest stage is " + context.slowestStage().name().toLowerCase(Locale.ROOT);
+  }
+}

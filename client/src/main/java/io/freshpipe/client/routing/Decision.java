@@ -1,0 +1,184 @@
+package io.freshpipe.client.routing;
+
+import io.freshpipe.client.DecisionContext;
+import io.freshpipe.client.Features;
+import io.freshpipe.client.KeyRead;
+import io.freshpipe.client.ReadCause;
+import io.freshpipe.client.ReadOptions;
+import io.freshpipe.client.ReadResult;
+import io.freshpipe.client.ReadStatus;
+import io.freshpipe.client.Session;
+import io.freshpipe.protocol.catalog.Catalog;
+import io.freshpipe.protocol.catalog.ViewEntry;
+import io.freshpipe.protocol.message.NodeAddress;
+import io.freshpipe.protocol.message.RoutingTable;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** The reads of one decision. They are judged together, at the instant of delivery. */
+final class Decision {
+  private static final int UNKNOWN_PARTITION = -1;
+
+  private final CoreContext context;
+  private final ReplicaSelector selector;
+  private final List<KeyRead> reads;
+  private final ReadOptions options;
+  private final Session session;
+  private final Consumer<DecisionContext> callback;
+  private final long deadline;
+  private final Scheduler.Timer advanceTimer;
+  private final Runnable refreshWaiter = this::startReads;
+  // By index in reads. A read of an unknown view has no entry.
+  private final Map<Integer, PendingRead> pendingReads = new LinkedHashMap<>();
+  private boolean isStarted;
+  private boolean isComplete;
+
+  Decision(
+      CoreContext context,
+      ReplicaSelector selector,
+      List<KeyRead> reads,
+      ReadOptions options,
+      Session session,
+      Consumer<DecisionContext> callback) {
+    this.context = context;
+    this.selector = selector;
+    this.reads = reads;
+    this.options = options;
+    this.session = session;
+    this.callback = callback;
+    deadline = context.scheduler().getNow() + options.timeout().toNanos();
+    advanceTimer = context.scheduler().createTimeout(this::advance);
+  }
+
+  static ReadResult createRefusal(KeyRead read, int partition, ReadCause cause, String error) {
+    return new ReadResult(
+        read.view(),
+        read.version(),
+        read.key(),
+        ReadStatus.REFUSED,
+        OptionalLong.empty(),
+        0,
+        0,
+        partition,
+        NodeAddress.NO_NODE,
+        Features.EMPTY,
+        cause,
+        error);
+  }
+
+  void start() {
+    if (reads.stream().allMatch(read -> findView(read) != null)) {
+      startReads();
+    } else {
+      context.routing().awaitRefresh(refreshWaiter);
+      advanceTimer.scheduleAt(deadline);
+    }
+  }
+
+  private @Nullable ViewEntry findView(KeyRead read) {
+    RoutingTable table = context.routing().findTable();
+    return table == null ? null : table.catalog().findView(read.view(), read.version());
+  }
+
+  private void startReads() {
+    isStarted = true;
+    for (int i = 0; i < reads.size(); i++) {
+      ViewEntry view = findView(reads.get(i));
+      if (view != null) {
+        pendingReads.put(
+            i,
+            new PendingRead(
+                context,
+                selector,
+                reads.get(i),
+                view.definition().entityId(),
+                options,
+                session,
+                this::requestAdvance));
+      }
+    }
+    requestAdvance();
+  }
+
+  /** Defers to the next poll, so that all responses of a frame are seen before any is hedged. */
+  private void requestAdvance() {
+    if (!isComplete) {
+      advanceTimer.scheduleNoLaterThan(Scheduler.DISTANT_PAST);
+    }
+  }
+
+  private void advance() {
+    List<PendingRead> unsettledReads = new ArrayList<>();
+    List<ReadResult> results = new ArrayList<>();
+    long now;
+    // Another client may deliver to the same session, so the check and the advance are atomic.
+    synchronized (session) {
+      now = context.scheduler().getNow();
+      for (PendingRead read : pendingReads.values()) {
+        if (!read.checkSettled(now)) {
+          unsettledReads.add(read);
+        }
+      }
+      isComplete = unsettledReads.isEmpty() || now >= deadline || context.scheduler().isClosed();
+      for (int i = 0; isComplete && i < reads.size(); i++) {
+        PendingRead read = pendingReads.get(i);
+        results.add(read == null ? refuseUnroutedRead(reads.get(i)) : read.deliver(now));
+      }
+    }
+    if (isComplete) {
+      context.routing().cancelWaiter(refreshWaiter);
+      callback.accept(new DecisionContext(Collections.unmodifiableList(results)));
+      return;
+    }
+    sendDueAttempts(unsettledReads, now);
+    long nextAdvanceAt = deadline;
+    for (PendingRead read : unsettledReads) {
+      nextAdvanceAt = Math.min(nextAdvanceAt, read.getNextAttemptAt());
+    }
+    advanceTimer.scheduleAt(nextAdvanceAt);
+  }
+
+  /** Sends each due read to the healthy replica that the most keys share, to save messages. */
+  private void sendDueAttempts(List<PendingRead> unsettledReads, long now) {
+    Map<PendingRead, List<Integer>> candidatesByRead = new LinkedHashMap<>();
+    Map<Integer, Integer> keyCountByNode = new HashMap<>();
+    for (PendingRead read : unsettledReads) {
+      List<Integer> candidates =
+          now >= read.getNextAttemptAt() ? read.selectCandidates(now) : List.of();
+      if (!candidates.isEmpty()) {
+        candidatesByRead.put(read, candidates);
+        candidates.forEach(nodeId -> keyCountByNode.merge(nodeId, 1, Integer::sum));
+      }
+    }
+    Comparator<Integer> order = selector.createOrder(keyCountByNode);
+    candidatesByRead.forEach(
+        (read, candidates) -> read.sendAttempt(Collections.min(candidates, order), now, deadline));
+  }
+
+  private ReadResult refuseUnroutedRead(KeyRead read) {
+    if (!isStarted) {
+      return createRefusal(
+          read,
+          UNKNOWN_PARTITION,
+          ReadCause.UNAVAILABLE,
+          "no routing table arrived "
+              + context.scheduler().describeExpiry(options.timeout())
+              + ": "
+              + context.routing().getLastError());
+    }
+    String version = read.version() == Catalog.ACTIVE_VERSION ? "" : " version " + read.version();
+    return createRefusal(
+        read,
+        UNKNOWN_PARTITION,
+        ReadCause.UNKNOWN_VIEW,
+        "unknown view '" + read.view() + "'" + version);
+  }
+}

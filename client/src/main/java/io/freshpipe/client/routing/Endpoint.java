@@ -1,0 +1,213 @@
+package io.freshpipe.client.routing;
+
+import static io.freshpipe.client.routing.Scheduler.MILLISECOND;
+import static io.freshpipe.client.routing.Scheduler.SECOND;
+
+import io.freshpipe.protocol.ByteReader;
+import io.freshpipe.protocol.ByteWriter;
+import io.freshpipe.protocol.MalformedDataException;
+import io.freshpipe.protocol.message.ErrorCode;
+import io.freshpipe.protocol.message.NodeAddress;
+import io.freshpipe.protocol.message.Request;
+import io.freshpipe.protocol.message.Response;
+import io.freshpipe.protocol.message.WireCodec;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.function.LongFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One connection to one address, opened on demand, with its unanswered requests. Every request gets
+ * exactly one response: the node's, or a local {@code UNAVAILABLE}. A handler never runs inside
+ * {@link #send}.
+ */
+final class Endpoint {
+  /** The penalty of an endpoint whose last connection failed. It exceeds every usable bound. */
+  private static final long FAILED_PENALTY = 3600 * SECOND;
+
+  private static final long SUSPECT_SILENCE = 250 * MILLISECOND;
+  private static final long PING_SILENCE = SECOND;
+  private static final long MAX_SILENCE = 3 * SECOND;
+  private static final long MAX_REQUEST_AGE = 15 * SECOND;
+  private static final long MAX_IDLE_TIME = 300 * SECOND;
+  private static final long MIN_RECONNECT_DELAY = 20 * MILLISECOND;
+  private static final long MAX_RECONNECT_DELAY = 250 * MILLISECOND;
+  private static final int TARGET_FRAME_BYTES = 1 << 20;
+  private static final long NO_CONNECTION = 0;
+
+  private final ConnectionPool pool;
+  private final Scheduler scheduler;
+  private final String address;
+  private final Map<Long, PendingRequest> pendingRequests = new LinkedHashMap<>();
+  private final List<byte[]> unsentFrames = new ArrayList<>();
+  private final ByteWriter openFrame = new ByteWriter();
+  private long nextRequestId = 1;
+  private long connectionId = NO_CONNECTION;
+  private boolean isConnected;
+  private boolean isPinging;
+  private long silentSince;
+  private @Nullable String failure;
+  private long reconnectDelay;
+  private long reconnectAt;
+
+  private record PendingRequest(long sentAt, Consumer<Response> handler) {}
+
+  Endpoint(ConnectionPool pool, Scheduler scheduler, String address) {
+    this.pool = pool;
+    this.scheduler = scheduler;
+    this.address = address;
+  }
+
+  /** Describes a response that is not the expected kind. */
+  static String describeFailure(Response response) {
+    return response instanceof Response.Failure failure
+        ? failure.message()
+        : "unexpected response " + response.getClass().getSimpleName();
+  }
+
+  String getAddress() {
+    return address;
+  }
+
+  boolean isConnected() {
+    return isConnected;
+  }
+
+  /** Queues the request that {@code requestFactory} creates for a new id, until the next flush. */
+  void send(LongFunction<Request> requestFactory, Consumer<Response> handler) {
+    long now = scheduler.getNow();
+    if (pendingRequests.isEmpty()) {
+      silentSince = now;
+    }
+    long requestId = nextRequestId++;
+    pendingRequests.put(requestId, new PendingRequest(now, handler));
+    WireCodec.writeRequest(requestFactory.apply(requestId), openFrame);
+    if (openFrame.getSize() >= TARGET_FRAME_BYTES) {
+      sealFrame();
+    }
+    pool.requestFlush(this);
+  }
+
+  /** Returns 0 for a healthy endpoint. Starts a background reconnect for a failed one. */
+  long assessPenalty(long now) {
+    if (failure != null) {
+      if (connectionId == NO_CONNECTION && now >= reconnectAt) {
+        sendPing();
+      }
+      return FAILED_PENALTY;
+    }
+    return !pendingRequests.isEmpty() && now - silentSince > SUSPECT_SILENCE
+        ? now - silentSince
+        : 0;
+  }
+
+  void flush() {
+    if (pendingRequests.isEmpty()) {
+      return;
+    }
+    if (pool.isBlocked(address)) {
+      disconnect("blocked by a network fault drill");
+    } else if (isConnected) {
+      sealFrame();
+      unsentFrames.forEach(frame -> pool.sendFrame(connectionId, frame));
+      unsentFrames.clear();
+    } else if (connectionId == NO_CONNECTION) {
+      if (failure != null && scheduler.getNow() < reconnectAt) {
+        failAllRequests(failure);
+      } else {
+        connectionId = pool.openConnection(this);
+      }
+    }
+  }
+
+  void onConnected() {
+    isConnected = true;
+    failure = null;
+    silentSince = scheduler.getNow();
+    pool.requestFlush(this);
+  }
+
+  void onFrame(byte[] payload) {
+    if (pool.isBlocked(address)) {
+      disconnect("blocked by a network fault drill");
+      return;
+    }
+    silentSince = scheduler.getNow();
+    reconnectDelay = 0;
+    List<Response> responses = new ArrayList<>();
+    try {
+      for (ByteReader reader = new ByteReader(payload); reader.hasRemaining(); ) {
+        responses.add(WireCodec.readResponse(reader));
+      }
+    } catch (MalformedDataException e) {
+      disconnect("malformed response: " + e.getMessage());
+      return;
+    }
+    for (Response response : responses) {
+      PendingRequest request = pendingRequests.remove(response.requestId());
+      if (request != null) {
+        request.handler().accept(response);
+      }
+    }
+  }
+
+  void disconnect(String reason) {
+    closeConnection();
+    failure = address + ": " + reason;
+    reconnectDelay =
+        Math.min(MAX_RECONNECT_DELAY, Math.max(MIN_RECONNECT_DELAY, reconnectDelay * 2));
+    reconnectAt = scheduler.getNow() + reconnectDelay;
+    failAllRequests(failure);
+  }
+
+  /** Tells a slow request from a dead connection by a ping, and closes an idle connection. */
+  void checkLiveness(long now) {
+    long silence = now - silentSince;
+    if (pendingRequests.isEmpty()) {
+      if (silence > MAX_IDLE_TIME) {
+        closeConnection();
+      }
+    } else if (silence > MAX_SILENCE && (isPinging || !isConnected)) {
+      disconnect("no response for " + silence / MILLISECOND + " ms");
+    } else if (now - pendingRequests.values().iterator().next().sentAt() > MAX_REQUEST_AGE) {
+      disconnect("a request had no response for " + MAX_REQUEST_AGE / SECOND + " s");
+    } else if (silence > PING_SILENCE) {
+      sendPing();
+    }
+  }
+
+  void closeConnection() {
+    if (connectionId != NO_CONNECTION) {
+      pool.closeConnection(connectionId);
+    }
+    connectionId = NO_CONNECTION;
+    isConnected = false;
+  }
+
+  private void sendPing() {
+    if (!isPinging) {
+      isPinging = true;
+      send(id -> new Request.GetRouting(id, Long.MAX_VALUE), response -> isPinging = false);
+    }
+  }
+
+  private void sealFrame() {
+    if (openFrame.getSize() > 0) {
+      unsentFrames.add(openFrame.toByteArray());
+      openFrame.truncate(0);
+    }
+  }
+
+  private void failAllRequests(String reason) {
+    unsentFrames.clear();
+    openFrame.truncate(0);
+    List<PendingRequest> requests = List.copyOf(pendingRequests.values());
+    pendingRequests.clear();
+    Response response =
+        new Response.Failure(0, ErrorCode.UNAVAILABLE, NodeAddress.NO_NODE, 0, reason);
+    requests.forEach(request -> request.handler().accept(response));
+  }
+}

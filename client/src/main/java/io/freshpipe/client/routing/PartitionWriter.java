@@ -1,0 +1,277 @@
+package io.freshpipe.client.routing;
+
+import static io.freshpipe.client.routing.Scheduler.MILLISECOND;
+
+import io.freshpipe.client.routing.WriteOperation.PendingRecord;
+import io.freshpipe.protocol.ByteWriter;
+import io.freshpipe.protocol.message.Request;
+import io.freshpipe.protocol.message.Response;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Sends one partition's records in order, one batch at a time. A batch never changes once formed,
+ * so the acknowledgment of any attempt completes it; the log removes the other attempts' copies.
+ *
+ * <p>While a batch is unacknowledged, the writer probes the replicas for the leader. It never waits
+ * for a silent node to fail.
+ */
+final class PartitionWriter {
+  private static final int MAX_UNPROBED_REDIRECTS = 2;
+  private static final long MIN_BACKOFF = 10 * MILLISECOND;
+  private static final long MAX_BACKOFF = 200 * MILLISECOND;
+  private static final String NO_RESPONSE = "no response from the leader";
+
+  private final CoreContext context;
+  private final WriteRouter router;
+  private final WriteRouter.Profile profile;
+  private final int partition;
+  private final Deque<PendingRecord> queuedRecords = new ArrayDeque<>();
+  private final Set<Integer> probedNodes = new HashSet<>();
+  private final Scheduler.Timer probeTimer;
+  private final Scheduler.Timer backoffTimer;
+  private int leaderId;
+  private boolean isActive;
+  private @Nullable Batch batch;
+  private String lastError = NO_RESPONSE;
+
+  private static final class Batch {
+    final List<PendingRecord> records;
+    final byte[] bytes;
+    final Set<Integer> pendingNodes = new HashSet<>();
+    int abandonedPrefixLength;
+    int attemptCount;
+    int failureCount;
+    // The attempts that are unanswered, or that failed in a way that allows a commit.
+    int ambiguousAttemptCount;
+    long highestTerm;
+    long backoff;
+
+    Batch(List<PendingRecord> records, byte[] bytes) {
+      this.records = records;
+      this.bytes = bytes;
+    }
+  }
+
+  PartitionWriter(
+      CoreContext context, WriteRouter router, WriteRouter.Profile profile, int partition) {
+    this.context = context;
+    this.router = router;
+    this.profile = profile;
+    this.partition = partition;
+    leaderId = context.routing().getReplicas(partition).get(0);
+    probeTimer = context.scheduler().createTimer(this::probeReplicas);
+    backoffTimer = context.scheduler().createTimer(() -> queueFor(leaderId));
+  }
+
+  String getLastError() {
+    return lastError;
+  }
+
+  void addRecord(PendingRecord record) {
+    queuedRecords.add(record);
+    if (!isActive) {
+      startNextBatch();
+    }
+  }
+
+  /** Frees the records of expired operations, and stops resending a batch that nobody awaits. */
+  void dropAbandonedRecords() {
+    while (!queuedRecords.isEmpty() && queuedRecords.element().isAbandoned()) {
+      queuedRecords.remove();
+    }
+    if (batch == null) {
+      if (queuedRecords.isEmpty()) {
+        startNextBatch();
+      }
+      return;
+    }
+    while (batch.records.get(batch.abandonedPrefixLength).isAbandoned()) {
+      if (++batch.abandonedPrefixLength == batch.records.size()) {
+        startNextBatch();
+        return;
+      }
+    }
+  }
+
+  /** Sends the batch, which it first forms if there is none, and returns its size. */
+  int sendBatch(int nodeId) {
+    if (batch == null) {
+      batch = formBatch();
+    }
+    Batch sentBatch = batch;
+    if (sentBatch.attemptCount++ > 0) {
+      context.counters().resentWriteCount.increment();
+    }
+    sentBatch.ambiguousAttemptCount++;
+    sentBatch.pendingNodes.add(nodeId);
+    long metadataVersion = context.routing().getTable().metadataVersion();
+    context
+        .pool()
+        .getEndpoint(nodeId, profile.isBackfill())
+        .send(
+            id ->
+                new Request.Write(
+                    id, partition, metadataVersion, profile.isBackfill(), sentBatch.bytes),
+            response -> onResponse(sentBatch, nodeId, response));
+    return sentBatch.bytes.length;
+  }
+
+  private Batch formBatch() {
+    List<PendingRecord> records = new ArrayList<>();
+    ByteWriter bytes = new ByteWriter();
+    while (!queuedRecords.isEmpty() && bytes.getSize() < profile.targetBatchBytes()) {
+      PendingRecord record = queuedRecords.remove();
+      if (records.isEmpty() || !record.isAbandoned()) {
+        records.add(record);
+        bytes.writeRaw(record.getBytes(), 0, record.getBytes().length);
+      }
+    }
+    return new Batch(records, bytes.toByteArray());
+  }
+
+  private void startNextBatch() {
+    batch = null;
+    probeTimer.cancel();
+    backoffTimer.cancel();
+    isActive = !queuedRecords.isEmpty();
+    if (isActive) {
+      queueFor(leaderId);
+    } else {
+      router.getNodeQueue(leaderId).removeWriter(this);
+    }
+  }
+
+  private void queueFor(int nodeId) {
+    setLeader(nodeId);
+    backoffTimer.cancel();
+    if (batch == null || !batch.pendingNodes.contains(nodeId)) {
+      router.getNodeQueue(nodeId).addWriter(this);
+    }
+    scheduleProbe(2);
+  }
+
+  private void setLeader(int nodeId) {
+    if (nodeId != leaderId) {
+      router.getNodeQueue(leaderId).removeWriter(this);
+      leaderId = nodeId;
+    }
+  }
+
+  /** Aligns probes to multiples of the interval, so that all partitions' probes share frames. */
+  private void scheduleProbe(int intervalCount) {
+    long interval = profile.probeInterval();
+    probeTimer.scheduleNoLaterThan(
+        (context.scheduler().getNow() / interval + intervalCount) * interval);
+  }
+
+  private void onResponse(Batch sentBatch, int nodeId, Response response) {
+    sentBatch.pendingNodes.remove(nodeId);
+    router.getNodeQueue(nodeId).releaseBytes(sentBatch.bytes.length);
+    if (!sentBatch.equals(batch)) {
+      return;
+    }
+    if (response instanceof Response.Written written) {
+      setLeader(nodeId);
+      acknowledgeBatch(sentBatch, written);
+      return;
+    }
+    lastError = "node " + nodeId + ": " + Endpoint.describeFailure(response);
+    if (response instanceof Response.Failure failure) {
+      context.routing().observeVersion(nodeId, failure.metadataVersion());
+      onFailure(sentBatch, nodeId, failure);
+    }
+  }
+
+  private void acknowledgeBatch(Batch sentBatch, Response.Written written) {
+    lastError = NO_RESPONSE;
+    if (profile.isBackfill()) {
+      router.recordBackfillResponse();
+    }
+    startNextBatch();
+    long offset =
+        written.lastOffset() - sentBatch.records.size() + written.duplicates().cardinality();
+    for (int i = 0; i < sentBatch.records.size(); i++) {
+      boolean isDuplicate = written.duplicates().get(i);
+      sentBatch
+          .records
+          .get(i)
+          .acknowledge(
+              isDuplicate ? written.lastOffset() : ++offset, written.sourceTime(), isDuplicate);
+    }
+  }
+
+  private void onFailure(Batch sentBatch, int nodeId, Response.Failure failure) {
+    switch (failure.code()) {
+      case INVALID_REQUEST, FORBIDDEN -> {
+        boolean isNeverApplied = --sentBatch.ambiguousAttemptCount == 0;
+        String error = "partition " + partition + " refused the write: " + lastError;
+        startNextBatch();
+        sentBatch.records.forEach(record -> record.fail(error, isNeverApplied));
+      }
+      case OVERLOADED, THROTTLED -> {
+        sentBatch.ambiguousAttemptCount--;
+        if (profile.isBackfill()) {
+          router.recordBackfillResponse();
+        }
+        if (nodeId == leaderId) {
+          probeTimer.cancel();
+          sentBatch.backoff = Math.min(MAX_BACKOFF, Math.max(MIN_BACKOFF, sentBatch.backoff * 2));
+          backoffTimer.scheduleAfter(sentBatch.backoff);
+        }
+      }
+      default -> {
+        // After a few failures the probes set the pace, so that stale hints cannot form a loop.
+        if (nodeId == leaderId && sentBatch.failureCount++ < MAX_UNPROBED_REDIRECTS) {
+          if (failure.leaderId() != nodeId && context.pool().hasNode(failure.leaderId())) {
+            queueFor(failure.leaderId());
+          } else {
+            probeTimer.scheduleAfter(0);
+          }
+        }
+      }
+    }
+  }
+
+  private void probeReplicas() {
+    Batch probedBatch = batch;
+    for (int nodeId : context.routing().getReplicas(partition)) {
+      boolean awaitsWrite =
+          probedBatch == null ? nodeId == leaderId : probedBatch.pendingNodes.contains(nodeId);
+      if (!awaitsWrite && probedNodes.add(nodeId)) {
+        context
+            .pool()
+            .getEndpoint(nodeId)
+            .send(
+                id -> new Request.Inspect(id, partition),
+                response -> onProbeResponse(probedBatch, nodeId, response));
+      }
+    }
+    scheduleProbe(1);
+  }
+
+  private void onProbeResponse(@Nullable Batch probedBatch, int nodeId, Response response) {
+    probedNodes.remove(nodeId);
+    if (response instanceof Response.Failure failure) {
+      context.routing().observeVersion(nodeId, failure.metadataVersion());
+    } else if (response instanceof Response.ReplicaStatus status
+        && isActive
+        && Objects.equals(probedBatch, batch)) {
+      if (batch != null) {
+        if (status.term() < batch.highestTerm) {
+          return;
+        }
+        batch.highestTerm = status.term();
+      }
+      if (context.pool().hasNode(status.leaderId())) {
+        queueFor(status.leaderId());
+      }
+    }
+  }
+}

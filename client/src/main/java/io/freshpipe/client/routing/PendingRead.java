@@ -1,0 +1,353 @@
+package io.freshpipe.client.routing;
+
+import static io.freshpipe.client.routing.Scheduler.MILLISECOND;
+
+import io.freshpipe.client.Consistency;
+import io.freshpipe.client.Features;
+import io.freshpipe.client.KeyRead;
+import io.freshpipe.client.OnStale;
+import io.freshpipe.client.ReadCause;
+import io.freshpipe.client.ReadOptions;
+import io.freshpipe.client.ReadResult;
+import io.freshpipe.client.ReadStatus;
+import io.freshpipe.client.Session;
+import io.freshpipe.protocol.Partitioner;
+import io.freshpipe.protocol.catalog.ViewEntry;
+import io.freshpipe.protocol.catalog.ViewState;
+import io.freshpipe.protocol.message.ErrorCode;
+import io.freshpipe.protocol.message.Request;
+import io.freshpipe.protocol.message.Response;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The attempts to read one key. A round tries each replica once: the next after the hedge delay, or
+ * at once after a failure or a stale answer. Rounds repeat with a backoff until the read settles.
+ */
+final class PendingRead {
+  // How long a stale answer waits for a silent replica that might be fresh.
+  private static final long GRACE_PERIOD = 100 * MILLISECOND;
+  private static final long MIN_BACKOFF = 5 * MILLISECOND;
+  private static final long MAX_BACKOFF = 50 * MILLISECOND;
+  private static final int MAX_SESSION_WAIT_MILLIS = 50;
+  private static final int MAX_LATEST_WAIT_MILLIS = 500;
+  private static final int MAX_EXPIRED_ANSWER_COUNT = 3;
+
+  private final CoreContext context;
+  private final ReplicaSelector selector;
+  private final KeyRead read;
+  private final ReadOptions options;
+  private final Runnable changeListener;
+  private final int entityId;
+  private final byte[] key;
+  private final int partition;
+  private final Session.KeyFloor floor;
+  private final long sessionOffset;
+  private final boolean isLatest;
+  private final Map<Integer, Long> sentAtByPendingNode = new TreeMap<>();
+  private final Map<Integer, String> errorsByNode = new HashMap<>();
+  private final Set<Integer> triedNodes = new HashSet<>();
+  private final Set<Integer> respondedNodes = new HashSet<>();
+  private @Nullable Answer bestAnswer;
+  private ReadCause failureCause = ReadCause.UNAVAILABLE;
+  private int attemptCount;
+  private int expiredAnswerCount;
+  private long nextAttemptAt;
+  private long backoff;
+  private long graceEndsAt = Long.MAX_VALUE;
+  private long secondAnswerDeadline;
+
+  PendingRead(
+      CoreContext context,
+      ReplicaSelector selector,
+      KeyRead read,
+      int entityId,
+      ReadOptions options,
+      Session session,
+      Runnable changeListener) {
+    this.context = context;
+    this.selector = selector;
+    this.read = read;
+    this.entityId = entityId;
+    this.options = options;
+    this.changeListener = changeListener;
+    key = read.key().getBytes(StandardCharsets.UTF_8);
+    partition =
+        Partitioner.computePartition(entityId, key, context.routing().getTable().replicas().size());
+    // The floor is registered first, so that no concurrent delivery falls between the two calls.
+    floor = session.beginRead(partition, read.key());
+    OptionalLong knownOffset = session.getOffset(partition);
+    sessionOffset = knownOffset.orElse(0);
+    isLatest = options.consistency() == Consistency.LATEST || knownOffset.isEmpty();
+  }
+
+  long getNextAttemptAt() {
+    return nextAttemptAt;
+  }
+
+  /**
+   * Discards an answer that a concurrent read has overtaken, and returns whether the read can be
+   * delivered.
+   */
+  boolean checkSettled(long now) {
+    if (bestAnswer != null && bestAnswer.context().offset() < getMinOffset()) {
+      errorsByNode.put(
+          bestAnswer.nodeId(),
+          "offset " + bestAnswer.context().offset() + " is behind the session's " + getMinOffset());
+      bestAnswer = null;
+      restartRound(now);
+    }
+    if (bestAnswer == null) {
+      return switch (failureCause) {
+        case FORBIDDEN, INVALID_REQUEST -> true;
+        case UNKNOWN_VIEW, VIEW_NOT_READY ->
+            !isViewReady() && (haveAllResponded() || now >= graceEndsAt);
+        case UNAVAILABLE, BOUND_EXCEEDED -> false;
+      };
+    }
+    if (isFresh(bestAnswer, now)) {
+      return now >= secondAnswerDeadline;
+    }
+    // An answer that expired while the decision waited for another key is read again.
+    if (isFresh(bestAnswer, bestAnswer.receivedAt())
+        && respondedNodes.contains(bestAnswer.nodeId())
+        && expiredAnswerCount++ < MAX_EXPIRED_ANSWER_COUNT) {
+      restartRound(now);
+      graceEndsAt = now + GRACE_PERIOD;
+      return false;
+    }
+    if (options.onStale() == OnStale.MARK) {
+      return haveAllResponded() || now >= graceEndsAt;
+    }
+    // A healthy replica's bound varies from tick to tick, so a retry may meet a tight maximum.
+    return haveAllResponded()
+        && (bestAnswer.nodeBoundNanos() > ReplicaSelector.LAG_THRESHOLD || now >= graceEndsAt);
+  }
+
+  /** Returns the best replicas for the next attempt. With none left, starts the backoff. */
+  List<Integer> selectCandidates(long now) {
+    List<Integer> candidates = selector.selectHealthiest(listUntriedReplicas(), partition, now);
+    if (candidates.isEmpty()) {
+      triedNodes.clear();
+      backoff = Math.min(MAX_BACKOFF, Math.max(MIN_BACKOFF, backoff * 2));
+      nextAttemptAt = now + backoff;
+    }
+    return candidates;
+  }
+
+  void sendAttempt(int nodeId, long now, long deadline) {
+    if (attemptCount++ > 0) {
+      context.counters().hedgedReadCount.increment();
+    }
+    triedNodes.add(nodeId);
+    sentAtByPendingNode.put(nodeId, now);
+    nextAttemptAt = now + selector.getHedgeDelay(isLatest);
+    int waitMillis =
+        (int)
+            Math.min(
+                Math.max(0, deadline - now) / MILLISECOND,
+                isLatest ? MAX_LATEST_WAIT_MILLIS : MAX_SESSION_WAIT_MILLIS);
+    context
+        .pool()
+        .getEndpoint(nodeId)
+        .send(
+            id ->
+                new Request.Read(
+                    id,
+                    partition,
+                    read.view(),
+                    read.version(),
+                    key,
+                    getMinOffset(),
+                    isLatest,
+                    waitMillis),
+            response -> onResponse(nodeId, now, response));
+  }
+
+  /** Judges the best answer at {@code now}, advances the session, and ends the read. */
+  ReadResult deliver(long now) {
+    ReadResult result = bestAnswer == null ? createRefusal() : judgeAnswer(bestAnswer, now);
+    if (result.status() != ReadStatus.REFUSED) {
+      floor.recordDelivery(result.offset());
+    }
+    floor.release();
+    return result;
+  }
+
+  private void onResponse(int nodeId, long sentAt, Response response) {
+    long now = context.scheduler().getNow();
+    sentAtByPendingNode.remove(nodeId);
+    respondedNodes.add(nodeId);
+    if (triedNodes.contains(nodeId)) {
+      nextAttemptAt = now;
+    }
+    if (response instanceof Response.Context answer) {
+      context.routing().observeVersion(nodeId, answer.metadataVersion());
+      onAnswer(nodeId, answer, sentAt, now);
+    } else {
+      errorsByNode.put(nodeId, Endpoint.describeFailure(response));
+      if (response instanceof Response.Failure failure) {
+        context.routing().observeVersion(nodeId, failure.metadataVersion());
+        onFailure(nodeId, failure.code(), now);
+      }
+    }
+    changeListener.run();
+  }
+
+  private void onAnswer(int nodeId, Response.Context response, long sentAt, long now) {
+    long nodeBound =
+        (response.boundNanos() < 0
+                ? Answer.MAX_BOUND_NANOS
+                : Math.min(response.boundNanos(), Answer.MAX_BOUND_NANOS))
+            + selector.getClockMonitor(nodeId).measureShortfall(response, sentAt, now);
+    ViewEntry view = context.routing().getTable().catalog().findView(response.viewId());
+    if (view == null || view.definition().entityId() != entityId) {
+      errorsByNode.put(
+          nodeId, "view id " + response.viewId() + " does not match the client's catalog");
+      return;
+    }
+    // A declared source delays every replica alike.
+    boolean isLimitedByReplica = response.limitingSource() == null;
+    if (isLimitedByReplica) {
+      selector.recordBound(nodeId, partition, nodeBound, now);
+    }
+    secondAnswerDeadline = 0;
+    if (bestAnswer == null) {
+      recordFirstAnswer(sentAt, now);
+      if (isLimitedByReplica
+          && nodeBound > ReplicaSelector.LAG_THRESHOLD
+          && hasFresherReplica(nodeBound, now)) {
+        secondAnswerDeadline = now + selector.getHedgeDelay(isLatest);
+      }
+    }
+    Answer answer = new Answer(nodeId, view.definition(), response, nodeBound, sentAt, now);
+    if (bestAnswer == null
+        || (answer.isFresherThan(bestAnswer) && response.offset() >= getMinOffset())) {
+      bestAnswer = answer;
+    }
+  }
+
+  private void recordFirstAnswer(long sentAt, long now) {
+    graceEndsAt = now + GRACE_PERIOD + 2 * selector.getHedgeDelay(isLatest);
+    selector.recordRoundTrip(isLatest, now - sentAt);
+    sentAtByPendingNode.forEach(
+        (nodeId, otherSentAt) -> {
+          if (otherSentAt < sentAt) {
+            selector.recordSlowNode(nodeId, now - otherSentAt, now);
+          }
+        });
+  }
+
+  private void onFailure(int nodeId, ErrorCode code, long now) {
+    switch (code) {
+      case FORBIDDEN -> failureCause = ReadCause.FORBIDDEN;
+      case INVALID_REQUEST -> failureCause = ReadCause.INVALID_REQUEST;
+      case UNKNOWN_VIEW, VIEW_NOT_READY -> {
+        failureCause =
+            code == ErrorCode.UNKNOWN_VIEW ? ReadCause.UNKNOWN_VIEW : ReadCause.VIEW_NOT_READY;
+        graceEndsAt = Math.min(graceEndsAt, now + GRACE_PERIOD);
+      }
+      case BEHIND -> {
+        // No penalty: the offset may come from a forged token, and other sessions share the
+        // ranking.
+      }
+      default -> selector.recordFailure(nodeId, partition, now);
+    }
+  }
+
+  private void restartRound(long now) {
+    triedNodes.clear();
+    respondedNodes.clear();
+    nextAttemptAt = now;
+  }
+
+  private List<Integer> listUntriedReplicas() {
+    List<Integer> replicas = new ArrayList<>(context.routing().getReplicas(partition));
+    replicas.removeIf(
+        nodeId -> triedNodes.contains(nodeId) || sentAtByPendingNode.containsKey(nodeId));
+    return replicas;
+  }
+
+  private boolean hasFresherReplica(long boundNanos, long now) {
+    return listUntriedReplicas().stream()
+        .anyMatch(nodeId -> selector.assessPenalty(nodeId, partition, now) < boundNanos / 2);
+  }
+
+  private boolean haveAllResponded() {
+    return respondedNodes.containsAll(context.routing().getReplicas(partition));
+  }
+
+  private boolean isViewReady() {
+    ViewEntry view = context.routing().getTable().catalog().findView(read.view(), read.version());
+    return view != null && view.state() == ViewState.READY;
+  }
+
+  private long getMinOffset() {
+    return Math.max(sessionOffset, floor.getOffset());
+  }
+
+  private boolean isFresh(Answer answer, long now) {
+    return answer.computeBoundMillis(now) <= options.maxStaleness().toMillis();
+  }
+
+  private ReadResult judgeAnswer(Answer answer, long now) {
+    long boundMillis = answer.computeBoundMillis(now);
+    ReadStatus status = ReadStatus.FRESH;
+    String error = null;
+    if (!isFresh(answer, now)) {
+      status = options.onStale() == OnStale.MARK ? ReadStatus.STALE : ReadStatus.REFUSED;
+      error =
+          "partition "
+              + partition
+              + " has a staleness bound of "
+              + boundMillis
+              + " ms on node "
+              + answer.nodeId()
+              + ", above the maximum of "
+              + options.maxStaleness().toMillis()
+              + " ms: "
+              + answer.describeLargestDelay(now);
+    }
+    boolean isRefused = status == ReadStatus.REFUSED;
+    return new ReadResult(
+        read.view(),
+        answer.view().version(),
+        read.key(),
+        status,
+        OptionalLong.of(boundMillis),
+        isRefused ? 0 : answer.context().evaluatedAt(),
+        isRefused ? 0 : answer.context().offset(),
+        partition,
+        answer.nodeId(),
+        isRefused ? Features.EMPTY : new Features(answer.view(), answer.context().features()),
+        error == null ? null : ReadCause.BOUND_EXCEEDED,
+        error);
+  }
+
+  private ReadResult createRefusal() {
+    StringBuilder error =
+        new StringBuilder(
+            "no replica of partition " + partition + " served view '" + read.view() + "'");
+    if (failureCause == ReadCause.UNAVAILABLE) {
+      error.append(
+          isLatest ? " with consistency latest " : " at offset " + getMinOffset() + " or later ");
+      error.append(context.scheduler().describeExpiry(options.timeout()));
+    }
+    for (int nodeId : context.routing().getReplicas(partition)) {
+      error
+          .append("; node ")
+          .append(nodeId)
+          .append(": ")
+          .append(errorsByNode.getOrDefault(nodeId, "no response"));
+    }
+    return Decision.createRefusal(read, partition, failureCause, error.toString());
+  }
+}

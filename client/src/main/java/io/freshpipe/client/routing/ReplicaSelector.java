@@ -1,0 +1,155 @@
+package io.freshpipe.client.routing;
+
+import static io.freshpipe.client.routing.Scheduler.MILLISECOND;
+import static io.freshpipe.client.routing.Scheduler.SECOND;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.random.RandomGenerator;
+
+/**
+ * Remembers how nodes and replicas answered, and ranks them. A penalty is the context age, in
+ * nanoseconds, that a replica is expected to add; it is 0 for a healthy one. Observations expire,
+ * so that a recovered replica is used again.
+ */
+final class ReplicaSelector {
+  /** A bound above this marks a replica as lagging, even if the answer is fresh. */
+  static final long LAG_THRESHOLD = 150 * MILLISECOND;
+
+  private static final long MIN_HEDGE_DELAY = 3 * MILLISECOND;
+  private static final long MAX_HEDGE_MARGIN = 15 * MILLISECOND;
+  private static final long LATENCY_LIFETIME = SECOND;
+  private static final long NODE_LAG_LIFETIME = 250 * MILLISECOND;
+  private static final long REPLICA_LAG_LIFETIME = 2 * SECOND;
+  private static final long FAILURE_PENALTY = 10 * SECOND;
+
+  private final CoreContext context;
+  private final RandomGenerator random;
+  private final int preferredNodeId;
+  private final Map<Integer, NodeHealth> nodes = new HashMap<>();
+  private final RoundTrip sessionRoundTrip = new RoundTrip(MILLISECOND);
+  private final RoundTrip latestRoundTrip = new RoundTrip(10 * MILLISECOND);
+
+  private record Observation(long nanos, long expiresAt) {
+    static final Observation NONE = new Observation(0, 0);
+
+    long getNanosAt(long now) {
+      return now < expiresAt ? nanos : 0;
+    }
+  }
+
+  private static final class NodeHealth {
+    // Fixed for each client, so that a session stays on one replica and rarely finds it behind,
+    // while different clients spread over all replicas.
+    final long rank;
+    final ClockMonitor clock = new ClockMonitor();
+    final Map<Integer, Observation> lagByPartition = new HashMap<>();
+    Observation latency = Observation.NONE;
+    Observation lag = Observation.NONE;
+
+    NodeHealth(long rank) {
+      this.rank = rank;
+    }
+  }
+
+  /** The smoothed round trip and its deviation, with TCP's gains. */
+  private static final class RoundTrip {
+    long mean;
+    long deviation;
+
+    RoundTrip(long initialMean) {
+      mean = initialMean;
+    }
+
+    void addSample(long nanos) {
+      // One pause must not delay the hedges that follow it.
+      long error = Math.min(nanos, 2 * getHedgeDelay()) - mean;
+      mean += error / 8;
+      deviation += (Math.abs(error) - deviation) / 4;
+    }
+
+    long getHedgeDelay() {
+      return Math.max(MIN_HEDGE_DELAY, mean + Math.min(MAX_HEDGE_MARGIN, mean / 2 + 4 * deviation));
+    }
+  }
+
+  ReplicaSelector(CoreContext context, RandomGenerator random, int preferredNodeId) {
+    this.context = context;
+    this.random = random;
+    this.preferredNodeId = preferredNodeId;
+  }
+
+  long getHedgeDelay(boolean isLatest) {
+    return (isLatest ? latestRoundTrip : sessionRoundTrip).getHedgeDelay();
+  }
+
+  ClockMonitor getClockMonitor(int nodeId) {
+    return getHealth(nodeId).clock;
+  }
+
+  long assessPenalty(int nodeId, int partition, long now) {
+    NodeHealth health = getHealth(nodeId);
+    return context.pool().getEndpoint(nodeId).assessPenalty(now)
+        + health.latency.getNanosAt(now)
+        + health.lag.getNanosAt(now)
+        + health.lagByPartition.getOrDefault(partition, Observation.NONE).getNanosAt(now);
+  }
+
+  /** Returns the candidates with the lowest penalty. */
+  List<Integer> selectHealthiest(List<Integer> candidates, int partition, long now) {
+    List<Integer> healthiest = new ArrayList<>(candidates.size());
+    long lowestPenalty = Long.MAX_VALUE;
+    for (Integer nodeId : candidates) {
+      long penalty = assessPenalty(nodeId, partition, now);
+      if (penalty < lowestPenalty) {
+        lowestPenalty = penalty;
+        healthiest.clear();
+      }
+      if (penalty == lowestPenalty) {
+        healthiest.add(nodeId);
+      }
+    }
+    return healthiest;
+  }
+
+  /** Orders nodes by preference: the preferred node, then by how many keys each can serve. */
+  Comparator<Integer> createOrder(Map<Integer, Integer> keyCountByNode) {
+    return Comparator.comparing((Integer nodeId) -> nodeId != preferredNodeId)
+        .thenComparingInt(nodeId -> -keyCountByNode.getOrDefault(nodeId, 0))
+        .thenComparingLong(nodeId -> getHealth(nodeId).rank);
+  }
+
+  /** Records the round trip of a key's first answer. Slower answers say nothing about the norm. */
+  void recordRoundTrip(boolean isLatest, long nanos) {
+    (isLatest ? latestRoundTrip : sessionRoundTrip).addSample(nanos);
+  }
+
+  /** Records that a node took at least {@code nanos}, and that another node was faster. */
+  void recordSlowNode(int nodeId, long nanos, long now) {
+    getHealth(nodeId).latency = new Observation(nanos, now + LATENCY_LIFETIME);
+  }
+
+  void recordBound(int nodeId, int partition, long boundNanos, long now) {
+    NodeHealth health = getHealth(nodeId);
+    if (boundNanos > LAG_THRESHOLD) {
+      long penalty = Math.min(boundNanos, FAILURE_PENALTY);
+      health.lagByPartition.put(partition, new Observation(penalty, now + REPLICA_LAG_LIFETIME));
+      // The cause is often the whole node, so its other partitions get a small, short penalty.
+      health.lag = new Observation(LAG_THRESHOLD / 4, now + NODE_LAG_LIFETIME);
+    } else {
+      health.lagByPartition.remove(partition);
+    }
+  }
+
+  void recordFailure(int nodeId, int partition, long now) {
+    recordBound(nodeId, partition, FAILURE_PENALTY, now);
+  }
+
+  private NodeHealth getHealth(int nodeId) {
+    return nodes.computeIfAbsent(
+        nodeId, key -> new NodeHealth(key == preferredNodeId ? Long.MIN_VALUE : random.nextLong()));
+  }
+}

@@ -1,0 +1,220 @@
+package io.freshpipe.client.routing;
+
+import static io.freshpipe.client.routing.Scheduler.MILLISECOND;
+import static io.freshpipe.client.routing.Scheduler.SECOND;
+
+import io.freshpipe.protocol.message.Request;
+import io.freshpipe.protocol.message.Response;
+import io.freshpipe.protocol.message.RoutingTable;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.Deque;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The routing table and cluster time. Refreshes run one at a time, and each serves all waiters that
+ * registered before it began, so a waiter sees any change that preceded its registration.
+ */
+final class RoutingCache {
+  private static final long PERIODIC_INTERVAL = 5 * SECOND;
+  private static final long HINTED_INTERVAL = 100 * MILLISECOND;
+  private static final long AWAITED_INTERVAL = 10 * MILLISECOND;
+  private static final long NEXT_SOURCE_DELAY = 50 * MILLISECOND;
+  private static final long SECOND_RESPONSE_TIMEOUT = 10 * MILLISECOND;
+  private static final long MAX_CLOCK_SAMPLE_ROUND_TRIP = SECOND;
+  private static final int CLOCK_SAMPLE_COUNT = 3;
+
+  private final Scheduler scheduler;
+  private final ConnectionPool pool;
+  private final RandomGenerator random;
+  private final List<String> bootstrapAddresses;
+  private final Scheduler.Timer startTimer;
+  private final Set<Runnable> nextWaiters = new LinkedHashSet<>();
+  private final Set<Runnable> currentWaiters = new LinkedHashSet<>();
+  private final Deque<Long> clockOffsetSamples = new ArrayDeque<>();
+  private volatile @Nullable RoutingTable table;
+  private volatile long clockOffsetMillis;
+  private boolean isRefreshing;
+  private long lastStartedAt = Scheduler.DISTANT_PAST;
+  private @Nullable Endpoint hintSource;
+  private String lastError = "no node has answered";
+
+  RoutingCache(
+      Scheduler scheduler,
+      ConnectionPool pool,
+      RandomGenerator random,
+      List<String> bootstrapAddresses) {
+    this.scheduler = scheduler;
+    this.pool = pool;
+    this.random = random;
+    this.bootstrapAddresses = bootstrapAddresses;
+    startTimer = scheduler.createTimer(this::startRefresh);
+    startTimer.scheduleAfter(0);
+  }
+
+  /** Returns null until the first table has arrived. Thread-safe. */
+  @Nullable RoutingTable findTable() {
+    return table;
+  }
+
+  RoutingTable getTable() {
+    return Objects.requireNonNull(table);
+  }
+
+  List<Integer> getReplicas(int partition) {
+    return getTable().replicas().get(partition);
+  }
+
+  /** Valid once there is a table. Thread-safe. */
+  long getClusterTimeMillis() {
+    return clockOffsetMillis + scheduler.getNow() / MILLISECOND;
+  }
+
+  String getLastError() {
+    return lastError;
+  }
+
+  /** Runs {@code waiter} after a refresh that begins after this call. */
+  void awaitRefresh(Runnable waiter) {
+    nextWaiters.add(waiter);
+    scheduleRefresh();
+  }
+
+  void cancelWaiter(Runnable waiter) {
+    nextWaiters.remove(waiter);
+    currentWaiters.remove(waiter);
+  }
+
+  /** Refreshes from the node if its metadata is newer than the table. */
+  void observeVersion(int nodeId, long metadataVersion) {
+    if (metadataVersion > getTable().metadataVersion()) {
+      hintSource = pool.getEndpoint(nodeId);
+      scheduleRefresh();
+    }
+  }
+
+  private void scheduleRefresh() {
+    if (!isRefreshing) {
+      long interval =
+          !nextWaiters.isEmpty()
+              ? AWAITED_INTERVAL
+              : hintSource != null ? HINTED_INTERVAL : PERIODIC_INTERVAL;
+      startTimer.scheduleNoLaterThan(lastStartedAt + interval);
+    }
+  }
+
+  private void startRefresh() {
+    isRefreshing = true;
+    lastStartedAt = scheduler.getNow();
+    currentWaiters.addAll(nextWaiters);
+    nextWaiters.clear();
+    Refresh refresh = new Refresh(listSources());
+    hintSource = null;
+    refresh.queryNextSource();
+    // One node may be cut off from the control plane, and a waiter acts on what is missing.
+    if (!currentWaiters.isEmpty()) {
+      refresh.queryNextSource();
+    }
+  }
+
+  /** Lists the hint's source first, then healthy endpoints, and among them the connected ones. */
+  private List<Endpoint> listSources() {
+    Set<String> addresses = new LinkedHashSet<>(bootstrapAddresses);
+    if (table != null) {
+      table.nodes().forEach(node -> addresses.add(node.clientAddress()));
+    }
+    long now = scheduler.getNow();
+    List<Endpoint> sources = new ArrayList<>();
+    addresses.forEach(address -> sources.add(pool.getEndpoint(address, false)));
+    Collections.rotate(sources, random.nextInt(sources.size()));
+    sources.sort(
+        Comparator.comparing((Endpoint source) -> !source.equals(hintSource))
+            .thenComparingLong(source -> source.assessPenalty(now))
+            .thenComparing(source -> !source.isConnected()));
+    return sources;
+  }
+
+  private void applyRouting(Response.Routing routing, long sentAt) {
+    long now = scheduler.getNow();
+    if (clockOffsetSamples.isEmpty() || now - sentAt <= MAX_CLOCK_SAMPLE_ROUND_TRIP) {
+      if (clockOffsetSamples.size() == CLOCK_SAMPLE_COUNT) {
+        clockOffsetSamples.removeFirst();
+      }
+      // The node read its clock after sentAt, so this estimate is never behind cluster time, and a
+      // row dated before its import began is never rejected.
+      clockOffsetSamples.addLast(routing.clusterTimeMillis() + 1 - sentAt / MILLISECOND);
+      clockOffsetMillis =
+          clockOffsetSamples.stream().sorted().toList().get(clockOffsetSamples.size() / 2);
+    }
+    RoutingTable newTable = routing.table();
+    if (newTable != null
+        && !newTable.replicas().isEmpty()
+        && (table == null || newTable.metadataVersion() > table.metadataVersion())) {
+      pool.updateNodes(newTable.nodes());
+      table = newTable;
+    }
+  }
+
+  /** One refresh. It queries one source after another until one answers. */
+  private final class Refresh {
+    private final List<Endpoint> sources;
+    private final Set<Endpoint> pendingSources = new HashSet<>();
+    private final Scheduler.Timer queryTimer = scheduler.createTimer(this::queryNextSource);
+    private final Scheduler.Timer finishTimer = scheduler.createTimer(this::finish);
+    private int queryCount;
+    private boolean hasSucceeded;
+    private boolean isFinished;
+
+    Refresh(List<Endpoint> sources) {
+      this.sources = sources;
+    }
+
+    void queryNextSource() {
+      Endpoint source = sources.get(Math.floorMod(queryCount++, sources.size()));
+      if (pendingSources.add(source)) {
+        long sentAt = scheduler.getNow();
+        long knownVersion = table == null ? -1 : table.metadataVersion();
+        source.send(
+            id -> new Request.GetRouting(id, knownVersion),
+            response -> onResponse(source, sentAt, response));
+      }
+      queryTimer.scheduleAfter(NEXT_SOURCE_DELAY);
+    }
+
+    private void onResponse(Endpoint source, long sentAt, Response response) {
+      pendingSources.remove(source);
+      if (response instanceof Response.Routing routing) {
+        applyRouting(routing, sentAt);
+        hasSucceeded = table != null;
+      } else {
+        lastError = Endpoint.describeFailure(response);
+      }
+      if (isFinished) {
+        return;
+      }
+      if (hasSucceeded) {
+        queryTimer.cancel();
+        finishTimer.scheduleAfter(pendingSources.isEmpty() ? 0 : SECOND_RESPONSE_TIMEOUT);
+      } else if (queryCount < sources.size()) {
+        queryNextSource();
+      }
+    }
+
+    private void finish() {
+      isFinished = true;
+      isRefreshing = false;
+      List<Runnable> waiters = List.copyOf(currentWaiters);
+      currentWaiters.clear();
+      waiters.forEach(Runnable::run);
+      scheduleRefresh();
+    }
+  }
+}

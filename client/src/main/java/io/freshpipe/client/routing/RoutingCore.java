@@ -1,0 +1,226 @@
+package io.freshpipe.client.routing;
+
+import io.freshpipe.client.ClientMetrics;
+import io.freshpipe.client.DecisionContext;
+import io.freshpipe.client.EncodedEvent;
+import io.freshpipe.client.EventEncoder;
+import io.freshpipe.client.FreshpipeException;
+import io.freshpipe.client.KeyRead;
+import io.freshpipe.client.Limits;
+import io.freshpipe.client.ReadOptions;
+import io.freshpipe.client.ReplicaInspection;
+import io.freshpipe.client.Session;
+import io.freshpipe.client.WriteOptions;
+import io.freshpipe.client.WriteResult;
+import io.freshpipe.protocol.message.RoutingTable;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
+import java.util.random.RandomGenerator;
+
+/**
+ * The client's logic, with no I/O and no threads. Given the same clock readings, random numbers and
+ * inputs, it produces the same frames and results.
+ *
+ * <p>One thread owns the core, except where a method says otherwise. It calls {@link #poll} after
+ * any number of inputs, and again after the delay that {@code poll} returns. Every callback runs
+ * exactly once, on that thread. The owner bounds the operations in flight.
+ */
+public final class RoutingCore {
+  private final Scheduler scheduler;
+  private final Counters counters = new Counters();
+  private final ConnectionPool pool;
+  private final RoutingCache routing;
+  private final CoreContext context;
+  private final EventEncoder encoder;
+  private final WriteRouter liveWrites;
+  private final WriteRouter backfillWrites;
+  private final ReplicaSelector selector;
+  private final Session defaultSession = new Session();
+
+  /** A wait for a refresh, with a timeout. */
+  private final class RefreshRequest implements Runnable {
+    private final Duration timeout;
+    private final Consumer<RoutingTable> onSuccess;
+    private final Consumer<String> onFailure;
+    private final Scheduler.Timer timeoutTimer = scheduler.createTimeout(this::expire);
+
+    RefreshRequest(Duration timeout, Consumer<RoutingTable> onSuccess, Consumer<String> onFailure) {
+      this.timeout = timeout;
+      this.onSuccess = onSuccess;
+      this.onFailure = onFailure;
+    }
+
+    @Override
+    public void run() {
+      timeoutTimer.cancel();
+      onSuccess.accept(routing.getTable());
+    }
+
+    private void expire() {
+      routing.cancelWaiter(this);
+      onFailure.accept(
+          "no routing table arrived "
+              + scheduler.describeExpiry(timeout)
+              + ": "
+              + routing.getLastError());
+    }
+  }
+
+  /**
+   * Creates a core, which starts to bootstrap on the first poll. {@code nanoClock} is monotonic.
+   */
+  public RoutingCore(
+      RoutingConfig config,
+      LongSupplier nanoClock,
+      RandomGenerator random,
+      ClientTransport transport) {
+    scheduler = new Scheduler(nanoClock);
+    pool = new ConnectionPool(scheduler, transport, config.blockedNodes(), counters);
+    routing = new RoutingCache(scheduler, pool, random, config.bootstrapAddresses());
+    context = new CoreContext(scheduler, pool, routing, counters);
+    encoder = new EventEncoder(routing::findTable, routing::getClusterTimeMillis);
+    liveWrites = new WriteRouter(context, WriteRouter.LIVE, encoder, config.maxLinger());
+    backfillWrites = new WriteRouter(context, WriteRouter.BACKFILL, encoder, config.maxLinger());
+    selector = new ReplicaSelector(context, random, config.preferredNodeId());
+  }
+
+  /**
+   * Runs due timers and sends queued frames. Returns the nanoseconds until the next poll is due.
+   */
+  public long poll() {
+    if (scheduler.isClosed()) {
+      return Scheduler.SECOND;
+    }
+    scheduler.runDueTimers();
+    pool.flush();
+    return scheduler.getNextDelayNanos();
+  }
+
+  public void onConnected(long connectionId) {
+    updateEndpoint(connectionId, Endpoint::onConnected);
+  }
+
+  public void onFrame(long connectionId, byte[] payload) {
+    updateEndpoint(connectionId, endpoint -> endpoint.onFrame(payload));
+  }
+
+  public void onDisconnected(long connectionId, String reason) {
+    updateEndpoint(connectionId, endpoint -> endpoint.disconnect(reason));
+  }
+
+  /** Writes live events. A key's events are appended in the order of the calls and of the list. */
+  public void write(
+      List<EncodedEvent> events, WriteOptions options, Consumer<List<WriteResult>> callback) {
+    checkOpen();
+    liveWrites.write(events, options, callback);
+  }
+
+  /**
+   * Writes historical events. The timeout restarts whenever a node accepts or throttles backfill.
+   */
+  public void writeBackfill(
+      List<EncodedEvent> events, WriteOptions options, Consumer<List<WriteResult>> callback) {
+    checkOpen();
+    backfillWrites.write(events, options, callback);
+  }
+
+  /** Reads one decision. Throws {@link IllegalArgumentException} for too many reads. */
+  public void read(List<KeyRead> reads, ReadOptions options, Consumer<DecisionContext> callback) {
+    checkOpen();
+    if (reads.size() > Limits.MAX_READS_PER_DECISION) {
+      throw new IllegalArgumentException(
+          "a decision has "
+              + reads.size()
+              + " reads; the limit is "
+              + Limits.MAX_READS_PER_DECISION);
+    }
+    Session session = options.session();
+    new Decision(
+            context,
+            selector,
+            List.copyOf(reads),
+            options,
+            session == null ? defaultSession : session,
+            callback)
+        .start();
+  }
+
+  /**
+   * Asks every replica for its status. Throws {@link IllegalArgumentException} for an unknown
+   * partition.
+   */
+  public void inspectPartition(int partition, Consumer<List<ReplicaInspection>> callback) {
+    checkOpen();
+    int partitionCount = getRoutingTable().replicas().size();
+    if (partition < 0 || partition >= partitionCount) {
+      throw new IllegalArgumentException(
+          "partition must be between 0 and " + (partitionCount - 1) + ", but is " + partition);
+    }
+    Inspection.start(context, partition, callback);
+  }
+
+  /** Fetches a table that is at least as new as the queried nodes' tables were at this call. */
+  public void refreshRouting(
+      Duration timeout, Consumer<RoutingTable> onSuccess, Consumer<String> onFailure) {
+    checkOpen();
+    RefreshRequest request = new RefreshRequest(timeout, onSuccess, onFailure);
+    request.timeoutTimer.scheduleAfter(timeout.toNanos());
+    routing.awaitRefresh(request);
+  }
+
+  /** Throws {@link FreshpipeException} until the first table has arrived. Thread-safe. */
+  public RoutingTable getRoutingTable() {
+    RoutingTable table = routing.findTable();
+    if (table == null) {
+      throw new FreshpipeException("the client has no routing table yet");
+    }
+    return table;
+  }
+
+  /** Throws {@link FreshpipeException} until the first table has arrived. Thread-safe. */
+  public long getClusterTimeMillis() {
+    getRoutingTable();
+    return routing.getClusterTimeMillis();
+  }
+
+  /** Thread-safe. */
+  public EventEncoder getEncoder() {
+    return encoder;
+  }
+
+  /** Returns the session of the reads that name none. Thread-safe. */
+  public Session getSession() {
+    return defaultSession;
+  }
+
+  /** Returns the counters, with the owner's figure for {@code bufferedBytes}. Thread-safe. */
+  public ClientMetrics getMetrics(long bufferedBytes) {
+    return new ClientMetrics(
+        counters.unknownFieldCount.sum(),
+        counters.resentWriteCount.sum(),
+        counters.hedgedReadCount.sum(),
+        counters.sentFrameCount.sum(),
+        bufferedBytes);
+  }
+
+  /** Ends every operation as its timeout would, and closes the connections. */
+  public void close() {
+    scheduler.close();
+    pool.close();
+  }
+
+  private void checkOpen() {
+    if (scheduler.isClosed()) {
+      throw new FreshpipeException("the client is closed");
+    }
+  }
+
+  private void updateEndpoint(long connectionId, Consumer<Endpoint> update) {
+    Endpoint endpoint = pool.findByConnection(connectionId);
+    if (endpoint != null) {
+      update.accept(endpoint);
+    }
+  }
+}

@@ -1,0 +1,189 @@
+package io.freshpipe.client.routing;
+
+import static io.freshpipe.client.routing.Scheduler.MILLISECOND;
+
+import io.freshpipe.client.EncodedEvent;
+import io.freshpipe.client.EventEncoder;
+import io.freshpipe.client.WriteOptions;
+import io.freshpipe.client.WriteResult;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+
+/**
+ * Routes one class of writes, live or backfill: in submission order to partitions, and then in
+ * frames to nodes.
+ */
+final class WriteRouter {
+  static final Profile LIVE = new Profile(false, 256 << 10, 8 << 20, 50 * MILLISECOND);
+  static final Profile BACKFILL = new Profile(true, 512 << 10, 1 << 20, 250 * MILLISECOND);
+
+  // Holds a busy client near 2,000 frames a second, until the linger reaches its limit.
+  private static final long LINGER_PER_NODE = MILLISECOND / 2;
+
+  private final CoreContext context;
+  private final Profile profile;
+  private final EventEncoder encoder;
+  private final long maxLingerNanos;
+  private final Deque<QueuedOperation> queuedOperations = new ArrayDeque<>();
+  private final Map<Integer, PartitionWriter> writers = new HashMap<>();
+  private final Map<Integer, NodeQueue> nodeQueues = new HashMap<>();
+  private long lastThrottledAt = Scheduler.DISTANT_PAST;
+
+  /**
+   * The limits of a class of writes.
+   *
+   * @param targetBatchBytes the size at which a batch takes no more records
+   * @param targetNodeBytes the unanswered bytes at which a node is sent no more batches
+   * @param probeInterval the interval between leader probes while a batch is unacknowledged
+   */
+  record Profile(
+      boolean isBackfill, int targetBatchBytes, int targetNodeBytes, long probeInterval) {}
+
+  /** An operation that waits for a refresh, or behind one that does, which keeps per-key order. */
+  private final class QueuedOperation implements Runnable {
+    private final WriteOperation operation;
+    private boolean awaitsRefresh;
+
+    QueuedOperation(WriteOperation operation) {
+      this.operation = operation;
+      awaitsRefresh = operation.hasProvisionalEvent();
+    }
+
+    @Override
+    public void run() {
+      awaitsRefresh = false;
+      dispatchQueuedOperations();
+    }
+  }
+
+  /**
+   * The partitions that have a batch for one node. They leave in one frame, at most once a linger.
+   */
+  final class NodeQueue {
+    private final int nodeId;
+    private final Set<PartitionWriter> readyWriters = new LinkedHashSet<>();
+    private final Scheduler.Timer flushTimer = context.scheduler().createTimer(this::flush);
+    private long lastFlushedAt = Scheduler.DISTANT_PAST;
+    private long inFlightBytes;
+
+    private NodeQueue(int nodeId) {
+      this.nodeId = nodeId;
+    }
+
+    void addWriter(PartitionWriter writer) {
+      readyWriters.add(writer);
+      scheduleFlush();
+    }
+
+    void removeWriter(PartitionWriter writer) {
+      readyWriters.remove(writer);
+    }
+
+    void releaseBytes(int byteCount) {
+      inFlightBytes -= byteCount;
+      scheduleFlush();
+    }
+
+    private void scheduleFlush() {
+      if (!readyWriters.isEmpty() && inFlightBytes < profile.targetNodeBytes()) {
+        long linger =
+            Math.min(maxLingerNanos, LINGER_PER_NODE * context.routing().getTable().nodes().size());
+        flushTimer.scheduleNoLaterThan(lastFlushedAt + linger);
+      }
+    }
+
+    private void flush() {
+      lastFlushedAt = context.scheduler().getNow();
+      Iterator<PartitionWriter> iterator = readyWriters.iterator();
+      while (iterator.hasNext() && inFlightBytes < profile.targetNodeBytes()) {
+        PartitionWriter writer = iterator.next();
+        iterator.remove();
+        inFlightBytes += writer.sendBatch(nodeId);
+      }
+    }
+  }
+
+  WriteRouter(CoreContext context, Profile profile, EventEncoder encoder, Duration maxLinger) {
+    this.context = context;
+    this.profile = profile;
+    this.encoder = encoder;
+    maxLingerNanos = maxLinger.toNanos();
+  }
+
+  void write(
+      List<EncodedEvent> events, WriteOptions options, Consumer<List<WriteResult>> callback) {
+    WriteOperation operation =
+        new WriteOperation(events, options, context.scheduler(), this::onTimeout, callback);
+    operation.startTimeout(context.scheduler().getNow());
+    QueuedOperation queued = new QueuedOperation(operation);
+    queued.awaitsRefresh |= context.routing().findTable() == null;
+    queuedOperations.add(queued);
+    if (queued.awaitsRefresh) {
+      context.routing().awaitRefresh(queued);
+    }
+    dispatchQueuedOperations();
+  }
+
+  NodeQueue getNodeQueue(int nodeId) {
+    return nodeQueues.computeIfAbsent(nodeId, NodeQueue::new);
+  }
+
+  /** Restarts the timeouts of backfill: the cluster is reachable, and sets the pace. */
+  void recordBackfillResponse() {
+    lastThrottledAt = context.scheduler().getNow();
+  }
+
+  private void dispatchQueuedOperations() {
+    while (!queuedOperations.isEmpty() && !context.scheduler().isClosed()) {
+      QueuedOperation head = queuedOperations.element();
+      if (head.awaitsRefresh && !head.operation.isComplete()) {
+        return;
+      }
+      queuedOperations.remove();
+      if (head.operation.isComplete()) {
+        context.routing().cancelWaiter(head);
+      } else {
+        head.operation.dispatch(
+            encoder,
+            context.counters(),
+            record -> getWriter(record.getPartition()).addRecord(record));
+      }
+    }
+  }
+
+  private void onTimeout(WriteOperation operation) {
+    Scheduler scheduler = context.scheduler();
+    if (!scheduler.isClosed()
+        && scheduler.getNow() - lastThrottledAt < operation.getTimeout().toNanos()) {
+      operation.startTimeout(lastThrottledAt);
+      return;
+    }
+    String expiry = scheduler.describeExpiry(operation.getTimeout());
+    operation.expire(
+        "no routing table arrived " + expiry + ": " + context.routing().getLastError(),
+        partition ->
+            "partition "
+                + partition
+                + " did not acknowledge "
+                + expiry
+                + ": "
+                + getWriter(partition).getLastError());
+    operation
+        .getRecords()
+        .forEach(record -> getWriter(record.getPartition()).dropAbandonedRecords());
+    dispatchQueuedOperations();
+  }
+
+  private PartitionWriter getWriter(int partition) {
+    return writers.computeIfAbsent(
+        partition, key -> new PartitionWriter(context, this, profile, key));
+  }
+}
