@@ -10,6 +10,11 @@
 
   <dependencies>
     <dependency>
+      <groupId>com.github.ben-manes.caffeine</groupId>
+      <artifactId>caffeine</artifactId>
+      <version>3.3.1</version>
+    </dependency>
+    <dependency>
       <groupId>io.freshpipe</groupId>
       <artifactId>freshpipe-protocol</artifactId>
     </dependency>

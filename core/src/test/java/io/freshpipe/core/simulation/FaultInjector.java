@@ -38,7 +38,8 @@ final class FaultInjector {
   private SimulatedMachine dataLossMachine;
   private boolean hasLatentDamage;
   private long healthySinceNanos;
-  private boolean isStopped;
+  private long lastFaultEndNanos;
+ private boolean isStopped;
 
   enum Kind {
     KILL,
@@ -93,7 +94,9 @@ final class FaultInjector {
     isStopped = true;
   }
 
-  private void scheduleNextFault() {
+  boolean areFaultsOver() { return timeline.getNowNanos() > lastFaultEndNanos; }
+
+ private void scheduleNextFault() {
     timeline.schedule(
         (long) (meanGapNanos * random.nextExponential()),
         () -> {
@@ -110,8 +113,8 @@ final class FaultInjector {
                     + " for "
                     + durationNanos / MILLISECOND
                     + " ms");
-            injectFault(kind, machine, durationNanos);
-            scheduleNextFault();
+            lastFaultEndNanos = Math.max(lastFaultEndNanos, timeline.getNowNanos() + Math.max(SECOND, durationNanos));
+ injectFault(kind, machine, durationNanos); scheduleNextFault();
           }
         });
   }

@@ -63,7 +63,9 @@ final class SimulatedCluster implements AutoCloseable {
         "zone");
   }
 
-  RandomGenerator getRandom() {
+  static int parseNodeId(String address) { return Integer.parseInt(address.substring(address.indexOf('-') + 1, address.indexOf(':'))); }
+
+ RandomGenerator getRandom() {
     return random;
   }
 

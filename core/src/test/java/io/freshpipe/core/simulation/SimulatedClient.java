@@ -1,0 +1,84 @@
+package io.freshpipe.core.simulation;
+
+import io.freshpipe.client.routing.ClientTransport;
+import io.freshpipe.client.routing.RoutingConfig;
+import io.freshpipe.client.routing.RoutingCore;
+import io.freshpipe.protocol.ByteReader;
+import io.freshpipe.protocol.ByteWriter;
+import io.freshpipe.protocol.message.WireCodec;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+
+/** The production client core on simulated connections. A cut link silently stalls a connection. */
+final class SimulatedClient implements ClientTransport {
+  private final SimulatedCluster cluster;
+  private final Timeline timeline;
+  private final int id;
+  private final RoutingCore core;
+  private final Map<Long, SimulatedProcess> connections = new HashMap<>();
+  private long timerDueNanos = Long.MAX_VALUE;
+
+  SimulatedClient(SimulatedCluster cluster, int id) {
+    this.cluster = cluster;
+    this.id = id;
+    timeline = cluster.getTimeline();
+    List<String> addresses = cluster.getMachines().stream().map(machine -> SimulatedCluster.createNodeInfo(machine.getId()).address().clientAddress()).toList();
+    core = new RoutingCore(new RoutingConfig(addresses), new SimulatedClock(timeline, cluster.getRandom(), () -> 0)::getMonotonicNanos, new SplittableRandom(cluster.getRandom().nextLong()), this);
+    runOnLoop(() -> {});
+  }
+
+  int getId() { return id; }
+
+  RoutingCore getCore() { return core; }
+
+  /** Runs an action on the client's thread, and then polls the core. */
+  void runOnLoop(Runnable action) {
+    action.run();
+    long dueNanos = timeline.getNowNanos() + core.poll() + 1000;
+    if (dueNanos < timerDueNanos) {
+      timerDueNanos = dueNanos;
+      timeline.schedule(dueNanos - timeline.getNowNanos(), () -> { if (timerDueNanos == dueNanos) { runOnLoop(() -> timerDueNanos = Long.MAX_VALUE); } });
+    }
+  }
+
+  @Override
+  public void connect(long connectionId, String address) {
+    int nodeId = SimulatedCluster.parseNodeId(address);
+    transmit(id, nodeId, () -> {
+      SimulatedProcess process = cluster.findProcess(nodeId);
+      if (process == null) {
+        transmit(nodeId, id, () -> runOnLoop(() -> core.onDisconnected(connectionId, "connection refused")));
+      } else {
+        connections.put(connectionId, process);
+        process.runOnLoop(() -> transmit(nodeId, id, () -> runOnLoop(() -> core.onConnected(connectionId))));
+      }
+    });
+  }
+
+  @Override
+  public void send(long connectionId, byte[] payload) {
+    SimulatedProcess process = connections.get(connectionId);
+    int nodeId = process.getNodeId();
+    transmit(id, nodeId, () -> {
+      if (!process.isAlive()) {
+        transmit(nodeId, id, () -> runOnLoop(() -> core.onDisconnected(connectionId, "connection reset")));
+      }
+      process.runOnLoop(() -> {
+        for (ByteReader reader = new ByteReader(payload); reader.hasRemaining(); ) {
+          process.getNode().onClientRequest(WireCodec.readRequest(reader), response -> {
+            ByteWriter writer = new ByteWriter();
+            WireCodec.writeResponse(response, writer);
+            transmit(nodeId, id, () -> runOnLoop(() -> core.onFrame(connectionId, writer.toByteArray())));
+          });
+        }
+      });
+    });
+  }
+
+  @Override
+  public void close(long connectionId) { connections.remove(connectionId); }
+
+  private void transmit(int fromId, int toId, Runnable delivery) { cluster.getNetwork().sendReliably(fromId, toId, delivery); }
+}

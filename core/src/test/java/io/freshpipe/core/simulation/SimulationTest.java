@@ -1,0 +1,26 @@
+package io.freshpipe.core.simulation;
+
+import org.junit.jupiter.api.Test;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+import java.util.stream.LongStream;
+
+class SimulationTest {
+  static LongStream listSeeds() { return LongStream.rangeClosed(1, 150); }
+
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void keepsEveryPromiseAndRecovers(long seed) {
+    Simulation.Summary summary = Simulation.runSeed(seed, _ -> {});
+
+    assertThat(summary.acknowledgmentCount()).isPositive();
+    assertThat(summary.answerCount()).isPositive();
+  }
+
+  @Test
+  void repeatsRunFromItsSeed() {
+    assertThat(Simulation.runSeed(7, _ -> {})).isEqualTo(Simulation.runSeed(7, _ -> {}));
+  }
+}
