@@ -1,7 +1,7 @@
 package io.freshpipe.core.expression;
 
-import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
 import io.freshpipe.protocol.catalog.FieldType;
 import org.codehaus.commons.compiler.CompileException;
 import org.codehaus.janino.ClassBodyEvaluator;
@@ -20,20 +20,25 @@ public final class ExpressionCompiler {
   private record Source(String sql, Scope scope) {}
 
   // Versions of a view share most expressions, so a replay reuses code that the JIT has compiled.
-  private static final Cache<Source, CompiledExpression> COMPILED = Caffeine.newBuilder().maximumSize(4096).executor(Runnable::run).build();
+  private static final Cache<Source, CompiledExpression> COMPILED =
+      Caffeine.newBuilder().maximumSize(4096).executor(Runnable::run).build();
 
   private ExpressionCompiler() {}
 
   /** Makes every check of {@link #compile}, without the cost of loading a class. */
   public static Analysis analyze(String sql, Scope scope) {
     CompiledExpression compiled = COMPILED.getIfPresent(new Source(sql, scope));
- return compiled == null ? translate(sql, scope).analysis() : new Analysis(compiled.getType(), compiled.getPlainInputIndex());
+    return compiled == null
+        ? translate(sql, scope).analysis()
+        : new Analysis(compiled.getType(), compiled.getPlainInputIndex());
   }
 
   /** Compiles {@code sql}, or throws {@link ExpressionException}. */
-  public static CompiledExpression compile(String sql, Scope scope) { return COMPILED.get(new Source(sql, scope), _ -> generateClass(sql, scope)); }
+  public static CompiledExpression compile(String sql, Scope scope) {
+    return COMPILED.get(new Source(sql, scope), _ -> generateClass(sql, scope));
+  }
 
- private static CompiledExpression generateClass(String sql, Scope scope) {
+  private static CompiledExpression generateClass(String sql, Scope scope) {
     Translation translation = translate(sql, scope);
     ClassBodyEvaluator compiler = new ClassBodyEvaluator();
     compiler.setParentClassLoader(ExpressionCompiler.class.getClassLoader());

@@ -47,7 +47,8 @@ public final class RaftGroup {
   private final int nodeId;
   private final ProofTracker proofs = new ProofTracker();
   private Reconfiguration target = Reconfiguration.NONE;
-  private @Nullable RestartRule restartRule;
+  private List<Integer> hostPeerIds = List.of();
+ private @Nullable RestartRule restartRule;
   private @Nullable Followership followership;
   private @Nullable Campaign campaign;
   private @Nullable Leadership leadership;
@@ -147,6 +148,12 @@ public final class RaftGroup {
   public void setTarget(List<Integer> voters, long epoch) {
     target = new Reconfiguration(voters, epoch);
   }
+
+  /** Sets the nodes that may hold a replica, which one with an empty or old disk asks first. */
+  public void setHosts(List<Integer> hostIds) { hostPeerIds = hostIds.stream().filter(hostId -> hostId != nodeId).toList(); }
+
+  /** Returns the other nodes that may hold a replica. */
+  public List<Integer> getHostPeerIds() { return hostPeerIds; }
 
   /** Returns the epoch whose voters are committed and hold all data, or 0 during a move. */
   public long getSettledEpoch() {
@@ -329,7 +336,7 @@ public final class RaftGroup {
     } else if (nowNanos >= reportDeadlineNanos && (followership == null || voteFloor == null)) {
       reportDeadlineNanos = nowNanos + REPORT_INTERVAL_NANOS;
       Set<Integer> peerIds = new TreeSet<>(rule.findNewestMembership(log).getMembers());
-      peerIds.addAll(target.voters());
+      peerIds.addAll(hostPeerIds);
       peerIds.remove(nodeId);
       peerIds.forEach(peerId -> sendMessage(peerId, new ReportRequest(rule.getStartId())));
     }

@@ -99,12 +99,7 @@ final class ReplicaSet {
         continue;
       }
       group.setTarget(placement.target(), placement.epoch());
-      Replica replica = replicasByPartition.get(groupId);
-      if (replica != null) {
-        replica
-            .getLog()
-            .setPeerIds(placement.hosts().stream().filter(hostId -> hostId != nodeId).toList());
-      }
+      group.setHosts(placement.hosts());
     }
     context.getLimits().setReplicaCount(replicas.size());
     views.applyCatalog();

@@ -49,7 +49,7 @@ public final class PartitionLog implements RaftListener {
   private final WriteQueue writes;
   private final StageGate<Commit> gate = new StageGate<>();
   private final RecordCursor cursor = new RecordCursor();
-  private List<Integer> peerIds = List.of();
+  
   private @Nullable RecentIds recentIds;
   // The table that a worker is filling. Nothing is sealed meanwhile.
   private @Nullable RecentIds loadingIds;
@@ -119,13 +119,9 @@ public final class PartitionLog implements RaftListener {
     return archiver.getSealedMark();
   }
 
-  public List<Integer> getPeerIds() {
-    return peerIds;
-  }
+  
 
-  public void setPeerIds(List<Integer> peerIds) {
-    this.peerIds = peerIds;
-  }
+  
 
   public void submitWrite(Request.Write request, Consumer<Response> reply) {
     writes.submitWrite(request, reply);
@@ -349,7 +345,8 @@ public final class PartitionLog implements RaftListener {
     if (offeredBase != null && (offeredBase.offset() <= mark.getOffset() || group.isLeader())) {
       offeredBase = null;
     }
-    long urgentAfterOffset = Math.min(sealedOffset, downstream.getUrgentAfterOffset());
+    List<Integer> peerIds = group.getHostPeerIds();
+ long urgentAfterOffset = Math.min(sealedOffset, downstream.getUrgentAfterOffset());
     if (recentIds == null && history.isLoaded()) {
       urgentAfterOffset =
           Math.min(urgentAfterOffset, history.getRecentAfterOffset(computeRecentMinTime()));

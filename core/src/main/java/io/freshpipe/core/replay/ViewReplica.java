@@ -122,7 +122,7 @@ final class ViewReplica {
         && !log.getHistory().covers(resumeOffset, log.getSealedMark().getOffset())) {
       setActive(false);
       if (build == null && !hasAskedPeers) {
-        locateCheckpoint(log.getPeerIds());
+        locateCheckpoint(log.getGroup().getHostPeerIds());
       }
     } else if (resumeOffset > indexOffset
         || stages.index().getMark().index() < log.getGroup().getBase().index()) {

@@ -20,10 +20,28 @@ public final class NodeInspector {
   }
 
   public static String describeNode(Node node) {
-    StringBuilder text = new StringBuilder("readiness " + node.getReadiness() + ", metadata " + (node.getMetadata() == null ? 0 : node.getMetadata().version()));
+    StringBuilder text =
+        new StringBuilder(
+            "readiness "
+                + node.getReadiness()
+                + ", metadata "
+                + (node.getMetadata() == null ? 0 : node.getMetadata().version()));
     for (RaftGroup group : getGroups(node)) {
       Replica replica = node.getReplicaSet().findReplica(group.getGroupId());
-      text.append("\n  group %d: term %d, leader %d, base %d, commit %d, last %d, %s, %s, blocked: %s".formatted(group.getGroupId(), group.getTerm(), group.getLeaderId(), group.getBase().index(), group.getCommitIndex(), group.getLastIndex(), group.getMembership(), replica == null ? "" : replica.getLog().getFitness() + " " + replica.collectMetrics(), group.getBlockedReason()));
+      text.append(
+          "\n  group %d: term %d, leader %d, base %d, commit %d, last %d, %s, %s, blocked: %s"
+              .formatted(
+                  group.getGroupId(),
+                  group.getTerm(),
+                  group.getLeaderId(),
+                  group.getBase().index(),
+                  group.getCommitIndex(),
+                  group.getLastIndex(),
+                  group.getMembership(),
+                  replica == null
+                      ? ""
+                      : replica.getLog().getFitness() + " " + replica.collectMetrics(),
+                  group.getBlockedReason()));
     }
     return text + "\n  " + node.collectMetrics().report().views();
   }

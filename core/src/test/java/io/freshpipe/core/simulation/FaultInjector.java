@@ -39,7 +39,7 @@ final class FaultInjector {
   private boolean hasLatentDamage;
   private long healthySinceNanos;
   private long lastFaultEndNanos;
- private boolean isStopped;
+  private boolean isStopped;
 
   enum Kind {
     KILL,
@@ -94,9 +94,11 @@ final class FaultInjector {
     isStopped = true;
   }
 
-  boolean areFaultsOver() { return timeline.getNowNanos() > lastFaultEndNanos; }
+  boolean areFaultsOver() {
+    return timeline.getNowNanos() > lastFaultEndNanos;
+  }
 
- private void scheduleNextFault() {
+  private void scheduleNextFault() {
     timeline.schedule(
         (long) (meanGapNanos * random.nextExponential()),
         () -> {
@@ -113,8 +115,11 @@ final class FaultInjector {
                     + " for "
                     + durationNanos / MILLISECOND
                     + " ms");
-            lastFaultEndNanos = Math.max(lastFaultEndNanos, timeline.getNowNanos() + Math.max(SECOND, durationNanos));
- injectFault(kind, machine, durationNanos); scheduleNextFault();
+            lastFaultEndNanos =
+                Math.max(
+                    lastFaultEndNanos, timeline.getNowNanos() + Math.max(SECOND, durationNanos));
+            injectFault(kind, machine, durationNanos);
+            scheduleNextFault();
           }
         });
   }

@@ -24,14 +24,28 @@ final class SimulatedClient implements ClientTransport {
     this.cluster = cluster;
     this.id = id;
     timeline = cluster.getTimeline();
-    List<String> addresses = cluster.getMachines().stream().map(machine -> SimulatedCluster.createNodeInfo(machine.getId()).address().clientAddress()).toList();
-    core = new RoutingCore(new RoutingConfig(addresses), new SimulatedClock(timeline, cluster.getRandom(), () -> 0)::getMonotonicNanos, new SplittableRandom(cluster.getRandom().nextLong()), this);
+    List<String> addresses =
+        cluster.getMachines().stream()
+            .map(
+                machine ->
+                    SimulatedCluster.createNodeInfo(machine.getId()).address().clientAddress())
+            .toList();
+    core =
+        new RoutingCore(
+            new RoutingConfig(addresses),
+            new SimulatedClock(timeline, cluster.getRandom(), () -> 0)::getMonotonicNanos,
+            new SplittableRandom(cluster.getRandom().nextLong()),
+            this);
     runOnLoop(() -> {});
   }
 
-  int getId() { return id; }
+  int getId() {
+    return id;
+  }
 
-  RoutingCore getCore() { return core; }
+  RoutingCore getCore() {
+    return core;
+  }
 
   /** Runs an action on the client's thread, and then polls the core. */
   void runOnLoop(Runnable action) {
@@ -39,46 +53,79 @@ final class SimulatedClient implements ClientTransport {
     long dueNanos = timeline.getNowNanos() + core.poll() + 1000;
     if (dueNanos < timerDueNanos) {
       timerDueNanos = dueNanos;
-      timeline.schedule(dueNanos - timeline.getNowNanos(), () -> { if (timerDueNanos == dueNanos) { runOnLoop(() -> timerDueNanos = Long.MAX_VALUE); } });
+      timeline.schedule(
+          dueNanos - timeline.getNowNanos(),
+          () -> {
+            if (timerDueNanos == dueNanos) {
+              runOnLoop(() -> timerDueNanos = Long.MAX_VALUE);
+            }
+          });
     }
   }
 
   @Override
   public void connect(long connectionId, String address) {
     int nodeId = SimulatedCluster.parseNodeId(address);
-    transmit(id, nodeId, () -> {
-      SimulatedProcess process = cluster.findProcess(nodeId);
-      if (process == null) {
-        transmit(nodeId, id, () -> runOnLoop(() -> core.onDisconnected(connectionId, "connection refused")));
-      } else {
-        connections.put(connectionId, process);
-        process.runOnLoop(() -> transmit(nodeId, id, () -> runOnLoop(() -> core.onConnected(connectionId))));
-      }
-    });
+    transmit(
+        id,
+        nodeId,
+        () -> {
+          SimulatedProcess process = cluster.findProcess(nodeId);
+          if (process == null) {
+            transmit(
+                nodeId,
+                id,
+                () -> runOnLoop(() -> core.onDisconnected(connectionId, "connection refused")));
+          } else {
+            connections.put(connectionId, process);
+            process.runOnLoop(
+                () -> transmit(nodeId, id, () -> runOnLoop(() -> core.onConnected(connectionId))));
+          }
+        });
   }
 
   @Override
   public void send(long connectionId, byte[] payload) {
     SimulatedProcess process = connections.get(connectionId);
     int nodeId = process.getNodeId();
-    transmit(id, nodeId, () -> {
-      if (!process.isAlive()) {
-        transmit(nodeId, id, () -> runOnLoop(() -> core.onDisconnected(connectionId, "connection reset")));
-      }
-      process.runOnLoop(() -> {
-        for (ByteReader reader = new ByteReader(payload); reader.hasRemaining(); ) {
-          process.getNode().onClientRequest(WireCodec.readRequest(reader), response -> {
-            ByteWriter writer = new ByteWriter();
-            WireCodec.writeResponse(response, writer);
-            transmit(nodeId, id, () -> runOnLoop(() -> core.onFrame(connectionId, writer.toByteArray())));
-          });
-        }
-      });
-    });
+    transmit(
+        id,
+        nodeId,
+        () -> {
+          if (!process.isAlive()) {
+            transmit(
+                nodeId,
+                id,
+                () -> runOnLoop(() -> core.onDisconnected(connectionId, "connection reset")));
+          }
+          process.runOnLoop(
+              () -> {
+                for (ByteReader reader = new ByteReader(payload); reader.hasRemaining(); ) {
+                  process
+                      .getNode()
+                      .onClientRequest(
+                          WireCodec.readRequest(reader),
+                          response -> {
+                            ByteWriter writer = new ByteWriter();
+                            WireCodec.writeResponse(response, writer);
+                            transmit(
+                                nodeId,
+                                id,
+                                () ->
+                                    runOnLoop(
+                                        () -> core.onFrame(connectionId, writer.toByteArray())));
+                          });
+                }
+              });
+        });
   }
 
   @Override
-  public void close(long connectionId) { connections.remove(connectionId); }
+  public void close(long connectionId) {
+    connections.remove(connectionId);
+  }
 
-  private void transmit(int fromId, int toId, Runnable delivery) { cluster.getNetwork().sendReliably(fromId, toId, delivery); }
+  private void transmit(int fromId, int toId, Runnable delivery) {
+    cluster.getNetwork().sendReliably(fromId, toId, delivery);
+  }
 }

@@ -63,9 +63,11 @@ final class SimulatedCluster implements AutoCloseable {
         "zone");
   }
 
-  static int parseNodeId(String address) { return Integer.parseInt(address.substring(address.indexOf('-') + 1, address.indexOf(':'))); }
+  static int parseNodeId(String address) {
+    return Integer.parseInt(address.substring(address.indexOf('-') + 1, address.indexOf(':')));
+  }
 
- RandomGenerator getRandom() {
+  RandomGenerator getRandom() {
     return random;
   }
 

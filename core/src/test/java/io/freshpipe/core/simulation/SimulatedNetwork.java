@@ -1,8 +1,8 @@
 package io.freshpipe.core.simulation;
 
 import java.util.ArrayList;
-import java.util.List;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.random.RandomGenerator;
 
@@ -17,7 +17,7 @@ final class SimulatedNetwork {
   private final Map<Link, Long> extraDelayNanos = new HashMap<>();
   private final Map<Link, Long> lastArrivalNanos = new HashMap<>();
   private final Map<Link, List<Runnable>> heldMessages = new HashMap<>();
- private double faultProbability;
+  private double faultProbability;
 
   record Link(int fromId, int toId) {
     Link reverse() {
@@ -38,9 +38,7 @@ final class SimulatedNetwork {
 
   void cutLink(Link link, long durationNanos) {
     cutCounts.merge(link, 1, Integer::sum);
-    timeline.schedule(
-        durationNanos,
-        () -> restoreLink(link));
+    timeline.schedule(durationNanos, () -> restoreLink(link));
   }
 
   void delayLink(Link link, long delayNanos, long durationNanos) {
@@ -70,12 +68,19 @@ final class SimulatedNetwork {
   /** Sends a message that a cut link holds back, in order, as TCP does. */
   void sendReliably(int fromId, int toId, Runnable delivery) {
     Link link = new Link(fromId, toId);
-    if (isCut(fromId, toId)) { heldMessages.computeIfAbsent(link, _ -> new ArrayList<>()).add(delivery); } else { sendInOrder(fromId, toId, delivery); }
+    if (isCut(fromId, toId)) {
+      heldMessages.computeIfAbsent(link, _ -> new ArrayList<>()).add(delivery);
+    } else {
+      sendInOrder(fromId, toId, delivery);
+    }
   }
 
   private void restoreLink(Link link) {
-    if (cutCounts.computeIfPresent(link, (_, count) -> count == 1 ? null : count - 1) == null && heldMessages.containsKey(link)) {
-      heldMessages.remove(link).forEach(delivery -> sendInOrder(link.fromId(), link.toId(), delivery));
+    if (cutCounts.computeIfPresent(link, (_, count) -> count == 1 ? null : count - 1) == null
+        && heldMessages.containsKey(link)) {
+      heldMessages
+          .remove(link)
+          .forEach(delivery -> sendInOrder(link.fromId(), link.toId(), delivery));
     }
   }
 

@@ -1,22 +1,23 @@
 package io.freshpipe.core.simulation;
 
+import io.freshpipe.core.simulation.LogObserver.TrueRecord;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 
-import io.freshpipe.core.simulation.LogObserver.TrueRecord;
-
 /** The simulator's pipeline, and what its features must be for a prefix of the true log. */
 final class SimulatedPipeline {
   static final List<String> ENTITIES = List.of("card", "merchant");
   static final String PAYMENTS = "payments";
+
   /** A stream whose retention ends within a run. */
   static final String PINGS = "pings";
 
   private static final int PAYMENTS_ID = 1;
   private static final long HOUR_MILLIS = 3_600_000;
-  private static final String STREAMS = """
+  private static final String STREAMS =
+      """
       streams:
         payments:
           retention: 2h
@@ -28,7 +29,8 @@ final class SimulatedPipeline {
           keys: {card: card}
       views:
       """;
-  private static final String VIEW = """
+  private static final String VIEW =
+      """
         %s:
           version: %d
           entity: %s
@@ -37,7 +39,8 @@ final class SimulatedPipeline {
             recent_sum: {stream: payments, function: sum, value: amount, window: 5s, resolution: 1ms}
             last_amounts: {stream: payments, function: last_n, n: 3, value: amount, window: 1h, resolution: 1m}
       """;
-  private static final String CARD_FEATURES = """
+  private static final String CARD_FEATURES =
+      """
             ping_count: {stream: pings, function: count, window: 2s, resolution: 50ms}
             last_ping: {stream: pings, function: last, value: amount}
       """;
@@ -46,17 +49,26 @@ final class SimulatedPipeline {
 
   /** Returns a pipeline file with one version of the view that is named after {@code entity}. */
   static String createFile(String entity, int version) {
-    return STREAMS + VIEW.formatted(entity, version, entity) + (entity.equals("card") ? CARD_FEATURES : "");
+    return STREAMS
+        + VIEW.formatted(entity, version, entity)
+        + (entity.equals("card") ? CARD_FEATURES : "");
   }
 
   /** Computes a view's features from one key's records, in log order. */
-  static Map<String, Object> computeFeatures(String entity, List<TrueRecord> records, long evaluatedAt) {
-    List<TrueRecord> payments = records.stream().filter(record -> record.streamId() == PAYMENTS_ID).toList();
-    List<TrueRecord> pings = records.stream().filter(record -> record.streamId() != PAYMENTS_ID).toList();
+  static Map<String, Object> computeFeatures(
+      String entity, List<TrueRecord> records, long evaluatedAt) {
+    List<TrueRecord> payments =
+        records.stream().filter(record -> record.streamId() == PAYMENTS_ID).toList();
+    List<TrueRecord> pings =
+        records.stream().filter(record -> record.streamId() != PAYMENTS_ID).toList();
     Map<String, Object> features = new LinkedHashMap<>();
     List<TrueRecord> hourPayments = selectWindow(payments, evaluatedAt, HOUR_MILLIS, 60_000);
     features.put("payment_count", (long) hourPayments.size());
-    features.put("recent_sum", listNewestAmounts(selectWindow(payments, evaluatedAt, 5000, 1)).stream().mapToLong(Long::longValue).sum());
+    features.put(
+        "recent_sum",
+        listNewestAmounts(selectWindow(payments, evaluatedAt, 5000, 1)).stream()
+            .mapToLong(Long::longValue)
+            .sum());
     features.put("last_amounts", listNewestAmounts(hourPayments).stream().limit(3).toList());
     if (entity.equals("card")) {
       features.put("ping_count", (long) selectWindow(pings, evaluatedAt, 2000, 50).size());
@@ -65,16 +77,26 @@ final class SimulatedPipeline {
     return features;
   }
 
-  static boolean isPayment(TrueRecord record) { return record.streamId() == PAYMENTS_ID; }
+  static boolean isPayment(TrueRecord record) {
+    return record.streamId() == PAYMENTS_ID;
+  }
 
-  private static List<TrueRecord> selectWindow(List<TrueRecord> records, long evaluatedAt, long windowMillis, long resolutionMillis) {
-    long startMillis = Math.floorDiv(evaluatedAt - windowMillis + 1, resolutionMillis) * resolutionMillis;
+  private static List<TrueRecord> selectWindow(
+      List<TrueRecord> records, long evaluatedAt, long windowMillis, long resolutionMillis) {
+    long startMillis =
+        Math.floorDiv(evaluatedAt - windowMillis + 1, resolutionMillis) * resolutionMillis;
     return records.stream().filter(record -> record.eventTime() >= startMillis).toList();
   }
 
   private static List<Long> listNewestAmounts(List<TrueRecord> records) {
-    return records.stream().filter(record -> record.amount() != null)
-        .sorted(Comparator.comparingLong(TrueRecord::eventTime).thenComparing(record -> !record.backfill()).thenComparingLong(TrueRecord::offset).reversed())
-        .map(TrueRecord::amount).toList();
+    return records.stream()
+        .filter(record -> record.amount() != null)
+        .sorted(
+            Comparator.comparingLong(TrueRecord::eventTime)
+                .thenComparing(record -> !record.backfill())
+                .thenComparingLong(TrueRecord::offset)
+                .reversed())
+        .map(TrueRecord::amount)
+        .toList();
   }
 }

@@ -1,6 +1,5 @@
 package io.freshpipe.core.simulation;
 
-
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.LongStream;
@@ -23,18 +22,23 @@ public final class SimulationRunner {
     LongAdder passCount = new LongAdder();
     LongAdder acknowledgmentCount = new LongAdder();
     LongAdder answerCount = new LongAdder();
-    LongStream.range(firstSeed, firstSeed + seedCount).parallel().filter(_ -> failureCount.get() < MAX_FAILURE_COUNT).forEach(seed -> {
-      try {
-        Simulation.Summary summary = Simulation.runSeed(seed, _ -> {});
-        passCount.increment();
-        acknowledgmentCount.add(summary.acknowledgmentCount());
-        answerCount.add(summary.answerCount());
-      } catch (RuntimeException | InvariantViolation e) {
-        failureCount.incrementAndGet();
-        System.out.println("seed " + seed + ": " + e);
-      }
-    });
-    System.out.println("checked " + acknowledgmentCount + " acknowledgments and " + answerCount + " answers");
+    LongStream.range(firstSeed, firstSeed + seedCount)
+        .parallel()
+        .filter(_ -> failureCount.get() < MAX_FAILURE_COUNT)
+        .forEach(
+            seed -> {
+              try {
+                Simulation.Summary summary = Simulation.runSeed(seed, _ -> {});
+                passCount.increment();
+                acknowledgmentCount.add(summary.acknowledgmentCount());
+                answerCount.add(summary.answerCount());
+              } catch (RuntimeException | InvariantViolation e) {
+                failureCount.incrementAndGet();
+                System.out.println("seed " + seed + ": " + e);
+              }
+            });
+    System.out.println(
+        "checked " + acknowledgmentCount + " acknowledgments and " + answerCount + " answers");
     System.out.println(passCount + " passed, " + failureCount + " failed");
     System.exit(failureCount.get() == 0 ? 0 : 1);
   }

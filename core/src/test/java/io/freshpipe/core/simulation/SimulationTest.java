@@ -1,14 +1,16 @@
 package io.freshpipe.core.simulation;
 
-import org.junit.jupiter.api.Test;
-
 import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
-import java.util.stream.LongStream;
 
 class SimulationTest {
-  static LongStream listSeeds() { return LongStream.rangeClosed(1, 150); }
+  static LongStream listSeeds() {
+    return LongStream.rangeClosed(1, 150);
+  }
 
   @ParameterizedTest
   @MethodSource("listSeeds")

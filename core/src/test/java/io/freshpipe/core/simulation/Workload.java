@@ -1,5 +1,8 @@
 package io.freshpipe.core.simulation;
 
+import static io.freshpipe.core.simulation.Timeline.MILLISECOND;
+import static io.freshpipe.core.simulation.Timeline.SECOND;
+
 import io.freshpipe.client.Consistency;
 import io.freshpipe.client.EncodedEvent;
 import io.freshpipe.client.KeyRead;
@@ -14,19 +17,14 @@ import io.freshpipe.protocol.catalog.ViewEntry;
 import io.freshpipe.protocol.catalog.ViewState;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
-import java.util.Set;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-
-import static io.freshpipe.core.simulation.Timeline.MILLISECOND;
-import static io.freshpipe.core.simulation.Timeline.SECOND;
 
 /** Producers, scorers, a backfill and an operator who replays, promotes and drops versions. */
 final class Workload {
@@ -54,27 +52,48 @@ final class Workload {
 
   void start() {
     repeatAction(random.nextLong(15, 80) * MILLISECOND, this::writeLiveEvents);
-    repeatAction(random.nextLong(10, 60) * MILLISECOND, () -> readKey(cluster.pickOne(clients), pickRead(), random.nextInt(3) == 0, _ -> {}));
+    repeatAction(
+        random.nextLong(10, 60) * MILLISECOND,
+        () -> readKey(cluster.pickOne(clients), pickRead(), random.nextInt(3) == 0, _ -> {}));
     repeatAction(random.nextLong(300, 3000) * MILLISECOND, this::backfillEvents);
     repeatAction(random.nextLong(200, 1500) * MILLISECOND, this::operateViews);
   }
 
-  void stop() { isStopped = true; }
+  void stop() {
+    isStopped = true;
+  }
 
-  boolean hasPendingWrites() { return pendingWriteCount > 0; }
+  boolean hasPendingWrites() {
+    return pendingWriteCount > 0;
+  }
 
   /** Returns a read of every key. */
   List<KeyRead> listAllReads() {
-    return Stream.concat(IntStream.range(0, CARD_COUNT).mapToObj(i -> new KeyRead("card", "c-" + i)), IntStream.range(0, MERCHANT_COUNT).mapToObj(i -> new KeyRead("merchant", "m-" + i))).toList();
+    return Stream.concat(
+            IntStream.range(0, CARD_COUNT).mapToObj(i -> new KeyRead("card", "c-" + i)),
+            IntStream.range(0, MERCHANT_COUNT).mapToObj(i -> new KeyRead("merchant", "m-" + i)))
+        .toList();
   }
 
-  void readKey(SimulatedClient client, KeyRead read, boolean isLatest, Consumer<ReadResult> onResult) {
+  void readKey(
+      SimulatedClient client, KeyRead read, boolean isLatest, Consumer<ReadResult> onResult) {
     long requiredOffset = isLatest ? history.getAcknowledgedOffset(read.key()) : 0;
-    ReadOptions options = ReadOptions.DEFAULT.withConsistency(isLatest ? Consistency.LATEST : Consistency.SESSION).withOnStale(random.nextBoolean() ? OnStale.MARK : OnStale.REFUSE);
-    client.runOnLoop(() -> client.getCore().read(List.of(read), options, decision -> {
-      history.recordRead(client.getId(), decision.results().getFirst(), requiredOffset);
-      onResult.accept(decision.results().getFirst());
-    }));
+    ReadOptions options =
+        ReadOptions.DEFAULT
+            .withConsistency(isLatest ? Consistency.LATEST : Consistency.SESSION)
+            .withOnStale(random.nextBoolean() ? OnStale.MARK : OnStale.REFUSE);
+    client.runOnLoop(
+        () ->
+            client
+                .getCore()
+                .read(
+                    List.of(read),
+                    options,
+                    decision -> {
+                      history.recordRead(
+                          client.getId(), decision.results().getFirst(), requiredOffset);
+                      onResult.accept(decision.results().getFirst());
+                    }));
   }
 
   /** Writes a payment to every card, and counts each acknowledgment. */
@@ -82,25 +101,40 @@ final class Workload {
     for (int i = 0; i < CARD_COUNT; i++) {
       Map<String, Object> event = createEvent(timeline.getWallMillis() - random.nextInt(600_000));
       event.put("card", "c-" + i);
-      writeEvents(SimulatedPipeline.PAYMENTS, List.of(event), false, result -> { if (result.isAcknowledged()) { onAcknowledged.run(); } });
+      writeEvents(
+          SimulatedPipeline.PAYMENTS,
+          List.of(event),
+          false,
+          result -> {
+            if (result.isAcknowledged()) {
+              onAcknowledged.run();
+            }
+          });
     }
   }
 
-  int getCardCount() { return CARD_COUNT; }
+  int getCardCount() {
+    return CARD_COUNT;
+  }
 
   private KeyRead pickRead() {
     KeyRead read = cluster.pickOne(listAllReads());
-    List<ViewEntry> versions = listVersions(read.view()).stream().filter(view -> view.state() == ViewState.READY).toList();
-    return versions.isEmpty() || random.nextBoolean() ? read : new KeyRead(read.view(), cluster.pickOne(versions).definition().version(), read.key());
+    List<ViewEntry> versions =
+        listVersions(read.view()).stream().filter(view -> view.state() == ViewState.READY).toList();
+    return versions.isEmpty() || random.nextBoolean()
+        ? read
+        : new KeyRead(read.view(), cluster.pickOne(versions).definition().version(), read.key());
   }
 
   private void repeatAction(long meanGapNanos, Runnable action) {
-    timeline.schedule((long) (meanGapNanos * random.nextExponential()), () -> {
-      if (!isStopped) {
-        action.run();
-        repeatAction(meanGapNanos, action);
-      }
-    });
+    timeline.schedule(
+        (long) (meanGapNanos * random.nextExponential()),
+        () -> {
+          if (!isStopped) {
+            action.run();
+            repeatAction(meanGapNanos, action);
+          }
+        });
   }
 
   private void writeLiveEvents() {
@@ -112,11 +146,12 @@ final class Workload {
     }
     List<Map<String, Object>> events = new ArrayList<>();
     for (int count = random.nextInt(1, 4); count > 0; count--) {
-      long lagMillis = switch (random.nextInt(10)) {
-        case 0 -> random.nextLong(3_000_000);
-        case 1 -> -random.nextLong(200_000);
-        default -> timeline.getWallMillis() % 50;
-      };
+      long lagMillis =
+          switch (random.nextInt(10)) {
+            case 0 -> random.nextLong(3_000_000);
+            case 1 -> -random.nextLong(200_000);
+            default -> timeline.getWallMillis() % 50;
+          };
       events.add(pickPayment(timeline.getWallMillis() - lagMillis));
     }
     writeEvents(SimulatedPipeline.PAYMENTS, events, false, _ -> {});
@@ -124,13 +159,19 @@ final class Workload {
 
   private void backfillEvents() {
     List<Map<String, Object>> events = new ArrayList<>();
-    for (int count = random.nextInt(1, 30); count > 0; count--) { events.add(pickPayment(timeline.getWallMillis() - random.nextLong(random.nextBoolean() ? 5000 : 4_000_000))); }
+    for (int count = random.nextInt(1, 30); count > 0; count--) {
+      events.add(
+          pickPayment(
+              timeline.getWallMillis() - random.nextLong(random.nextBoolean() ? 5000 : 4_000_000)));
+    }
     writeEvents(SimulatedPipeline.PAYMENTS, events, true, _ -> {});
   }
 
   /** Returns a new payment, or sometimes an earlier one to resend. */
   private Map<String, Object> pickPayment(long eventTime) {
-    if (!sentPayments.isEmpty() && random.nextInt(5) == 0) { return cluster.pickOne(sentPayments); }
+    if (!sentPayments.isEmpty() && random.nextInt(5) == 0) {
+      return cluster.pickOne(sentPayments);
+    }
     sentPayments.add(createEvent(eventTime));
     return sentPayments.getLast();
   }
@@ -145,43 +186,75 @@ final class Workload {
     return event;
   }
 
-  private void writeEvents(String stream, List<Map<String, Object>> events, boolean isBackfill, Consumer<WriteResult> onResult) {
+  private void writeEvents(
+      String stream,
+      List<Map<String, Object>> events,
+      boolean isBackfill,
+      Consumer<WriteResult> onResult) {
     SimulatedClient client = cluster.pickOne(clients);
     RoutingCore core = client.getCore();
-    OptionalLong importStart = isBackfill ? OptionalLong.of(timeline.getWallMillis()) : OptionalLong.empty();
-    List<EncodedEvent> encoded = events.stream().map(event -> core.getEncoder().encode(stream, event, importStart)).toList();
-    WriteOptions options = WriteOptions.DEFAULT.withTimeout(Duration.ofNanos(random.nextBoolean() ? 5 * SECOND : 30 * SECOND));
-    Consumer<List<WriteResult>> callback = results -> {
-      pendingWriteCount--;
-      for (int i = 0; i < results.size(); i++) {
-        history.recordWrite(events.get(i), encoded.get(i), results.get(i));
-        onResult.accept(results.get(i));
-      }
-    };
+    OptionalLong importStart =
+        isBackfill ? OptionalLong.of(timeline.getWallMillis()) : OptionalLong.empty();
+    List<EncodedEvent> encoded =
+        events.stream().map(event -> core.getEncoder().encode(stream, event, importStart)).toList();
+    WriteOptions options =
+        WriteOptions.DEFAULT.withTimeout(
+            Duration.ofNanos(random.nextBoolean() ? 5 * SECOND : 30 * SECOND));
+    Consumer<List<WriteResult>> callback =
+        results -> {
+          pendingWriteCount--;
+          for (int i = 0; i < results.size(); i++) {
+            history.recordWrite(events.get(i), encoded.get(i), results.get(i));
+            onResult.accept(results.get(i));
+          }
+        };
     pendingWriteCount++;
-    client.runOnLoop(() -> { if (isBackfill) { core.writeBackfill(encoded, options, callback); } else { core.write(encoded, options, callback); } });
+    client.runOnLoop(
+        () -> {
+          if (isBackfill) {
+            core.writeBackfill(encoded, options, callback);
+          } else {
+            core.write(encoded, options, callback);
+          }
+        });
   }
 
   private void operateViews() {
     String entity = cluster.pickOne(SimulatedPipeline.ENTITIES);
-    List<ViewEntry> inactiveVersions = listVersions(entity).stream().filter(view -> !view.active()).toList();
+    List<ViewEntry> inactiveVersions =
+        listVersions(entity).stream().filter(view -> !view.active()).toList();
     AdminCommand command;
     if (inactiveVersions.isEmpty()) {
-      command = new AdminCommand.Apply(SimulatedPipeline.createFile(entity, ++versionCount), random.nextBoolean() ? 0 : random.nextInt(200, 2000));
+      command =
+          new AdminCommand.Apply(
+              SimulatedPipeline.createFile(entity, ++versionCount),
+              random.nextBoolean() ? 0 : random.nextInt(200, 2000));
     } else {
       ViewEntry view = cluster.pickOne(inactiveVersions);
       int version = view.definition().version();
-      command = switch (view.state()) {
-        case READY -> version == versionCount || random.nextInt(3) == 0 ? new AdminCommand.Promote(entity, version) : new AdminCommand.Drop(entity, version);
-        case REPLAYING -> random.nextInt(4) == 0 ? new AdminCommand.Pause(entity, version) : new AdminCommand.Resume(entity, version);
-        case PAUSED -> random.nextInt(4) == 0 ? new AdminCommand.Cancel(entity, version) : new AdminCommand.Resume(entity, version);
-        case FAILED -> new AdminCommand.Cancel(entity, version);
-      };
+      command =
+          switch (view.state()) {
+            case READY ->
+                version == versionCount || random.nextInt(3) == 0
+                    ? new AdminCommand.Promote(entity, version)
+                    : new AdminCommand.Drop(entity, version);
+            case REPLAYING ->
+                random.nextInt(4) == 0
+                    ? new AdminCommand.Pause(entity, version)
+                    : new AdminCommand.Resume(entity, version);
+            case PAUSED ->
+                random.nextInt(4) == 0
+                    ? new AdminCommand.Cancel(entity, version)
+                    : new AdminCommand.Resume(entity, version);
+            case FAILED -> new AdminCommand.Cancel(entity, version);
+          };
     }
     cluster.sendAdminCommand(cluster.pickMachine(), command, _ -> {});
   }
 
   private List<ViewEntry> listVersions(String view) {
-    return cluster.getNewestMetadata().catalog().views().stream().filter(entry -> entry.definition().name().equals(view)).toList();
+    return cluster.getNewestMetadata().catalog().views().stream()
+        .filter(entry -> entry.definition().name().equals(view))
+        .toList();
   }
 }
