@@ -48,7 +48,7 @@ public final class RaftGroup {
   private final ProofTracker proofs = new ProofTracker();
   private Reconfiguration target = Reconfiguration.NONE;
   private List<Integer> hostPeerIds = List.of();
- private @Nullable RestartRule restartRule;
+  private @Nullable RestartRule restartRule;
   private @Nullable Followership followership;
   private @Nullable Campaign campaign;
   private @Nullable Leadership leadership;
@@ -150,10 +150,14 @@ public final class RaftGroup {
   }
 
   /** Sets the nodes that may hold a replica, which one with an empty or old disk asks first. */
-  public void setHosts(List<Integer> hostIds) { hostPeerIds = hostIds.stream().filter(hostId -> hostId != nodeId).toList(); }
+  public void setHosts(List<Integer> hostIds) {
+    hostPeerIds = hostIds.stream().filter(hostId -> hostId != nodeId).toList();
+  }
 
   /** Returns the other nodes that may hold a replica. */
-  public List<Integer> getHostPeerIds() { return hostPeerIds; }
+  public List<Integer> getHostPeerIds() {
+    return hostPeerIds;
+  }
 
   /** Returns the epoch whose voters are committed and hold all data, or 0 during a move. */
   public long getSettledEpoch() {

@@ -49,7 +49,7 @@ public final class PartitionLog implements RaftListener {
   private final WriteQueue writes;
   private final StageGate<Commit> gate = new StageGate<>();
   private final RecordCursor cursor = new RecordCursor();
-  
+
   private @Nullable RecentIds recentIds;
   // The table that a worker is filling. Nothing is sealed meanwhile.
   private @Nullable RecentIds loadingIds;
@@ -118,10 +118,6 @@ public final class PartitionLog implements RaftListener {
   public LogMark getSealedMark() {
     return archiver.getSealedMark();
   }
-
-  
-
-  
 
   public void submitWrite(Request.Write request, Consumer<Response> reply) {
     writes.submitWrite(request, reply);
@@ -346,7 +342,7 @@ public final class PartitionLog implements RaftListener {
       offeredBase = null;
     }
     List<Integer> peerIds = group.getHostPeerIds();
- long urgentAfterOffset = Math.min(sealedOffset, downstream.getUrgentAfterOffset());
+    long urgentAfterOffset = Math.min(sealedOffset, downstream.getUrgentAfterOffset());
     if (recentIds == null && history.isLoaded()) {
       urgentAfterOffset =
           Math.min(urgentAfterOffset, history.getRecentAfterOffset(computeRecentMinTime()));

@@ -29,16 +29,6 @@ final class SimulatedPipeline {
           keys: {card: card}
       views:
       """;
-  private static final String VIEW =
-      """
-        %s:
-          version: %d
-          entity: %s
-          features:
-            payment_count: {stream: payments, function: count, window: 1h, resolution: 1m}
-            recent_sum: {stream: payments, function: sum, value: amount, window: 5s, resolution: 1ms}
-            last_amounts: {stream: payments, function: last_n, n: 3, value: amount, window: 1h, resolution: 1m}
-      """;
   private static final String CARD_FEATURES =
       """
             ping_count: {stream: pings, function: count, window: 2s, resolution: 50ms}
@@ -50,7 +40,16 @@ final class SimulatedPipeline {
   /** Returns a pipeline file with one version of the view that is named after {@code entity}. */
   static String createFile(String entity, int version) {
     return STREAMS
-        + VIEW.formatted(entity, version, entity)
+        + """
+        %s:
+          version: %d
+          entity: %s
+          features:
+            payment_count: {stream: payments, function: count, window: 1h, resolution: 1m}
+            recent_sum: {stream: payments, function: sum, value: amount, window: 5s, resolution: 1ms}
+            last_amounts: {stream: payments, function: last_n, n: 3, value: amount, window: 1h, resolution: 1m}
+      """
+            .formatted(entity, version, entity)
         + (entity.equals("card") ? CARD_FEATURES : "");
   }
 
