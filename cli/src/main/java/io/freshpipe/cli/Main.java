@@ -1,5 +1,13 @@
 package io.freshpipe.cli;
 
+import io.freshpipe.cli.admin.ApplyCommand;
+import io.freshpipe.cli.admin.DrainCommand;
+import io.freshpipe.cli.admin.GetCommand;
+import io.freshpipe.cli.admin.RecoverCommand;
+import io.freshpipe.cli.admin.ReplayCommand;
+import io.freshpipe.cli.admin.StatusCommand;
+import io.freshpipe.cli.admin.ViewCommand;
+import io.freshpipe.cli.backfill.BackfillCommand;
 import io.freshpipe.cli.cluster.ClusterCommand;
 import io.freshpipe.cli.node.FormatCommand;
 import io.freshpipe.cli.node.NodeCommand;
@@ -24,6 +32,15 @@ import picocli.CommandLine.UnmatchedArgumentException;
       ClusterCommand.class,
       NodeCommand.class,
       FormatCommand.class,
+      ApplyCommand.class,
+      ReplayCommand.class,
+      ViewCommand.Promote.class,
+      ViewCommand.Drop.class,
+      BackfillCommand.class,
+      GetCommand.class,
+      StatusCommand.class,
+      DrainCommand.class,
+      RecoverCommand.class,
     })
 public final class Main {
   // Not the standard help mixin: its --version would be inherited by commands that define their

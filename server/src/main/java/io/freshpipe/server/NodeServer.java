@@ -1,5 +1,6 @@
 package io.freshpipe.server;
 
+import io.freshpipe.client.FreshpipeClient;
 import io.freshpipe.core.node.Node;
 import io.freshpipe.core.node.NodeSettings;
 import io.freshpipe.core.partition.LogTuning;
@@ -9,6 +10,8 @@ import io.freshpipe.server.config.NodeEndpoint;
 import io.freshpipe.server.disk.DataDirectory;
 import io.freshpipe.server.disk.DiskFileStore;
 import io.freshpipe.server.disk.DiskWal;
+import io.freshpipe.server.http.EventLoopGateway;
+import io.freshpipe.server.http.HttpServer;
 import io.freshpipe.server.network.ClientListener;
 import io.freshpipe.server.network.FileServer;
 import io.freshpipe.server.network.NettyPeerTransport;
@@ -42,6 +45,7 @@ import org.slf4j.LoggerFactory;
 public final class NodeServer {
   private static final Logger LOGGER = LoggerFactory.getLogger(NodeServer.class);
   private static final int MIN_WORKER_COUNT = 2;
+  private static final long CLIENT_BUFFER_BYTES = 128L << 20;
   private static final long FREE_SPACE_SAMPLE_MILLIS = 500;
   private static final Duration HANDOVER_TIMEOUT = Duration.ofSeconds(2);
   private static final Duration HANDOVER_POLL_INTERVAL = Duration.ofMillis(20);
@@ -102,6 +106,13 @@ public final class NodeServer {
         new FileServer(files, fileLoops, isPeerBlocked));
     ClientListener.bindListener(
         loop, getListenAddress(endpoint.getClientPort()), node::onClientRequest);
+    FreshpipeClient client = createClient(isPeerBlocked);
+    var _ =
+        new HttpServer(
+            getListenAddress(endpoint.getHttpPort()),
+            config.faultInjection(),
+            new EventLoopGateway(node, loop),
+            client);
     LOGGER.info(
         "Node {} of cluster {} is running at {}",
         config.getNodeId(),
@@ -137,6 +148,17 @@ public final class NodeServer {
         config.admissionPolicy(),
         config.replacementDelay().toMillis(),
         LogTuning.DEFAULT);
+  }
+
+  /** Creates the client that carries the events and reads of other protocols. It never blocks. */
+  private FreshpipeClient createClient(IntPredicate isPeerBlocked) {
+    return FreshpipeClient.builder()
+        .bootstrap(config.endpoint().toAddress().clientAddress())
+        .eventLoop(Sockets.createEventLoops("client", 1).next())
+        .preferredNode(config.getNodeId())
+        .blockedNodes(isPeerBlocked)
+        .maxBufferedBytes(CLIENT_BUFFER_BYTES)
+        .build();
   }
 
   private InetSocketAddress getListenAddress(int port) {

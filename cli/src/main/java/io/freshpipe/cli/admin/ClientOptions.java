@@ -1,0 +1,55 @@
+package io.freshpipe.cli.admin;
+
+import java.io.PrintWriter;
+import java.util.function.Supplier;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+import tools.jackson.databind.JsonNode;
+
+/** The options and output streams that all client commands share. */
+@SuppressWarnings("NullAway.Init") // picocli sets the fields.
+public final class ClientOptions {
+  @Spec(Spec.Target.MIXEE)
+  private CommandSpec command;
+
+  @Option(
+      names = "--url",
+      paramLabel = "URL",
+      defaultValue = "${env:FRESHPIPE_URL:-http://127.0.0.1:7001}",
+      description =
+          "The HTTP URL of any node. Default: FRESHPIPE_URL, or else http://127.0.0.1:7001.")
+  private String url;
+
+  @Option(names = "--json", description = "Prints the result as one line of JSON.")
+  private boolean isJson;
+
+  public ApiClient createApiClient() {
+    return new ApiClient(url);
+  }
+
+  public boolean isJson() {
+    return isJson;
+  }
+
+  public PrintWriter getOut() {
+    return command.commandLine().getOut();
+  }
+
+  public PrintWriter getErr() {
+    return command.commandLine().getErr();
+  }
+
+  /**
+   * Prints {@code result} under {@code --json}, and otherwise the text that {@code formatText}
+   * returns.
+   */
+  public void printResult(JsonNode result, Supplier<String> formatText) {
+    getOut().println(isJson ? result.toString() : formatText.get().stripTrailing());
+    getOut().flush();
+  }
+
+  void printMessage(JsonNode result) {
+    printResult(result, () -> result.path("message").asString());
+  }
+}

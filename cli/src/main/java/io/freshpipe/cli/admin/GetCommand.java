@@ -1,0 +1,90 @@
+package io.freshpipe.cli.admin;
+
+import io.freshpipe.cli.CommandException;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.JsonNodeFactory;
+import tools.jackson.databind.node.ObjectNode;
+
+/** Reads one key. */
+@Command(
+    name = "get",
+    description =
+        "Reads one key's features and their staleness bound. Exits 1 if the read is refused.",
+    footer = {
+      "%nExamples:",
+      "  freshpipe get card_activity c-17",
+      "  freshpipe get card_activity c-17 --version 2 --json"
+    })
+@SuppressWarnings("NullAway.Init") // picocli sets the fields.
+public final class GetCommand implements Runnable {
+  @Mixin private ClientOptions options;
+
+  @Parameters(index = "0", paramLabel = "VIEW", description = "The view's name.")
+  private String view;
+
+  @Parameters(index = "1", paramLabel = "KEY", description = "The entity's key.")
+  private String key;
+
+  @Option(
+      names = "--version",
+      paramLabel = "N",
+      description = "The version to read. Default: the active one.")
+  private @Nullable Integer version;
+
+  @Option(
+      names = "--max-staleness-ms",
+      paramLabel = "N",
+      description = "The greatest bound that is FRESH. Default: 2000.")
+  private @Nullable Integer maxStalenessMillis;
+
+  @Option(
+      names = "--allow-stale",
+      description = "Takes any replica's answer, and marks it STALE if it is over the limit.")
+  private boolean allowsStale;
+
+  @Override
+  public void run() {
+    ObjectNode request =
+        JsonNodeFactory.instance.objectNode().put("max_staleness_ms", maxStalenessMillis);
+    request.putArray("reads").addObject().put("view", view).put("key", key).put("version", version);
+    if (allowsStale) {
+      request.put("on_stale", "mark").put("consistency", "session");
+    }
+    try (ApiClient api = options.createApiClient()) {
+      JsonNode answer =
+          api.callRoute("POST", "/v1/context", request.toString().getBytes(StandardCharsets.UTF_8));
+      JsonNode result = answer.path("results").path(0);
+      boolean isRefused = !result.has("features");
+      if (options.isJson() || !isRefused) {
+        options.printResult(answer, () -> formatResult(result));
+      }
+      if (isRefused) {
+        throw new CommandException("the read was REFUSED: " + result.path("error").asString());
+      }
+    }
+  }
+
+  private String formatResult(JsonNode result) {
+    List<List<String>> rows = new ArrayList<>();
+    result
+        .path("features")
+        .forEachEntry((name, value) -> rows.add(List.of("  " + name, value.toString())));
+    return "%s version %d, key %s: %s, at most %d ms old, offset %d\n%s"
+        .formatted(
+            view,
+            result.path("version").asInt(),
+            key,
+            result.path("status").asString(),
+            result.path("staleness_bound_ms").asLong(),
+            result.path("offset").asLong(),
+            TextFormats.formatTable(rows));
+  }
+}

@@ -1,0 +1,136 @@
+package io.freshpipe.cli.admin;
+
+import static io.freshpipe.cli.admin.TextFormats.formatBytes;
+import static io.freshpipe.cli.admin.TextFormats.formatValue;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.stream.Stream;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import tools.jackson.databind.JsonNode;
+
+/** Shows the nodes, the partitions that need attention, and the views. */
+@Command(
+    name = "status",
+    description = "Shows nodes, partitions and views.",
+    footer = {
+      "%nExamples:",
+      "  freshpipe status",
+      "  freshpipe status --all-partitions --url http://127.0.0.1:7011"
+    })
+@SuppressWarnings("NullAway.Init") // picocli sets the fields.
+public final class StatusCommand implements Runnable {
+  private static final int MAX_LISTED_PARTITIONS = 20;
+  private static final long BUDGET_MILLIS = 2000;
+
+  @Mixin private ClientOptions options;
+
+  @Option(
+      names = "--all-partitions",
+      description = "Lists every partition, not only those that need attention.")
+  private boolean shouldListAll;
+
+  @Override
+  public void run() {
+    try (ApiClient api = options.createApiClient()) {
+      JsonNode status = api.getJson("/v1/status");
+      printWarning(options, status);
+      options.printResult(
+          status,
+          () ->
+              String.join(
+                  "\n",
+                  formatNodes(status.path("nodes")),
+                  formatPartitions(status.path("partitions")),
+                  ViewProgress.formatTable(status.path("views"))));
+    }
+  }
+
+  static void printWarning(ClientOptions options, JsonNode status) {
+    if (status.hasNonNull("warning")) {
+      options.getErr().println("warning: " + status.path("warning").asString());
+    }
+  }
+
+  private static String formatNodes(JsonNode nodes) {
+    List<List<String>> rows = new ArrayList<>();
+    rows.add(List.of("NODE", "STATE", "URL", "REPLICAS", "LEADS", "MEMORY", "FREE DISK"));
+    for (JsonNode node : nodes) {
+      rows.add(
+          List.of(
+              formatValue(node.path("id")),
+              formatValue(node.path("state")),
+              formatValue(node.path("http_url")),
+              formatValue(node.path("replica_count")),
+              formatValue(node.path("leader_count")),
+              formatBytes(node.path("used_memory_bytes"))
+                  + " / "
+                  + formatBytes(node.path("memory_limit_bytes")),
+              formatBytes(node.path("free_disk_bytes"))));
+    }
+    return TextFormats.formatTable(rows);
+  }
+
+  private String formatPartitions(JsonNode partitions) {
+    List<JsonNode> unhealthy =
+        partitions.valueStream().filter(partition -> !isHealthy(partition)).toList();
+    OptionalLong oldestMillis =
+        partitions
+            .valueStream()
+            .map(partition -> partition.path("watermark_age_ms"))
+            .filter(JsonNode::isNumber)
+            .mapToLong(JsonNode::asLong)
+            .max();
+    String summary =
+        "%d of %d partitions are healthy; the oldest index watermark is %s ms old.\n"
+            .formatted(
+                partitions.size() - unhealthy.size(),
+                partitions.size(),
+                oldestMillis.isPresent() ? oldestMillis.getAsLong() : TextFormats.UNKNOWN);
+    List<JsonNode> listed =
+        shouldListAll
+            ? partitions.valueStream().toList()
+            : unhealthy.stream().limit(MAX_LISTED_PARTITIONS).toList();
+    if (listed.isEmpty()) {
+      return summary;
+    }
+    List<List<String>> rows = new ArrayList<>();
+    rows.add(
+        List.of(
+            "PARTITION",
+            "LEADER",
+            "REPLICAS",
+            "SERVING",
+            "AGE MS",
+            "SLOWEST NODE",
+            "SLOWEST STAGE",
+            "BLOCKED BY"));
+    for (JsonNode partition : listed) {
+      rows.add(
+          Stream.of(
+                  "id",
+                  "leader",
+                  "replicas",
+                  "serving_replica_count",
+                  "watermark_age_ms",
+                  "slowest_node",
+                  "slowest_stage",
+                  "blocked_reason")
+              .map(name -> formatValue(partition.path(name)))
+              .toList());
+    }
+    return summary
+        + TextFormats.formatTable(rows)
+        + (listed.size() < unhealthy.size() ? "Pass --all-partitions for the rest.\n" : "");
+  }
+
+  private static boolean isHealthy(JsonNode partition) {
+    return partition.hasNonNull("leader")
+        && !partition.hasNonNull("blocked_reason")
+        && partition.path("serving_replica_count").asInt() >= partition.path("replicas").size()
+        && partition.path("watermark_age_ms").asLong(0) <= BUDGET_MILLIS;
+  }
+}

@@ -1,0 +1,95 @@
+package io.freshpipe.cli.backfill;
+
+import io.freshpipe.cli.CommandException;
+import io.freshpipe.cli.admin.ApiClient;
+import io.freshpipe.cli.admin.ClientOptions;
+import io.freshpipe.cli.admin.ProgressLine;
+import io.freshpipe.client.FreshpipeClient;
+import io.freshpipe.protocol.catalog.Catalog;
+import io.freshpipe.protocol.catalog.StreamSchema;
+import java.io.IOException;
+import java.nio.file.AccessMode;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutionException;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** Imports historical events from files. */
+@Command(
+    name = "backfill",
+    description = {
+      "Imports historical events from JSON Lines or CSV files, optionally gzipped, or from Parquet files.",
+      "Lists rejected rows by file and line, and then exits 1. Running it again is safe: rows that are already present count once."
+    },
+    footer = {
+      "%nExamples:",
+      "  freshpipe backfill payments january.jsonl.gz february.parquet",
+      "  freshpipe backfill payments export.csv --time-zone Europe/Berlin --dry-run"
+    })
+@SuppressWarnings("NullAway.Init") // picocli sets the fields.
+public final class BackfillCommand implements Callable<Integer> {
+  @Mixin private ClientOptions options;
+  @Mixin private InputOptions inputOptions;
+
+  @Parameters(index = "0", paramLabel = "STREAM", description = "The stream's name.")
+  private String stream;
+
+  @Parameters(
+      index = "1..*",
+      arity = "1..*",
+      paramLabel = "FILE",
+      description = "The files, imported in this order.")
+  private List<Path> files;
+
+  @Option(
+      names = "--dry-run",
+      description = "Checks every row against the stream, and writes nothing.")
+  private boolean isDryRun;
+
+  @Override
+  public Integer call() throws IOException, InterruptedException, ExecutionException {
+    for (Path file : files) {
+      file.getFileSystem().provider().checkAccess(file, AccessMode.READ);
+      if (Files.isDirectory(file)) {
+        throw new CommandException(
+            file + ": is a directory; name its files, such as " + file.resolve("*.csv"));
+      }
+    }
+    ImportReport report;
+    try (FreshpipeClient client = connectClient();
+        ProgressLine progress = new ProgressLine(options.getErr())) {
+      report = new ImportReport(progress, isDryRun);
+      new Importer(client.beginBackfill(), getSchema(client), inputOptions, report, isDryRun)
+          .importFiles(files);
+    }
+    options.printResult(report.toJson(), report::formatSummary);
+    return report.hasFailures() ? ExitCode.SOFTWARE : ExitCode.OK;
+  }
+
+  private FreshpipeClient connectClient() {
+    try (ApiClient api = options.createApiClient()) {
+      return FreshpipeClient.builder()
+          .bootstrap(api.getClientAddresses().toArray(String[]::new))
+          .connect();
+    }
+  }
+
+  private StreamSchema getSchema(FreshpipeClient client) {
+    Catalog catalog = client.getRoutingTable().catalog();
+    StreamSchema schema = catalog.findStream(stream);
+    if (schema == null) {
+      throw new CommandException(
+          "unknown stream '"
+              + stream
+              + "'; the streams are "
+              + catalog.streams().stream().map(StreamSchema::name).toList());
+    }
+    return schema;
+  }
+}

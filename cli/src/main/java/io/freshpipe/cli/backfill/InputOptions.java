@@ -1,0 +1,63 @@
+package io.freshpipe.cli.backfill;
+
+import java.nio.charset.Charset;
+import java.nio.charset.StandardCharsets;
+import java.time.ZoneId;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** The options that settle what an input file leaves ambiguous. */
+final class InputOptions {
+  /** The treatment of CSV strings that look altered by a spreadsheet. */
+  enum StringMode {
+    CHECK,
+    TRIM,
+    VERBATIM
+  }
+
+  /** The character between a number's integer and fractional digits. */
+  enum DecimalMark {
+    POINT,
+    COMMA
+  }
+
+  @Option(
+      names = "--time-zone",
+      paramLabel = "ZONE",
+      description = "The zone of times that have none, such as UTC or Europe/Berlin.")
+  @Nullable ZoneId timeZone;
+
+  @Option(
+      names = "--time-format",
+      paramLabel = "PATTERN",
+      description =
+          "The java.time pattern of times that are not ISO 8601, such as 'dd/MM/yyyy HH:mm'.")
+  @Nullable String timeFormat;
+
+  @Option(
+      names = "--decimal-mark",
+      paramLabel = "point|comma",
+      description = "The decimal mark in CSV numbers. Needed only for a number such as 1,250.")
+  @Nullable DecimalMark decimalMark;
+
+  @Option(
+      names = "--null-value",
+      paramLabel = "TEXT",
+      description = "CSV cell text that means null, like an empty cell. Repeatable.")
+  List<String> nullValues = new ArrayList<>();
+
+  @Option(
+      names = "--strings",
+      paramLabel = "check|trim|verbatim",
+      description =
+          "check (default) rejects CSV ids and keys with surrounding spaces or in scientific notation; trim removes the spaces from all strings; verbatim takes them as they are.")
+  StringMode stringMode = StringMode.CHECK;
+
+  @Option(
+      names = "--encoding",
+      paramLabel = "CHARSET",
+      description = "The encoding of text files, such as windows-1252 or UTF-16. Default: UTF-8.")
+  Charset encoding = StandardCharsets.UTF_8;
+}

@@ -1,0 +1,150 @@
+package io.freshpipe.cli.backfill;
+
+import io.freshpipe.protocol.catalog.StreamSchema;
+import io.freshpipe.server.http.EventParser;
+import java.io.BufferedInputStream;
+import java.io.BufferedReader;
+import java.io.FileInputStream;
+import java.io.FilterInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.InputStreamReader;
+import java.nio.charset.CodingErrorAction;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.function.Consumer;
+import java.util.function.DoubleSupplier;
+import java.util.zip.GZIPInputStream;
+
+/** Opens input files. It reads each text file once, so a pipe works too. */
+final class RowSources {
+  /** The longest row, in characters. */
+  static final int MAX_ROW_LENGTH = 1 << 20;
+
+  /**
+   * Replaces undecodable bytes. No valid input yields a lone surrogate, so only that row is
+   * rejected.
+   */
+  private static final String UNDECODABLE = "\uDC00";
+
+  private static final int BUFFER_SIZE = 1 << 16;
+  private static final char BYTE_ORDER_MARK = '\uFEFF';
+
+  private RowSources() {}
+
+  /**
+   * Opens {@code file} in the format that its content shows. Warnings go to {@code warningSink}.
+   */
+  static RowSource openFile(
+      Path file, StreamSchema schema, InputOptions options, Consumer<String> warningSink)
+      throws IOException {
+    long size = Files.size(file);
+    CountingStream counter = new CountingStream(new FileInputStream(file.toFile()));
+    try {
+      InputStream input = new BufferedInputStream(counter, BUFFER_SIZE);
+      if (startsWith(input, "PAR1")) {
+        input.close();
+        return new ParquetSource(file, schema, options, warningSink);
+      }
+      if (startsWith(input, "\u001f\u008b")) {
+        input = new BufferedInputStream(new GZIPInputStream(input, BUFFER_SIZE));
+      }
+      if (startsWith(input, "PK\u0003\u0004")) {
+        throw new IOException(
+            "this is a ZIP archive or a workbook; extract it, or save the sheet as CSV");
+      }
+      DoubleSupplier progress =
+          () -> size == 0 ? 0 : Math.min(1, (double) counter.byteCount / size);
+      return openText(file, input, progress, schema, options, warningSink);
+    } catch (IOException | RuntimeException e) {
+      counter.close();
+      throw e;
+    }
+  }
+
+  /** Rejects a row whose text came from bytes that are invalid in the file's encoding. */
+  static void checkDecoded(String text, InputOptions options) {
+    if (!EventParser.isWellFormed(text)) {
+      throw new InvalidRowException(
+          "the row has bytes that are not valid "
+              + options.encoding
+              + "; pass the file's --encoding, such as windows-1252");
+    }
+  }
+
+  private static RowSource openText(
+      Path file,
+      InputStream input,
+      DoubleSupplier progress,
+      StreamSchema schema,
+      InputOptions options,
+      Consumer<String> warningSink)
+      throws IOException {
+    BufferedReader reader =
+        new BufferedReader(
+            new InputStreamReader(
+                input,
+                options
+                    .encoding
+                    .newDecoder()
+                    .replaceWith(UNDECODABLE)
+                    .onMalformedInput(CodingErrorAction.REPLACE)
+                    .onUnmappableCharacter(CodingErrorAction.REPLACE)),
+            BUFFER_SIZE);
+    if (peekText(reader, 1).indexOf(BYTE_ORDER_MARK) == 0) {
+      var _ = reader.skip(1);
+    }
+    String prefix = peekText(reader, MAX_ROW_LENGTH);
+    if (prefix.substring(0, Math.min(prefix.length(), 4)).contains("\0")) {
+      throw new IOException(
+          "the file is not " + options.encoding + " text; pass its --encoding, such as UTF-16");
+    }
+    String content = prefix.stripLeading();
+    if (content.matches("(?s)\\[\\s*[{\\]].*")) {
+      throw new IOException("this is a JSON array; convert it to JSON Lines with: jq -c '.[]'");
+    }
+    if (content.isEmpty()) {
+      warningSink.accept("the file is empty");
+    }
+    if (content.isEmpty()
+        || content.startsWith("{")
+        || file.toString().matches("(?i).*\\.(jsonl|ndjson|json)(\\.gz)?")) {
+      return new JsonLinesSource(reader, progress, schema, options, warningSink);
+    }
+    return new CsvSource(reader, prefix, progress, schema, options, warningSink);
+  }
+
+  private static boolean startsWith(InputStream input, String magic) throws IOException {
+    input.mark(magic.length());
+    byte[] prefix = input.readNBytes(magic.length());
+    input.reset();
+    return magic.equals(new String(prefix, StandardCharsets.ISO_8859_1));
+  }
+
+  private static String peekText(BufferedReader reader, int maxLength) throws IOException {
+    reader.mark(maxLength + 1);
+    java.nio.CharBuffer text = java.nio.CharBuffer.allocate(maxLength);
+    int count = 0;
+    while (count >= 0 && text.hasRemaining()) {
+      count = reader.read(text);
+    }
+    reader.reset();
+    return text.flip().toString();
+  }
+
+  private static final class CountingStream extends FilterInputStream {
+    private long byteCount;
+
+    CountingStream(InputStream input) {
+      super(input);
+    }
+
+    @Override
+    public int read(byte[] bytes, int start, int length) throws IOException {
+      int count = super.read(bytes, start, length);
+      byteCount += Math.max(count, 0);
+      return count;
+    }
+  }
+}

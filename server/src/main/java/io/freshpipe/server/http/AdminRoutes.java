@@ -1,0 +1,137 @@
+package io.freshpipe.server.http;
+
+import io.freshpipe.core.control.AdminCommand;
+import io.freshpipe.core.control.AdminResult;
+import io.freshpipe.core.control.ClusterMetadata;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import java.nio.ByteBuffer;
+import java.nio.charset.CharacterCodingException;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
+import java.util.function.IntPredicate;
+
+/** The routes that change the pipeline, the placement or a blocked replica. */
+final class AdminRoutes {
+  private static final String VERSION_PATH = "/v1/views/{view}/versions/{version}";
+
+  private final NodeGateway node;
+
+  AdminRoutes(NodeGateway node) {
+    this.node = node;
+  }
+
+  void addRoutes(Router router) {
+    router.addRoute(HttpMethod.POST, "/v1/pipeline", this::applyPipeline, "max_rate");
+    router.addRoute(
+        HttpMethod.POST, VERSION_PATH + "/pause", createViewHandler(AdminCommand.Pause::new));
+    router.addRoute(
+        HttpMethod.POST, VERSION_PATH + "/resume", createViewHandler(AdminCommand.Resume::new));
+    router.addRoute(
+        HttpMethod.POST, VERSION_PATH + "/cancel", createViewHandler(AdminCommand.Cancel::new));
+    router.addRoute(
+        HttpMethod.POST, VERSION_PATH + "/promote", createViewHandler(AdminCommand.Promote::new));
+    router.addRoute(HttpMethod.DELETE, VERSION_PATH, createViewHandler(AdminCommand.Drop::new));
+    router.addRoute(
+        HttpMethod.POST,
+        "/v1/nodes/{node}/drain",
+        request ->
+            submitCommand(new AdminCommand.Drain(request.getInt("node", 1, Integer.MAX_VALUE))));
+    router.addRoute(HttpMethod.POST, "/v1/partitions/{partition}/recover", this::recoverReplicas);
+  }
+
+  private CompletableFuture<ApiResponse> applyPipeline(ApiRequest request) {
+    long maxRate =
+        request.findString("max_rate") == null ? 0 : request.getLong("max_rate", 1, Long.MAX_VALUE);
+    byte[] body = request.body();
+    int start = Json.skipByteOrderMark(body);
+    try {
+      String yaml =
+          StandardCharsets.UTF_8
+              .newDecoder()
+              .decode(ByteBuffer.wrap(body, start, body.length - start))
+              .toString();
+      return submitCommand(new AdminCommand.Apply(yaml, maxRate));
+    } catch (CharacterCodingException e) {
+      throw ApiException.badRequest(
+          "the pipeline file is not valid UTF-8; save it in that encoding");
+    }
+  }
+
+  private Router.Handler createViewHandler(
+      BiFunction<String, Integer, AdminCommand> createCommand) {
+    return request ->
+        submitCommand(
+            createCommand.apply(
+                request.getString("view"), request.getInt("version", 1, Integer.MAX_VALUE)));
+  }
+
+  private CompletableFuture<ApiResponse> submitCommand(AdminCommand command) {
+    return node.submitCommand(command)
+        .thenApply(
+            result ->
+                switch (result.status()) {
+                  case OK -> encodeResult(result);
+                  case BAD_REQUEST ->
+                      ApiResponse.error(HttpResponseStatus.BAD_REQUEST, result.message());
+                  case CONFLICT -> ApiResponse.error(HttpResponseStatus.CONFLICT, result.message());
+                  case UNAVAILABLE ->
+                      ApiResponse.error(HttpResponseStatus.SERVICE_UNAVAILABLE, result.message());
+                });
+  }
+
+  private static ApiResponse encodeResult(AdminResult result) {
+    return ApiResponse.json(
+        json -> {
+          json.writeStringProperty("message", result.message());
+          json.writePOJOProperty("changes", result.changes());
+          json.writeArrayPropertyStart("views");
+          for (AdminResult.ViewVersion view : result.views()) {
+            json.writeStartObject()
+                .writeStringProperty("name", view.name())
+                .writeNumberProperty("version", view.version())
+                .writeEndObject();
+          }
+          json.writeEndArray();
+        });
+  }
+
+  private CompletableFuture<ApiResponse> recoverReplicas(ApiRequest request) {
+    return switch (request.getString("partition")) {
+      case "metadata" ->
+          trustDisk(groupId -> groupId == ClusterMetadata.METADATA_GROUP, "the metadata group");
+      case "blocked" -> trustDisk(_ -> true, "any group");
+      default -> {
+        int partition = request.getInt("partition", 0, Integer.MAX_VALUE);
+        yield trustDisk(groupId -> groupId == partition, "partition " + partition);
+      }
+    };
+  }
+
+  private CompletableFuture<ApiResponse> trustDisk(IntPredicate isGroupSelected, String selection) {
+    return node.trustDisk(isGroupSelected)
+        .thenApply(
+            groupIds -> {
+              if (groupIds.isEmpty()) {
+                return ApiResponse.error(
+                    HttpResponseStatus.CONFLICT,
+                    "this node has no blocked replica of " + selection);
+              }
+              List<String> names =
+                  groupIds.stream()
+                      .map(
+                          groupId ->
+                              groupId == ClusterMetadata.METADATA_GROUP
+                                  ? "the metadata group"
+                                  : "partition " + groupId)
+                      .toList();
+              return ApiResponse.json(
+                  json ->
+                      json.writeStringProperty(
+                          "message",
+                          "this node's disk is now trusted for " + String.join(", ", names)));
+            });
+  }
+}

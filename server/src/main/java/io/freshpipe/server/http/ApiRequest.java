@@ -1,0 +1,49 @@
+package io.freshpipe.server.http;
+
+import java.util.Map;
+import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A routed HTTP request.
+ *
+ * @param parameters the path and query parameters, percent-decoded
+ * @param body the decompressed body
+ * @param executor the thread on which to encode the response: the connection's event loop, or a
+ *     worker for a large request
+ */
+@SuppressWarnings("ArrayRecordComponent") // The body is handed over, not copied or compared.
+record ApiRequest(Map<String, String> parameters, byte[] body, Executor executor) {
+  @Nullable String findString(String name) {
+    return parameters.get(name);
+  }
+
+  String getString(String name) {
+    String value = parameters.get(name);
+    if (value == null) {
+      throw ApiException.badRequest("query parameter '" + name + "' is required");
+    }
+    return value;
+  }
+
+  long getLong(String name, long minimum, long maximum) {
+    String text = getString(name);
+    String message =
+        "parameter '%s' must be an integer from %d to %d, but is '%s'"
+            .formatted(name, minimum, maximum, Json.abbreviate(text));
+    long value;
+    try {
+      value = Long.parseLong(text);
+    } catch (NumberFormatException e) {
+      throw ApiException.badRequest(message);
+    }
+    if (value < minimum || value > maximum) {
+      throw ApiException.badRequest(message);
+    }
+    return value;
+  }
+
+  int getInt(String name, int minimum, int maximum) {
+    return (int) getLong(name, minimum, maximum);
+  }
+}

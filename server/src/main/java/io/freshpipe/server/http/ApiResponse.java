@@ -1,0 +1,47 @@
+package io.freshpipe.server.http;
+
+import io.netty.handler.codec.http.HttpResponseStatus;
+import java.io.ByteArrayOutputStream;
+import java.nio.charset.StandardCharsets;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.function.Consumer;
+import tools.jackson.core.JsonGenerator;
+
+/** A complete HTTP response. */
+@SuppressWarnings("ArrayRecordComponent") // The body is handed over, not copied or compared.
+record ApiResponse(
+    HttpResponseStatus status, String contentType, byte[] body, Map<String, String> headers) {
+  static final String JSON_TYPE = "application/json";
+  static final String TEXT_TYPE = "text/plain; charset=utf-8";
+
+  /** Returns a JSON object whose properties {@code writeProperties} writes. */
+  static ApiResponse json(HttpResponseStatus status, Consumer<JsonGenerator> writeProperties) {
+    ByteArrayOutputStream body = new ByteArrayOutputStream(512);
+    try (JsonGenerator json = Json.MAPPER.createGenerator(body)) {
+      json.writeStartObject();
+      writeProperties.accept(json);
+      json.writeEndObject();
+    }
+    body.write('\n');
+    return new ApiResponse(status, JSON_TYPE, body.toByteArray(), Map.of());
+  }
+
+  static ApiResponse json(Consumer<JsonGenerator> writeProperties) {
+    return json(HttpResponseStatus.OK, writeProperties);
+  }
+
+  static ApiResponse text(HttpResponseStatus status, String text) {
+    return new ApiResponse(status, TEXT_TYPE, text.getBytes(StandardCharsets.UTF_8), Map.of());
+  }
+
+  static ApiResponse error(HttpResponseStatus status, String message) {
+    return json(status, json -> json.writeStringProperty("error", message));
+  }
+
+  ApiResponse withHeader(String name, String value) {
+    Map<String, String> extended = new LinkedHashMap<>(headers);
+    extended.put(name, value);
+    return new ApiResponse(status, contentType, body, extended);
+  }
+}

@@ -1,0 +1,298 @@
+package io.freshpipe.server.http;
+
+import io.netty.buffer.Unpooled;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.socket.ChannelInputShutdownEvent;
+import io.netty.channel.socket.DuplexChannel;
+import io.netty.handler.codec.http.DefaultFullHttpResponse;
+import io.netty.handler.codec.http.FullHttpResponse;
+import io.netty.handler.codec.http.HttpContent;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpObject;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.HttpUtil;
+import io.netty.handler.codec.http.HttpVersion;
+import io.netty.handler.codec.http.LastHttpContent;
+import io.netty.handler.codec.http.TooLongHttpHeaderException;
+import io.netty.handler.codec.http.TooLongHttpLineException;
+import io.netty.handler.timeout.IdleStateEvent;
+import io.netty.util.ReferenceCountUtil;
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Serves the requests of one connection, one at a time, on the connection's event loop.
+ *
+ * <p>A pipelined request starts after the previous response is written, so both the effects and the
+ * responses are in request order. The socket is not read while a request waits, which bounds the
+ * backlog at one read.
+ */
+@SuppressWarnings("FutureReturnValueIgnored") // A failed write or close ends in channelInactive.
+final class ConnectionHandler extends ChannelInboundHandlerAdapter {
+  /** What all connections of a server share. */
+  record SharedState(
+      Router router,
+      OriginGuard originGuard,
+      HttpLimits limits,
+      Executor workers,
+      RequestMetrics metrics,
+      AtomicInteger connectionCount,
+      AtomicLong bufferedBytes) {}
+
+  private enum State {
+    IDLE,
+    RECEIVING,
+    SERVING,
+    CLOSING
+  }
+
+  private record Exchange(
+      HttpRequest request, Router.Match match, RequestBody body, long startNanos) {}
+
+  private static final Logger LOGGER = LoggerFactory.getLogger(ConnectionHandler.class);
+  private static final long LINGER_SECONDS = 2;
+
+  private final SharedState shared;
+  private final ArrayDeque<HttpObject> backlog = new ArrayDeque<>();
+  private State state = State.IDLE;
+  private @Nullable Exchange exchange;
+  private @Nullable Future<?> requestTimer;
+  private boolean isInputClosed;
+
+  ConnectionHandler(SharedState shared) {
+    this.shared = shared;
+  }
+
+  @Override
+  public void channelActive(ChannelHandlerContext context) {
+    int maxConnections = shared.limits().maxConnections();
+    if (shared.connectionCount().incrementAndGet() > maxConnections) {
+      refuseAndClose(
+          context,
+          ApiException.unavailable(
+              "the node has its limit of " + maxConnections + " HTTP connections"));
+    }
+  }
+
+  @Override
+  public void channelInactive(ChannelHandlerContext context) {
+    shared.connectionCount().decrementAndGet();
+    discardInput();
+  }
+
+  @Override
+  public void channelRead(ChannelHandlerContext context, Object message) {
+    if (state == State.CLOSING) {
+      ReferenceCountUtil.release(message);
+      return;
+    }
+    backlog.add((HttpObject) message);
+    processBacklog(context);
+  }
+
+  @Override
+  public void userEventTriggered(ChannelHandlerContext context, Object event) {
+    if (event instanceof IdleStateEvent) {
+      context.close();
+    } else if (event instanceof ChannelInputShutdownEvent) {
+      isInputClosed = true;
+      processBacklog(context);
+    }
+  }
+
+  @Override
+  public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+    if (!(cause instanceof IOException)) {
+      LOGGER.warn("Closing the HTTP connection from {}", context.channel().remoteAddress(), cause);
+    }
+    context.close();
+  }
+
+  private void processBacklog(ChannelHandlerContext context) {
+    while (state != State.SERVING && !backlog.isEmpty()) {
+      HttpObject message = backlog.remove();
+      try {
+        processMessage(context, message);
+      } catch (ApiException e) {
+        refuseAndClose(context, e);
+      } finally {
+        ReferenceCountUtil.release(message);
+      }
+    }
+    context.channel().config().setAutoRead(backlog.isEmpty());
+    if (isInputClosed && state != State.SERVING) {
+      context.close();
+    }
+  }
+
+  private void processMessage(ChannelHandlerContext context, HttpObject message) {
+    if (message.decoderResult().isFailure()) {
+      throw describeDecodingFailure(message.decoderResult().cause());
+    }
+    if (message instanceof HttpRequest request) {
+      startExchange(context, request);
+    }
+    if (message instanceof HttpContent content) {
+      Exchange current = Objects.requireNonNull(exchange);
+      current.body().appendContent(content.content());
+      if (content instanceof LastHttpContent) {
+        serveRequest(context, current);
+      }
+    }
+  }
+
+  private void startExchange(ChannelHandlerContext context, HttpRequest request) {
+    shared.originGuard().checkHeaders(request.headers());
+    RequestBody body = new RequestBody(request, shared.limits(), shared.bufferedBytes());
+    Router.Match match = shared.router().matchRequest(request.method(), request.uri());
+    exchange = new Exchange(request, match, body, System.nanoTime());
+    state = State.RECEIVING;
+    long timeoutMillis = shared.limits().requestTimeout().toMillis();
+    Runnable expireRequest =
+        () ->
+            refuseAndClose(
+                context,
+                new ApiException(
+                    HttpResponseStatus.REQUEST_TIMEOUT,
+                    "the request body did not arrive within " + timeoutMillis + " ms"));
+    requestTimer = context.executor().schedule(expireRequest, timeoutMillis, TimeUnit.MILLISECONDS);
+    if (HttpUtil.is100ContinueExpected(request)) {
+      context.writeAndFlush(
+          new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.CONTINUE));
+    }
+  }
+
+  private void serveRequest(ChannelHandlerContext context, Exchange current) {
+    cancelRequestTimer();
+    state = State.SERVING;
+    exchange = null;
+    Executor executor = current.body().isExpensive() ? shared.workers() : context.executor();
+    CompletableFuture.completedFuture(current.match())
+        .thenComposeAsync(
+            match ->
+                match
+                    .handler()
+                    .handle(
+                        new ApiRequest(match.parameters(), current.body().decodeBytes(), executor)),
+            executor)
+        .exceptionally(ConnectionHandler::describeHandlerFailure)
+        .thenAcceptAsync(
+            response -> finishExchange(context, current, response), context.executor());
+  }
+
+  private void finishExchange(
+      ChannelHandlerContext context, Exchange current, ApiResponse response) {
+    current.body().releaseBytes();
+    shared
+        .metrics()
+        .recordRequest(
+            current.match().template(),
+            response.status().code(),
+            System.nanoTime() - current.startNanos());
+    HttpRequest request = current.request();
+    boolean isKeepAlive = HttpUtil.isKeepAlive(request);
+    FullHttpResponse encoded = encodeResponse(response, !request.method().equals(HttpMethod.HEAD));
+    HttpUtil.setKeepAlive(encoded.headers(), request.protocolVersion(), isKeepAlive);
+    context
+        .writeAndFlush(encoded)
+        .addListener(
+            write -> {
+              if (write.isSuccess() && isKeepAlive && state == State.SERVING) {
+                state = State.IDLE;
+                processBacklog(context);
+              } else {
+                context.close();
+              }
+            });
+  }
+
+  /**
+   * Answers a request whose body will not be read. Closing a socket with unread input resets it,
+   * which could destroy the response, so input is discarded for {@link #LINGER_SECONDS} first.
+   */
+  private void refuseAndClose(ChannelHandlerContext context, ApiException cause) {
+    discardInput();
+    FullHttpResponse response = encodeResponse(cause.toResponse(), true);
+    shared.metrics().recordRequest(Router.UNMATCHED, response.status().code(), 0);
+    HttpUtil.setKeepAlive(response, false);
+    context
+        .writeAndFlush(response)
+        .addListener(_ -> ((DuplexChannel) context.channel()).shutdownOutput());
+    context.executor().schedule(() -> context.close(), LINGER_SECONDS, TimeUnit.SECONDS);
+  }
+
+  private void discardInput() {
+    state = State.CLOSING;
+    cancelRequestTimer();
+    if (exchange != null) {
+      exchange.body().releaseBytes();
+      exchange = null;
+    }
+    backlog.forEach(ReferenceCountUtil::release);
+    backlog.clear();
+  }
+
+  private void cancelRequestTimer() {
+    if (requestTimer != null) {
+      requestTimer.cancel(false);
+      requestTimer = null;
+    }
+  }
+
+  private static FullHttpResponse encodeResponse(ApiResponse response, boolean hasBody) {
+    FullHttpResponse encoded =
+        new DefaultFullHttpResponse(
+            HttpVersion.HTTP_1_1,
+            response.status(),
+            hasBody ? Unpooled.wrappedBuffer(response.body()) : Unpooled.EMPTY_BUFFER);
+    encoded
+        .headers()
+        .set(HttpHeaderNames.CONTENT_TYPE, response.contentType())
+        .setInt(HttpHeaderNames.CONTENT_LENGTH, response.body().length)
+        .set(HttpHeaderNames.CACHE_CONTROL, "no-store")
+        .set("x-content-type-options", "nosniff");
+    response.headers().forEach(encoded.headers()::set);
+    return encoded;
+  }
+
+  private static ApiException describeDecodingFailure(Throwable cause) {
+    return switch (cause) {
+      case TooLongHttpLineException _ ->
+          new ApiException(
+              HttpResponseStatus.REQUEST_URI_TOO_LONG,
+              "the request line exceeds " + HttpLimits.MAX_REQUEST_LINE_BYTES + " bytes");
+      case TooLongHttpHeaderException _ ->
+          new ApiException(
+              HttpResponseStatus.REQUEST_HEADER_FIELDS_TOO_LARGE,
+              "the request headers exceed " + HttpLimits.MAX_HEADER_BYTES + " bytes");
+      default ->
+          ApiException.badRequest(
+              "the request is not valid HTTP/1.1: "
+                  + Json.abbreviate(String.valueOf(cause.getMessage())));
+    };
+  }
+
+  private static ApiResponse describeHandlerFailure(Throwable failure) {
+    Throwable cause = failure instanceof CompletionException ? failure.getCause() : failure;
+    if (cause instanceof ApiException refusal) {
+      return refusal.toResponse();
+    }
+    LOGGER.error("An HTTP handler failed", cause);
+    return ApiResponse.error(
+        HttpResponseStatus.INTERNAL_SERVER_ERROR, "internal error; see the node's log");
+  }
+}

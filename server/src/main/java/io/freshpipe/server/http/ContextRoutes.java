@@ -1,0 +1,169 @@
+package io.freshpipe.server.http;
+
+import io.freshpipe.client.Consistency;
+import io.freshpipe.client.DecisionContext;
+import io.freshpipe.client.FreshpipeClient;
+import io.freshpipe.client.KeyRead;
+import io.freshpipe.client.Limits;
+import io.freshpipe.client.OnStale;
+import io.freshpipe.client.ReadCause;
+import io.freshpipe.client.ReadOptions;
+import io.freshpipe.client.ReadResult;
+import io.freshpipe.client.ReadStatus;
+import io.freshpipe.client.Session;
+import io.freshpipe.protocol.catalog.Catalog;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import java.time.Duration;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JsonGenerator;
+
+/**
+ * The route that reads a decision's context.
+ *
+ * <p>The client's bound holds at the instant when it delivers the answer. That is after the request
+ * arrived and before the response is written, so it is passed on unchanged.
+ */
+final class ContextRoutes {
+  private static final List<String> REQUEST_PROPERTIES =
+      List.of(
+          "reads", "max_staleness_ms", "on_stale", "timeout_ms", "consistency", "session_token");
+  private static final List<String> READ_PROPERTIES = List.of("view", "key", "version");
+  private static final int MAX_TIMEOUT_MILLIS = 120_000;
+
+  private final FreshpipeClient client;
+  private final RequestMetrics metrics;
+
+  ContextRoutes(FreshpipeClient client, RequestMetrics metrics) {
+    this.client = client;
+    this.metrics = metrics;
+  }
+
+  void addRoutes(Router router) {
+    router.addRoute(HttpMethod.POST, "/v1/context", this::readContext);
+  }
+
+  /** Continues the session of {@code token}, or starts one if it is null or empty. */
+  static Session openSession(@Nullable String token) {
+    try {
+      return token == null || token.isEmpty() ? new Session() : Session.fromToken(token);
+    } catch (IllegalArgumentException e) {
+      throw ApiException.badRequest("session_token: " + e.getMessage());
+    }
+  }
+
+  private CompletableFuture<ApiResponse> readContext(ApiRequest request) {
+    JsonObjectReader body = JsonObjectReader.parseBody(request.body(), REQUEST_PROPERTIES);
+    List<KeyRead> reads =
+        body.getObjects("reads", Limits.MAX_READS_PER_DECISION, READ_PROPERTIES).stream()
+            .map(ContextRoutes::parseRead)
+            .toList();
+    String token = body.hasProperty("session_token") ? body.getString("session_token") : "";
+    Session session = openSession(token);
+    ReadOptions options =
+        parseOptions(body, token.isEmpty() ? Consistency.LATEST : Consistency.SESSION)
+            .withSession(session);
+    return client
+        .read(reads, options)
+        .thenApplyAsync(context -> encodeContext(context, session), request.executor());
+  }
+
+  private static KeyRead parseRead(JsonObjectReader read) {
+    int version =
+        read.hasProperty("version")
+            ? read.getInt("version", 1, Integer.MAX_VALUE)
+            : Catalog.ACTIVE_VERSION;
+    try {
+      return new KeyRead(read.getString("view"), version, read.getString("key"));
+    } catch (IllegalArgumentException e) {
+      throw ApiException.badRequest(String.valueOf(e.getMessage()));
+    }
+  }
+
+  private static ReadOptions parseOptions(JsonObjectReader body, Consistency defaultConsistency) {
+    ReadOptions options =
+        ReadOptions.DEFAULT.withConsistency(
+            body.hasProperty("consistency")
+                ? body.getEnum("consistency", Consistency.class)
+                : defaultConsistency);
+    if (body.hasProperty("max_staleness_ms")) {
+      options =
+          options.withMaxStaleness(
+              Duration.ofMillis(
+                  body.getInt("max_staleness_ms", 0, (int) Limits.STALENESS_BUDGET.toMillis())));
+    }
+    if (body.hasProperty("on_stale")) {
+      options = options.withOnStale(body.getEnum("on_stale", OnStale.class));
+    }
+    if (body.hasProperty("timeout_ms")) {
+      options =
+          options.withTimeout(Duration.ofMillis(body.getInt("timeout_ms", 1, MAX_TIMEOUT_MILLIS)));
+    }
+    return options;
+  }
+
+  private ApiResponse encodeContext(DecisionContext context, Session session) {
+    for (ReadResult result : context.results()) {
+      if (result.cause() == ReadCause.UNKNOWN_VIEW) {
+        throw ApiException.notFound(String.valueOf(result.error()));
+      }
+      if (result.cause() == ReadCause.INVALID_REQUEST) {
+        throw ApiException.badRequest(String.valueOf(result.error()));
+      }
+    }
+    ReadStatus status = context.getStatus();
+    return ApiResponse.json(
+        status == ReadStatus.REFUSED
+            ? HttpResponseStatus.SERVICE_UNAVAILABLE
+            : HttpResponseStatus.OK,
+        json -> {
+          json.writeStringProperty("status", status.name());
+          writeBound(json, context.getStalenessBoundMillis());
+          context.results().stream()
+              .filter(result -> result.status() == ReadStatus.REFUSED)
+              .findFirst()
+              .ifPresent(result -> json.writeStringProperty("error", result.error()));
+          json.writeStringProperty("session_token", session.toToken());
+          json.writeArrayPropertyStart("results");
+          for (ReadResult result : context.results()) {
+            metrics.recordRead(result.status().name());
+            result.stalenessBoundMillis().ifPresent(metrics::recordBound);
+            writeResult(json, result);
+          }
+          json.writeEndArray();
+        });
+  }
+
+  static void writeResult(JsonGenerator json, ReadResult result) {
+    json.writeStartObject();
+    json.writeStringProperty("view", result.view());
+    if (result.version() != Catalog.ACTIVE_VERSION) {
+      json.writeNumberProperty("version", result.version());
+    }
+    json.writeStringProperty("key", result.key());
+    json.writeStringProperty("status", result.status().name());
+    writeBound(json, result.stalenessBoundMillis());
+    if (result.status() != ReadStatus.REFUSED) {
+      json.writeNumberProperty("evaluated_at", result.evaluatedAt());
+      json.writeNumberProperty("offset", result.offset());
+      json.writePOJOProperty("features", result.features().getValues());
+      if (!result.features().getErrors().isEmpty()) {
+        json.writePOJOProperty("feature_errors", result.features().getErrors());
+      }
+    }
+    ReadCause cause = result.cause();
+    if (cause != null) {
+      json.writeStringProperty("cause", cause.name());
+      json.writeStringProperty(
+          result.status() == ReadStatus.REFUSED ? "error" : "warning", result.error());
+    }
+    json.writeEndObject();
+  }
+
+  private static void writeBound(JsonGenerator json, OptionalLong boundMillis) {
+    boundMillis.ifPresent(bound -> json.writeNumberProperty("staleness_bound_ms", bound));
+  }
+}

@@ -1,0 +1,112 @@
+package io.freshpipe.server.http;
+
+import io.freshpipe.protocol.catalog.StreamSchema;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import java.util.ArrayList;
+import java.util.List;
+import tools.jackson.core.JacksonException;
+import tools.jackson.core.JsonParser;
+import tools.jackson.core.JsonToken;
+
+/**
+ * Splits a write request's body into events: a JSON array, JSON Lines, or one object on several
+ * lines.
+ */
+final class EventBatchParser {
+  private final EventParser eventParser;
+  private final byte[] body;
+  private final List<ParsedEvent> events = new ArrayList<>();
+
+  private EventBatchParser(StreamSchema schema, byte[] body) {
+    this.eventParser = new EventParser(schema);
+    this.body = body;
+  }
+
+  static List<ParsedEvent> parseBatch(StreamSchema schema, byte[] body) {
+    EventBatchParser parser = new EventBatchParser(schema, body);
+    int start = parser.skipWhitespace(Json.skipByteOrderMark(body), body.length);
+    if (start == body.length) {
+      throw ApiException.badRequest(
+          "the request body is empty; expected a JSON array or JSON Lines");
+    }
+    if (body[start] == '[') {
+      parser.parseArray(start);
+    } else if (!parser.parseObjects(start)) {
+      parser.parseLines(start);
+    }
+    return parser.events;
+  }
+
+  private void parseArray(int start) {
+    try (JsonParser parser = Json.MAPPER.createParser(body, start, body.length - start)) {
+      parser.nextToken();
+      while (parser.nextToken() != JsonToken.END_ARRAY) {
+        addEvent(eventParser.readEvent(parser));
+      }
+      if (parser.nextToken() != null) {
+        throw ApiException.badRequest(
+            "invalid JSON: more text follows the array; no event was applied");
+      }
+    } catch (JacksonException e) {
+      throw ApiException.badRequest(Json.describeError(e) + "; no event was applied");
+    }
+  }
+
+  /**
+   * Parses a body that consists only of well-formed objects, whatever separates them. That covers
+   * clean JSON Lines, an indented object, and the output of {@code curl -d @file}, which removes
+   * line breaks. Returns false, with no event added, for any other body.
+   */
+  private boolean parseObjects(int start) {
+    boolean isComplete;
+    try (JsonParser parser = Json.MAPPER.createParser(body, start, body.length - start)) {
+      while (parser.nextToken() == JsonToken.START_OBJECT) {
+        addEvent(eventParser.readEvent(parser));
+      }
+      isComplete = parser.currentToken() == null;
+    } catch (JacksonException e) {
+      isComplete = false;
+    }
+    if (!isComplete) {
+      events.clear();
+    }
+    return isComplete;
+  }
+
+  private void parseLines(int start) {
+    int lineStart = start;
+    while (lineStart < body.length) {
+      int lineEnd = lineStart;
+      while (lineEnd < body.length && body[lineEnd] != '\n') {
+        lineEnd++;
+      }
+      if (skipWhitespace(lineStart, lineEnd) < lineEnd) {
+        addEvent(eventParser.parseEvent(body, lineStart, lineEnd - lineStart));
+      }
+      lineStart = lineEnd + 1;
+    }
+  }
+
+  private int skipWhitespace(int start, int end) {
+    int index = start;
+    while (index < end
+        && (body[index] == ' '
+            || body[index] == '\t'
+            || body[index] == '\r'
+            || body[index] == '\n')) {
+      index++;
+    }
+    return index;
+  }
+
+  private void addEvent(ParsedEvent event) {
+    if (events.size() == HttpLimits.MAX_EVENTS_PER_REQUEST) {
+      throw new ApiException(
+          HttpResponseStatus.REQUEST_ENTITY_TOO_LARGE,
+          "the request has more than "
+              + HttpLimits.MAX_EVENTS_PER_REQUEST
+              + " events; no event was applied");
+    }
+    events.add(event);
+  }
+}

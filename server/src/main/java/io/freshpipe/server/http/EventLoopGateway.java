@@ -1,0 +1,83 @@
+package io.freshpipe.server.http;
+
+import io.freshpipe.core.control.AdminCommand;
+import io.freshpipe.core.control.AdminResult;
+import io.freshpipe.core.control.ClusterStatus;
+import io.freshpipe.core.node.Fault;
+import io.freshpipe.core.node.Node;
+import io.freshpipe.core.node.NodeMetrics;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.IntPredicate;
+
+/** Calls a node on the event loop that owns it. */
+public final class EventLoopGateway implements NodeGateway {
+  private static final long LOCAL_TIMEOUT_SECONDS = 5;
+
+  /** Longer than the control plane's own timeouts, whose answers say more. */
+  private static final long CLUSTER_TIMEOUT_SECONDS = 25;
+
+  private final Node node;
+  private final Executor eventLoop;
+
+  public EventLoopGateway(Node node, Executor eventLoop) {
+    this.node = node;
+    this.eventLoop = eventLoop;
+  }
+
+  @Override
+  public CompletableFuture<AdminResult> submitCommand(AdminCommand command) {
+    return callNode(CLUSTER_TIMEOUT_SECONDS, reply -> node.handleAdmin(command, reply));
+  }
+
+  @Override
+  public CompletableFuture<ClusterStatus> getClusterStatus() {
+    return callNode(CLUSTER_TIMEOUT_SECONDS, node::getClusterStatus);
+  }
+
+  @Override
+  public CompletableFuture<Optional<String>> getUnreadyReason() {
+    return callNode(
+        LOCAL_TIMEOUT_SECONDS, reply -> reply.accept(Optional.ofNullable(node.getReadiness())));
+  }
+
+  @Override
+  public CompletableFuture<Boolean> injectFault(Fault fault) {
+    return callNode(LOCAL_TIMEOUT_SECONDS, reply -> reply.accept(node.injectFault(fault)));
+  }
+
+  @Override
+  public CompletableFuture<List<Integer>> trustDisk(IntPredicate isGroupSelected) {
+    return callNode(LOCAL_TIMEOUT_SECONDS, reply -> reply.accept(node.trustDisk(isGroupSelected)));
+  }
+
+  @Override
+  public CompletableFuture<NodeMetrics> collectMetrics() {
+    return callNode(LOCAL_TIMEOUT_SECONDS, reply -> reply.accept(node.collectMetrics()));
+  }
+
+  /**
+   * An exception in {@code call} reaches the event loop, which treats it as any other violated
+   * invariant.
+   */
+  private <T> CompletableFuture<T> callNode(long timeoutSeconds, Consumer<Consumer<T>> call) {
+    CompletableFuture<T> reply = new CompletableFuture<>();
+    try {
+      eventLoop.execute(() -> call.accept(reply::complete));
+    } catch (RejectedExecutionException e) {
+      return CompletableFuture.failedFuture(ApiException.unavailable("the node is shutting down"));
+    }
+    return reply
+        .orTimeout(timeoutSeconds, TimeUnit.SECONDS)
+        .exceptionally(
+            _ -> {
+              throw ApiException.unavailable(
+                  "the node's event loop did not answer within " + timeoutSeconds + " s");
+            });
+  }
+}

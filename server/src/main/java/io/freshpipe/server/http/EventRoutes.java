@@ -1,0 +1,116 @@
+package io.freshpipe.server.http;
+
+import io.freshpipe.client.EncodedEvent;
+import io.freshpipe.client.FreshpipeClient;
+import io.freshpipe.client.Session;
+import io.freshpipe.client.WriteOptions;
+import io.freshpipe.client.WriteResult;
+import io.freshpipe.client.WriteStatus;
+import io.freshpipe.protocol.catalog.Catalog;
+import io.freshpipe.protocol.catalog.StreamSchema;
+import io.netty.handler.codec.http.HttpMethod;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JsonGenerator;
+
+/** The route that writes events. */
+final class EventRoutes {
+  private static final Duration WRITE_TIMEOUT = Duration.ofSeconds(5);
+
+  private final FreshpipeClient client;
+  private final RequestMetrics metrics;
+
+  EventRoutes(FreshpipeClient client, RequestMetrics metrics) {
+    this.client = client;
+    this.metrics = metrics;
+  }
+
+  void addRoutes(Router router) {
+    router.addRoute(
+        HttpMethod.POST, "/v1/streams/{stream}/events", this::writeEvents, "session_token");
+  }
+
+  private CompletableFuture<ApiResponse> writeEvents(ApiRequest request) {
+    String stream = request.getString("stream");
+    Session session = ContextRoutes.openSession(request.findString("session_token"));
+    return ClusterRouting.getTable(client, table -> table.catalog().findStream(stream) != null)
+        .thenComposeAsync(
+            table -> writeBatch(getStream(table.catalog(), stream), request, session),
+            request.executor());
+  }
+
+  private static StreamSchema getStream(Catalog catalog, String name) {
+    StreamSchema schema = catalog.findStream(name);
+    if (schema == null) {
+      throw ApiException.notFound(
+          "unknown stream '"
+              + Json.abbreviate(name)
+              + "'; the streams are "
+              + catalog.streams().stream().map(StreamSchema::name).toList());
+    }
+    return schema;
+  }
+
+  private CompletableFuture<ApiResponse> writeBatch(
+      StreamSchema schema, ApiRequest request, Session session) {
+    List<EncodedEvent> events = new ArrayList<>();
+    List<@Nullable String> parseErrors = new ArrayList<>();
+    long unknownFieldCount = 0;
+    for (ParsedEvent parsed : EventBatchParser.parseBatch(schema, request.body())) {
+      switch (parsed) {
+        case ParsedEvent.Invalid invalid -> parseErrors.add(invalid.error());
+        case ParsedEvent.Valid valid -> {
+          parseErrors.add(null);
+          events.add(client.encode(schema.name(), valid.properties()));
+          unknownFieldCount += events.getLast().getUnknownFieldCount();
+        }
+      }
+    }
+    metrics.recordUnknownFields(schema.name(), unknownFieldCount);
+    return client
+        .write(events, WriteOptions.DEFAULT.withTimeout(WRITE_TIMEOUT).withSession(session))
+        .thenApplyAsync(
+            results -> encodeResults(schema.name(), parseErrors, results.iterator(), session),
+            request.executor());
+  }
+
+  /** Merges the results of the events that were sent with the errors of those that were not. */
+  private ApiResponse encodeResults(
+      String stream,
+      List<@Nullable String> parseErrors,
+      Iterator<WriteResult> sentResults,
+      Session session) {
+    return ApiResponse.json(
+        json -> {
+          json.writeArrayPropertyStart("results");
+          for (String parseError : parseErrors) {
+            WriteResult result =
+                parseError == null
+                    ? sentResults.next()
+                    : WriteResult.createFailure(WriteStatus.REJECTED, parseError);
+            metrics.recordEvent(stream, result.status().name());
+            writeResult(json, result);
+          }
+          json.writeEndArray();
+          json.writeStringProperty("session_token", session.toToken());
+        });
+  }
+
+  private static void writeResult(JsonGenerator json, WriteResult result) {
+    json.writeStartObject();
+    json.writeStringProperty("status", result.status().name());
+    if (result.isAcknowledged()) {
+      json.writeNumberProperty("source_time", result.sourceTime());
+      json.writeObjectPropertyStart("offsets");
+      result.offsets().forEach(json::writeNumberProperty);
+      json.writeEndObject();
+    } else {
+      json.writeStringProperty("error", result.error());
+    }
+    json.writeEndObject();
+  }
+}

@@ -1,0 +1,25 @@
+package io.freshpipe.server.http;
+
+import java.time.Duration;
+
+/**
+ * The resource limits of the HTTP server.
+ *
+ * @param maxBodyBytes the largest request body, before and after gzip decompression
+ * @param maxBufferedBytes the total size of the request bodies that one node holds at a time
+ * @param requestTimeout the time in which a request's body must arrive after its headers
+ * @param idleTimeout the time after which a connection with no traffic is closed
+ */
+public record HttpLimits(
+    int maxBodyBytes,
+    long maxBufferedBytes,
+    int maxConnections,
+    Duration requestTimeout,
+    Duration idleTimeout) {
+  public static final HttpLimits DEFAULT =
+      new HttpLimits(16 << 20, 128L << 20, 4096, Duration.ofSeconds(60), Duration.ofMinutes(5));
+
+  static final int MAX_REQUEST_LINE_BYTES = 16 << 10;
+  static final int MAX_HEADER_BYTES = 16 << 10;
+  static final int MAX_EVENTS_PER_REQUEST = 100_000;
+}

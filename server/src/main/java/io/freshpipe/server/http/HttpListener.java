@@ -1,0 +1,74 @@
+package io.freshpipe.server.http;
+
+import io.freshpipe.server.network.Sockets;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoopGroup;
+import io.netty.handler.codec.http.HttpDecoderConfig;
+import io.netty.handler.codec.http.HttpRequestDecoder;
+import io.netty.handler.codec.http.HttpResponseEncoder;
+import io.netty.handler.timeout.IdleStateHandler;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+
+/** Accepts HTTP/1.1 connections on an event loop of its own, and serves a router's routes. */
+final class HttpListener implements AutoCloseable {
+  private static final int MAX_CHUNK_BYTES = 64 << 10;
+
+  private final EventLoopGroup eventLoop = Sockets.createEventLoops("freshpipe-http", 1);
+  private final int port;
+
+  HttpListener(
+      InetSocketAddress address,
+      HttpLimits limits,
+      Router router,
+      Executor workers,
+      RequestMetrics metrics)
+      throws IOException {
+    OriginGuard originGuard =
+        new OriginGuard(
+            !address.isUnresolved() && address.getAddress().isLoopbackAddress(),
+            address.getHostString());
+    ConnectionHandler.SharedState shared =
+        new ConnectionHandler.SharedState(
+            router, originGuard, limits, workers, metrics, new AtomicInteger(), new AtomicLong());
+    try {
+      Channel listener =
+          Sockets.bindListener(eventLoop, address, channel -> addHandlers(channel, shared));
+      this.port = ((InetSocketAddress) listener.localAddress()).getPort();
+    } catch (IOException e) {
+      close();
+      throw e;
+    }
+  }
+
+  int getPort() {
+    return port;
+  }
+
+  @Override
+  public void close() {
+    eventLoop.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
+  }
+
+  private static void addHandlers(Channel channel, ConnectionHandler.SharedState shared) {
+    channel.config().setOption(ChannelOption.ALLOW_HALF_CLOSURE, true);
+    HttpDecoderConfig decoderConfig =
+        new HttpDecoderConfig()
+            .setMaxInitialLineLength(HttpLimits.MAX_REQUEST_LINE_BYTES)
+            .setMaxHeaderSize(HttpLimits.MAX_HEADER_BYTES)
+            .setMaxChunkSize(MAX_CHUNK_BYTES);
+    channel
+        .pipeline()
+        .addLast(
+            new IdleStateHandler(
+                0, 0, shared.limits().idleTimeout().toMillis(), TimeUnit.MILLISECONDS),
+            new HttpRequestDecoder(decoderConfig),
+            new HttpResponseEncoder(),
+            new ConnectionHandler(shared));
+  }
+}

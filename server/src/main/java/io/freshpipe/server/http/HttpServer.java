@@ -1,0 +1,73 @@
+package io.freshpipe.server.http;
+
+import io.freshpipe.client.FreshpipeClient;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+
+/**
+ * A node's HTTP API.
+ *
+ * <p>It runs on its own event loop, so JSON never delays replication. Large bodies are parsed on
+ * worker threads, so they do not delay small reads. The workers' queue is bounded by the connection
+ * limit, since a connection has one request in progress.
+ */
+public final class HttpServer implements AutoCloseable {
+  private static final int MAX_WORKER_COUNT = 4;
+
+  private final ExecutorService workers;
+  private final HttpListener listener;
+
+  /**
+   * Starts to listen on {@code address}.
+   *
+   * @param client carries events and reads; it must run on a supplied event loop, so that it never
+   *     blocks. The caller closes it.
+   */
+  public HttpServer(
+      InetSocketAddress address,
+      boolean isFaultInjectionEnabled,
+      NodeGateway node,
+      FreshpipeClient client)
+      throws IOException {
+    int workerCount =
+        Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, MAX_WORKER_COUNT);
+    this.workers =
+        Executors.newFixedThreadPool(
+            workerCount, new DefaultThreadFactory("freshpipe-http-worker", true));
+    RequestMetrics metrics = new RequestMetrics();
+    Router router = createRouter(isFaultInjectionEnabled, node, client, metrics, workers);
+    this.listener = new HttpListener(address, HttpLimits.DEFAULT, router, workers, metrics);
+  }
+
+  static Router createRouter(
+      boolean isFaultInjectionEnabled,
+      NodeGateway node,
+      FreshpipeClient client,
+      RequestMetrics metrics,
+      Executor workers) {
+    Router router = new Router();
+    new ContextRoutes(client, metrics).addRoutes(router);
+    new EventRoutes(client, metrics).addRoutes(router);
+    new PartitionRoutes(client).addRoutes(router);
+    new MonitoringRoutes(node, client, metrics, workers).addRoutes(router);
+    new AdminRoutes(node).addRoutes(router);
+    if (isFaultInjectionEnabled) {
+      new FaultRoutes(node).addRoutes(router);
+    }
+    return router;
+  }
+
+  public int getPort() {
+    return listener.getPort();
+  }
+
+  @Override
+  public void close() {
+    listener.close();
+    workers.shutdownNow();
+  }
+}

@@ -1,0 +1,75 @@
+package io.freshpipe.server.http;
+
+import java.util.Arrays;
+import tools.jackson.core.JacksonException;
+import tools.jackson.core.StreamReadConstraints;
+import tools.jackson.core.TokenStreamFactory;
+import tools.jackson.core.TokenStreamLocation;
+import tools.jackson.core.exc.StreamConstraintsException;
+import tools.jackson.core.exc.UnexpectedEndOfInputException;
+import tools.jackson.core.json.JsonFactory;
+import tools.jackson.core.json.JsonWriteFeature;
+import tools.jackson.databind.json.JsonMapper;
+
+/**
+ * The API's JSON dialect: UTF-8 only, with bounded nesting. A non-finite double is written as a
+ * string.
+ */
+final class Json {
+  static final int MAX_NESTING_DEPTH = 64;
+  static final int MAX_NUMBER_LENGTH = 1000;
+
+  static final JsonMapper MAPPER =
+      JsonMapper.builder(
+              JsonFactory.builder()
+                  .streamReadConstraints(
+                      StreamReadConstraints.builder()
+                          .maxNestingDepth(MAX_NESTING_DEPTH)
+                          .maxNumberLength(MAX_NUMBER_LENGTH)
+                          .build())
+                  .disable(TokenStreamFactory.Feature.CHARSET_DETECTION)
+                  .enable(JsonWriteFeature.WRITE_NAN_AS_STRINGS)
+                  .build())
+          .build();
+
+  private static final int MAX_QUOTED_LENGTH = 100;
+  private static final byte[] BYTE_ORDER_MARK = {(byte) 0xEF, (byte) 0xBB, (byte) 0xBF};
+
+  private Json() {}
+
+  /** Returns the index of the first byte after a UTF-8 byte-order mark, or 0 if there is none. */
+  static int skipByteOrderMark(byte[] bytes) {
+    int length = BYTE_ORDER_MARK.length;
+    return bytes.length >= length && Arrays.equals(bytes, 0, length, BYTE_ORDER_MARK, 0, length)
+        ? length
+        : 0;
+  }
+
+  /** Shortens a caller's text for use in an error message. */
+  static String abbreviate(String text) {
+    return text.codePointCount(0, text.length()) <= MAX_QUOTED_LENGTH
+        ? text
+        : text.substring(0, text.offsetByCodePoints(0, MAX_QUOTED_LENGTH)) + "...";
+  }
+
+  /** Describes a syntax error without the parser's class and feature names. */
+  static String describeError(JacksonException error) {
+    if (error instanceof StreamConstraintsException) {
+      return "the JSON exceeds a limit: "
+          + error.getOriginalMessage().replaceAll(", from `[^`]*`", "");
+    }
+    String reason =
+        error instanceof UnexpectedEndOfInputException
+            ? "unexpected end of input"
+            : error
+                .getOriginalMessage()
+                .replaceAll(
+                    "(?s)(: enable `| \\(for \\w+ starting at| \\(not recognized as one).*", "");
+    TokenStreamLocation location = error.getLocation();
+    if (location == null) {
+      return "invalid JSON: " + reason;
+    }
+    String line = location.getLineNr() > 1 ? "line " + location.getLineNr() + ", " : "";
+    return "invalid JSON at " + line + "column " + location.getColumnNr() + ": " + reason;
+  }
+}

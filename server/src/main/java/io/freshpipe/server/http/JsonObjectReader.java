@@ -1,0 +1,140 @@
+package io.freshpipe.server.http;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import tools.jackson.core.JacksonException;
+import tools.jackson.core.StreamReadFeature;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.ObjectReader;
+
+/**
+ * Reads a request's JSON object with no type coercion. An error names the property's path. A null
+ * property counts as absent.
+ */
+final class JsonObjectReader {
+  /** Bounds the tree that is built, which takes many times the size of its text. */
+  private static final int MAX_DOCUMENT_BYTES = 2 << 20;
+
+  private static final ObjectReader TREE_READER =
+      Json.MAPPER.reader().with(StreamReadFeature.STRICT_DUPLICATE_DETECTION);
+
+  private final JsonNode object;
+  private final String pathPrefix;
+
+  private JsonObjectReader(JsonNode object, String path, List<String> properties) {
+    this.object = object;
+    this.pathPrefix = path.isEmpty() ? "" : path + ".";
+    if (!object.isObject()) {
+      throw ApiException.badRequest(
+          (path.isEmpty() ? "the request body" : path)
+              + " must be a JSON object with properties from "
+              + properties);
+    }
+    for (String name : object.propertyNames()) {
+      if (!properties.contains(name)) {
+        throw ApiException.badRequest(
+            "unknown property '"
+                + pathPrefix
+                + Json.abbreviate(name)
+                + "'; expected one of "
+                + properties);
+      }
+    }
+  }
+
+  /** Parses a body that is one object with no other properties than {@code properties}. */
+  static JsonObjectReader parseBody(byte[] body, List<String> properties) {
+    if (body.length > MAX_DOCUMENT_BYTES) {
+      throw new ApiException(
+          io.netty.handler.codec.http.HttpResponseStatus.REQUEST_ENTITY_TOO_LARGE,
+          "the request body exceeds this route's limit of " + MAX_DOCUMENT_BYTES + " bytes");
+    }
+    int start = Json.skipByteOrderMark(body);
+    try {
+      return new JsonObjectReader(
+          TREE_READER.readTree(body, start, body.length - start), "", properties);
+    } catch (JacksonException e) {
+      throw ApiException.badRequest(Json.describeError(e));
+    }
+  }
+
+  boolean hasProperty(String name) {
+    return object.hasNonNull(name);
+  }
+
+  String getString(String name) {
+    JsonNode value = getValue(name);
+    if (!value.isString()) {
+      throw describeMismatch(name, "a string", value);
+    }
+    if (!EventParser.isWellFormed(value.stringValue())) {
+      throw ApiException.badRequest(
+          "property '" + pathPrefix + name + "' has an unpaired surrogate");
+    }
+    return value.stringValue();
+  }
+
+  /** Returns the constant whose name, in lower case, is the property's value. */
+  <E extends Enum<E>> E getEnum(String name, Class<E> type) {
+    String text = getString(name);
+    List<String> names = new ArrayList<>();
+    for (E constant : type.getEnumConstants()) {
+      names.add(constant.name().toLowerCase(Locale.ROOT));
+      if (names.getLast().equals(text)) {
+        return constant;
+      }
+    }
+    throw describeMismatch(name, "one of " + names, getValue(name));
+  }
+
+  int getInt(String name, int minimum, int maximum) {
+    return convertToInt(name, getValue(name), minimum, maximum);
+  }
+
+  List<Integer> getInts(String name, int maxCount, int minimum, int maximum) {
+    List<Integer> values = new ArrayList<>();
+    for (JsonNode element : getArray(name, maxCount)) {
+      values.add(convertToInt(name + "[" + values.size() + "]", element, minimum, maximum));
+    }
+    return values;
+  }
+
+  List<JsonObjectReader> getObjects(String name, int maxCount, List<String> properties) {
+    List<JsonObjectReader> objects = new ArrayList<>();
+    for (JsonNode element : getArray(name, maxCount)) {
+      objects.add(
+          new JsonObjectReader(
+              element, pathPrefix + name + "[" + objects.size() + "]", properties));
+    }
+    return objects;
+  }
+
+  private JsonNode getArray(String name, int maxCount) {
+    JsonNode value = getValue(name);
+    if (!value.isArray() || value.isEmpty() || value.size() > maxCount) {
+      throw describeMismatch(name, "an array of 1 to " + maxCount + " elements", value);
+    }
+    return value;
+  }
+
+  private int convertToInt(String name, JsonNode value, int minimum, int maximum) {
+    if (!value.isInt() || value.intValue() < minimum || value.intValue() > maximum) {
+      throw describeMismatch(name, "an integer from " + minimum + " to " + maximum, value);
+    }
+    return value.intValue();
+  }
+
+  private JsonNode getValue(String name) {
+    if (!hasProperty(name)) {
+      throw ApiException.badRequest("property '" + pathPrefix + name + "' is required");
+    }
+    return object.get(name);
+  }
+
+  private ApiException describeMismatch(String name, String expected, JsonNode actual) {
+    return ApiException.badRequest(
+        "property '%s%s' must be %s, but is %s"
+            .formatted(pathPrefix, name, expected, Json.abbreviate(actual.toString())));
+  }
+}

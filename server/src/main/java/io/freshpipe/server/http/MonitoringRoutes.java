@@ -1,0 +1,114 @@
+package io.freshpipe.server.http;
+
+import io.freshpipe.client.FreshpipeClient;
+import io.freshpipe.core.node.NodeMetrics;
+import io.freshpipe.protocol.catalog.Catalog;
+import io.freshpipe.protocol.message.RoutingTable;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
+import io.prometheus.metrics.model.snapshots.MetricSnapshot;
+import io.prometheus.metrics.model.snapshots.MetricSnapshots;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+
+/** The routes for status, health, metrics and the API description. */
+final class MonitoringRoutes {
+  private final NodeGateway node;
+  private final FreshpipeClient client;
+  private final RequestMetrics requestMetrics;
+  private final Executor workers;
+
+  /**
+   * Creates the routes. Answers that grow with the partition count are encoded on {@code workers}.
+   */
+  MonitoringRoutes(
+      NodeGateway node, FreshpipeClient client, RequestMetrics requestMetrics, Executor workers) {
+    this.node = node;
+    this.client = client;
+    this.requestMetrics = requestMetrics;
+    this.workers = workers;
+  }
+
+  void addRoutes(Router router) {
+    router.addRoute(
+        HttpMethod.GET,
+        "/v1/status",
+        _ ->
+            node.getClusterStatus()
+                .thenApplyAsync(
+                    status -> ApiResponse.json(json -> StatusEncoder.writeStatus(json, status)),
+                    workers));
+    router.addRoute(
+        HttpMethod.GET,
+        "/v1/views",
+        _ ->
+            node.getClusterStatus()
+                .thenApplyAsync(
+                    status -> ApiResponse.json(json -> StatusEncoder.writeViews(json, status)),
+                    workers));
+    router.addRoute(
+        HttpMethod.GET,
+        "/healthz",
+        _ ->
+            node.getUnreadyReason()
+                .thenApply(_ -> ApiResponse.text(HttpResponseStatus.OK, "ok\n")));
+    router.addRoute(
+        HttpMethod.GET,
+        "/readyz",
+        _ -> node.getUnreadyReason().thenApply(MonitoringRoutes::encodeReadiness));
+    router.addRoute(
+        HttpMethod.GET,
+        "/metrics",
+        _ -> node.collectMetrics().thenApplyAsync(this::encodeMetrics, workers));
+    addResource(router, "/v1/openapi.yaml", "openapi.yaml", "application/yaml");
+  }
+
+  private static void addResource(
+      Router router, String path, String resourceName, String contentType) {
+    try (InputStream input =
+        Objects.requireNonNull(
+            MonitoringRoutes.class.getResourceAsStream(resourceName), resourceName)) {
+      ApiResponse response =
+          new ApiResponse(HttpResponseStatus.OK, contentType, input.readAllBytes(), Map.of());
+      router.addRoute(HttpMethod.GET, path, _ -> CompletableFuture.completedFuture(response));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private static ApiResponse encodeReadiness(Optional<String> unreadyReason) {
+    return unreadyReason
+        .map(reason -> ApiResponse.error(HttpResponseStatus.SERVICE_UNAVAILABLE, reason))
+        .orElseGet(() -> ApiResponse.text(HttpResponseStatus.OK, "ready\n"));
+  }
+
+  private ApiResponse encodeMetrics(NodeMetrics sample) {
+    RoutingTable table = ClusterRouting.findCachedTable(client);
+    List<MetricSnapshot> snapshots =
+        new ArrayList<>(
+            NodeMetricsEncoder.encodeSample(
+                sample, table == null ? Catalog.EMPTY : table.catalog()));
+    snapshots.addAll(requestMetrics.collectSnapshots());
+    ByteArrayOutputStream body = new ByteArrayOutputStream();
+    try {
+      PrometheusTextFormatWriter.create().write(body, new MetricSnapshots(snapshots));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return new ApiResponse(
+        HttpResponseStatus.OK,
+        PrometheusTextFormatWriter.CONTENT_TYPE,
+        body.toByteArray(),
+        Map.of());
+  }
+}

@@ -1,0 +1,32 @@
+package io.freshpipe.server.http;
+
+import io.freshpipe.core.control.AdminCommand;
+import io.freshpipe.core.control.AdminResult;
+import io.freshpipe.core.control.ClusterStatus;
+import io.freshpipe.core.node.Fault;
+import io.freshpipe.core.node.NodeMetrics;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.IntPredicate;
+
+/**
+ * What the HTTP API needs from its node, apart from events and reads. Every method is thread-safe
+ * and does not block.
+ */
+public interface NodeGateway {
+  CompletableFuture<AdminResult> submitCommand(AdminCommand command);
+
+  CompletableFuture<ClusterStatus> getClusterStatus();
+
+  /** Returns why the node cannot serve fresh reads, or empty if it can. */
+  CompletableFuture<Optional<String>> getUnreadyReason();
+
+  /** Starts a drill, and returns false if it names a partition that the node does not hold. */
+  CompletableFuture<Boolean> injectFault(Fault fault);
+
+  /** Trusts the node's disk for those selected groups that are blocked, and returns their ids. */
+  CompletableFuture<List<Integer>> trustDisk(IntPredicate isGroupSelected);
+
+  CompletableFuture<NodeMetrics> collectMetrics();
+}

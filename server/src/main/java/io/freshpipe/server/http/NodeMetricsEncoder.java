@@ -1,0 +1,240 @@
+package io.freshpipe.server.http;
+
+import io.freshpipe.client.Limits;
+import io.freshpipe.core.control.NodeReport;
+import io.freshpipe.core.node.NodeMetrics;
+import io.freshpipe.protocol.catalog.Catalog;
+import io.freshpipe.protocol.catalog.ViewEntry;
+import io.freshpipe.protocol.message.Response;
+import io.prometheus.metrics.model.snapshots.CounterSnapshot;
+import io.prometheus.metrics.model.snapshots.CounterSnapshot.CounterDataPointSnapshot;
+import io.prometheus.metrics.model.snapshots.GaugeSnapshot;
+import io.prometheus.metrics.model.snapshots.GaugeSnapshot.GaugeDataPointSnapshot;
+import io.prometheus.metrics.model.snapshots.Labels;
+import io.prometheus.metrics.model.snapshots.MetricSnapshot;
+import java.lang.management.ManagementFactory;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.function.ToDoubleFunction;
+import java.util.function.ToLongFunction;
+
+/** Converts one sample of a node to Prometheus metrics. No label holds a key or a field value. */
+final class NodeMetricsEncoder {
+  /**
+   * A node with more replicas than this exports only the aggregates, which bounds its series count.
+   */
+  static final int MAX_LABELED_PARTITIONS = 128;
+
+  private static final String PREFIX = "freshpipe_";
+  private static final double NANOS_PER_SECOND = 1e9;
+  private static final double MILLIS_PER_SECOND = 1e3;
+
+  private final NodeMetrics sample;
+  private final List<MetricSnapshot> snapshots = new ArrayList<>();
+
+  private NodeMetricsEncoder(NodeMetrics sample) {
+    this.sample = sample;
+  }
+
+  static List<MetricSnapshot> encodeSample(NodeMetrics sample, Catalog catalog) {
+    NodeMetricsEncoder encoder = new NodeMetricsEncoder(sample);
+    encoder.addWatermarks();
+    encoder.addReplays(catalog);
+    encoder.addResources();
+    return encoder.snapshots;
+  }
+
+  private void addWatermarks() {
+    List<NodeMetrics.Partition> partitions = sample.partitions();
+    Map<Labels, Double> greatestAges = new HashMap<>();
+    Map<Labels, Double> partitionAges = new HashMap<>();
+    for (NodeMetrics.Partition partition : partitions) {
+      StatusEncoder.mapStages(partition.watermarks())
+          .forEach(
+              (stage, watermark) -> {
+                Labels labels = Labels.of("stage", StatusEncoder.formatStage(stage));
+                greatestAges.merge(labels, getAgeSeconds(watermark), Math::max);
+                if (partitions.size() <= MAX_LABELED_PARTITIONS) {
+                  partitionAges.put(
+                      labels.add("partition", Integer.toString(partition.partition())),
+                      getAgeSeconds(watermark));
+                }
+              });
+    }
+    addGauges(
+        "watermark_age_seconds",
+        "The greatest watermark age of this node's replicas; +Inf if one has no proof yet.",
+        greatestAges);
+    addGauges("partition_watermark_age_seconds", "Each replica's watermark age.", partitionAges);
+    ToDoubleFunction<NodeMetrics.Partition> getIndexAge =
+        partition -> getAgeSeconds(partition.watermarks().getLast());
+    partitions.stream()
+        .max(Comparator.comparingDouble(getIndexAge))
+        .ifPresent(
+            slowest ->
+                addGauge(
+                    "slowest_partition",
+                    "The id of the partition with the oldest index watermark.",
+                    slowest.partition()));
+    addGauge("replicas", "Partition replicas on this node.", partitions.size());
+    addGauge(
+        "leader_replicas",
+        "Replicas that lead their partition.",
+        partitions.stream().filter(NodeMetrics.Partition::isLeader).count());
+    addGauge(
+        "stale_replicas",
+        "Replicas whose index watermark is older than the budget.",
+        partitions.stream()
+            .filter(
+                partition ->
+                    getIndexAge.applyAsDouble(partition) > Limits.STALENESS_BUDGET.toSeconds())
+            .count());
+    addGauge(
+        "blocked_replicas",
+        "Replicas that do not serve reads.",
+        sample.report().replicas().stream().filter(replica -> !replica.serving()).count());
+  }
+
+  private void addReplays(Catalog catalog) {
+    addGauge(
+        "slack_seconds",
+        "What is left of the freshness budget for background work.",
+        (double) sample.slackNanos() / NANOS_PER_SECOND);
+    addGauge(
+        "replay_permit_workers",
+        "The mean number of workers that replay may keep busy.",
+        sample.allowedWorkers());
+    Map<Labels, Double> workerSeconds = new HashMap<>();
+    sample
+        .backgroundNanos()
+        .forEach(
+            (workClass, nanos) ->
+                workerSeconds.put(
+                    Labels.of("class", workClass.name().toLowerCase(Locale.ROOT)),
+                    (double) nanos / NANOS_PER_SECOND));
+    addCounters(
+        "background_seconds", "Worker time used by each class of background work.", workerSeconds);
+
+    Map<Labels, Double> replayedCounts = new HashMap<>();
+    Map<Labels, Double> totalCounts = new HashMap<>();
+    Map<Labels, Double> pendingCounts = new HashMap<>();
+    for (NodeReport.View view : sample.report().views()) {
+      ViewEntry entry = catalog.findView(view.viewId());
+      if (entry != null) {
+        Labels labels =
+            Labels.of(
+                "view",
+                entry.definition().name(),
+                "version",
+                Integer.toString(entry.definition().version()));
+        replayedCounts.put(
+            labels,
+            view.partitions().stream()
+                .mapToDouble(NodeReport.ViewPartition::replayedRecordCount)
+                .sum());
+        totalCounts.put(
+            labels,
+            view.partitions().stream()
+                .mapToDouble(NodeReport.ViewPartition::totalRecordCount)
+                .sum());
+        pendingCounts.put(
+            labels,
+            (double) view.partitions().stream().filter(partition -> !partition.serving()).count());
+      }
+    }
+    addGauges(
+        "replay_done_records",
+        "Records that this node has replayed for a view version.",
+        replayedCounts);
+    addGauges(
+        "replay_planned_records",
+        "Records that this node has to replay in all for a view version.",
+        totalCounts);
+    addGauges(
+        "replay_pending_replicas",
+        "Replicas on which a view version has not joined the live path.",
+        pendingCounts);
+  }
+
+  private void addResources() {
+    NodeReport report = sample.report();
+    addGauge("row_memory_bytes", "Memory that holds view rows.", report.usedMemoryBytes());
+    addGauge(
+        "row_memory_limit_bytes", "The limit on memory for view rows.", report.memoryLimitBytes());
+    addGauge(
+        "log_tail_bytes",
+        "Memory that holds records which are not yet sealed into history.",
+        sample.logTailBytes());
+    addGauge(
+        "recent_id_bytes",
+        "Memory that holds recent event ids for deduplication.",
+        sample.recentIdBytes());
+    addGauge(
+        "heap_used_bytes",
+        "Java heap in use.",
+        ManagementFactory.getMemoryMXBean().getHeapMemoryUsage().getUsed());
+    addGauge(
+        "disk_free_bytes",
+        "Free space in the data directory's file system.",
+        report.freeDiskBytes());
+    addGauge(
+        "history_bytes",
+        "The size of this node's history segments.",
+        sumPartitions(NodeMetrics.Partition::historyBytes));
+    addGauge(
+        "history_records",
+        "Records in this node's history segments.",
+        sumPartitions(NodeMetrics.Partition::historyRecordCount));
+    addGauge(
+        "history_missing_offsets",
+        "Log offsets whose history is still to be copied from peers.",
+        sumPartitions(NodeMetrics.Partition::missingOffsetCount));
+    addGauge(
+        "clock_error_seconds",
+        "How far this node's wall clock is ahead of cluster time.",
+        (double) sample.clockErrorMillis() / MILLIS_PER_SECOND);
+    addCounters(
+        "peer_sent_frames",
+        "Frames sent to peers.",
+        Map.of(Labels.EMPTY, (double) sample.sentFrameCount()));
+    addCounters(
+        "peer_sent_bytes",
+        "Bytes sent to peers.",
+        Map.of(Labels.EMPTY, (double) sample.sentFrameBytes()));
+  }
+
+  private long sumPartitions(ToLongFunction<NodeMetrics.Partition> getValue) {
+    return sample.partitions().stream().mapToLong(getValue).sum();
+  }
+
+  private static double getAgeSeconds(Response.StageWatermark watermark) {
+    return watermark.ageMillis() < 0
+        ? Double.POSITIVE_INFINITY
+        : (double) watermark.ageMillis() / MILLIS_PER_SECOND;
+  }
+
+  private void addGauge(String name, String help, Number value) {
+    addGauges(name, help, Map.of(Labels.EMPTY, value.doubleValue()));
+  }
+
+  private void addGauges(String name, String help, Map<Labels, Double> values) {
+    GaugeSnapshot.Builder gauge = GaugeSnapshot.builder().name(PREFIX + name).help(help);
+    values.forEach(
+        (labels, value) ->
+            gauge.dataPoint(GaugeDataPointSnapshot.builder().labels(labels).value(value).build()));
+    snapshots.add(gauge.build());
+  }
+
+  private void addCounters(String name, String help, Map<Labels, Double> values) {
+    CounterSnapshot.Builder counter = CounterSnapshot.builder().name(PREFIX + name).help(help);
+    values.forEach(
+        (labels, value) ->
+            counter.dataPoint(
+                CounterDataPointSnapshot.builder().labels(labels).value(value).build()));
+    snapshots.add(counter.build());
+  }
+}

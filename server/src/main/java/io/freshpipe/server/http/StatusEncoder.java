@@ -1,0 +1,108 @@
+package io.freshpipe.server.http;
+
+import io.freshpipe.core.control.ClusterStatus;
+import io.freshpipe.protocol.message.NodeAddress;
+import io.freshpipe.protocol.message.Response;
+import io.freshpipe.protocol.message.Stage;
+import java.util.EnumMap;
+import java.util.EnumSet;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import tools.jackson.core.JsonGenerator;
+
+/** Writes the cluster status as JSON. A quantity or node that is unknown is null. */
+final class StatusEncoder {
+  private StatusEncoder() {}
+
+  static void writeStatus(JsonGenerator json, ClusterStatus status) {
+    json.writeStringProperty("cluster_id", status.clusterId());
+    json.writeNumberProperty("metadata_version", status.metadataVersion());
+    writeNodeId(json, "metadata_leader", status.metadataLeaderId());
+    json.writeArrayPropertyStart("nodes");
+    status.nodes().forEach(node -> writeNode(json, node));
+    json.writeEndArray();
+    json.writeArrayPropertyStart("partitions");
+    status.partitions().forEach(partition -> writePartition(json, partition));
+    json.writeEndArray();
+    writeViews(json, status);
+  }
+
+  static void writeViews(JsonGenerator json, ClusterStatus status) {
+    json.writeArrayPropertyStart("views");
+    status.views().forEach(view -> writeView(json, view));
+    json.writeEndArray();
+    json.writeStringProperty("warning", status.warning());
+  }
+
+  static void writeNodeId(JsonGenerator json, String name, int nodeId) {
+    writeQuantity(json, name, nodeId == NodeAddress.NO_NODE ? ClusterStatus.UNKNOWN : nodeId);
+  }
+
+  static void writeQuantity(JsonGenerator json, String name, long value) {
+    if (value == ClusterStatus.UNKNOWN) {
+      json.writeNullProperty(name);
+    } else {
+      json.writeNumberProperty(name, value);
+    }
+  }
+
+  /** Pairs watermarks, which are in data order, with their stages. */
+  static Map<Stage, Response.StageWatermark> mapStages(List<Response.StageWatermark> watermarks) {
+    Map<Stage, Response.StageWatermark> stages = new EnumMap<>(Stage.class);
+    Iterator<Stage> order = EnumSet.allOf(Stage.class).iterator();
+    watermarks.forEach(watermark -> stages.put(order.next(), watermark));
+    return stages;
+  }
+
+  static String formatStage(Stage stage) {
+    return stage.name().toLowerCase(Locale.ROOT);
+  }
+
+  private static void writeNode(JsonGenerator json, ClusterStatus.Node node) {
+    json.writeStartObject();
+    json.writeNumberProperty("id", node.id());
+    json.writeStringProperty("state", node.state().name());
+    json.writeStringProperty("http_url", node.info().address().httpUrl());
+    json.writeStringProperty("kafka_address", node.info().address().kafkaAddress());
+    json.writeNumberProperty("replica_count", node.replicaCount());
+    json.writeNumberProperty("leader_count", node.leaderCount());
+    writeQuantity(json, "used_memory_bytes", node.usedMemoryBytes());
+    writeQuantity(json, "memory_limit_bytes", node.memoryLimitBytes());
+    writeQuantity(json, "free_disk_bytes", node.freeDiskBytes());
+    json.writeEndObject();
+  }
+
+  private static void writePartition(JsonGenerator json, ClusterStatus.Partition partition) {
+    json.writeStartObject();
+    json.writeNumberProperty("id", partition.id());
+    writeNodeId(json, "leader", partition.leaderId());
+    json.writePOJOProperty("replicas", partition.replicas());
+    json.writePOJOProperty("leaving_replicas", partition.leavingReplicas());
+    json.writeNumberProperty("serving_replica_count", partition.servingReplicaCount());
+    writeQuantity(json, "watermark_age_ms", partition.watermarkAgeMillis());
+    writeNodeId(json, "slowest_node", partition.slowestNodeId());
+    Stage stage = partition.slowestStage();
+    json.writeStringProperty("slowest_stage", stage == null ? null : formatStage(stage));
+    json.writeStringProperty("blocked_reason", partition.blockedReason());
+    json.writeEndObject();
+  }
+
+  private static void writeView(JsonGenerator json, ClusterStatus.View view) {
+    json.writeStartObject();
+    json.writeStringProperty("name", view.name());
+    json.writeNumberProperty("version", view.version());
+    json.writeBooleanProperty("active", view.active());
+    json.writeStringProperty("state", view.state().name());
+    json.writeNumberProperty("replayed_event_count", view.replayedEventCount());
+    writeQuantity(json, "total_event_count", view.totalEventCount());
+    writeQuantity(json, "events_per_second", view.eventsPerSecond());
+    writeQuantity(json, "remaining_ms", view.remainingMillis());
+    writeQuantity(
+        json, "max_rate", view.maxReplayRate() == 0 ? ClusterStatus.UNKNOWN : view.maxReplayRate());
+    json.writeStringProperty("hold_reason", view.holdReason());
+    json.writeStringProperty("error", view.failure());
+    json.writeEndObject();
+  }
+}

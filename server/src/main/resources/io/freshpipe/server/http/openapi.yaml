@@ -1,0 +1,460 @@
+openapi: 3.1.0
+info:
+  title: freshpipe
+  version: 0.1.0
+  description: Per-key decision context with a proven staleness bound. Every node serves every route.
+  license: {name: Apache-2.0, identifier: Apache-2.0}
+servers:
+  - url: http://127.0.0.1:7001
+
+paths:
+  /v1/streams/{stream}/events:
+    post:
+      operationId: writeEvents
+      summary: Writes events, and answers for each in the same order.
+      parameters:
+        - {name: stream, in: path, required: true, schema: {type: string}}
+        - {name: session_token, in: query, schema: {type: string}, description: A token that the reply's token must cover.}
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {type: array, maxItems: 100000, items: {$ref: "#/components/schemas/Event"}}
+          application/jsonl:
+            schema: {type: string}
+      responses:
+        "200":
+          description: One result for each event. Check every status.
+          content: {application/json: {schema: {$ref: "#/components/schemas/WriteAnswer"}}}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/context:
+    post:
+      operationId: readContext
+      summary: Reads one decision's context.
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/ContextRequest"}}}
+      responses:
+        "200":
+          description: No result is REFUSED.
+          content: {application/json: {schema: {$ref: "#/components/schemas/ContextAnswer"}}}
+        "503":
+          description: At least one result is REFUSED.
+          content: {application/json: {schema: {$ref: "#/components/schemas/ContextAnswer"}}}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/status:
+    get:
+      operationId: getStatus
+      summary: Lists nodes, partitions and view versions.
+      responses:
+        "200":
+          description: The cluster's status.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Status"}}}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/views:
+    get:
+      operationId: listViews
+      summary: Lists view versions and the progress of their replays.
+      responses:
+        "200":
+          description: The views of the status.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [views, warning]
+                properties:
+                  views: {type: array, items: {$ref: "#/components/schemas/View"}}
+                  warning: {$ref: "#/components/schemas/StatusWarning"}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/locate:
+    get:
+      operationId: locateKey
+      summary: Finds a key's partition and its nodes.
+      parameters:
+        - {name: entity, in: query, required: true, schema: {type: string}}
+        - {name: key, in: query, required: true, schema: {type: string}}
+      responses:
+        "200":
+          description: The key's location.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [partition, leader, replicas]
+                properties:
+                  partition: {type: integer}
+                  leader: {type: [integer, "null"]}
+                  replicas: {type: array, items: {type: integer}}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/watermarks:
+    get:
+      operationId: getWatermarks
+      summary: Shows each stage's watermark on each replica of a partition.
+      parameters:
+        - {name: partition, in: query, required: true, schema: {type: integer, minimum: 0}}
+      responses:
+        "200":
+          description: One element for each replica.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [partition, leader, replicas]
+                properties:
+                  partition: {type: integer}
+                  leader: {type: [integer, "null"]}
+                  replicas: {type: array, items: {$ref: "#/components/schemas/ReplicaWatermarks"}}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/bootstrap:
+    get:
+      operationId: listClientAddresses
+      summary: Lists the nodes' binary protocol addresses, one host:port a line.
+      responses:
+        "200": {$ref: "#/components/responses/Text"}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/pipeline:
+    post:
+      operationId: applyPipeline
+      summary: Adds the streams, fields and view versions of a pipeline file.
+      parameters:
+        - {name: max_rate, in: query, schema: {type: integer, format: int64, minimum: 1}, description: The cap on each new replay in events a second.}
+      requestBody:
+        required: true
+        content: {application/yaml: {schema: {type: string}}}
+      responses:
+        "200": {$ref: "#/components/responses/CommandResult"}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/views/{view}/versions/{version}:
+    delete:
+      operationId: dropVersion
+      summary: Deletes an inactive version.
+      parameters:
+        - {$ref: "#/components/parameters/View"}
+        - {$ref: "#/components/parameters/Version"}
+      responses:
+        "200": {$ref: "#/components/responses/CommandResult"}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/views/{view}/versions/{version}/pause:
+    post:
+      operationId: pauseReplay
+      summary: Stops a replay and keeps its progress.
+      parameters:
+        - {$ref: "#/components/parameters/View"}
+        - {$ref: "#/components/parameters/Version"}
+      responses:
+        "200": {$ref: "#/components/responses/CommandResult"}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/views/{view}/versions/{version}/resume:
+    post:
+      operationId: resumeReplay
+      summary: Continues a paused replay.
+      parameters:
+        - {$ref: "#/components/parameters/View"}
+        - {$ref: "#/components/parameters/Version"}
+      responses:
+        "200": {$ref: "#/components/responses/CommandResult"}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/views/{view}/versions/{version}/cancel:
+    post:
+      operationId: cancelReplay
+      summary: Ends a replay and removes its version.
+      parameters:
+        - {$ref: "#/components/parameters/View"}
+        - {$ref: "#/components/parameters/Version"}
+      responses:
+        "200": {$ref: "#/components/responses/CommandResult"}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/views/{view}/versions/{version}/promote:
+    post:
+      operationId: promoteVersion
+      summary: Makes a READY version active.
+      parameters:
+        - {$ref: "#/components/parameters/View"}
+        - {$ref: "#/components/parameters/Version"}
+      responses:
+        "200": {$ref: "#/components/responses/CommandResult"}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/nodes/{node}/drain:
+    post:
+      operationId: drainNode
+      summary: Starts to move all replicas off a node.
+      parameters:
+        - {name: node, in: path, required: true, schema: {type: integer, minimum: 1}}
+      responses:
+        "200": {$ref: "#/components/responses/CommandResult"}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/partitions/{partition}/recover:
+    post:
+      operationId: recoverReplicas
+      summary: Trusts this node's disk for replicas that wait for a lost peer. It can lose acknowledged events.
+      parameters:
+        - name: partition
+          in: path
+          required: true
+          description: A partition id, `metadata`, or `blocked` for all of this node's blocked partitions.
+          schema: {type: string}
+      responses:
+        "200": {$ref: "#/components/responses/CommandResult"}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/faults:
+    post:
+      operationId: injectFault
+      summary: Injects a fault into this node. It exists only under --enable-fault-injection.
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/Fault"}}}
+      responses:
+        "200": {$ref: "#/components/responses/CommandResult"}
+        default: {$ref: "#/components/responses/Error"}
+
+  /healthz:
+    get:
+      operationId: checkHealth
+      summary: Answers 200 while the node's event loop runs.
+      responses:
+        "200": {$ref: "#/components/responses/Text"}
+        default: {$ref: "#/components/responses/Error"}
+
+  /readyz:
+    get:
+      operationId: checkReadiness
+      summary: Answers 200 if the node can serve fresh reads, or else 503 with the reason.
+      responses:
+        "200": {$ref: "#/components/responses/Text"}
+        default: {$ref: "#/components/responses/Error"}
+
+  /metrics:
+    get:
+      operationId: getMetrics
+      summary: Returns this node's metrics in the Prometheus text format.
+      responses:
+        "200": {$ref: "#/components/responses/Text"}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/openapi.yaml:
+    get:
+      operationId: getApiDescription
+      summary: Returns this document.
+      responses:
+        "200":
+          description: This document.
+          content: {application/yaml: {schema: {type: string}}}
+
+components:
+  parameters:
+    View: {name: view, in: path, required: true, schema: {type: string}}
+    Version: {name: version, in: path, required: true, schema: {type: integer, minimum: 1}}
+
+  responses:
+    Text:
+      description: Plain text.
+      content: {text/plain: {schema: {type: string}}}
+    Error:
+      description: The request failed. After a 4xx status, nothing was applied.
+      content:
+        application/json:
+          schema: {type: object, required: [error], properties: {error: {type: string}}}
+    CommandResult:
+      description: The command took effect.
+      content:
+        application/json:
+          schema:
+            type: object
+            required: [message]
+            properties:
+              message: {type: string}
+              changes: {type: array, items: {type: string}}
+              views:
+                description: The versions that an applied file names.
+                type: array
+                items: {type: object, properties: {name: {type: string}, version: {type: integer}}}
+
+  schemas:
+    Event:
+      description: The other properties are the stream's fields. A stream can rename these two.
+      type: object
+      additionalProperties: true
+      properties:
+        event_id: {type: string}
+        event_time: {type: [string, integer], description: RFC 3339 or epoch milliseconds.}
+
+    WriteAnswer:
+      type: object
+      required: [results, session_token]
+      properties:
+        session_token: {type: string}
+        results:
+          type: array
+          items:
+            type: object
+            required: [status]
+            properties:
+              status: {type: string, enum: [ACCEPTED, DUPLICATE, REJECTED, UNKNOWN]}
+              source_time: {type: integer, format: int64}
+              offsets: {type: object, additionalProperties: {type: integer, format: int64}}
+              error: {type: string}
+
+    ContextRequest:
+      type: object
+      required: [reads]
+      additionalProperties: false
+      properties:
+        reads:
+          type: array
+          minItems: 1
+          maxItems: 1000
+          items:
+            type: object
+            required: [view, key]
+            additionalProperties: false
+            properties:
+              view: {type: string}
+              key: {type: string}
+              version: {type: integer, minimum: 1, description: The default is the active version.}
+        max_staleness_ms: {type: integer, minimum: 0, maximum: 2000, default: 2000}
+        on_stale: {type: string, enum: [refuse, mark], default: refuse}
+        timeout_ms: {type: integer, minimum: 1, maximum: 120000, default: 1000}
+        consistency: {type: string, enum: [latest, session], description: "The default is session with a token, and latest without."}
+        session_token: {type: string}
+
+    ReadStatus: {type: string, enum: [FRESH, STALE, REFUSED]}
+
+    ContextAnswer:
+      type: object
+      required: [status, session_token, results]
+      properties:
+        status: {$ref: "#/components/schemas/ReadStatus"}
+        staleness_bound_ms: {type: integer, format: int64, description: Absent if a result has no bound.}
+        error: {type: string, description: The error of the first REFUSED result.}
+        session_token: {type: string}
+        results: {type: array, items: {$ref: "#/components/schemas/ReadResult"}}
+
+    ReadResult:
+      type: object
+      required: [view, key, status]
+      properties:
+        view: {type: string}
+        version: {type: integer}
+        key: {type: string}
+        status: {$ref: "#/components/schemas/ReadStatus"}
+        staleness_bound_ms: {type: integer, format: int64, description: Absent if no replica answered.}
+        evaluated_at: {type: integer, format: int64}
+        offset: {type: integer, format: int64}
+        features:
+          description: A non-finite double is the string NaN, Infinity or -Infinity.
+          type: object
+          additionalProperties: true
+        feature_errors:
+          description: The reason for each feature that is null because it could not be evaluated.
+          type: object
+          additionalProperties: {type: string}
+        cause: {type: string, enum: [BOUND_EXCEEDED, UNAVAILABLE, VIEW_NOT_READY, FORBIDDEN]}
+        error: {type: string, description: Why the result is REFUSED.}
+        warning: {type: string, description: Why the result is STALE.}
+
+    StatusWarning:
+      description: Null if the metadata leader answered. Otherwise the status is only what this node knows.
+      type: [string, "null"]
+
+    Status:
+      type: object
+      required: [nodes, partitions, views]
+      properties:
+        cluster_id: {type: string}
+        metadata_version: {type: integer, format: int64}
+        metadata_leader: {type: [integer, "null"]}
+        warning: {$ref: "#/components/schemas/StatusWarning"}
+        nodes: {type: array, items: {$ref: "#/components/schemas/Node"}}
+        partitions: {type: array, items: {$ref: "#/components/schemas/Partition"}}
+        views: {type: array, items: {$ref: "#/components/schemas/View"}}
+
+    Node:
+      type: object
+      required: [id, state]
+      properties:
+        id: {type: integer}
+        state: {type: string, enum: [UP, DOWN, DRAINING, REMOVED]}
+        http_url: {type: string}
+        kafka_address: {type: string}
+        replica_count: {type: integer}
+        leader_count: {type: integer}
+        used_memory_bytes: {type: [integer, "null"], format: int64}
+        memory_limit_bytes: {type: [integer, "null"], format: int64}
+        free_disk_bytes: {type: [integer, "null"], format: int64}
+
+    Partition:
+      type: object
+      required: [id, leader, replicas]
+      properties:
+        id: {type: integer}
+        leader: {type: [integer, "null"]}
+        replicas: {type: array, items: {type: integer}}
+        leaving_replicas: {type: array, items: {type: integer}}
+        serving_replica_count: {type: integer}
+        watermark_age_ms: {type: [integer, "null"], format: int64, description: The oldest index watermark of a serving replica.}
+        slowest_node: {type: [integer, "null"]}
+        slowest_stage: {type: [string, "null"], enum: [log, processor, index, null]}
+        blocked_reason: {type: [string, "null"]}
+
+    View:
+      type: object
+      required: [name, version, active, state, replayed_event_count]
+      properties:
+        name: {type: string}
+        version: {type: integer}
+        active: {type: boolean}
+        state: {type: string, enum: [REPLAYING, PAUSED, READY, FAILED]}
+        replayed_event_count: {type: integer, format: int64}
+        total_event_count: {type: [integer, "null"], format: int64}
+        events_per_second: {type: [integer, "null"], format: int64}
+        remaining_ms: {type: [integer, "null"], format: int64}
+        max_rate: {type: [integer, "null"], format: int64}
+        hold_reason: {type: [string, "null"], description: What slows or stops the replay.}
+        error: {type: [string, "null"], description: Why the version FAILED.}
+
+    ReplicaWatermarks:
+      type: object
+      required: [node]
+      properties:
+        node: {type: integer}
+        error: {type: string, description: Why the replica did not answer. It then has no watermarks.}
+        term: {type: integer, format: int64}
+        blocked_reason: {type: [string, "null"]}
+        log: {$ref: "#/components/schemas/Watermark"}
+        processor: {$ref: "#/components/schemas/Watermark"}
+        index: {$ref: "#/components/schemas/Watermark"}
+
+    Watermark:
+      type: object
+      required: [offset, source_time, age_ms]
+      properties:
+        offset: {type: integer, format: int64}
+        source_time: {type: integer, format: int64}
+        age_ms: {type: [integer, "null"], format: int64, description: Null before the first proof.}
+
+    Fault:
+      type: object
+      required: [stage, duration_ms]
+      additionalProperties: false
+      properties:
+        stage: {type: string, enum: [log, processor, index, network]}
+        duration_ms: {type: integer, minimum: 0, maximum: 86400000}
+        delay_ms: {type: integer, minimum: 0, maximum: 86400000, description: Required unless the stage is network.}
+        partition: {type: integer, minimum: 0, description: The default is all partitions.}
+        peers: {type: array, items: {type: integer}, description: Required if the stage is network.}

@@ -1,0 +1,134 @@
+package io.freshpipe.server.http;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.freshpipe.protocol.catalog.FieldType;
+import io.freshpipe.protocol.catalog.StreamSchema;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+final class EventBatchParserTest {
+  private static final StreamSchema SCHEMA =
+      new StreamSchema(
+          1,
+          "payments",
+          86_400_000,
+          List.of(
+              new StreamSchema.Field("card_id", FieldType.STRING),
+              new StreamSchema.Field("amount", FieldType.LONG),
+              new StreamSchema.Field("rate", FieldType.DOUBLE)),
+          List.of(new StreamSchema.KeyBinding(1, "card", 0)),
+          "event_id",
+          "event_time",
+          List.of());
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "[{\"amount\":1},{\"amount\":2}]",
+        "{\"amount\":1}\n{\"amount\":2}",
+        "\uFEFF{\"amount\":1}\r\n\r\n{\"amount\":2}\r\n",
+        "{\"amount\":1}{\"amount\":2}",
+        "{\n  \"amount\": 1\n}\n{\n  \"amount\": 2\n}\n"
+      })
+  void everyBodyFormGivesTheSameEvents(String body) {
+    assertThat(parseBody(body))
+        .containsExactly(createEvent("amount", 1L), createEvent("amount", 2L));
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+      {"amount": | unexpected end of input
+      {"amount":3} x | invalid JSON
+      {"amount":NaN} | invalid JSON
+      17 | must be a JSON object
+      {"amount":1,"amount":2} | property 'amount' appears more than once
+      {"other":null,"other":2} | property 'other' appears more than once
+      {"amount":12.5} | must be a long
+      {"amount":1.0000000000000000001} | must be a long
+      {"amount":3.52721E+18} | must be a long
+      {"amount":9223372036854775808} | outside the range of a long
+      {"rate":9007199254740993} | cannot hold exactly
+      {"rate":1e999} | outside the range of a double
+      {"rate":1e-99999999999} | outside the range of a double
+      {"amount":[1]} | is an array or object
+      {"card_id":"\\ud800"} | unpaired surrogate
+      """)
+  void invalidLineIsRejectedAlone(String line, String error) {
+    List<ParsedEvent> events = parseBody("{\"amount\":1}\n" + line + "\n{\"amount\":2}\n");
+
+    assertThat(events)
+        .hasSize(3)
+        .startsWith(createEvent("amount", 1L))
+        .endsWith(createEvent("amount", 2L));
+    assertThat(((ParsedEvent.Invalid) events.get(1)).error()).contains(error).doesNotContain("`");
+  }
+
+  @Test
+  void exactNumbersKeepTheirValue() {
+    assertThat(
+            parseBody(
+                "[{\"amount\":-9223372036854775808},{\"amount\":1250.0},{\"rate\":9007199254740992},{\"rate\":0.1},{\"rate\":0e5}]"))
+        .containsExactly(
+            createEvent("amount", Long.MIN_VALUE),
+            createEvent("amount", 1250L),
+            createEvent("rate", 0x1p53),
+            createEvent("rate", 0.1),
+            createEvent("rate", 0.0));
+  }
+
+  @Test
+  void unknownPropertyMayHoldAnyValue() {
+    assertThat(parseBody("{\"other\":{\"a\":[1e999]},\"big\":1e999,\"amount\":1}"))
+        .singleElement()
+        .isInstanceOf(ParsedEvent.Valid.class);
+  }
+
+  @Test
+  void invalidUtf8AndDeepNestingRejectOnlyTheirLine() {
+    byte[] body =
+        ("{\"card_id\":\"é\"}\n{\"other\":" + "[".repeat(100_000) + "\n{\"amount\":2}")
+            .getBytes(StandardCharsets.ISO_8859_1);
+    List<ParsedEvent> events = EventBatchParser.parseBatch(SCHEMA, body);
+
+    assertThat(events).hasSize(3).endsWith(createEvent("amount", 2L));
+    assertThat(((ParsedEvent.Invalid) events.get(0)).error()).contains("UTF-8");
+    assertThat(((ParsedEvent.Invalid) events.get(1)).error())
+        .contains("nesting depth")
+        .contains("64");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", " \n", "[{\"amount\":1},", "[{\"amount\":1}", "[{}] []"})
+  void emptyBodyOrBrokenArrayIsBadRequest(String body) {
+    assertThatThrownBy(() -> parseBody(body))
+        .isInstanceOfSatisfying(
+            ApiException.class,
+            error -> assertThat(error.toResponse().status().code()).isEqualTo(400));
+  }
+
+  @Test
+  void eventCountIsLimited() {
+    assertThat(parseBody("{}\n".repeat(HttpLimits.MAX_EVENTS_PER_REQUEST)))
+        .hasSize(HttpLimits.MAX_EVENTS_PER_REQUEST);
+    assertThatThrownBy(() -> parseBody("{}\n".repeat(HttpLimits.MAX_EVENTS_PER_REQUEST + 1)))
+        .hasMessageContaining("more than 100000 events");
+  }
+
+  private static List<ParsedEvent> parseBody(String body) {
+    return EventBatchParser.parseBatch(SCHEMA, body.getBytes(StandardCharsets.UTF_8));
+  }
+
+  private static ParsedEvent createEvent(String name, Object value) {
+    return new ParsedEvent.Valid(Map.of(name, value));
+  }
+}

@@ -1,0 +1,76 @@
+package io.freshpipe.server.http;
+
+import io.freshpipe.core.control.AdminCommand;
+import io.freshpipe.core.control.AdminResult;
+import io.freshpipe.core.control.ClusterMetadata;
+import io.freshpipe.core.control.ClusterStatus;
+import io.freshpipe.core.control.NodeReport;
+import io.freshpipe.core.node.Fault;
+import io.freshpipe.core.node.NodeMetrics;
+import io.freshpipe.protocol.message.Response;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
+
+/** A node with 2,000 partitions, of which partition 7 and the metadata group are blocked. */
+final class FakeGateway implements NodeGateway {
+  static final int PARTITION_COUNT = 2000;
+
+  final List<Object> received = new CopyOnWriteArrayList<>();
+  volatile AdminResult adminResult = AdminResult.of(AdminResult.Status.OK, "done");
+
+  @Override
+  public CompletableFuture<AdminResult> submitCommand(AdminCommand command) {
+    received.add(command);
+    return CompletableFuture.completedFuture(adminResult);
+  }
+
+  @Override
+  public CompletableFuture<ClusterStatus> getClusterStatus() {
+    throw new IllegalStateException("private detail");
+  }
+
+  @Override
+  public CompletableFuture<Optional<String>> getUnreadyReason() {
+    return CompletableFuture.completedFuture(Optional.of("partition 7 is starting"));
+  }
+
+  @Override
+  public CompletableFuture<Boolean> injectFault(Fault fault) {
+    received.add(fault);
+    return CompletableFuture.completedFuture(true);
+  }
+
+  @Override
+  public CompletableFuture<List<Integer>> trustDisk(IntPredicate isGroupSelected) {
+    return CompletableFuture.completedFuture(
+        IntStream.of(ClusterMetadata.METADATA_GROUP, 7).filter(isGroupSelected).boxed().toList());
+  }
+
+  /** Gives each partition an index watermark age of twice its id, in milliseconds. */
+  @Override
+  public CompletableFuture<NodeMetrics> collectMetrics() {
+    List<NodeMetrics.Partition> partitions =
+        IntStream.range(0, PARTITION_COUNT)
+            .mapToObj(
+                id ->
+                    new NodeMetrics.Partition(
+                        id,
+                        false,
+                        List.of(
+                            new Response.StageWatermark(0, 0, 5),
+                            new Response.StageWatermark(0, 0, 6),
+                            new Response.StageWatermark(0, 0, 2L * id)),
+                        10,
+                        1,
+                        0))
+            .toList();
+    NodeReport report = new NodeReport(List.of(), List.of(), 1, 2, 3);
+    return CompletableFuture.completedFuture(
+        new NodeMetrics(partitions, report, 1_500_000_000, 1, Map.of(), 0, 0, 0, 0, 0));
+  }
+}

@@ -1,0 +1,268 @@
+package io.freshpipe.server.http;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import io.freshpipe.server.http.RawConnection.Reply;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.ForkJoinPool;
+import java.util.zip.GZIPOutputStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+final class HttpListenerTest {
+  private static final int MAX_BODY_BYTES = 100_000;
+  private static final Duration LONG_TIMEOUT = Duration.ofMinutes(1);
+
+  private final CompletableFuture<ApiResponse> heldResponse = new CompletableFuture<>();
+  private final CountDownLatch heldRequestArrived = new CountDownLatch(1);
+  private final Router router = new Router();
+  private HttpListener listener;
+
+  @BeforeEach
+  void startListener() throws IOException {
+    router.addRoute(
+        HttpMethod.POST,
+        "/echo",
+        request -> answerWith(new String(request.body(), StandardCharsets.UTF_8)));
+    router.addRoute(
+        HttpMethod.GET,
+        "/names/{name}",
+        request -> answerWith(request.getString("name") + "|" + request.findString("key")),
+        "key");
+    router.addRoute(
+        HttpMethod.POST,
+        "/held",
+        _ -> {
+          heldRequestArrived.countDown();
+          return heldResponse;
+        });
+    listener = createListener(0, 100, LONG_TIMEOUT, LONG_TIMEOUT);
+  }
+
+  @AfterEach
+  void closeListener() {
+    listener.close();
+  }
+
+  @Test
+  void pipelinedResponsesKeepRequestOrder() throws Exception {
+    try (RawConnection connection = connect()) {
+      connection.sendRequest("POST /held", new byte[0]);
+      for (int index = 0; index < 200; index++) {
+        connection.sendRequest("GET /names/n" + index, new byte[0]);
+      }
+      connection.shutdownOutput();
+      heldRequestArrived.await();
+      heldResponse.complete(ApiResponse.text(HttpResponseStatus.OK, "first"));
+
+      assertThat(connection.readReply().body()).isEqualTo("first");
+      for (int index = 0; index < 200; index++) {
+        assertThat(connection.readReply().body()).isEqualTo("n" + index + "|null");
+      }
+      assertThat(connection.isAtEnd()).isTrue();
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+      GET /missing | 404 | no route matches /missing
+      GET /echo | 405 | use POST
+      GET /names/a?kye=1 | 400 | unknown query parameter 'kye'
+      GET /names/a?key=1&key=2 | 400 | more than once
+      GET /names/a?key=%zz | 400 | percent-encoding
+      """)
+  void routingErrorsAreJsonAndKeepTheConnection(String request, int status, String error)
+      throws IOException {
+    try (RawConnection connection = connect()) {
+      connection.sendRequest(request, new byte[0]);
+      Reply reply = connection.readReply();
+      assertThat(reply.status()).isEqualTo(status);
+      assertThat(reply.getError()).contains(error);
+
+      connection.sendRequest("GET /names/a%2Fb+c?key=x;y%26%C3%A9", new byte[0]);
+      assertThat(connection.readReply().body()).isEqualTo("a/b+c|x;y&é");
+    }
+  }
+
+  @Test
+  void headResponseHasNoBody() throws IOException {
+    try (RawConnection connection = connect()) {
+      connection.sendRequest("HEAD /names/a", new byte[0]);
+      connection.sendRequest("GET /names/b", new byte[0]);
+      assertThat(connection.readHead().headers()).containsEntry("content-length", "6");
+      assertThat(connection.readReply().body()).isEqualTo("b|null");
+    }
+  }
+
+  @Test
+  void chunkedBodyFollowsContinueResponse() throws IOException {
+    try (RawConnection connection = connect()) {
+      connection.sendText(
+          "POST /echo HTTP/1.1\r\nHost: localhost\r\nExpect: 100-continue\r\nTransfer-Encoding: chunked\r\n\r\n");
+      assertThat(connection.readHead().status()).isEqualTo(100);
+      connection.sendText("2\r\nab\r\n1\r\nc\r\n0\r\n\r\n");
+      assertThat(connection.readReply().body()).isEqualTo("abc");
+    }
+  }
+
+  @Test
+  void bodyLimitIsExact() throws IOException {
+    assertThat(call("POST /echo", "x".repeat(MAX_BODY_BYTES)).body()).hasSize(MAX_BODY_BYTES);
+    assertThat(call("POST /echo", "x".repeat(MAX_BODY_BYTES + 1)).status()).isEqualTo(413);
+    assertThat(call("POST /echo", "x".repeat(8 << 20)).getError()).contains("100000 bytes");
+  }
+
+  @Test
+  void bodyLimitAppliesAfterDecompression() throws IOException {
+    try (RawConnection connection = connect()) {
+      byte[] valid = compressText("x".repeat(MAX_BODY_BYTES));
+      connection.sendRequest("POST /echo", valid, "Content-Encoding: gzip");
+      assertThat(connection.readReply().body()).isEqualTo("x".repeat(MAX_BODY_BYTES));
+      connection.sendRequest(
+          "POST /echo", compressText("x".repeat(MAX_BODY_BYTES + 1)), "Content-Encoding: gzip");
+      assertThat(connection.readReply().status()).isEqualTo(413);
+      connection.sendRequest(
+          "POST /echo", Arrays.copyOf(valid, valid.length - 4), "Content-Encoding: gzip");
+      assertThat(connection.readReply().getError()).contains("not a complete gzip stream");
+    }
+    assertThat(call("POST /echo", "x", "Content-Encoding: br").status()).isEqualTo(415);
+  }
+
+  @Test
+  void bufferLimitRefusesOnlyLargeBodiesUntilBytesAreReleased() throws Exception {
+    String largeBody = "x".repeat(MAX_BODY_BYTES);
+    try (RawConnection holder = connect()) {
+      holder.sendRequest("POST /held", largeBody.getBytes(StandardCharsets.UTF_8));
+      heldRequestArrived.await();
+      assertThat(call("POST /echo", largeBody).status()).isEqualTo(503);
+      assertThat(call("POST /echo", "small").status()).isEqualTo(200);
+
+      heldResponse.complete(ApiResponse.text(HttpResponseStatus.OK, ""));
+      holder.readReply();
+      assertThat(call("POST /echo", largeBody).status()).isEqualTo(200);
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "localhost:7001, , 200",
+    "127.0.0.1:7001, http://127.0.0.1:7001, 200",
+    "[::1]:7001, , 200",
+    "127.0.0.1:7001, http://127.0.0.1:8000, 403",
+    "127.0.0.1:7001, https://page.example, 403",
+    "127.0.0.1:7001, null, 403",
+    "page.example:7001, http://page.example:7001, 403",
+    "127.0.0.1.page.example, , 403"
+  })
+  void onlySameOriginRequestsReachLoopbackListener(String host, String origin, int status)
+      throws IOException {
+    Reply reply =
+        call(
+            "POST /echo",
+            "x",
+            "Host: " + host,
+            origin == null ? "Accept: */*" : "Origin: " + origin);
+    assertThat(reply.status()).isEqualTo(status);
+  }
+
+  @Test
+  void malformedHttpGetsJsonError() throws IOException {
+    assertThat(call("GET /names/" + "x".repeat(20_000), "").status()).isEqualTo(414);
+    assertThat(call("GET /names/a", "", "Cookie: " + "x".repeat(20_000)).status()).isEqualTo(431);
+    try (RawConnection connection = connect()) {
+      connection.sendText("not http\r\n\r\n");
+      assertThat(connection.readReply().getError()).contains("not valid HTTP");
+      assertThat(connection.isAtEnd()).isTrue();
+    }
+  }
+
+  @Test
+  void connectionLimitCountsOnlyOpenConnections() throws IOException {
+    try (HttpListener limited = createListener(0, 1, LONG_TIMEOUT, LONG_TIMEOUT)) {
+      try (RawConnection first = new RawConnection(limited.getPort())) {
+        first.sendRequest("GET /names/a", new byte[0]);
+        assertThat(first.readReply().status()).isEqualTo(200);
+        assertThat(RawConnection.callOnce(limited.getPort(), "GET /names/a", "").getError())
+            .contains("limit of 1 HTTP connections");
+      }
+      await()
+          .until(
+              () -> RawConnection.callOnce(limited.getPort(), "GET /names/a", "").status() == 200);
+    }
+  }
+
+  @Test
+  void incompleteBodyTimesOut() throws IOException {
+    try (HttpListener limited = createListener(0, 10, Duration.ofMillis(50), LONG_TIMEOUT);
+        RawConnection connection = new RawConnection(limited.getPort())) {
+      connection.sendText(
+          "POST /echo HTTP/1.1\r\nHost: localhost\r\nContent-Length: 10\r\n\r\nabc");
+      assertThat(connection.readReply().status()).isEqualTo(408);
+    }
+  }
+
+  @Test
+  void idleConnectionIsClosed() throws IOException {
+    try (HttpListener limited = createListener(0, 10, LONG_TIMEOUT, Duration.ofMillis(50));
+        RawConnection connection = new RawConnection(limited.getPort())) {
+      assertThat(connection.isAtEnd()).isTrue();
+    }
+  }
+
+  @Test
+  void occupiedPortIsNamedInError() {
+    assertThatThrownBy(() -> createListener(listener.getPort(), 1, LONG_TIMEOUT, LONG_TIMEOUT))
+        .hasMessageContaining(":" + listener.getPort());
+  }
+
+  private HttpListener createListener(
+      int port, int maxConnections, Duration requestTimeout, Duration idleTimeout)
+      throws IOException {
+    HttpLimits limits =
+        new HttpLimits(MAX_BODY_BYTES, 150_000, maxConnections, requestTimeout, idleTimeout);
+    return new HttpListener(
+        new InetSocketAddress(InetAddress.getLoopbackAddress(), port),
+        limits,
+        router,
+        ForkJoinPool.commonPool(),
+        new RequestMetrics());
+  }
+
+  private RawConnection connect() throws IOException {
+    return new RawConnection(listener.getPort());
+  }
+
+  private Reply call(String methodAndPath, String body, String... headers) throws IOException {
+    return RawConnection.callOnce(listener.getPort(), methodAndPath, body, headers);
+  }
+
+  private static CompletableFuture<ApiResponse> answerWith(String text) {
+    return CompletableFuture.completedFuture(ApiResponse.text(HttpResponseStatus.OK, text));
+  }
+
+  private static byte[] compressText(String text) throws IOException {
+    ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+    try (GZIPOutputStream gzip = new GZIPOutputStream(bytes)) {
+      gzip.write(text.getBytes(StandardCharsets.UTF_8));
+    }
+    return bytes.toByteArray();
+  }
+}
