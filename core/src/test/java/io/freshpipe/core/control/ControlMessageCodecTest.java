@@ -1,0 +1,91 @@
+package io.freshpipe.core.control;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.freshpipe.core.control.ControlMessage.Envelope;
+import io.freshpipe.protocol.MalformedDataException;
+import io.freshpipe.protocol.message.Stage;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+class ControlMessageCodecTest {
+  static Stream<ControlMessage> createMessages() {
+    ClusterMetadata initial = TestNodes.createMetadata(4, 3, 2, 2);
+    CommandEffect effect = CommandEffect.evaluateCommand(AdminCommandTest.createApply(1), initial);
+    Placement moving = new Placement(List.of(4, 2, 3), List.of(4, 2, 3, 1), 2);
+    MetadataDelta delta =
+        new MetadataDelta(
+            2,
+            List.of(new NodeEntry(TestNodes.createNode(9, 2, 2), NodeState.DRAINING)),
+            Map.of(ClusterMetadata.METADATA_GROUP, moving, 0, moving),
+            effect.catalog(),
+            Map.of(1, 7L),
+            new CommandOutcome(-5, 2, effect.result()));
+    ClusterMetadata metadata = delta.applyTo(initial);
+    NodeReport report =
+        new NodeReport(
+            List.of(
+                new NodeReport.Replica(0, 2, 3, true, 4, true, null, 5, Stage.PROCESSOR),
+                new NodeReport.Replica(1, 0, 1, false, 0, false, "blocked", -1, Stage.LOG)),
+            List.of(
+                new NodeReport.View(
+                    1, List.of(new NodeReport.ViewPartition(0, true, 6, 7)), "held", "failed")),
+            8,
+            9,
+            10);
+    ClusterStatus status =
+        StatusBuilder.buildStatus(
+            metadata, Map.of(2, new IndexedReport(report)), new ReplayProgress(), 1, "warning");
+    Stream<ControlMessage> adminRequests =
+        Stream.of(
+                new AdminCommand.Apply("yaml", 5),
+                new AdminCommand.Pause("a", 1),
+                new AdminCommand.Resume("b", 2),
+                new AdminCommand.Cancel("c", 3),
+                new AdminCommand.Promote("d", 4),
+                new AdminCommand.Drop("e", -5),
+                new AdminCommand.Drain(6))
+            .map(command -> new ControlMessage.AdminRequest(-1, 2, command));
+    return Stream.concat(
+        adminRequests,
+        Stream.of(
+            new ControlMessage.Registration(TestNodes.createNode(9, 2, 2)),
+            new ControlMessage.Report(1, 2, report),
+            new ControlMessage.VersionAck(),
+            new ControlMessage.StatusRequest(-3),
+            new ControlMessage.Heartbeat(1, 2, Map.of(3, 4L)),
+            new ControlMessage.LeaderHint(2),
+            new ControlMessage.AdminReply(1, effect.result()),
+            new ControlMessage.StatusReply(1, status),
+            new ControlMessage.Fetch(),
+            new ControlMessage.Deltas(List.of(delta)),
+            new ControlMessage.Snapshot(metadata),
+            new ControlMessage.Refusal()));
+  }
+
+  @ParameterizedTest(name = "{index}")
+  @MethodSource("createMessages")
+  void messageSurvivesARoundTripAndEveryTruncationIsRefused(ControlMessage message) {
+    Envelope envelope = new Envelope("cluster", 7, message);
+    byte[] payload = ControlMessageCodec.encodeEnvelope(envelope);
+
+    assertThat(ControlMessageCodec.decodeEnvelope(payload)).isEqualTo(envelope);
+    for (int length = 0; length < payload.length; length++) {
+      byte[] truncated = Arrays.copyOf(payload, length);
+      assertThatThrownBy(() -> ControlMessageCodec.decodeEnvelope(truncated))
+          .isInstanceOf(MalformedDataException.class);
+    }
+  }
+
+  @Test
+  void unknownFormatVersionIsRefused() {
+    assertThatThrownBy(() -> ControlMessageCodec.decodeEnvelope(new byte[] {9}))
+        .hasMessage("control message format version is 9; expected 1");
+  }
+}

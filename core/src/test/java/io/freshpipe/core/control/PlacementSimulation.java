@@ -1,0 +1,152 @@
+package io.freshpipe.core.control;
+
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.IntSummaryStatistics;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Function;
+import java.util.stream.Stream;
+
+/** Applies the planner's plans to metadata, and finishes every move after one round. */
+final class PlacementSimulation {
+  static final int MAX_MOVES_PER_NODE = 8;
+
+  private static final int MAX_ROUND_COUNT = 500;
+
+  final Set<Integer> silentIds = new TreeSet<>();
+  final Set<Integer> expiredIds = new TreeSet<>();
+  ClusterMetadata metadata;
+  int maxConcurrentMoveCount;
+
+  PlacementSimulation(ClusterMetadata metadata) {
+    this.metadata = metadata;
+  }
+
+  void setNode(NodeInfo node, NodeState state) {
+    applyDelta(List.of(new NodeEntry(node, state)), Map.of());
+  }
+
+  void killNode(int nodeId) {
+    setNode(metadata.findNode(nodeId).info(), NodeState.DOWN);
+    silentIds.add(nodeId);
+    expiredIds.add(nodeId);
+  }
+
+  /** Starts the planned moves, and returns the new placements by group id. */
+  Map<Integer, Placement> startMoves() {
+    PlacementPlanner.Input input =
+        new PlacementPlanner.Input(
+            metadata.nodes(),
+            metadata.metadataPlacement(),
+            metadata.partitions(),
+            silentIds,
+            expiredIds);
+    Map<Integer, Placement> placements = new TreeMap<>();
+    new PlacementPlanner(input, MAX_MOVES_PER_NODE)
+        .planTargets()
+        .forEach(
+            (groupId, target) ->
+                placements.put(
+                    groupId,
+                    metadata.getPlacement(groupId).withTarget(target, metadata.version() + 1)));
+    applyDelta(List.of(), placements);
+    return placements;
+  }
+
+  /** Plans until nothing changes, and returns the number of partition replicas that were copied. */
+  int runToCompletion() {
+    int copyCount = 0;
+    for (int round = 0; round < MAX_ROUND_COUNT; round++) {
+      Map<Integer, Placement> placements = startMoves();
+      if (placements.isEmpty()) {
+        return copyCount;
+      }
+      Map<Integer, Integer> moveCounts = new HashMap<>();
+      for (Map.Entry<Integer, Placement> entry : placements.entrySet()) {
+        Placement placement = entry.getValue();
+        copyCount += entry.getKey() >= 0 ? placement.getLeavingHosts().size() : 0;
+        placement.hosts().stream()
+            .filter(nodeId -> placement.isMoving() && !silentIds.contains(nodeId))
+            .forEach(nodeId -> moveCounts.merge(nodeId, 1, Integer::sum));
+        entry.setValue(placement.finishMove());
+      }
+      moveCounts
+          .values()
+          .forEach(count -> maxConcurrentMoveCount = Math.max(maxConcurrentMoveCount, count));
+      applyDelta(List.of(), placements);
+    }
+    throw new AssertionError("the planner did not converge in " + MAX_ROUND_COUNT + " rounds");
+  }
+
+  IntSummaryStatistics summarizeReplicaCounts() {
+    return summarizeCounts(Placement::target);
+  }
+
+  IntSummaryStatistics summarizeLeaderCounts() {
+    return summarizeCounts(placement -> placement.target().subList(0, 1));
+  }
+
+  IntSummaryStatistics summarizePeerCounts() {
+    return computePeers().values().stream().mapToInt(Set::size).summaryStatistics();
+  }
+
+  boolean isPeerGraphConnected() {
+    Map<Integer, Set<Integer>> peers = computePeers();
+    Set<Integer> visitedIds = new HashSet<>();
+    Deque<Integer> queue = new ArrayDeque<>(metadata.getPlacement(0).target());
+    while (!queue.isEmpty()) {
+      int nodeId = queue.removeFirst();
+      if (visitedIds.add(nodeId)) {
+        queue.addAll(peers.get(nodeId));
+      }
+    }
+    return visitedIds.equals(peers.keySet());
+  }
+
+  /** Returns the least number of failure domains that any group spans. */
+  long computeMinDomainCount(Function<NodeInfo, String> domainGetter) {
+    return Stream.concat(Stream.of(metadata.metadataPlacement()), metadata.partitions().stream())
+        .mapToLong(
+            placement ->
+                placement.target().stream()
+                    .map(nodeId -> domainGetter.apply(metadata.findNode(nodeId).info()))
+                    .distinct()
+                    .count())
+        .min()
+        .orElseThrow();
+  }
+
+  private IntSummaryStatistics summarizeCounts(Function<Placement, List<Integer>> nodeSelector) {
+    Map<Integer, Integer> counts = new HashMap<>();
+    for (Placement placement : metadata.partitions()) {
+      nodeSelector.apply(placement).forEach(nodeId -> counts.merge(nodeId, 1, Integer::sum));
+    }
+    return metadata.nodes().stream()
+        .filter(node -> node.state() == NodeState.UP)
+        .mapToInt(node -> counts.getOrDefault(node.id(), 0))
+        .summaryStatistics();
+  }
+
+  private Map<Integer, Set<Integer>> computePeers() {
+    Map<Integer, Set<Integer>> peers = new HashMap<>();
+    for (Placement placement : metadata.partitions()) {
+      for (int nodeId : placement.target()) {
+        peers.computeIfAbsent(nodeId, _ -> new HashSet<>()).addAll(placement.target());
+        peers.get(nodeId).remove(nodeId);
+      }
+    }
+    return peers;
+  }
+
+  private void applyDelta(List<NodeEntry> nodes, Map<Integer, Placement> placements) {
+    metadata =
+        new MetadataDelta(metadata.version() + 1, nodes, placements, null, Map.of(), null)
+            .applyTo(metadata);
+  }
+}

@@ -1,0 +1,328 @@
+package io.freshpipe.core.control;
+
+import static io.freshpipe.core.control.ClusterMetadata.METADATA_GROUP;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.freshpipe.core.log.FrameStamp;
+import io.freshpipe.core.log.GroupStorage;
+import io.freshpipe.core.log.LogBase;
+import io.freshpipe.core.log.RaftGroup;
+import io.freshpipe.core.log.RaftHost;
+import io.freshpipe.core.log.RaftListener;
+import io.freshpipe.core.log.RaftMessage;
+import io.freshpipe.core.log.SharedWal;
+import io.freshpipe.core.runtime.ManualTaskExecutor;
+import io.freshpipe.core.runtime.MemoryFileStore;
+import io.freshpipe.core.runtime.NodeClock;
+import io.freshpipe.core.runtime.NodeRuntime;
+import io.freshpipe.core.runtime.PeerTransport;
+import io.freshpipe.core.runtime.WalDevice;
+import io.freshpipe.protocol.catalog.ViewEntry;
+import io.freshpipe.protocol.message.NodeAddress;
+import io.freshpipe.protocol.message.Stage;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+
+/** One incarnation of a node: a real control plane and metadata replica, and modeled partitions. */
+final class TestNode implements ControlHost, RaftHost, NodeClock, PeerTransport, WalDevice {
+  static final long RECORDS_PER_PARTITION = 1000;
+
+  private static final long MOVE_DURATION_MILLIS = 300;
+
+  final NodeInfo info;
+  final MemoryFileStore files;
+  final List<byte[]> walBatches;
+  final ControlPlane control;
+  final Map<Integer, NodeAddress> addresses = new TreeMap<>();
+  // The records that each replica has replayed, by view id.
+  final Map<Integer, Long> replayedCounts = new HashMap<>();
+  final Map<Integer, String> failures = new HashMap<>();
+  RaftGroup group;
+  String holdReason;
+  boolean isPaused;
+  long receivedMessageCount;
+  long receivedBytes;
+
+  private final TestCluster cluster;
+  private final SharedWal wal;
+  private final ManualTaskExecutor executor = new ManualTaskExecutor();
+  private final Queue<Runnable> callbacks = new ArrayDeque<>();
+  private final Map<Integer, TestNode> incarnations = new HashMap<>();
+  private final Map<Long, Long> epochStartMillis = new HashMap<>();
+  private List<Integer> partitions = List.of();
+  private long version;
+
+  TestNode(
+      TestCluster cluster,
+      NodeInfo info,
+      String clusterId,
+      MemoryFileStore files,
+      List<byte[]> walBatches) {
+    this.cluster = cluster;
+    this.info = info;
+    this.files = files;
+    this.walBatches = walBatches;
+    wal = new SharedWal(this, this);
+    try {
+      wal.recoverGroups().forEach(this::openGroup);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    NodeRuntime runtime =
+        new NodeRuntime(
+            this, cluster.random.split(), callbacks::add, this, this, files, null, () -> {});
+    control =
+        new ControlPlane(
+            info,
+            clusterId,
+            TestCluster.SEED_IDS,
+            runtime,
+            executor,
+            this,
+            TestCluster.REPLACEMENT_DELAY);
+    if (control.getMetadata() != null) {
+      onMetadataChanged(control.getMetadata());
+    }
+  }
+
+  static TestNode createFounder(TestCluster cluster, NodeInfo info) {
+    MemoryFileStore files = new MemoryFileStore();
+    try {
+      ControlPlane.writeInitialCache(files, cluster.initialMetadata);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    TestNode node = new TestNode(cluster, info, TestNodes.CLUSTER_ID, files, new ArrayList<>());
+    if (node.group != null) {
+      List<Integer> voters = cluster.initialMetadata.metadataPlacement().target();
+      node.group.delete();
+      node.openGroup(
+          node.wal.createGroup(METADATA_GROUP, LogBase.createFounding(voters, 1, new byte[0])));
+      node.group.setTarget(voters, 1);
+    }
+    return node;
+  }
+
+  boolean isMetadataLeader() {
+    return group != null && group.isLeader();
+  }
+
+  void recordIncarnation(TestNode peer) {
+    if (!peer.equals(incarnations.put(peer.getNodeId(), peer)) && group != null) {
+      group.onPeerRestarted(peer.getNodeId());
+    }
+  }
+
+  void runStep() {
+    if (isPaused) {
+      return;
+    }
+    if ((cluster.nowMillis + (long) info.id() * TestCluster.STEP_MILLIS) % TestCluster.TICK_MILLIS
+        < TestCluster.STEP_MILLIS) {
+      if (group != null) {
+        group.onTick(getNowNanos());
+      }
+      control.onTick();
+    }
+    executor.runUntilIdle();
+    while (!callbacks.isEmpty()) {
+      callbacks.remove().run();
+    }
+    wal.flush();
+  }
+
+  @Override
+  public void sendControlMessage(int nodeId, byte[] payload) {
+    if (!cluster.isMessageDropped.test(
+        nodeId, ControlMessageCodec.decodeEnvelope(payload).message())) {
+      cluster.sendFrame(
+          this,
+          nodeId,
+          recipient -> {
+            recipient.receivedMessageCount++;
+            recipient.receivedBytes += payload.length;
+            recipient.control.onMessage(info.id(), payload);
+          });
+    }
+  }
+
+  @Override
+  public void onMetadataChanged(ClusterMetadata metadata) {
+    assertThat(metadata.version()).isGreaterThan(version);
+    assertThat(metadata)
+        .isEqualTo(cluster.metadataByVersion.computeIfAbsent(metadata.version(), _ -> metadata));
+    version = metadata.version();
+    partitions =
+        IntStream.range(0, metadata.getPartitionCount())
+            .filter(partition -> metadata.getPlacement(partition).hosts().contains(info.id()))
+            .boxed()
+            .toList();
+    Placement placement = metadata.metadataPlacement();
+    boolean isHost = placement.hosts().contains(info.id());
+    if (isHost && group == null) {
+      openGroup(wal.createGroup(METADATA_GROUP, LogBase.EMPTY));
+    } else if (!isHost && group != null && group.getMembership().epoch() <= placement.epoch()) {
+      group.delete();
+      group = null;
+    }
+    if (group != null) {
+      group.setTarget(placement.target(), placement.epoch());
+      group.setHosts(placement.hosts());
+    }
+  }
+
+  @Override
+  public RaftGroup getMetadataGroup() {
+    return group;
+  }
+
+  @Override
+  public NodeReport collectReport() {
+    ClusterMetadata metadata = control.getMetadata();
+    List<NodeReport.View> views = new ArrayList<>();
+    for (ViewEntry view : metadata.catalog().views()) {
+      int viewId = view.definition().id();
+      long count = replayedCounts.getOrDefault(viewId, 0L);
+      boolean isServing = count == RECORDS_PER_PARTITION;
+      views.add(
+          new NodeReport.View(
+              viewId,
+              partitions.stream()
+                  .map(
+                      partition ->
+                          new NodeReport.ViewPartition(
+                              partition, isServing, count, RECORDS_PER_PARTITION))
+                  .toList(),
+              holdReason,
+              failures.get(viewId)));
+    }
+    return new NodeReport(
+        partitions.stream().map(partition -> describeReplica(partition, metadata)).toList(),
+        views,
+        1,
+        2,
+        3);
+  }
+
+  /** Models a partition: its first running target node leads, and a move needs all three. */
+  private NodeReport.Replica describeReplica(int partition, ClusterMetadata metadata) {
+    Placement placement = metadata.getPlacement(partition);
+    List<Integer> runningIds =
+        placement.target().stream().filter(cluster.nodes::containsKey).toList();
+    int leaderId = runningIds.isEmpty() ? NodeAddress.NO_NODE : runningIds.getFirst();
+    long startMillis = epochStartMillis.computeIfAbsent(placement.epoch(), _ -> cluster.nowMillis);
+    boolean isSettled =
+        runningIds.equals(placement.target())
+            && cluster.nowMillis - startMillis >= MOVE_DURATION_MILLIS;
+    return new NodeReport.Replica(
+        partition,
+        leaderId,
+        1L + placement.target().indexOf(leaderId),
+        leaderId == info.id(),
+        isSettled ? placement.epoch() : 0,
+        true,
+        null,
+        info.id(),
+        Stage.INDEX);
+  }
+
+  private void openGroup(GroupStorage storage) {
+    group = new RaftGroup(this, storage, new RaftListener() {});
+  }
+
+  @Override
+  public int getNodeId() {
+    return info.id();
+  }
+
+  @Override
+  public long getNowNanos() {
+    return getMonotonicNanos();
+  }
+
+  @Override
+  public RandomGenerator getRandom() {
+    return cluster.random;
+  }
+
+  @Override
+  public SharedWal getWal() {
+    return wal;
+  }
+
+  @Override
+  public void sendMessage(int peerId, int groupId, RaftMessage message) {
+    long sentNanos = getNowNanos();
+    long sentVersion = version;
+    cluster.sendFrame(
+        this,
+        peerId,
+        recipient -> {
+          recipient.control.onPeerVersion(info.id(), sentVersion);
+          if (recipient.group != null) {
+            recipient.group.onMessage(
+                message, new FrameStamp(info.id(), sentNanos, sentNanos, getNowNanos()));
+          }
+        });
+  }
+
+  @Override
+  public boolean canSendEntries(int peerId) {
+    return true;
+  }
+
+  @Override
+  public void scheduleFlush(RaftGroup flushedGroup) {
+    callbacks.add(flushedGroup::flush);
+  }
+
+  @Override
+  public long getMonotonicNanos() {
+    return TimeUnit.MILLISECONDS.toNanos(cluster.nowMillis);
+  }
+
+  @Override
+  public long getWallMillis() {
+    return cluster.nowMillis;
+  }
+
+  @Override
+  public boolean isWritable(int nodeId) {
+    return true;
+  }
+
+  @Override
+  public void sendFrame(int nodeId, byte[] frame) {
+    throw new AssertionError("the control plane sends through its host");
+  }
+
+  @Override
+  public void updateAddresses(List<NodeAddress> nodes) {
+    nodes.forEach(address -> addresses.put(address.id(), address));
+  }
+
+  @Override
+  public void recoverBatches(BatchConsumer consumer) {
+    walBatches.forEach(batch -> consumer.accept(0, batch));
+  }
+
+  @Override
+  public long appendBatch(byte[] batch, Runnable onDurable) {
+    walBatches.add(batch);
+    callbacks.add(onDurable);
+    return 0;
+  }
+
+  @Override
+  public void releaseFilesBefore(long fileNumber) {}
+}

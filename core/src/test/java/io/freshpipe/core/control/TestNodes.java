@@ -1,0 +1,35 @@
+package io.freshpipe.core.control;
+
+import io.freshpipe.protocol.message.NodeAddress;
+import java.util.stream.IntStream;
+
+/** Node descriptions for tests. */
+final class TestNodes {
+  static final String CLUSTER_ID = "test-cluster";
+
+  private TestNodes() {}
+
+  static NodeInfo createNode(int id, String machine, String zone) {
+    String prefix = "node" + id + ".invalid:";
+    return new NodeInfo(
+        new NodeAddress(id, prefix + 3, prefix + 2, "http://" + prefix + 0, prefix + 1),
+        machine,
+        zone);
+  }
+
+  /** Returns a node that is assigned to a machine and a zone in round-robin order. */
+  static NodeInfo createNode(int id, int machineCount, int zoneCount) {
+    int machine = id % machineCount;
+    return createNode(id, "machine-" + machine, "zone-" + machine % zoneCount);
+  }
+
+  static ClusterMetadata createMetadata(
+      int nodeCount, int partitionCount, int machineCount, int zoneCount) {
+    return ClusterMetadata.createInitial(
+        CLUSTER_ID,
+        IntStream.rangeClosed(1, nodeCount)
+            .mapToObj(id -> createNode(id, machineCount, zoneCount))
+            .toList(),
+        partitionCount);
+  }
+}
