@@ -57,7 +57,7 @@ final class RecentValues implements RowSection {
     }
     int index = insertEntry(rank);
     if (isString) {
-      strings[index] = update.copyString(input);
+      strings[index] = update.copyString(input, strings[index]);
     } else {
       values[index] = update.getBits(input);
     }
@@ -143,12 +143,14 @@ final class RecentValues implements RowSection {
       start = 0;
     }
     int index = end++;
+    byte[] reusableString = strings[index];
     for (; index > start && ranks[index - 1] > rank; index--) {
       ranks[index] = ranks[index - 1];
       values[index] = values[index - 1];
       strings[index] = strings[index - 1];
     }
     ranks[index] = rank;
+    strings[index] = reusableString;
     return index;
   }
 }

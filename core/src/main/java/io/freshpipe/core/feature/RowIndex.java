@@ -81,6 +81,12 @@ final class RowIndex {
     return NO_LOCATION;
   }
 
+  /** Returns the first slot of the hash's probe sequence, to bring it into the cache. */
+  long loadFirstSlot(int hash) {
+    long[] slots = getShard(hash).slots;
+    return slots[hash & (slots.length - 1)];
+  }
+
   void addLocation(int hash, int location) {
     Shard shard = getShard(hash);
     if (4 * (shard.size + 1) > 3 * shard.slots.length) {

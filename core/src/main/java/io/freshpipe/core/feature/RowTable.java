@@ -29,12 +29,29 @@ final class RowTable {
   private final RowIndex index = new RowIndex();
   private final SlotAllocator slots;
 
+  // Keeps the compiler from removing the loads of prefetchRows.
+  @SuppressWarnings("UnusedVariable")
+  private long prefetchChecksum;
+
   RowTable(RowMemory memory) {
     slots = new SlotAllocator(memory);
   }
 
   static int hashKey(byte[] array, int keyStart, int keyLength) {
     return HASHER.hashBytesToInt(array, keyStart, keyLength);
+  }
+
+  /** Loads index slots, then row headers, in short loops whose cache misses overlap. */
+  void prefetchRows(int[] hashes, int count) {
+    long checksum = 0;
+    for (int i = 0; i < count; i++) {
+      checksum += index.loadFirstSlot(hashes[i]);
+    }
+    for (int i = 0; i < count; i++) {
+      int location = index.findLocation(hashes[i], 0);
+      checksum += location == RowIndex.NO_LOCATION ? 0 : getDataLength(location);
+    }
+    prefetchChecksum = checksum;
   }
 
   /** Returns the key's location, or {@link RowIndex#NO_LOCATION}. */

@@ -7,6 +7,9 @@ import io.freshpipe.protocol.ByteWriter;
 final class RowWorkspace {
   final AnswerWriter answerWriter;
 
+  /** The key hashes of the runs whose rows are prefetched together. */
+  final int[] keyHashes = new int[32];
+
   private final ViewProgram program;
   private final Update update;
   private final ByteWriter encoding = new ByteWriter();

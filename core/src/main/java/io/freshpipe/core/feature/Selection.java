@@ -37,7 +37,7 @@ final class Selection extends Accumulator {
       return;
     }
     if (isString) {
-      page.strings[index] = update.copyString(input);
+      page.strings[index] = update.copyString(input, null);
     } else {
       page.cells[index] = update.getBits(input);
     }

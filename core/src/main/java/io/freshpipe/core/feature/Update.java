@@ -5,7 +5,7 @@ import io.freshpipe.protocol.ByteReader;
 import io.freshpipe.protocol.ByteWriter;
 import io.freshpipe.protocol.MalformedDataException;
 import io.freshpipe.protocol.catalog.FieldType;
-import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The codec of a row update, and a reusable decoded one. Batches and rows share the encoding:
@@ -127,8 +127,11 @@ final class Update {
     return (int) getBits(input);
   }
 
-  byte[] copyString(Input input) {
-    int start = getStringStart(input);
-    return Arrays.copyOfRange(array, start, start + getStringLength(input));
+  /** Returns a copy of a string, in {@code reusable} if that has the right length. */
+  byte[] copyString(Input input, byte @Nullable [] reusable) {
+    int length = getStringLength(input);
+    byte[] copy = reusable != null && reusable.length == length ? reusable : new byte[length];
+    System.arraycopy(array, getStringStart(input), copy, 0, length);
+    return copy;
   }
 }

@@ -24,6 +24,10 @@ public final class ViewRows implements AutoCloseable {
   private static final int MIN_PENDING_BYTES = 384;
   private static final int PENDING_SHARE_DIVISOR = 3;
   private static final int APPEND_SPARE_BYTES = 64;
+
+  /** A row with less state keeps its slot after a fold, since it would soon grow back into it. */
+  private static final int SMALL_STATE_BYTES = MIN_PENDING_BYTES * PENDING_SHARE_DIVISOR;
+
   private static final int MIN_PACKED_LIMIT_BYTES = 8 * 1024;
   private static final int PACKED_LIMIT_BYTES_PER_FEATURE = 400;
 
@@ -59,8 +63,18 @@ public final class ViewRows implements AutoCloseable {
       return;
     }
     RowWorkspace workspace = program.acquireWorkspace();
-    for (int run = 0; run < batch.getRunCount(); run++) {
-      applyRun(batch, run, workspace);
+    int[] hashes = workspace.keyHashes;
+    for (int firstRun = 0; firstRun < batch.getRunCount(); firstRun += hashes.length) {
+      int runCount = Math.min(hashes.length, batch.getRunCount() - firstRun);
+      for (int i = 0; i < runCount; i++) {
+        int run = firstRun + i;
+        hashes[i] =
+            RowTable.hashKey(batch.getArray(), batch.getKeyStart(run), batch.getKeyLength(run));
+      }
+      table.prefetchRows(hashes, runCount);
+      for (int i = 0; i < runCount; i++) {
+        applyRun(batch, firstRun + i, hashes[i], workspace);
+      }
     }
     program.releaseWorkspace(workspace);
     updateHeapAccounting();
@@ -165,12 +179,11 @@ public final class ViewRows implements AutoCloseable {
     return modificationCount;
   }
 
-  private void applyRun(UpdateBatch batch, int run, RowWorkspace workspace) {
+  private void applyRun(UpdateBatch batch, int run, int hash, RowWorkspace workspace) {
     byte[] array = batch.getArray();
     int keyStart = batch.getKeyStart(run);
     int keyLength = batch.getKeyLength(run);
     int length = batch.getUpdatesLength(run);
-    int hash = RowTable.hashKey(array, keyStart, keyLength);
     int location = table.findRow(hash, array, keyStart, keyLength);
     if (location == NO_LOCATION) {
       int capacity = length <= MIN_PENDING_BYTES ? length : 0;
@@ -188,7 +201,7 @@ public final class ViewRows implements AutoCloseable {
     } else {
       RowState row = openRow(location, workspace);
       workspace.addRun(row, batch, run);
-      storeRow(location, row, 0, workspace);
+      storeRow(location, row, stateLength < SMALL_STATE_BYTES ? MIN_PENDING_BYTES : 0, workspace);
     }
   }
 

@@ -1,0 +1,225 @@
+package io.freshpipe.core.feature;
+
+import static io.freshpipe.core.feature.TestView.HOUR;
+import static io.freshpipe.core.feature.TestView.MINUTE;
+import static io.freshpipe.core.feature.TestView.NOW;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
+
+import io.freshpipe.protocol.catalog.FeatureFunction;
+import io.freshpipe.protocol.catalog.ViewDefinition;
+import io.freshpipe.protocol.catalog.ViewDefinition.Feature;
+import java.math.BigInteger;
+import java.sql.Array;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.Collectors;
+import org.duckdb.DuckDBAppender;
+import org.duckdb.DuckDBConnection;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Compares every function with DuckDB, for the live fold and for the replay fold. */
+class DuckDbComparisonTest {
+  private static final int PHASE_COUNT = 3;
+  private static final int EVENTS_PER_PHASE = 4000;
+  private static final int KEY_COUNT = 40;
+  private static final String[] ALL_VALUES = {"amount", "score", "merchant", "approved"};
+  private static final String[] CONDITIONS = {null, null, "approved", "amount > 500"};
+  // Pairs of window and resolution. Some share a resolution, and some need rollups.
+  private static final long[][] WINDOWS = {
+    {5 * MINUTE, 10_000}, {HOUR, 2 * MINUTE}, {7 * MINUTE, 2 * MINUTE}, {20 * MINUTE, 1}, {HOUR, 7}
+  };
+  private static final String RANK_ORDER = "event_time %1$s, live %1$s, log_offset %1$s";
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 4, 5, 6})
+  void liveAndReplayedRowsEqualSqlAggregates(int seed) throws SQLException {
+    SplittableRandom random = new SplittableRandom(seed);
+    List<Feature> features = generateFeatures(random);
+    ViewProgram program = TestView.compileView(features, List.of());
+    try (Connection database = DriverManager.getConnection("jdbc:duckdb:");
+        Statement statement = database.createStatement();
+        TestView live = new TestView(program);
+        TestView replayed = new TestView(program)) {
+      statement.execute(
+          "SET threads = 1; CREATE TABLE events (stream_id INTEGER, row_key VARCHAR, event_time"
+              + " BIGINT, live BOOLEAN, log_offset BIGINT, amount BIGINT, merchant VARCHAR, score"
+              + " DOUBLE, approved BOOLEAN)");
+      long time = NOW;
+      for (int phase = 0; phase < PHASE_COUNT; phase++) {
+        List<TestEvent> events = new ArrayList<>();
+        time = applyLiveEvents(live, random, time, seed % 3 == 0, events);
+        insertEvents(database, events, (long) phase * EVENTS_PER_PHASE);
+        // A stable sort keeps the offset order of each key and stream.
+        events.sort(Comparator.comparingInt(TestEvent::streamId).thenComparing(TestEvent::key));
+        replayed.applyEvents(phase == 0 ? Long.MIN_VALUE : time, events);
+        replayed.restoreFromCheckpoint();
+        for (long delay : new long[] {0, random.nextLong(20 * MINUTE), 58 * MINUTE}) {
+          compareWithDatabase(statement, features, live, replayed, time + delay);
+        }
+      }
+    }
+  }
+
+  private static List<Feature> generateFeatures(SplittableRandom random) {
+    List<Feature> features = new ArrayList<>();
+    for (FeatureFunction function : FeatureFunction.values()) {
+      int valueCount =
+          switch (function) {
+            case SUM, AVG, STDDEV -> 2;
+            default -> ALL_VALUES.length;
+          };
+      for (int i = 0; i < valueCount; i++) {
+        long[] window = WINDOWS[random.nextInt(WINDOWS.length)];
+        boolean isUnbounded = function == FeatureFunction.LAST && random.nextInt(3) == 0;
+        features.add(
+            new Feature(
+                "f" + features.size(),
+                random.nextInt(4) == 0 ? 2 : 1,
+                function,
+                function == FeatureFunction.COUNT && i < 2 ? null : ALL_VALUES[i],
+                CONDITIONS[random.nextInt(CONDITIONS.length)],
+                isUnbounded ? ViewDefinition.UNBOUNDED_WINDOW : window[0],
+                isUnbounded ? 0 : window[1],
+                function == FeatureFunction.LAST_N ? 1 + random.nextInt(12) : 0));
+      }
+    }
+    return features;
+  }
+
+  /** Applies small batches in log order, with sweeps in between, and returns the end time. */
+  private static long applyLiveEvents(
+      TestView view,
+      SplittableRandom random,
+      long start,
+      boolean hasExtremes,
+      List<TestEvent> all) {
+    long time = start;
+    List<TestEvent> batch = new ArrayList<>();
+    for (int i = 0; i < EVENTS_PER_PHASE; i++) {
+      time += random.nextInt(1200);
+      batch.add(generateEvent(random, time, hasExtremes));
+      if (random.nextInt(5) == 0 || i == EVENTS_PER_PHASE - 1) {
+        view.applyEvents(time, batch);
+        view.rows.sweepExpiredRows(time, random.nextInt(2));
+        all.addAll(batch);
+        batch.clear();
+      }
+    }
+    return time;
+  }
+
+  private static TestEvent generateEvent(SplittableRandom random, long time, boolean hasExtremes) {
+    long eventTime =
+        switch (random.nextInt(8)) {
+          case 0 -> time - random.nextLong(90 * MINUTE);
+          case 1 -> time + random.nextLong(5 * MINUTE);
+          case 2, 3 -> time - time % 10_000;
+          case 4 -> time - time % (2 * MINUTE) - 1;
+          default -> time;
+        };
+    Object[] fields = {
+      hasExtremes && random.nextInt(10) == 0 ? random.nextLong() : random.nextLong(-200, 3000),
+      List.of("", "é", "z", "merchant-😀", "merchant-～").get(random.nextInt(5))
+          + "x".repeat(random.nextInt(60)),
+      random.nextInt(4) == 0 ? random.nextInt(5) : random.nextGaussian() * 100,
+      random.nextBoolean()
+    };
+    for (int i = 0; i < fields.length; i++) {
+      fields[i] = random.nextInt(8) == 0 ? null : fields[i];
+    }
+    String key = "k" + (int) (KEY_COUNT * Math.pow(random.nextDouble(), 6));
+    return new TestEvent(
+        random.nextInt(4) == 0 ? 2 : 1,
+        key,
+        eventTime,
+        random.nextInt(4) == 0,
+        Arrays.asList(fields));
+  }
+
+  private static void insertEvents(Connection database, List<TestEvent> events, long firstOffset)
+      throws SQLException {
+    try (DuckDBAppender appender =
+        database.unwrap(DuckDBConnection.class).createAppender("events")) {
+      long offset = firstOffset;
+      for (TestEvent event : events) {
+        Object[] fields = event.fields().toArray();
+        appender.beginRow().append(event.streamId()).append(event.key());
+        appender.append(event.eventTime()).append(!event.backfill()).append(offset++);
+        appender.append((Long) fields[0]).append((String) fields[1]);
+        appender.append((Double) fields[2]).append((Boolean) fields[3]).endRow();
+      }
+    }
+  }
+
+  private static void compareWithDatabase(
+      Statement statement, List<Feature> features, TestView live, TestView replayed, long time)
+      throws SQLException {
+    String columns =
+        features.stream().map(feature -> buildSql(feature, time)).collect(Collectors.joining(", "));
+    int keyCount = 0;
+    try (ResultSet expected =
+        statement.executeQuery("SELECT row_key, " + columns + " FROM events GROUP BY row_key")) {
+      for (; expected.next(); keyCount++) {
+        String key = expected.getString(1);
+        List<Object> actual = live.readFeatures(key, time);
+        assertThat(replayed.readFeatures(key, time)).as("replayed %s", key).isEqualTo(actual);
+        for (int i = 0; i < features.size(); i++) {
+          assertValue(actual.get(i), expected.getObject(i + 2), key + " " + features.get(i));
+        }
+      }
+    }
+    assertThat(keyCount).isEqualTo(KEY_COUNT);
+  }
+
+  private static void assertValue(Object actual, Object expected, String description)
+      throws SQLException {
+    switch (expected) {
+      case Double number ->
+          assertThat((Double) actual)
+              .as(description)
+              .isCloseTo(number, within(1e-9 * Math.max(1, Math.abs(number))));
+      case BigInteger number when number.bitLength() < Long.SIZE ->
+          assertThat(actual).as(description).isEqualTo(number.longValueExact());
+      case Array array ->
+          assertThat(actual).as(description).isEqualTo(List.of((Object[]) array.getArray()));
+      case Long count
+          when description.contains("COUNT_DISTINCT") && count > DistinctCounter.MAX_EXACT_COUNT ->
+          assertThat((Long) actual).as(description).isCloseTo(count, within(count * 3 / 100));
+      case null, default -> assertThat(actual).as(description).isEqualTo(expected);
+    }
+  }
+
+  private static String buildSql(Feature feature, long evaluatedAt) {
+    String value = feature.value() == null ? "1" : feature.value();
+    String condition = "stream_id = %d AND %s IS NOT NULL".formatted(feature.streamId(), value);
+    if (feature.where() != null) {
+      condition += " AND " + feature.where();
+    }
+    if (feature.windowMillis() != ViewDefinition.UNBOUNDED_WINDOW) {
+      condition +=
+          " AND event_time >= ((%d - %d + 1) // %3$d) * %3$d"
+              .formatted(evaluatedAt, feature.windowMillis(), feature.resolutionMillis());
+    }
+    String filter = " FILTER (WHERE " + condition + ")";
+    String newestFirst = "(" + value + " ORDER BY " + RANK_ORDER.formatted("DESC") + ")" + filter;
+    return switch (feature.function()) {
+      case COUNT, AVG, MIN, MAX -> feature.function() + "(" + value + ")" + filter;
+      case SUM -> "coalesce(sum(" + value + ")" + filter + ", 0)";
+      case STDDEV -> "stddev_samp(" + value + ")" + filter;
+      case COUNT_DISTINCT -> "count(DISTINCT " + value + ")" + filter;
+      case FIRST -> "first(" + value + " ORDER BY " + RANK_ORDER.formatted("ASC") + ")" + filter;
+      case LAST -> "first" + newestFirst;
+      case LAST_N -> "coalesce(list" + newestFirst + ", [])[1:" + feature.limit() + "]";
+    };
+  }
+}

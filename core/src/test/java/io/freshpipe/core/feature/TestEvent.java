@@ -1,0 +1,59 @@
+package io.freshpipe.core.feature;
+
+import io.freshpipe.protocol.record.FieldValues;
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+import java.util.List;
+
+/** An event of either test stream. Both have the fields of {@link TestView#FIELDS}. */
+record TestEvent(int streamId, String key, long eventTime, boolean backfill, List<Object> fields)
+    implements FieldValues {
+  /** Creates a live event of stream 1. Omitted trailing fields are null. */
+  static TestEvent createLive(String key, long eventTime, Object... fields) {
+    return new TestEvent(1, key, eventTime, false, Arrays.asList(fields));
+  }
+
+  static TestEvent createBackfilled(String key, long eventTime, Object... fields) {
+    return new TestEvent(1, key, eventTime, true, Arrays.asList(fields));
+  }
+
+  @Override
+  public long getTimeMillis() {
+    return eventTime;
+  }
+
+  @Override
+  public boolean isNull(int fieldIndex) {
+    return fieldIndex >= fields.size() || fields.get(fieldIndex) == null;
+  }
+
+  @Override
+  public long getLong(int fieldIndex) {
+    return ((Number) fields.get(fieldIndex)).longValue();
+  }
+
+  @Override
+  public double getDouble(int fieldIndex) {
+    return (Double) fields.get(fieldIndex);
+  }
+
+  @Override
+  public boolean getBoolean(int fieldIndex) {
+    return (Boolean) fields.get(fieldIndex);
+  }
+
+  @Override
+  public byte[] getStringArray(int fieldIndex) {
+    return ("#" + fields.get(fieldIndex)).getBytes(StandardCharsets.UTF_8);
+  }
+
+  @Override
+  public int getStringStart(int fieldIndex) {
+    return 1;
+  }
+
+  @Override
+  public int getStringLength(int fieldIndex) {
+    return getStringArray(fieldIndex).length - 1;
+  }
+}

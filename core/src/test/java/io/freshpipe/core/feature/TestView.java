@@ -1,0 +1,140 @@
+package io.freshpipe.core.feature;
+
+import io.freshpipe.protocol.ByteReader;
+import io.freshpipe.protocol.ByteWriter;
+import io.freshpipe.protocol.catalog.Catalog;
+import io.freshpipe.protocol.catalog.FeatureFunction;
+import io.freshpipe.protocol.catalog.FieldType;
+import io.freshpipe.protocol.catalog.StreamSchema;
+import io.freshpipe.protocol.catalog.StreamSchema.Field;
+import io.freshpipe.protocol.catalog.ViewDefinition;
+import io.freshpipe.protocol.catalog.ViewDefinition.Derived;
+import io.freshpipe.protocol.catalog.ViewDefinition.Feature;
+import io.freshpipe.protocol.record.ValueTag;
+import java.math.BigInteger;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+
+/** Drives a projector and its rows through their public API, and decodes answers. */
+final class TestView implements AutoCloseable {
+  static final long NOW = 1_799_323_200_000L;
+  static final long MINUTE = 60_000;
+  static final long HOUR = 60 * MINUTE;
+  static final List<Field> FIELDS =
+      List.of(
+          new Field("amount", FieldType.LONG),
+          new Field("merchant", FieldType.STRING),
+          new Field("score", FieldType.DOUBLE),
+          new Field("approved", FieldType.BOOLEAN));
+
+  /** A decoded {@link ValueTag#ERROR}. */
+  record FeatureError(String reason) {}
+
+  final RowMemory memory = new RowMemory();
+  final ViewProgram program;
+  final Projector projector;
+  ViewRows rows;
+  private long nextOffset;
+
+  TestView(Feature... features) {
+    this(compileView(List.of(features), List.of()));
+  }
+
+  TestView(ViewProgram program) {
+    this.program = program;
+    projector = program.createProjector();
+    rows = new ViewRows(program, memory);
+  }
+
+  static ViewProgram compileView(List<Feature> features, List<Derived> derived) {
+    Catalog catalog = new Catalog(List.of(createStream(1), createStream(2)), List.of(), 2);
+    return ViewProgram.compile(
+        new ViewDefinition(1, "view", 1, 1, "card", features, derived), catalog);
+  }
+
+  /** Creates a feature of stream 1 named after its function, with the default resolution. */
+  static Feature createFeature(FeatureFunction function, String value, long windowMillis) {
+    String name = function.name().toLowerCase(Locale.ROOT) + "_" + windowMillis;
+    return new Feature(
+        name, 1, function, value, null, windowMillis, Math.max(1, windowMillis / 30), 3);
+  }
+
+  void applyEvents(long evictionTime, TestEvent... events) {
+    applyEvents(evictionTime, List.of(events));
+  }
+
+  /** Projects the events into one batch, and applies a copy made through its wire format. */
+  void applyEvents(long evictionTime, List<TestEvent> events) {
+    UpdateBatch batch = new UpdateBatch();
+    for (TestEvent event : events) {
+      byte[] key = ("#" + event.key()).getBytes(StandardCharsets.UTF_8);
+      projector.projectEvent(
+          event.streamId(), key, 1, key.length - 1, event, nextOffset++, event.backfill(), batch);
+    }
+    ByteWriter encoded = new ByteWriter();
+    batch.writeTo(encoded);
+    UpdateBatch copy = new UpdateBatch();
+    copy.readFrom(new ByteReader(encoded.toByteArray()));
+    rows.applyUpdates(copy, evictionTime);
+  }
+
+  List<Object> readFeatures(String key, long evaluatedAt) {
+    ByteWriter output = new ByteWriter();
+    rows.writeFeatures(key.getBytes(StandardCharsets.UTF_8), evaluatedAt, output);
+    ByteReader input = new ByteReader(output.toByteArray());
+    List<Object> values = new ArrayList<>();
+    while (input.hasRemaining()) {
+      values.add(readValue(input));
+    }
+    return values;
+  }
+
+  void sweepAllRows(long evictionTime) {
+    boolean isFinished = false;
+    while (!isFinished) {
+      isFinished = rows.sweepExpiredRows(evictionTime, 100);
+    }
+  }
+
+  /** Replaces the rows with a copy made through a checkpoint, and returns the chunk sizes. */
+  List<Integer> restoreFromCheckpoint() {
+    ViewRows restored = new ViewRows(program, memory);
+    CheckpointCursor cursor = rows.createCheckpointCursor();
+    List<Integer> chunkSizes = new ArrayList<>();
+    for (ByteWriter chunk = new ByteWriter(); cursor.writeChunk(chunk); chunk.truncate(0)) {
+      restored.readCheckpointChunk(new ByteReader(chunk.toByteArray()));
+      chunkSizes.add(chunk.getSize());
+    }
+    rows.close();
+    rows = restored;
+    return chunkSizes;
+  }
+
+  @Override
+  public void close() {
+    rows.close();
+    memory.close();
+  }
+
+  private static StreamSchema createStream(int id) {
+    return new StreamSchema(
+        id, "stream" + id, 1000 * HOUR, FIELDS, List.of(), "event_id", "event_time", List.of());
+  }
+
+  private static Object readValue(ByteReader input) {
+    int tag = input.readByte();
+    return switch (tag) {
+      case ValueTag.NULL -> null;
+      case ValueTag.FALSE, ValueTag.TRUE -> tag == ValueTag.TRUE;
+      case ValueTag.LONG -> input.readSignedVarLong();
+      case ValueTag.DOUBLE -> input.readDouble();
+      case ValueTag.STRING -> input.readString();
+      case ValueTag.LIST -> input.readList(() -> readValue(input));
+      case ValueTag.BIG_INTEGER -> new BigInteger(input.readBytes());
+      case ValueTag.ERROR -> new FeatureError(input.readString());
+      default -> throw new AssertionError("unknown value tag " + tag);
+    };
+  }
+}

@@ -1,0 +1,87 @@
+# Row store
+
+## Problem
+
+A node holds more than a million rows for each view version. A card's row should take 1.5 KiB with full windows, and
+key-sorted replay should cost 100-150 ns an event. One merchant gets 12,000 events a second. Neither the collector nor
+any single operation may stall the event loop. Fixed 8-byte cells fail on arithmetic alone: 20 features of 31 buckets
+are 5 KB.
+
+## Design
+
+- **Packed rows, off the heap.** A row is its varint-encoded state, followed by pending updates. An update is appended.
+  When the pending bytes exceed 384, or a third of the state, the row is decoded, folded and encoded again. A read folds
+  into a scratch copy. Features of one stream and resolution share buckets, and empty buckets are not stored.
+- **Decoded rows, on the heap,** once the state exceeds 8 KiB (or 400 bytes a feature). They use the same classes as the
+  scratch copy, so each function has one implementation. A window of more than 2,048 buckets has a rollup level.
+- **Slots without gaps.** Freeing a slot moves the last slot of its size class into it. With free lists, a replay would
+  leave dead slots in every class that its rows grew through. Pages come from one arena and return to a pool.
+- **An extendible hash index,** whose growth rehashes at most 3,072 entries.
+- **No stored offsets.** Updates of a key and stream arrive in offset order, so a later update wins a tie.
+- **Exact integer moments.** Sums have 128 bits and sums of squares 192. As varints they are smaller than two doubles.
+- **`count_distinct`** keeps the 513 most recently seen values, which makes it exact up to 512 even after a burst. A
+  string of 8 bytes or more is represented by a 64-bit hash. Above that, a bitmap sketch with 2^15 registers keeps the
+  newest bucket of each bit and a bit count for each bucket, so a read adds 31 numbers. Its standard error is at most
+  0.39% in theory. With 2^14 registers, 3% would be 5.5 standard errors, or about one miss in 30 million independent
+  reads, which is too little margin. The test stays within 1.5% up to 2 million values.
+
+## Measurements
+
+`io.freshpipe.core.feature.RowStoreBenchmark SCENARIO` (core's test classes) folds 7 to 8 million events into 20 features
+on one thread. The host is a 32-core AMD EPYC virtual machine with Temurin 25, G1 and a 4 GiB heap. Its load average was
+20 to 30, and variants ran at the same time instead of alternately, so differences under 20% are noise. Ranges cover
+three repetitions in one JVM; the first includes compilation. The total includes generating and projecting the event.
+
+| scenario | events | total ns/event | apply ns/event | read µs | bytes/row | after a sweep |
+| --- | --- | --- | --- | --- | --- | --- |
+| `sorted` | 200,000 cards, one run of 36 | 561-740 | 359-474 | 9-13 | 631 | 630 |
+| `sorted-short-runs` | 200,000 cards, 36 runs of 1 | 812-1,048 | 601-797 | 8-21 | 713 | 630 |
+| `sorted-dense` | 400 cards, 30 runs of 650 | 467-555 | 254-314 | 16-21 | 1,858 | 1,996 |
+| `live` | 200,000 cards, random order | 1,064-1,169 | 863-953 | 10-14 | 785 | 495 |
+| `live-dense` | 370 cards, 650 a day each | 1,379-1,568 | 1,163-1,334 | 16-21 | 2,335 | 1,964 |
+| `hot` | one key, 12,000 a second, 5 million distinct values | 837-1,068 | 650-818 | 4-19 | 4.8 MB | 4.8 MB |
+| `hot-1ms` | the same, windows up to 1 h at 1 ms | 1,382-1,753 | 1,201-1,512 | 23-44 | 48 MB | 48 MB |
+
+The `live-dense` times are from before the three changes below. The dense scenarios have so few rows that partly filled
+pages inflate their bytes; how much was not measured.
+
+**Both targets are missed.** Replay costs 3 to 7 times its target, and a card with full windows takes about 2 KB.
+
+With 200,000 rows of 1.4 KB in one instance and no collection running, a one-update batch took at most 0.35-0.70 ms
+(p99.99: 0.13 ms or less) once compiled, and 34 ms in the first, cold pass. Closing that instance took 1.4-2.2 ms. The
+reserved memory was 297 MB after each of four cycles of filling and closing.
+
+### Heap against off-heap rows
+
+The `live` scenario, with the packed size limit set to 0 so that a row stays decoded from its first fold:
+
+| rows | apply ns/event | bytes/row | collector pauses | longest | total |
+| --- | --- | --- | --- | --- | --- |
+| packed, off the heap | 1,349-1,768 | 702 | 2 | 35 ms | 55 ms |
+| decoded, on the heap | 4,169-5,243 | 7,299 (estimated) | 49 | 167 ms | 2,557 ms |
+
+Packed rows in heap arrays were not measured, so this compares layout and location together.
+
+### Each change by itself
+
+| change | scenario | apply ns/event before | after | bytes/row | decision |
+| --- | --- | --- | --- | --- | --- |
+| Reuse the string array of `last` | `sorted-dense` | 268-438 | 242-344 | same | kept; it removes an allocation for each event |
+| Prefetch index slots and headers for 32 runs | `sorted-short-runs` | 857-1,158 | 698-1,090 | same | kept |
+| Keep the slot after a fold | `sorted-short-runs` | 857-1,158 | 650-1,123 | 661 to 713 | kept for small rows |
+| 192 spare bytes when a row moves, not 64 | `sorted-short-runs` | 857-1,158 | 912-1,099 | 661 to 790 | rejected |
+| 768 pending bytes, not 384 | `sorted-short-runs` | 857-1,158 | 675-1,048 | 661 to 660 | not adopted; its memory cost in `live` is unmeasured |
+
+Each gain is within the noise by itself. The three kept changes together took `live` from 1,349-1,768 to 863-953 ns.
+Keeping the slot of large rows too raised `live-dense` from 2,335 to 2,679 bytes with no gain in time.
+
+## Wrong guesses, and what to try next
+
+- An append was expected to make a run of one event cheap. In the profile, the index lookup, the row header and slot
+  moves take over a third of the time in `sorted-short-runs`. Longer runs from merged segments help more than any
+  change above.
+- For long runs the profile is flat: interpreting the plan, and encoding an update only to decode it again. The next
+  step is a fold generated for each view, which reads replay's columns directly.
+- A decoded row costs about 10 to 25 bytes of heap for each of its first 100,000 distinct values, and 2.4 MB for each
+  `count_distinct` at 5 million values. Tens of thousands of busy merchants on a node would need gigabytes of heap.
+- A checkpoint encodes a decoded row in one step before it splits it into chunks, which is long for a 48 MB row.
