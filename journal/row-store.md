@@ -38,11 +38,11 @@ three repetitions in one JVM; the first includes compilation. The total includes
 | `sorted-short-runs` | 200,000 cards, 36 runs of 1 | 812-1,048 | 601-797 | 8-21 | 713 | 630 |
 | `sorted-dense` | 400 cards, 30 runs of 650 | 467-555 | 254-314 | 16-21 | 1,858 | 1,996 |
 | `live` | 200,000 cards, random order | 1,064-1,169 | 863-953 | 10-14 | 785 | 495 |
-| `live-dense` | 370 cards, 650 a day each | 1,379-1,568 | 1,163-1,334 | 16-21 | 2,335 | 1,964 |
+| `live-dense` | 370 cards, 650 a day each | 1,400-1,545 | 1,190-1,311 | 16-22 | 2,335 | 1,964 |
 | `hot` | one key, 12,000 a second, 5 million distinct values | 837-1,068 | 650-818 | 4-19 | 4.8 MB | 4.8 MB |
 | `hot-1ms` | the same, windows up to 1 h at 1 ms | 1,382-1,753 | 1,201-1,512 | 23-44 | 48 MB | 48 MB |
 
-The `live-dense` times are from before the three changes below. The dense scenarios have so few rows that partly filled
+The dense scenarios have so few rows that partly filled
 pages inflate their bytes; how much was not measured.
 
 **Both targets are missed.** Replay costs 3 to 7 times its target, and a card with full windows takes about 2 KB.
