@@ -22,4 +22,13 @@
       <artifactId>jackson-dataformat-yaml</artifactId>
     </dependency>
   </dependencies>
+
+  <build>
+    <resources>
+      <resource>
+        <directory>workloads</directory>
+        <targetPath>io/freshpipe/bench/workload</targetPath>
+      </resource>
+    </resources>
+  </build>
 </project>

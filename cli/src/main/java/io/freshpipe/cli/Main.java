@@ -8,6 +8,8 @@ import io.freshpipe.cli.admin.ReplayCommand;
 import io.freshpipe.cli.admin.StatusCommand;
 import io.freshpipe.cli.admin.ViewCommand;
 import io.freshpipe.cli.backfill.BackfillCommand;
+import io.freshpipe.cli.bench.BenchCommand;
+import io.freshpipe.cli.bench.DemoCommand;
 import io.freshpipe.cli.cluster.ClusterCommand;
 import io.freshpipe.cli.node.FormatCommand;
 import io.freshpipe.cli.node.NodeCommand;
@@ -29,6 +31,8 @@ import picocli.CommandLine.UnmatchedArgumentException;
     scope = ScopeType.INHERIT,
     subcommands = {
       // One line for each command.
+      DemoCommand.class,
+      BenchCommand.class,
       ClusterCommand.class,
       NodeCommand.class,
       FormatCommand.class,

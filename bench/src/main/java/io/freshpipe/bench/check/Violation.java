@@ -1,0 +1,24 @@
+package io.freshpipe.bench.check;
+
+/** A broken promise, with the observations that show it. */
+public record Violation(Kind kind, String detail) {
+  /** What was broken. */
+  public enum Kind {
+    LOST_WRITE,
+    DOUBLE_COUNT,
+    FALSE_BOUND,
+    FALSELY_FRESH,
+    BACKWARD_READ,
+    WRITE_ORDER,
+    WRONG_VALUE,
+    VALID_EVENT_REJECTED,
+    /** A key or version could not be read back, so its writes are not shown to be kept. */
+    UNREADABLE,
+    REPLAY_FAILED
+  }
+
+  @Override
+  public String toString() {
+    return kind + ": " + detail;
+  }
+}

@@ -1,0 +1,38 @@
+package io.freshpipe.bench.oracle;
+
+import java.util.List;
+
+/** One feature's state for one key. It holds the events that no later answer may omit. */
+abstract class Accumulator {
+  /** A value and the event that it came from. */
+  record Sample(Object value, LoggedEvent source) {
+    long getEventTime() {
+      return source.event().eventTime();
+    }
+  }
+
+  final Feature feature;
+
+  Accumulator(Feature feature) {
+    this.feature = feature;
+  }
+
+  static Accumulator create(Feature feature) {
+    return switch (feature.function()) {
+      case "count_distinct" -> new DistinctAccumulator(feature);
+      case "first", "last", "last_n" -> new OrderedAccumulator(feature);
+      default -> new NumericAccumulator(feature);
+    };
+  }
+
+  abstract void addSample(Sample sample);
+
+  /** Frees the state of buckets below {@code firstBucket}. */
+  abstract void evictBefore(long firstBucket);
+
+  /**
+   * Evaluates the buckets from {@code firstBucket} on, together with {@code recent}, whose samples
+   * are all in the window. The state does not change.
+   */
+  abstract Expectation evaluate(long firstBucket, List<Sample> recent);
+}

@@ -1,0 +1,120 @@
+package io.freshpipe.bench.oracle;
+
+import io.freshpipe.bench.workload.ViewModel;
+import io.freshpipe.bench.workload.Workload;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Computes a view's expected values from events, with no code from the engine. */
+public final class ViewOracle {
+  /** State is kept this long past its window, since the cluster's clock may be behind. */
+  private static final long EVICTION_DELAY_MILLIS = Duration.ofMinutes(10).toMillis();
+
+  private final List<Feature> features = new ArrayList<>();
+  private final List<String> featureNames;
+  private final Map<String, Expression> derived = new LinkedHashMap<>();
+
+  public ViewOracle(Workload workload, ViewModel view) {
+    view.spec()
+        .features()
+        .forEach(
+            (name, spec) ->
+                features.add(Feature.compile(name, spec, workload.getStream(spec.stream()))));
+    featureNames = List.copyOf(view.spec().features().keySet());
+    if (view.spec().derived() != null) {
+      view.spec()
+          .derived()
+          .forEach(
+              (name, text) ->
+                  derived.put(name, ExpressionParser.parse(text, featureNames, "evaluated_at")));
+    }
+  }
+
+  /** Returns the number of values in an answer. */
+  public int getValueCount() {
+    return features.size() + derived.size();
+  }
+
+  public KeyState createKeyState() {
+    return new KeyState();
+  }
+
+  /** The settled events of one key, in memory that does not grow with their count. */
+  public final class KeyState {
+    private final List<Accumulator> accumulators =
+        features.stream().map(Accumulator::create).toList();
+
+    private KeyState() {}
+
+    /** Adds events that every later comparison includes. */
+    public void addEvents(List<LoggedEvent> events) {
+      long newestTime = events.stream().mapToLong(e -> e.event().eventTime()).max().orElse(0);
+      for (Accumulator accumulator : accumulators) {
+        long firstBucket =
+            accumulator.feature.computeFirstBucket(newestTime - EVICTION_DELAY_MILLIS);
+        extractSamples(accumulator.feature, events, firstBucket).forEach(accumulator::addSample);
+        accumulator.evictBefore(firstBucket);
+      }
+    }
+
+    /** Describes each value of {@code actual} that differs from the settled and recent events'. */
+    public List<String> findMismatches(
+        List<LoggedEvent> recent,
+        long evaluatedAt,
+        Map<String, ? extends @Nullable Object> actual) {
+      List<String> mismatches = new ArrayList<>();
+      @Nullable Object[] columns = new Object[features.size()];
+      for (int index = 0; index < columns.length; index++) {
+        Feature feature = features.get(index);
+        long firstBucket = feature.computeFirstBucket(evaluatedAt);
+        Expectation expected =
+            accumulators
+                .get(index)
+                .evaluate(firstBucket, extractSamples(feature, recent, firstBucket));
+        columns[index] = actual.get(feature.name());
+        compareValue(feature.name(), expected, actual, mismatches);
+      }
+      if (mismatches.isEmpty()) {
+        // The answer's own features are the inputs, since some may be approximate.
+        derived.forEach(
+            (name, expression) -> {
+              Object value = expression.evaluate(columns, evaluatedAt);
+              Expectation expected =
+                  value instanceof Double number
+                      ? Expectation.Approximate.withRoundingError(number)
+                      : new Expectation.Exact(value);
+              compareValue(name, expected, actual, mismatches);
+            });
+      }
+      return mismatches;
+    }
+  }
+
+  private static List<Accumulator.Sample> extractSamples(
+      Feature feature, List<LoggedEvent> events, long firstBucket) {
+    List<Accumulator.Sample> samples = new ArrayList<>();
+    for (LoggedEvent logged : events) {
+      Object value = feature.extractValue(logged.event());
+      if (value != null && feature.computeBucket(logged.event().eventTime()) >= firstBucket) {
+        samples.add(new Accumulator.Sample(value, logged));
+      }
+    }
+    return samples;
+  }
+
+  private static void compareValue(
+      String name,
+      Expectation expected,
+      Map<String, ? extends @Nullable Object> actual,
+      List<String> mismatches) {
+    if (!actual.containsKey(name)) {
+      mismatches.add(name + " is missing");
+    } else if (!expected.matches(actual.get(name))) {
+      mismatches.add(name + " is " + actual.get(name) + ", expected " + expected);
+    }
+  }
+}

@@ -1,0 +1,275 @@
+package io.freshpipe.bench.run;
+
+import io.freshpipe.bench.check.HistoryChecker;
+import io.freshpipe.bench.cluster.AdminClient;
+import io.freshpipe.bench.cluster.Fault;
+import io.freshpipe.bench.cluster.FaultInjector;
+import io.freshpipe.bench.cluster.NodeControl;
+import io.freshpipe.bench.cluster.ServerUsage;
+import io.freshpipe.bench.report.Measurements;
+import io.freshpipe.bench.report.RunResult;
+import io.freshpipe.bench.report.Schedule;
+import io.freshpipe.bench.report.Timeline;
+import io.freshpipe.bench.workload.EventGenerator;
+import io.freshpipe.bench.workload.Scale;
+import io.freshpipe.bench.workload.ViewModel;
+import io.freshpipe.bench.workload.Workload;
+import io.freshpipe.bench.workload.WorkloadFile;
+import io.freshpipe.client.FreshpipeClient;
+import io.freshpipe.protocol.catalog.Catalog;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** One generator's run: pipeline, history, warm-up, measured load, and the read-back. */
+public final class BenchRun {
+  private static final long START_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
+  private final RunContext context;
+  private final RunOptions options;
+  private final Workload workload;
+  private final @Nullable NodeControl nodes;
+  private final RunResult result;
+  private final List<FreshpipeClient> clients = new ArrayList<>();
+  private final Map<String, Double> usageFigures = new ConcurrentHashMap<>();
+  private final AtomicLong backfillRate = new AtomicLong();
+  private final Map<Integer, Map<String, Object>> faultEntries = new ConcurrentSkipListMap<>();
+
+  private BenchRun(RunContext context, @Nullable NodeControl nodes) {
+    this.context = context;
+    this.nodes = nodes;
+    options = context.options();
+    workload = context.workload();
+    Scale scale = workload.getScale();
+    result = RunResult.createEmpty(options.runId(), scale.generatorIndex(), scale.generatorCount());
+  }
+
+  /**
+   * Throws {@link IllegalArgumentException} if the generator or the checker cannot use the
+   * workload.
+   */
+  public static void validateWorkload(WorkloadFile file) {
+    Workload workload = new Workload(file, new Scale(1, 1, 0, 1, "", 1, 0));
+    var _ = new EventGenerator(workload, "validation");
+    var _ = new HistoryChecker(workload, 0, _ -> {});
+  }
+
+  /** Runs the workload. {@code nodes} is null unless the cluster is local. */
+  public static RunResult runWorkload(
+      Workload workload,
+      RunOptions options,
+      AdminClient admin,
+      @Nullable NodeControl nodes,
+      RunListener listener)
+      throws InterruptedException, ExecutionException {
+    RunClock clock = new RunClock();
+    Recorder recorder = new Recorder(workload, options.decisionClientCount() + 1, clock, listener);
+    try (TaskGroup tasks = new TaskGroup()) {
+      BenchRun run =
+          new BenchRun(
+              new RunContext(workload, options, clock, recorder, tasks, admin, listener), nodes);
+      var _ = tasks.startTask("recorder", recorder::processTasks);
+      // The phases have their own thread, so that a failure of any other thread ends the wait.
+      tasks.awaitTasks(List.of(tasks.startTask("phases", run::runPhases)));
+      return run.result;
+    }
+  }
+
+  private void runPhases() throws IOException, InterruptedException, ExecutionException {
+    try {
+      ClusterSetup.preparePipeline(context);
+      FreshpipeClient observer = connectClient();
+      addSettings();
+      loadHistory(observer);
+      runLoad(observer);
+      context.listener().onMessage("reading back every written key");
+      Recorder recorder = context.recorder();
+      for (ViewModel view : workload.getViews()) {
+        BitSet keys =
+            recorder.queryState(() -> recorder.getChecker().copyWrittenKeys(view.keySpace()));
+        new KeyVerifier(
+                context,
+                observer,
+                view,
+                Catalog.ACTIVE_VERSION,
+                recorder.getChecker()::checkReadBack)
+            .verifyKeys(keys.stream());
+      }
+      result.counts().putAll(recorder.queryState(recorder::finishChecks));
+      if (nodes != null) {
+        ServerUsage usage = new ServerUsage(nodes);
+        long recordCount = result.counts().getOrDefault("stored_record_count", 0L);
+        result
+            .facts()
+            .put("disk_bytes_per_record", usage.measureBytesPerRecord(recordCount, _ -> true));
+        result
+            .facts()
+            .put(
+                "history_bytes_per_record",
+                usage.measureBytesPerRecord(
+                    recordCount, file -> file.toString().endsWith(".segment")));
+      }
+    } finally {
+      clients.forEach(FreshpipeClient::close);
+    }
+  }
+
+  private FreshpipeClient connectClient() {
+    clients.add(
+        FreshpipeClient.builder()
+            .bootstrap(options.url())
+            .authToken(options.authToken())
+            .connect());
+    return clients.getLast();
+  }
+
+  private void addSettings() {
+    Map<String, Object> facts = result.facts();
+    facts.put("node_count", workload.getScale().nodeCount());
+    facts.put("partition_count", context.admin().getPartitionCount());
+    facts.put("duration_s", options.duration().toMillis() / 1000.0);
+    facts.put("load_factor", workload.getScale().loadFactor());
+    facts.put("offered_events_per_second", Math.round(workload.getClusterEventRate()));
+    facts.put("history_event_count", options.historyEventCount());
+    facts.put(
+        "history_density_percent",
+        100
+            * options.historyEventCount()
+            / (workload.getClusterEventRate() * Duration.ofDays(30).toSeconds()));
+    facts.put("seed", workload.getScale().seed());
+  }
+
+  private void loadHistory(FreshpipeClient client) throws InterruptedException {
+    long eventCount =
+        Math.round(
+            options.historyEventCount() * workload.getEventRate() / workload.getClusterEventRate());
+    context.listener().onMessage("loading 30 days of history: %,d events".formatted(eventCount));
+    long startNanos = context.clock().getNanos();
+    new HistoryLoader(context, client, "history").loadHistory(eventCount);
+    result.maxima().put("history_load_s", (context.clock().getNanos() - startNanos) / 1e9);
+  }
+
+  private void runLoad(FreshpipeClient observer)
+      throws IOException, InterruptedException, ExecutionException {
+    List<FreshpipeClient> producers =
+        Stream.generate(this::connectClient).limit(options.producerCount()).toList();
+    List<FreshpipeClient> deciders =
+        Stream.generate(this::connectClient).limit(options.decisionClientCount()).toList();
+    FaultInjector injector = nodes == null ? null : new FaultInjector(nodes, context.admin());
+    if (injector != null) {
+      injector.prepareFaults(options.faults());
+    }
+    if (workload.getScale().generatorCount() > 1) {
+      context.listener().onMessage("waiting for the other generators");
+      ClusterSetup.awaitGenerators(context, observer);
+    }
+    Schedule schedule = createSchedule();
+    Measurements measurements = new Measurements(schedule, context.admin().getPartitionCount());
+    ProbeReader probes = new ProbeReader(context, measurements, observer);
+    List<TaskGroup.Task> drivers = new ArrayList<>();
+    for (int index = 0; index < producers.size(); index++) {
+      drivers.add(
+          new ProducerDriver(context, schedule, measurements, probes, producers, index)
+              ::sendEvents);
+    }
+    for (int index = 0; index < deciders.size(); index++) {
+      drivers.add(
+          new DecisionDriver(context, schedule, measurements, deciders.get(index), index)
+              ::sendDecisions);
+    }
+    ReplayDriver replays =
+        new ReplayDriver(context, schedule, measurements.getTimeline(), observer);
+    addBackgroundWork(drivers, schedule, replays);
+    addMonitoring(drivers, new RunMonitor(context, schedule, measurements), replays, observer);
+    for (int index = 0; injector != null && index < options.faults().size(); index++) {
+      drivers.add(createFaultTask(injector, schedule, index));
+    }
+    context
+        .listener()
+        .onMessage(
+            "sending %,.0f events and %,.0f decisions a second: %d s of warm-up, then %d s measured"
+                .formatted(
+                    workload.getEventRate(),
+                    workload.getDecisionRate(),
+                    options.warmUp().toSeconds(),
+                    options.duration().toSeconds()));
+    TaskGroup tasks = context.tasks();
+    tasks.awaitTasks(drivers.stream().map(driver -> tasks.startTask("driver", driver)).toList());
+    probes.awaitProbes();
+    exportFigures(context.recorder().queryState(() -> measurements), replays);
+  }
+
+  private Schedule createSchedule() {
+    long warmUpStart =
+        Math.ceilDiv(context.clock().getNanos() + START_DELAY_NANOS, Timeline.INTERVAL_NANOS)
+            * Timeline.INTERVAL_NANOS;
+    long start = warmUpStart + options.warmUp().toNanos();
+    return new Schedule(warmUpStart, start, start + options.duration().toNanos());
+  }
+
+  private void addBackgroundWork(
+      List<TaskGroup.Task> drivers, Schedule schedule, ReplayDriver replays) {
+    if (workload.getScale().generatorIndex() == 0) {
+      drivers.add(replays::pollProgress);
+      if (options.replayMultiple() > 0) {
+        workload.getViews().forEach(view -> drivers.add(() -> replays.cycleVersions(view)));
+      }
+    }
+    if (options.backfillMultiple() > 0) {
+      HistoryLoader loader = new HistoryLoader(context, connectClient(), "concurrent backfill");
+      double rate = options.backfillMultiple() * workload.getEventRate();
+      drivers.add(() -> backfillRate.set(Math.round(loader.streamHistory(schedule, rate))));
+    }
+  }
+
+  private void addMonitoring(
+      List<TaskGroup.Task> drivers,
+      RunMonitor monitor,
+      ReplayDriver replays,
+      FreshpipeClient observer) {
+    drivers.add(
+        () ->
+            usageFigures.putAll(
+                monitor.measureUsage(nodes == null ? null : new ServerUsage(nodes))));
+    drivers.add(() -> monitor.reportProgress(replays::getViews));
+    if (options.timelineFile() != null) {
+      drivers.add(() -> monitor.sampleWatermarks(observer));
+    }
+  }
+
+  private TaskGroup.Task createFaultTask(FaultInjector injector, Schedule schedule, int index) {
+    Fault fault = options.faults().get(index);
+    return () -> {
+      context.clock().sleepUntil(schedule.startNanos() + fault.start().toNanos());
+      faultEntries.put(index, injector.runFault(fault, context.listener()::onMessage));
+    };
+  }
+
+  private void exportFigures(Measurements measurements, ReplayDriver replays) throws IOException {
+    measurements.exportTo(result);
+    result.maxima().putAll(new TreeMap<>(usageFigures));
+    if (workload.getScale().generatorIndex() == 0) {
+      replays.exportFacts(result.facts());
+    }
+    if (options.backfillMultiple() > 0) {
+      result.counts().put("backfill_events_per_second", backfillRate.get());
+    }
+    if (!faultEntries.isEmpty()) {
+      result.facts().put("faults", List.copyOf(faultEntries.values()));
+    }
+    if (options.timelineFile() != null) {
+      measurements.getTimeline().writeCsv(options.timelineFile());
+    }
+  }
+}

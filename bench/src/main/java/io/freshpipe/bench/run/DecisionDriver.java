@@ -1,0 +1,117 @@
+package io.freshpipe.bench.run;
+
+import io.freshpipe.bench.report.Measurements;
+import io.freshpipe.bench.report.Schedule;
+import io.freshpipe.bench.workload.EventGenerator;
+import io.freshpipe.bench.workload.ViewModel;
+import io.freshpipe.client.FreshpipeClient;
+import io.freshpipe.client.KeyRead;
+import io.freshpipe.client.OnStale;
+import io.freshpipe.client.ReadOptions;
+import io.freshpipe.client.ReadResult;
+import io.freshpipe.client.ReadStatus;
+import io.freshpipe.protocol.catalog.Catalog;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+
+/** One decision client's thread. A decision reads one key of every view. */
+final class DecisionDriver {
+  /** A marked answer has features, so the checker sees stale answers too. */
+  static final ReadOptions READ_OPTIONS = ReadOptions.DEFAULT.withOnStale(OnStale.MARK);
+
+  private static final int MAX_PENDING_COUNT = 50_000;
+  private static final List<Measurements.KeyResult> UNSENT =
+      List.of(new Measurements.KeyResult(-1, -1, "unsent"));
+
+  private final RunContext context;
+  private final Measurements measurements;
+  private final FreshpipeClient client;
+  private final int index;
+  private final Pacer pacer;
+  private final EventGenerator generator;
+  private final PendingRequests pending = new PendingRequests();
+
+  DecisionDriver(
+      RunContext context,
+      Schedule schedule,
+      Measurements measurements,
+      FreshpipeClient client,
+      int index) {
+    this.context = context;
+    this.measurements = measurements;
+    this.client = client;
+    this.index = index;
+    pacer =
+        new Pacer(
+            schedule,
+            context.workload().getDecisionRate(),
+            index,
+            context.options().decisionClientCount());
+    generator = new EventGenerator(context.workload(), "decision client " + index);
+  }
+
+  void sendDecisions() throws InterruptedException {
+    while (pacer.hasNext()) {
+      long dueNanos = pacer.takeDueNanos();
+      context.clock().sleepUntil(dueNanos);
+      long sentNanos = context.clock().getNanos();
+      if (sentNanos - dueNanos > Pacer.MAX_LATENESS_NANOS
+          || pending.getCount() >= MAX_PENDING_COUNT) {
+        context
+            .recorder()
+            .submitTask(() -> measurements.recordDecision(dueNanos, Measurements.FAILED, UNSENT));
+      } else {
+        sendDecision(dueNanos, sentNanos);
+      }
+    }
+    pending.awaitResponses("decisions");
+  }
+
+  private void sendDecision(long dueNanos, long sentNanos) {
+    int[] keys = generator.sampleDecisionKeys(pacer.computeElapsedMillis(dueNanos));
+    List<ReadRequest> requests = new ArrayList<>();
+    List<KeyRead> reads = new ArrayList<>();
+    for (ViewModel view : context.workload().getViews()) {
+      requests.add(new ReadRequest(index, view, keys[view.keySpace().getId()], sentNanos, false));
+      reads.add(requests.getLast().toKeyRead(Catalog.ACTIVE_VERSION));
+    }
+    pending.addRequest();
+    context
+        .tasks()
+        .handleResult(
+            client.read(reads, READ_OPTIONS),
+            decision -> {
+              long receivedNanos = context.clock().getNanos();
+              context
+                  .recorder()
+                  .submitTask(
+                      () -> recordDecision(requests, decision.results(), dueNanos, receivedNanos));
+              pending.removeRequest();
+            });
+  }
+
+  /** Runs on the recorder's thread. */
+  private void recordDecision(
+      List<ReadRequest> requests, List<ReadResult> results, long dueNanos, long receivedNanos) {
+    List<Measurements.KeyResult> keyResults = new ArrayList<>(results.size());
+    for (int position = 0; position < results.size(); position++) {
+      ReadResult result = results.get(position);
+      String failure =
+          result.status() == ReadStatus.FRESH
+              ? null
+              : String.valueOf(result.cause()).toLowerCase(Locale.ROOT);
+      keyResults.add(
+          new Measurements.KeyResult(
+              result.partition(), result.stalenessBoundMillis().orElse(-1), failure));
+      if (result.status() != ReadStatus.REFUSED) {
+        context
+            .recorder()
+            .getChecker()
+            .checkAnswer(requests.get(position).toAnswer(result, receivedNanos));
+      }
+    }
+    measurements.recordLateness(dueNanos, requests.getFirst().sentNanos());
+    measurements.recordDecision(dueNanos, receivedNanos, keyResults);
+  }
+}

@@ -1,0 +1,40 @@
+package io.freshpipe.bench.run;
+
+import io.freshpipe.bench.report.Schedule;
+import java.util.concurrent.TimeUnit;
+
+/** An open-loop schedule: due times at a fixed interval, whatever the responses do. */
+final class Pacer {
+  /** A request that could not be sent within this time of when it was due counts as failed. */
+  static final long MAX_LATENESS_NANOS = TimeUnit.SECONDS.toNanos(10);
+
+  private final Schedule schedule;
+  private final double intervalNanos;
+  private final double phase;
+  private long sequence;
+
+  /** Paces one of {@code threadCount} interleaved threads, which together reach {@code rate}. */
+  Pacer(Schedule schedule, double rate, int threadIndex, int threadCount) {
+    this.schedule = schedule;
+    intervalNanos = 1e9 * threadCount / rate;
+    phase = (threadIndex + 0.5) / threadCount;
+  }
+
+  boolean hasNext() {
+    return peekDueNanos() < schedule.endNanos();
+  }
+
+  long peekDueNanos() {
+    return (long) (schedule.warmUpStartNanos() + (sequence + phase) * intervalNanos);
+  }
+
+  long takeDueNanos() {
+    long dueNanos = peekDueNanos();
+    sequence++;
+    return dueNanos;
+  }
+
+  long computeElapsedMillis(long dueNanos) {
+    return TimeUnit.NANOSECONDS.toMillis(dueNanos - schedule.warmUpStartNanos());
+  }
+}

@@ -1,0 +1,193 @@
+package io.freshpipe.bench.run;
+
+import io.freshpipe.bench.check.TrackedWrite;
+import io.freshpipe.bench.check.WriteOutcome;
+import io.freshpipe.bench.report.Measurements;
+import io.freshpipe.bench.report.Schedule;
+import io.freshpipe.bench.workload.EventGenerator;
+import io.freshpipe.bench.workload.GeneratedEvent;
+import io.freshpipe.bench.workload.Workload;
+import io.freshpipe.client.FreshpipeClient;
+import io.freshpipe.client.WriteOptions;
+import io.freshpipe.protocol.Partitioner;
+import io.freshpipe.protocol.catalog.StreamSchema;
+import io.freshpipe.protocol.message.RoutingTable;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
+import java.util.function.ToIntFunction;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/** One producer's thread. It sends the events that became due in each millisecond as one batch. */
+final class ProducerDriver {
+  private static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
+  private static final int MAX_BATCH_SIZE = 1000;
+  private static final WriteOptions WRITE_OPTIONS =
+      WriteOptions.DEFAULT.withTimeout(Duration.ofSeconds(30));
+
+  /** Level {@code n} holds events about {@code 2^n} sends old, so resend delays are log-uniform. */
+  private static final int RESEND_LEVEL_COUNT = 20;
+
+  private final RunContext context;
+  private final Measurements measurements;
+  private final ProbeReader probes;
+  private final Pacer pacer;
+  private final EventGenerator generator;
+  private final Sender originals;
+  private final Sender resends;
+  private final ToIntFunction<GeneratedEvent> partitioner;
+  private final PendingRequests pending = new PendingRequests();
+  private final @Nullable TrackedWrite[] resendCandidates = new TrackedWrite[RESEND_LEVEL_COUNT];
+  private final double resentShare;
+  private final double probeShare;
+  private long sequence;
+
+  private record Sender(FreshpipeClient client, EventEncoder encoder) {}
+
+  private record Send(TrackedWrite write, long dueNanos, boolean probe) {}
+
+  /** Resends go through the next producer, as after a failover of the source. */
+  ProducerDriver(
+      RunContext context,
+      Schedule schedule,
+      Measurements measurements,
+      ProbeReader probes,
+      List<FreshpipeClient> clients,
+      int index) {
+    this.context = context;
+    this.measurements = measurements;
+    this.probes = probes;
+    Workload workload = context.workload();
+    pacer = new Pacer(schedule, workload.getEventRate(), index, clients.size());
+    generator = new EventGenerator(workload, "producer " + index);
+    originals = createSender(workload, clients.get(index));
+    resends = createSender(workload, clients.get((index + 1) % clients.size()));
+    partitioner = createPartitioner(workload, clients.get(index).getRoutingTable());
+    resentShare = workload.getFile().load().resentShare();
+    probeShare = workload.getProbeShare();
+  }
+
+  private static Sender createSender(Workload workload, FreshpipeClient client) {
+    return new Sender(client, new EventEncoder(workload, client::newEventBuilder));
+  }
+
+  /** Maps an event to its first key's partition. Only the measurements use it, not the checker. */
+  private static ToIntFunction<GeneratedEvent> createPartitioner(
+      Workload workload, RoutingTable table) {
+    Map<String, Integer> entityIds = new HashMap<>();
+    for (StreamSchema schema : table.catalog().streams()) {
+      schema.keys().forEach(key -> entityIds.put(key.entity(), key.entityId()));
+    }
+    int[] firstEntityIds =
+        workload.getStreams().stream()
+            .mapToInt(
+                stream ->
+                    Objects.requireNonNull(
+                        entityIds.get(stream.keySpaces().getFirst().getEntity())))
+            .toArray();
+    return event -> {
+      String key = String.valueOf(event.values()[event.stream().keyFieldIndexes().getFirst()]);
+      return Partitioner.computePartition(
+          firstEntityIds[event.stream().id()],
+          key.getBytes(StandardCharsets.UTF_8),
+          table.replicas().size());
+    };
+  }
+
+  void sendEvents() throws InterruptedException {
+    RunClock clock = context.clock();
+    while (pacer.hasNext()) {
+      clock.sleepUntil(Math.ceilDiv(pacer.peekDueNanos(), TICK_NANOS) * TICK_NANOS);
+      long nowNanos = clock.getNanos();
+      long nowMillis = System.currentTimeMillis();
+      List<Send> batch = new ArrayList<>();
+      while (pacer.hasNext() && pacer.peekDueNanos() <= nowNanos && batch.size() < MAX_BATCH_SIZE) {
+        addDueEvent(pacer.takeDueNanos(), nowNanos, nowMillis, batch);
+      }
+      if (!batch.isEmpty()) {
+        sendBatch(originals, batch, true);
+      }
+    }
+    pending.awaitResponses("writes");
+  }
+
+  private void addDueEvent(long dueNanos, long nowNanos, long nowMillis, List<Send> batch) {
+    if (nowNanos - dueNanos > Pacer.MAX_LATENESS_NANOS) {
+      context.recorder().submitTask(() -> measurements.recordRefusedWrite(dueNanos));
+      return;
+    }
+    RandomGenerator random = generator.getRandom();
+    TrackedWrite earlier = random.nextDouble() < resentShare ? selectResend(random) : null;
+    if (earlier != null) {
+      sendBatch(resends, List.of(new Send(earlier, dueNanos, false)), false);
+    } else {
+      GeneratedEvent event =
+          generator.createLiveEvent(nowMillis, pacer.computeElapsedMillis(dueNanos));
+      batch.add(
+          new Send(new TrackedWrite(event, nowNanos), dueNanos, random.nextDouble() < probeShare));
+    }
+  }
+
+  private @Nullable TrackedWrite selectResend(RandomGenerator random) {
+    int levelCount =
+        Math.clamp(Long.SIZE - Long.numberOfLeadingZeros(sequence), 1, RESEND_LEVEL_COUNT);
+    return resendCandidates[random.nextInt(levelCount)];
+  }
+
+  private void sendBatch(Sender sender, List<Send> batch, boolean firstSend) {
+    List<TrackedWrite> writes = new ArrayList<>(batch.size());
+    batch.forEach(send -> writes.add(send.write));
+    Recorder recorder = context.recorder();
+    if (firstSend) {
+      recorder.submitTask(() -> writes.forEach(recorder.getChecker()::recordSend));
+      for (TrackedWrite write : writes) {
+        resendCandidates[Math.min(Long.numberOfTrailingZeros(++sequence), RESEND_LEVEL_COUNT - 1)] =
+            write;
+      }
+    }
+    var encoded = sender.encoder.encodeWrites(writes);
+    long sentNanos = context.clock().getNanos();
+    pending.addRequest();
+    context
+        .tasks()
+        .handleResult(
+            sender.client.write(encoded, WRITE_OPTIONS),
+            results -> {
+              long receivedNanos = context.clock().getNanos();
+              List<WriteOutcome> outcomes = EventEncoder.convertResults(writes, results);
+              recorder.submitTask(() -> recordOutcomes(batch, outcomes, sentNanos, receivedNanos));
+              for (int index = 0; index < batch.size(); index++) {
+                if (batch.get(index).probe) {
+                  probes.startProbe(outcomes.get(index), batch.get(index).dueNanos);
+                }
+              }
+              pending.removeRequest();
+            });
+  }
+
+  /** Runs on the recorder's thread. */
+  private void recordOutcomes(
+      List<Send> batch, List<WriteOutcome> outcomes, long sentNanos, long receivedNanos) {
+    context.recorder().getChecker().checkBatch(outcomes, sentNanos, receivedNanos);
+    for (int index = 0; index < batch.size(); index++) {
+      WriteOutcome outcome = outcomes.get(index);
+      long dueNanos = batch.get(index).dueNanos;
+      measurements.recordLateness(dueNanos, sentNanos);
+      if (outcome.isAcknowledged()) {
+        measurements.recordAcknowledgment(
+            dueNanos,
+            receivedNanos,
+            partitioner.applyAsInt(outcome.write().getEvent()),
+            outcome.status() == WriteOutcome.Status.DUPLICATE);
+      } else {
+        measurements.recordRefusedWrite(dueNanos);
+      }
+    }
+  }
+}

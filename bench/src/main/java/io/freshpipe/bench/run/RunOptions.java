@@ -1,0 +1,32 @@
+package io.freshpipe.bench.run;
+
+import io.freshpipe.bench.cluster.Fault;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The settings of a run, beyond its {@link Workload}.
+ *
+ * @param runId the name that the generators of one run share
+ * @param historyEventCount the events of history that all generators load together
+ * @param replayMultiple each replay's cap as a multiple of the live rate: 0 for no replays, and
+ *     infinity for no cap
+ * @param backfillMultiple the offered rate of a concurrent backfill, in the same form
+ * @param producerCount this generator's producers
+ * @param decisionClientCount this generator's decision clients
+ */
+public record RunOptions(
+    String url,
+    @Nullable String authToken,
+    String runId,
+    Duration warmUp,
+    Duration duration,
+    long historyEventCount,
+    double replayMultiple,
+    double backfillMultiple,
+    int producerCount,
+    int decisionClientCount,
+    List<Fault> faults,
+    @Nullable Path timelineFile) {}

@@ -1,0 +1,133 @@
+package io.freshpipe.bench.workload;
+
+import com.fasterxml.jackson.annotation.JsonInclude;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.charset.StandardCharsets;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JacksonException;
+import tools.jackson.databind.DeserializationFeature;
+import tools.jackson.databind.PropertyNamingStrategies;
+import tools.jackson.dataformat.yaml.YAMLMapper;
+
+/** The contents of a workload file, as written. docs/bench.md describes each property. */
+public record WorkloadFile(
+    Load load,
+    Map<String, Entity> entities,
+    Map<String, Traffic> traffic,
+    @Nullable HotKey hotKey,
+    @Nullable Bursts bursts,
+    Pipeline pipeline) {
+  private static final YAMLMapper YAML =
+      YAMLMapper.builder()
+          .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
+          .enable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
+          .disable(DeserializationFeature.FAIL_ON_NULL_FOR_PRIMITIVES)
+          .changeDefaultPropertyInclusion(
+              inclusion -> inclusion.withValueInclusion(JsonInclude.Include.NON_EMPTY))
+          .build();
+
+  public WorkloadFile {
+    Objects.requireNonNull(load, "load is required");
+    Objects.requireNonNull(entities, "entities is required");
+    Objects.requireNonNull(traffic, "traffic is required");
+    Objects.requireNonNull(pipeline, "pipeline is required");
+  }
+
+  /** Parses YAML text, or throws {@link IllegalArgumentException} with the cause. */
+  public static WorkloadFile parse(String text) {
+    try {
+      return YAML.readValue(text, WorkloadFile.class);
+    } catch (JacksonException e) {
+      throw new IllegalArgumentException("invalid workload: " + e.getOriginalMessage(), e);
+    }
+  }
+
+  /** Loads a file of bench/workloads, such as {@code kestrel.yaml}, from the class path. */
+  public static WorkloadFile loadBundled(String name) throws IOException {
+    try (InputStream input =
+        Objects.requireNonNull(WorkloadFile.class.getResourceAsStream(name), name)) {
+      return parse(new String(input.readAllBytes(), StandardCharsets.UTF_8));
+    }
+  }
+
+  /** Returns the same workload over fewer keys. */
+  public WorkloadFile divideKeys(int divisor) {
+    Map<String, Entity> divided = new LinkedHashMap<>(entities);
+    divided.replaceAll(
+        (_, entity) ->
+            new Entity(entity.keysPerNode / divisor, entity.zipfExponent, entity.affinity));
+    return new WorkloadFile(load, divided, traffic, hotKey, bursts, pipeline);
+  }
+
+  /** Rates and sizes for one node. */
+  public record Load(
+      double eventsPerSecondPerNode,
+      double decisionsPerSecondPerNode,
+      double probesPerSecondPerNode,
+      int partitionsPerNode,
+      long historyEventsPerNode,
+      double lateShare,
+      double resentShare) {}
+
+  /** A key distribution. */
+  public record Entity(int keysPerNode, double zipfExponent, double affinity) {}
+
+  /** A stream's share of the events, and the distribution of each field that is not a key. */
+  public record Traffic(double share, Map<String, Value> values) {}
+
+  /** A field's distribution: a constant, weighted choices or a range. */
+  public record Value(
+      @Nullable String constant,
+      @Nullable Map<String, Double> weights,
+      double min,
+      double max,
+      boolean logUniform,
+      double nullShare) {}
+
+  /** One key with a fixed share of the first stream. */
+  public record HotKey(String entity, double share, double maxPerSecond) {}
+
+  /** Short runs of the first stream's events on few keys. */
+  public record Bursts(
+      double share,
+      long durationMillis,
+      int eventCount,
+      int primaryKeyCount,
+      Map<String, Value> values) {}
+
+  /** A pipeline file. */
+  public record Pipeline(Map<String, StreamSpec> streams, Map<String, ViewSpec> views) {
+    public String toYaml() {
+      return YAML.writeValueAsString(this);
+    }
+  }
+
+  /** A stream of a pipeline file. */
+  public record StreamSpec(
+      String retention, Map<String, String> fields, Map<String, String> keys) {}
+
+  /** A view of a pipeline file. The benchmark assigns {@code version}. */
+  public record ViewSpec(
+      @Nullable Integer version,
+      String entity,
+      Map<String, FeatureSpec> features,
+      @Nullable Map<String, String> derived) {
+    public ViewSpec withVersion(int newVersion) {
+      return new ViewSpec(newVersion, entity, features, derived);
+    }
+  }
+
+  /** A feature of a pipeline file. */
+  public record FeatureSpec(
+      String stream,
+      String function,
+      @Nullable String value,
+      @Nullable String where,
+      @Nullable String window,
+      @Nullable String resolution,
+      @Nullable Integer n) {}
+}

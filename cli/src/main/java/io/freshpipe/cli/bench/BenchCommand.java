@@ -1,0 +1,331 @@
+package io.freshpipe.cli.bench;
+
+import io.freshpipe.bench.cluster.AdminClient;
+import io.freshpipe.bench.cluster.Fault;
+import io.freshpipe.bench.cluster.NodeControl;
+import io.freshpipe.bench.report.Report;
+import io.freshpipe.bench.report.RunResult;
+import io.freshpipe.bench.run.BenchRun;
+import io.freshpipe.bench.run.RunListener;
+import io.freshpipe.bench.run.RunOptions;
+import io.freshpipe.bench.workload.Scale;
+import io.freshpipe.bench.workload.Workload;
+import io.freshpipe.bench.workload.WorkloadFile;
+import io.freshpipe.cli.CommandException;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.SplittableRandom;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutionException;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.ArgGroup;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.Spec;
+
+/**
+ * The {@code bench} command. Progress goes to standard error, and the report to standard output.
+ */
+@Command(
+    name = "bench",
+    description = "Runs a checked, open-loop workload. Exits 1 if a promise was broken.",
+    sortOptions = false,
+    abbreviateSynopsis = true)
+@SuppressWarnings("NullAway.Init") // Fields are injected by picocli.
+public final class BenchCommand implements Callable<Integer> {
+  static final int DEFAULT_SAMPLE_KEY_COUNT = 8192;
+
+  private static final int PROGRESS_INTERVAL_SECONDS = 5;
+  private static final int MIN_CLIENT_COUNT = 3;
+  private static final double PRODUCERS_PER_NODE = 0.2;
+  private static final double DECISION_CLIENTS_PER_NODE = 0.8;
+  private static final double MAX_EVENT_RATE_PER_PRODUCER = 80_000;
+  private static final double MAX_DECISION_RATE_PER_CLIENT = 15_000;
+
+  @Spec CommandSpec spec;
+
+  @Option(
+      names = "--workload",
+      paramLabel = "FILE",
+      description = "The workload, such as bench/workloads/kestrel.yaml.")
+  @Nullable Path workloadFile;
+
+  @Option(
+      names = "--url",
+      paramLabel = "URL",
+      description = "Uses a running cluster, in place of a local one.")
+  @Nullable String url;
+
+  @Option(
+      names = "--duration",
+      paramLabel = "TIME",
+      defaultValue = "30s",
+      converter = BenchConverters.DurationConverter.class,
+      description = "The measured time. Default: 30s.")
+  Duration duration;
+
+  @Option(
+      names = "--warm-up",
+      paramLabel = "TIME",
+      defaultValue = "15s",
+      converter = BenchConverters.DurationConverter.class,
+      description = "The checked but unmeasured time before it. Default: 15s.")
+  Duration warmUp;
+
+  @Option(
+      names = "--load-factor",
+      paramLabel = "X",
+      description = "Scales the rates, not the keys. Default: 1.")
+  double loadFactor = 1;
+
+  @Option(
+      names = "--replay-rate",
+      paramLabel = "X|max",
+      converter = BenchConverters.MultipleConverter.class,
+      description = "Each replay's multiple of the live rate; 0 for no replays. Default: 5.")
+  double replayMultiple = 5;
+
+  @Option(
+      names = "--backfill-rate",
+      paramLabel = "X|max",
+      converter = BenchConverters.MultipleConverter.class,
+      description = "Runs a backfill at this multiple of the live rate. Default: 0.")
+  double backfillMultiple;
+
+  @Option(
+      names = "--history-events",
+      paramLabel = "N",
+      description = "The events in the 30 days of history. Default: the workload's for each node.")
+  @Nullable Long historyEventCount;
+
+  @Option(
+      names = "--producers",
+      paramLabel = "N",
+      description = "This generator's producers. Default: by cluster size and rate.")
+  @Nullable Integer producerCount;
+
+  @Option(
+      names = "--clients",
+      paramLabel = "N",
+      description = "This generator's decision clients. Default: by cluster size and rate.")
+  @Nullable Integer clientCount;
+
+  @Option(
+      names = "--sample-keys",
+      paramLabel = "N",
+      description = "The keys of each entity whose feature values are all checked. Default: 8192.")
+  int sampleKeyCount = DEFAULT_SAMPLE_KEY_COUNT;
+
+  @Option(
+      names = "--seed",
+      paramLabel = "N",
+      description = "Seeds the keys and values. Default: 1.")
+  long seed = 1;
+
+  @Option(
+      names = "--timeline",
+      paramLabel = "FILE",
+      description = "Writes a CSV row for each 100 ms.")
+  @Nullable Path timelineFile;
+
+  @Option(names = "--json", description = "Prints the report as one line of JSON.")
+  boolean json;
+
+  @Option(
+      names = "--generator-count",
+      paramLabel = "N",
+      description = "The number of generators that share the run. Needs --url and --run-id.")
+  int generatorCount = 1;
+
+  @Option(
+      names = "--generator-index",
+      paramLabel = "I",
+      description = "This generator, from 0. Generator 0 drives the pipeline and the replays.")
+  int generatorIndex;
+
+  @Option(
+      names = "--run-id",
+      paramLabel = "ID",
+      description = "A short name that is new to the cluster. It is part of every key.")
+  @Nullable String runId;
+
+  @Option(
+      names = "--result-file",
+      paramLabel = "FILE",
+      description = "Writes this generator's histograms and counts, for --merge.")
+  @Nullable Path resultFile;
+
+  @Option(
+      names = "--merge",
+      paramLabel = "FILE",
+      arity = "1..*",
+      description = "Prints one report from every generator's result file, and runs nothing.")
+  List<Path> mergedFiles = new ArrayList<>();
+
+  @ArgGroup(exclusive = false, heading = "Local cluster:%n")
+  @Nullable LocalClusterOptions localOptions;
+
+  @Override
+  public Integer call() throws IOException, InterruptedException, ExecutionException {
+    if (!mergedFiles.isEmpty()) {
+      List<RunResult> results = new ArrayList<>();
+      for (Path file : mergedFiles) {
+        results.add(RunResult.readFile(file));
+      }
+      return printReport(RunResult.mergeResults(results));
+    }
+    LocalClusterOptions local =
+        Objects.requireNonNullElseGet(localOptions, LocalClusterOptions::new);
+    validateOptions(local);
+    WorkloadFile file = WorkloadFile.parse(Files.readString(Objects.requireNonNull(workloadFile)));
+    BenchRun.validateWorkload(file);
+    for (Path output : Stream.of(timelineFile, resultFile).filter(Objects::nonNull).toList()) {
+      Files.writeString(output, ""); // An unwritable path must fail before the run.
+    }
+    if (url != null) {
+      String randomId =
+          Integer.toString(new SplittableRandom().nextInt(1 << 25), Character.MAX_RADIX);
+      return printReport(
+          runWorkload(file, url, Objects.requireNonNullElse(runId, randomId), null, List.of()));
+    }
+    try (ManagedCluster cluster =
+        new ManagedCluster(local.dataDirectory, spec.commandLine().getErr())) {
+      cluster.startCluster(local.createClusterOptions(file));
+      if (local.cpuList != null) {
+        CpuAffinity.avoidCpus(local.cpuList);
+      }
+      RunResult result;
+      int exitedCount;
+      try {
+        result =
+            runWorkload(
+                file,
+                cluster.getHttpUrl(1),
+                Objects.requireNonNullElse(runId, ""),
+                cluster,
+                local.faults);
+      } finally {
+        exitedCount = cluster.reportExitedNodes();
+      }
+      int exitCode = printReport(result);
+      if (exitedCount > 0) {
+        throw new CommandException(exitedCount + " of the nodes exited during the run");
+      }
+      return exitCode;
+    }
+  }
+
+  private void validateOptions(LocalClusterOptions local) {
+    requireOption(workloadFile != null, "--workload FILE is required");
+    requireOption(
+        url == null || localOptions == null,
+        "--url excludes the options of a local cluster, such as --nodes and --fault");
+    requireOption(
+        duration.toSeconds() >= 1 && duration.plus(warmUp).toDays() < 7,
+        "--duration must be at least 1s and, with --warm-up, under 7d");
+    requireOption(
+        loadFactor > 0 && loadFactor <= 1000, "--load-factor must be above 0 and at most 1000");
+    requireOption(
+        historyEventCount == null || historyEventCount >= 0,
+        "--history-events must not be negative");
+    requireOption(sampleKeyCount >= 1, "--sample-keys must be at least 1");
+    for (Integer count : Arrays.asList(producerCount, clientCount)) {
+      requireOption(
+          count == null || (count >= 1 && count <= 1000),
+          "--producers and --clients must be from 1 to 1000");
+    }
+    requireOption(
+        generatorIndex >= 0 && generatorIndex < generatorCount,
+        "--generator-index must be from 0 to --generator-count minus 1");
+    requireOption(
+        generatorCount == 1 || (url != null && runId != null),
+        "--generator-count needs --url and --run-id");
+    requireOption(
+        runId == null || runId.matches("\\w{1,16}"),
+        "--run-id must be 1 to 16 letters, digits or underscores");
+    for (Fault fault : local.faults) {
+      requireOption(
+          fault.nodeId() <= local.nodeCount,
+          "--fault names node " + fault.nodeId() + ", but --nodes is " + local.nodeCount);
+      requireOption(
+          fault.start().compareTo(duration) < 0, "--fault must start before the end of --duration");
+    }
+  }
+
+  private void requireOption(boolean condition, String message) {
+    if (!condition) {
+      throw new ParameterException(spec.commandLine(), message);
+    }
+  }
+
+  private RunResult runWorkload(
+      WorkloadFile file,
+      String clusterUrl,
+      String id,
+      @Nullable NodeControl nodes,
+      List<Fault> faults)
+      throws IOException, InterruptedException, ExecutionException {
+    String token = System.getenv("FRESHPIPE_TOKEN");
+    try (AdminClient admin = new AdminClient(clusterUrl, token)) {
+      int nodeCount = admin.getNodeCount();
+      Workload workload =
+          new Workload(
+              file,
+              new Scale(
+                  nodeCount, loadFactor, generatorIndex, generatorCount, id, sampleKeyCount, seed));
+      RunOptions options =
+          new RunOptions(
+              clusterUrl,
+              token,
+              id,
+              warmUp,
+              duration,
+              Objects.requireNonNullElse(
+                  historyEventCount, nodeCount * file.load().historyEventsPerNode()),
+              replayMultiple,
+              backfillMultiple,
+              Objects.requireNonNullElse(
+                  producerCount,
+                  computeClientCount(
+                      nodeCount * PRODUCERS_PER_NODE,
+                      workload.getEventRate() / MAX_EVENT_RATE_PER_PRODUCER)),
+              Objects.requireNonNullElse(
+                  clientCount,
+                  computeClientCount(
+                      nodeCount * DECISION_CLIENTS_PER_NODE,
+                      workload.getDecisionRate() / MAX_DECISION_RATE_PER_CLIENT)),
+              faults,
+              timelineFile);
+      RunListener progress =
+          new ConsoleProgress(spec.commandLine().getErr(), false, PROGRESS_INTERVAL_SECONDS);
+      RunResult result = BenchRun.runWorkload(workload, options, admin, nodes, progress);
+      if (resultFile != null) {
+        result.writeFile(resultFile);
+      }
+      return result;
+    }
+  }
+
+  /** Returns this generator's share of the clients: at least 2, so that keys have several. */
+  private int computeClientCount(double countForCluster, double countForRate) {
+    double share = Math.max(MIN_CLIENT_COUNT, countForCluster) / generatorCount;
+    return (int) Math.ceil(Math.max(2, Math.max(share, countForRate)));
+  }
+
+  private int printReport(RunResult result) {
+    Report report = new Report(result);
+    spec.commandLine().getOut().println(json ? report.formatJson() : report.formatText());
+    spec.commandLine().getOut().flush();
+    return result.getViolationCount() == 0 ? ExitCode.OK : ExitCode.SOFTWARE;
+  }
+}
