@@ -21,11 +21,7 @@ final class DecodedColumn {
     ByteReader reader = new ByteReader(contents);
     int valueCount = reader.readVarInt();
     int commonTag = reader.readByte();
-    if (commonTag == SegmentFormat.MIXED_TAGS) {
-      System.arraycopy(contents, reader.skipBytes(valueCount), tags, 0, valueCount);
-    } else {
-      Arrays.fill(tags, 0, valueCount, (byte) commonTag);
-    }
+    boolean hasDictionary = reader.readBoolean();
     Arrays.fill(numbers, 0, valueCount, 0);
     int planeCount = reader.readByte();
     for (int plane = 0; plane < planeCount; plane++) {
@@ -34,7 +30,14 @@ final class DecodedColumn {
     for (int i = 0; i < valueCount; i++) {
       numbers[i] = (numbers[i] >>> 1) ^ -(numbers[i] & 1);
     }
-    if (commonTag == ValueTag.STRING || commonTag == SegmentFormat.MIXED_TAGS) {
+    if (commonTag == SegmentFormat.MIXED_TAGS) {
+      System.arraycopy(contents, reader.skipBytes(valueCount), tags, 0, valueCount);
+    } else {
+      Arrays.fill(tags, 0, valueCount, (byte) commonTag);
+    }
+    if (hasDictionary) {
+      resolveDictionary(reader, valueCount);
+    } else if (commonTag == ValueTag.STRING || commonTag == SegmentFormat.MIXED_TAGS) {
       locateStrings(reader.getPosition(), valueCount);
     }
   }
@@ -57,6 +60,21 @@ final class DecodedColumn {
   private void addPlane(int planeStart, int valueCount, int shift) {
     for (int i = 0; i < valueCount; i++) {
       numbers[i] |= (contents[planeStart + i] & 0xFFL) << shift;
+    }
+  }
+
+  private void resolveDictionary(ByteReader reader, int valueCount) {
+    int[] lengths = new int[reader.readVarInt()];
+    int[] starts = new int[lengths.length];
+    for (int entry = 0; entry < lengths.length; entry++) {
+      lengths[entry] = reader.readVarInt();
+      starts[entry] = reader.skipBytes(lengths[entry]);
+    }
+    for (int i = 0; i < valueCount; i++) {
+      if (tags[i] == ValueTag.STRING) {
+        stringStarts[i] = starts[(int) numbers[i]];
+        numbers[i] = lengths[(int) numbers[i]];
+      }
     }
   }
 

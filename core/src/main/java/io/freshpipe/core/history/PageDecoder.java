@@ -14,17 +14,18 @@ final class PageDecoder implements Closeable {
     SegmentFormat.verifyChecksum(source, start, length);
     ByteReader header = new ByteReader(source, start, length);
     int rawLength = header.readVarInt();
-    int payloadStart = header.getPosition();
-    int payloadLength = start + length - SegmentFormat.CHECKSUM_BYTES - payloadStart;
+    int plainLength = header.readVarInt();
     byte[] contents = buffer.length >= rawLength ? buffer : new byte[rawLength + rawLength / 8];
-    if (payloadLength == rawLength) {
-      System.arraycopy(source, payloadStart, contents, 0, rawLength);
+    System.arraycopy(source, header.skipBytes(plainLength), contents, 0, plainLength);
+    if (plainLength == rawLength) {
       return contents;
     }
     if (decompressor == null) {
       decompressor = new ZstdDecompressCtx();
     }
-    decompressor.decompressByteArray(contents, 0, rawLength, source, payloadStart, payloadLength);
+    int frameLength = start + length - SegmentFormat.CHECKSUM_BYTES - header.getPosition();
+    decompressor.decompressByteArray(
+        contents, plainLength, rawLength - plainLength, source, header.getPosition(), frameLength);
     return contents;
   }
 

@@ -81,8 +81,8 @@ final class SectionEncoder {
         stripeColumns.add(new ByteWriter());
       }
       scratch.truncate(0);
-      columns.get(i).flushTo(scratch);
-      int pageLength = pageEncoder.writePage(scratch, stripeColumns.get(i));
+      int plainLength = columns.get(i).flushTo(scratch);
+      int pageLength = pageEncoder.writePage(scratch, plainLength, stripeColumns.get(i));
       stripeIndex.writeVarLong(pageLength);
       stripeBytes += pageLength;
     }
