@@ -217,7 +217,7 @@ public final class RaftGroup {
         || restartRule.findNewestMembership(log).voters().isEmpty()) {
       return false;
     }
-    restartRule.setFloorFromReports();
+    restartRule.setFloorFromReports(log);
     joinGroup(restartRule);
     return true;
   }

@@ -42,14 +42,17 @@ final class RestartRule {
     }
     reports.put(peerId, report);
     if (hasEnoughReports(findNewestMembership(log))) {
-      setFloorFromReports();
+      setFloorFromReports(log);
     }
   }
 
   /** Sets the floor from the reports so far. Only an operator may do so before there are enough. */
-  void setFloorFromReports() {
+  void setFloorFromReports(RaftLog log) {
+    // A learner may hold entries that its leader never synced, which no candidate could reach.
     voteFloor =
-        reports.values().stream()
+        findNewestMembership(log).voters().stream()
+            .filter(reports::containsKey)
+            .map(reports::get)
             .map(Report::position)
             .max(Comparator.naturalOrder())
             .orElse(LogPosition.EMPTY);

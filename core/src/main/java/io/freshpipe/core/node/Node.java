@@ -347,6 +347,9 @@ public final class Node {
       metadataGroup.onTick(nowNanos);
     }
     control.onTick();
+    if (control.isSynchronized()) {
+      replicaSet.confirmMetadata();
+    }
   }
 
   private void applyMetadata(ClusterMetadata metadata) {

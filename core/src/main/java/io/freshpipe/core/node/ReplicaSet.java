@@ -33,6 +33,8 @@ final class ReplicaSet {
   // Partitions whose files are still being deleted, and which cannot be created again until then.
   private final Set<Integer> deletingPartitions = new HashSet<>();
 
+  private boolean isMetadataCurrent;
+
   ReplicaSet(NodeContext context, ViewManager views, LiveScheduler liveScheduler) {
     this.context = context;
     this.views = views;
@@ -77,6 +79,14 @@ final class ReplicaSet {
     }
   }
 
+  /** Allows replicas to be deleted, now that a metadata leader has confirmed the node's version. */
+  void confirmMetadata() {
+    if (!isMetadataCurrent) {
+      isMetadataCurrent = true;
+      applyPlacement();
+    }
+  }
+
   void applyPlacement() {
     ClusterMetadata metadata = Objects.requireNonNull(context.getMetadata());
     int nodeId = context.getNodeId();
@@ -94,7 +104,8 @@ final class ReplicaSet {
       }
       // A log that is ahead of the metadata may hold a membership that the node has yet to learn
       // of.
-      if (!isHost && group.getMembership().epoch() <= placement.epoch()) {
+      // Cached metadata may be older than the log, and so may lack a placement on this node.
+      if (!isHost && isMetadataCurrent && group.getMembership().epoch() <= placement.epoch()) {
         deleteGroup(group);
         continue;
       }
