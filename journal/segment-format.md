@@ -24,7 +24,7 @@ decoding thread beside the caller. Segments were read from memory. The large fil
 | Parquet V1, row groups of 122,880 | 24.8 | 22.0 | 12.3-15.2 | 8.6-10.2 | 16 ms |
 | Parquet V2, row groups of 122,880 | 25.2 | 20.0 | 10.9-13.5 | 7.0-10.3 | 17 ms |
 | Parquet V2, row groups of 2,048 | | 20.7 | 4.7-5.8 | 3.7-4.8 | 3.6 ms |
-| segment, with its 1.8-byte filter | 25.5 | 21.2 | 10.7-20.9 (20.3 and 20.9 once compiled) | 12.5-13.7 | 0.06 ms; 0.6 ms without the cache |
+| segment, with its 1.8-byte filter | 25.5 | 21.4 | 10.7-20.9 (20.3 and 20.9 once compiled) | 12.5-13.7 | 0.06 ms; 0.6 ms without the cache |
 
 Scans also read key, offset, backfill flag and event time. The Parquet lookup used Hardwood's filter on key, time and id
 on an open file. I did not try a filter of our own beside Parquet files, or a writer with page indexes.
