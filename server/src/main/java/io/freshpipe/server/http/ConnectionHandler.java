@@ -133,8 +133,10 @@ final class ConnectionHandler extends ChannelInboundHandlerAdapter {
         ReferenceCountUtil.release(message);
       }
     }
-    context.channel().config().setAutoRead(backlog.isEmpty());
-    if (isInputClosed && state != State.SERVING) {
+    // The epoll transport fails if reading is resumed after the peer has closed its output.
+    if (!isInputClosed) {
+      context.channel().config().setAutoRead(backlog.isEmpty());
+    } else if (state != State.SERVING) {
       context.close();
     }
   }

@@ -64,7 +64,8 @@ final class Json {
             : error
                 .getOriginalMessage()
                 .replaceAll(
-                    "(?s)(: enable `| \\(for \\w+ starting at| \\(not recognized as one).*", "");
+                    "(?s)( \\(`|: enable `| \\(for \\w+ starting at| \\(not recognized as one).*",
+                    "");
     TokenStreamLocation location = error.getLocation();
     if (location == null) {
       return "invalid JSON: " + reason;
