@@ -1,6 +1,7 @@
 package io.freshpipe.server;
 
 import io.freshpipe.client.FreshpipeClient;
+import io.freshpipe.core.control.ClusterMetadata;
 import io.freshpipe.core.node.Node;
 import io.freshpipe.core.node.NodeSettings;
 import io.freshpipe.core.partition.LogTuning;
@@ -12,6 +13,10 @@ import io.freshpipe.server.disk.DiskFileStore;
 import io.freshpipe.server.disk.DiskWal;
 import io.freshpipe.server.http.EventLoopGateway;
 import io.freshpipe.server.http.HttpServer;
+import io.freshpipe.server.kafka.ClientBackend;
+import io.freshpipe.server.kafka.KafkaAuthenticator;
+import io.freshpipe.server.kafka.KafkaLimits;
+import io.freshpipe.server.kafka.KafkaServer;
 import io.freshpipe.server.network.ClientListener;
 import io.freshpipe.server.network.FileServer;
 import io.freshpipe.server.network.NettyPeerTransport;
@@ -35,6 +40,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -58,6 +64,7 @@ public final class NodeServer {
 
   private final NodeLoop loop;
   private final Node node;
+  private volatile @Nullable ClusterMetadata publishedMetadata;
 
   /** Recovers the node from its data directory, and starts to serve. */
   public NodeServer(NodeConfig config) throws IOException {
@@ -93,7 +100,7 @@ public final class NodeServer {
                 workers::wakeWorkers));
     faults.set(node.getFaults()::isPeerBlocked);
 
-    loop.startNode(node::runDutyCycle);
+    loop.startNode(this::runDutyCycle);
     workers.startWorkers(settings.workerCount(), node.getScheduler()::runNextSlice);
     EventLoopGroup fileLoops = Sockets.createEventLoops("files", 1);
     Future<?> _ =
@@ -113,6 +120,7 @@ public final class NodeServer {
             config.faultInjection(),
             new EventLoopGateway(node, loop),
             client);
+    startKafkaServer(client);
     LOGGER.info(
         "Node {} of cluster {} is running at {}",
         config.getNodeId(),
@@ -135,6 +143,23 @@ public final class NodeServer {
     }
     LockSupport.parkNanos(RESPONSE_DRAIN_TIME.toNanos());
     LOGGER.info(hasLeaderships ? "Exiting with leaderships that no peer took over" : "Exiting");
+  }
+
+  /** Also publishes the node's metadata to other threads. */
+  private long runDutyCycle() {
+    long nextCycle = node.runDutyCycle();
+    publishedMetadata = node.getMetadata();
+    return nextCycle;
+  }
+
+  private void startKafkaServer(FreshpipeClient client) throws IOException {
+    var _ =
+        new KafkaServer(
+            getListenAddress(config.endpoint().getKafkaPort()),
+            new ClientBackend(config.getNodeId(), () -> publishedMetadata, client),
+            KafkaAuthenticator.ALLOW_ALL,
+            _ -> {},
+            KafkaLimits.DEFAULT);
   }
 
   private static NodeSettings createSettings(NodeConfig config) {

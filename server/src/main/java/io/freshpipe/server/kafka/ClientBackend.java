@@ -1,0 +1,58 @@
+package io.freshpipe.server.kafka;
+
+import io.freshpipe.client.EncodedEvent;
+import io.freshpipe.client.FreshpipeClient;
+import io.freshpipe.client.ReplicaInspection;
+import io.freshpipe.client.WriteOptions;
+import io.freshpipe.client.WriteResult;
+import io.freshpipe.core.control.ClusterMetadata;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Serves the Kafka listener with the Java client.
+ *
+ * @param client must run on a supplied event loop, so that it never blocks
+ */
+public record ClientBackend(
+    int nodeId, Supplier<@Nullable ClusterMetadata> metadata, FreshpipeClient client)
+    implements KafkaBackend {
+  private static final WriteOptions WRITE_OPTIONS =
+      WriteOptions.DEFAULT.withTimeout(Duration.ofSeconds(5)).withWholeBatchRejection();
+
+  @Override
+  public int getNodeId() {
+    return nodeId;
+  }
+
+  @Override
+  public @Nullable ClusterMetadata getMetadata() {
+    return metadata.get();
+  }
+
+  @Override
+  public EncodedEvent encodeEvent(String stream, Map<String, @Nullable Object> properties) {
+    return client.encode(stream, properties);
+  }
+
+  @Override
+  public CompletableFuture<List<WriteResult>> writeEvents(List<EncodedEvent> events) {
+    return client.write(events, WRITE_OPTIONS);
+  }
+
+  @Override
+  public CompletableFuture<List<Integer>> findReachableReplicas(int partition) {
+    return client
+        .inspectPartition(partition)
+        .thenApply(
+            replicas ->
+                replicas.stream()
+                    .filter(replica -> replica.status() != null)
+                    .map(ReplicaInspection::nodeId)
+                    .toList());
+  }
+}

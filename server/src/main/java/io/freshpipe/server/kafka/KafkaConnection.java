@@ -1,0 +1,309 @@
+package io.freshpipe.server.kafka;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.handler.timeout.IdleStateEvent;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import org.apache.kafka.common.message.ApiVersionsRequestData;
+import org.apache.kafka.common.message.FindCoordinatorRequestData;
+import org.apache.kafka.common.message.FindCoordinatorResponseData;
+import org.apache.kafka.common.message.InitProducerIdRequestData;
+import org.apache.kafka.common.message.InitProducerIdResponseData;
+import org.apache.kafka.common.message.MetadataRequestData;
+import org.apache.kafka.common.message.ProduceRequestData;
+import org.apache.kafka.common.message.SaslAuthenticateRequestData;
+import org.apache.kafka.common.message.SaslAuthenticateResponseData;
+import org.apache.kafka.common.message.SaslHandshakeRequestData;
+import org.apache.kafka.common.protocol.ApiMessage;
+import org.apache.kafka.common.protocol.Errors;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Serves one connection's requests in order, on its event loop.
+ *
+ * <p>One operation runs at a time: a group of consecutive produce requests, or one other request.
+ * After a write with an unknown outcome the connection closes and drops its queue, so no later
+ * event can overtake the resent ones. When the producer closes, the requests that it has sent are
+ * still written, since with {@code acks=0} it does not wait for them.
+ */
+@SuppressWarnings("FutureReturnValueIgnored") // A failed channel operation closes the channel.
+final class KafkaConnection extends ChannelInboundHandlerAdapter {
+  private static final Logger LOGGER = LoggerFactory.getLogger(KafkaConnection.class);
+  private static final long PERMIT_RETRY_MILLIS = 5;
+  private static final String NO_TRANSACTIONS =
+      "freshpipe does not support transactions or consumer groups; remove transactional.id";
+
+  private final Channel channel;
+  private final String remoteHost;
+  private final KafkaLimits limits;
+  private final Semaphore bytePermits;
+  private final FrameReader frameReader;
+  private final SaslSession sasl;
+  private final MetadataHandler metadataHandler;
+  private final ProduceHandler produceHandler;
+  private final Deque<QueuedRequest> queue = new ArrayDeque<>();
+  private int heldBytes;
+  private boolean isOperationRunning;
+  private boolean isPermitRetryScheduled;
+  private boolean isClosing;
+
+  private record QueuedRequest(KafkaRequest request, int byteCount) {}
+
+  KafkaConnection(
+      Channel channel,
+      KafkaBackend backend,
+      KafkaAuthenticator authenticator,
+      KafkaLimits limits,
+      Semaphore bytePermits) {
+    this.channel = channel;
+    this.limits = limits;
+    this.bytePermits = bytePermits;
+    remoteHost =
+        channel.remoteAddress() instanceof InetSocketAddress address ? address.getHostString() : "";
+    frameReader = new FrameReader(bytePermits);
+    sasl = new SaslSession(authenticator);
+    metadataHandler = new MetadataHandler(backend);
+    produceHandler = new ProduceHandler(backend, limits, channel.eventLoop(), remoteHost);
+  }
+
+  @Override
+  public void channelActive(ChannelHandlerContext context) {
+    long periodMillis = limits.requestTimeout().toMillis() / 2;
+    Future<?> timer =
+        channel
+            .eventLoop()
+            .scheduleWithFixedDelay(
+                this::checkRequestTimeout, periodMillis, periodMillis, TimeUnit.MILLISECONDS);
+    channel.closeFuture().addListener(_ -> timer.cancel(false));
+  }
+
+  @Override
+  public void channelRead(ChannelHandlerContext context, Object message) {
+    frameReader.addChunk((ByteBuf) message);
+  }
+
+  @Override
+  public void channelReadComplete(ChannelHandlerContext context) {
+    processInput();
+  }
+
+  @Override
+  public void channelInactive(ChannelHandlerContext context) {
+    processInput();
+  }
+
+  @Override
+  public void channelWritabilityChanged(ChannelHandlerContext context) {
+    // This is also called inside a write, which must finish first.
+    channel.eventLoop().execute(this::processInput);
+  }
+
+  @Override
+  public void userEventTriggered(ChannelHandlerContext context, Object event) {
+    if (event instanceof IdleStateEvent) {
+      channel.close();
+    }
+  }
+
+  @Override
+  public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+    if (cause instanceof IOException) {
+      channel.close();
+    } else {
+      closeAfterError(cause);
+    }
+  }
+
+  private void checkRequestTimeout() {
+    if (frameReader.hasFrameOlderThan(limits.requestTimeout())) {
+      closeAfterError(
+          new ProtocolViolationException(
+              "a request did not arrive within " + limits.requestTimeout().toMillis() + " ms"));
+    }
+  }
+
+  private void processInput() {
+    if (isClosing) {
+      frameReader.discardInput();
+      return;
+    }
+    try {
+      readRequests();
+      if (!isOperationRunning
+          && !queue.isEmpty()
+          && (channel.isWritable() || !channel.isActive())) {
+        startOperation();
+      }
+    } catch (RuntimeException e) {
+      closeAfterError(e);
+      return;
+    }
+    boolean needsInput = !frameReader.hasUnreadChunks() && !frameReader.isWaitingForPermits();
+    if (channel.isActive()) {
+      channel.config().setAutoRead(needsInput);
+    } else if (needsInput) {
+      frameReader.discardInput();
+    }
+    if (frameReader.isWaitingForPermits() && !isPermitRetryScheduled) {
+      isPermitRetryScheduled = true;
+      channel
+          .eventLoop()
+          .schedule(
+              () -> {
+                isPermitRetryScheduled = false;
+                processInput();
+              },
+              PERMIT_RETRY_MILLIS,
+              TimeUnit.MILLISECONDS);
+    }
+  }
+
+  private void readRequests() {
+    int maxFrameBytes =
+        sasl.findRefusal() == null
+            ? limits.maxRequestBytes()
+            : KafkaLimits.MAX_UNAUTHENTICATED_REQUEST_BYTES;
+    while (queue.size() < KafkaLimits.MAX_QUEUED_REQUESTS_PER_CONNECTION
+        && heldBytes < KafkaLimits.TARGET_BYTES_PER_CONNECTION) {
+      byte[] frame = frameReader.pollFrame(maxFrameBytes);
+      if (frame == null) {
+        return;
+      }
+      heldBytes += frame.length;
+      queue.add(new QueuedRequest(KafkaRequest.parseFrame(frame), frame.length));
+    }
+  }
+
+  private void startOperation() {
+    KafkaRequest first = queue.element().request();
+    CompletableFuture<Outcome> outcome;
+    if (first.body() instanceof ProduceRequestData) {
+      checkAuthorized();
+      outcome =
+          produceHandler.writeRequests(
+              queue.stream()
+                  .map(QueuedRequest::request)
+                  .map(KafkaRequest::body)
+                  .takeWhile(ProduceRequestData.class::isInstance)
+                  .map(ProduceRequestData.class::cast)
+                  .toList());
+    } else if (first.body() instanceof MetadataRequestData request) {
+      checkAuthorized();
+      outcome =
+          metadataHandler
+              .describeCluster(
+                  request,
+                  first.header().apiVersion(),
+                  remoteHost + "/" + first.header().clientId())
+              .thenApply(response -> new Outcome(List.of(response), false));
+    } else {
+      outcome = CompletableFuture.completedFuture(answerLocally(first));
+    }
+    isOperationRunning = true;
+    outcome.whenCompleteAsync(this::finishOperation, channel.eventLoop());
+  }
+
+  private Outcome answerLocally(KafkaRequest request) {
+    ApiMessage response =
+        switch (request.body()) {
+          case ApiVersionsRequestData _ ->
+              SupportedApis.describeVersions(request.header().apiVersion());
+          case SaslHandshakeRequestData handshake -> sasl.startHandshake(handshake);
+          case SaslAuthenticateRequestData credentials -> sasl.authenticateClient(credentials);
+          case FindCoordinatorRequestData _ ->
+              new FindCoordinatorResponseData()
+                  .setErrorCode(Errors.INVALID_REQUEST.code())
+                  .setErrorMessage(NO_TRANSACTIONS)
+                  .setNodeId(-1)
+                  .setPort(-1);
+          case InitProducerIdRequestData producer -> createProducerId(producer);
+          default -> throw new IllegalStateException("no handler for " + request.header().apiKey());
+        };
+    return new Outcome(
+        List.of(response),
+        response instanceof SaslAuthenticateResponseData result
+            && result.errorCode() != Errors.NONE.code());
+  }
+
+  /** The id needs no coordination: it only separates the producers of one connection. */
+  private InitProducerIdResponseData createProducerId(InitProducerIdRequestData request) {
+    checkAuthorized();
+    InitProducerIdResponseData response = new InitProducerIdResponseData();
+    return request.transactionalId() == null
+        ? response.setProducerId(ThreadLocalRandom.current().nextLong(1L << 53))
+        : response.setErrorCode(Errors.TRANSACTIONAL_ID_AUTHORIZATION_FAILED.code());
+  }
+
+  private void checkAuthorized() {
+    String refusal = sasl.findRefusal();
+    if (refusal != null) {
+      throw new ProtocolViolationException("SASL/PLAIN authentication is required: " + refusal);
+    }
+  }
+
+  private void finishOperation(@Nullable Outcome outcome, @Nullable Throwable failure) {
+    isOperationRunning = false;
+    if (isClosing) {
+      return;
+    }
+    if (outcome == null) {
+      closeAfterError(Objects.requireNonNull(failure));
+      return;
+    }
+    try {
+      outcome.responses().forEach(this::answerOldestRequest);
+    } catch (RuntimeException e) {
+      closeAfterError(e);
+      return;
+    }
+    channel.flush();
+    if (outcome.closesConnection()) {
+      closeConnection();
+    } else {
+      processInput();
+    }
+  }
+
+  private void answerOldestRequest(ApiMessage response) {
+    QueuedRequest queued = queue.remove();
+    heldBytes -= queued.byteCount();
+    bytePermits.release(queued.byteCount());
+    boolean expectsResponse =
+        !(queued.request().body() instanceof ProduceRequestData produce && produce.acks() == 0);
+    if (expectsResponse && channel.isActive()) {
+      channel.write(queued.request().encodeResponse(response));
+    }
+  }
+
+  private void closeAfterError(Throwable cause) {
+    if (cause instanceof ProtocolViolationException) {
+      LOGGER.warn("Closed the Kafka connection from {}: {}", remoteHost, cause.getMessage());
+    } else {
+      LOGGER.error("Closed the Kafka connection from {}", remoteHost, cause);
+    }
+    closeConnection();
+  }
+
+  private void closeConnection() {
+    isClosing = true;
+    queue.clear();
+    bytePermits.release(heldBytes);
+    heldBytes = 0;
+    frameReader.discardInput();
+    channel.close();
+  }
+}

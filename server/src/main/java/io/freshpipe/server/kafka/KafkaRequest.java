@@ -1,0 +1,62 @@
+package io.freshpipe.server.kafka;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import java.nio.ByteBuffer;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.protocol.ApiMessage;
+import org.apache.kafka.common.protocol.ByteBufferAccessor;
+import org.apache.kafka.common.requests.RequestHeader;
+import org.apache.kafka.common.requests.RequestUtils;
+import org.apache.kafka.common.requests.ResponseHeader;
+
+/** One parsed request. */
+record KafkaRequest(RequestHeader header, ApiMessage body) {
+  /**
+   * Parses a frame, which has no length prefix.
+   *
+   * @throws ProtocolViolationException if the frame is malformed or its API is not served
+   */
+  static KafkaRequest parseFrame(byte[] frame) {
+    try {
+      ByteBuffer buffer = ByteBuffer.wrap(frame);
+      RequestHeader header = RequestHeader.parse(buffer);
+      ApiMessage body = header.apiKey().messageType.newRequest();
+      // A client learns the versions from the answer to an ApiVersions request of any version.
+      if (header.apiKey() != ApiKeys.API_VERSIONS) {
+        SupportedApis.checkServed(header.apiKey(), header.apiVersion());
+        if (header.apiKey() != ApiKeys.PRODUCE
+            && frame.length > KafkaLimits.MAX_NON_PRODUCE_REQUEST_BYTES) {
+          throw new ProtocolViolationException(
+              header.apiKey().name
+                  + " request exceeds the limit of "
+                  + KafkaLimits.MAX_NON_PRODUCE_REQUEST_BYTES
+                  + " bytes");
+        }
+        body.read(new ByteBufferAccessor(buffer), header.apiVersion());
+      }
+      return new KafkaRequest(header, body);
+    } catch (ProtocolViolationException e) {
+      throw e;
+    } catch (RuntimeException e) {
+      // The generated parsers throw plain RuntimeException, among others.
+      throw new ProtocolViolationException("malformed request: " + e);
+    }
+  }
+
+  /** Returns the frame of the response, with its length prefix. */
+  ByteBuf encodeResponse(ApiMessage response) {
+    boolean isVersionUnknown =
+        header.apiKey() == ApiKeys.API_VERSIONS
+            && !SupportedApis.isServed(header.apiKey(), header.apiVersion());
+    ResponseHeader responseHeader = header.toResponseHeader();
+    ByteBuffer frame =
+        RequestUtils.serialize(
+            responseHeader.data(),
+            responseHeader.headerVersion(),
+            response,
+            isVersionUnknown ? 0 : header.apiVersion());
+    return Unpooled.wrappedBuffer(
+        Unpooled.copyInt(frame.remaining()), Unpooled.wrappedBuffer(frame));
+  }
+}

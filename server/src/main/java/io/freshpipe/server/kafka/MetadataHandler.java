@@ -1,0 +1,142 @@
+package io.freshpipe.server.kafka;
+
+import com.dynatrace.hash4j.hashing.Hashing;
+import io.freshpipe.core.control.ClusterMetadata;
+import io.freshpipe.core.control.NodeEntry;
+import io.freshpipe.core.control.NodeState;
+import io.freshpipe.protocol.catalog.Catalog;
+import io.freshpipe.protocol.catalog.StreamSchema;
+import io.freshpipe.protocol.message.NodeAddress;
+import java.util.Comparator;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.apache.kafka.common.message.MetadataRequestData;
+import org.apache.kafka.common.message.MetadataResponseData;
+import org.apache.kafka.common.message.MetadataResponseData.MetadataResponseBroker;
+import org.apache.kafka.common.message.MetadataResponseData.MetadataResponsePartition;
+import org.apache.kafka.common.message.MetadataResponseData.MetadataResponseTopic;
+import org.apache.kafka.common.protocol.Errors;
+
+/**
+ * Describes each stream as a topic with one partition, so that a producer's events have one order.
+ *
+ * <p>Any node can take any event, so the leader is chosen for each producer by rendezvous hashing.
+ * That spreads producers over the nodes, and every node gives a producer the same answer. The
+ * choice is probed first, because the cluster metadata marks a node {@code DOWN} only after
+ * seconds.
+ */
+final class MetadataHandler {
+  private static final int MAX_PROBED_NODES = 3;
+
+  private final KafkaBackend backend;
+
+  MetadataHandler(KafkaBackend backend) {
+    this.backend = backend;
+  }
+
+  CompletableFuture<MetadataResponseData> describeCluster(
+      MetadataRequestData request, short version, String producerName) {
+    ClusterMetadata metadata = backend.getMetadata();
+    if (metadata == null) {
+      throw new ProtocolViolationException("this node has no cluster metadata yet");
+    }
+    List<NodeAddress> rankedNodes =
+        metadata.nodes().stream()
+            .filter(node -> node.state() != NodeState.REMOVED)
+            .sorted(
+                Comparator.comparing((NodeEntry node) -> node.state() != NodeState.UP)
+                    .thenComparingLong(
+                        node ->
+                            Hashing.komihash5_0()
+                                .hashStream()
+                                .putString(producerName)
+                                .putInt(node.info().id())
+                                .getAsLong()))
+            .map(node -> node.info().address())
+            .toList();
+    return findLeaderId(metadata, rankedNodes, 0)
+        .thenApply(
+            leaderId -> {
+              MetadataResponseData response =
+                  new MetadataResponseData()
+                      .setClusterId(metadata.clusterId())
+                      .setControllerId(leaderId);
+              for (NodeEntry node : metadata.nodes()) {
+                if (node.state() == NodeState.UP || node.info().id() == leaderId) {
+                  response.brokers().add(describeBroker(node.info().address()));
+                }
+              }
+              for (String topic : listTopics(request, version, metadata.catalog())) {
+                response.topics().add(describeTopic(topic, metadata.catalog(), leaderId));
+              }
+              return response;
+            });
+  }
+
+  /** If every probe fails, this node is probably the one that is cut off, so it names another. */
+  private CompletableFuture<Integer> findLeaderId(
+      ClusterMetadata metadata, List<NodeAddress> rankedNodes, int rank) {
+    if (rank == Math.min(MAX_PROBED_NODES, rankedNodes.size())) {
+      return CompletableFuture.completedFuture(
+          rankedNodes.stream()
+              .map(NodeAddress::id)
+              .filter(id -> id != backend.getNodeId())
+              .findFirst()
+              .orElse(backend.getNodeId()));
+    }
+    int nodeId = rankedNodes.get(rank).id();
+    return probeNode(metadata, nodeId)
+        .thenCompose(
+            isUsable ->
+                isUsable
+                    ? CompletableFuture.completedFuture(nodeId)
+                    : findLeaderId(metadata, rankedNodes, rank + 1));
+  }
+
+  /** Returns whether the node and another replica of one of its partitions answer. */
+  private CompletableFuture<Boolean> probeNode(ClusterMetadata metadata, int nodeId) {
+    for (int partition = 0; partition < metadata.getPartitionCount(); partition++) {
+      if (metadata.getPlacement(partition).hosts().contains(nodeId)) {
+        return backend
+            .findReachableReplicas(partition)
+            .thenApply(ids -> ids.contains(nodeId) && ids.size() > 1)
+            .exceptionally(_ -> false);
+      }
+    }
+    return CompletableFuture.completedFuture(false);
+  }
+
+  private static List<String> listTopics(
+      MetadataRequestData request, short version, Catalog catalog) {
+    // Version 0 has no null array, and asks for all topics with an empty one.
+    if (request.topics() == null || (version == 0 && request.topics().isEmpty())) {
+      return catalog.streams().stream().map(StreamSchema::name).toList();
+    }
+    return request.topics().stream()
+        .map(MetadataRequestData.MetadataRequestTopic::name)
+        .distinct()
+        .toList();
+  }
+
+  private static MetadataResponseBroker describeBroker(NodeAddress node) {
+    String address = node.kafkaAddress();
+    int separator = address.lastIndexOf(':');
+    return new MetadataResponseBroker()
+        .setNodeId(node.id())
+        .setHost(address.substring(0, separator).replace("[", "").replace("]", ""))
+        .setPort(Integer.parseInt(address.substring(separator + 1)));
+  }
+
+  private static MetadataResponseTopic describeTopic(String name, Catalog catalog, int leaderId) {
+    MetadataResponseTopic topic = new MetadataResponseTopic().setName(name);
+    if (catalog.findStream(name) == null) {
+      return topic.setErrorCode(Errors.UNKNOWN_TOPIC_OR_PARTITION.code());
+    }
+    return topic.setPartitions(
+        List.of(
+            new MetadataResponsePartition()
+                .setLeaderId(leaderId)
+                .setReplicaNodes(List.of(leaderId))
+                .setIsrNodes(List.of(leaderId))));
+  }
+}

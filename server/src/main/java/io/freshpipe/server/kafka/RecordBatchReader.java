@@ -1,0 +1,143 @@
+package io.freshpipe.server.kafka;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.ByteBuffer;
+import java.util.function.Consumer;
+import org.apache.kafka.common.InvalidRecordException;
+import org.apache.kafka.common.errors.ApiException;
+import org.apache.kafka.common.errors.RecordBatchTooLargeException;
+import org.apache.kafka.common.record.internal.BaseRecords;
+import org.apache.kafka.common.record.internal.CompressionType;
+import org.apache.kafka.common.record.internal.DefaultRecord;
+import org.apache.kafka.common.record.internal.DefaultRecordBatch;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.RecordBatch;
+import org.apache.kafka.common.utils.internals.BufferSupplier;
+import org.apache.kafka.common.utils.internals.ByteUtils;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Extracts the values of one request's record batches, under one limit on their decompressed size.
+ * Every failure is an {@link ApiException}, whose class gives the Kafka error code.
+ */
+final class RecordBatchReader {
+  private static final long SNAPPY_STREAM_MAGIC = 0x82534E4150505900L;
+  private static final int SNAPPY_STREAM_HEADER_BYTES = 16;
+
+  private final int maxDecompressedBytes;
+  private int decompressedBytes;
+
+  RecordBatchReader(int maxDecompressedBytes) {
+    this.maxDecompressedBytes = maxDecompressedBytes;
+  }
+
+  int getDecompressedBytes() {
+    return decompressedBytes;
+  }
+
+  /** Returns a partition's only batch, after it has checked the format and the checksum. */
+  static DefaultRecordBatch openBatch(@Nullable BaseRecords records) {
+    try {
+      if (!(records instanceof MemoryRecords memory)
+          || !(memory.firstBatch() instanceof DefaultRecordBatch batch)
+          || batch.magic() != RecordBatch.MAGIC_VALUE_V2
+          || batch.sizeInBytes() != memory.sizeInBytes()) {
+        throw new InvalidRecordException("expected exactly one record batch in message format 2");
+      }
+      batch.ensureValid();
+      if (batch.isTransactional() || batch.isControlBatch()) {
+        throw new InvalidRecordException("freshpipe does not support transactions");
+      }
+      return batch;
+    } catch (RuntimeException e) {
+      throw convertFailure(e);
+    }
+  }
+
+  /**
+   * Passes each record's value, or null for a tombstone, to {@code consumer}.
+   *
+   * @param serialized the bytes of {@code batch}
+   */
+  void readValues(
+      DefaultRecordBatch batch, ByteBuffer serialized, Consumer<@Nullable ByteBuffer> consumer) {
+    ByteBuffer records = readPayload(batch, serialized);
+    int recordCount = 0;
+    for (; records.hasRemaining(); recordCount++) {
+      consumer.accept(readValue(records));
+    }
+    if (recordCount == 0 || recordCount != batch.countOrNull()) {
+      throw new InvalidRecordException(
+          "the batch has " + recordCount + " records, and its header says " + batch.countOrNull());
+    }
+  }
+
+  private static @Nullable ByteBuffer readValue(ByteBuffer records) {
+    try {
+      return DefaultRecord.readFrom(records, 0, 0, RecordBatch.NO_SEQUENCE, null).value();
+    } catch (RuntimeException e) {
+      throw convertFailure(e);
+    }
+  }
+
+  private ByteBuffer readPayload(DefaultRecordBatch batch, ByteBuffer serialized) {
+    try {
+      int headerBytes = DefaultRecordBatch.RECORD_BATCH_OVERHEAD;
+      ByteBuffer payload =
+          serialized.slice(
+              serialized.position() + headerBytes, serialized.remaining() - headerBytes);
+      if (batch.compressionType() == CompressionType.SNAPPY) {
+        checkSize(sumSnappyLengths(payload.duplicate()));
+      }
+      if (batch.isCompressed()) {
+        try (InputStream input = batch.recordInputStream(BufferSupplier.NO_CACHING)) {
+          payload = ByteBuffer.wrap(input.readNBytes(maxDecompressedBytes - decompressedBytes + 1));
+        }
+      }
+      checkSize(payload.remaining());
+      decompressedBytes += payload.remaining();
+      return payload;
+    } catch (IOException | RuntimeException e) {
+      // Failed decompression also costs time, so it uses up the request's limit.
+      decompressedBytes = maxDecompressedBytes;
+      throw convertFailure(e);
+    }
+  }
+
+  private void checkSize(long byteCount) {
+    if (byteCount > maxDecompressedBytes - decompressedBytes) {
+      throw new RecordBatchTooLargeException(
+          "the request's records exceed the limit of "
+              + maxDecompressedBytes
+              + " bytes after decompression");
+    }
+  }
+
+  /**
+   * The Snappy library allocates the lengths that its input declares, so they are checked first.
+   */
+  private static long sumSnappyLengths(ByteBuffer payload) {
+    if (payload.remaining() < SNAPPY_STREAM_HEADER_BYTES
+        || payload.getLong(0) != SNAPPY_STREAM_MAGIC) {
+      return Integer.toUnsignedLong(ByteUtils.readUnsignedVarint(payload));
+    }
+    long byteCount = 0;
+    payload.position(SNAPPY_STREAM_HEADER_BYTES);
+    while (payload.hasRemaining()) {
+      int blockLength = payload.getInt();
+      byteCount +=
+          Integer.toUnsignedLong(
+              ByteUtils.readUnsignedVarint(payload.slice(payload.position(), blockLength)));
+      payload.position(payload.position() + blockLength);
+    }
+    return byteCount;
+  }
+
+  /** Only damage in transit, which a checksum shows, is worth a retry. */
+  private static ApiException convertFailure(Exception failure) {
+    return failure instanceof ApiException known
+        ? known
+        : new InvalidRecordException("malformed record batch: " + failure);
+  }
+}

@@ -1,0 +1,138 @@
+package io.freshpipe.server.kafka;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.freshpipe.client.EncodedEvent;
+import io.freshpipe.client.EventEncoder;
+import io.freshpipe.client.WriteResult;
+import io.freshpipe.client.WriteStatus;
+import io.freshpipe.core.control.ClusterMetadata;
+import io.freshpipe.core.control.NodeInfo;
+import io.freshpipe.protocol.catalog.Catalog;
+import io.freshpipe.protocol.catalog.FieldType;
+import io.freshpipe.protocol.catalog.StreamSchema;
+import io.freshpipe.protocol.message.NodeAddress;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.IdentityHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
+
+/** A cluster that stores events in a list, with the client's real validation. */
+final class FakeBackend implements KafkaBackend {
+  private static final Catalog CATALOG =
+      new Catalog(
+          List.of(
+              new StreamSchema(
+                  1,
+                  "payments",
+                  Duration.ofDays(1).toMillis(),
+                  List.of(
+                      new StreamSchema.Field("card_id", FieldType.STRING),
+                      new StreamSchema.Field("amount", FieldType.LONG)),
+                  List.of(new StreamSchema.KeyBinding(1, "card", 0)),
+                  "event_id",
+                  "event_time",
+                  List.of())),
+          List.of(),
+          1);
+
+  final Set<Integer> unreachableNodeIds = ConcurrentHashMap.newKeySet();
+  final AtomicInteger writeCount = new AtomicInteger();
+
+  /** Each write completes after this future. */
+  volatile CompletableFuture<Void> writeGate = completedFuture(null);
+
+  /** Selects, by their number, the writes that time out and apply nothing. */
+  volatile IntPredicate timedOutWrites = _ -> false;
+
+  private final IdentityHashMap<EncodedEvent, String> idsByEvent = new IdentityHashMap<>();
+  private final Set<String> storedIds = new LinkedHashSet<>();
+  private volatile ClusterMetadata metadata;
+  private final EventEncoder encoder =
+      new EventEncoder(() -> metadata.toRoutingTable(), System::currentTimeMillis);
+
+  /** Gives the nodes, from id 1, these Kafka ports. */
+  void setPorts(int... ports) {
+    List<NodeInfo> nodes =
+        IntStream.range(0, ports.length)
+            .mapToObj(
+                i ->
+                    new NodeInfo(
+                        new NodeAddress(i + 1, "", "", "", "127.0.0.1:" + ports[i]),
+                        "machine" + i,
+                        "zone"))
+            .toList();
+    ClusterMetadata initial = ClusterMetadata.createInitial("test", nodes, 3);
+    metadata =
+        new ClusterMetadata(
+            2,
+            "test",
+            initial.nodes(),
+            initial.metadataPlacement(),
+            initial.partitions(),
+            CATALOG,
+            Map.of(),
+            List.of());
+  }
+
+  synchronized int getStoredCount() {
+    return storedIds.size();
+  }
+
+  synchronized List<String> getStoredIds() {
+    return List.copyOf(storedIds);
+  }
+
+  @Override
+  public int getNodeId() {
+    return 1;
+  }
+
+  @Override
+  public ClusterMetadata getMetadata() {
+    return metadata;
+  }
+
+  @Override
+  public synchronized EncodedEvent encodeEvent(String stream, Map<String, Object> properties) {
+    EncodedEvent event = encoder.encode(stream, properties);
+    idsByEvent.put(event, String.valueOf(properties.get("event_id")));
+    return event;
+  }
+
+  @Override
+  public CompletableFuture<List<WriteResult>> writeEvents(List<EncodedEvent> events) {
+    int writeNumber = writeCount.incrementAndGet();
+    return writeGate.thenApply(
+        _ -> Collections.nCopies(events.size(), storeEvents(writeNumber, events)));
+  }
+
+  @Override
+  public CompletableFuture<List<Integer>> findReachableReplicas(int partition) {
+    return completedFuture(
+        metadata.getPlacement(partition).hosts().stream()
+            .filter(id -> !unreachableNodeIds.contains(id))
+            .toList());
+  }
+
+  private synchronized WriteResult storeEvents(int writeNumber, List<EncodedEvent> events) {
+    if (timedOutWrites.test(writeNumber)) {
+      return WriteResult.createFailure(WriteStatus.UNKNOWN, "no quorum");
+    }
+    for (EncodedEvent event : events) {
+      if (event.getError() != null) {
+        return WriteResult.createFailure(WriteStatus.REJECTED, event.getError());
+      }
+    }
+    events.forEach(event -> storedIds.add(idsByEvent.get(event)));
+    return new WriteResult(WriteStatus.ACCEPTED, 1, Map.of(), null);
+  }
+}
