@@ -51,7 +51,7 @@ import org.slf4j.LoggerFactory;
 public final class NodeServer {
   private static final Logger LOGGER = LoggerFactory.getLogger(NodeServer.class);
   private static final int MIN_WORKER_COUNT = 2;
-  private static final long CLIENT_BUFFER_BYTES = 128L << 20;
+  private static final long MAX_CLIENT_BUFFER_BYTES = 256L << 20;
   private static final long FREE_SPACE_SAMPLE_MILLIS = 500;
   private static final Duration HANDOVER_TIMEOUT = Duration.ofSeconds(2);
   private static final Duration HANDOVER_POLL_INTERVAL = Duration.ofMillis(20);
@@ -182,7 +182,7 @@ public final class NodeServer {
         .eventLoop(Sockets.createEventLoops("client", 1).next())
         .preferredNode(config.getNodeId())
         .blockedNodes(isPeerBlocked)
-        .maxBufferedBytes(CLIENT_BUFFER_BYTES)
+        .maxBufferedBytes(Math.min(MAX_CLIENT_BUFFER_BYTES, Runtime.getRuntime().maxMemory() / 8))
         .build();
   }
 
