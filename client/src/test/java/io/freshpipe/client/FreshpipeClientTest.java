@@ -1,0 +1,89 @@
+package io.freshpipe.client;
+
+import static io.freshpipe.client.Fixtures.createEvent;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+@Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class FreshpipeClientTest {
+  private LoopbackNode node;
+
+  @BeforeEach
+  void startNode() throws IOException {
+    node = new LoopbackNode();
+  }
+
+  @AfterEach
+  void stopNode() throws IOException {
+    node.close();
+  }
+
+  private FreshpipeClient.Builder createBuilder() {
+    return FreshpipeClient.builder().bootstrap(node.getUrl()).authToken(LoopbackNode.TOKEN);
+  }
+
+  @Test
+  void writesThroughASmallBufferThenReadsAndBackfills() {
+    try (FreshpipeClient client = createBuilder().maxBufferedBytes(64 << 10).connect()) {
+      List<CompletableFuture<WriteResult>> futures =
+          IntStream.range(0, 5000)
+              .mapToObj(i -> client.write("payments", createEvent("e" + i, "device_id", i)))
+              .toList();
+      assertThat(futures).allMatch(future -> future.join().status() == WriteStatus.ACCEPTED);
+      assertThat(
+              client.readBlocking(List.of(new KeyRead("cards", "c-1"))).results().get(0).offset())
+          .isEqualTo(10_000);
+      Backfill backfill = client.beginBackfill();
+      List<EncodedEvent> rows =
+          List.of(
+              backfill.encode("payments", createEvent("old")),
+              backfill.encode(
+                  "payments", createEvent("new", "event_time", backfill.getStartTimeMillis() + 1)));
+      assertThat(backfill.write(rows).join())
+          .extracting(WriteResult::status)
+          .containsExactly(WriteStatus.ACCEPTED, WriteStatus.REJECTED);
+      assertThat(client.getMetrics().bufferedBytes()).isZero();
+    }
+  }
+
+  @Test
+  void writeBeforeTheFirstRoutingTableWaitsForIt() {
+    try (FreshpipeClient client = createBuilder().build()) {
+      assertThat(client.writeBlocking("payments", createEvent("a")).status())
+          .isEqualTo(WriteStatus.ACCEPTED);
+    }
+  }
+
+  @Test
+  void fullBufferAndCloseGiveUnknown() {
+    node.ignoresWrites = true;
+    FreshpipeClient client = createBuilder().maxBufferedBytes(1).maxBlock(Duration.ZERO).connect();
+    CompletableFuture<WriteResult> pending = client.write("payments", createEvent("a"));
+    assertThat(client.writeBlocking("payments", createEvent("b")).error()).contains("buffer");
+    client.close();
+    assertThat(pending.join().status()).isEqualTo(WriteStatus.UNKNOWN);
+    assertThatThrownBy(() -> client.writeBlocking("payments", createEvent("c")))
+        .hasMessage("the client is closed");
+  }
+
+  @Test
+  void connectNamesTheCauseOfAFailure() {
+    assertThatThrownBy(() -> createBuilder().authToken("wrong").connect())
+        .hasMessageContaining("handshake failed: invalid token");
+    assertThatThrownBy(() -> FreshpipeClient.builder().bootstrap("no-port").connect())
+        .hasMessageContaining("host:port");
+    assertThatThrownBy(
+            () -> FreshpipeClient.builder().bootstrap(node.getUrl() + "missing").connect())
+        .hasMessageContaining("HTTP 404");
+  }
+}

@@ -1,0 +1,125 @@
+package io.freshpipe.client;
+
+import com.sun.net.httpserver.HttpServer;
+import io.freshpipe.protocol.ByteReader;
+import io.freshpipe.protocol.ByteWriter;
+import io.freshpipe.protocol.message.Handshake;
+import io.freshpipe.protocol.message.Request;
+import io.freshpipe.protocol.message.Response;
+import io.freshpipe.protocol.message.Stage;
+import io.freshpipe.protocol.message.WireCodec;
+import io.freshpipe.protocol.record.RecordCursor;
+import io.freshpipe.protocol.record.ValueTag;
+import java.io.BufferedInputStream;
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.nio.charset.StandardCharsets;
+import java.util.BitSet;
+import java.util.List;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.atomic.AtomicLong;
+
+/** A fake node on loopback sockets that acknowledges every record and stores none. */
+final class LoopbackNode implements AutoCloseable {
+  static final String TOKEN = "test-token";
+
+  final AtomicLong recordCount = new AtomicLong();
+  volatile boolean ignoresWrites;
+
+  private final ServerSocket listener = new ServerSocket(0, 16, InetAddress.getLoopbackAddress());
+  private final HttpServer httpServer =
+      HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+  private final ExecutorService threads = Executors.newCachedThreadPool();
+
+  LoopbackNode() throws IOException {
+    httpServer.createContext(
+        "/v1/bootstrap",
+        exchange -> {
+          exchange.sendResponseHeaders(200, 0);
+          exchange.getResponseBody().write((getAddress() + "\n").getBytes(StandardCharsets.UTF_8));
+          exchange.close();
+        });
+    httpServer.start();
+    threads.execute(this::serveConnection);
+  }
+
+  String getAddress() {
+    return "127.0.0.1:" + listener.getLocalPort();
+  }
+
+  String getUrl() {
+    return "http://127.0.0.1:" + httpServer.getAddress().getPort() + "/";
+  }
+
+  @Override
+  public void close() throws IOException {
+    listener.close();
+    httpServer.stop(0);
+    threads.shutdown();
+  }
+
+  private void serveConnection() {
+    try (Socket socket = listener.accept()) {
+      threads.execute(this::serveConnection);
+      socket.setTcpNoDelay(true);
+      DataInputStream input = new DataInputStream(new BufferedInputStream(socket.getInputStream()));
+      DataOutputStream output = new DataOutputStream(socket.getOutputStream());
+      ByteWriter frame = new ByteWriter();
+      String token = Handshake.readHello(new ByteReader(input.readNBytes(input.readInt())));
+      Handshake.writeReply(TOKEN.equals(token) ? null : "invalid token", frame);
+      while (true) {
+        output.writeInt(frame.getSize());
+        output.write(frame.toByteArray());
+        frame.truncate(0);
+        for (ByteReader reader = new ByteReader(input.readNBytes(input.readInt()));
+            reader.hasRemaining(); ) {
+          serveRequest(WireCodec.readRequest(reader), frame);
+        }
+      }
+    } catch (IOException | RejectedExecutionException e) {
+      // The client or the listener has closed.
+    }
+  }
+
+  private void serveRequest(Request request, ByteWriter frame) {
+    long id = request.requestId();
+    if (request instanceof Request.GetRouting) {
+      WireCodec.writeResponse(
+          new Response.Routing(
+              id, Fixtures.CLUSTER_TIME, Fixtures.createTable(1, nodeId -> getAddress())),
+          frame);
+    } else if (request instanceof Request.Inspect) {
+      WireCodec.writeResponse(new Response.ReplicaStatus(id, 1, 1, null, List.of()), frame);
+    } else if (request instanceof Request.Read) {
+      WireCodec.writeResponse(
+          new Response.Context(
+              id,
+              1,
+              1,
+              recordCount.get(),
+              0,
+              0,
+              1,
+              System.nanoTime(),
+              Stage.LOG,
+              null,
+              new byte[] {ValueTag.NULL}),
+          frame);
+    } else if (request instanceof Request.Write write && !ignoresWrites) {
+      RecordCursor cursor = new RecordCursor();
+      cursor.reset(write.records(), 0, write.records().length);
+      while (cursor.next()) {
+        recordCount.incrementAndGet();
+      }
+      WireCodec.writeResponse(
+          new Response.Written(id, recordCount.get(), Fixtures.CLUSTER_TIME, new BitSet()), frame);
+    }
+  }
+}

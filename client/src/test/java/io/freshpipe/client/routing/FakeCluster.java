@@ -1,0 +1,247 @@
+package io.freshpipe.client.routing;
+
+import static io.freshpipe.client.routing.Scheduler.MILLISECOND;
+
+import io.freshpipe.client.Fixtures;
+import io.freshpipe.protocol.ByteReader;
+import io.freshpipe.protocol.ByteWriter;
+import io.freshpipe.protocol.message.ErrorCode;
+import io.freshpipe.protocol.message.Request;
+import io.freshpipe.protocol.message.Response;
+import io.freshpipe.protocol.message.RoutingTable;
+import io.freshpipe.protocol.message.Stage;
+import io.freshpipe.protocol.message.WireCodec;
+import io.freshpipe.protocol.record.RecordCursor;
+import io.freshpipe.protocol.record.ValueTag;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
+import java.util.function.IntFunction;
+
+/**
+ * Three fake nodes around one {@link RoutingCore}, in virtual time. Transit takes 0.5 ms each way.
+ */
+final class FakeCluster implements ClientTransport {
+  private static final long TRANSIT = MILLISECOND / 2;
+
+  final List<Node> nodes = List.of(new Node(1), new Node(2), new Node(3));
+  final Set<Integer> blockedNodes = new HashSet<>();
+  // The appended records of each partition, as their entity, key and event id.
+  final Map<Integer, List<String>> logs = new HashMap<>();
+  final List<Request.Write> writes = new ArrayList<>();
+  final RoutingCore core;
+  RoutingTable table = createTable(1);
+  int leaderId = 1;
+  long term = 1;
+  long now;
+
+  private final Map<Long, Node> connections = new LinkedHashMap<>();
+  private final TreeMap<Long, List<Runnable>> tasks = new TreeMap<>();
+  private long pollDelay;
+
+  static final class Node {
+    final int id;
+    final List<Request.Read> reads = new ArrayList<>();
+    boolean isPaused;
+    boolean isKilled;
+    boolean dropsAcknowledgments;
+    long delay;
+    long bound = 10 * MILLISECOND;
+    long lostClockTime;
+    long offset = 100;
+    int routingRequestCount;
+    IntFunction<ErrorCode> writeErrorByPartition = partition -> null;
+
+    Node(int id) {
+      this.id = id;
+    }
+  }
+
+  FakeCluster() {
+    RoutingConfig config =
+        new RoutingConfig(
+            List.of("node1:1", "node2:1"),
+            RoutingConfig.DEFAULT_MAX_LINGER,
+            1,
+            blockedNodes::contains);
+    core = new RoutingCore(config, () -> now, new SplittableRandom(1), this);
+    runFor(20);
+  }
+
+  static RoutingTable createTable(long version, String... extraFields) {
+    return Fixtures.createTable(version, id -> "node" + id + ":1", extraFields);
+  }
+
+  Node getNode(int nodeId) {
+    return nodes.get(nodeId - 1);
+  }
+
+  void killNode(int nodeId) {
+    getNode(nodeId).isKilled = true;
+    new LinkedHashMap<>(connections)
+        .forEach(
+            (connectionId, node) -> {
+              if (node.id == nodeId) {
+                core.onDisconnected(connectionId, "reset");
+              }
+            });
+  }
+
+  void runFor(long millis) {
+    pollDelay = core.poll();
+    long end = now + millis * MILLISECOND;
+    while (now < end) {
+      runStep(end);
+    }
+  }
+
+  /**
+   * Runs until the operation's callback, and fails if that takes over {@code timeoutMillis} of
+   * virtual time.
+   */
+  <T> T awaitResult(long timeoutMillis, Consumer<Consumer<T>> operation) {
+    AtomicReference<T> result = new AtomicReference<>();
+    operation.accept(result::set);
+    pollDelay = core.poll();
+    long end = now + timeoutMillis * MILLISECOND;
+    while (result.get() == null && now < end) {
+      runStep(end);
+    }
+    return Objects.requireNonNull(result.get(), "no result within " + timeoutMillis + " ms");
+  }
+
+  void scheduleTask(long delay, Runnable task) {
+    tasks.computeIfAbsent(now + delay, key -> new ArrayList<>()).add(task);
+  }
+
+  private void runStep(long end) {
+    now = Math.min(Math.min(end, now + pollDelay), tasks.isEmpty() ? end : tasks.firstKey());
+    Objects.requireNonNullElse(tasks.remove(now), List.<Runnable>of()).forEach(Runnable::run);
+    pollDelay = core.poll();
+  }
+
+  @Override
+  public void connect(long connectionId, String address) {
+    Node node = getNode(address.charAt(4) - '0');
+    connections.put(connectionId, node);
+    scheduleTask(
+        2 * TRANSIT,
+        () -> {
+          if (node.isKilled) {
+            core.onDisconnected(connectionId, "refused");
+          } else if (!node.isPaused) {
+            core.onConnected(connectionId);
+          }
+        });
+  }
+
+  @Override
+  public void send(long connectionId, byte[] payload) {
+    Node node = connections.get(connectionId);
+    scheduleTask(
+        TRANSIT,
+        () -> {
+          ByteWriter frame = new ByteWriter();
+          for (ByteReader reader = new ByteReader(payload);
+              reader.hasRemaining() && !node.isPaused && !node.isKilled; ) {
+            Response response = serveRequest(node, WireCodec.readRequest(reader));
+            if (!(response instanceof Response.Written && node.dropsAcknowledgments)) {
+              WireCodec.writeResponse(response, frame);
+            }
+          }
+          if (frame.getSize() > 0) {
+            scheduleTask(
+                TRANSIT + node.delay, () -> core.onFrame(connectionId, frame.toByteArray()));
+          }
+        });
+  }
+
+  @Override
+  public void close(long connectionId) {
+    connections.remove(connectionId);
+  }
+
+  private Response serveRequest(Node node, Request request) {
+    long id = request.requestId();
+    if (request instanceof Request.GetRouting routing) {
+      node.routingRequestCount++;
+      return new Response.Routing(
+          id,
+          getClusterTime(),
+          routing.knownMetadataVersion() < table.metadataVersion() ? table : null);
+    } else if (request instanceof Request.Read read) {
+      node.reads.add(read);
+      return node.offset < read.minOffset()
+          ? createFailure(id, ErrorCode.BEHIND)
+          : new Response.Context(
+              id,
+              table.metadataVersion(),
+              1,
+              node.offset,
+              getClusterTime(),
+              node.bound,
+              node.id,
+              now - node.lostClockTime,
+              Stage.INDEX,
+              null,
+              new byte[] {ValueTag.LONG, 6});
+    } else if (request instanceof Request.Write write) {
+      writes.add(write);
+      ErrorCode error =
+          node.id == leaderId
+              ? node.writeErrorByPartition.apply(write.partition())
+              : ErrorCode.NOT_LEADER;
+      return error == null ? appendRecords(write) : createFailure(id, error);
+    }
+    return new Response.ReplicaStatus(
+        id, leaderId, term, null, List.of(new Response.StageWatermark(1, 2, -1)));
+  }
+
+  private Response appendRecords(Request.Write write) {
+    List<String> log = logs.computeIfAbsent(write.partition(), key -> new ArrayList<>());
+    BitSet duplicates = new BitSet();
+    RecordCursor cursor = new RecordCursor();
+    cursor.reset(write.records(), 0, write.records().length);
+    for (int i = 0; cursor.next(); i++) {
+      String identity =
+          cursor.getEntityId()
+              + "/"
+              + new String(
+                  cursor.getArray(),
+                  cursor.getKeyStart(),
+                  cursor.getKeyLength(),
+                  StandardCharsets.UTF_8)
+              + "/"
+              + new String(
+                  cursor.getArray(),
+                  cursor.getEventIdStart(),
+                  cursor.getEventIdLength(),
+                  StandardCharsets.UTF_8);
+      if (log.contains(identity)) {
+        duplicates.set(i);
+      } else {
+        log.add(identity);
+      }
+    }
+    return new Response.Written(write.requestId(), log.size(), getClusterTime(), duplicates);
+  }
+
+  private Response createFailure(long requestId, ErrorCode code) {
+    return new Response.Failure(requestId, code, leaderId, table.metadataVersion(), code.name());
+  }
+
+  private long getClusterTime() {
+    return Fixtures.CLUSTER_TIME + now / MILLISECOND;
+  }
+}

@@ -1,0 +1,74 @@
+package io.freshpipe.protocol.message;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.freshpipe.protocol.ByteReader;
+import io.freshpipe.protocol.ByteWriter;
+import io.freshpipe.protocol.MalformedDataException;
+import io.freshpipe.protocol.catalog.Catalog;
+import java.util.BitSet;
+import java.util.List;
+import java.util.function.BiConsumer;
+import java.util.function.Function;
+import org.junit.jupiter.api.Test;
+
+class WireCodecTest {
+  private static <T> void checkCodec(
+      T message, BiConsumer<T, ByteWriter> encoder, Function<ByteReader, T> decoder) {
+    ByteWriter writer = new ByteWriter();
+    encoder.accept(message, writer);
+    assertThat(decoder.apply(new ByteReader(writer.toByteArray())))
+        .usingRecursiveComparison()
+        .isEqualTo(message);
+    for (int length = 0; length < writer.getSize(); length++) {
+      ByteReader truncated = new ByteReader(writer.getArray(), 0, length);
+      assertThatThrownBy(() -> decoder.apply(truncated)).isInstanceOf(MalformedDataException.class);
+    }
+  }
+
+  @Test
+  void requestsRoundTripAndTruncationIsDetected() {
+    List.<Request>of(
+            new Request.GetRouting(1, -1),
+            new Request.Write(2, 3, 4, true, new byte[] {5}),
+            new Request.Read(6, 7, "view", 8, new byte[] {9}, 10, true, 11),
+            new Request.Inspect(12, 13))
+        .forEach(request -> checkCodec(request, WireCodec::writeRequest, WireCodec::readRequest));
+  }
+
+  @Test
+  void responsesRoundTripAndTruncationIsDetected() {
+    RoutingTable table =
+        new RoutingTable(
+            3,
+            List.of(new NodeAddress(1, "a", "b", "c", "d")),
+            List.of(List.of(1, 2)),
+            Catalog.EMPTY);
+    List.<Response>of(
+            new Response.Routing(1, 2, table),
+            new Response.Routing(1, 2, null),
+            new Response.Written(1, 2, 3, BitSet.valueOf(new long[] {5})),
+            new Response.Context(
+                1, 2, 3, 4, 5, 6, -7, -8, Stage.INDEX, "stream/source", new byte[] {9}),
+            new Response.ReplicaStatus(
+                1, 2, 3, "starting", List.of(new Response.StageWatermark(4, 5, -1))),
+            new Response.Failure(1, ErrorCode.BEHIND, 2, 3, "message"))
+        .forEach(
+            response -> checkCodec(response, WireCodec::writeResponse, WireCodec::readResponse));
+  }
+
+  @Test
+  void handshakeMismatchNamesItsCause() {
+    ByteWriter writer = new ByteWriter();
+    Handshake.writeHello("token", writer);
+    byte[] hello = writer.toByteArray();
+    assertThat(Handshake.readHello(new ByteReader(hello))).isEqualTo("token");
+    hello[8] = 9;
+    assertThatThrownBy(() -> Handshake.readHello(new ByteReader(hello)))
+        .hasMessageContaining("version 9; expected 1");
+    hello[0] = 0;
+    assertThatThrownBy(() -> Handshake.readHello(new ByteReader(hello)))
+        .hasMessageContaining("does not speak");
+  }
+}
