@@ -1,0 +1,53 @@
+"""An HTTP server that gives scripted replies and records its requests."""
+
+import json
+import threading
+import time
+from dataclasses import dataclass
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+from typing import Any
+
+
+@dataclass
+class Reply:
+    """A `body` of None closes the connection without a response."""
+
+    body: object
+    status_code: int = 200
+    delay_s: float = 0
+    closes_connection: bool = False
+
+
+class StubNode:
+    def __init__(self, *replies: Reply) -> None:
+        pending = list(replies)
+        self.requests: list[tuple[str, Any]] = []
+        requests = self.requests
+
+        class Handler(BaseHTTPRequestHandler):
+            protocol_version = "HTTP/1.1"
+
+            def do_POST(self) -> None:
+                body = self.rfile.read(int(self.headers["Content-Length"]))
+                requests.append((self.path, json.loads(body)))
+                # The last reply repeats.
+                reply = pending.pop(0) if len(pending) > 1 else pending[0]
+                time.sleep(reply.delay_s)
+                self.close_connection = reply.body is None or reply.closes_connection
+                if reply.body is not None:
+                    content = json.dumps(reply.body).encode()
+                    self.send_response(reply.status_code)
+                    self.send_header("Content-Length", str(len(content)))
+                    self.end_headers()
+                    self.wfile.write(content)
+
+            def log_message(self, format: str, *args: object) -> None:
+                pass
+
+        self._server = ThreadingHTTPServer(("127.0.0.1", 0), Handler)
+        self.url = f"http://127.0.0.1:{self._server.server_port}"
+        threading.Thread(target=self._server.serve_forever, args=(0.01,), daemon=True).start()
+
+    def close(self) -> None:
+        self._server.shutdown()
+        self._server.server_close()

@@ -1,0 +1,113 @@
+import unittest
+from datetime import datetime, timezone
+
+from freshpipe import Client, KeyRead, ReadStatus, RequestError, WriteStatus
+
+from .stub_node import Reply, StubNode
+
+READS = [KeyRead("card_risk", "c-1")]
+NO_RESPONSE = Reply(None)
+
+
+def create_answer(bound_ms: int, status: str = "FRESH", token: str = "read") -> object:
+    result = {"view": "card_risk", "key": "c-1", "status": status, "features": {"count": 3}}
+    return {"session_token": token, "results": [{**result, "staleness_bound_ms": bound_ms}]}
+
+
+def create_write_reply(*statuses: str, token: str = "write") -> Reply:
+    return Reply({"session_token": token, "results": [{"status": s} for s in statuses]})
+
+
+class ClientTest(unittest.TestCase):
+    def create_client(self, *nodes: StubNode) -> Client:
+        for node in nodes:
+            self.addCleanup(node.close)
+        client = Client([node.url for node in nodes])
+        self.addCleanup(client.close)
+        return client
+
+    def test_passes_the_newest_token_to_reads_and_writes(self) -> None:
+        node = StubNode(
+            create_write_reply("ACCEPTED", token="first"),
+            Reply(create_answer(5, token="a+b")),
+            create_write_reply("ACCEPTED", token="last"),
+        )
+        client = self.create_client(node)
+        client.write_events("payments", [{}])
+        self.assertEqual(client.read_context(READS).results[0].features, {"count": 3})
+        client.write_events("a/b", [{}])
+        self.assertEqual(node.requests[1][1]["session_token"], "first")
+        self.assertEqual(node.requests[2][0], "/v1/streams/a%2Fb/events?session_token=a%2Bb")
+        self.assertEqual(client.session_token, "last")
+
+    def test_adds_the_round_trip_before_it_judges_freshness(self) -> None:
+        client = self.create_client(StubNode(Reply(create_answer(1990), delay_s=0.02)))
+        refused = client.read_context(READS, timeout_ms=20_000)
+        self.assertEqual((refused.status, refused.results[0].features), (ReadStatus.REFUSED, {}))
+        marked = client.read_context(READS, on_stale="mark", timeout_ms=20_000)
+        self.assertEqual(marked.status, ReadStatus.STALE)
+        self.assertEqual(marked.results[0].features, {"count": 3})
+        self.assertGreaterEqual(marked.staleness_bound_ms or 0, 2010)
+
+    def test_fails_over_and_stays_with_the_working_node(self) -> None:
+        failed, working = StubNode(NO_RESPONSE), StubNode(Reply(create_answer(5)))
+        client = self.create_client(failed, working)
+        for _ in range(2):
+            self.assertEqual(client.read_context(READS).status, ReadStatus.FRESH)
+        self.assertEqual((len(failed.requests), len(working.requests)), (1, 2))
+
+    def test_fails_over_from_a_node_that_does_not_answer(self) -> None:
+        client = self.create_client(
+            StubNode(Reply(None, delay_s=30)), StubNode(Reply(create_answer(5)))
+        )
+        self.assertEqual(client.read_context(READS).status, ReadStatus.FRESH)
+
+    def test_ages_a_stale_answer_while_it_asks_other_nodes(self) -> None:
+        client = self.create_client(
+            StubNode(Reply(create_answer(3000, "STALE"))), StubNode(Reply(None, delay_s=0.1))
+        )
+        context = client.read_context(READS, on_stale="mark", timeout_ms=20_000)
+        self.assertEqual(context.status, ReadStatus.STALE)
+        self.assertGreaterEqual(context.staleness_bound_ms or 0, 3100)
+
+    def test_refuses_when_no_node_has_results(self) -> None:
+        client = self.create_client(StubNode(Reply({"error": "no metadata"}, 503)))
+        context = client.read_context(READS)
+        self.assertEqual((context.status, context.staleness_bound_ms), (ReadStatus.REFUSED, None))
+        self.assertIn("no metadata", context.results[0].error or "")
+
+    def test_reconnects_after_an_idle_connection_was_closed(self) -> None:
+        client = self.create_client(StubNode(Reply(create_answer(5), closes_connection=True)))
+        for _ in range(2):
+            self.assertEqual(client.read_context(READS).status, ReadStatus.FRESH)
+
+    def test_raises_for_a_bad_request(self) -> None:
+        client = self.create_client(StubNode(Reply({"error": "unknown view"}, 404)))
+        with self.assertRaisesRegex(RequestError, "404: unknown view"):
+            client.read_context(READS)
+
+    def test_resends_only_unknown_events_in_order(self) -> None:
+        first = StubNode(create_write_reply("UNKNOWN", "ACCEPTED", "REJECTED", "UNKNOWN"))
+        last = StubNode(create_write_reply("DUPLICATE", "ACCEPTED"))
+        client = self.create_client(first, StubNode(NO_RESPONSE), last)
+        results = client.write_events("payments", ({"event_id": name} for name in "abcd"))
+        self.assertEqual(
+            [result.status.name for result in results],
+            ["DUPLICATE", "ACCEPTED", "REJECTED", "ACCEPTED"],
+        )
+        self.assertEqual(last.requests[0][1], [{"event_id": "a"}, {"event_id": "d"}])
+
+    def test_reports_unknown_at_the_timeout(self) -> None:
+        client = self.create_client(StubNode(create_write_reply("UNKNOWN")))
+        (result,) = client.write_events("payments", [{}], timeout_ms=200)
+        self.assertEqual(result.status, WriteStatus.UNKNOWN)
+
+    def test_encodes_only_datetimes_with_a_time_zone(self) -> None:
+        node = StubNode(create_write_reply("ACCEPTED"))
+        client = self.create_client(node)
+        client.write_events("payments", [{"event_time": datetime(2027, 1, 7, tzinfo=timezone.utc)}])
+        with self.assertRaisesRegex(TypeError, "time zone"):
+            client.write_events("payments", [{"event_time": datetime(2027, 1, 7)}])  # noqa: DTZ001
+        self.assertEqual(
+            [body for _, body in node.requests], [[{"event_time": "2027-01-07T00:00:00.000+00:00"}]]
+        )
