@@ -25,8 +25,7 @@ public final class RecoverCommand implements Runnable {
 
   @Parameters(
       paramLabel = "TARGET",
-      description =
-          "A partition id; metadata; or blocked, for all of the node's blocked partitions.")
+      description = "A partition id; metadata; or blocked, for all of the node's blocked replicas.")
   private String target;
 
   @Option(

@@ -206,7 +206,7 @@ paths:
         - name: partition
           in: path
           required: true
-          description: A partition id, `metadata`, or `blocked` for all of this node's blocked partitions.
+          description: A partition id, `metadata`, or `blocked` for every blocked replica on this node.
           schema: {type: string}
       responses:
         "200": {$ref: "#/components/responses/CommandResult"}
