@@ -83,9 +83,7 @@ final class PartitionWriter {
 
   /** Frees the records of expired operations, and stops resending a batch that nobody awaits. */
   void dropAbandonedRecords() {
-    while (!queuedRecords.isEmpty() && queuedRecords.element().isAbandoned()) {
-      queuedRecords.remove();
-    }
+    dropAbandonedHead();
     if (batch == null) {
       if (queuedRecords.isEmpty()) {
         startNextBatch();
@@ -128,7 +126,7 @@ final class PartitionWriter {
     ByteWriter bytes = new ByteWriter();
     while (!queuedRecords.isEmpty() && bytes.getSize() < profile.targetBatchBytes()) {
       PendingRecord record = queuedRecords.remove();
-      if (records.isEmpty() || !record.isAbandoned()) {
+      if (!record.isAbandoned()) {
         records.add(record);
         bytes.writeRaw(record.getBytes(), 0, record.getBytes().length);
       }
@@ -136,7 +134,15 @@ final class PartitionWriter {
     return new Batch(records, bytes.toByteArray());
   }
 
+  /** Keeps the queue's head awaited, so that a batch is never empty. */
+  private void dropAbandonedHead() {
+    while (!queuedRecords.isEmpty() && queuedRecords.element().isAbandoned()) {
+      queuedRecords.remove();
+    }
+  }
+
   private void startNextBatch() {
+    dropAbandonedHead();
     batch = null;
     probeTimer.cancel();
     backoffTimer.cancel();

@@ -131,6 +131,24 @@ class WritePathTest {
   }
 
   @Test
+  void expiredRecordBehindAFullBatchIsNeverSent() {
+    write(10, encode("first"));
+    cluster.getNode(1).delay = 20 * MILLISECOND;
+    String note = "x".repeat(200_000);
+    cluster.core.write(
+        List.of(
+            encode("a", "note", note),
+            encode("b", "note", note),
+            encode("c", "note", note),
+            encode("d", "note", note)),
+        WriteOptions.DEFAULT,
+        results -> {});
+    write(6, WriteOptions.DEFAULT.withTimeout(Duration.ofMillis(5)), encode("expired"));
+    cluster.runFor(200);
+    assertThat(cluster.logs.get(CARD_PARTITION)).endsWith("1/c-1/d");
+  }
+
+  @Test
   void refusalIsRejectedOnlyIfNoKeyWasApplied() {
     cluster.getNode(1).writeErrorByPartition =
         partition -> partition == CARD_PARTITION ? ErrorCode.INVALID_REQUEST : null;
