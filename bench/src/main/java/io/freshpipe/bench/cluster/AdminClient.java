@@ -12,7 +12,6 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
-import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -25,7 +24,6 @@ public final class AdminClient implements AutoCloseable {
 
   private final HttpClient http =
       HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
-  private final @Nullable String authToken;
   private final AtomicInteger urlIndex = new AtomicInteger();
   private final List<String> urls = new ArrayList<>();
   private final int nodeCount;
@@ -41,9 +39,7 @@ public final class AdminClient implements AutoCloseable {
   }
 
   /** Reads the cluster's size and its other nodes from the node at {@code url}. */
-  public AdminClient(String url, @Nullable String authToken)
-      throws IOException, InterruptedException {
-    this.authToken = authToken;
+  public AdminClient(String url) throws IOException, InterruptedException {
     urls.add(url.replaceFirst("/+$", ""));
     JsonNode status = sendOnce("GET", urls.getFirst() + "/v1/status", "");
     status.path("nodes").forEach(node -> urls.add(node.path("http_url").asString()));
@@ -146,9 +142,6 @@ public final class AdminClient implements AutoCloseable {
         HttpRequest.newBuilder(URI.create(url))
             .timeout(method.equals("GET") ? QUERY_TIMEOUT : COMMAND_TIMEOUT)
             .method(method, HttpRequest.BodyPublishers.ofString(body));
-    if (authToken != null) {
-      request.header("Authorization", "Bearer " + authToken);
-    }
     HttpResponse<String> response;
     try {
       response = http.send(request.build(), HttpResponse.BodyHandlers.ofString());

@@ -1,8 +1,8 @@
 package io.freshpipe.bench.report;
 
 import java.math.BigDecimal;
+import java.math.MathContext;
 import java.util.LinkedHashMap;
-import java.util.Locale;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
@@ -16,6 +16,7 @@ public final class Report {
   /** JSON has no infinity, but parsers read this number as one. */
   private static final BigDecimal JSON_INFINITY = new BigDecimal("1e999");
 
+  private static final MathContext PRECISION = new MathContext(4);
   private static final int WINDOW_SECONDS = 10;
   private static final double MICROS_PER_MILLI = 1000;
 
@@ -68,7 +69,7 @@ public final class Report {
 
   private static @Nullable Object roundValue(@Nullable Object value) {
     return value instanceof Double number
-        ? new BigDecimal(String.format(Locale.ROOT, "%.3f", number)).doubleValue()
+        ? BigDecimal.valueOf(number).round(PRECISION).doubleValue()
         : value;
   }
 

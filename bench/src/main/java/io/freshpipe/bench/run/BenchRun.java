@@ -126,11 +126,7 @@ public final class BenchRun {
   }
 
   private FreshpipeClient connectClient() {
-    clients.add(
-        FreshpipeClient.builder()
-            .bootstrap(options.url())
-            .authToken(options.authToken())
-            .connect());
+    clients.add(FreshpipeClient.builder().bootstrap(options.url()).connect());
     return clients.getLast();
   }
 

@@ -19,7 +19,6 @@ import org.jspecify.annotations.Nullable;
  */
 public record RunOptions(
     String url,
-    @Nullable String authToken,
     String runId,
     Duration warmUp,
     Duration duration,

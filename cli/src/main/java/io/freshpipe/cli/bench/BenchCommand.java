@@ -275,8 +275,7 @@ public final class BenchCommand implements Callable<Integer> {
       @Nullable NodeControl nodes,
       List<Fault> faults)
       throws IOException, InterruptedException, ExecutionException {
-    String token = System.getenv("FRESHPIPE_TOKEN");
-    try (AdminClient admin = new AdminClient(clusterUrl, token)) {
+    try (AdminClient admin = new AdminClient(clusterUrl)) {
       int nodeCount = admin.getNodeCount();
       Workload workload =
           new Workload(
@@ -286,7 +285,6 @@ public final class BenchCommand implements Callable<Integer> {
       RunOptions options =
           new RunOptions(
               clusterUrl,
-              token,
               id,
               warmUp,
               duration,

@@ -59,7 +59,6 @@ public final class DemoCommand implements Callable<Integer> {
       RunOptions options =
           new RunOptions(
               url,
-              null,
               "",
               WARM_UP,
               DURATION,
@@ -71,7 +70,7 @@ public final class DemoCommand implements Callable<Integer> {
               List.of(),
               null);
       RunResult result;
-      try (AdminClient admin = new AdminClient(url, null)) {
+      try (AdminClient admin = new AdminClient(url)) {
         result = BenchRun.runWorkload(createWorkload(), options, admin, cluster, progress);
       } finally {
         progress.clearBlock();

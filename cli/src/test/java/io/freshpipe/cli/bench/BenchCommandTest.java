@@ -1,0 +1,61 @@
+package io.freshpipe.cli.bench;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.freshpipe.cli.Main;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+
+class BenchCommandTest {
+  private final StringWriter output = new StringWriter();
+  private final StringWriter errors = new StringWriter();
+
+  private int runBench(String arguments) {
+    return Main.createCommandLine()
+        .setOut(new PrintWriter(output, true))
+        .setErr(new PrintWriter(errors, true))
+        .execute(("bench --workload ../bench/workloads/kestrel.yaml " + arguments).split(" ", -1));
+  }
+
+  @Test
+  void checksAShortRunWithAKilledNode(@TempDir Path directory) throws IOException {
+    Path timeline = directory.resolve("timeline.csv");
+    int exitCode =
+        runBench(
+            "--partitions 6 --history-events 5000 --load-factor 0.05 --warm-up 1s --duration 4s --replay-rate max --fault kill@1s+1s --json --timeline "
+                + timeline);
+
+    assertThat(exitCode).as(errors.toString()).isZero();
+    JsonNode report = JsonMapper.shared().readTree(output.toString());
+    assertThat(report.get("violation_count").asLong()).isZero();
+    assertThat(report.get("decision_count").asLong()).isEqualTo(360);
+    assertThat(report.get("acknowledged_event_count").asLong()).isEqualTo(1800);
+    assertThat(report.get("checked_value_count").asLong()).isPositive();
+    assertThat(report.at("/faults/0/restart_to_ready_ms").asLong()).isPositive();
+    assertThat(Files.readAllLines(timeline)).hasSize(51);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "--fault crash@1s+1s, KIND one of",
+    "--fault kill:4@1s+1s, names node 4",
+    "--fault kill@40s+1s, before the end",
+    "--duration 30, followed by ms",
+    "--replay-rate fast, or max",
+    "--load-factor 0, above 0",
+    "--generator-count 2, needs --url"
+  })
+  void refusesABadOptionBeforeStartingACluster(String arguments, String expectedMessage) {
+    assertThat(runBench(arguments)).isEqualTo(2);
+    assertThat(errors.toString()).contains(expectedMessage);
+  }
+}
