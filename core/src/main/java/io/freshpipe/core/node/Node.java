@@ -11,6 +11,7 @@ import io.freshpipe.core.control.ControlPlane;
 import io.freshpipe.core.control.MetadataCodec;
 import io.freshpipe.core.control.NodeReport;
 import io.freshpipe.core.control.Placement;
+import io.freshpipe.core.freshness.SourceWatermarks;
 import io.freshpipe.core.log.FrameStamp;
 import io.freshpipe.core.log.LogBase;
 import io.freshpipe.core.log.RaftGroup;
@@ -28,7 +29,6 @@ import io.freshpipe.core.runtime.WalDevice;
 import io.freshpipe.core.runtime.WorkClass;
 import io.freshpipe.protocol.ByteReader;
 import io.freshpipe.protocol.message.ErrorCode;
-import io.freshpipe.protocol.message.NodeAddress;
 import io.freshpipe.protocol.message.Request;
 import io.freshpipe.protocol.message.Response;
 import java.io.IOException;
@@ -37,6 +37,7 @@ import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
@@ -61,6 +62,7 @@ public final class Node {
   private final ReplicaSet replicaSet;
   private final AdmissionController admission;
   private final ControlPlane control;
+  private final SourceGossip sources;
   private final PeerNetwork.Receiver receiver = new FrameReceiver();
   private long tickDeadlineNanos;
   private long housekeepingDeadlineNanos;
@@ -72,6 +74,7 @@ public final class Node {
    */
   public Node(NodeSettings settings, NodeRuntime runtime) throws IOException {
     context = new NodeContext(settings, runtime);
+    sources = new SourceGossip(context);
     liveScheduler = new LiveScheduler(runtime.clock());
     views = new ViewManager(context, settings.workerCount());
     replicaSet = new ReplicaSet(context, views, liveScheduler);
@@ -151,6 +154,7 @@ public final class Node {
   public void onClientRequest(Request request, Consumer<Response> reply) {
     switch (request) {
       case Request.GetRouting routing -> reply.accept(describeRouting(routing));
+      case Request.ReportSource report -> sources.onReport(report, reply);
       case Request.Write write ->
           withReplica(
               write,
@@ -273,6 +277,15 @@ public final class Node {
     return groupIds;
   }
 
+  /** Returns the highest watermark that a declared source has reported, if this node knows one. */
+  public OptionalLong findSourceWatermark(int streamId, String source) {
+    SourceWatermarks.Claim claim =
+        context
+            .getSourceWatermarks()
+            .findNewestClaim(new SourceWatermarks.SourceId(streamId, source));
+    return claim == null ? OptionalLong.empty() : OptionalLong.of(claim.eventTime());
+  }
+
   /** Starts handing over the node's leaderships. */
   public void beginShutdown() {
     context.beginShutdown();
@@ -299,7 +312,9 @@ public final class Node {
         limits.getRecentIdBytes(),
         network.getSentFrameCount(),
         network.getSentBytes(),
-        context.getClusterClock().getOwnErrorMillis());
+        context.getClusterClock().getOwnErrorMillis(),
+        context.getIngestStatistics().getSamples(),
+        context.getSourceWatermarks().getNewestClaims());
   }
 
   /** Frees all row memory. No worker may be running, and the node is not used afterwards. */
@@ -346,6 +361,7 @@ public final class Node {
     if (metadataGroup != null) {
       metadataGroup.onTick(nowNanos);
     }
+    sources.onTick(nowNanos);
     control.onTick();
     if (control.isSynchronized()) {
       replicaSet.confirmMetadata();
@@ -356,12 +372,15 @@ public final class Node {
     context.setMetadata(metadata);
 
     replicaSet.applyPlacement();
+    // A node with no replicas passes reports to the voters of the metadata group.
+    List<Integer> peerIds = replicaSet.findPeerIds();
+    sources.setPeerIds(peerIds.isEmpty() ? metadata.metadataPlacement().target() : peerIds);
   }
 
   private Response describeRouting(Request.GetRouting request) {
     ClusterMetadata metadata = context.getMetadata();
     if (metadata == null || !context.getClusterClock().isTrusted()) {
-      return createFailure(
+      return context.createFailure(
           request,
           ErrorCode.UNAVAILABLE,
           "node " + context.getNodeId() + " has not yet heard from the cluster");
@@ -377,18 +396,13 @@ public final class Node {
     Replica replica = replicaSet.findReplica(partition);
     if (replica == null) {
       reply.accept(
-          createFailure(
+          context.createFailure(
               request,
               ErrorCode.NOT_REPLICA,
               "node " + context.getNodeId() + " has no replica of partition " + partition));
     } else {
       action.accept(replica);
     }
-  }
-
-  private Response createFailure(Request request, ErrorCode code, String message) {
-    return new Response.Failure(
-        request.requestId(), code, NodeAddress.NO_NODE, context.getMetadataVersion(), message);
   }
 
   private NodeReport createReport() {
@@ -423,6 +437,7 @@ public final class Node {
             group.onMessage(message, stamp);
           }
         }
+        case SOURCE -> sources.addClaim(SourceWatermarks.Claim.readFrom(reader));
         case CONTROL -> control.onMessage(stamp.senderId(), reader.readBytes());
       }
     }

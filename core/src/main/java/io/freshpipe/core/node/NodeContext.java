@@ -3,6 +3,7 @@ package io.freshpipe.core.node;
 import io.freshpipe.core.admission.BackgroundScheduler;
 import io.freshpipe.core.control.ClusterMetadata;
 import io.freshpipe.core.feature.RowMemory;
+import io.freshpipe.core.freshness.SourceWatermarks;
 import io.freshpipe.core.history.HistoryResources;
 import io.freshpipe.core.index.UpdateBatchPool;
 import io.freshpipe.core.log.RaftGroup;
@@ -10,6 +11,7 @@ import io.freshpipe.core.log.RaftHost;
 import io.freshpipe.core.log.RaftMessage;
 import io.freshpipe.core.log.RaftMessageCodec;
 import io.freshpipe.core.log.SharedWal;
+import io.freshpipe.core.partition.IngestStatistics;
 import io.freshpipe.core.partition.PartitionHost;
 import io.freshpipe.core.partition.ResourceLimits;
 import io.freshpipe.core.peer.ClusterClock;
@@ -18,6 +20,10 @@ import io.freshpipe.core.peer.PeerNetwork;
 import io.freshpipe.core.runtime.NodeRuntime;
 import io.freshpipe.protocol.ByteWriter;
 import io.freshpipe.protocol.catalog.Catalog;
+import io.freshpipe.protocol.message.ErrorCode;
+import io.freshpipe.protocol.message.NodeAddress;
+import io.freshpipe.protocol.message.Request;
+import io.freshpipe.protocol.message.Response;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -37,6 +43,8 @@ final class NodeContext implements RaftHost, PartitionHost {
   private final HistoryResources historyResources;
   private final ResourceLimits limits;
   private final UpdateBatchPool updatePool = new UpdateBatchPool();
+  private final SourceWatermarks sourceWatermarks = new SourceWatermarks();
+  private final IngestStatistics ingestStatistics = new IngestStatistics();
   private final ByteWriter scratchBuffer = new ByteWriter();
   private final List<RaftGroup> unflushedGroups = new ArrayList<>();
   private @Nullable ClusterMetadata metadata;
@@ -154,6 +162,20 @@ final class NodeContext implements RaftHost, PartitionHost {
 
   void setMetadata(ClusterMetadata metadata) {
     this.metadata = metadata;
+  }
+
+  @Override
+  public IngestStatistics getIngestStatistics() {
+    return ingestStatistics;
+  }
+
+  SourceWatermarks getSourceWatermarks() {
+    return sourceWatermarks;
+  }
+
+  Response createFailure(Request request, ErrorCode code, String message) {
+    return new Response.Failure(
+        request.requestId(), code, NodeAddress.NO_NODE, getMetadataVersion(), message);
   }
 
   PeerNetwork getNetwork() {

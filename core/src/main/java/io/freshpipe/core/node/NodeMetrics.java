@@ -1,6 +1,8 @@
 package io.freshpipe.core.node;
 
 import io.freshpipe.core.control.NodeReport;
+import io.freshpipe.core.freshness.SourceWatermarks;
+import io.freshpipe.core.partition.IngestStatistics;
 import io.freshpipe.core.runtime.WorkClass;
 import io.freshpipe.protocol.message.Response;
 import java.util.List;
@@ -24,7 +26,9 @@ public record NodeMetrics(
     long recentIdBytes,
     long sentFrameCount,
     long sentFrameBytes,
-    long clockErrorMillis) {
+    long clockErrorMillis,
+    List<IngestStatistics.Sample> streams,
+    List<SourceWatermarks.Claim> sources) {
   /**
    * One replica.
    *

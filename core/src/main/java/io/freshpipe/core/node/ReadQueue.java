@@ -1,10 +1,12 @@
 package io.freshpipe.core.node;
 
 import io.freshpipe.core.feature.ViewRows;
+import io.freshpipe.core.freshness.SourceWatermarks;
 import io.freshpipe.core.freshness.Watermark;
 import io.freshpipe.core.replay.PartitionStages;
 import io.freshpipe.protocol.ByteWriter;
 import io.freshpipe.protocol.catalog.Catalog;
+import io.freshpipe.protocol.catalog.ViewDefinition;
 import io.freshpipe.protocol.catalog.ViewEntry;
 import io.freshpipe.protocol.catalog.ViewState;
 import io.freshpipe.protocol.message.ErrorCode;
@@ -117,26 +119,7 @@ final class ReadQueue {
               "the replica is still building view " + request.view()));
     } else if (watermark.proofNanos() > read.minProofNanos()
         && watermark.offset() >= request.minOffset()) {
-      long evaluatedAt =
-          Math.max(
-              context.getClusterClock().getTimeMillis(),
-              Math.max(watermark.sourceTime(), rows.getEvictionTime()));
-      ByteWriter features = context.takeScratchBuffer();
-      rows.writeFeatures(request.key(), evaluatedAt, features);
-      read.reply()
-          .accept(
-              new Response.Context(
-                  request.requestId(),
-                  context.getMetadataVersion(),
-                  view.definition().id(),
-                  watermark.offset(),
-                  evaluatedAt,
-                  watermark.computeBoundNanos(nowNanos),
-                  context.getNetwork().getIncarnation(),
-                  nowNanos,
-                  findSlowestStage(nowNanos),
-                  null,
-                  features.toByteArray()));
+      read.reply().accept(createAnswer(request, view.definition(), rows, nowNanos));
     } else if (nowNanos >= read.deadlineNanos()) {
       String need =
           watermark.offset() < request.minOffset()
@@ -155,6 +138,39 @@ final class ReadQueue {
       return false;
     }
     return true;
+  }
+
+  private Response createAnswer(Read request, ViewDefinition view, ViewRows rows, long nowNanos) {
+    Watermark watermark = stages.index().getMark().watermark();
+    long clusterMillis = context.getClusterClock().getTimeMillis();
+    long evaluatedAt =
+        Math.max(clusterMillis, Math.max(watermark.sourceTime(), rows.getEvictionTime()));
+    ByteWriter features = context.takeScratchBuffer();
+    rows.writeFeatures(request.key(), evaluatedAt, features);
+    long boundNanos = watermark.computeBoundNanos(nowNanos);
+    SourceWatermarks.Laggard laggard =
+        context
+            .getSourceWatermarks()
+            .findLaggard(view, context.getCatalog(), watermark.proofNanos());
+    // Cluster time is rounded down to a millisecond.
+    long sourceAgeNanos =
+        laggard == null
+            ? 0
+            : TimeUnit.MILLISECONDS.toNanos(clusterMillis + 1 - laggard.agedFromMillis());
+    // A stalled index holds the sources' claims back too, and is then the cause to name.
+    boolean isSourceLimiting = sourceAgeNanos > 2 * boundNanos;
+    return new Response.Context(
+        request.requestId(),
+        context.getMetadataVersion(),
+        view.id(),
+        watermark.offset(),
+        evaluatedAt,
+        Math.max(boundNanos, sourceAgeNanos),
+        context.getNetwork().getIncarnation(),
+        nowNanos,
+        findSlowestStage(nowNanos),
+        laggard != null && isSourceLimiting ? laggard.name() : null,
+        features.toByteArray());
   }
 
   private void fail(PendingRead read, ErrorCode code, String message) {

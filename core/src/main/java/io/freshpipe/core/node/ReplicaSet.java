@@ -57,6 +57,15 @@ final class ReplicaSet {
     return groups.values();
   }
 
+  /** Returns the nodes that share a group with this one. */
+  List<Integer> findPeerIds() {
+    return groups.values().stream()
+        .flatMap(group -> group.getHostPeerIds().stream())
+        .distinct()
+        .sorted()
+        .toList();
+  }
+
   void openGroup(GroupStorage storage) {
     int groupId = storage.getGroupId();
     if (groupId == ClusterMetadata.METADATA_GROUP) {

@@ -19,6 +19,8 @@ public interface PartitionHost {
 
   ResourceLimits getLimits();
 
+  IngestStatistics getIngestStatistics();
+
   Catalog getCatalog();
 
   long getMetadataVersion();

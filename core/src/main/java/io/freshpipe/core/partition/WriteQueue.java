@@ -224,6 +224,10 @@ final class WriteQueue {
         continue;
       }
       recentIds.addRecord(cursor.getTimeMillis(), isLive, sourceTime);
+      if (isLive) {
+        host.getIngestStatistics()
+            .addRecord(cursor.getStreamId(), cursor.getTimeMillis(), sourceTime);
+      }
       records.writeRaw(cursor.getArray(), cursor.getRecordStart(), cursor.getRecordLength());
       if (++recordCount == MAX_ENTRY_RECORDS) {
         log.appendBatch(recordCount, sourceTime, !isLive, records);

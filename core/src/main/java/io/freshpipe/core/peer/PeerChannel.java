@@ -5,5 +5,7 @@ public enum PeerChannel {
   /** A group id and a {@code RaftMessage}. */
   REPLICATION,
   /** A length and a control plane message. */
-  CONTROL
+  CONTROL,
+  /** A declared source's claim. */
+  SOURCE
 }

@@ -43,4 +43,10 @@ public sealed interface Request {
 
   /** Asks a replica for {@link Response.ReplicaStatus}. */
   record Inspect(long requestId, int partition) implements Request {}
+
+  /**
+   * Tells any node that all of a declared source's events up to {@code eventTime} are acknowledged.
+   */
+  record ReportSource(long requestId, int streamId, String source, long eventTime)
+      implements Request {}
 }

@@ -72,6 +72,9 @@ public sealed interface Response {
    */
   record StageWatermark(long offset, long sourceTime, long ageMillis) {}
 
+  /** The highest watermark that the node knows for the source of a {@link Request.ReportSource}. */
+  record SourceWatermark(long requestId, long eventTime) implements Response {}
+
   /**
    * A request that was not served.
    *

@@ -25,12 +25,14 @@ public final class WireCodec {
   private static final int WRITE = 2;
   private static final int READ = 3;
   private static final int INSPECT = 4;
+  private static final int REPORT_SOURCE = 5;
 
   private static final int ROUTING = 65;
   private static final int WRITTEN = 66;
   private static final int CONTEXT = 67;
   private static final int REPLICA_STATUS = 68;
   private static final int FAILURE = 69;
+  private static final int SOURCE_WATERMARK = 70;
 
   private static final Stage[] STAGES = Stage.values();
   private static final ErrorCode[] ERROR_CODES = ErrorCode.values();
@@ -53,6 +55,11 @@ public final class WireCodec {
       writer.writeVarLong(write.metadataVersion());
       writer.writeBoolean(write.backfill());
       writer.writeBytes(write.records());
+    } else if (request instanceof Request.ReportSource report) {
+      writeHeader(REPORT_SOURCE, report.requestId(), writer);
+      writer.writeVarLong(report.streamId());
+      writer.writeString(report.source());
+      writer.writeLong(report.eventTime());
     } else if (request instanceof Request.Inspect inspect) {
       writeHeader(INSPECT, inspect.requestId(), writer);
       writer.writeVarLong(inspect.partition());
@@ -85,6 +92,9 @@ public final class WireCodec {
               reader.readBoolean(),
               reader.readBytes());
       case INSPECT -> new Request.Inspect(requestId, reader.readVarInt());
+      case REPORT_SOURCE ->
+          new Request.ReportSource(
+              requestId, reader.readVarInt(), reader.readString(), reader.readLong());
       case GET_ROUTING -> new Request.GetRouting(requestId, reader.readSignedVarLong());
       default -> throw new MalformedDataException("unknown request type " + type);
     };
@@ -104,6 +114,9 @@ public final class WireCodec {
       writer.writeVarLong(failure.leaderId());
       writer.writeVarLong(failure.metadataVersion());
       writer.writeString(failure.message());
+    } else if (response instanceof Response.SourceWatermark watermark) {
+      writeHeader(SOURCE_WATERMARK, watermark.requestId(), writer);
+      writer.writeLong(watermark.eventTime());
     } else if (response instanceof Response.ReplicaStatus status) {
       writeReplicaStatus(status, writer);
     } else {
@@ -138,6 +151,7 @@ public final class WireCodec {
               reader.readVarLong(),
               reader.readString());
       case REPLICA_STATUS -> readReplicaStatus(requestId, reader);
+      case SOURCE_WATERMARK -> new Response.SourceWatermark(requestId, reader.readLong());
       case ROUTING ->
           new Response.Routing(
               requestId,
