@@ -44,6 +44,7 @@ import org.slf4j.LoggerFactory;
 final class KafkaConnection extends ChannelInboundHandlerAdapter {
   private static final Logger LOGGER = LoggerFactory.getLogger(KafkaConnection.class);
   private static final long PERMIT_RETRY_MILLIS = 5;
+  private static final long MAX_REFILL_DELAY_MILLIS = 2;
   private static final String NO_TRANSACTIONS =
       "freshpipe does not support transactions or consumer groups; remove transactional.id";
 
@@ -57,9 +58,12 @@ final class KafkaConnection extends ChannelInboundHandlerAdapter {
   private final ProduceHandler produceHandler;
   private final Deque<QueuedRequest> queue = new ArrayDeque<>();
   private int heldBytes;
+  private int expectedRequestCount;
+  private @Nullable Future<?> refillTimer;
   private boolean isOperationRunning;
   private boolean isPermitRetryScheduled;
   private boolean isClosing;
+  private boolean isJavaClient;
 
   private record QueuedRequest(KafkaRequest request, int byteCount) {}
 
@@ -143,9 +147,7 @@ final class KafkaConnection extends ChannelInboundHandlerAdapter {
     }
     try {
       readRequests();
-      if (!isOperationRunning
-          && !queue.isEmpty()
-          && (channel.isWritable() || !channel.isActive())) {
+      if (canStartOperation()) {
         startOperation();
       }
     } catch (RuntimeException e) {
@@ -188,7 +190,38 @@ final class KafkaConnection extends ChannelInboundHandlerAdapter {
     }
   }
 
+  private boolean canStartOperation() {
+    return !isOperationRunning
+        && !queue.isEmpty()
+        && (channel.isWritable() || !channel.isActive())
+        && (queue.size() >= expectedRequestCount
+            || heldBytes >= KafkaLimits.TARGET_BYTES_PER_CONNECTION);
+  }
+
+  /**
+   * Briefly waits for a busy producer to replace the requests just answered. Otherwise its window
+   * of requests stays split over two commits; see journal/kafka-protocol.md.
+   */
+  private void awaitRefill(int answeredCount) {
+    expectedRequestCount = queue.size() + answeredCount;
+    if (expectedRequestCount > 1) {
+      refillTimer =
+          channel
+              .eventLoop()
+              .schedule(
+                  () -> {
+                    expectedRequestCount = 0;
+                    processInput();
+                  },
+                  MAX_REFILL_DELAY_MILLIS,
+                  TimeUnit.MILLISECONDS);
+    }
+  }
+
   private void startOperation() {
+    if (refillTimer != null) {
+      refillTimer.cancel(false);
+    }
     KafkaRequest first = queue.element().request();
     CompletableFuture<Outcome> outcome;
     if (first.body() instanceof ProduceRequestData) {
@@ -220,16 +253,13 @@ final class KafkaConnection extends ChannelInboundHandlerAdapter {
   private Outcome answerLocally(KafkaRequest request) {
     ApiMessage response =
         switch (request.body()) {
-          case ApiVersionsRequestData _ ->
-              SupportedApis.describeVersions(request.header().apiVersion());
+          case ApiVersionsRequestData versions -> {
+            isJavaClient = versions.clientSoftwareName().equals("apache-kafka-java");
+            yield SupportedApis.describeVersions(request.header().apiVersion());
+          }
           case SaslHandshakeRequestData handshake -> sasl.startHandshake(handshake);
           case SaslAuthenticateRequestData credentials -> sasl.authenticateClient(credentials);
-          case FindCoordinatorRequestData _ ->
-              new FindCoordinatorResponseData()
-                  .setErrorCode(Errors.INVALID_REQUEST.code())
-                  .setErrorMessage(NO_TRANSACTIONS)
-                  .setNodeId(-1)
-                  .setPort(-1);
+          case FindCoordinatorRequestData _ -> refuseTransactions();
           case InitProducerIdRequestData producer -> createProducerId(producer);
           default -> throw new IllegalStateException("no handler for " + request.header().apiKey());
         };
@@ -237,6 +267,17 @@ final class KafkaConnection extends ChannelInboundHandlerAdapter {
         List.of(response),
         response instanceof SaslAuthenticateResponseData result
             && result.errorCode() != Errors.NONE.code());
+  }
+
+  /** librdkafka retries every error but the authorization failure, whose message Java discards. */
+  private FindCoordinatorResponseData refuseTransactions() {
+    Errors error =
+        isJavaClient ? Errors.INVALID_REQUEST : Errors.TRANSACTIONAL_ID_AUTHORIZATION_FAILED;
+    return new FindCoordinatorResponseData()
+        .setErrorCode(error.code())
+        .setErrorMessage(NO_TRANSACTIONS)
+        .setNodeId(-1)
+        .setPort(-1);
   }
 
   /** The id needs no coordination: it only separates the producers of one connection. */
@@ -274,6 +315,7 @@ final class KafkaConnection extends ChannelInboundHandlerAdapter {
     if (outcome.closesConnection()) {
       closeConnection();
     } else {
+      awaitRefill(outcome.responses().size());
       processInput();
     }
   }

@@ -22,8 +22,7 @@ record KafkaRequest(RequestHeader header, ApiMessage body) {
       ByteBuffer buffer = ByteBuffer.wrap(frame);
       RequestHeader header = RequestHeader.parse(buffer);
       ApiMessage body = header.apiKey().messageType.newRequest();
-      // A client learns the versions from the answer to an ApiVersions request of any version.
-      if (header.apiKey() != ApiKeys.API_VERSIONS) {
+      if (!isVersionProbe(header)) {
         SupportedApis.checkServed(header.apiKey(), header.apiVersion());
         if (header.apiKey() != ApiKeys.PRODUCE
             && frame.length > KafkaLimits.MAX_NON_PRODUCE_REQUEST_BYTES) {
@@ -46,17 +45,22 @@ record KafkaRequest(RequestHeader header, ApiMessage body) {
 
   /** Returns the frame of the response, with its length prefix. */
   ByteBuf encodeResponse(ApiMessage response) {
-    boolean isVersionUnknown =
-        header.apiKey() == ApiKeys.API_VERSIONS
-            && !SupportedApis.isServed(header.apiKey(), header.apiVersion());
     ResponseHeader responseHeader = header.toResponseHeader();
     ByteBuffer frame =
         RequestUtils.serialize(
             responseHeader.data(),
             responseHeader.headerVersion(),
             response,
-            isVersionUnknown ? 0 : header.apiVersion());
+            isVersionProbe(header) ? 0 : header.apiVersion());
     return Unpooled.wrappedBuffer(
         Unpooled.copyInt(frame.remaining()), Unpooled.wrappedBuffer(frame));
+  }
+
+  /**
+   * An ApiVersions request of an unknown version is answered in version 0, with its body unread.
+   */
+  private static boolean isVersionProbe(RequestHeader header) {
+    return header.apiKey() == ApiKeys.API_VERSIONS
+        && !SupportedApis.isServed(header.apiKey(), header.apiVersion());
   }
 }
