@@ -44,7 +44,6 @@ import org.slf4j.LoggerFactory;
 final class KafkaConnection extends ChannelInboundHandlerAdapter {
   private static final Logger LOGGER = LoggerFactory.getLogger(KafkaConnection.class);
   private static final long PERMIT_RETRY_MILLIS = 5;
-  private static final long MAX_REFILL_DELAY_MILLIS = 2;
   private static final String NO_TRANSACTIONS =
       "freshpipe does not support transactions or consumer groups; remove transactional.id";
 
@@ -58,8 +57,6 @@ final class KafkaConnection extends ChannelInboundHandlerAdapter {
   private final ProduceHandler produceHandler;
   private final Deque<QueuedRequest> queue = new ArrayDeque<>();
   private int heldBytes;
-  private int expectedRequestCount;
-  private @Nullable Future<?> refillTimer;
   private boolean isOperationRunning;
   private boolean isPermitRetryScheduled;
   private boolean isClosing;
@@ -191,37 +188,10 @@ final class KafkaConnection extends ChannelInboundHandlerAdapter {
   }
 
   private boolean canStartOperation() {
-    return !isOperationRunning
-        && !queue.isEmpty()
-        && (channel.isWritable() || !channel.isActive())
-        && (queue.size() >= expectedRequestCount
-            || heldBytes >= KafkaLimits.TARGET_BYTES_PER_CONNECTION);
-  }
-
-  /**
-   * Briefly waits for a busy producer to replace the requests just answered. Otherwise its window
-   * of requests stays split over two commits; see journal/kafka-protocol.md.
-   */
-  private void awaitRefill(int answeredCount) {
-    expectedRequestCount = queue.size() + answeredCount;
-    if (expectedRequestCount > 1) {
-      refillTimer =
-          channel
-              .eventLoop()
-              .schedule(
-                  () -> {
-                    expectedRequestCount = 0;
-                    processInput();
-                  },
-                  MAX_REFILL_DELAY_MILLIS,
-                  TimeUnit.MILLISECONDS);
-    }
+    return !isOperationRunning && !queue.isEmpty() && (channel.isWritable() || !channel.isActive());
   }
 
   private void startOperation() {
-    if (refillTimer != null) {
-      refillTimer.cancel(false);
-    }
     KafkaRequest first = queue.element().request();
     CompletableFuture<Outcome> outcome;
     if (first.body() instanceof ProduceRequestData) {
@@ -315,7 +285,6 @@ final class KafkaConnection extends ChannelInboundHandlerAdapter {
     if (outcome.closesConnection()) {
       closeConnection();
     } else {
-      awaitRefill(outcome.responses().size());
       processInput();
     }
   }

@@ -1,0 +1,48 @@
+# Kafka protocol
+
+## Problem
+
+Stock producers must keep their order with five requests in flight, across retries and failover. Kafka does that with
+sequence numbers stored in the partition's log. Here a batch fans out to many partitions, and no node stores producer state.
+
+## Decisions
+
+These were settled by reading the Java producer's source, not by measurement.
+
+| question | rejected | chosen |
+| --- | --- | --- |
+| Partitions of a topic | Several: a record has one Kafka key but several entity keys, and default partitioners disagree, so no choice orders all keys. | One. |
+| Leader | The answering node: it is alive, but changes at each metadata refresh, which reorders a pipelining producer. The metadata's `UP` state alone: it takes seconds to change. | Rendezvous hash of the producer, probed before it is named. |
+| Pipelining | One write for each request: the first can time out while the second commits. | One write at a time, holding all queued requests. An unknown outcome closes the connection. |
+| A batch that overtakes one in flight to another node | `OUT_OF_ORDER_SEQUENCE_NUMBER`: Java recovers, but other clients may treat it as fatal. | Refuse it once with a retriable error, and accept the resend. |
+
+One wrong guess: `INVALID_REQUEST` refuses a transactional Java producer with the reason, but kcat retried it until its
+timeout. Only the authorization error is fatal in librdkafka, and Java discards that one's message. The code now depends on the client's name.
+
+## Interoperation
+
+Three local nodes and 12 partitions. Each run sent 50 events with equal `event_time` for each of 400 keys, and compared every
+key's `count` and `last_n`. Each ran once, and all had 20,000 events in order:
+
+- kcat: plain, `acks=0` (three runs, read after 1 s), and idempotent with each codec. Its debug log confirmed the codec.
+- kafkajs: idempotent, gzip.
+- The producer's node killed with SIGKILL halfway: Java, kcat plain and idempotent, kafkajs. Java's longest gap between acknowledgments was 588 ms.
+
+## Timing
+
+One Java producer with default settings unless noted; 130-byte payments with two keys, log-uniform over 100,000 cards and 1,000
+merchants. The 32-core host was shared and busy (load average 26 to 59), which moved results by 2x. Runs counted errors (none) but did not read events back.
+
+| workload | load average 36-59 | load average about 28 |
+| --- | --- | --- |
+| 3,000 events/s, `linger.ms=0`: acknowledgment p50; p99 | 24, 18, 18; 42, 36, 53 ms | 9, 11, 11; 29, 31, 33 ms |
+| unthrottled, 16 KiB batches | 21,400, 24,500, 25,000 events/s | 69,300, 49,100, 51,000 |
+| unthrottled, 1 MB batches | 57,800, 72,200, 73,500 events/s | 106,900, 124,000 (with the refill delay) |
+
+**Refill delay: no gain, removed.** The guess was that a producer's five requests stay split over two commits, so that waiting up to 2 ms for the
+answered ones to be replaced would double the rate with 16 KiB batches. In alternating runs, it gave 57,600, 50,300 and 58,900
+events/s against 69,300, 49,100 and 51,000 without. An earlier set, on a cluster that was less warm than the baseline, gave 34,300, 27,000 and 43,200 against
+44,700, 45,300 and 43,700. The code is in the commit "Refuse librdkafka transactions at once, and try a refill delay". A quiet host might show a difference.
+
+**Remaining gap.** At 124,000 events/s the connection's event loop was 44% busy, about 3.5 µs an event, so one connection's roofline is near
+280,000. It parses and then waits for the commit. Parsing the next requests during that wait is not tried; it needs their decoded size charged to the node's limit.
