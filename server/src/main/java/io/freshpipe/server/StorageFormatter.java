@@ -1,6 +1,7 @@
 package io.freshpipe.server;
 
 import io.freshpipe.core.control.ClusterMetadata;
+import io.freshpipe.core.control.NodeRole;
 import io.freshpipe.core.control.Placement;
 import io.freshpipe.core.node.Node;
 import io.freshpipe.server.config.ConfigException;
@@ -22,12 +23,18 @@ public final class StorageFormatter {
   /** Computes the placement, which is the same wherever the founding nodes and the count are. */
   public StorageFormatter(NodeConfig config, int partitionCount) {
     checkPartitionCount(partitionCount);
-    if (config.foundingNodes().size() < Placement.REPLICA_COUNT) {
+    long indexNodeCount =
+        config.foundingNodes().stream().filter(node -> node.role() == NodeRole.INDEX).count();
+    if (indexNodeCount == 1) {
+      throw new ConfigException(
+          "founding_nodes must list no index nodes or at least 2, but lists 1");
+    }
+    if (config.foundingNodes().size() - indexNodeCount < Placement.REPLICA_COUNT) {
       throw new ConfigException(
           "founding_nodes must list at least "
               + Placement.REPLICA_COUNT
-              + " nodes, but lists "
-              + config.foundingNodes().size());
+              + " nodes with role replica, but lists "
+              + (config.foundingNodes().size() - indexNodeCount));
     }
     metadata =
         ClusterMetadata.createInitial(

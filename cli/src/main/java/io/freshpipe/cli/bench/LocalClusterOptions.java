@@ -50,6 +50,12 @@ final class LocalClusterOptions {
   @Nullable Path dataDirectory;
 
   @Option(
+      names = "--index-nodes",
+      paramLabel = "M",
+      description = "Adds M index nodes, whose ids follow the others. Default: 0.")
+  int indexNodeCount;
+
+  @Option(
       names = "--fault",
       paramLabel = "KIND[:NODE]@START+DURATION",
       converter = BenchConverters.FaultConverter.class,
@@ -61,7 +67,10 @@ final class LocalClusterOptions {
     return ClusterOptions.createDefault(
             nodeCount,
             Objects.requireNonNullElse(partitionCount, nodeCount * file.load().partitionsPerNode()),
-            basePort == null ? LocalCluster.findFreeBasePort(nodeCount) : basePort)
+            basePort == null
+                ? LocalCluster.findFreeBasePort(nodeCount + Math.max(0, indexNodeCount))
+                : basePort)
+        .withAddedIndexNodes(indexNodeCount)
         .withFaultInjection(!faults.isEmpty())
         .withAdmissionPolicy(admissionPolicy)
         .withCpuList(cpuList);

@@ -5,6 +5,7 @@ import io.freshpipe.protocol.message.NodeAddress;
 import io.freshpipe.server.config.DataSizes;
 import io.freshpipe.server.config.NodeConfig;
 import io.freshpipe.server.config.NodeConfigFile;
+import io.freshpipe.server.config.NodeEndpoint;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -14,6 +15,7 @@ import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.UnaryOperator;
@@ -160,6 +162,7 @@ final class ClusterDirectory {
     config.put("cluster_id", manifest.clusterId());
     config.put("data_dir", "data");
     config.put("base_port", options.getEndpoint(nodeId).basePort());
+    config.put("role", formatRole(options.getEndpoint(nodeId)));
     config.put(
         "memory_limit",
         DataSizes.formatSize(
@@ -170,7 +173,8 @@ final class ClusterDirectory {
         "founding_nodes",
         IntStream.rangeClosed(1, manifest.foundingNodeCount())
             .mapToObj(options::getEndpoint)
-            .map(node -> new FoundingNode(node.id(), node.host(), node.basePort()))
+            .map(
+                node -> new FoundingNode(node.id(), node.host(), node.basePort(), formatRole(node)))
             .toList());
     Files.createDirectories(getNodeDirectory(nodeId));
     Files.writeString(
@@ -180,7 +184,11 @@ final class ClusterDirectory {
     return NodeConfigFile.readConfig(getConfigFile(nodeId));
   }
 
-  record FoundingNode(int id, String host, int basePort) {}
+  record FoundingNode(int id, String host, int basePort, String role) {}
+
+  private static String formatRole(NodeEndpoint node) {
+    return node.role().name().toLowerCase(Locale.ROOT);
+  }
 
   private LocalNode describeNode(ClusterOptions options, int nodeId, long pid) {
     NodeAddress address = options.getEndpoint(nodeId).toAddress();

@@ -1,9 +1,14 @@
 package io.freshpipe.cli.cluster;
 
 import io.freshpipe.cli.CommandException;
+import io.freshpipe.core.control.IndexCopies;
+import io.freshpipe.core.control.NodeRole;
 import io.freshpipe.server.config.DataSizes;
 import io.freshpipe.server.config.NodeConfigFile;
 import io.freshpipe.server.config.NodeEndpoint;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param admissionPolicy the nodes' {@code admission_policy}, or null for the default
  * @param cpuList the CPUs of all nodes in the syntax of {@code taskset -c}, or null for any
  * @param memoryLimitBytes each node's {@code memory_limit}, or null for a share of the machine
+ * @param indexNodeIds the index nodes, which {@code nodeCount} includes
  */
 public record ClusterOptions(
     int nodeCount,
@@ -22,13 +28,15 @@ public record ClusterOptions(
     boolean faultInjection,
     @Nullable String admissionPolicy,
     @Nullable String cpuList,
-    @Nullable Long memoryLimitBytes) {
+    @Nullable Long memoryLimitBytes,
+    List<Integer> indexNodeIds) {
   public static final int MIN_NODE_COUNT = 3;
   public static final int MAX_NODE_COUNT = 1000;
   public static final int PARTITIONS_PER_NODE = 20;
   static final int PORT_STRIDE = 10;
 
   public ClusterOptions {
+    indexNodeIds = List.copyOf(Objects.requireNonNullElse(indexNodeIds, List.of()));
     if (nodeCount < MIN_NODE_COUNT || nodeCount > MAX_NODE_COUNT) {
       throw new CommandException(
           "--nodes must be from %d to %d, since each partition has three replicas, but is %d"
@@ -56,7 +64,8 @@ public record ClusterOptions(
   }
 
   public static ClusterOptions createDefault(int nodeCount, int partitionCount, int basePort) {
-    return new ClusterOptions(nodeCount, partitionCount, basePort, false, null, null, null);
+    return new ClusterOptions(
+        nodeCount, partitionCount, basePort, false, null, null, null, List.of());
   }
 
   public ClusterOptions withNodeCount(int count) {
@@ -67,17 +76,32 @@ public record ClusterOptions(
         faultInjection,
         admissionPolicy,
         cpuList,
-        memoryLimitBytes);
+        memoryLimitBytes,
+        indexNodeIds);
   }
 
   public ClusterOptions withFaultInjection(boolean enabled) {
     return new ClusterOptions(
-        nodeCount, partitionCount, basePort, enabled, admissionPolicy, cpuList, memoryLimitBytes);
+        nodeCount,
+        partitionCount,
+        basePort,
+        enabled,
+        admissionPolicy,
+        cpuList,
+        memoryLimitBytes,
+        indexNodeIds);
   }
 
   public ClusterOptions withAdmissionPolicy(@Nullable String policy) {
     return new ClusterOptions(
-        nodeCount, partitionCount, basePort, faultInjection, policy, cpuList, memoryLimitBytes);
+        nodeCount,
+        partitionCount,
+        basePort,
+        faultInjection,
+        policy,
+        cpuList,
+        memoryLimitBytes,
+        indexNodeIds);
   }
 
   public ClusterOptions withCpuList(@Nullable String cpus) {
@@ -88,17 +112,49 @@ public record ClusterOptions(
         faultInjection,
         admissionPolicy,
         cpus,
-        memoryLimitBytes);
+        memoryLimitBytes,
+        indexNodeIds);
   }
 
   public ClusterOptions withMemoryLimit(@Nullable Long limitBytes) {
     return new ClusterOptions(
-        nodeCount, partitionCount, basePort, faultInjection, admissionPolicy, cpuList, limitBytes);
+        nodeCount,
+        partitionCount,
+        basePort,
+        faultInjection,
+        admissionPolicy,
+        cpuList,
+        limitBytes,
+        indexNodeIds);
+  }
+
+  /** Appends {@code count} index nodes to the nodes of a new cluster. */
+  public ClusterOptions withAddedIndexNodes(int count) {
+    if (count != 0 && (count < IndexCopies.COPY_COUNT || count > MAX_NODE_COUNT - nodeCount)) {
+      throw new CommandException(
+          "--index-nodes must be 0, or from %d to %d, since each partition has two index copies, but is %d"
+              .formatted(IndexCopies.COPY_COUNT, MAX_NODE_COUNT - nodeCount, count));
+    }
+    return new ClusterOptions(
+        nodeCount + count,
+        partitionCount,
+        basePort,
+        faultInjection,
+        admissionPolicy,
+        cpuList,
+        memoryLimitBytes,
+        IntStream.rangeClosed(nodeCount + 1, nodeCount + count).boxed().toList());
   }
 
   NodeEndpoint getEndpoint(int nodeId) {
     String host = NodeConfigFile.LOOPBACK_HOST;
-    return new NodeEndpoint(nodeId, host, basePort + (nodeId - 1) * PORT_STRIDE, host, "default");
+    return new NodeEndpoint(
+        nodeId,
+        host,
+        basePort + (nodeId - 1) * PORT_STRIDE,
+        host,
+        "default",
+        indexNodeIds.contains(nodeId) ? NodeRole.INDEX : NodeRole.REPLICA);
   }
 
   /** Returns one node's share of the machine's memory. */

@@ -36,6 +36,12 @@ final class ClusterUpCommand implements Callable<Integer> {
   @Nullable Integer nodeCount;
 
   @Option(
+      names = "--index-nodes",
+      paramLabel = "M",
+      description = "Adds M nodes that hold the index and serve the reads. Default: 0.")
+  @Nullable Integer indexNodeCount;
+
+  @Option(
       names = "--partitions",
       paramLabel = "P",
       description = "The number of partitions. Default: 20 for each node.")
@@ -91,16 +97,19 @@ final class ClusterUpCommand implements Callable<Integer> {
     int nodes = Objects.requireNonNullElse(nodeCount, ClusterOptions.MIN_NODE_COUNT);
     ClusterOptions options =
         ClusterOptions.createDefault(
-            nodes,
-            Objects.requireNonNullElse(partitionCount, nodes * ClusterOptions.PARTITIONS_PER_NODE),
-            Objects.requireNonNullElse(basePort, NodeConfigFile.DEFAULT_BASE_PORT));
+                nodes,
+                Objects.requireNonNullElse(
+                    partitionCount, nodes * ClusterOptions.PARTITIONS_PER_NODE),
+                Objects.requireNonNullElse(basePort, NodeConfigFile.DEFAULT_BASE_PORT))
+            .withAddedIndexNodes(Objects.requireNonNullElse(indexNodeCount, 0));
     return LocalCluster.createCluster(directory, applyRuntimeOptions(options));
   }
 
   private LocalCluster reopenCluster() throws IOException {
     LocalCluster cluster = LocalCluster.openCluster(directory);
     ClusterOptions stored = cluster.getOptions();
-    requireUnchanged("--nodes", nodeCount, stored.nodeCount());
+    requireUnchanged("--nodes", nodeCount, stored.nodeCount() - stored.indexNodeIds().size());
+    requireUnchanged("--index-nodes", indexNodeCount, stored.indexNodeIds().size());
     requireUnchanged("--partitions", partitionCount, stored.partitionCount());
     requireUnchanged("--base-port", basePort, stored.basePort());
     ClusterOptions options = applyRuntimeOptions(stored);
@@ -122,7 +131,8 @@ final class ClusterUpCommand implements Callable<Integer> {
         cpuList == null ? stored.cpuList() : cpuList,
         memoryLimit == null
             ? stored.memoryLimitBytes()
-            : Long.valueOf(DataSizes.parseSize(memoryLimit)));
+            : Long.valueOf(DataSizes.parseSize(memoryLimit)),
+        stored.indexNodeIds());
   }
 
   private void requireUnchanged(String option, @Nullable Integer requested, int stored) {

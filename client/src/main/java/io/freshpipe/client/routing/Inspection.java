@@ -3,6 +3,7 @@ package io.freshpipe.client.routing;
 import io.freshpipe.client.ReplicaInspection;
 import io.freshpipe.protocol.message.Request;
 import io.freshpipe.protocol.message.Response;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -27,7 +28,9 @@ final class Inspection {
       CoreContext context, int partition, Consumer<List<ReplicaInspection>> callback) {
     Inspection inspection = new Inspection(context.scheduler(), callback);
     inspection.timeoutTimer.scheduleAfter(TIMEOUT_MILLIS * Scheduler.MILLISECOND);
-    for (int nodeId : context.routing().getReplicas(partition)) {
+    List<Integer> nodeIds = new ArrayList<>(context.routing().getReplicas(partition));
+    nodeIds.addAll(context.routing().getTable().indexNodes().get(partition));
+    for (int nodeId : nodeIds) {
       inspection.resultsByNode.put(
           nodeId,
           new ReplicaInspection(nodeId, null, "no response within " + TIMEOUT_MILLIS + " ms"));

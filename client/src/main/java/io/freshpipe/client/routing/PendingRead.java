@@ -270,7 +270,8 @@ final class PendingRead {
   }
 
   private List<Integer> listUntriedReplicas() {
-    List<Integer> replicas = new ArrayList<>(context.routing().getReplicas(partition));
+    List<Integer> replicas =
+        new ArrayList<>(context.routing().getTable().getReadReplicas(partition));
     replicas.removeIf(
         nodeId -> triedNodes.contains(nodeId) || sentAtByPendingNode.containsKey(nodeId));
     return replicas;
@@ -282,7 +283,7 @@ final class PendingRead {
   }
 
   private boolean haveAllResponded() {
-    return respondedNodes.containsAll(context.routing().getReplicas(partition));
+    return respondedNodes.containsAll(context.routing().getTable().getReadReplicas(partition));
   }
 
   private boolean isViewReady() {
@@ -341,7 +342,7 @@ final class PendingRead {
           isLatest ? " with consistency latest " : " at offset " + getMinOffset() + " or later ");
       error.append(context.scheduler().describeExpiry(options.timeout()));
     }
-    for (int nodeId : context.routing().getReplicas(partition)) {
+    for (int nodeId : context.routing().getTable().getReadReplicas(partition)) {
       error
           .append("; node ")
           .append(nodeId)

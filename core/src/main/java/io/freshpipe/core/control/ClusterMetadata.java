@@ -54,9 +54,12 @@ public record ClusterMetadata(
       throw new IllegalArgumentException(
           "partitionCount is " + partitionCount + ", expected 1 to " + MAX_PARTITION_COUNT);
     }
-    if (foundingNodes.size() < Placement.REPLICA_COUNT) {
+    long replicaNodeCount =
+        foundingNodes.stream().filter(node -> node.role() == NodeRole.REPLICA).count();
+    if (replicaNodeCount < Placement.REPLICA_COUNT) {
       throw new IllegalArgumentException(
-          "a cluster needs at least 3 nodes, but foundingNodes has " + foundingNodes.size());
+          "a cluster needs at least 3 nodes that hold replicas, but foundingNodes has "
+              + replicaNodeCount);
     }
     Map<Integer, NodeEntry> nodesById = new TreeMap<>();
     for (NodeInfo node : foundingNodes) {
@@ -65,9 +68,26 @@ public record ClusterMetadata(
       }
     }
     List<NodeEntry> nodes = List.copyOf(nodesById.values());
-    List<Placement> partitions = InitialPlacement.createPlacements(nodes, partitionCount);
+    List<Placement> partitions =
+        InitialPlacement.createPlacements(selectReplicaNodes(nodes), partitionCount);
     return new ClusterMetadata(
-        1, clusterId, nodes, partitions.getFirst(), partitions, Catalog.EMPTY, Map.of(), List.of());
+        1,
+        clusterId,
+        nodes,
+        partitions.getFirst(),
+        new IndexPlanner(nodes, Set.of(), Set.of()).addInitialCopies(partitions),
+        Catalog.EMPTY,
+        Map.of(),
+        List.of());
+  }
+
+  static List<NodeEntry> selectReplicaNodes(List<NodeEntry> nodes) {
+    return nodes.stream().filter(node -> node.info().role() == NodeRole.REPLICA).toList();
+  }
+
+  /** Returns whether index nodes serve the reads. That is fixed when the cluster is created. */
+  public boolean hasIndexNodes() {
+    return !partitions.getFirst().indexCopies().target().isEmpty();
   }
 
   public int getPartitionCount() {
@@ -103,10 +123,11 @@ public record ClusterMetadata(
         .orElse(null);
   }
 
-  /** Returns the nodes that host a replica of any group. */
+  /** Returns the nodes that host a replica of any group, or an index copy. */
   Set<Integer> findHostIds() {
     Set<Integer> hostIds = new HashSet<>(metadataPlacement.hosts());
     partitions.forEach(placement -> hostIds.addAll(placement.hosts()));
+    partitions.forEach(placement -> hostIds.addAll(placement.getReadHosts()));
     return hostIds;
   }
 
@@ -121,6 +142,10 @@ public record ClusterMetadata(
   /** Lists every host as a replica, since the node that a partition leaves may still lead it. */
   public RoutingTable toRoutingTable() {
     return new RoutingTable(
-        version, getAddresses(), partitions.stream().map(Placement::hosts).toList(), catalog);
+        version,
+        getAddresses(),
+        partitions.stream().map(Placement::hosts).toList(),
+        partitions.stream().map(placement -> placement.indexCopies().getHosts()).toList(),
+        catalog);
   }
 }

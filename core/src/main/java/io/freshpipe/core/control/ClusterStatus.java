@@ -43,6 +43,7 @@ public record ClusterStatus(
    * @param leaderId {@link NodeAddress#NO_NODE} if it has no known leader
    * @param replicas the target voters, with the preferred leader first
    * @param leavingReplicas the nodes that it is moving away from
+   * @param indexNodes the nodes with an index copy; none if the replicas serve reads
    * @param watermarkAgeMillis the greatest index watermark age of a serving replica, or {@link
    *     #UNKNOWN}
    * @param slowestNodeId the node of that replica, or {@link NodeAddress#NO_NODE}
@@ -54,6 +55,7 @@ public record ClusterStatus(
       int leaderId,
       List<Integer> replicas,
       List<Integer> leavingReplicas,
+      List<Integer> indexNodes,
       int servingReplicaCount,
       long watermarkAgeMillis,
       int slowestNodeId,

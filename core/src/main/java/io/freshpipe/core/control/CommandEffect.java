@@ -166,12 +166,17 @@ record CommandEffect(AdminResult result, @Nullable Catalog catalog, List<NodeEnt
     long remainingCount =
         metadata.nodes().stream()
             .filter(other -> other.id() != nodeId && other.state() == NodeState.UP)
+            .filter(other -> other.info().role() == node.info().role())
             .count();
-    if (remainingCount < Placement.REPLICA_COUNT) {
+    int requiredCount =
+        node.info().role() == NodeRole.REPLICA
+            ? Placement.REPLICA_COUNT
+            : metadata.getPlacement(0).indexCopies().target().size();
+    if (remainingCount < requiredCount) {
       return changeNothing(
           Status.CONFLICT,
           "draining node %d would leave %d nodes UP; at least %d must remain"
-              .formatted(nodeId, remainingCount, Placement.REPLICA_COUNT));
+              .formatted(nodeId, remainingCount, requiredCount));
     }
     return new CommandEffect(
         AdminResult.of(Status.OK, "node " + nodeId + " is draining"),

@@ -80,7 +80,7 @@ final class Controller {
     tracker.recordMessage(senderId, senderVersion, nowNanos);
     switch (request) {
       case Registration registration -> {
-        topology.recordRegistration(registration.node());
+        topology.recordRegistration(registration.node(), metadata);
         channel.sendMessage(senderId, createHeartbeat());
       }
       case Report report -> {

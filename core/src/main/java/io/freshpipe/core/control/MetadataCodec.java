@@ -75,6 +75,7 @@ public final class MetadataCodec {
     output.writeString(info.address().kafkaAddress());
     output.writeString(info.machine());
     output.writeString(info.zone());
+    output.writeEnum(info.role());
   }
 
   static NodeInfo readNodeInfo(ByteReader input) {
@@ -85,7 +86,8 @@ public final class MetadataCodec {
             input.readString(),
             input.readString(),
             input.readString());
-    return new NodeInfo(address, input.readString(), input.readString());
+    return new NodeInfo(
+        address, input.readString(), input.readString(), input.readEnum(NodeRole.values()));
   }
 
   static void writeResult(ByteWriter output, AdminResult result) {
@@ -121,13 +123,19 @@ public final class MetadataCodec {
     WireFields.writeNodeIds(output, placement.target());
     WireFields.writeNodeIds(output, placement.getLeavingHosts());
     output.writeVarLong(placement.epoch());
+    WireFields.writeNodeIds(output, placement.indexCopies().target());
+    WireFields.writeNodeIds(output, placement.indexCopies().leaving());
   }
 
   private static Placement readPlacement(ByteReader input) {
     List<Integer> target = WireFields.readNodeIds(input);
     List<Integer> hosts = new ArrayList<>(target);
     hosts.addAll(WireFields.readNodeIds(input));
-    return new Placement(target, hosts, input.readVarLong());
+    return new Placement(
+        target,
+        hosts,
+        input.readVarLong(),
+        new IndexCopies(WireFields.readNodeIds(input), WireFields.readNodeIds(input)));
   }
 
   private static void writeOutcome(ByteWriter output, CommandOutcome outcome) {

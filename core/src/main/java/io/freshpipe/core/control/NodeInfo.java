@@ -8,7 +8,11 @@ import io.freshpipe.protocol.message.NodeAddress;
  * @param machine nodes with equal values share a machine
  * @param zone nodes with equal values share a zone
  */
-public record NodeInfo(NodeAddress address, String machine, String zone) {
+public record NodeInfo(NodeAddress address, String machine, String zone, NodeRole role) {
+  public NodeInfo(NodeAddress address, String machine, String zone) {
+    this(address, machine, zone, NodeRole.REPLICA);
+  }
+
   public int id() {
     return address.id();
   }

@@ -103,7 +103,11 @@ final class ReadinessTracker {
   private boolean isServed(int viewId, int partition, ClusterMetadata metadata, long nowNanos) {
     Placement placement = metadata.getPlacement(partition);
     int servingCount = 0;
-    for (int nodeId : placement.hosts()) {
+    boolean isMoving =
+        metadata.hasIndexNodes()
+            ? !placement.indexCopies().leaving().isEmpty()
+            : placement.isMoving();
+    for (int nodeId : placement.getReadHosts()) {
       IndexedReport report = tracker.getReports().get(nodeId);
       if (report == null) {
         if (tracker.isRunning(Objects.requireNonNull(metadata.findNode(nodeId)), nowNanos)) {
@@ -115,7 +119,7 @@ final class ReadinessTracker {
       boolean isReplicaServing = replica != null && replica.serving();
       if (report.isViewServed(viewId, partition)) {
         servingCount += isReplicaServing ? 1 : 0;
-      } else if (isReplicaServing || !placement.isMoving()) {
+      } else if (isReplicaServing || !isMoving) {
         // Only a replica that is still being copied, or is already removed, is not waited for.
         return false;
       }

@@ -128,6 +128,7 @@ final class ReportCodec {
     output.writeVarLong(partition.leaderId());
     WireFields.writeNodeIds(output, partition.replicas());
     WireFields.writeNodeIds(output, partition.leavingReplicas());
+    WireFields.writeNodeIds(output, partition.indexNodes());
     output.writeVarLong(partition.servingReplicaCount());
     output.writeSignedVarLong(partition.watermarkAgeMillis());
     output.writeVarLong(partition.slowestNodeId());
@@ -140,6 +141,7 @@ final class ReportCodec {
     return new ClusterStatus.Partition(
         input.readVarInt(),
         input.readVarInt(),
+        WireFields.readNodeIds(input),
         WireFields.readNodeIds(input),
         WireFields.readNodeIds(input),
         input.readVarInt(),

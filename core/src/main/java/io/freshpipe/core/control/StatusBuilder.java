@@ -9,6 +9,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Joins the metadata with node reports into a {@link ClusterStatus}. */
@@ -38,7 +39,7 @@ final class StatusBuilder {
         IntStream.range(0, metadata.getPartitionCount()).mapToObj(builder::buildPartition).toList();
     for (ClusterStatus.Partition partition : partitions) {
       builder.leaderCounts.merge(partition.leaderId(), 1, Integer::sum);
-      for (int nodeId : metadata.getPlacement(partition.id()).hosts()) {
+      for (int nodeId : listAllHosts(metadata.getPlacement(partition.id()))) {
         builder.replicaCounts.merge(nodeId, 1, Integer::sum);
       }
     }
@@ -103,7 +104,7 @@ final class StatusBuilder {
     int slowestNodeId = NodeAddress.NO_NODE;
     NodeReport.Replica slowest = null;
     String blockedReason = null;
-    for (int nodeId : placement.hosts()) {
+    for (int nodeId : listAllHosts(placement)) {
       IndexedReport report = reports.get(nodeId);
       NodeReport.Replica replica = report == null ? null : report.findReplica(partition);
       if (replica == null) {
@@ -114,7 +115,7 @@ final class StatusBuilder {
         highestTerm = replica.term();
         leaderId = replica.leaderId();
       }
-      if (replica.serving()) {
+      if (replica.serving() && placement.getReadHosts().contains(nodeId)) {
         servingCount++;
         if (slowest == null || replica.watermarkAgeMillis() > slowest.watermarkAgeMillis()) {
           slowest = replica;
@@ -130,6 +131,7 @@ final class StatusBuilder {
         leaderId,
         placement.target(),
         placement.getLeavingHosts(),
+        placement.indexCopies().getHosts(),
         servingCount,
         slowest == null ? ClusterStatus.UNKNOWN : slowest.watermarkAgeMillis(),
         slowestNodeId,
@@ -172,5 +174,10 @@ final class StatusBuilder {
       }
     }
     return null;
+  }
+
+  private static List<Integer> listAllHosts(Placement placement) {
+    return Stream.concat(placement.hosts().stream(), placement.indexCopies().getHosts().stream())
+        .toList();
   }
 }

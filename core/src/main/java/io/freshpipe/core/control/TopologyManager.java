@@ -34,7 +34,12 @@ final class TopologyManager {
     this.replacementDelayNanos = replacementDelayNanos;
   }
 
-  void recordRegistration(NodeInfo node) {
+  void recordRegistration(NodeInfo node, ClusterMetadata metadata) {
+    NodeEntry entry = metadata.findNode(node.id());
+    // A node keeps the role with which it first registered. Its readiness check says so.
+    if (entry != null && entry.info().role() != node.role()) {
+      return;
+    }
     registrations.put(node.id(), node);
   }
 
@@ -76,6 +81,18 @@ final class TopologyManager {
       } else if (!input.equals(plannedInput)) {
         startPlanning(input);
       }
+    }
+    if (nodes.isEmpty() && metadata.hasIndexNodes()) {
+      PlacementPlanner.Input input = createInput(metadata, nowNanos);
+      new IndexPlanner(metadata.nodes(), input.silentIds(), input.expiredIds())
+          .planCopies(metadata.partitions(), tracker.getReports())
+          .forEach(
+              (partition, copies) ->
+                  placements.put(
+                      partition,
+                      placements
+                          .getOrDefault(partition, metadata.getPlacement(partition))
+                          .withIndexCopies(copies)));
     }
     return nodes.isEmpty() && placements.isEmpty()
         ? null
@@ -125,7 +142,7 @@ final class TopologyManager {
       }
     }
     return new PlacementPlanner.Input(
-        metadata.nodes(),
+        ClusterMetadata.selectReplicaNodes(metadata.nodes()),
         metadata.metadataPlacement(),
         metadata.partitions(),
         silentIds,

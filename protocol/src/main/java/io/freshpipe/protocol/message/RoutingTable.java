@@ -1,12 +1,33 @@
 package io.freshpipe.protocol.message;
 
 import io.freshpipe.protocol.catalog.Catalog;
+import java.util.Collections;
 import java.util.List;
 
 /**
  * What a client needs to route and decode.
  *
  * @param replicas the node ids of each partition's replicas, with the preferred leader first
+ * @param indexNodes the node ids of each partition's index copies; none if its replicas serve reads
  */
 public record RoutingTable(
-    long metadataVersion, List<NodeAddress> nodes, List<List<Integer>> replicas, Catalog catalog) {}
+    long metadataVersion,
+    List<NodeAddress> nodes,
+    List<List<Integer>> replicas,
+    List<List<Integer>> indexNodes,
+    Catalog catalog) {
+  /** Creates the table of a cluster without index nodes. */
+  public RoutingTable(
+      long metadataVersion,
+      List<NodeAddress> nodes,
+      List<List<Integer>> replicas,
+      Catalog catalog) {
+    this(
+        metadataVersion, nodes, replicas, Collections.nCopies(replicas.size(), List.of()), catalog);
+  }
+
+  /** Returns the nodes that answer a partition's reads. */
+  public List<Integer> getReadReplicas(int partition) {
+    return (indexNodes.get(partition).isEmpty() ? replicas : indexNodes).get(partition);
+  }
+}

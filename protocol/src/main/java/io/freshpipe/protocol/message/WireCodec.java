@@ -166,6 +166,8 @@ public final class WireCodec {
     writer.writeList(table.nodes(), node -> writeNodeAddress(node, writer));
     writer.writeList(
         table.replicas(), nodeIds -> writer.writeList(nodeIds, id -> writer.writeVarLong(id)));
+    writer.writeList(
+        table.indexNodes(), nodeIds -> writer.writeList(nodeIds, id -> writer.writeVarLong(id)));
     CatalogCodec.write(table.catalog(), writer);
   }
 
@@ -173,6 +175,7 @@ public final class WireCodec {
     return new RoutingTable(
         reader.readVarLong(),
         reader.readList(() -> readNodeAddress(reader)),
+        reader.readList(() -> reader.readList(reader::readVarInt)),
         reader.readList(() -> reader.readList(reader::readVarInt)),
         CatalogCodec.read(reader));
   }

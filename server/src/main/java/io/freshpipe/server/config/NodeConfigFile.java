@@ -3,6 +3,7 @@ package io.freshpipe.server.config;
 import com.sun.management.OperatingSystemMXBean;
 import io.freshpipe.core.admission.AdmissionPolicy;
 import io.freshpipe.core.control.ControlPlane;
+import io.freshpipe.core.control.NodeRole;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
@@ -42,6 +43,7 @@ public final class NodeConfigFile {
           "base_port",
           "machine",
           "zone",
+          "role",
           "seeds",
           "founding_nodes",
           "memory_limit",
@@ -50,7 +52,7 @@ public final class NodeConfigFile {
           "admission_policy",
           "replacement_delay_seconds");
   private static final List<String> ENDPOINT_KEYS =
-      List.of("id", "host", "base_port", "machine", "zone");
+      List.of("id", "host", "base_port", "machine", "zone", "role");
   private static final YAMLMapper YAML =
       YAMLMapper.builder().enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION).build();
 
@@ -166,7 +168,12 @@ public final class NodeConfigFile {
             ? section.getInteger("base_port", 1, NodeEndpoint.MAX_BASE_PORT)
             : DEFAULT_BASE_PORT,
         section.getString("machine", host),
-        section.getString("zone", DEFAULT_ZONE));
+        section.getString("zone", DEFAULT_ZONE),
+        switch (section.getString("role", "replica")) {
+          case "replica" -> NodeRole.REPLICA;
+          case "index" -> NodeRole.INDEX;
+          default -> throw section.createValueError("role", "replica or index");
+        });
   }
 
   private static String parseHost(ConfigSection section, String key) {

@@ -1,6 +1,7 @@
 package io.freshpipe.server.config;
 
 import io.freshpipe.core.control.NodeInfo;
+import io.freshpipe.core.control.NodeRole;
 import io.freshpipe.protocol.message.NodeAddress;
 
 /**
@@ -9,9 +10,14 @@ import io.freshpipe.protocol.message.NodeAddress;
  * @param machine names the physical machine; a partition's replicas avoid sharing one
  * @param zone names the failure zone
  */
-public record NodeEndpoint(int id, String host, int basePort, String machine, String zone) {
+public record NodeEndpoint(
+    int id, String host, int basePort, String machine, String zone, NodeRole role) {
   public static final int PORT_COUNT = 4;
   public static final int MAX_BASE_PORT = 65_536 - PORT_COUNT;
+
+  public NodeEndpoint(int id, String host, int basePort, String machine, String zone) {
+    this(id, host, basePort, machine, zone, NodeRole.REPLICA);
+  }
 
   public int getHttpPort() {
     return basePort;
@@ -30,7 +36,7 @@ public record NodeEndpoint(int id, String host, int basePort, String machine, St
   }
 
   public NodeInfo toNodeInfo() {
-    return new NodeInfo(toAddress(), machine, zone);
+    return new NodeInfo(toAddress(), machine, zone, role);
   }
 
   public NodeAddress toAddress() {

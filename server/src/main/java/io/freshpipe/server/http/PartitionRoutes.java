@@ -70,9 +70,9 @@ final class PartitionRoutes {
                           ApiResponse.json(
                               json -> {
                                 writePartition(json, partition, replicas);
+                                json.writePOJOProperty("replicas", table.replicas().get(partition));
                                 json.writePOJOProperty(
-                                    "replicas",
-                                    replicas.stream().map(ReplicaInspection::nodeId).toList());
+                                    "index_nodes", table.indexNodes().get(partition));
                               }));
             });
   }

@@ -64,6 +64,7 @@ final class StatusEncoder {
     json.writeStartObject();
     json.writeNumberProperty("id", node.id());
     json.writeStringProperty("state", node.state().name());
+    json.writeStringProperty("role", node.info().role().name().toLowerCase(Locale.ROOT));
     json.writeStringProperty("http_url", node.info().address().httpUrl());
     json.writeStringProperty("kafka_address", node.info().address().kafkaAddress());
     json.writeNumberProperty("replica_count", node.replicaCount());
@@ -80,6 +81,7 @@ final class StatusEncoder {
     writeNodeId(json, "leader", partition.leaderId());
     json.writePOJOProperty("replicas", partition.replicas());
     json.writePOJOProperty("leaving_replicas", partition.leavingReplicas());
+    json.writePOJOProperty("index_nodes", partition.indexNodes());
     json.writeNumberProperty("serving_replica_count", partition.servingReplicaCount());
     writeQuantity(json, "watermark_age_ms", partition.watermarkAgeMillis());
     writeNodeId(json, "slowest_node", partition.slowestNodeId());

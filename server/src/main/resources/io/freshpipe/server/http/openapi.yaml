@@ -90,6 +90,7 @@ paths:
                   partition: {type: integer}
                   leader: {type: [integer, "null"]}
                   replicas: {type: array, items: {type: integer}}
+                  index_nodes: {type: array, items: {type: integer}, description: The nodes with an index copy. Empty if the replicas serve reads.}
         default: {$ref: "#/components/responses/Error"}
 
   /v1/watermarks:
@@ -390,6 +391,7 @@ components:
       properties:
         id: {type: integer}
         state: {type: string, enum: [UP, DOWN, DRAINING, REMOVED]}
+        role: {type: string, enum: [replica, index]}
         http_url: {type: string}
         kafka_address: {type: string}
         replica_count: {type: integer}
@@ -406,6 +408,7 @@ components:
         leader: {type: [integer, "null"]}
         replicas: {type: array, items: {type: integer}}
         leaving_replicas: {type: array, items: {type: integer}}
+        index_nodes: {type: array, items: {type: integer}, description: The nodes with an index copy. Empty if the replicas serve reads.}
         serving_replica_count: {type: integer}
         watermark_age_ms: {type: [integer, "null"], format: int64, description: The oldest index watermark of a serving replica.}
         slowest_node: {type: [integer, "null"]}
