@@ -1,7 +1,6 @@
 package io.freshpipe.bench.check;
 
 import io.freshpipe.bench.workload.Durations;
-import io.freshpipe.bench.workload.GeneratedEvent;
 import io.freshpipe.bench.workload.KeySpace;
 import io.freshpipe.bench.workload.ViewModel;
 import io.freshpipe.bench.workload.Workload;
@@ -20,6 +19,7 @@ final class EventCounts {
 
   private record TotalFeature(String name, int streamId) {}
 
+  private final Shard shard;
   private final int streamCount;
   private long recordCount;
 
@@ -28,10 +28,11 @@ final class EventCounts {
 
   private final List<List<TotalFeature>> totalsByView = new ArrayList<>();
 
-  EventCounts(Workload workload) {
+  EventCounts(Workload workload, Shard shard) {
+    this.shard = shard;
     streamCount = workload.getStreams().size();
     for (KeySpace keySpace : workload.getKeySpaces()) {
-      counts.add(new int[Math.multiplyExact(keySpace.getSize(), 2 * streamCount)]);
+      counts.add(new int[Math.multiplyExact(shard.countKeys(keySpace), 2 * streamCount)]);
     }
     for (ViewModel view : workload.getViews()) {
       totalsByView.add(
@@ -57,13 +58,13 @@ final class EventCounts {
         && Durations.parse(spec.window()).compareTo(FULL_WINDOW) >= 0;
   }
 
-  void countSent(GeneratedEvent event) {
-    incrementCounts(event, 0);
+  void countSent(KeyWrite write) {
+    incrementCount(write, 0);
   }
 
-  void countAcknowledged(GeneratedEvent event) {
-    incrementCounts(event, 1);
-    recordCount += event.keyIndexes().length;
+  void countAcknowledged(KeyWrite write) {
+    incrementCount(write, 1);
+    recordCount++;
   }
 
   /** Returns the acknowledged records: one for each key of each event. */
@@ -71,15 +72,14 @@ final class EventCounts {
     return recordCount;
   }
 
-  private void incrementCounts(GeneratedEvent event, int column) {
-    for (int slot = 0; slot < event.keyIndexes().length; slot++) {
-      int[] keyCounts = counts.get(event.stream().keySpaces().get(slot).getId());
-      keyCounts[locateCounts(event.keyIndexes()[slot], event.stream().id()) + column]++;
-    }
+  private void incrementCount(KeyWrite write, int column) {
+    counts
+        .get(write.keySpace.getId())[
+        locateCounts(write.keyIndex, write.event.stream().id()) + column]++;
   }
 
   private int locateCounts(int keyIndex, int streamId) {
-    return 2 * (keyIndex * streamCount + streamId);
+    return 2 * (shard.toLocalIndex(keyIndex) * streamCount + streamId);
   }
 
   /** Checks a {@code latest} answer that was requested after the last write ended. */

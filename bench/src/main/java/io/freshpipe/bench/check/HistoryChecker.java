@@ -1,6 +1,5 @@
 package io.freshpipe.bench.check;
 
-import io.freshpipe.bench.workload.GeneratedEvent;
 import io.freshpipe.bench.workload.KeySpace;
 import io.freshpipe.bench.workload.Workload;
 import java.util.ArrayList;
@@ -10,14 +9,16 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Consumer;
 
 /**
  * Checks what clients send and get back against the promises, as the run proceeds.
  *
- * <p>One thread calls every method. Times are nanoseconds from the start of the run on one clock. A
- * send is recorded before it is made. Other observations may arrive in any order: a late one
- * weakens a check but never causes a false report.
+ * <p>An instance checks the keys of one shard, and one thread calls its methods. It gets every
+ * write, and the answers for its own keys. Times are nanoseconds from the start of the run on one
+ * clock. A send is recorded before it is made. Other observations may arrive in any order: a late
+ * one weakens a check but never causes a false report.
  */
 public final class HistoryChecker {
   private static final int MIN_RING_CAPACITY = 1 << 12;
@@ -26,6 +27,7 @@ public final class HistoryChecker {
   private static final int RING_SECONDS = 4;
 
   private final Workload workload;
+  private final Shard shard;
   private final Consumer<Violation> violations;
   private final List<OffsetHistory> acknowledgedOffsets;
   private final Map<Integer, List<OffsetHistory>> readOffsetsByClient = new HashMap<>();
@@ -37,105 +39,107 @@ public final class HistoryChecker {
   private long readBackCount;
 
   /** Each session that reads has an index below {@code clientCount}. */
-  public HistoryChecker(Workload workload, int clientCount, Consumer<Violation> violations) {
+  public HistoryChecker(
+      Workload workload, Shard shard, int clientCount, Consumer<Violation> violations) {
     this.workload = workload;
+    this.shard = shard;
     this.violations = violations;
     acknowledgedOffsets = createHistories(workload.getEventRate());
     for (int client = 0; client < clientCount; client++) {
       readOffsetsByClient.put(client, createHistories(workload.getDecisionRate() / clientCount));
     }
     workload.getKeySpaces().forEach(keySpace -> writtenKeys.add(new BitSet(keySpace.getSize())));
-    eventCounts = new EventCounts(workload);
+    eventCounts = new EventCounts(workload, shard);
     valueChecker = new ValueChecker(workload, violations);
   }
 
   private List<OffsetHistory> createHistories(double rate) {
-    int capacity = (int) Math.max(MIN_RING_CAPACITY, rate * RING_SECONDS);
+    int capacity = (int) Math.max(MIN_RING_CAPACITY, rate * RING_SECONDS / shard.count());
     return workload.getKeySpaces().stream()
-        .map(keys -> new OffsetHistory(keys.getSize(), capacity))
+        .map(keys -> new OffsetHistory(shard.countKeys(keys), capacity))
         .toList();
   }
 
   /** Records the first send of an event. */
-  public void recordSend(TrackedWrite write) {
-    GeneratedEvent event = write.getEvent();
-    eventCounts.countSent(event);
-    for (int slot = 0; slot < event.keyIndexes().length; slot++) {
-      KeySpace keySpace = event.stream().keySpaces().get(slot);
-      int keyIndex = event.keyIndexes()[slot];
-      writtenKeys.get(keySpace.getId()).set(keyIndex);
-      if (keySpace.isSampled(keyIndex)) {
-        valueChecker.getKey(keySpace, keyIndex).addWrite(write, slot);
+  public void recordSend(TrackedWrite tracked) {
+    for (KeyWrite write : tracked.keyWrites) {
+      if (shard.ownsKey(write.keySpace, write.keyIndex)) {
+        eventCounts.countSent(write);
+        writtenKeys.get(write.keySpace.getId()).set(write.keyIndex);
+        if (write.keySpace.isSampled(write.keyIndex)) {
+          valueChecker.getKey(write.keySpace, write.keyIndex).addWrite(write);
+        }
       }
     }
   }
 
   /** Checks the outcomes of one batch, which are in the order of its events. */
   public void checkBatch(List<WriteOutcome> outcomes, long sentNanos, long receivedNanos) {
-    Map<Long, Long> batchOffsets = new HashMap<>();
+    Map<Long, Long> batchOffsets = HashMap.newHashMap(outcomes.size());
     for (WriteOutcome outcome : outcomes) {
-      TrackedWrite write = outcome.write();
-      if (outcome.status() == WriteOutcome.Status.REJECTED) {
-        write.rejected = !write.isAcknowledged();
-        reportWrite(Violation.Kind.VALID_EVENT_REJECTED, write, outcome.error());
-      } else if (outcome.isAcknowledged()) {
-        acknowledgmentCount++;
-        if (outcome.status() == WriteOutcome.Status.ACCEPTED) {
-          checkOrder(outcome, batchOffsets, sentNanos, receivedNanos);
+      for (int slot = 0; slot < outcome.write().keyWrites.length; slot++) {
+        KeyWrite write = outcome.write().keyWrites[slot];
+        if (!shard.ownsKey(write.keySpace, write.keyIndex)) {
+          continue;
         }
-        recordAcknowledgment(outcome, receivedNanos);
+        switch (outcome.status()) {
+          case ACCEPTED -> {
+            checkOrder(write, outcome.offsets()[slot], batchOffsets, sentNanos, receivedNanos);
+            recordAcknowledgment(write, outcome.offsets()[slot], true, receivedNanos);
+          }
+          case DUPLICATE ->
+              recordAcknowledgment(write, outcome.offsets()[slot], false, receivedNanos);
+          case REJECTED -> {
+            write.rejected = !write.isAcknowledged();
+            reportWrite(Violation.Kind.VALID_EVENT_REJECTED, write, outcome.error());
+          }
+          case UNKNOWN -> {}
+        }
       }
     }
   }
 
   private void checkOrder(
-      WriteOutcome outcome, Map<Long, Long> batchOffsets, long sentNanos, long receivedNanos) {
-    GeneratedEvent event = outcome.write().getEvent();
-    for (int slot = 0; slot < event.keyIndexes().length; slot++) {
-      KeySpace keySpace = event.stream().keySpaces().get(slot);
-      int keyIndex = event.keyIndexes()[slot];
-      long offset = outcome.offsets()[slot];
-      OffsetHistory history = acknowledgedOffsets.get(keySpace.getId());
-      long earlierOffset = history.findHighestBefore(keyIndex, sentNanos);
-      Long batchOffset = batchOffsets.put((long) keySpace.getId() << 32 | keyIndex, offset);
-      if (offset <= earlierOffset || (batchOffset != null && offset <= batchOffset)) {
-        reportWrite(
-            Violation.Kind.WRITE_ORDER,
-            outcome.write(),
-            "key %s got offset %d, after offset %d was acknowledged and with offset %s earlier in its batch"
-                .formatted(keySpace.formatKey(keyIndex), offset, earlierOffset, batchOffset));
-      }
-      history.recordOffset(keyIndex, receivedNanos, offset);
+      KeyWrite write,
+      long offset,
+      Map<Long, Long> batchOffsets,
+      long sentNanos,
+      long receivedNanos) {
+    OffsetHistory history = acknowledgedOffsets.get(write.keySpace.getId());
+    int localIndex = shard.toLocalIndex(write.keyIndex);
+    long earlierOffset = history.findHighestBefore(localIndex, sentNanos);
+    Long batchOffset = batchOffsets.put((long) write.keySpace.getId() << 32 | localIndex, offset);
+    if (offset <= earlierOffset || (batchOffset != null && offset <= batchOffset)) {
+      reportWrite(
+          Violation.Kind.WRITE_ORDER,
+          write,
+          "offset %d, after offset %d was acknowledged and with offset %s earlier in its batch"
+              .formatted(offset, earlierOffset, batchOffset));
     }
+    history.recordOffset(localIndex, receivedNanos, offset);
   }
 
-  private void recordAcknowledgment(WriteOutcome outcome, long receivedNanos) {
-    TrackedWrite write = outcome.write();
-    boolean accepted = outcome.status() == WriteOutcome.Status.ACCEPTED;
+  private void recordAcknowledgment(
+      KeyWrite write, long offset, boolean accepted, long receivedNanos) {
+    acknowledgmentCount++;
     if (!write.isAcknowledged()) {
-      eventCounts.countAcknowledged(write.getEvent());
+      eventCounts.countAcknowledged(write);
     }
     write.firstAcknowledgedNanos = Math.min(write.firstAcknowledgedNanos, receivedNanos);
-    for (int slot = 0; write.offsets != null && slot < outcome.offsets().length; slot++) {
-      long known = write.getOffset(slot);
-      long offset = outcome.offsets()[slot];
-      // An exact offset is the first copy's, so no acknowledgment may be below it.
-      if ((accepted && offset > known) || (write.exactOffsets && offset < known)) {
-        reportWrite(
-            Violation.Kind.DOUBLE_COUNT,
-            write,
-            "%s at offset %d, and %s at offset %d"
-                .formatted(
-                    write.exactOffsets ? "ACCEPTED" : "DUPLICATE",
-                    known,
-                    outcome.status(),
-                    offset));
-        return;
-      }
-    }
-    if (accepted || write.offsets == null) {
-      write.offsets = outcome.offsets();
-      write.exactOffsets = accepted;
+    // An exact offset is the first copy's, so no acknowledgment may be below it.
+    if ((accepted && offset > write.offset) || (write.exactOffset && offset < write.offset)) {
+      reportWrite(
+          Violation.Kind.DOUBLE_COUNT,
+          write,
+          "%s at offset %d, and %s at offset %d"
+              .formatted(
+                  write.exactOffset ? "ACCEPTED" : "DUPLICATE",
+                  write.offset,
+                  accepted ? "ACCEPTED" : "DUPLICATE",
+                  offset));
+    } else {
+      write.offset = Math.min(write.offset, offset);
+      write.exactOffset |= accepted;
     }
   }
 
@@ -143,13 +147,14 @@ public final class HistoryChecker {
   public void checkAnswer(Answer answer) {
     answerCount++;
     KeySpace keySpace = answer.view().keySpace();
+    int localIndex = shard.toLocalIndex(answer.keyIndex());
     if (answer.fresh() && answer.boundMillis() > Answer.BUDGET_MILLIS) {
       reportAnswer(Violation.Kind.FALSELY_FRESH, answer, "FRESH with a bound over the budget");
     }
     long requiredOffset =
         acknowledgedOffsets
             .get(keySpace.getId())
-            .findHighestBefore(answer.keyIndex(), answer.computeCoveredNanos());
+            .findHighestBefore(localIndex, answer.computeCoveredNanos());
     if (answer.offset() < requiredOffset) {
       reportAnswer(
           answer.latest() ? Violation.Kind.LOST_WRITE : Violation.Kind.FALSE_BOUND,
@@ -159,12 +164,12 @@ public final class HistoryChecker {
     }
     OffsetHistory readOffsets =
         Objects.requireNonNull(readOffsetsByClient.get(answer.clientIndex())).get(keySpace.getId());
-    long seenOffset = readOffsets.findHighestBefore(answer.keyIndex(), answer.sentNanos());
+    long seenOffset = readOffsets.findHighestBefore(localIndex, answer.sentNanos());
     if (answer.offset() < seenOffset) {
       reportAnswer(
           Violation.Kind.BACKWARD_READ, answer, "the client had already read offset " + seenOffset);
     }
-    readOffsets.recordOffset(answer.keyIndex(), answer.receivedNanos(), answer.offset());
+    readOffsets.recordOffset(localIndex, answer.receivedNanos(), answer.offset());
     if (keySpace.isSampled(answer.keyIndex())) {
       valueChecker.offerAnswer(answer);
     }
@@ -182,9 +187,14 @@ public final class HistoryChecker {
     valueChecker.compareDueAnswers(nowNanos);
   }
 
-  /** Returns the indexes of the keys that any event has named. */
-  public BitSet copyWrittenKeys(KeySpace keySpace) {
-    return (BitSet) writtenKeys.get(keySpace.getId()).clone();
+  /** Sets the indexes of the keys that any event has named. */
+  public void collectWrittenKeys(KeySpace keySpace, BitSet keyIndexes) {
+    keyIndexes.or(writtenKeys.get(keySpace.getId()));
+  }
+
+  /** Returns the versions whose values were compared, as {@code view/version}. */
+  public Set<String> getCheckedVersions() {
+    return valueChecker.getCheckedVersions();
   }
 
   /** Returns how much was checked, by the names of the report. */
@@ -198,18 +208,8 @@ public final class HistoryChecker {
     return counts;
   }
 
-  private void reportWrite(Violation.Kind kind, TrackedWrite write, String detail) {
-    GeneratedEvent event = write.getEvent();
-    violations.accept(
-        new Violation(
-            kind,
-            "%s event %s, event_time %d, sent at %.3f s: %s"
-                .formatted(
-                    event.stream().name(),
-                    event.eventId(),
-                    event.eventTime(),
-                    write.firstSentNanos / 1e9,
-                    detail)));
+  private void reportWrite(Violation.Kind kind, KeyWrite write, String detail) {
+    violations.accept(new Violation(kind, write.describe() + ": " + detail));
   }
 
   private void reportAnswer(Violation.Kind kind, Answer answer, String detail) {

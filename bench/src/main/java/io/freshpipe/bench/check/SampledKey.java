@@ -27,15 +27,9 @@ final class SampledKey {
   /** A busy key's answers are compared at most once in this time for each recent event. */
   private static final long INTERVAL_NANOS_PER_EVENT = 50_000;
 
-  private record Entry(TrackedWrite write, int slot) {
-    LoggedEvent toLoggedEvent() {
-      return new LoggedEvent(write.getEvent(), write.getOffset(slot), write.exactOffsets);
-    }
-  }
-
   private final Map<Integer, ViewOracle> oraclesByView;
   private final Map<Integer, ViewOracle.KeyState> settledByView = new HashMap<>();
-  private final List<Entry> recent = new ArrayList<>();
+  private final List<KeyWrite> recent = new ArrayList<>();
   private final List<Answer> pendingAnswers = new ArrayList<>();
   private long settledOffset = OffsetHistory.NONE;
   private int settlingSize = MIN_SETTLING_SIZE;
@@ -45,21 +39,22 @@ final class SampledKey {
     this.oraclesByView = oraclesByView;
   }
 
-  void addWrite(TrackedWrite write, int slot) {
-    recent.add(new Entry(write, slot));
+  void addWrite(KeyWrite write) {
+    recent.add(write);
     if (recent.size() >= settlingSize) {
       long oldestNeeded = write.firstSentNanos;
       for (Answer answer : pendingAnswers) {
         oldestNeeded = Math.min(oldestNeeded, answer.sentNanos());
       }
       settleEvents(oldestNeeded - SETTLING_NANOS);
-      settlingSize = Math.max(MIN_SETTLING_SIZE, recent.size() * 5 / 4);
+      settlingSize = Math.max(MIN_SETTLING_SIZE, recent.size() * 3 / 2);
     }
   }
 
   private void settleEvents(long beforeNanos) {
-    Predicate<Entry> isSettled = entry -> entry.write.firstAcknowledgedNanos < beforeNanos;
-    List<LoggedEvent> events = recent.stream().filter(isSettled).map(Entry::toLoggedEvent).toList();
+    Predicate<KeyWrite> isSettled = write -> write.firstAcknowledgedNanos < beforeNanos;
+    List<LoggedEvent> events =
+        recent.stream().filter(isSettled).map(KeyWrite::toLoggedEvent).toList();
     recent.removeIf(isSettled);
     for (LoggedEvent event : events) {
       settledOffset = Math.max(settledOffset, event.offset());
@@ -81,17 +76,14 @@ final class SampledKey {
     return true;
   }
 
-  /** Returns whether a write that the answer may include still has no outcome. */
-  boolean hasUnresolvedWrite(Answer answer) {
-    for (Entry entry : recent) {
-      TrackedWrite write = entry.write;
-      if (!write.isAcknowledged()
-          && !write.rejected
-          && write.firstSentNanos <= answer.receivedNanos()) {
-        return true;
+  /** Returns the newest write that the answer may include and that still has no outcome. */
+  @Nullable KeyWrite findUnresolvedWrite(Answer answer) {
+    for (KeyWrite write : recent.reversed()) {
+      if (!write.isResolved() && write.firstSentNanos <= answer.receivedNanos()) {
+        return write;
       }
     }
-    return false;
+    return null;
   }
 
   /** Returns the answer's wrong values, or nothing if the events that it includes are not known. */
@@ -99,15 +91,14 @@ final class SampledKey {
     pendingAnswers.remove(answer);
     List<LoggedEvent> included = new ArrayList<>();
     List<LoggedEvent> ambiguous = new ArrayList<>();
-    for (Entry entry : recent) {
-      TrackedWrite write = entry.write;
-      if (write.getOffset(entry.slot) <= answer.offset()) {
-        included.add(entry.toLoggedEvent());
-      } else if (!write.exactOffsets
+    for (KeyWrite write : recent) {
+      if (write.offset <= answer.offset()) {
+        included.add(write.toLoggedEvent());
+      } else if (!write.exactOffset
           && !write.rejected
           && write.firstSentNanos <= answer.receivedNanos()) {
         boolean required = write.firstAcknowledgedNanos < answer.computeCoveredNanos();
-        (required ? included : ambiguous).add(entry.toLoggedEvent());
+        (required ? included : ambiguous).add(write.toLoggedEvent());
       }
     }
     if (answer.offset() < settledOffset || ambiguous.size() > MAX_AMBIGUOUS_COUNT) {

@@ -16,6 +16,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Compares the answers for sampled keys with the oracle, once the writes in flight have outcomes.
@@ -24,7 +25,8 @@ final class ValueChecker {
   private static final long RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
   private static final long MAX_WAIT_NANOS = TimeUnit.SECONDS.toNanos(10);
 
-  private record Pending(Answer answer, SampledKey key, long dueNanos) {}
+  private record Pending(
+      Answer answer, SampledKey key, long dueNanos, @Nullable KeyWrite blocker) {}
 
   private final List<Map<Integer, ViewOracle>> oraclesByKeySpace = new ArrayList<>();
   private final List<Map<Integer, SampledKey>> keysByKeySpace = new ArrayList<>();
@@ -57,7 +59,7 @@ final class ValueChecker {
   void offerAnswer(Answer answer) {
     SampledKey key = getKey(answer.view().keySpace(), answer.keyIndex());
     if (key.offerAnswer(answer)) {
-      pending.add(new Pending(answer, key, answer.receivedNanos() + RETRY_NANOS));
+      pending.add(new Pending(answer, key, answer.receivedNanos() + RETRY_NANOS, null));
     }
   }
 
@@ -65,9 +67,12 @@ final class ValueChecker {
   void compareDueAnswers(long nowNanos) {
     while (!pending.isEmpty() && pending.element().dueNanos <= nowNanos) {
       Pending next = pending.remove();
-      if (nowNanos - next.answer.receivedNanos() < MAX_WAIT_NANOS
-          && next.key.hasUnresolvedWrite(next.answer)) {
-        pending.add(new Pending(next.answer, next.key, nowNanos + RETRY_NANOS));
+      KeyWrite blocker =
+          (next.blocker != null && !next.blocker.isResolved())
+              ? next.blocker
+              : next.key.findUnresolvedWrite(next.answer);
+      if (blocker != null && nowNanos - next.answer.receivedNanos() < MAX_WAIT_NANOS) {
+        pending.add(new Pending(next.answer, next.key, nowNanos + RETRY_NANOS, blocker));
       } else {
         compareAnswer(next.answer, next.key);
       }
@@ -95,6 +100,9 @@ final class ValueChecker {
     counts.put("value_checked_answer_count", comparedAnswerCount);
     counts.put("checked_value_count", comparedValueCount);
     counts.put("undecided_answer_count", undecidedAnswerCount);
-    counts.put("checked_version_count", (long) checkedVersions.size());
+  }
+
+  Set<String> getCheckedVersions() {
+    return Set.copyOf(checkedVersions);
   }
 }

@@ -1,6 +1,7 @@
 package io.freshpipe.bench.run;
 
 import io.freshpipe.bench.check.HistoryChecker;
+import io.freshpipe.bench.check.Shard;
 import io.freshpipe.bench.cluster.AdminClient;
 import io.freshpipe.bench.cluster.Fault;
 import io.freshpipe.bench.cluster.FaultInjector;
@@ -62,7 +63,7 @@ public final class BenchRun {
   public static void validateWorkload(WorkloadFile file) {
     Workload workload = new Workload(file, new Scale(1, 1, 0, 1, "", 1, 0));
     var _ = new EventGenerator(workload, "validation");
-    var _ = new HistoryChecker(workload, 0, _ -> {});
+    var _ = new HistoryChecker(workload, new Shard(0, 1), 0, _ -> {});
   }
 
   /** Runs the workload. {@code nodes} is null unless the cluster is local. */
@@ -74,12 +75,12 @@ public final class BenchRun {
       RunListener listener)
       throws InterruptedException, ExecutionException {
     RunClock clock = new RunClock();
-    Recorder recorder = new Recorder(workload, options.decisionClientCount() + 1, clock, listener);
+    Recorder recorder = new Recorder(workload, options.decisionClientCount() + 1, listener);
     try (TaskGroup tasks = new TaskGroup()) {
       BenchRun run =
           new BenchRun(
               new RunContext(workload, options, clock, recorder, tasks, admin, listener), nodes);
-      var _ = tasks.startTask("recorder", recorder::processTasks);
+      recorder.startThreads(tasks, clock);
       // The phases have their own thread, so that a failure of any other thread ends the wait.
       tasks.awaitTasks(List.of(tasks.startTask("phases", run::runPhases)));
       return run.result;
@@ -96,17 +97,13 @@ public final class BenchRun {
       context.listener().onMessage("reading back every written key");
       Recorder recorder = context.recorder();
       for (ViewModel view : workload.getViews()) {
-        BitSet keys =
-            recorder.queryState(() -> recorder.getChecker().copyWrittenKeys(view.keySpace()));
+        BitSet keys = new BitSet();
+        recorder.visitCheckers(checker -> checker.collectWrittenKeys(view.keySpace(), keys)).get();
         new KeyVerifier(
-                context,
-                observer,
-                view,
-                Catalog.ACTIVE_VERSION,
-                recorder.getChecker()::checkReadBack)
+                context, observer, view, Catalog.ACTIVE_VERSION, HistoryChecker::checkReadBack)
             .verifyKeys(keys.stream());
       }
-      result.counts().putAll(recorder.queryState(recorder::finishChecks));
+      result.counts().putAll(recorder.finishChecks());
       if (nodes != null) {
         ServerUsage usage = new ServerUsage(nodes);
         long recordCount = result.counts().getOrDefault("stored_record_count", 0L);

@@ -1,5 +1,6 @@
 package io.freshpipe.bench.run;
 
+import io.freshpipe.bench.check.HistoryChecker;
 import io.freshpipe.bench.report.Measurements;
 import io.freshpipe.bench.report.Schedule;
 import io.freshpipe.bench.workload.EventGenerator;
@@ -91,7 +92,7 @@ final class DecisionDriver {
             });
   }
 
-  /** Runs on the recorder's thread. */
+  /** Runs on the thread of the measurements. */
   private void recordDecision(
       List<ReadRequest> requests, List<ReadResult> results, long dueNanos, long receivedNanos) {
     List<Measurements.KeyResult> keyResults = new ArrayList<>(results.size());
@@ -104,12 +105,9 @@ final class DecisionDriver {
       keyResults.add(
           new Measurements.KeyResult(
               result.partition(), result.stalenessBoundMillis().orElse(-1), failure));
-      if (result.status() != ReadStatus.REFUSED) {
-        context
-            .recorder()
-            .getChecker()
-            .checkAnswer(requests.get(position).toAnswer(result, receivedNanos));
-      }
+      context
+          .recorder()
+          .checkResult(requests.get(position), result, receivedNanos, HistoryChecker::checkAnswer);
     }
     measurements.recordLateness(dueNanos, requests.getFirst().sentNanos());
     measurements.recordDecision(dueNanos, receivedNanos, keyResults);

@@ -28,6 +28,9 @@ final class HistoryLoader {
   private static final int BATCH_SIZE = 2000;
   private static final int MAX_PENDING_BATCH_COUNT = 32;
 
+  /** Answers cannot be compared while an event of their key is in flight, so a stream keeps few. */
+  private static final int MAX_STREAM_BATCH_SIZE = 200;
+
   private final RunContext context;
   private final Backfill backfill;
   private final EventEncoder encoder;
@@ -71,7 +74,7 @@ final class HistoryLoader {
    */
   double streamHistory(Schedule schedule, double eventRate) throws InterruptedException {
     RunClock clock = context.clock();
-    int size = Math.clamp((long) (eventRate / 10), 1, BATCH_SIZE);
+    int size = Math.clamp((long) (eventRate / 100), 1, MAX_STREAM_BATCH_SIZE);
     long countAtStart = 0;
     long dueNanos = schedule.warmUpStartNanos();
     while (Math.max(dueNanos, clock.getNanos()) < schedule.endNanos()) {
@@ -97,23 +100,20 @@ final class HistoryLoader {
       writes.add(new TrackedWrite(generator.createHistoricalEvent(eventTime, sequence), sentNanos));
     }
     Recorder recorder = context.recorder();
-    recorder.submitTask(() -> writes.forEach(recorder.getChecker()::recordSend));
+    recorder.recordSends(writes);
     context
         .tasks()
         .handleResult(
             backfill.write(encoder.encodeWrites(writes)),
             results -> {
               long receivedNanos = context.clock().getNanos();
-              recorder.submitTask(
-                  () ->
-                      recordOutcomes(
-                          EventEncoder.convertResults(writes, results), sentNanos, receivedNanos));
+              recordOutcomes(
+                  EventEncoder.convertResults(writes, results), sentNanos, receivedNanos);
             });
   }
 
-  /** Runs on the recorder's thread, so that a slow checker limits the batches in memory. */
   private void recordOutcomes(List<WriteOutcome> outcomes, long sentNanos, long receivedNanos) {
-    context.recorder().getChecker().checkBatch(outcomes, sentNanos, receivedNanos);
+    context.recorder().checkBatch(outcomes, sentNanos, receivedNanos);
     for (WriteOutcome outcome : outcomes) {
       if (outcome.isAcknowledged()) {
         acknowledgedCount.incrementAndGet();
@@ -121,7 +121,8 @@ final class HistoryLoader {
         failure.set(outcome.status() + ": " + outcome.error());
       }
     }
-    permits.release();
+    // The permit returns after the checks, so that a slow checker limits the batches in memory.
+    context.tasks().handleResult(context.recorder().visitCheckers(_ -> {}), _ -> permits.release());
   }
 
   private void awaitBatches() throws InterruptedException {

@@ -1,6 +1,7 @@
 package io.freshpipe.bench.run;
 
 import io.freshpipe.bench.check.Answer;
+import io.freshpipe.bench.check.HistoryChecker;
 import io.freshpipe.bench.check.Violation;
 import io.freshpipe.bench.workload.ViewModel;
 import io.freshpipe.client.Consistency;
@@ -16,7 +17,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Consumer;
+import java.util.function.BiConsumer;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 
@@ -34,7 +35,7 @@ final class KeyVerifier {
   private final FreshpipeClient client;
   private final ViewModel view;
   private final int version;
-  private final Consumer<Answer> check;
+  private final BiConsumer<HistoryChecker, Answer> check;
   private final Semaphore permits = new Semaphore(MAX_PENDING_BATCH_COUNT);
   private volatile boolean failed;
 
@@ -43,7 +44,7 @@ final class KeyVerifier {
       FreshpipeClient client,
       ViewModel view,
       int version,
-      Consumer<Answer> check) {
+      BiConsumer<HistoryChecker, Answer> check) {
     this.context = context;
     this.client = client;
     this.view = view;
@@ -88,7 +89,7 @@ final class KeyVerifier {
     String error = "";
     for (int index = 0; index < results.size(); index++) {
       ReadResult result = results.get(index);
-      context.submitAnswer(requests.get(index), result, receivedNanos, check);
+      context.recorder().checkResult(requests.get(index), result, receivedNanos, check);
       if (result.status() == ReadStatus.REFUSED) {
         refusedKeys.add(requests.get(index).keyIndex());
         error =
@@ -101,7 +102,7 @@ final class KeyVerifier {
       RETRY_EXECUTOR.execute(() -> readBatch(refusedKeys, deadlineNanos));
     } else {
       failed = true;
-      context.recorder().reportViolation(Violation.Kind.UNREADABLE, error);
+      context.recorder().reportViolation(new Violation(Violation.Kind.UNREADABLE, error));
       permits.release();
     }
   }

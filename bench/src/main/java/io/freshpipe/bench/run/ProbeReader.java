@@ -1,5 +1,6 @@
 package io.freshpipe.bench.run;
 
+import io.freshpipe.bench.check.HistoryChecker;
 import io.freshpipe.bench.check.WriteOutcome;
 import io.freshpipe.bench.report.Measurements;
 import io.freshpipe.bench.workload.GeneratedEvent;
@@ -77,8 +78,7 @@ final class ProbeReader {
   private void handleAnswer(Probe probe, ReadRequest request, ReadResult result) {
     long receivedNanos = context.clock().getNanos();
     long elapsedNanos = receivedNanos - probe.dueNanos;
-    context.submitAnswer(
-        request, result, receivedNanos, context.recorder().getChecker()::checkAnswer);
+    context.recorder().checkResult(request, result, receivedNanos, HistoryChecker::checkAnswer);
     if (result.status() != ReadStatus.REFUSED && result.offset() >= probe.offset) {
       finishProbe(probe.dueNanos, receivedNanos);
     } else if (elapsedNanos > TIMEOUT_NANOS) {

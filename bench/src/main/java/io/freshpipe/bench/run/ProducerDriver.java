@@ -145,7 +145,7 @@ final class ProducerDriver {
     batch.forEach(send -> writes.add(send.write));
     Recorder recorder = context.recorder();
     if (firstSend) {
-      recorder.submitTask(() -> writes.forEach(recorder.getChecker()::recordSend));
+      recorder.recordSends(writes);
       for (TrackedWrite write : writes) {
         resendCandidates[Math.min(Long.numberOfTrailingZeros(++sequence), RESEND_LEVEL_COUNT - 1)] =
             write;
@@ -161,6 +161,7 @@ final class ProducerDriver {
             results -> {
               long receivedNanos = context.clock().getNanos();
               List<WriteOutcome> outcomes = EventEncoder.convertResults(writes, results);
+              recorder.checkBatch(outcomes, sentNanos, receivedNanos);
               recorder.submitTask(() -> recordOutcomes(batch, outcomes, sentNanos, receivedNanos));
               for (int index = 0; index < batch.size(); index++) {
                 if (batch.get(index).probe) {
@@ -171,10 +172,10 @@ final class ProducerDriver {
             });
   }
 
-  /** Runs on the recorder's thread. */
+  /** Runs on the thread of the measurements. */
   private void recordOutcomes(
       List<Send> batch, List<WriteOutcome> outcomes, long sentNanos, long receivedNanos) {
-    context.recorder().getChecker().checkBatch(outcomes, sentNanos, receivedNanos);
+
     for (int index = 0; index < batch.size(); index++) {
       WriteOutcome outcome = outcomes.get(index);
       long dueNanos = batch.get(index).dueNanos;

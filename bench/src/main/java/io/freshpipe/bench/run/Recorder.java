@@ -1,96 +1,139 @@
 package io.freshpipe.bench.run;
 
+import io.freshpipe.bench.check.Answer;
 import io.freshpipe.bench.check.HistoryChecker;
+import io.freshpipe.bench.check.Shard;
+import io.freshpipe.bench.check.TrackedWrite;
 import io.freshpipe.bench.check.Violation;
+import io.freshpipe.bench.check.WriteOutcome;
 import io.freshpipe.bench.workload.Workload;
+import io.freshpipe.client.ReadResult;
+import io.freshpipe.client.ReadStatus;
 import java.util.ArrayList;
-import java.util.EnumMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.concurrent.ArrayBlockingQueue;
-import java.util.concurrent.BlockingQueue;
+import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
-import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 
-/** The thread that owns the checker and the measurements, so that client threads only enqueue. */
+/** The threads that own the measurements and the checkers, so that client threads only enqueue. */
 final class Recorder {
-  private static final int QUEUE_CAPACITY = 1 << 17;
   private static final int MAX_PRINTED_VIOLATION_COUNT = 10;
+  private static final double EVENT_RATE_PER_SHARD = 50_000;
 
-  private final BlockingQueue<Runnable> queue = new ArrayBlockingQueue<>(QUEUE_CAPACITY);
-  private final Map<Violation.Kind, Long> violationCounts = new EnumMap<>(Violation.Kind.class);
-  private final HistoryChecker checker;
-  private final RunClock clock;
+  private record CheckerThread(HistoryChecker checker, TaskQueue queue) {}
+
+  private final TaskQueue measurementQueue = new TaskQueue();
+  private final List<CheckerThread> shards = new ArrayList<>();
+  private final Map<Violation.Kind, Long> violationCounts = new ConcurrentHashMap<>();
   private final RunListener listener;
-  private volatile boolean stopped;
 
-  Recorder(Workload workload, int clientCount, RunClock clock, RunListener listener) {
-    this.clock = clock;
+  Recorder(Workload workload, int clientCount, RunListener listener) {
     this.listener = listener;
-    checker = new HistoryChecker(workload, clientCount, this::recordViolation);
-  }
-
-  /** Returns the checker, which only submitted tasks may use. */
-  HistoryChecker getChecker() {
-    return checker;
-  }
-
-  /** Enqueues a task. A full queue blocks the caller, which the run then measures as latency. */
-  void submitTask(Runnable task) {
-    try {
-      while (!queue.offer(task, 100, TimeUnit.MILLISECONDS) && !stopped) {
-        Thread.onSpinWait();
-      }
-    } catch (InterruptedException _) {
-      Thread.currentThread().interrupt(); // The run is being aborted.
+    int maxShardCount = Math.max(1, Runtime.getRuntime().availableProcessors() / 2);
+    int shardCount =
+        Math.min(maxShardCount, 2 + (int) (workload.getEventRate() / EVENT_RATE_PER_SHARD));
+    for (int index = 0; index < shardCount; index++) {
+      HistoryChecker checker =
+          new HistoryChecker(
+              workload, new Shard(index, shardCount), clientCount, this::reportViolation);
+      shards.add(new CheckerThread(checker, new TaskQueue()));
     }
+  }
+
+  void startThreads(TaskGroup tasks, RunClock clock) {
+    var _ = tasks.startTask("measurements", () -> measurementQueue.processTasks(() -> {}));
+    for (CheckerThread shard : shards) {
+      var _ =
+          tasks.startTask(
+              "checker",
+              () -> shard.queue.processTasks(() -> shard.checker.advanceTime(clock.getNanos())));
+    }
+  }
+
+  /** Runs a task on the thread that owns the measurements. */
+  void submitTask(Runnable task) {
+    measurementQueue.execute(task);
   }
 
   /** Runs {@code query} after every task submitted so far, and returns its result. */
   <T> T queryState(Supplier<T> query) throws InterruptedException, ExecutionException {
-    return CompletableFuture.supplyAsync(query, this::submitTask).get();
+    return CompletableFuture.supplyAsync(query, measurementQueue).get();
   }
 
-  void reportViolation(Violation.Kind kind, String detail) {
-    submitTask(() -> recordViolation(new Violation(kind, detail)));
+  void recordSends(List<TrackedWrite> writes) {
+    for (CheckerThread shard : shards) {
+      shard.queue.execute(() -> writes.forEach(shard.checker::recordSend));
+    }
   }
 
-  private void recordViolation(Violation violation) {
+  void checkBatch(List<WriteOutcome> outcomes, long sentNanos, long receivedNanos) {
+    for (CheckerThread shard : shards) {
+      shard.queue.execute(() -> shard.checker.checkBatch(outcomes, sentNanos, receivedNanos));
+    }
+  }
+
+  /** Hands a result to {@code check} on its key's thread, unless it is REFUSED. */
+  void checkResult(
+      ReadRequest request,
+      ReadResult result,
+      long receivedNanos,
+      BiConsumer<HistoryChecker, Answer> check) {
+    if (result.status() != ReadStatus.REFUSED) {
+      CheckerThread shard =
+          shards.get(Shard.locateKey(request.view().keySpace(), request.keyIndex(), shards.size()));
+      shard.queue.execute(
+          () -> check.accept(shard.checker, request.toAnswer(result, receivedNanos)));
+    }
+  }
+
+  /** Runs {@code visitor} on each checker, one at a time, after everything submitted so far. */
+  CompletableFuture<Void> visitCheckers(Consumer<HistoryChecker> visitor) {
+    Object lock = new Object();
+    return CompletableFuture.allOf(
+        shards.stream()
+            .map(
+                shard ->
+                    CompletableFuture.runAsync(
+                        () -> {
+                          synchronized (lock) {
+                            visitor.accept(shard.checker);
+                          }
+                        },
+                        shard.queue))
+            .toArray(CompletableFuture<?>[]::new));
+  }
+
+  void reportViolation(Violation violation) {
     if (violationCounts.merge(violation.kind(), 1L, Long::sum) <= MAX_PRINTED_VIOLATION_COUNT) {
       listener.onViolation(violation);
     }
   }
 
-  /**
-   * Runs tasks until the thread is interrupted. It polls, so that no submitter pays for a wakeup.
-   */
-  void processTasks() throws InterruptedException {
-    List<Runnable> tasks = new ArrayList<>();
-    try {
-      while (!Thread.interrupted()) {
-        queue.drainTo(tasks, 1024);
-        tasks.forEach(Runnable::run);
-        checker.advanceTime(clock.getNanos());
-        if (tasks.isEmpty()) {
-          Thread.sleep(2);
-        }
-        tasks.clear();
-      }
-    } finally {
-      stopped = true;
-    }
-  }
-
   /** Completes the deferred checks, and returns the counts of checks and violations. */
-  Map<String, Long> finishChecks() {
-    checker.advanceTime(Long.MAX_VALUE);
-    Map<String, Long> counts = checker.getCounts();
-    violationCounts.forEach(
-        (kind, count) ->
-            counts.put("violation_" + kind.name().toLowerCase(Locale.ROOT) + "_count", count));
+  Map<String, Long> finishChecks() throws InterruptedException, ExecutionException {
+    Map<String, Long> counts = new LinkedHashMap<>();
+    Set<String> versions = new HashSet<>();
+    visitCheckers(
+            checker -> {
+              checker.advanceTime(Long.MAX_VALUE);
+              checker.getCounts().forEach((name, count) -> counts.merge(name, count, Long::sum));
+              versions.addAll(checker.getCheckedVersions());
+            })
+        .get();
+    counts.put("checked_version_count", (long) versions.size());
+    new TreeMap<>(violationCounts)
+        .forEach(
+            (kind, count) ->
+                counts.put("violation_" + kind.name().toLowerCase(Locale.ROOT) + "_count", count));
     counts.put(
         "violation_count", violationCounts.values().stream().mapToLong(Long::longValue).sum());
     return counts;

@@ -1,5 +1,6 @@
 package io.freshpipe.bench.run;
 
+import io.freshpipe.bench.check.HistoryChecker;
 import io.freshpipe.bench.check.Violation;
 import io.freshpipe.bench.cluster.ViewStatus;
 import io.freshpipe.bench.report.Schedule;
@@ -147,8 +148,9 @@ final class ReplayDriver {
         context
             .recorder()
             .reportViolation(
-                Violation.Kind.REPLAY_FAILED,
-                view.name() + " version " + version + ": " + result.error());
+                new Violation(
+                    Violation.Kind.REPLAY_FAILED,
+                    view.name() + " version " + version + ": " + result.error()));
       }
       context.admin().dropVersion(view.name(), ready ? activeVersion : version);
       startReplay(view, version + 1);
@@ -195,7 +197,7 @@ final class ReplayDriver {
         new SplittableRandom(version)
             .longs(VERSION_CHECK_KEY_COUNT)
             .mapToInt(keySpace::selectSampledKey);
-    new KeyVerifier(context, observer, view, version, context.recorder().getChecker()::checkAnswer)
+    new KeyVerifier(context, observer, view, version, HistoryChecker::checkAnswer)
         .verifyKeys(IntStream.concat(hotKeys, otherKeys));
   }
 

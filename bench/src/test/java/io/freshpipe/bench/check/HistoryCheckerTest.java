@@ -39,7 +39,8 @@ class HistoryCheckerTest {
           new Scale(1, 1, 0, 1, "", 1, 1));
 
   private final List<Violation> violations = new ArrayList<>();
-  private final HistoryChecker checker = new HistoryChecker(WORKLOAD, 2, violations::add);
+  private final HistoryChecker checker =
+      new HistoryChecker(WORKLOAD, new Shard(1, 2), 2, violations::add);
 
   private TrackedWrite sendEvent(
       int key, long amount, long eventTime, boolean backfill, long sentMillis) {
@@ -63,7 +64,7 @@ class HistoryCheckerTest {
   private void completeWrite(TrackedWrite write, Status status, long offset, long receivedMillis) {
     checker.checkBatch(
         List.of(createOutcome(write, status, offset)),
-        write.firstSentNanos,
+        write.keyWrites[0].firstSentNanos,
         receivedMillis * MILLI);
   }
 
