@@ -48,7 +48,7 @@ public record ClusterStatus(
    *     #UNKNOWN}
    * @param slowestNodeId the node of that replica, or {@link NodeAddress#NO_NODE}
    * @param slowestStage the stage that adds the most to that age
-   * @param blockedReason why a replica does not serve
+   * @param blockedReason why a replica does not serve reads or take writes
    */
   public record Partition(
       int id,

@@ -19,7 +19,7 @@ public record NodeReport(
    *
    * @param leaderId {@link NodeAddress#NO_NODE} if unknown
    * @param serving whether the replica answers reads
-   * @param blockedReason why it does not
+   * @param blockedReason why it does not, or else why it takes no writes
    * @param watermarkAgeMillis the age of its index watermark, or {@link #UNKNOWN_AGE}
    * @param slowestStage the stage that adds the most to that age
    */

@@ -93,6 +93,7 @@ final class Followership {
             probeId,
             listener.getArchivedOffset(),
             fitness,
+            listener.acceptsWrites(),
             listener.acceptsBackfill(),
             isProofDue);
     repliedMatchIndex = matchIndex;

@@ -105,6 +105,21 @@ final class Leadership {
     return index;
   }
 
+  /** Returns whether a voter refuses more writes, and those that accept them are no majority. */
+  boolean isQuorumShortOfMemory() {
+    long nowNanos = host.getNowNanos();
+    boolean hasRefusal = false;
+    int acceptingCount = 1;
+    for (FollowerProgress follower : followers) {
+      AppendReply reply = follower.reply;
+      if (reply != null && follower.isResponsive(nowNanos) && membership.isVoter(follower.nodeId)) {
+        hasRefusal |= !reply.acceptsWrites();
+        acceptingCount += reply.acceptsWrites() ? 1 : 0;
+      }
+    }
+    return hasRefusal && acceptingCount < membership.getQuorumSize();
+  }
+
   void requestHeartbeats() {
     for (FollowerProgress follower : followers) {
       follower.isHeartbeatDue = true;

@@ -184,6 +184,11 @@ public final class RaftGroup {
     return index;
   }
 
+  /** Returns whether this replica leads, and no quorum has memory to spare for more writes. */
+  public boolean isQuorumShortOfMemory() {
+    return leadership != null && leadership.isQuorumShortOfMemory();
+  }
+
   /** Returns whether this replica leads and all its responsive followers consent to backfill. */
   public boolean doFollowersAcceptBackfill() {
     return leadership != null

@@ -30,6 +30,11 @@ public interface RaftListener {
     return true;
   }
 
+  /** Returns false while memory is too short for a leader to admit more writes. */
+  default boolean acceptsWrites() {
+    return true;
+  }
+
   default boolean acceptsBackfill() {
     return true;
   }

@@ -46,6 +46,7 @@ public sealed interface RaftMessage {
       int probeId,
       long archivedOffset,
       Fitness fitness,
+      boolean acceptsWrites,
       boolean acceptsBackfill,
       boolean requestsProof)
       implements RaftMessage {}

@@ -91,6 +91,7 @@ public final class RaftMessageCodec {
               reader.readVarLong(),
               reader.readEnum(FITNESS_LEVELS),
               reader.readBoolean(),
+              reader.readBoolean(),
               reader.readBoolean());
       case INSTALL_BASE ->
           new InstallBase(reader.readVarLong(), LogBase.readFrom(reader), reader.readVarLong());
@@ -136,6 +137,7 @@ public final class RaftMessageCodec {
     writer.writeVarLong(reply.probeId());
     writer.writeVarLong(reply.archivedOffset());
     writer.writeEnum(reply.fitness());
+    writer.writeBoolean(reply.acceptsWrites());
     writer.writeBoolean(reply.acceptsBackfill());
     writer.writeBoolean(reply.requestsProof());
   }

@@ -200,6 +200,10 @@ final class NodeContext implements RaftHost, PartitionHost {
     return isShuttingDown;
   }
 
+  boolean isDiskStalled() {
+    return isDiskStalled;
+  }
+
   void beginShutdown() {
     isShuttingDown = true;
   }

@@ -174,7 +174,7 @@ final class Replica implements PartitionLog.Downstream {
         group.isLeader(),
         group.getSettledEpoch(),
         reason == null,
-        reason,
+        reason == null ? findWriteObstacle() : reason,
         computeAgeMillis(getIndexWatermark(), nowNanos),
         reads.findSlowestStage(nowNanos));
   }
@@ -188,6 +188,13 @@ final class Replica implements PartitionLog.Downstream {
         history.getDiskBytes(),
         history.getRecordCount(),
         history.getMissingOffsetCount());
+  }
+
+  private @Nullable String findWriteObstacle() {
+    String shortage = log.findShortage();
+    return shortage == null && context.isDiskStalled()
+        ? "the write-ahead log is stalled; the disk is slow or full"
+        : shortage;
   }
 
   private static long computeAgeMillis(Watermark watermark, long nowNanos) {

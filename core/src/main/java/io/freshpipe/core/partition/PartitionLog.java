@@ -37,6 +37,7 @@ public final class PartitionLog implements RaftListener {
   private static final int BASE_STATE_VERSION = 1;
   private static final long STALL_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
   private static final long SWEEP_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(4);
+  private static final long URGENT_SWEEP_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
   private static final int MAX_TAIL_SEALS = 8;
   private static final long MIN_TAIL_LIMIT_BYTES = 32 << 20;
   private static final long MAX_BACKFILL_UNPROCESSED_BYTES = 1 << 20;
@@ -57,6 +58,7 @@ public final class PartitionLog implements RaftListener {
   private LogMark mark;
   private long lastOffset;
   private long lastSourceTime;
+  private long logTime;
   private boolean isHistoryComplete;
   private long sweepDeadlineNanos;
   private long accountedTailBytes;
@@ -159,7 +161,11 @@ public final class PartitionLog implements RaftListener {
     if (ids != null) {
       ids.setEvictionLimit(writes.computeEvictionLimit());
       if (nowNanos >= sweepDeadlineNanos) {
-        sweepDeadlineNanos = nowNanos + SWEEP_INTERVAL_NANOS;
+        sweepDeadlineNanos =
+            nowNanos
+                + (host.getLimits().isRecentIdMemoryShort()
+                    ? URGENT_SWEEP_INTERVAL_NANOS
+                    : SWEEP_INTERVAL_NANOS);
         ids.sweepNextShard();
       }
     } else if (loadingIds == null) {
@@ -270,6 +276,11 @@ public final class PartitionLog implements RaftListener {
 
   @Override
   public boolean canAcceptEntries() {
+    return getTailBytes() <= getTailLimitBytes() && !host.getLimits().isExhausted();
+  }
+
+  @Override
+  public boolean acceptsWrites() {
     return findShortage() == null;
   }
 
@@ -312,7 +323,7 @@ public final class PartitionLog implements RaftListener {
   }
 
   RecentIds.EvictionLimit getEvictionLimit() {
-    return new RecentIds.EvictionLimit(getSealedMark().getSourceTime(), mark.getSourceTime());
+    return new RecentIds.EvictionLimit(getSealedMark().getSourceTime(), logTime);
   }
 
   long getLastOffset() {
@@ -323,9 +334,9 @@ public final class PartitionLog implements RaftListener {
     return lastSourceTime;
   }
 
-  /** Returns why the replica takes no more records, or null. */
-  @Nullable String findShortage() {
-    return getTailBytes() > getTailLimitBytes()
+  /** Returns why the replica admits no more writes, or null. */
+  public @Nullable String findShortage() {
+    return getTailBytes() > getTailLimitBytes() * ResourceLimits.LIVE_STOP_FRACTION
         ? "the partition's unsealed entries have reached their memory limit; the disk is slow or full"
         : host.getLimits().findLiveShortage();
   }
@@ -347,9 +358,9 @@ public final class PartitionLog implements RaftListener {
       urgentAfterOffset =
           Math.min(urgentAfterOffset, history.getRecentAfterOffset(computeRecentMinTime()));
     }
-    // Retention follows the log's time, on which replicas agree; in an idle partition, cluster
-    // time.
-    long logTime =
+    // Retention and the expiry of recent ids follow the log's time. Cluster time advances it while
+    // the partition is idle or refuses writes, or a full id table would refuse them forever.
+    logTime =
         Math.max(
             mark.getSourceTime(),
             host.getClusterClock().isTrusted() ? host.getClusterClock().getTimeMillis() : 0);

@@ -12,6 +12,8 @@ import org.jspecify.annotations.Nullable;
 public final class ResourceLimits {
   private static final double BACKGROUND_STOP_FRACTION = 0.85;
   private static final double REPLAY_RELEASE_FRACTION = 0.92;
+  // Leaders stop before followers do. An entry that no follower stores would stall the watermark.
+  static final double LIVE_STOP_FRACTION = 0.96;
   private static final long MAX_TAIL_BYTES = 512 << 20;
   private static final long MAX_WAL_BACKLOG_BYTES = 64 << 20;
   private static final long MAX_BACKFILL_WAL_BACKLOG_BYTES = 2 << 20;
@@ -97,18 +99,33 @@ public final class ResourceLimits {
     return rowMemory.getUsedBytes() > rowLimitBytes;
   }
 
-  /** Returns why the node takes no more records, or null. */
+  /** Returns why the node admits no more writes, or null. */
   public @Nullable String findLiveShortage() {
-    if (tailBytes > tailLimitBytes) {
+    return findShortageAbove(LIVE_STOP_FRACTION);
+  }
+
+  /** Returns whether the node cannot even store the entries that a leader has admitted. */
+  boolean isExhausted() {
+    return findShortageAbove(1) != null;
+  }
+
+  boolean isRecentIdMemoryShort() {
+    return recentIdBytes > recentIdLimitBytes * BACKGROUND_STOP_FRACTION;
+  }
+
+  private @Nullable String findShortageAbove(double fraction) {
+    if (tailBytes > tailLimitBytes * fraction) {
       return "unsealed log entries have reached their memory limit; the disk is slow or full";
     }
-    if (wal.getPendingBytes() > MAX_WAL_BACKLOG_BYTES) {
+    if (wal.getPendingBytes() > MAX_WAL_BACKLOG_BYTES * fraction) {
       return "the write-ahead log is behind; the disk is slow or full";
     }
-    if (recentIdBytes > recentIdLimitBytes) {
+    if (recentIdBytes > recentIdLimitBytes * fraction) {
       return "recent event ids have reached their memory limit; the event rate is too high";
     }
-    return isRowMemoryFull() ? "feature rows have reached the node's memory limit" : null;
+    return rowMemory.getUsedBytes() > rowLimitBytes * fraction
+        ? "feature rows have reached the node's memory limit"
+        : null;
   }
 
   /** Returns why the node takes no backfill now, or null. */
@@ -116,7 +133,7 @@ public final class ResourceLimits {
     if (files.getFreeBytes() < BACKFILL_DISK_RESERVE_BYTES) {
       return "free disk space is down to the reserve for live writes";
     }
-    if (isRowMemoryShort() || recentIdBytes > recentIdLimitBytes * BACKGROUND_STOP_FRACTION) {
+    if (isRowMemoryShort() || isRecentIdMemoryShort()) {
       return "free memory is down to the reserve for live writes";
     }
     if (tailBytes > tailLimitBytes * 2 / 3

@@ -141,7 +141,7 @@ final class WriteQueue {
         getUncommittedBytes() > MAX_UNCOMMITTED_BYTES
                 || admissionQueue.size() + lookups.size() + commitQueue.size() >= MAX_WAITING_WRITES
             ? "too many writes wait for a quorum"
-            : log.findShortage();
+            : findMemoryShortage();
     if (!log.getGroup().canPropose()) {
       fail(write, ErrorCode.NOT_LEADER, "this replica does not lead");
     } else if (log.getRecentIds() == null || !host.getClusterClock().isTrusted()) {
@@ -155,6 +155,13 @@ final class WriteQueue {
       return true;
     }
     return false;
+  }
+
+  private @Nullable String findMemoryShortage() {
+    String shortage = log.findShortage();
+    return shortage == null && log.getGroup().isQuorumShortOfMemory()
+        ? "the followers have reached a memory limit"
+        : shortage;
   }
 
   private @Nullable String findBackfillShortage(PendingWrite write) {
@@ -175,6 +182,11 @@ final class WriteQueue {
 
   private void lookUpHistory(PendingWrite write) {
     RecentIds recentIds = log.getRecentIds();
+    RecentIds.EvictionLimit evictionLimit = log.getEvictionLimit();
+    if (recentIds != null) {
+      // Whatever this limit lets the table evict during the lookup must be a candidate.
+      recentIds.raiseHorizon(evictionLimit.logTimeMillis() - RecentIds.RESEND_WINDOW_MILLIS);
+    }
     BitSet candidates = new BitSet();
     resetCursor(write);
     for (int i = 0; recentIds != null && cursor.next(); i++) {
@@ -186,7 +198,7 @@ final class WriteQueue {
       appendRecords(write);
 
     } else {
-      lookups.put(write, log.getEvictionLimit());
+      lookups.put(write, evictionLimit);
       log.getHistory()
           .findDuplicates(
               write.request.records(),

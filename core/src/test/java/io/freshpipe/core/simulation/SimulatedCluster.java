@@ -20,7 +20,6 @@ import java.util.stream.IntStream;
 /** The machines, network and time of one simulation. */
 final class SimulatedCluster implements AutoCloseable {
   private static final String CLUSTER_ID = "simulation";
-  private static final long HEAP_BYTES = 1L << 30;
 
   private final RandomGenerator random;
   private final Shape shape;
@@ -35,6 +34,7 @@ final class SimulatedCluster implements AutoCloseable {
       int partitionCount,
       long networkDelayNanos,
       long rowMemoryLimitBytes,
+      long heapBytes,
       long replacementDelayMillis,
       LogTuning tuning) {}
 
@@ -132,7 +132,7 @@ final class SimulatedCluster implements AutoCloseable {
         CLUSTER_ID,
         seedIds,
         shape.rowMemoryLimitBytes(),
-        HEAP_BYTES,
+        shape.heapBytes(),
         workerCount,
         AdmissionPolicy.SLACK,
         shape.replacementDelayMillis(),

@@ -60,6 +60,7 @@ final class Simulation {
             random.nextInt(1, 4),
             random.nextLong(50_000, random.nextInt(4) == 0 ? 20 * MILLISECOND : MILLISECOND),
             1L << 30,
+            1L << 30,
             random.nextLong(500, 6000),
             tuning);
     output.accept(shape.toString());

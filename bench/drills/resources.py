@@ -1,0 +1,210 @@
+"""Drills that exhaust a resource. The full-disk drill mounts tmpfs, so it needs root; failed-sync needs strace."""
+
+import json
+import os
+import resource
+import socket
+import subprocess
+import time
+from contextlib import ExitStack
+from urllib.parse import urlsplit
+
+from harness import Cluster, Drill, Json, Load, run_cluster, run_load, wait_until
+
+MIB = 1 << 20
+
+
+def set_free_bytes(cluster: Cluster, node_id: int, free_bytes: int | None) -> None:
+    """Resizes a filler file on the node's volume so that free_bytes are left; None removes it."""
+    filler = cluster.get_data_directory(node_id).parent / "filler"
+    filler.unlink(missing_ok=True)
+    if free_bytes is not None:
+        volume = os.statvfs(filler.parent)
+        with filler.open("wb", buffering=0) as stream:
+            os.posix_fallocate(stream.fileno(), 0, volume.f_bavail * volume.f_frsize - free_bytes - 32 * MIB)
+            stream.seek(0, os.SEEK_END)
+            try:
+                for _ in range(32 * MIB // 4096):
+                    stream.write(bytes(4096))
+            except OSError:
+                # The node has written meanwhile, so the volume is full already.
+                return
+
+
+def record_state(cluster: Cluster, name: str) -> None:
+    """Records what an operator sees, and the sizes of the queues."""
+    status = cluster.fetch_json(1, "/v1/status")
+    cluster.drill.record_figure(name, {
+        "readiness": [cluster.send_request(node_id, "/readyz")[1].strip() for node_id in (1, 2, 3)],
+        "leader_counts": [node["leader_count"] for node in status["nodes"]],
+        "blocked_reasons": sorted({partition["blocked_reason"] or "" for partition in status["partitions"]})[-3:],
+        "views": sorted({f"{view['state']}: {view['error'] or view['hold_reason']}" for view in status["views"]}),
+        **{
+            metric.replace("bytes", "mib"): [round(cluster.fetch_metric(node_id, metric) / MIB) for node_id in (1, 2, 3)]
+            for metric in ("log_tail_bytes", "recent_id_bytes", "row_memory_bytes", "heap_used_bytes")},
+    })
+
+
+def write_payment(cluster: Cluster) -> Json:
+    event = {"event_id": str(time.time_ns()), "event_time": int(time.time() * 1000), "card_id": "drill"}
+    return dict(cluster.fetch_json(1, "/v1/streams/payments/events", [event])["results"][0])
+
+
+def move_to_volume(cluster: Cluster, node_id: int, stack: ExitStack) -> None:
+    """Replaces a stopped node's directory by a tmpfs with the same contents."""
+    directory = cluster.get_data_directory(node_id).parent
+    original = directory.rename(directory.with_suffix(".original"))
+    directory.mkdir()
+    subprocess.run(["mount", "-t", "tmpfs", "-o", "size=3500m", "tmpfs", directory], check=True)
+    # A killed process holds its files for a moment.
+    stack.callback(wait_until, lambda: subprocess.run(["umount", "-q", directory], check=False).returncode == 0, "umount")
+    stack.callback(subprocess.run, ["cp", directory / "node.log", original], check=True)
+    subprocess.run(["cp", "-a", f"{original}/.", directory], check=True)
+    subprocess.run(["rm", "-r", original / "data"], check=True)
+
+
+def run_full_disk(drill: Drill) -> None:
+    """Beside a backfill, fills one node's disk and then all: first to the reserve, then completely."""
+    with ExitStack() as mounts, run_cluster(drill) as cluster:
+        cluster.run_cluster_command("down")
+        for node_id in (1, 2, 3):
+            move_to_volume(cluster, node_id, mounts)
+        cluster.run_cluster_command("up")
+        with run_load(cluster, 240, "--backfill-rate", 2) as load:
+            drill.record_figure("no fault: records_per_second", measure_record_rate(cluster))
+            for name, node_ids in (("one", [2]), ("all", [1, 2, 3])):
+                fill_disks(cluster, load, f"{name} at the reserve", node_ids, 1024 * MIB)
+                time.sleep(3)
+                drill.record_figure(f"{name} at the reserve: records_per_second", measure_record_rate(cluster))
+                drill.check_condition(write_payment(cluster)["status"] == "ACCEPTED", "live writes go on")
+
+                fill_disks(cluster, load, f"{name} full", node_ids, 0)
+                drill.record_figure(f"{name} full: stalled_after_s", wait_until(
+                    lambda count=len(node_ids): count_stalled_nodes(cluster) == count, "the WAL to stall", 180))
+                time.sleep(8)
+                drill.record_figure(f"{name} full: write", write_payment(cluster))
+                record_state(cluster, f"{name} full")
+
+                fill_disks(cluster, load, f"after {name} full", node_ids, None)
+                drill.record_figure(f"{name} full: recovery_s", cluster.wait_until_ready(1, 2, 3))
+                drill.check_condition(write_payment(cluster)["status"] == "ACCEPTED", "writes resume")
+                time.sleep(5)
+            load.collect_result()
+            cluster.check_nodes_running()
+
+
+def fill_disks(cluster: Cluster, load: Load, phase: str, node_ids: list[int], free_bytes: int | None) -> None:
+    load.begin_phase(phase)
+    for node_id in node_ids:
+        set_free_bytes(cluster, node_id, free_bytes)
+
+
+def count_stalled_nodes(cluster: Cluster) -> int:
+    """Counts the nodes whose newest log message about WAL files is a failure to prepare one."""
+    logs = map(cluster.read_log, cluster.get_node_ids())
+    return sum(log.rfind("Cannot prepare WAL file") > log.rfind("Prepared WAL file") for log in logs)
+
+
+def measure_record_rate(cluster: Cluster) -> int:
+    """Returns the records a second, live and backfilled, that the logs accept over 5 s."""
+
+    def sum_offsets() -> int:
+        return sum(
+            max(replica["log"]["offset"] for replica in watermarks["replicas"] if "log" in replica)
+            for watermarks in (cluster.fetch_json(1, f"/v1/watermarks?partition={index}") for index in range(60)))
+
+    start, first_sum = time.monotonic(), sum_offsets()
+    time.sleep(5)
+    seconds = time.monotonic() - start
+    return round((sum_offsets() - first_sum) / seconds)
+
+
+def run_failed_sync(drill: Drill) -> None:
+    """Makes one node's fdatasync fail with EIO, and then another's writes with EFBIG."""
+    with run_cluster(drill) as cluster, run_load(cluster, 50) as load:
+        load.begin_phase("failed fdatasync")
+        with subprocess.Popen([
+                "strace", "-qq", "-f", "-o", os.devnull, "-p", str(cluster.get_node(2)["pid"]),
+                "-e", "trace=fdatasync", "-e", "inject=fdatasync:error=EIO"]):
+            drill.record_figure("failed_sync_exit_s", wait_until(lambda: not cluster.is_running(2), "the exit"))
+        drill.record_figure("failed_sync_log", find_error_line(cluster, 2))
+        drill.record_figure("failed_sync_ready_s", cluster.start_node(2))
+        time.sleep(5)
+
+        load.begin_phase("failed write")
+        resource.prlimit(cluster.get_node(3)["pid"], resource.RLIMIT_FSIZE, (MIB // 2, MIB // 2))
+        drill.record_figure("failed_write_exit_s", wait_until(lambda: not cluster.is_running(3), "the exit"))
+        drill.record_figure("failed_write_log", find_error_line(cluster, 3))
+        drill.record_figure("failed_write_ready_s", cluster.start_node(3))
+        drill.check_condition(load.collect_result()["refused_write_count"] == 0, "no write is refused")
+
+
+def find_error_line(cluster: Cluster, node_id: int) -> list[str]:
+    return [line for line in cluster.read_log(node_id).splitlines() if "ERROR" in line or "Exception" in line][-2:]
+
+
+def run_memory(drill: Drill) -> None:
+    """Runs replays with too little row memory for them, and a small heap."""
+    with (run_cluster(drill, "--memory-limit", "400MiB", node_java_options="-Xmx512m") as cluster,
+          run_load(cluster, 90, "--replay-rate", 0) as load):
+        record_state(cluster, "before")
+        load.begin_phase("replays")
+        for index in range(1, 13):
+            cluster.fetch_json(1, "/v1/pipeline", create_wide_view(index))
+        for sample in range(4):
+            time.sleep(18)
+            record_state(cluster, f"sample {sample}")
+        result = load.collect_result()
+        drill.check_condition(result["refused_write_count"] == 0, "no live write is refused")
+        cluster.check_nodes_running()
+
+
+def create_wide_view(index: int) -> str:
+    features = {
+        f"spend_{days}d": {"stream": "payments", "function": "stddev", "value": "amount_minor", "window": f"{days}d"}
+        for days in range(21, 31)}
+    return json.dumps({"views": {f"wide_{index}": {"version": 1, "entity": "card", "features": features}}})
+
+
+def run_slow_clients(drill: Drill) -> None:
+    """Connects clients that never read their answers, and clients that never finish a request."""
+    with run_cluster(drill, node_java_options="-Xmx512m") as cluster, run_load(cluster, 45) as load:
+        load.begin_phase("no fault")
+        time.sleep(10)
+        load.begin_phase("slow clients")
+        address = urlsplit(cluster.get_node(1)["http_url"])
+        body = json.dumps({"reads": [{"view": "card_activity", "key": f"c-{index}"} for index in range(1000)]})
+        request = f"POST /v1/context HTTP/1.1\r\nHost: localhost\r\nContent-Length: {len(body)}\r\n\r\n{body}".encode()
+        with ExitStack() as connections:
+            for index in range(200):
+                connection = connections.enter_context(socket.create_connection((address.hostname, address.port)))
+                connection.setblocking(False)
+                connection.send(request * 20 if index % 2 else request[:-10])
+                time.sleep(0.05)
+            time.sleep(10)
+            record_state(cluster, "slow clients")
+        load.begin_phase("disconnected")
+        drill.check_condition(load.collect_result()["refused_write_count"] == 0, "no write is refused")
+        cluster.check_nodes_running()
+
+
+def run_overload(drill: Drill) -> None:
+    """Offers 20 times the per-node rates to nodes with a small heap."""
+    with run_cluster(drill, node_java_options="-Xmx384m") as cluster:
+        with run_load(cluster, 40, "--load-factor", 20) as load:
+            load.begin_phase("overload")
+            for sample in range(2):
+                time.sleep(10)
+                record_state(cluster, f"sample {sample}")
+                drill.record_figure(f"sample {sample}: write", write_payment(cluster))
+            load.collect_result()
+        cluster.check_nodes_running()
+        drill.record_figure("recovery_s", wait_until(
+            lambda: write_payment(cluster)["status"] == "ACCEPTED", "an accepted write", 300))
+        record_state(cluster, "after")
+
+
+DRILLS = {
+    "full-disk": run_full_disk, "failed-sync": run_failed_sync, "memory": run_memory,
+    "slow-clients": run_slow_clients, "overload": run_overload,
+}

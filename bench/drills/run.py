@@ -1,0 +1,42 @@
+#!/usr/bin/env python3
+"""Runs one fault drill on real node processes under checked load. Exits 1 if an expectation fails."""
+
+import argparse
+import json
+import sys
+import tempfile
+from pathlib import Path
+
+import membership
+import recovery
+import resources
+import scale
+from harness import Drill
+
+DRILLS = {**scale.DRILLS, **recovery.DRILLS, **membership.DRILLS, **resources.DRILLS}
+
+
+def main() -> int:
+    parser = argparse.ArgumentParser(
+        description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter,
+        epilog="drills:\n" + "\n".join(f"  {name}: {drill.__doc__}" for name, drill in DRILLS.items()))
+    parser.add_argument("drill", choices=DRILLS, metavar="DRILL")
+    parser.add_argument("--output-directory", type=Path, help="a new directory for data and logs")
+    parser.add_argument("--base-port", type=int, default=7001)
+    parser.add_argument("--server-cpus", help="pins the nodes, such as 0-5")
+    parser.add_argument("--history-events", type=int, default=300_000)
+    arguments = parser.parse_args()
+
+    if arguments.output_directory:
+        arguments.output_directory.mkdir(parents=True)
+    directory = Path(arguments.output_directory or tempfile.mkdtemp(prefix="freshpipe-drill-")).resolve()
+    print(f"logs: {directory}", flush=True)
+    drill = Drill(directory, arguments.base_port, arguments.server_cpus, arguments.history_events)
+    DRILLS[arguments.drill](drill)
+    (directory / "result.json").write_text(json.dumps({**drill.figures, "failures": drill.failures}, indent=2))
+    print(f"{len(drill.failures)} expectations failed")
+    return 1 if drill.failures else 0
+
+
+if __name__ == "__main__":
+    sys.exit(main())
