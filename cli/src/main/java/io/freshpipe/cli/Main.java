@@ -11,6 +11,7 @@ import io.freshpipe.cli.backfill.BackfillCommand;
 import io.freshpipe.cli.bench.BenchCommand;
 import io.freshpipe.cli.bench.DemoCommand;
 import io.freshpipe.cli.cluster.ClusterCommand;
+import io.freshpipe.cli.deploy.InitCommand;
 import io.freshpipe.cli.node.FormatCommand;
 import io.freshpipe.cli.node.NodeCommand;
 import java.nio.file.AccessDeniedException;
@@ -34,6 +35,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
       DemoCommand.class,
       BenchCommand.class,
       ClusterCommand.class,
+      InitCommand.class,
       NodeCommand.class,
       FormatCommand.class,
       ApplyCommand.class,

@@ -9,7 +9,7 @@ import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
+import javax.net.ssl.HttpsURLConnection;
 
 /** Parses client addresses, and fetches them from a node's HTTP API. */
 final class Addresses {
@@ -37,7 +37,7 @@ final class Addresses {
    * Returns the client addresses among {@code entries}, and those from the first URL that answers.
    */
   static List<String> resolveBootstrap(
-      List<String> entries, @Nullable String authToken, Duration timeout) {
+      List<String> entries, Credentials credentials, Duration timeout) {
     List<String> addresses = new ArrayList<>();
     List<String> urls = new ArrayList<>();
     entries.forEach(
@@ -48,7 +48,7 @@ final class Addresses {
     List<String> errors = new ArrayList<>();
     for (String url : urls) {
       try {
-        addresses.addAll(fetchAddresses(url, authToken, timeout));
+        addresses.addAll(fetchAddresses(url, credentials, timeout));
         break;
       } catch (IOException | IllegalArgumentException e) {
         errors.add(url + ": " + e.getMessage());
@@ -60,16 +60,23 @@ final class Addresses {
     return addresses;
   }
 
-  private static List<String> fetchAddresses(
-      String url, @Nullable String authToken, Duration timeout) throws IOException {
+  private static List<String> fetchAddresses(String url, Credentials credentials, Duration timeout)
+      throws IOException {
     URI uri = URI.create(url.replaceFirst("/+$", "") + "/v1/bootstrap");
+    String authorization = credentials.createAuthorization(uri);
     HttpURLConnection connection = (HttpURLConnection) uri.toURL().openConnection();
     try {
       connection.setConnectTimeout((int) timeout.toMillis());
       connection.setReadTimeout((int) timeout.toMillis());
       connection.setInstanceFollowRedirects(false);
-      if (authToken != null) {
-        connection.setRequestProperty("Authorization", "Bearer " + authToken);
+      if (connection instanceof HttpsURLConnection https) {
+        https.setSSLSocketFactory(credentials.createHttpsContext().getSocketFactory());
+      }
+      if (authorization != null) {
+        connection.setRequestProperty("Authorization", authorization);
+      }
+      if (connection.getResponseCode() == HttpURLConnection.HTTP_UNAUTHORIZED) {
+        throw new IOException("the token is missing or not valid for this cluster (HTTP 401)");
       }
       if (connection.getResponseCode() != HttpURLConnection.HTTP_OK) {
         throw new IOException("GET /v1/bootstrap returned HTTP " + connection.getResponseCode());

@@ -2,14 +2,15 @@ package io.freshpipe.client;
 
 import io.freshpipe.client.routing.RoutingConfig;
 import io.freshpipe.client.routing.RoutingCore;
-import io.freshpipe.protocol.message.Handshake;
 import io.freshpipe.protocol.message.NodeAddress;
 import io.freshpipe.protocol.message.RoutingTable;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.nio.NioIoHandler;
+import io.netty.handler.ssl.SslContext;
 import io.netty.util.concurrent.DefaultThreadFactory;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -46,7 +47,8 @@ public final class FreshpipeClient implements AutoCloseable {
   /** The settings of a client. Only {@link #bootstrap} is required. */
   public static final class Builder {
     private final List<String> bootstrapEntries = new ArrayList<>();
-    private @Nullable String authToken;
+    private Credentials credentials = Credentials.NONE;
+    private @Nullable SslContext sslContext;
     private @Nullable EventLoop eventLoop;
     private int preferredNodeId = NodeAddress.NO_NODE;
     private IntPredicate blockedNodes = nodeId -> false;
@@ -68,12 +70,37 @@ public final class FreshpipeClient implements AutoCloseable {
     }
 
     public Builder authToken(@Nullable String token) {
-      if (token != null && token.length() > Handshake.MAX_TOKEN_LENGTH) {
-        throw new IllegalArgumentException(
-            "authToken exceeds the limit of " + Handshake.MAX_TOKEN_LENGTH + " characters");
-      }
-      authToken = token;
+      return credentials(credentials.withToken(token));
+    }
+
+    /**
+     * Verifies nodes against the PEM certificates in {@code file}. The client uses TLS with an
+     * {@code https} URL, and with {@code host:port} if this is set.
+     */
+    public Builder caFile(@Nullable Path file) {
+      return credentials(credentials.withCaFile(file));
+    }
+
+    /** Sets both the token and the CA file, as from {@link Credentials#readEnvironment}. */
+    public Builder credentials(Credentials newCredentials) {
+      credentials = newCredentials;
       return this;
+    }
+
+    /** Uses this context for the binary protocol, in place of one from the CA file. */
+    public Builder sslContext(@Nullable SslContext context) {
+      sslContext = context;
+      return this;
+    }
+
+    private @Nullable SslContext selectSslContext() {
+      boolean isTls =
+          bootstrapEntries.stream()
+              .anyMatch(
+                  entry ->
+                      entry.startsWith("https://")
+                          || (credentials.hasCaFile() && !entry.startsWith("http://")));
+      return sslContext == null && isTls ? credentials.createSslContext(null) : sslContext;
     }
 
     /** Runs the client on an NIO or epoll event loop, in place of a thread of its own. */
@@ -170,10 +197,12 @@ public final class FreshpipeClient implements AutoCloseable {
     connectTimeout = builder.connectTimeout;
     RoutingConfig config =
         new RoutingConfig(
-            Addresses.resolveBootstrap(builder.bootstrapEntries, builder.authToken, connectTimeout),
+            Addresses.resolveBootstrap(
+                builder.bootstrapEntries, builder.credentials, connectTimeout),
             builder.maxLinger,
             builder.preferredNodeId,
             builder.blockedNodes);
+    SslContext sslContext = builder.selectSslContext();
     EventLoop eventLoop = builder.eventLoop;
     maxBlockNanos =
         TimeUnit.NANOSECONDS.convert(
@@ -188,7 +217,7 @@ public final class FreshpipeClient implements AutoCloseable {
       ownedGroup = null;
     }
     liveBuffer = new WriteBuffer(builder.maxBufferedBytes);
-    driver = new NettyDriver(eventLoop, config, builder.authToken);
+    driver = new NettyDriver(eventLoop, config, builder.credentials.getToken(), sslContext);
     core = driver.getCore();
   }
 

@@ -24,6 +24,7 @@ import io.netty.channel.nio.NioIoHandle;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.handler.codec.LengthFieldBasedFrameDecoder;
 import io.netty.handler.codec.TooLongFrameException;
+import io.netty.handler.ssl.SslContext;
 import java.net.InetSocketAddress;
 import java.util.HashMap;
 import java.util.Map;
@@ -34,6 +35,7 @@ import java.util.concurrent.Future;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 
 /** Runs a {@link RoutingCore} on one Netty event loop, which owns all state here. */
@@ -42,6 +44,7 @@ import org.jspecify.annotations.Nullable;
 final class NettyDriver implements ClientTransport {
   private final EventLoop eventLoop;
   private final @Nullable String authToken;
+  private final @Nullable SslContext sslContext;
   private final RoutingCore core;
   private final Map<Long, Connection> connections = new HashMap<>();
   private final CompletableFuture<String> handshakeRefusal = new CompletableFuture<>();
@@ -50,7 +53,12 @@ final class NettyDriver implements ClientTransport {
   private @Nullable Future<?> pollTimer;
   private long pollTimerDueNanos;
 
-  NettyDriver(EventLoop eventLoop, RoutingConfig config, @Nullable String authToken) {
+  NettyDriver(
+      EventLoop eventLoop,
+      RoutingConfig config,
+      @Nullable String authToken,
+      @Nullable SslContext sslContext) {
+    this.sslContext = sslContext;
     this.eventLoop = eventLoop;
     this.authToken = authToken;
     core = new RoutingCore(config, System::nanoTime, new SplittableRandom(), this);
@@ -184,6 +192,12 @@ final class NettyDriver implements ClientTransport {
     }
 
     void open(InetSocketAddress socketAddress) {
+      if (authToken != null
+          && sslContext == null
+          && !socketAddress.getAddress().isLoopbackAddress()) {
+        failHandshake("refusing to send the token without TLS; set the CA file");
+        return;
+      }
       boolean isNio =
           eventLoop instanceof IoEventLoop ioLoop && ioLoop.isCompatible(NioIoHandle.class);
       Class<? extends Channel> channelClass =
@@ -197,6 +211,15 @@ final class NettyDriver implements ClientTransport {
                   new ChannelInitializer<>() {
                     @Override
                     protected void initChannel(Channel newChannel) {
+                      if (sslContext != null) {
+                        newChannel
+                            .pipeline()
+                            .addLast(
+                                sslContext.newHandler(
+                                    newChannel.alloc(),
+                                    socketAddress.getHostString(),
+                                    socketAddress.getPort()));
+                      }
                       int headerBytes = WireCodec.FRAME_HEADER_BYTES;
                       newChannel
                           .pipeline()
@@ -253,7 +276,7 @@ final class NettyDriver implements ClientTransport {
       fail(
           isEstablished
               ? "the connection was closed"
-              : "the connection was closed during the handshake");
+              : "the connection was closed during the handshake; does the node require TLS?");
     }
 
     @Override
@@ -262,6 +285,8 @@ final class NettyDriver implements ClientTransport {
         failHandshake("the peer does not speak the freshpipe client protocol");
       } else if (!isEstablished && cause instanceof MalformedDataException) {
         failHandshake(String.valueOf(cause.getMessage()));
+      } else if (!isEstablished && cause.getCause() instanceof SSLException tlsFailure) {
+        failHandshake("TLS: " + tlsFailure.getMessage());
       } else {
         fail(cause.toString());
       }

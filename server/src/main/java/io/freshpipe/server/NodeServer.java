@@ -8,13 +8,13 @@ import io.freshpipe.core.partition.LogTuning;
 import io.freshpipe.core.runtime.NodeRuntime;
 import io.freshpipe.server.config.NodeConfig;
 import io.freshpipe.server.config.NodeEndpoint;
+import io.freshpipe.server.config.SecurityFiles;
 import io.freshpipe.server.disk.DataDirectory;
 import io.freshpipe.server.disk.DiskFileStore;
 import io.freshpipe.server.disk.DiskWal;
 import io.freshpipe.server.http.EventLoopGateway;
 import io.freshpipe.server.http.HttpServer;
 import io.freshpipe.server.kafka.ClientBackend;
-import io.freshpipe.server.kafka.KafkaAuthenticator;
 import io.freshpipe.server.kafka.KafkaLimits;
 import io.freshpipe.server.kafka.KafkaServer;
 import io.freshpipe.server.network.ClientListener;
@@ -27,6 +27,10 @@ import io.freshpipe.server.network.Sockets;
 import io.freshpipe.server.process.FatalErrors;
 import io.freshpipe.server.process.SystemClock;
 import io.freshpipe.server.process.WorkerPool;
+import io.freshpipe.server.security.NodeSecurity;
+import io.freshpipe.server.security.NodeTls;
+import io.freshpipe.server.security.Role;
+import io.freshpipe.server.security.TokenStore;
 import io.netty.channel.EventLoopGroup;
 import io.netty.util.concurrent.Future;
 import java.io.IOException;
@@ -52,6 +56,7 @@ public final class NodeServer {
   private static final Logger LOGGER = LoggerFactory.getLogger(NodeServer.class);
   private static final int MIN_WORKER_COUNT = 2;
   private static final long MAX_CLIENT_BUFFER_BYTES = 256L << 20;
+  private static final long TOKEN_RELOAD_SECONDS = 2;
   private static final long FREE_SPACE_SAMPLE_MILLIS = 500;
   private static final Duration HANDOVER_TIMEOUT = Duration.ofSeconds(2);
   private static final Duration HANDOVER_POLL_INTERVAL = Duration.ofMillis(20);
@@ -62,6 +67,7 @@ public final class NodeServer {
   @SuppressWarnings({"unused", "FieldCanBeLocal"}) // Garbage collection would release the lock.
   private final DataDirectory directory;
 
+  private final NodeSecurity security;
   private final NodeLoop loop;
   private final Node node;
   private volatile @Nullable ClusterMetadata publishedMetadata;
@@ -69,6 +75,8 @@ public final class NodeServer {
   /** Recovers the node from its data directory, and starts to serve. */
   public NodeServer(NodeConfig config) throws IOException {
     this.config = config;
+    EventLoopGroup fileLoops = Sockets.createEventLoops("files", 1);
+    security = loadSecurity(config, fileLoops);
     directory =
         DataDirectory.openDirectory(config.dataDirectory(), config.clusterId(), config.getNodeId());
     SystemClock clock = new SystemClock();
@@ -77,8 +85,10 @@ public final class NodeServer {
     PeerDirectory peers =
         new PeerDirectory(
             config.clusterId(),
-            config.endpoint().toAddress(),
-            config.seeds().stream().map(NodeEndpoint::toAddress).toList());
+            directory.readFoundingDescription(),
+            config.getAddress(),
+            config.seeds().stream().map(seed -> seed.toAddress(config.isTls())).toList(),
+            security.transport());
     NettyPeerTransport transport = new NettyPeerTransport(loop, peers);
     DiskFileStore files = new DiskFileStore(directory, config.diskReserveBytes());
     WorkerPool workers = new WorkerPool();
@@ -102,7 +112,6 @@ public final class NodeServer {
 
     loop.startNode(this::runDutyCycle);
     workers.startWorkers(settings.workerCount(), node.getScheduler()::runNextSlice);
-    EventLoopGroup fileLoops = Sockets.createEventLoops("files", 1);
     Future<?> _ =
         fileLoops.scheduleWithFixedDelay(
             () -> sampleFreeSpace(files), 0, FREE_SPACE_SAMPLE_MILLIS, TimeUnit.MILLISECONDS);
@@ -112,11 +121,12 @@ public final class NodeServer {
         node::onPeerFrame,
         new FileServer(files, fileLoops, isPeerBlocked));
     ClientListener.bindListener(
-        loop, getListenAddress(endpoint.getClientPort()), node::onClientRequest);
+        loop, getListenAddress(endpoint.getClientPort()), security, node::onClientRequest);
     FreshpipeClient client = createClient(isPeerBlocked);
     var _ =
         new HttpServer(
             getListenAddress(endpoint.getHttpPort()),
+            security,
             config.faultInjection(),
             new EventLoopGateway(node, loop),
             client);
@@ -125,7 +135,7 @@ public final class NodeServer {
         "Node {} of cluster {} is running at {}",
         config.getNodeId(),
         config.clusterId(),
-        endpoint.toAddress().httpUrl());
+        config.getAddress().httpUrl());
   }
 
   /** Hands the node's leaderships to other replicas, and returns when the process may exit. */
@@ -157,14 +167,27 @@ public final class NodeServer {
         new KafkaServer(
             getListenAddress(config.endpoint().getKafkaPort()),
             new ClientBackend(config.getNodeId(), () -> publishedMetadata, client),
-            KafkaAuthenticator.ALLOW_ALL,
-            _ -> {},
+            token -> security.authenticator().findRefusal(token, Role.WRITE),
+            security.transport()::acceptPublicConnection,
             KafkaLimits.DEFAULT);
+  }
+
+  private static NodeSecurity loadSecurity(NodeConfig config, EventLoopGroup fileLoops)
+      throws IOException {
+    SecurityFiles files = config.security();
+    if (files == null) {
+      return NodeSecurity.NONE;
+    }
+    TokenStore tokens = new TokenStore(files.tokensFile());
+    Future<?> _ =
+        fileLoops.scheduleWithFixedDelay(
+            tokens::reloadTokens, TOKEN_RELOAD_SECONDS, TOKEN_RELOAD_SECONDS, TimeUnit.SECONDS);
+    return new NodeSecurity(new NodeTls(files, config.clusterId(), config.getNodeId()), tokens);
   }
 
   private static NodeSettings createSettings(NodeConfig config) {
     return new NodeSettings(
-        config.endpoint().toNodeInfo(),
+        config.endpoint().toNodeInfo(config.isTls()),
         config.clusterId(),
         config.seeds().stream().map(NodeEndpoint::id).toList(),
         config.memoryLimitBytes(),
@@ -178,7 +201,8 @@ public final class NodeServer {
   /** Creates the client that carries the events and reads of other protocols. It never blocks. */
   private FreshpipeClient createClient(IntPredicate isPeerBlocked) {
     return FreshpipeClient.builder()
-        .bootstrap(config.endpoint().toAddress().clientAddress())
+        .bootstrap(config.getAddress().clientAddress())
+        .sslContext(security.transport().getClientContext())
         .eventLoop(Sockets.createEventLoops("client", 1).next())
         .preferredNode(config.getNodeId())
         .blockedNodes(isPeerBlocked)

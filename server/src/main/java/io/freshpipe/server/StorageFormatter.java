@@ -1,12 +1,12 @@
 package io.freshpipe.server;
 
 import io.freshpipe.core.control.ClusterMetadata;
+import io.freshpipe.core.control.MetadataCodec;
 import io.freshpipe.core.control.NodeRole;
 import io.freshpipe.core.control.Placement;
 import io.freshpipe.core.node.Node;
 import io.freshpipe.server.config.ConfigException;
 import io.freshpipe.server.config.NodeConfig;
-import io.freshpipe.server.config.NodeEndpoint;
 import io.freshpipe.server.disk.DataDirectory;
 import io.freshpipe.server.disk.DiskFileStore;
 import io.freshpipe.server.disk.DiskWal;
@@ -15,14 +15,17 @@ import java.io.IOException;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.zip.CRC32C;
 
 /** Creates the storage of a cluster's founding nodes. An empty disk never founds a cluster. */
 public final class StorageFormatter {
   private final ClusterMetadata metadata;
+  private final int foundingNodeCount;
 
   /** Computes the placement, which is the same wherever the founding nodes and the count are. */
   public StorageFormatter(NodeConfig config, int partitionCount) {
     checkPartitionCount(partitionCount);
+    foundingNodeCount = config.foundingNodes().size();
     long indexNodeCount =
         config.foundingNodes().stream().filter(node -> node.role() == NodeRole.INDEX).count();
     if (indexNodeCount == 1) {
@@ -39,7 +42,7 @@ public final class StorageFormatter {
     metadata =
         ClusterMetadata.createInitial(
             config.clusterId(),
-            config.foundingNodes().stream().map(NodeEndpoint::toNodeInfo).toList(),
+            config.foundingNodes().stream().map(node -> node.toNodeInfo(config.isTls())).toList(),
             partitionCount);
   }
 
@@ -51,6 +54,14 @@ public final class StorageFormatter {
               + ", but is "
               + partitionCount);
     }
+  }
+
+  /** Returns a text that is equal on two founding nodes only if they found the same cluster. */
+  private String describeFounding() {
+    CRC32C checksum = new CRC32C();
+    checksum.update(MetadataCodec.encodeMetadata(metadata));
+    return "%d partitions on %d founding nodes with checksum %08x"
+        .formatted(metadata.getPartitionCount(), foundingNodeCount, checksum.getValue());
   }
 
   /** Formats the data directory of {@code config}, which must be empty or absent. */
@@ -73,6 +84,7 @@ public final class StorageFormatter {
         DiskWal wal =
             new DiskWal(
                 directory.getWalDirectory(), callbacks::add, outcome::completeExceptionally)) {
+      directory.writeFoundingDescription(describeFounding());
       Node.formatStorage(
           config.getNodeId(),
           metadata,

@@ -1,6 +1,7 @@
 package io.freshpipe.bench.cluster;
 
 import io.freshpipe.bench.workload.WorkloadFile;
+import io.freshpipe.client.Credentials;
 import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -22,8 +23,8 @@ public final class AdminClient implements AutoCloseable {
   private static final Duration RETRY_TIMEOUT = Duration.ofSeconds(60);
   private static final Duration RETRY_DELAY = Duration.ofMillis(100);
 
-  private final HttpClient http =
-      HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
+  private final Credentials credentials;
+  private final HttpClient http;
   private final AtomicInteger urlIndex = new AtomicInteger();
   private final List<String> urls = new ArrayList<>();
   private final int nodeCount;
@@ -39,7 +40,13 @@ public final class AdminClient implements AutoCloseable {
   }
 
   /** Reads the cluster's size and its other nodes from the node at {@code url}. */
-  public AdminClient(String url) throws IOException, InterruptedException {
+  public AdminClient(String url, Credentials credentials) throws IOException, InterruptedException {
+    this.credentials = credentials;
+    http =
+        HttpClient.newBuilder()
+            .version(HttpClient.Version.HTTP_1_1)
+            .sslContext(credentials.createHttpsContext())
+            .build();
     urls.add(url.replaceFirst("/+$", ""));
     JsonNode status = sendOnce("GET", urls.getFirst() + "/v1/status", "");
     status.path("nodes").forEach(node -> urls.add(node.path("http_url").asString()));
@@ -142,6 +149,10 @@ public final class AdminClient implements AutoCloseable {
         HttpRequest.newBuilder(URI.create(url))
             .timeout(method.equals("GET") ? QUERY_TIMEOUT : COMMAND_TIMEOUT)
             .method(method, HttpRequest.BodyPublishers.ofString(body));
+    String authorization = credentials.createAuthorization(URI.create(url));
+    if (authorization != null) {
+      request.header("Authorization", authorization);
+    }
     HttpResponse<String> response;
     try {
       response = http.send(request.build(), HttpResponse.BodyHandlers.ofString());

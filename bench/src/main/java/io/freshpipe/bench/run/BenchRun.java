@@ -123,7 +123,11 @@ public final class BenchRun {
   }
 
   private FreshpipeClient connectClient() {
-    clients.add(FreshpipeClient.builder().bootstrap(options.url()).connect());
+    clients.add(
+        FreshpipeClient.builder()
+            .bootstrap(options.url())
+            .credentials(options.credentials())
+            .connect());
     return clients.getLast();
   }
 

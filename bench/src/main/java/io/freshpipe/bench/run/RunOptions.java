@@ -1,6 +1,7 @@
 package io.freshpipe.bench.run;
 
 import io.freshpipe.bench.cluster.Fault;
+import io.freshpipe.client.Credentials;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -19,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record RunOptions(
     String url,
+    Credentials credentials,
     String runId,
     Duration warmUp,
     Duration duration,

@@ -1,6 +1,7 @@
 package io.freshpipe.cli.admin;
 
 import io.freshpipe.cli.CommandException;
+import io.freshpipe.client.Credentials;
 import java.io.IOException;
 import java.net.ConnectException;
 import java.net.URI;
@@ -13,6 +14,8 @@ import java.net.http.HttpTimeoutException;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.List;
+import java.util.Locale;
+import javax.net.ssl.SSLException;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
@@ -24,15 +27,17 @@ public final class ApiClient implements AutoCloseable {
   private static final int HTTP_OK = 200;
 
   private final String baseUrl;
+  private final Credentials credentials;
   private final HttpClient http;
 
-  ApiClient(String url) {
+  ApiClient(String url, Credentials credentials) {
     this.baseUrl = normalizeUrl(url);
-    this.http =
+    this.credentials = isTls() ? credentials : credentials.withCaFile(null);
+    HttpClient.Builder builder =
         HttpClient.newBuilder()
             .version(HttpClient.Version.HTTP_1_1)
-            .connectTimeout(CONNECT_TIMEOUT)
-            .build();
+            .connectTimeout(CONNECT_TIMEOUT);
+    this.http = (isTls() ? builder.sslContext(credentials.createHttpsContext()) : builder).build();
   }
 
   static String getVersionPath(String view, int version) {
@@ -40,6 +45,11 @@ public final class ApiClient implements AutoCloseable {
         + URLEncoder.encode(view, StandardCharsets.UTF_8).replace("+", "%20")
         + "/versions/"
         + version;
+  }
+
+  /** Returns the credentials with which the Java client can use {@link #getClientAddresses}. */
+  public Credentials getCredentials() {
+    return credentials;
   }
 
   /** Returns the addresses at which the Java client can reach the cluster. */
@@ -75,13 +85,16 @@ public final class ApiClient implements AutoCloseable {
   }
 
   private HttpResponse<String> sendRequest(String method, String path, byte[] body) {
-    HttpRequest request =
+    HttpRequest.Builder request =
         HttpRequest.newBuilder(URI.create(baseUrl + path))
             .timeout(REQUEST_TIMEOUT)
-            .method(method, HttpRequest.BodyPublishers.ofByteArray(body))
-            .build();
+            .method(method, HttpRequest.BodyPublishers.ofByteArray(body));
+    String authorization = credentials.createAuthorization(URI.create(baseUrl));
+    if (authorization != null) {
+      request.header("Authorization", authorization);
+    }
     try {
-      return http.send(request, HttpResponse.BodyHandlers.ofString(StandardCharsets.UTF_8));
+      return http.send(request.build(), HttpResponse.BodyHandlers.ofString(StandardCharsets.UTF_8));
     } catch (ConnectException e) {
       throw new CommandException(
           "cannot connect to "
@@ -91,12 +104,29 @@ public final class ApiClient implements AutoCloseable {
     } catch (HttpTimeoutException e) {
       throw new CommandException(
           baseUrl + " did not answer in time; try another node with --url", e);
+    } catch (SSLException e) {
+      throw new CommandException(
+          "TLS with "
+              + baseUrl
+              + " failed; check that --ca-file or FRESHPIPE_CA_FILE is the cluster's ca.pem, and that the node has TLS and this host name: "
+              + e.getMessage(),
+          e);
     } catch (IOException e) {
-      throw new CommandException("the request to " + baseUrl + " failed: " + e.getMessage(), e);
+      throw new CommandException(
+          "the request to "
+              + baseUrl
+              + " failed: "
+              + e.getMessage()
+              + (isTls() ? "" : "; a node with TLS needs an https:// URL"),
+          e);
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
       throw new CommandException("interrupted while waiting for " + baseUrl, e);
     }
+  }
+
+  private boolean isTls() {
+    return baseUrl.toLowerCase(Locale.ROOT).startsWith("https:");
   }
 
   private CommandException describeFailure(HttpResponse<String> response) {

@@ -2,6 +2,7 @@ package io.freshpipe.cli.admin;
 
 import java.io.PrintWriter;
 import java.util.function.Supplier;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
@@ -24,8 +25,10 @@ public final class ClientOptions {
   @Option(names = "--json", description = "Prints the result as one line of JSON.")
   private boolean isJson;
 
+  @Mixin private CredentialOptions credentialOptions;
+
   public ApiClient createApiClient() {
-    return new ApiClient(url);
+    return new ApiClient(url, credentialOptions.readCredentials());
   }
 
   public boolean isJson() {

@@ -75,6 +75,7 @@ public final class BackfillCommand implements Callable<Integer> {
   private FreshpipeClient connectClient() {
     try (ApiClient api = options.createApiClient()) {
       return FreshpipeClient.builder()
+          .credentials(api.getCredentials())
           .bootstrap(api.getClientAddresses().toArray(String[]::new))
           .connect();
     }

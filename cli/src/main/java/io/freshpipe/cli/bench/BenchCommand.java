@@ -12,6 +12,8 @@ import io.freshpipe.bench.workload.Scale;
 import io.freshpipe.bench.workload.Workload;
 import io.freshpipe.bench.workload.WorkloadFile;
 import io.freshpipe.cli.CommandException;
+import io.freshpipe.cli.admin.CredentialOptions;
+import io.freshpipe.client.Credentials;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -28,6 +30,7 @@ import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.ParameterException;
@@ -65,6 +68,8 @@ public final class BenchCommand implements Callable<Integer> {
       paramLabel = "URL",
       description = "Uses a running cluster, in place of a local one.")
   @Nullable String url;
+
+  @Mixin CredentialOptions credentialOptions;
 
   @Option(
       names = "--duration",
@@ -196,7 +201,13 @@ public final class BenchCommand implements Callable<Integer> {
       String randomId =
           Integer.toString(new SplittableRandom().nextInt(1 << 25), Character.MAX_RADIX);
       return printReport(
-          runWorkload(file, url, Objects.requireNonNullElse(runId, randomId), null, List.of()));
+          runWorkload(
+              file,
+              url,
+              credentialOptions.readCredentials(),
+              Objects.requireNonNullElse(runId, randomId),
+              null,
+              List.of()));
     }
     try (ManagedCluster cluster =
         new ManagedCluster(local.dataDirectory, spec.commandLine().getErr())) {
@@ -211,6 +222,7 @@ public final class BenchCommand implements Callable<Integer> {
             runWorkload(
                 file,
                 cluster.getHttpUrl(1),
+                cluster.readAdminCredentials(),
                 Objects.requireNonNullElse(runId, ""),
                 cluster,
                 local.faults);
@@ -271,11 +283,12 @@ public final class BenchCommand implements Callable<Integer> {
   private RunResult runWorkload(
       WorkloadFile file,
       String clusterUrl,
+      Credentials credentials,
       String id,
       @Nullable NodeControl nodes,
       List<Fault> faults)
       throws IOException, InterruptedException, ExecutionException {
-    try (AdminClient admin = new AdminClient(clusterUrl)) {
+    try (AdminClient admin = new AdminClient(clusterUrl, credentials)) {
       int nodeCount = admin.getNodeCount();
       Workload workload =
           new Workload(
@@ -285,6 +298,7 @@ public final class BenchCommand implements Callable<Integer> {
       RunOptions options =
           new RunOptions(
               clusterUrl,
+              credentials,
               id,
               warmUp,
               duration,

@@ -10,6 +10,7 @@ import io.freshpipe.bench.workload.Workload;
 import io.freshpipe.bench.workload.WorkloadFile;
 import io.freshpipe.cli.cluster.ClusterOptions;
 import io.freshpipe.cli.cluster.LocalCluster;
+import io.freshpipe.client.Credentials;
 import java.io.Console;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -59,6 +60,7 @@ public final class DemoCommand implements Callable<Integer> {
       RunOptions options =
           new RunOptions(
               url,
+              Credentials.NONE,
               "",
               WARM_UP,
               DURATION,
@@ -70,7 +72,7 @@ public final class DemoCommand implements Callable<Integer> {
               List.of(),
               null);
       RunResult result;
-      try (AdminClient admin = new AdminClient(url)) {
+      try (AdminClient admin = new AdminClient(url, Credentials.NONE)) {
         result = BenchRun.runWorkload(createWorkload(), options, admin, cluster, progress);
       } finally {
         progress.clearBlock();

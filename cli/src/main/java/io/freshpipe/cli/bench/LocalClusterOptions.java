@@ -63,6 +63,11 @@ final class LocalClusterOptions {
           "Schedules a fault, such as kill@10s+5s; repeatable. KIND is kill, pause, isolate, wipe, rollback, slow-log, slow-processor or slow-index.")
   List<Fault> faults = new ArrayList<>();
 
+  @Option(
+      names = "--tls",
+      description = "Requires TLS and tokens, as a cluster beyond loopback does.")
+  boolean isTls;
+
   ClusterOptions createClusterOptions(WorkloadFile file) {
     return ClusterOptions.createDefault(
             nodeCount,
@@ -73,6 +78,7 @@ final class LocalClusterOptions {
         .withAddedIndexNodes(indexNodeCount)
         .withFaultInjection(!faults.isEmpty())
         .withAdmissionPolicy(admissionPolicy)
-        .withCpuList(cpuList);
+        .withCpuList(cpuList)
+        .withTls(isTls);
   }
 }

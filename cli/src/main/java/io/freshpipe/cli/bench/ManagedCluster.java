@@ -5,6 +5,7 @@ import io.freshpipe.bench.cluster.NodeControl;
 import io.freshpipe.cli.cluster.ClusterOptions;
 import io.freshpipe.cli.cluster.LocalCluster;
 import io.freshpipe.cli.cluster.LocalNode;
+import io.freshpipe.client.Credentials;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.UncheckedIOException;
@@ -66,6 +67,10 @@ final class ManagedCluster implements NodeControl, AutoCloseable {
 
   private LocalCluster getCluster() {
     return Objects.requireNonNull(cluster, "the cluster has not been started");
+  }
+
+  Credentials readAdminCredentials() throws IOException {
+    return getCluster().readAdminCredentials();
   }
 
   /** Prints the end of the log of each node that is not running, and returns their count. */

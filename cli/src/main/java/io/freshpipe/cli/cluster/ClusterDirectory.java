@@ -1,6 +1,7 @@
 package io.freshpipe.cli.cluster;
 
 import io.freshpipe.cli.CommandException;
+import io.freshpipe.cli.deploy.ClusterSecrets;
 import io.freshpipe.protocol.message.NodeAddress;
 import io.freshpipe.server.config.DataSizes;
 import io.freshpipe.server.config.NodeConfig;
@@ -176,6 +177,13 @@ final class ClusterDirectory {
             .map(
                 node -> new FoundingNode(node.id(), node.host(), node.basePort(), formatRole(node)))
             .toList());
+    if (options.tls()) {
+      config.put("security", ClusterSecrets.createConfigSection());
+      ClusterSecrets secrets = new ClusterSecrets(root);
+      if (!secrets.hasNodeFiles(nodeId)) {
+        secrets.issueNodeFiles(manifest.clusterId(), nodeId, options.getEndpoint(nodeId).host());
+      }
+    }
     Files.createDirectories(getNodeDirectory(nodeId));
     Files.writeString(
         getConfigFile(nodeId),
@@ -191,7 +199,7 @@ final class ClusterDirectory {
   }
 
   private LocalNode describeNode(ClusterOptions options, int nodeId, long pid) {
-    NodeAddress address = options.getEndpoint(nodeId).toAddress();
+    NodeAddress address = options.getEndpoint(nodeId).toAddress(options.tls());
     return new LocalNode(
         nodeId,
         pid,

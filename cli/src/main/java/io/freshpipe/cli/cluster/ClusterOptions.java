@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  * @param cpuList the CPUs of all nodes in the syntax of {@code taskset -c}, or null for any
  * @param memoryLimitBytes each node's {@code memory_limit}, or null for a share of the machine
  * @param indexNodeIds the index nodes, which {@code nodeCount} includes
+ * @param tls whether the nodes require TLS and tokens, as they would beyond loopback
  */
 public record ClusterOptions(
     int nodeCount,
@@ -29,7 +30,8 @@ public record ClusterOptions(
     @Nullable String admissionPolicy,
     @Nullable String cpuList,
     @Nullable Long memoryLimitBytes,
-    List<Integer> indexNodeIds) {
+    List<Integer> indexNodeIds,
+    boolean tls) {
   public static final int MIN_NODE_COUNT = 3;
   public static final int MAX_NODE_COUNT = 1000;
   public static final int PARTITIONS_PER_NODE = 20;
@@ -65,7 +67,7 @@ public record ClusterOptions(
 
   public static ClusterOptions createDefault(int nodeCount, int partitionCount, int basePort) {
     return new ClusterOptions(
-        nodeCount, partitionCount, basePort, false, null, null, null, List.of());
+        nodeCount, partitionCount, basePort, false, null, null, null, List.of(), false);
   }
 
   public ClusterOptions withNodeCount(int count) {
@@ -77,7 +79,8 @@ public record ClusterOptions(
         admissionPolicy,
         cpuList,
         memoryLimitBytes,
-        indexNodeIds);
+        indexNodeIds,
+        tls);
   }
 
   public ClusterOptions withFaultInjection(boolean enabled) {
@@ -89,7 +92,8 @@ public record ClusterOptions(
         admissionPolicy,
         cpuList,
         memoryLimitBytes,
-        indexNodeIds);
+        indexNodeIds,
+        tls);
   }
 
   public ClusterOptions withAdmissionPolicy(@Nullable String policy) {
@@ -101,7 +105,8 @@ public record ClusterOptions(
         policy,
         cpuList,
         memoryLimitBytes,
-        indexNodeIds);
+        indexNodeIds,
+        tls);
   }
 
   public ClusterOptions withCpuList(@Nullable String cpus) {
@@ -113,7 +118,8 @@ public record ClusterOptions(
         admissionPolicy,
         cpus,
         memoryLimitBytes,
-        indexNodeIds);
+        indexNodeIds,
+        tls);
   }
 
   public ClusterOptions withMemoryLimit(@Nullable Long limitBytes) {
@@ -125,7 +131,8 @@ public record ClusterOptions(
         admissionPolicy,
         cpuList,
         limitBytes,
-        indexNodeIds);
+        indexNodeIds,
+        tls);
   }
 
   /** Appends {@code count} index nodes to the nodes of a new cluster. */
@@ -143,7 +150,21 @@ public record ClusterOptions(
         admissionPolicy,
         cpuList,
         memoryLimitBytes,
-        IntStream.rangeClosed(nodeCount + 1, nodeCount + count).boxed().toList());
+        IntStream.rangeClosed(nodeCount + 1, nodeCount + count).boxed().toList(),
+        tls);
+  }
+
+  public ClusterOptions withTls(boolean enabled) {
+    return new ClusterOptions(
+        nodeCount,
+        partitionCount,
+        basePort,
+        faultInjection,
+        admissionPolicy,
+        cpuList,
+        memoryLimitBytes,
+        indexNodeIds,
+        enabled);
   }
 
   NodeEndpoint getEndpoint(int nodeId) {

@@ -81,6 +81,11 @@ final class ClusterUpCommand implements Callable<Integer> {
           "Each node's memory for rows, such as 2GiB. Default: a share of half the machine.")
   @Nullable String memoryLimit;
 
+  @Option(
+      names = "--tls",
+      description = "Requires TLS and tokens in a new cluster, and generates them in DIR.")
+  boolean isTls;
+
   @Override
   public Integer call() throws IOException {
     LocalCluster cluster =
@@ -90,6 +95,13 @@ final class ClusterUpCommand implements Callable<Integer> {
     List<LocalNode> nodes = cluster.getNodes();
     nodes.forEach(node -> output.println(ClusterCommand.describeNode(node)));
     output.println("The cluster is ready. Dashboard: " + nodes.getFirst().httpUrl());
+    if (cluster.getOptions().tls()) {
+      output.println(
+          "For client commands: "
+              + cluster.getSecrets().formatExportCommand()
+              + " FRESHPIPE_URL="
+              + nodes.getFirst().httpUrl());
+    }
     return ExitCode.OK;
   }
 
@@ -102,7 +114,7 @@ final class ClusterUpCommand implements Callable<Integer> {
                     partitionCount, nodes * ClusterOptions.PARTITIONS_PER_NODE),
                 Objects.requireNonNullElse(basePort, NodeConfigFile.DEFAULT_BASE_PORT))
             .withAddedIndexNodes(Objects.requireNonNullElse(indexNodeCount, 0));
-    return LocalCluster.createCluster(directory, applyRuntimeOptions(options));
+    return LocalCluster.createCluster(directory, applyRuntimeOptions(options.withTls(isTls)));
   }
 
   private LocalCluster reopenCluster() throws IOException {
@@ -112,6 +124,10 @@ final class ClusterUpCommand implements Callable<Integer> {
     requireUnchanged("--index-nodes", indexNodeCount, stored.indexNodeIds().size());
     requireUnchanged("--partitions", partitionCount, stored.partitionCount());
     requireUnchanged("--base-port", basePort, stored.basePort());
+    if (isTls && !stored.tls()) {
+      throw new CommandException(
+          "the cluster in " + directory + " was created without --tls; use another --data-dir");
+    }
     ClusterOptions options = applyRuntimeOptions(stored);
     if (!options.equals(stored)) {
       cluster.updateOptions(options);
@@ -132,7 +148,8 @@ final class ClusterUpCommand implements Callable<Integer> {
         memoryLimit == null
             ? stored.memoryLimitBytes()
             : Long.valueOf(DataSizes.parseSize(memoryLimit)),
-        stored.indexNodeIds());
+        stored.indexNodeIds(),
+        stored.tls());
   }
 
   private void requireUnchanged(String option, @Nullable Integer requested, int stored) {

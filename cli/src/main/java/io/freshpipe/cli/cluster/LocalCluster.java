@@ -2,9 +2,12 @@ package io.freshpipe.cli.cluster;
 
 import io.freshpipe.cli.CommandException;
 import io.freshpipe.cli.cluster.ClusterDirectory.Manifest;
+import io.freshpipe.cli.deploy.ClusterSecrets;
+import io.freshpipe.client.Credentials;
 import io.freshpipe.server.StorageFormatter;
 import io.freshpipe.server.config.NodeConfig;
 import io.freshpipe.server.config.NodeEndpoint;
+import io.freshpipe.server.security.Role;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -17,6 +20,7 @@ import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.stream.IntStream;
+import javax.net.ssl.SSLContext;
 
 /**
  * A cluster of node processes on this machine. Its state is in its directory, so any process can
@@ -66,6 +70,9 @@ public final class LocalCluster {
                 + " has no cluster.json; use another directory");
       }
     }
+    if (options.tls()) {
+      new ClusterSecrets(directory.getRoot()).generateSecrets(manifest.clusterId());
+    }
     List<NodeConfig> configs = new ArrayList<>();
     for (LocalNode node : manifest.nodes()) {
       configs.add(directory.writeConfig(manifest, node.id()));
@@ -105,6 +112,17 @@ public final class LocalCluster {
 
   public Path getDirectory() {
     return directory.getRoot();
+  }
+
+  /** Returns the certificates and tokens, which exist only with {@link ClusterOptions#tls}. */
+  public ClusterSecrets getSecrets() {
+    return new ClusterSecrets(directory.getRoot());
+  }
+
+  public Credentials readAdminCredentials() throws IOException {
+    return getOptions().tls()
+        ? getSecrets().readCredentials(Role.ADMIN.getName())
+        : Credentials.NONE;
   }
 
   public ClusterOptions getOptions() throws IOException {
@@ -264,13 +282,17 @@ public final class LocalCluster {
   /** Waits until every node answers {@code path} with status 200. Fails as soon as one exits. */
   private void waitForEndpoint(Map<Integer, ProcessHandle> processes, String path, Duration timeout)
       throws IOException {
+    SSLContext tlsContext =
+        getOptions().tls()
+            ? Credentials.NONE.withCaFile(getSecrets().getCaFile()).createHttpsContext()
+            : null;
     long startNanos = System.nanoTime();
     for (int nodeId : processes.keySet()) {
       String url = getNode(nodeId).httpUrl() + path;
       boolean finished =
           NodeProcesses.waitUntil(
               () ->
-                  NodeProbes.findHttpFailure(url).isEmpty()
+                  NodeProbes.findHttpFailure(url, tlsContext).isEmpty()
                       || processes.values().stream().anyMatch(NodeProcesses::hasExited),
               timeout.minusNanos(System.nanoTime() - startNanos));
       for (Map.Entry<Integer, ProcessHandle> entry : processes.entrySet()) {
@@ -287,7 +309,7 @@ public final class LocalCluster {
                 .formatted(
                     url,
                     timeout.toSeconds(),
-                    NodeProbes.findHttpFailure(url).orElse("it succeeds now"),
+                    NodeProbes.findHttpFailure(url, tlsContext).orElse("it succeeds now"),
                     directory.getLogFile(nodeId)));
       }
     }

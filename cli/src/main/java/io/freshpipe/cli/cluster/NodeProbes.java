@@ -12,6 +12,9 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Optional;
+import javax.net.ssl.HttpsURLConnection;
+import javax.net.ssl.SSLContext;
+import org.jspecify.annotations.Nullable;
 
 /** Observes local nodes from outside: their ports, health endpoints and logs. */
 final class NodeProbes {
@@ -37,10 +40,13 @@ final class NodeProbes {
   }
 
   /** Sends a GET request, and returns why it failed, or nothing for status 200. */
-  static Optional<String> findHttpFailure(String url) {
+  static Optional<String> findHttpFailure(String url, @Nullable SSLContext tlsContext) {
     try {
       HttpURLConnection connection =
           (HttpURLConnection) URI.create(url).toURL().openConnection(Proxy.NO_PROXY);
+      if (tlsContext != null && connection instanceof HttpsURLConnection https) {
+        https.setSSLSocketFactory(tlsContext.getSocketFactory());
+      }
       connection.setConnectTimeout(REQUEST_TIMEOUT_MILLIS);
       connection.setReadTimeout(REQUEST_TIMEOUT_MILLIS);
       int status = connection.getResponseCode();

@@ -1,11 +1,13 @@
 package io.freshpipe.cli.node;
 
+import io.freshpipe.cli.CommandException;
 import io.freshpipe.server.StorageFormatter;
 import io.freshpipe.server.config.NodeConfig;
 import io.freshpipe.server.config.NodeConfigFile;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Model.CommandSpec;
@@ -31,13 +33,19 @@ public final class FormatCommand implements Callable<Integer> {
   @Option(
       names = "--partitions",
       paramLabel = "P",
-      required = true,
-      description = "The number of partitions, equal on all founding nodes.")
-  int partitionCount;
+      description =
+          "The number of partitions, equal on all founding nodes. Default: the configuration's.")
+  @Nullable Integer requestedPartitionCount;
 
   @Override
   public Integer call() throws IOException {
     NodeConfig config = NodeConfigFile.readConfig(configFile);
+    Integer partitionCount =
+        requestedPartitionCount == null ? config.partitionCount() : requestedPartitionCount;
+    if (partitionCount == null) {
+      throw new CommandException(
+          "--partitions is required, since " + configFile + " has no key 'partitions'");
+    }
     new StorageFormatter(config, partitionCount).formatStorage(config);
     spec.commandLine()
         .getOut()

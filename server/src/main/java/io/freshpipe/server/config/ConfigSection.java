@@ -75,6 +75,10 @@ final class ConfigSection {
     return sizeBytes;
   }
 
+  ConfigSection getSection(String key, List<String> knownKeys) {
+    return new ConfigSection(getValue(key), keyPrefix + key + ".", knownKeys);
+  }
+
   List<ConfigSection> getSections(String key, List<String> knownKeys) {
     if (!hasKey(key)) {
       return List.of();

@@ -1,9 +1,11 @@
 package io.freshpipe.server.config;
 
 import io.freshpipe.core.admission.AdmissionPolicy;
+import io.freshpipe.protocol.message.NodeAddress;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A node's validated configuration. docs/configuration.md describes each key.
@@ -11,6 +13,8 @@ import java.util.List;
  * @param endpoint this node's id, advertised host and ports
  * @param seeds the nodes through which a node with an empty disk joins
  * @param foundingNodes the members of a new cluster, for {@code freshpipe format}
+ * @param partitionCount the partitions of a new cluster, for {@code freshpipe format}
+ * @param security null only if {@code listenHost} is a loopback address
  */
 public record NodeConfig(
     NodeEndpoint endpoint,
@@ -23,7 +27,17 @@ public record NodeConfig(
     long diskReserveBytes,
     boolean faultInjection,
     AdmissionPolicy admissionPolicy,
-    Duration replacementDelay) {
+    Duration replacementDelay,
+    @Nullable Integer partitionCount,
+    @Nullable SecurityFiles security) {
+
+  public boolean isTls() {
+    return security != null;
+  }
+
+  public NodeAddress getAddress() {
+    return endpoint.toAddress(isTls());
+  }
 
   public int getNodeId() {
     return endpoint.id();

@@ -2,10 +2,13 @@ package io.freshpipe.server.config;
 
 import com.sun.management.OperatingSystemMXBean;
 import io.freshpipe.core.admission.AdmissionPolicy;
+import io.freshpipe.core.control.ClusterMetadata;
 import io.freshpipe.core.control.ControlPlane;
 import io.freshpipe.core.control.NodeRole;
+import io.netty.util.NetUtil;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
+import java.net.InetAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -15,6 +18,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Set;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.StreamReadFeature;
 import tools.jackson.dataformat.yaml.YAMLMapper;
@@ -50,7 +54,11 @@ public final class NodeConfigFile {
           "disk_reserve",
           "fault_injection",
           "admission_policy",
-          "replacement_delay_seconds");
+          "replacement_delay_seconds",
+          "partitions",
+          "security");
+  private static final List<String> SECURITY_KEYS =
+      List.of("ca_file", "certificate_file", "key_file", "tokens_file");
   private static final List<String> ENDPOINT_KEYS =
       List.of("id", "host", "base_port", "machine", "zone", "role");
   private static final YAMLMapper YAML =
@@ -82,7 +90,7 @@ public final class NodeConfigFile {
   private static NodeConfig parseConfig(ConfigSection section, Path file) {
     int nodeId = section.getInteger("node_id", 1, MAX_NODE_ID);
     String clusterId = section.getString("cluster_id");
-    if (!CLUSTER_ID.matcher(clusterId).matches()) {
+    if (!isValidClusterId(clusterId)) {
       throw section.createValueError("cluster_id", "1 to 64 letters, digits, '.', '_' or '-'");
     }
     String listenHost =
@@ -120,7 +128,40 @@ public final class NodeConfigFile {
         section.hasKey("replacement_delay_seconds")
             ? Duration.ofSeconds(
                 section.getInteger("replacement_delay_seconds", 1, Integer.MAX_VALUE))
-            : ControlPlane.DEFAULT_REPLACEMENT_DELAY);
+            : ControlPlane.DEFAULT_REPLACEMENT_DELAY,
+        section.hasKey("partitions")
+            ? section.getInteger("partitions", 1, ClusterMetadata.MAX_PARTITION_COUNT)
+            : null,
+        parseSecurity(section, listenHost, file));
+  }
+
+  private static @Nullable SecurityFiles parseSecurity(
+      ConfigSection parent, String listenHost, Path file) {
+    if (!parent.hasKey("security")) {
+      InetAddress literal = NetUtil.createInetAddressFromIpAddressString(listenHost);
+      if (literal == null ? !listenHost.equals("localhost") : !literal.isLoopbackAddress()) {
+        throw new ConfigException(
+            "listen_host "
+                + listenHost
+                + " is not a loopback address, so the key 'security' is required; 'freshpipe init' generates the certificates, tokens and configuration");
+      }
+      return null;
+    }
+    ConfigSection section = parent.getSection("security", SECURITY_KEYS);
+    return new SecurityFiles(
+        file.resolveSibling(section.getString("ca_file")),
+        file.resolveSibling(section.getString("certificate_file")),
+        file.resolveSibling(section.getString("key_file")),
+        file.resolveSibling(section.getString("tokens_file")));
+  }
+
+  public static boolean isValidClusterId(String clusterId) {
+    return CLUSTER_ID.matcher(clusterId).matches();
+  }
+
+  /** Returns whether other machines could reach a node under {@code host}. */
+  public static boolean isValidAdvertisedHost(String host) {
+    return HOST.matcher(host).matches() && !WILDCARD_HOSTS.contains(host);
   }
 
   /** Parses a policy's name in any case, with hyphens or underscores. */

@@ -35,17 +35,17 @@ public record NodeEndpoint(
     return basePort + 3;
   }
 
-  public NodeInfo toNodeInfo() {
-    return new NodeInfo(toAddress(), machine, zone, role);
+  public NodeInfo toNodeInfo(boolean isTls) {
+    return new NodeInfo(toAddress(isTls), machine, zone, role);
   }
 
-  public NodeAddress toAddress() {
+  public NodeAddress toAddress(boolean isTls) {
     String prefix = (host.contains(":") ? "[" + host + "]" : host) + ":";
     return new NodeAddress(
         id,
         prefix + getPeerPort(),
         prefix + getClientPort(),
-        "http://" + prefix + getHttpPort(),
+        (isTls ? "https://" : "http://") + prefix + getHttpPort(),
         prefix + getKafkaPort());
   }
 }

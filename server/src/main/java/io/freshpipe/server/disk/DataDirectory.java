@@ -16,6 +16,7 @@ public final class DataDirectory implements Closeable {
   private static final int FORMAT_VERSION = 1;
   private static final String LOCK_NAME = "lock";
   private static final String IDENTITY_NAME = "identity";
+  private static final String FOUNDING_NAME = "founding";
   private static final String TEMPORARY_IDENTITY_NAME = "identity.tmp";
   private static final Set<String> IGNORED_NAMES =
       Set.of(LOCK_NAME, TEMPORARY_IDENTITY_NAME, "lost+found");
@@ -58,6 +59,18 @@ public final class DataDirectory implements Closeable {
     return Files.notExists(root)
         || FileOperations.listDirectory(root).stream()
             .allMatch(entry -> IGNORED_NAMES.contains(String.valueOf(entry.getFileName())));
+  }
+
+  /** Records how this node was formatted, for comparison with other founding nodes. */
+  public void writeFoundingDescription(String description) throws IOException {
+    FileOperations.syncPath(Files.writeString(root.resolve(FOUNDING_NAME), description + "\n"));
+    FileOperations.syncPath(root);
+  }
+
+  /** Returns an empty string if the node joined with an empty disk. */
+  public String readFoundingDescription() throws IOException {
+    Path file = root.resolve(FOUNDING_NAME);
+    return Files.exists(file) ? Files.readString(file).strip() : "";
   }
 
   public Path getWalDirectory() {

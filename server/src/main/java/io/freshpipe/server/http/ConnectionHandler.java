@@ -30,6 +30,7 @@ import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -47,6 +48,7 @@ final class ConnectionHandler extends ChannelInboundHandlerAdapter {
   record SharedState(
       Router router,
       OriginGuard originGuard,
+      AccessGuard accessGuard,
       HttpLimits limits,
       Executor workers,
       RequestMetrics metrics,
@@ -116,7 +118,7 @@ final class ConnectionHandler extends ChannelInboundHandlerAdapter {
 
   @Override
   public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
-    if (!(cause instanceof IOException)) {
+    if (!(cause instanceof IOException) && !(cause.getCause() instanceof SSLException)) {
       LOGGER.warn("Closing the HTTP connection from {}", context.channel().remoteAddress(), cause);
     }
     context.close();
@@ -159,8 +161,14 @@ final class ConnectionHandler extends ChannelInboundHandlerAdapter {
 
   private void startExchange(ChannelHandlerContext context, HttpRequest request) {
     shared.originGuard().checkHeaders(request.headers());
+    Router.Match match =
+        shared
+            .accessGuard()
+            .authorizeRequest(
+                request,
+                shared.router().matchRequest(request.method(), request.uri()),
+                context.channel().remoteAddress());
     RequestBody body = new RequestBody(request, shared.limits(), shared.bufferedBytes());
-    Router.Match match = shared.router().matchRequest(request.method(), request.uri());
     exchange = new Exchange(request, match, body, System.nanoTime());
     state = State.RECEIVING;
     long timeoutMillis = shared.limits().requestTimeout().toMillis();
@@ -231,6 +239,9 @@ final class ConnectionHandler extends ChannelInboundHandlerAdapter {
     FullHttpResponse response = encodeResponse(cause.toResponse(), true);
     shared.metrics().recordRequest(Router.UNMATCHED, response.status().code(), 0);
     HttpUtil.setKeepAlive(response, false);
+    if (response.status().equals(HttpResponseStatus.UNAUTHORIZED)) {
+      response.headers().set(HttpHeaderNames.WWW_AUTHENTICATE, "Bearer");
+    }
     context
         .writeAndFlush(response)
         .addListener(_ -> ((DuplexChannel) context.channel()).shutdownOutput());
@@ -288,7 +299,7 @@ final class ConnectionHandler extends ChannelInboundHandlerAdapter {
     };
   }
 
-  private static ApiResponse describeHandlerFailure(Throwable failure) {
+  static ApiResponse describeHandlerFailure(Throwable failure) {
     Throwable cause = failure instanceof CompletionException ? failure.getCause() : failure;
     if (cause instanceof ApiException refusal) {
       return refusal.toResponse();

@@ -1,6 +1,7 @@
 package io.freshpipe.server.http;
 
 import io.freshpipe.server.network.Sockets;
+import io.freshpipe.server.security.NodeSecurity;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
@@ -24,6 +25,7 @@ final class HttpListener implements AutoCloseable {
 
   HttpListener(
       InetSocketAddress address,
+      NodeSecurity security,
       HttpLimits limits,
       Router router,
       Executor workers,
@@ -35,10 +37,23 @@ final class HttpListener implements AutoCloseable {
             address.getHostString());
     ConnectionHandler.SharedState shared =
         new ConnectionHandler.SharedState(
-            router, originGuard, limits, workers, metrics, new AtomicInteger(), new AtomicLong());
+            router,
+            originGuard,
+            new AccessGuard(security.authenticator()),
+            limits,
+            workers,
+            metrics,
+            new AtomicInteger(),
+            new AtomicLong());
     try {
       Channel listener =
-          Sockets.bindListener(eventLoop, address, channel -> addHandlers(channel, shared));
+          Sockets.bindListener(
+              eventLoop,
+              address,
+              channel -> {
+                security.transport().acceptPublicConnection(channel.pipeline());
+                addHandlers(channel, shared);
+              });
       this.port = ((InetSocketAddress) listener.localAddress()).getPort();
     } catch (IOException e) {
       close();

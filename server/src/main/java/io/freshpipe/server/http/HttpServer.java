@@ -1,6 +1,7 @@
 package io.freshpipe.server.http;
 
 import io.freshpipe.client.FreshpipeClient;
+import io.freshpipe.server.security.NodeSecurity;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -29,6 +30,7 @@ public final class HttpServer implements AutoCloseable {
    */
   public HttpServer(
       InetSocketAddress address,
+      NodeSecurity security,
       boolean isFaultInjectionEnabled,
       NodeGateway node,
       FreshpipeClient client)
@@ -40,7 +42,8 @@ public final class HttpServer implements AutoCloseable {
             workerCount, new DefaultThreadFactory("freshpipe-http-worker", true));
     RequestMetrics metrics = new RequestMetrics();
     Router router = createRouter(isFaultInjectionEnabled, node, client, metrics, workers);
-    this.listener = new HttpListener(address, HttpLimits.DEFAULT, router, workers, metrics);
+    this.listener =
+        new HttpListener(address, security, HttpLimits.DEFAULT, router, workers, metrics);
   }
 
   static Router createRouter(

@@ -43,6 +43,16 @@ final class OriginGuard {
               + Json.abbreviate(origin)
               + "' is not allowed: cross-origin requests are refused");
     }
+    // A browser sends no Origin with a GET for an image, a script or a frame, but it sends this.
+    String site = headers.get("sec-fetch-site", "none");
+    boolean isTopLevelNavigation = "document".equals(headers.get("sec-fetch-dest"));
+    if (!site.equals("none") && !site.equals("same-origin") && !isTopLevelNavigation) {
+      throw new ApiException(
+          HttpResponseStatus.FORBIDDEN,
+          "Sec-Fetch-Site '"
+              + Json.abbreviate(site)
+              + "' is not allowed: cross-origin requests are refused");
+    }
   }
 
   private boolean isLocalName(String name) {

@@ -3,10 +3,16 @@ package io.freshpipe.server.network;
 import io.freshpipe.protocol.ByteReader;
 import io.freshpipe.protocol.ByteWriter;
 import io.freshpipe.protocol.MalformedDataException;
+import io.freshpipe.protocol.message.ErrorCode;
 import io.freshpipe.protocol.message.Handshake;
+import io.freshpipe.protocol.message.NodeAddress;
 import io.freshpipe.protocol.message.Request;
 import io.freshpipe.protocol.message.Response;
 import io.freshpipe.protocol.message.WireCodec;
+import io.freshpipe.server.security.Authenticator;
+import io.freshpipe.server.security.NodeSecurity;
+import io.freshpipe.server.security.Principal;
+import io.freshpipe.server.security.Role;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.WriteBufferWaterMark;
@@ -14,6 +20,7 @@ import io.netty.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -30,19 +37,27 @@ final class ClientConnection extends FrameHandler {
   private static final long HANDSHAKE_TIMEOUT_SECONDS = 10;
 
   private final NodeLoop loop;
+  private final NodeSecurity security;
   private final BiConsumer<Request, Consumer<Response>> requestHandler;
   private final Consumer<Response> responder = this::addResponse;
   private final Runnable flushAction = this::flushResponses;
   private final Future<?> handshakeTimeout;
   private ByteWriter responses = new ByteWriter();
-  private boolean established;
+  private @Nullable String token;
+  // Null until the handshake has succeeded.
+  private @Nullable Principal principal;
+  private int authenticatorVersion;
   private boolean flushScheduled;
   private int outstandingCount;
 
   ClientConnection(
-      Channel channel, NodeLoop loop, BiConsumer<Request, Consumer<Response>> requestHandler) {
+      Channel channel,
+      NodeLoop loop,
+      NodeSecurity security,
+      BiConsumer<Request, Consumer<Response>> requestHandler) {
     super(channel);
     this.loop = loop;
+    this.security = security;
     this.requestHandler = requestHandler;
     channel.config().setWriteBufferWaterMark(WATER_MARK);
     handshakeTimeout =
@@ -53,15 +68,22 @@ final class ClientConnection extends FrameHandler {
 
   @Override
   int getMaxFrameBytes() {
-    return established ? WireCodec.MAX_FRAME_BYTES : MAX_HANDSHAKE_BYTES;
+    return principal != null ? WireCodec.MAX_FRAME_BYTES : MAX_HANDSHAKE_BYTES;
   }
 
   @Override
   void onFrame(byte[] payload) {
     ByteReader reader = new ByteReader(payload);
-    if (!established) {
+    if (principal == null) {
       answerHandshake(reader);
       return;
+    }
+    if (authenticatorVersion != security.authenticator().getVersion()) {
+      principal = authenticateClient();
+      if (principal == null) {
+        closeConnection();
+        return;
+      }
     }
     while (reader.hasRemaining() && !isClosed()) {
       Request request = WireCodec.readRequest(reader);
@@ -70,8 +92,31 @@ final class ClientConnection extends FrameHandler {
         throw new MalformedDataException(
             "more than " + MAX_OUTSTANDING_REQUESTS + " requests are outstanding");
       }
-      loop.runCallback(() -> requestHandler.accept(request, responder));
+      String refusal = findRefusal(principal, request);
+      if (refusal == null) {
+        loop.runCallback(() -> requestHandler.accept(request, responder));
+      } else {
+        addResponse(
+            new Response.Failure(
+                request.requestId(), ErrorCode.FORBIDDEN, NodeAddress.NO_NODE, 0, refusal));
+      }
     }
+  }
+
+  private static @Nullable String findRefusal(Principal sender, Request request) {
+    return switch (request) {
+      case Request.Write _, Request.ReportSource _ -> sender.findRefusal(Role.WRITE);
+      case Request.Read _ -> sender.findRefusal(Role.READ);
+      // Every client needs these to find leaders. They hold no keys or values.
+      case Request.GetRouting _, Request.Inspect _ -> null;
+    };
+  }
+
+  private @Nullable Principal authenticateClient() {
+    authenticatorVersion = security.authenticator().getVersion();
+    return security.transport().hasNodeCertificate(channel)
+        ? Principal.NODE
+        : security.authenticator().findPrincipal(token);
   }
 
   @Override
@@ -82,14 +127,19 @@ final class ClientConnection extends FrameHandler {
   private void answerHandshake(ByteReader reader) {
     ByteWriter reply = new ByteWriter();
     try {
-      Handshake.readHello(reader);
+      token = Handshake.readHello(reader);
     } catch (MalformedDataException exception) {
       Handshake.writeReply(exception.getMessage(), reply);
       sendLastFrame(reply);
       return;
     }
+    principal = authenticateClient();
+    if (principal == null) {
+      Handshake.writeReply(Authenticator.describeInvalidToken(token), reply);
+      sendLastFrame(reply);
+      return;
+    }
     handshakeTimeout.cancel(false);
-    established = true;
     Handshake.writeReply(null, reply);
     sendFrame(reply);
   }

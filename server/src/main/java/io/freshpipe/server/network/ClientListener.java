@@ -2,6 +2,7 @@ package io.freshpipe.server.network;
 
 import io.freshpipe.protocol.message.Request;
 import io.freshpipe.protocol.message.Response;
+import io.freshpipe.server.security.NodeSecurity;
 import io.netty.channel.Channel;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -10,18 +11,28 @@ import java.util.function.Consumer;
 
 /** Accepts connections of the binary client protocol, on the node's event loop. */
 public final class ClientListener {
+  private static final int MAX_CONNECTION_COUNT = 16_384;
+
   private ClientListener() {}
 
   /** Listens on {@code address}. {@code requestHandler} answers each request once, on the loop. */
   public static Channel bindListener(
       NodeLoop loop,
       InetSocketAddress address,
+      NodeSecurity security,
       BiConsumer<Request, Consumer<Response>> requestHandler)
       throws IOException {
-    // A TLS handler belongs first in this pipeline.
+
     return Sockets.bindListener(
         loop.getEventLoop(),
         address,
-        channel -> channel.pipeline().addLast(new ClientConnection(channel, loop, requestHandler)));
+        Sockets.limitConnections(
+            MAX_CONNECTION_COUNT,
+            channel -> {
+              security.transport().acceptClientConnection(channel.pipeline());
+              channel
+                  .pipeline()
+                  .addLast(new ClientConnection(channel, loop, security, requestHandler));
+            }));
   }
 }

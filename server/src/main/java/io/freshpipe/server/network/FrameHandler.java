@@ -11,6 +11,7 @@ import io.netty.handler.codec.ByteToMessageDecoder;
 import io.netty.handler.codec.DecoderException;
 import java.io.IOException;
 import java.util.List;
+import javax.net.ssl.SSLException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -32,6 +33,9 @@ abstract class FrameHandler extends ByteToMessageDecoder {
   abstract int getMaxFrameBytes();
 
   abstract void onFrame(byte[] payload);
+
+  /** A listener ignores this, since anyone who can reach its port could fill the log. */
+  void onTlsFailure(SSLException failure) {}
 
   /** Returns a buffer with a frame's length, and capacity for its payload. */
   final ByteBuf allocateFrame(int payloadBytes) {
@@ -91,7 +95,9 @@ abstract class FrameHandler extends ByteToMessageDecoder {
         failure instanceof DecoderException && failure.getCause() != null
             ? failure.getCause()
             : failure;
-    if (!closed && !(cause instanceof IOException)) {
+    if (cause instanceof SSLException tlsFailure) {
+      onTlsFailure(tlsFailure);
+    } else if (!closed && !(cause instanceof IOException)) {
       LOGGER.warn(
           "Closing the connection with {}: {}", channel.remoteAddress(), String.valueOf(cause));
     }

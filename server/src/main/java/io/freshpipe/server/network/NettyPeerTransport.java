@@ -19,6 +19,7 @@ import java.util.function.Consumer;
 /** A {@link PeerTransport} over TCP, on the node's event loop. */
 public final class NettyPeerTransport implements PeerTransport {
   static final int TICK_MILLIS = 100;
+  private static final int MAX_CONNECTION_COUNT = 8192;
   private static final int CONNECT_TIMEOUT_MILLIS = 3000;
   private static final long HELLO_TIMEOUT_SECONDS = 10;
 
@@ -31,7 +32,7 @@ public final class NettyPeerTransport implements PeerTransport {
   public NettyPeerTransport(NodeLoop loop, PeerDirectory directory) {
     this.loop = loop;
     this.directory = directory;
-    // A TLS handler belongs in this initializer, and first in the listener's pipeline.
+
     this.bootstrap =
         new Bootstrap()
             .group(loop.getEventLoop())
@@ -50,7 +51,12 @@ public final class NettyPeerTransport implements PeerTransport {
         Sockets.bindListener(
             loop.getEventLoop(),
             address,
-            channel -> channel.pipeline().addLast(new HelloHandler(channel, fileServer)));
+            Sockets.limitConnections(
+                MAX_CONNECTION_COUNT,
+                channel -> {
+                  directory.getSecurity().acceptPeerConnection(channel.pipeline());
+                  channel.pipeline().addLast(new HelloHandler(channel, fileServer));
+                }));
     Future<?> _ =
         loop.getEventLoop()
             .scheduleWithFixedDelay(
@@ -142,7 +148,7 @@ public final class NettyPeerTransport implements PeerTransport {
     void onFrame(byte[] payload) {
       PeerHello hello;
       try {
-        hello = directory.acceptHello(payload);
+        hello = directory.acceptHello(channel, payload);
       } catch (MalformedDataException exception) {
         sendLastFrame(PeerHello.encodeReply(String.valueOf(exception.getMessage())));
         return;

@@ -8,6 +8,7 @@ import io.netty.channel.WriteBufferWaterMark;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.zip.CRC32C;
+import javax.net.ssl.SSLException;
 
 /**
  * A connection that carries peer frames in both directions, each followed by its CRC32C. An empty
@@ -106,6 +107,11 @@ final class PeerConnection extends FrameHandler {
       unansweredTicks = Math.max(unansweredTicks, 0);
       session.deliverFrame(Arrays.copyOf(payload, frameBytes));
     }
+  }
+
+  @Override
+  void onTlsFailure(SSLException failure) {
+    session.reportFailure("TLS: " + failure.getMessage());
   }
 
   private void onReply(String refusalReason) {

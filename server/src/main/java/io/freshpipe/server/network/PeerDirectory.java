@@ -2,6 +2,8 @@ package io.freshpipe.server.network;
 
 import io.freshpipe.protocol.MalformedDataException;
 import io.freshpipe.protocol.message.NodeAddress;
+import io.freshpipe.server.security.TransportSecurity;
+import io.netty.channel.Channel;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.UnknownHostException;
@@ -12,13 +14,26 @@ import java.util.concurrent.ConcurrentHashMap;
 /** This node's identity and the addresses of its peers. Thread-safe. */
 public final class PeerDirectory {
   private final String clusterId;
+  private final String foundingDescription;
+  private final TransportSecurity security;
   private final NodeAddress self;
   private final Map<Integer, String> peerAddresses = new ConcurrentHashMap<>();
 
-  public PeerDirectory(String clusterId, NodeAddress self, List<NodeAddress> seeds) {
+  public PeerDirectory(
+      String clusterId,
+      String foundingDescription,
+      NodeAddress self,
+      List<NodeAddress> seeds,
+      TransportSecurity security) {
+    this.foundingDescription = foundingDescription;
+    this.security = security;
     this.clusterId = clusterId;
     this.self = self;
     seeds.forEach(this::updateAddress);
+  }
+
+  TransportSecurity getSecurity() {
+    return security;
   }
 
   int getNodeId() {
@@ -43,11 +58,12 @@ public final class PeerDirectory {
   }
 
   PeerHello createHello(int targetId, boolean fileTransfer, int connectMillis) {
-    return new PeerHello(clusterId, self, targetId, fileTransfer, connectMillis);
+    return new PeerHello(
+        clusterId, foundingDescription, self, targetId, fileTransfer, connectMillis);
   }
 
   /** Decodes a hello, or throws {@link MalformedDataException} with the reason to refuse it. */
-  PeerHello acceptHello(byte[] payload) {
+  PeerHello acceptHello(Channel channel, byte[] payload) {
     PeerHello hello = PeerHello.decodeHello(payload);
     if (!hello.clusterId().equals(clusterId)) {
       throw new MalformedDataException(
@@ -55,6 +71,21 @@ public final class PeerDirectory {
               + hello.clusterId()
               + "' differs from that of the node at "
               + self.peerAddress());
+    }
+    if (!security.mayActAsNode(channel, hello.sender().id())) {
+      throw new MalformedDataException(
+          "the certificate is not that of node " + hello.sender().id());
+    }
+    if (!foundingDescription.isEmpty()
+        && !hello.foundingDescription().isEmpty()
+        && !foundingDescription.equals(hello.foundingDescription())) {
+      throw new MalformedDataException(
+          "node %d was formatted for %s, but node %d for %s; format every founding node with the same partitions and founding_nodes"
+              .formatted(
+                  self.id(),
+                  foundingDescription,
+                  hello.sender().id(),
+                  hello.foundingDescription()));
     }
     if (hello.targetId() != self.id()) {
       throw new MalformedDataException(

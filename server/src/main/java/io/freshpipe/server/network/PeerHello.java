@@ -10,11 +10,17 @@ import io.freshpipe.protocol.message.WireCodec;
  * The first frame on the peer port. The reply is a string: empty to accept, or the reason to
  * refuse.
  *
+ * @param foundingDescription how the sender was formatted, or empty if it joined with an empty disk
  * @param fileTransfer whether the connection carries {@link FileProtocol}, not peer frames
  * @param connectMillis the duration of the TCP handshake, as an estimate of the round trip
  */
 record PeerHello(
-    String clusterId, NodeAddress sender, int targetId, boolean fileTransfer, int connectMillis) {
+    String clusterId,
+    String foundingDescription,
+    NodeAddress sender,
+    int targetId,
+    boolean fileTransfer,
+    int connectMillis) {
   private static final long MAGIC = 0x5245455050524646L;
   private static final int VERSION = 1;
 
@@ -29,6 +35,7 @@ record PeerHello(
           "peer protocol version " + version + " is not supported; expected " + VERSION);
     }
     return new PeerHello(
+        reader.readString(),
         reader.readString(),
         WireCodec.readNodeAddress(reader),
         reader.readVarInt(),
@@ -51,6 +58,7 @@ record PeerHello(
     writer.writeLong(MAGIC);
     writer.writeVarLong(VERSION);
     writer.writeString(clusterId);
+    writer.writeString(foundingDescription);
     WireCodec.writeNodeAddress(sender, writer);
     writer.writeVarLong(targetId);
     writer.writeBoolean(fileTransfer);

@@ -155,6 +155,10 @@ final class PeerSession {
               if (superseded) {
                 ChannelFuture _ = attempt.channel().close();
               } else if (attempt.isSuccess()) {
+                transport
+                    .getDirectory()
+                    .getSecurity()
+                    .dialPeer(attempt.channel().pipeline(), address);
                 sendHello(
                     attempt.channel(),
                     (int) TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos));

@@ -7,6 +7,7 @@ import io.freshpipe.protocol.ByteWriter;
 import java.io.BufferedInputStream;
 import java.io.DataInputStream;
 import java.io.IOException;
+import java.net.InetSocketAddress;
 import java.net.Proxy;
 import java.net.Socket;
 import java.net.SocketTimeoutException;
@@ -57,8 +58,10 @@ public final class SocketRemoteFiles implements RemoteFiles {
 
   private final class Connection implements FileStore.Reader {
     private final int nodeId;
-    // A TLS socket belongs here.
+
     private final Socket socket = new Socket(Proxy.NO_PROXY);
+    // The socket, or its TLS layer. Closing that layer could block, so only the socket is closed.
+    private Socket stream = socket;
     private long sizeBytes;
 
     Connection(int nodeId) {
@@ -98,7 +101,9 @@ public final class SocketRemoteFiles implements RemoteFiles {
     ByteReader sendFirstRequest(int code, String name) throws IOException {
       requireReachable();
       try {
-        socket.connect(directory.resolveAddress(nodeId), CONNECT_TIMEOUT_MILLIS);
+        InetSocketAddress address = directory.resolveAddress(nodeId);
+        socket.connect(address, CONNECT_TIMEOUT_MILLIS);
+        stream = directory.getSecurity().wrapPeerSocket(socket, address);
       } catch (IOException exception) {
         throw recordFailure(exception);
       }
@@ -133,9 +138,9 @@ public final class SocketRemoteFiles implements RemoteFiles {
       ByteBuffer frame = ByteBuffer.allocate(Integer.BYTES + payload.getSize());
       frame.putInt(payload.getSize()).put(payload.getArray(), 0, payload.getSize());
       try {
-        socket.getOutputStream().write(frame.array());
+        stream.getOutputStream().write(frame.array());
         DataInputStream input =
-            new DataInputStream(new BufferedInputStream(socket.getInputStream()));
+            new DataInputStream(new BufferedInputStream(stream.getInputStream()));
         int responseBytes = input.readInt();
         if (responseBytes < 0 || responseBytes > FileProtocol.MAX_RESPONSE_BYTES) {
           throw new IOException("invalid response length " + responseBytes);

@@ -18,6 +18,7 @@ import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
 
 /** Creates event loops and listeners, on epoll where it is available. */
@@ -57,6 +58,19 @@ public final class Sockets {
           binding.cause());
     }
     return binding.channel();
+  }
+
+  /** Returns an initializer that closes a new connection while {@code maxCount} others are open. */
+  static Consumer<Channel> limitConnections(int maxCount, Consumer<Channel> initializer) {
+    Semaphore permits = new Semaphore(maxCount);
+    return channel -> {
+      if (permits.tryAcquire()) {
+        ChannelFuture _ = channel.closeFuture().addListener(_ -> permits.release());
+        initializer.accept(channel);
+      } else {
+        ChannelFuture _ = channel.close();
+      }
+    };
   }
 
   static Class<? extends SocketChannel> getSocketChannelClass() {

@@ -36,7 +36,9 @@ class NodeConfigFileTest {
                 512L << 20,
                 false,
                 AdmissionPolicy.SLACK,
-                Duration.ofSeconds(60)));
+                Duration.ofSeconds(60),
+                null,
+                null));
   }
 
   @Test
@@ -55,6 +57,8 @@ class NodeConfigFileTest {
         fault_injection: true
         admission_policy: static-rate
         replacement_delay_seconds: 5
+        partitions: 12
+        security: {ca_file: ca.pem, certificate_file: n.pem, key_file: /n.key, tokens_file: t.yaml}
         founding_nodes: [{id: 4, host: "::1", base_port: 9000, machine: m1, zone: east}]
         """);
     NodeEndpoint endpoint = new NodeEndpoint(4, "::1", 9000, "m1", "east");
@@ -71,10 +75,16 @@ class NodeConfigFileTest {
                 0,
                 true,
                 AdmissionPolicy.STATIC_RATE,
-                Duration.ofSeconds(5)));
-    assertThat(endpoint.toAddress())
+                Duration.ofSeconds(5),
+                12,
+                new SecurityFiles(
+                    directory.resolve("ca.pem"),
+                    directory.resolve("n.pem"),
+                    Path.of("/n.key"),
+                    directory.resolve("t.yaml"))));
+    assertThat(endpoint.toAddress(true))
         .isEqualTo(
-            new NodeAddress(4, "[::1]:9003", "[::1]:9002", "http://[::1]:9000", "[::1]:9001"));
+            new NodeAddress(4, "[::1]:9003", "[::1]:9002", "https://[::1]:9000", "[::1]:9001"));
   }
 
   @ParameterizedTest
@@ -93,6 +103,9 @@ class NodeConfigFileTest {
       admission_policy: fast        | admission_policy must be one of
       listen_host: 0.0.0.0          | advertised_host must be set
       listen_host: localhost:7001   | without a port
+      listen_host: 192.0.2.1        | so the key 'security' is required
+      listen_host: node.example     | so the key 'security' is required
+      security: {ca_file: ca.pem}   | 'security.certificate_file' is required
       node_id: 5                    | invalid YAML
       zone: [                       | invalid YAML
       founding_nodes: [a]           | founding_nodes[0] must be a mapping

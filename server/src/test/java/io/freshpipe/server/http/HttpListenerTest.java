@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import io.freshpipe.server.http.RawConnection.Reply;
+import io.freshpipe.server.security.NodeSecurity;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.io.ByteArrayOutputStream;
@@ -240,6 +241,7 @@ final class HttpListenerTest {
         new HttpLimits(MAX_BODY_BYTES, 150_000, maxConnections, requestTimeout, idleTimeout);
     return new HttpListener(
         new InetSocketAddress(InetAddress.getLoopbackAddress(), port),
+        NodeSecurity.NONE,
         limits,
         router,
         ForkJoinPool.commonPool(),

@@ -8,6 +8,7 @@ import io.freshpipe.core.control.AdminResult;
 import io.freshpipe.core.node.Fault;
 import io.freshpipe.protocol.message.Stage;
 import io.freshpipe.server.http.RawConnection.Reply;
+import io.freshpipe.server.security.NodeSecurity;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -38,7 +39,7 @@ final class HttpServerTest {
   void startServer() throws IOException {
     silentNode = new ServerSocket(0, 0, InetAddress.getLoopbackAddress());
     client = FreshpipeClient.builder().bootstrap("localhost:" + silentNode.getLocalPort()).build();
-    server = new HttpServer(ANY_PORT, true, node, client);
+    server = new HttpServer(ANY_PORT, NodeSecurity.NONE, true, node, client);
   }
 
   @AfterEach
@@ -157,7 +158,7 @@ final class HttpServerTest {
   void faultsExistOnlyWhenEnabled() throws IOException {
     String slowIndex =
         "{\"stage\":\"index\",\"partition\":7,\"delay_ms\":3000,\"duration_ms\":10000}";
-    try (HttpServer production = new HttpServer(ANY_PORT, false, node, client)) {
+    try (HttpServer production = new HttpServer(ANY_PORT, NodeSecurity.NONE, false, node, client)) {
       assertThat(
               RawConnection.callOnce(production.getPort(), "POST /v1/faults", slowIndex).status())
           .isEqualTo(404);

@@ -13,6 +13,7 @@ import io.freshpipe.protocol.message.Handshake;
 import io.freshpipe.protocol.message.Request;
 import io.freshpipe.protocol.message.Response;
 import io.freshpipe.protocol.message.WireCodec;
+import io.freshpipe.server.security.NodeSecurity;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.Socket;
@@ -42,6 +43,7 @@ class ClientListenerTest {
             ClientListener.bindListener(
                 node.loop,
                 TestNode.createLoopbackAddress(0),
+                NodeSecurity.NONE,
                 (request, reply) -> {
                   requestCount.incrementAndGet();
                   reply.accept(

@@ -93,7 +93,7 @@ class PeerNetworkingTest {
     try (Socket socket = new Socket(InetAddress.getLoopbackAddress(), first.peerPort)) {
       writeFrame(
           socket,
-          new PeerHello("test", new NodeAddress(9, "", "", "", ""), 1, false, 0)
+          new PeerHello("test", "", new NodeAddress(9, "", "", "", ""), 1, false, 0)
               .encodeHello()
               .toByteArray());
       assertThat(PeerHello.decodeReply(readFrame(socket))).isEmpty();

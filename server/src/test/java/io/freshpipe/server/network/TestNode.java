@@ -4,6 +4,7 @@ import io.freshpipe.protocol.message.NodeAddress;
 import io.freshpipe.server.disk.DataDirectory;
 import io.freshpipe.server.disk.DiskFileStore;
 import io.freshpipe.server.process.SystemClock;
+import io.freshpipe.server.security.TransportSecurity;
 import io.netty.channel.Channel;
 import io.netty.channel.EventLoopGroup;
 import java.io.IOException;
@@ -39,7 +40,13 @@ final class TestNode implements AutoCloseable {
     files = new DiskFileStore(directory, 0);
     loop = new NodeLoop(nodeLoops.next(), new SystemClock(), failures::add);
     // The advertised address does not parse, so a peer can answer only on the accepted connection.
-    peers = new PeerDirectory(clusterId, new NodeAddress(nodeId, "", "", "", ""), List.of());
+    peers =
+        new PeerDirectory(
+            clusterId,
+            directory.readFoundingDescription(),
+            new NodeAddress(nodeId, "", "", "", ""),
+            List.of(),
+            TransportSecurity.PLAINTEXT);
     transport = new NettyPeerTransport(loop, peers);
     remoteFiles = new SocketRemoteFiles(peers, blockedPeers::contains);
     loop.startNode(() -> Long.MAX_VALUE);

@@ -1,0 +1,170 @@
+package io.freshpipe.cli.deploy;
+
+import io.freshpipe.cli.CommandException;
+import io.freshpipe.client.Credentials;
+import io.freshpipe.server.security.Role;
+import io.freshpipe.server.security.TokenFile;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.security.SecureRandom;
+import java.util.Base64;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+
+/**
+ * The certificates and tokens in a directory of {@code init} or {@code cluster up --tls}. The root
+ * has the authority and the clients' tokens; {@code node-N} has all that node N needs, and no
+ * token.
+ */
+public final class ClusterSecrets {
+  private static final String CA_FILE = "ca.pem";
+  private static final String CERTIFICATE_FILE = "node.pem";
+  private static final String KEY_FILE = "node.key";
+  private static final String TOKENS_FILE = "tokens.yaml";
+  private static final String NODE_PREFIX = "node-";
+  private static final String SECRET_MODE = "rw-------";
+  private static final String PUBLIC_MODE = "rw-r--r--";
+  private static final int TOKEN_BYTES = 32;
+
+  private final Path root;
+
+  public ClusterSecrets(Path root) {
+    this.root = root;
+  }
+
+  /** Returns the {@code security} section of a {@code node.yaml} in a node's directory. */
+  public static Map<String, String> createConfigSection() {
+    return new TreeMap<>(
+        Map.of(
+            "ca_file",
+            CA_FILE,
+            "certificate_file",
+            CERTIFICATE_FILE,
+            "key_file",
+            KEY_FILE,
+            "tokens_file",
+            TOKENS_FILE));
+  }
+
+  /** Generates the authority, and one token for each role. It never replaces an authority. */
+  public void generateSecrets(String clusterId) throws IOException {
+    if (Files.exists(getCaFile()) || Files.exists(getCaKeyFile())) {
+      throw new CommandException(
+          root + " already holds a certificate authority; use another directory");
+    }
+    CertificateAuthority.PemPair authority = CertificateAuthority.generateAuthority(clusterId);
+    writeFile(getCaKeyFile(), authority.key(), SECRET_MODE);
+    writeFile(getCaFile(), authority.certificate(), PUBLIC_MODE);
+    writeTokens(TokenFile.EMPTY);
+    for (Role role : Role.values()) {
+      addToken(role.getName(), List.of(role));
+    }
+  }
+
+  /**
+   * Writes a new key and certificate, the authority's certificate and the token hashes to a node's
+   * directory.
+   */
+  public void issueNodeFiles(String clusterId, int nodeId, String host) throws IOException {
+    CertificateAuthority.PemPair pair =
+        new CertificateAuthority(getCaFile(), getCaKeyFile())
+            .issueCertificate(clusterId, nodeId, host);
+    Path directory = Files.createDirectories(getNodeDirectory(nodeId));
+    writeFile(directory.resolve(KEY_FILE), pair.key(), SECRET_MODE);
+    writeFile(directory.resolve(CA_FILE), Files.readString(getCaFile()), PUBLIC_MODE);
+    writeFile(directory.resolve(TOKENS_FILE), readTokens().formatYaml(), SECRET_MODE);
+    writeFile(directory.resolve(CERTIFICATE_FILE), pair.certificate(), PUBLIC_MODE);
+  }
+
+  public boolean hasNodeFiles(int nodeId) {
+    return Files.exists(getNodeDirectory(nodeId).resolve(CERTIFICATE_FILE));
+  }
+
+  /** Generates a token, and returns the file that holds it. */
+  public Path addToken(String name, List<Role> roles) throws IOException {
+    byte[] randomBytes = new byte[TOKEN_BYTES];
+    new SecureRandom().nextBytes(randomBytes);
+    String token = "fp_" + Base64.getUrlEncoder().withoutPadding().encodeToString(randomBytes);
+    TokenFile tokens = readTokens().withToken(name, roles, token);
+    writeFile(getTokenFile(name), token + "\n", SECRET_MODE);
+    writeTokens(tokens);
+    return getTokenFile(name);
+  }
+
+  public void removeToken(String name) throws IOException {
+    writeTokens(readTokens().withoutToken(name));
+    Files.deleteIfExists(getTokenFile(name));
+  }
+
+  public Credentials readCredentials(String tokenName) throws IOException {
+    return Credentials.NONE
+        .withCaFile(getCaFile())
+        .withToken(Files.readString(getTokenFile(tokenName)).strip());
+  }
+
+  public Path getCaFile() {
+    return root.resolve(CA_FILE);
+  }
+
+  public Path getTokenFile(String name) {
+    return root.resolve(name + ".token");
+  }
+
+  /** Returns the shell command that gives client commands the admin token. It holds no secret. */
+  public String formatExportCommand() {
+    return "export FRESHPIPE_CA_FILE=%s FRESHPIPE_TOKEN=\"$(cat %s)\""
+        .formatted(quotePath(getCaFile()), quotePath(getTokenFile(Role.ADMIN.getName())));
+  }
+
+  Path getNodeDirectory(int nodeId) {
+    return root.resolve(NODE_PREFIX + nodeId);
+  }
+
+  List<Integer> listNodeIds() throws IOException {
+    try (Stream<Path> entries = Files.list(root)) {
+      return entries
+          .map(entry -> String.valueOf(entry.getFileName()))
+          .filter(name -> name.matches(NODE_PREFIX + "[1-9]\\d{0,6}"))
+          .map(name -> Integer.valueOf(name.substring(NODE_PREFIX.length())))
+          .sorted()
+          .toList();
+    }
+  }
+
+  private Path getCaKeyFile() {
+    return root.resolve("ca.key");
+  }
+
+  private TokenFile readTokens() throws IOException {
+    return TokenFile.readFile(root.resolve(TOKENS_FILE));
+  }
+
+  private void writeTokens(TokenFile tokens) throws IOException {
+    writeFile(root.resolve(TOKENS_FILE), tokens.formatYaml(), SECRET_MODE);
+    for (int nodeId : listNodeIds()) {
+      writeFile(getNodeDirectory(nodeId).resolve(TOKENS_FILE), tokens.formatYaml(), SECRET_MODE);
+    }
+  }
+
+  private static String quotePath(Path path) {
+    return "'" + path.toAbsolutePath().toString().replace("'", "'\\''") + "'";
+  }
+
+  /** Replaces a file atomically. It has {@code mode} before it has any contents. */
+  private static void writeFile(Path file, String text, String mode) throws IOException {
+    Path temporaryFile =
+        Files.createTempFile(
+            file.toAbsolutePath().getParent(),
+            ".init",
+            ".tmp",
+            PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString(mode)));
+    Files.writeString(temporaryFile, text, StandardOpenOption.SYNC);
+    Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
+  }
+}

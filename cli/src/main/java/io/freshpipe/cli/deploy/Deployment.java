@@ -1,0 +1,153 @@
+package io.freshpipe.cli.deploy;
+
+import io.freshpipe.cli.CommandException;
+import io.freshpipe.core.control.NodeRole;
+import io.freshpipe.server.config.NodeConfig;
+import io.freshpipe.server.config.NodeConfigFile;
+import io.freshpipe.server.config.NodeEndpoint;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.core.type.TypeReference;
+import tools.jackson.databind.MapperFeature;
+import tools.jackson.databind.PropertyNamingStrategies;
+import tools.jackson.databind.cfg.EnumFeature;
+import tools.jackson.dataformat.yaml.YAMLMapper;
+import tools.jackson.dataformat.yaml.YAMLWriteFeature;
+
+/** The node configurations in a directory of {@code init}. */
+final class Deployment {
+  static final int PORT_STRIDE = 10;
+
+  private static final YAMLMapper YAML =
+      YAMLMapper.builder()
+          .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
+          .enable(MapperFeature.INFER_RECORD_GETTERS_FROM_COMPONENTS_ONLY)
+          .enable(EnumFeature.WRITE_ENUMS_TO_LOWERCASE)
+          .disable(YAMLWriteFeature.WRITE_DOC_START_MARKER)
+          .build();
+
+  private final ClusterSecrets secrets;
+
+  Deployment(ClusterSecrets secrets) {
+    this.secrets = secrets;
+  }
+
+  /** Validates a node's host and port, and returns its endpoint. */
+  static NodeEndpoint createEndpoint(
+      int nodeId, String host, int basePort, String zone, NodeRole role) {
+    // Java refuses an underscore in a URL's host and in a certificate's name.
+    if (!NodeConfigFile.isValidAdvertisedHost(host) || host.contains("_")) {
+      throw new CommandException(
+          "'" + host + "' is not a host name or an IP address of one machine, without a port");
+    }
+    if (basePort < 1 || basePort > NodeEndpoint.MAX_BASE_PORT) {
+      throw new CommandException(
+          "--base-port gives node %d the port %d; expected 1 to %d"
+              .formatted(nodeId, basePort, NodeEndpoint.MAX_BASE_PORT));
+    }
+    if (zone.isBlank()) {
+      throw new CommandException("the zone of node " + nodeId + " is empty");
+    }
+    return new NodeEndpoint(nodeId, host, basePort, host, zone, role);
+  }
+
+  /**
+   * Writes a node's directory, and returns its validated configuration.
+   *
+   * @param settings the keys that all nodes share, with {@code cluster_id}
+   * @param dataParent the parent of the node's data directory, or null for the node's directory
+   */
+  NodeConfig writeNode(NodeEndpoint node, Map<String, Object> settings, @Nullable Path dataParent)
+      throws IOException {
+    Map<String, Object> config = new LinkedHashMap<>();
+    config.put("node_id", node.id());
+    config.put("advertised_host", node.host());
+    config.put("base_port", node.basePort());
+    config.put("machine", node.machine());
+    config.put("zone", node.zone());
+    config.put("role", node.role());
+    config.put(
+        "data_dir",
+        dataParent == null ? "data" : dataParent.resolve("node-" + node.id()).toString());
+    settings.forEach(config::putIfAbsent);
+    secrets.issueNodeFiles(String.valueOf(settings.get("cluster_id")), node.id(), node.host());
+    Files.writeString(getConfigFile(node.id()), YAML.writeValueAsString(config));
+    return NodeConfigFile.readConfig(getConfigFile(node.id()));
+  }
+
+  /** Writes a node with the next id and the first node's settings. It joins with an empty disk. */
+  NodeConfig addNode(String host, @Nullable Integer basePort, @Nullable String zone, NodeRole role)
+      throws IOException {
+    List<NodeConfig> configs = readConfigs();
+    NodeConfig first = configs.getFirst();
+    List<NodeEndpoint> neighbors =
+        configs.stream()
+            .map(NodeConfig::endpoint)
+            .filter(node -> node.host().equals(host))
+            .toList();
+    int nextPort =
+        neighbors.stream()
+            .mapToInt(node -> node.basePort() + PORT_STRIDE)
+            .max()
+            .orElse(first.endpoint().basePort());
+    if (zone == null
+        && neighbors.isEmpty()
+        && configs.stream().map(config -> config.endpoint().zone()).distinct().count() > 1) {
+      throw new CommandException("--zone is required, since the cluster has several zones");
+    }
+    NodeEndpoint node =
+        createEndpoint(
+            configs.getLast().getNodeId() + 1,
+            host,
+            Objects.requireNonNullElse(basePort, nextPort),
+            Objects.requireNonNullElse(
+                zone, (neighbors.isEmpty() ? first.endpoint() : neighbors.getFirst()).zone()),
+            role);
+    for (NodeEndpoint other : neighbors) {
+      if (Math.abs(other.basePort() - node.basePort()) < NodeEndpoint.PORT_COUNT) {
+        throw new CommandException(
+            "--base-port " + node.basePort() + " overlaps the ports of node " + other.id());
+      }
+    }
+    Map<String, Object> settings =
+        YAML.readValue(
+            getConfigFile(first.getNodeId()),
+            new TypeReference<LinkedHashMap<String, Object>>() {});
+    settings.remove("founding_nodes");
+    settings.remove("partitions");
+    settings.put("seeds", configs.stream().map(NodeConfig::endpoint).toList());
+    return writeNode(node, settings, Path.of(String.valueOf(settings.get("data_dir"))).getParent());
+  }
+
+  /** Returns the configurations in the order of their node ids. */
+  List<NodeConfig> readConfigs() throws IOException {
+    List<NodeConfig> configs = new ArrayList<>();
+    for (int nodeId : secrets.listNodeIds()) {
+      configs.add(NodeConfigFile.readConfig(getConfigFile(nodeId)));
+    }
+    if (configs.isEmpty()) {
+      throw new CommandException(
+          "--output-dir holds no node directory; run 'freshpipe init' first");
+    }
+    return configs;
+  }
+
+  String describeNode(NodeConfig config) {
+    return "node %d  %s  %s"
+        .formatted(
+            config.getNodeId(),
+            config.getAddress().httpUrl(),
+            secrets.getNodeDirectory(config.getNodeId()));
+  }
+
+  private Path getConfigFile(int nodeId) {
+    return secrets.getNodeDirectory(nodeId).resolve("node.yaml");
+  }
+}

@@ -1,0 +1,238 @@
+package io.freshpipe.cli.deploy;
+
+import io.freshpipe.cli.cluster.ClusterOptions;
+import io.freshpipe.core.control.ClusterMetadata;
+import io.freshpipe.core.control.NodeRole;
+import io.freshpipe.server.StorageFormatter;
+import io.freshpipe.server.config.DataSizes;
+import io.freshpipe.server.config.NodeConfigFile;
+import io.freshpipe.server.config.NodeEndpoint;
+import io.netty.util.NetUtil;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.UUID;
+import java.util.concurrent.Callable;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.Spec;
+
+/** The {@code init} command. It validates every option before it writes a file. */
+@Command(
+    name = "init",
+    description = "Generates a cluster's certificates, tokens and node configurations.",
+    sortOptions = false,
+    subcommands = {
+      UpdateCommand.AddNode.class,
+      UpdateCommand.AddToken.class,
+      UpdateCommand.RemoveToken.class,
+      UpdateCommand.Renew.class
+    })
+@SuppressWarnings("NullAway.Init") // Fields are injected by picocli.
+public final class InitCommand implements Callable<Integer> {
+  @Spec CommandSpec spec;
+
+  @Option(
+      names = "--hosts",
+      paramLabel = "HOST",
+      split = ",",
+      description = "The machines' names or addresses, as nodes and clients reach them. Required.")
+  List<String> hosts = new ArrayList<>();
+
+  @Option(
+      names = "--index-hosts",
+      paramLabel = "HOST",
+      split = ",",
+      description = "Those of --hosts that run index nodes. Default: none.")
+  List<String> indexHosts = new ArrayList<>();
+
+  @Option(
+      names = "--output-dir",
+      paramLabel = "DIR",
+      description = "An empty or absent directory for the files. Required.")
+  @Nullable Path outputDirectory;
+
+  @Option(names = "--nodes-per-host", paramLabel = "N", description = "Default: 1.")
+  int nodesPerHost = 1;
+
+  @Option(
+      names = "--base-port",
+      paramLabel = "PORT",
+      description =
+          "The HTTP port of a host's first node; each further node starts 10 higher. Default: 7001.")
+  int basePort = NodeConfigFile.DEFAULT_BASE_PORT;
+
+  @Option(
+      names = "--zones",
+      paramLabel = "ZONE",
+      split = ",",
+      description =
+          "The hosts' failure zones, in order. A shorter list repeats. Default: one zone.")
+  List<String> zones = new ArrayList<>();
+
+  @Option(
+      names = "--partitions",
+      paramLabel = "P",
+      description = "The number of partitions, which never changes. Default: 20 for each node.")
+  @Nullable Integer partitionCount;
+
+  @Option(
+      names = "--data-dir",
+      paramLabel = "DIR",
+      description =
+          "Node N keeps its data in DIR/node-N on its host. Default: beside its node.yaml.")
+  @Nullable Path dataParent;
+
+  @Option(
+      names = "--memory-limit",
+      paramLabel = "SIZE",
+      description = "Each node's memory for rows, such as 8GiB. Default: half of its machine.")
+  @Nullable String memoryLimit;
+
+  @Option(
+      names = "--listen-host",
+      paramLabel = "ADDRESS",
+      description = "The address on which nodes listen. Default: all.")
+  String listenHost = "0.0.0.0";
+
+  @Option(names = "--cluster-id", paramLabel = "ID", description = "Default: a random id.")
+  String clusterId = "cluster-" + UUID.randomUUID();
+
+  @Option(
+      names = "--admission",
+      paramLabel = "POLICY",
+      description = "The replay admission policy. Default: slack.")
+  @Nullable String admissionPolicy;
+
+  @Option(
+      names = "--enable-fault-injection",
+      description = "Enables POST /v1/faults, for the admin role.")
+  boolean faultInjection;
+
+  @Override
+  public Integer call() throws IOException {
+    if (hosts.isEmpty() || outputDirectory == null) {
+      throw new ParameterException(spec.commandLine(), "--hosts and --output-dir are required");
+    }
+    List<NodeEndpoint> nodes = createEndpoints();
+    Map<String, Object> settings = createSettings(nodes);
+    try (Stream<Path> entries = Files.list(Files.createDirectories(outputDirectory))) {
+      requireOption(
+          entries.findAny().isEmpty(), "--output-dir " + outputDirectory + " is not empty");
+    }
+    ClusterSecrets secrets = new ClusterSecrets(outputDirectory);
+    secrets.generateSecrets(clusterId);
+    Deployment deployment = new Deployment(secrets);
+    PrintWriter output = spec.commandLine().getOut();
+    for (NodeEndpoint node : nodes) {
+      output.println(deployment.describeNode(deployment.writeNode(node, settings, dataParent)));
+    }
+    output.println(
+        """
+
+        Copy each node's directory to its host, and nothing else: ca.key and the .token files are secret.
+        There, run 'freshpipe format --config node.yaml' once, then 'freshpipe node --config node.yaml'.
+        For client commands:""");
+    output.println(
+        "  "
+            + secrets.formatExportCommand()
+            + " FRESHPIPE_URL="
+            + nodes.getFirst().toAddress(true).httpUrl());
+    output.flush();
+    return ExitCode.OK;
+  }
+
+  private List<NodeEndpoint> createEndpoints() {
+    long nodeCount = (long) hosts.size() * nodesPerHost;
+    requireOption(
+        nodeCount >= ClusterOptions.MIN_NODE_COUNT && nodeCount <= ClusterOptions.MAX_NODE_COUNT,
+        "--hosts and --nodes-per-host give %d nodes; expected %d to %d"
+            .formatted(nodeCount, ClusterOptions.MIN_NODE_COUNT, ClusterOptions.MAX_NODE_COUNT));
+    requireOption(
+        new HashSet<>(hosts).size() == hosts.size(),
+        "--hosts names a host twice; use --nodes-per-host");
+    requireOption(zones.size() <= hosts.size(), "--zones has more entries than --hosts");
+    List<NodeEndpoint> nodes = new ArrayList<>();
+    for (int hostIndex = 0; hostIndex < hosts.size(); hostIndex++) {
+      String zone = zones.isEmpty() ? "default" : zones.get(hostIndex % zones.size());
+      for (int index = 0; index < nodesPerHost; index++) {
+        nodes.add(
+            Deployment.createEndpoint(
+                nodes.size() + 1,
+                hosts.get(hostIndex),
+                basePort + index * Deployment.PORT_STRIDE,
+                zone,
+                indexHosts.contains(hosts.get(hostIndex)) ? NodeRole.INDEX : NodeRole.REPLICA));
+      }
+    }
+    requireOption(hosts.containsAll(indexHosts), "--index-hosts must name hosts of --hosts");
+    long replicaNodeCount = countReplicaNodes(nodes);
+    requireOption(
+        replicaNodeCount >= ClusterOptions.MIN_NODE_COUNT && nodeCount - replicaNodeCount != 1,
+        "--index-hosts must give at least 2 index nodes, and leave at least 3 other nodes");
+    return nodes;
+  }
+
+  private static int countReplicaNodes(List<NodeEndpoint> nodes) {
+    return (int) nodes.stream().filter(node -> node.role() == NodeRole.REPLICA).count();
+  }
+
+  private Map<String, Object> createSettings(List<NodeEndpoint> nodes) {
+    int partitions =
+        Objects.requireNonNullElse(
+            partitionCount,
+            Math.min(
+                ClusterMetadata.MAX_PARTITION_COUNT,
+                countReplicaNodes(nodes) * ClusterOptions.PARTITIONS_PER_NODE));
+    StorageFormatter.checkPartitionCount(partitions);
+    requireOption(
+        NodeConfigFile.isValidClusterId(clusterId),
+        "--cluster-id must be 1 to 64 letters, digits, '.', '_' or '-'");
+    requireOption(
+        NetUtil.createByteArrayFromIpAddressString(listenHost) != null && !listenHost.contains("["),
+        "--listen-host must be an IP address");
+    requireOption(
+        dataParent == null || dataParent.isAbsolute(),
+        "--data-dir must be an absolute path on the hosts");
+    requireOption(
+        nodesPerHost == 1 || memoryLimit != null,
+        "--nodes-per-host needs --memory-limit, since each node would take half of its machine");
+    Map<String, Object> settings = new LinkedHashMap<>();
+    settings.put("cluster_id", clusterId);
+    settings.put("listen_host", listenHost);
+    if (memoryLimit != null) {
+      requireOption(
+          DataSizes.parseSize(memoryLimit) >= NodeConfigFile.MIN_MEMORY_LIMIT_BYTES,
+          "--memory-limit must be at least "
+              + DataSizes.formatSize(NodeConfigFile.MIN_MEMORY_LIMIT_BYTES));
+      settings.put("memory_limit", memoryLimit);
+    }
+    if (admissionPolicy != null) {
+      NodeConfigFile.parseAdmissionPolicy(admissionPolicy);
+      settings.put("admission_policy", admissionPolicy);
+    }
+    settings.put("fault_injection", faultInjection);
+    settings.put("security", ClusterSecrets.createConfigSection());
+    settings.put("partitions", partitions);
+    settings.put("founding_nodes", nodes);
+    return settings;
+  }
+
+  private void requireOption(boolean condition, String message) {
+    if (!condition) {
+      throw new ParameterException(spec.commandLine(), message);
+    }
+  }
+}

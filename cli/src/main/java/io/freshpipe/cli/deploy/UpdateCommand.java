@@ -1,0 +1,119 @@
+package io.freshpipe.cli.deploy;
+
+import io.freshpipe.core.control.NodeRole;
+import io.freshpipe.server.config.NodeConfig;
+import io.freshpipe.server.security.Role;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
+
+/** A subcommand of {@code init} that changes the files of an existing cluster. */
+@SuppressWarnings("NullAway.Init") // Fields are injected by picocli.
+abstract class UpdateCommand implements Callable<Integer> {
+  private static final String COPY_TOKENS =
+      " Copy tokens.yaml to every node; a node reloads it within 2 s.";
+
+  @Spec CommandSpec spec;
+
+  @Option(
+      names = "--output-dir",
+      paramLabel = "DIR",
+      required = true,
+      description = "The directory that 'freshpipe init' wrote.")
+  Path outputDirectory;
+
+  /** Changes the files, and returns the message to print. */
+  abstract String updateFiles(ClusterSecrets secrets) throws IOException;
+
+  @Override
+  public Integer call() throws IOException {
+    spec.commandLine().getOut().println(updateFiles(new ClusterSecrets(outputDirectory)));
+    spec.commandLine().getOut().flush();
+    return ExitCode.OK;
+  }
+
+  @Command(
+      name = "add-node",
+      description = "Generates the directory of a node that joins the cluster.")
+  static final class AddNode extends UpdateCommand {
+    @Parameters(paramLabel = "HOST", description = "The machine's name or address.")
+    String host;
+
+    @Option(
+        names = "--base-port",
+        paramLabel = "PORT",
+        description = "Default: the next free one on the host.")
+    @Nullable Integer basePort;
+
+    @Option(names = "--zone", paramLabel = "ZONE", description = "The host's failure zone.")
+    @Nullable String zone;
+
+    @Option(
+        names = "--role",
+        paramLabel = "ROLE",
+        description = "replica or index. Default: replica.")
+    NodeRole role = NodeRole.REPLICA;
+
+    @Override
+    String updateFiles(ClusterSecrets secrets) throws IOException {
+      Deployment deployment = new Deployment(secrets);
+      return deployment.describeNode(deployment.addNode(host, basePort, zone, role))
+          + "\nCopy the directory to the host, and run 'freshpipe node --config node.yaml' without formatting.";
+    }
+  }
+
+  @Command(name = "add-token", description = "Generates a token.")
+  static final class AddToken extends UpdateCommand {
+    @Parameters(
+        paramLabel = "NAME",
+        description = "The name under which the token's admin actions are logged.")
+    String name;
+
+    @Option(
+        names = "--roles",
+        paramLabel = "ROLE",
+        split = ",",
+        required = true,
+        description = "Any of read, write and admin.")
+    List<Role> roles;
+
+    @Override
+    String updateFiles(ClusterSecrets secrets) throws IOException {
+      return "The token is in " + secrets.addToken(name, roles) + "." + COPY_TOKENS;
+    }
+  }
+
+  @Command(name = "remove-token", description = "Revokes a token.")
+  static final class RemoveToken extends UpdateCommand {
+    @Parameters(paramLabel = "NAME", description = "The token's name.")
+    String name;
+
+    @Override
+    String updateFiles(ClusterSecrets secrets) throws IOException {
+      secrets.removeToken(name);
+      return "Removed the token '" + name + "'." + COPY_TOKENS;
+    }
+  }
+
+  @Command(name = "renew", description = "Issues a new key and certificate for every node.")
+  static final class Renew extends UpdateCommand {
+    @Override
+    String updateFiles(ClusterSecrets secrets) throws IOException {
+      List<NodeConfig> configs = new Deployment(secrets).readConfigs();
+      for (NodeConfig config : configs) {
+        secrets.issueNodeFiles(config.clusterId(), config.getNodeId(), config.endpoint().host());
+      }
+      return "Renewed "
+          + configs.size()
+          + " certificates. Copy node.pem and node.key to each node, and restart the nodes one at a time.";
+    }
+  }
+}

@@ -1,0 +1,30 @@
+package io.freshpipe.server.security;
+
+import org.jspecify.annotations.Nullable;
+
+/** Finds the holder of a token. It is thread-safe and does not block. */
+@FunctionalInterface
+public interface Authenticator {
+  /** For a loopback node without tokens. */
+  Authenticator ALLOW_ALL = _ -> Principal.LOCAL;
+
+  /** Returns null for a missing or unknown token. */
+  @Nullable Principal findPrincipal(@Nullable String token);
+
+  /**
+   * Returns a number that changes whenever an answer of {@link #findPrincipal} may have changed.
+   */
+  default int getVersion() {
+    return 0;
+  }
+
+  /** Returns why the holder of {@code token} may not act in {@code role}, or null if it may. */
+  default @Nullable String findRefusal(@Nullable String token, Role role) {
+    Principal principal = findPrincipal(token);
+    return principal == null ? describeInvalidToken(token) : principal.findRefusal(role);
+  }
+
+  static String describeInvalidToken(@Nullable String token) {
+    return token == null ? "this node requires a token" : "the token is not valid for this cluster";
+  }
+}

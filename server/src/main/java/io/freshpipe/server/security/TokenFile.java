@@ -1,0 +1,117 @@
+package io.freshpipe.server.security;
+
+import com.fasterxml.jackson.annotation.JsonProperty;
+import io.freshpipe.server.config.ConfigException;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
+import tools.jackson.core.JacksonException;
+import tools.jackson.databind.DeserializationFeature;
+import tools.jackson.databind.MapperFeature;
+import tools.jackson.databind.cfg.EnumFeature;
+import tools.jackson.dataformat.yaml.YAMLMapper;
+
+/**
+ * The contents of a tokens file. A token is 256 random bits, so one unsalted SHA-256 hash protects
+ * it.
+ */
+public record TokenFile(@JsonProperty("format_version") int formatVersion, List<Entry> tokens) {
+  public static final TokenFile EMPTY = new TokenFile(1, List.of());
+
+  private static final int MAX_TOKEN_COUNT = 1000;
+  private static final long MAX_FILE_BYTES = 1 << 20;
+  private static final YAMLMapper YAML =
+      YAMLMapper.builder()
+          .enable(MapperFeature.ACCEPT_CASE_INSENSITIVE_ENUMS)
+          .enable(EnumFeature.WRITE_ENUMS_TO_LOWERCASE)
+          .enable(
+              DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES,
+              DeserializationFeature.FAIL_ON_NULL_CREATOR_PROPERTIES)
+          .build();
+
+  /** One token, by its hash in hexadecimal. */
+  public record Entry(String name, List<Role> roles, String sha256) {
+    public Entry {
+      if (!name.matches("\\w[\\w.-]{0,63}")) {
+        throw new ConfigException(
+            "a token's name must be 1 to 64 letters, digits, '.', '_' or '-'");
+      }
+      roles = List.copyOf(roles);
+      if (roles.isEmpty() || !sha256.matches("\\p{XDigit}{64}")) {
+        throw new ConfigException(
+            "the token '" + name + "' needs a role, and a sha256 of 64 hexadecimal digits");
+      }
+    }
+  }
+
+  public TokenFile {
+    if (formatVersion != 1) {
+      throw new ConfigException("format_version is " + formatVersion + "; expected 1");
+    }
+    if (tokens.size() > MAX_TOKEN_COUNT) {
+      throw new ConfigException("a cluster has at most " + MAX_TOKEN_COUNT + " tokens");
+    }
+    tokens = List.copyOf(tokens);
+  }
+
+  public static TokenFile readFile(Path file) throws IOException {
+    if (Files.size(file) > MAX_FILE_BYTES) {
+      throw new ConfigException(file + " exceeds " + MAX_FILE_BYTES + " bytes");
+    }
+    try {
+      return Objects.requireNonNullElse(
+          YAML.readValue(Files.readAllBytes(file), TokenFile.class), EMPTY);
+    } catch (JacksonException exception) {
+      // The parser's message quotes the file, which may be a secret that was given by mistake.
+      throw new ConfigException(
+          file
+              + " is not a valid tokens file: "
+              + (exception.getCause() instanceof ConfigException cause
+                  ? cause.getMessage()
+                  : "expected format_version, and tokens with name, roles and sha256"));
+    }
+  }
+
+  public TokenFile withToken(String name, List<Role> roles, String token) {
+    Entry entry = new Entry(name, roles, HexFormat.of().formatHex(hashToken(token)));
+    if (hasToken(name)) {
+      throw new ConfigException("a token named '" + name + "' exists");
+    }
+    return new TokenFile(formatVersion, Stream.concat(tokens.stream(), Stream.of(entry)).toList());
+  }
+
+  public TokenFile withoutToken(String name) {
+    if (!hasToken(name)) {
+      throw new ConfigException(
+          "no token is named '"
+              + name
+              + "'; the tokens are "
+              + tokens.stream().map(Entry::name).toList());
+    }
+    return new TokenFile(
+        formatVersion, tokens.stream().filter(entry -> !entry.name().equals(name)).toList());
+  }
+
+  public String formatYaml() {
+    return YAML.writeValueAsString(this);
+  }
+
+  static byte[] hashToken(String token) {
+    try {
+      return MessageDigest.getInstance("SHA-256").digest(token.getBytes(StandardCharsets.UTF_8));
+    } catch (NoSuchAlgorithmException exception) {
+      throw new AssertionError("every JVM has SHA-256", exception);
+    }
+  }
+
+  private boolean hasToken(String name) {
+    return tokens.stream().anyMatch(entry -> entry.name().equals(name));
+  }
+}

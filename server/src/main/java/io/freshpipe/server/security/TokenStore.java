@@ -1,0 +1,86 @@
+package io.freshpipe.server.security;
+
+import io.freshpipe.server.config.ConfigException;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.security.MessageDigest;
+import java.util.EnumSet;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Authenticates against a tokens file, and follows its changes. */
+public final class TokenStore implements Authenticator {
+  private static final Logger LOGGER = LoggerFactory.getLogger(TokenStore.class);
+
+  private final Path file;
+  private final AtomicInteger version = new AtomicInteger();
+  private volatile List<Grant> grants;
+  private TokenFile contents;
+  private @Nullable String lastFailure;
+
+  @SuppressWarnings("ArrayRecordComponent") // The hash is compared only by findPrincipal.
+  private record Grant(byte[] hash, Principal principal) {}
+
+  public TokenStore(Path file) throws IOException {
+    this.file = file;
+    contents = TokenFile.readFile(file);
+    grants = createGrants(contents);
+  }
+
+  @Override
+  public @Nullable Principal findPrincipal(@Nullable String token) {
+    if (token == null) {
+      return null;
+    }
+    byte[] hash = TokenFile.hashToken(token);
+    Principal match = null;
+    // Every entry is compared, each in constant time.
+    for (Grant grant : grants) {
+      if (MessageDigest.isEqual(grant.hash(), hash)) {
+        match = grant.principal();
+      }
+    }
+    return match;
+  }
+
+  @Override
+  public int getVersion() {
+    return version.get();
+  }
+
+  /**
+   * Reads the file again. An invalid file leaves the previous tokens in force. One thread calls
+   * this.
+   */
+  public void reloadTokens() {
+    try {
+      TokenFile current = TokenFile.readFile(file);
+      lastFailure = null;
+      if (!current.equals(contents)) {
+        contents = current;
+        grants = createGrants(current);
+        version.incrementAndGet();
+        LOGGER.info("Loaded {} tokens from {}", grants.size(), file);
+      }
+    } catch (IOException | ConfigException exception) {
+      if (!exception.toString().equals(lastFailure)) {
+        lastFailure = exception.toString();
+        LOGGER.warn("Keeping the previous tokens: {}", lastFailure);
+      }
+    }
+  }
+
+  private static List<Grant> createGrants(TokenFile tokenFile) {
+    return tokenFile.tokens().stream()
+        .map(
+            entry ->
+                new Grant(
+                    HexFormat.of().parseHex(entry.sha256()),
+                    new Principal(entry.name(), EnumSet.copyOf(entry.roles()))))
+        .toList();
+  }
+}
