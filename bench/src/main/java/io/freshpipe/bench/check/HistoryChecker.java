@@ -107,14 +107,16 @@ public final class HistoryChecker {
       long receivedNanos) {
     OffsetHistory history = acknowledgedOffsets.get(write.keySpace.getId());
     int localIndex = shard.toLocalIndex(write.keyIndex);
-    long earlierOffset = history.findHighestBefore(localIndex, sentNanos);
+    long earlierOffset = history.findOffsetAbove(localIndex, offset - 1, sentNanos);
     Long batchOffset = batchOffsets.put((long) write.keySpace.getId() << 32 | localIndex, offset);
-    if (offset <= earlierOffset || (batchOffset != null && offset <= batchOffset)) {
+    if (earlierOffset != OffsetHistory.NONE || (batchOffset != null && offset <= batchOffset)) {
       reportWrite(
           Violation.Kind.WRITE_ORDER,
           write,
-          "offset %d, after offset %d was acknowledged and with offset %s earlier in its batch"
-              .formatted(offset, earlierOffset, batchOffset));
+          earlierOffset == OffsetHistory.NONE
+              ? "offset %d follows offset %d in its batch".formatted(offset, batchOffset)
+              : "offset %d, but %d was acknowledged before the send"
+                  .formatted(offset, earlierOffset));
     }
     history.recordOffset(localIndex, receivedNanos, offset);
   }
@@ -154,8 +156,8 @@ public final class HistoryChecker {
     long requiredOffset =
         acknowledgedOffsets
             .get(keySpace.getId())
-            .findHighestBefore(localIndex, answer.computeCoveredNanos());
-    if (answer.offset() < requiredOffset) {
+            .findOffsetAbove(localIndex, answer.offset(), answer.computeCoveredNanos());
+    if (requiredOffset != OffsetHistory.NONE) {
       reportAnswer(
           answer.latest() ? Violation.Kind.LOST_WRITE : Violation.Kind.FALSE_BOUND,
           answer,
@@ -164,8 +166,8 @@ public final class HistoryChecker {
     }
     OffsetHistory readOffsets =
         Objects.requireNonNull(readOffsetsByClient.get(answer.clientIndex())).get(keySpace.getId());
-    long seenOffset = readOffsets.findHighestBefore(localIndex, answer.sentNanos());
-    if (answer.offset() < seenOffset) {
+    long seenOffset = readOffsets.findOffsetAbove(localIndex, answer.offset(), answer.sentNanos());
+    if (seenOffset != OffsetHistory.NONE) {
       reportAnswer(
           Violation.Kind.BACKWARD_READ, answer, "the client had already read offset " + seenOffset);
     }

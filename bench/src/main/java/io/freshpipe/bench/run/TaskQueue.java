@@ -1,5 +1,6 @@
 package io.freshpipe.bench.run;
 
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.ArrayBlockingQueue;
@@ -9,6 +10,7 @@ import java.util.concurrent.TimeUnit;
 
 /** A bounded queue of tasks for one thread. The thread polls, so no submitter pays for a wakeup. */
 final class TaskQueue implements Executor {
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(10);
   private static final int CAPACITY = 1 << 17;
   private static final int MAX_DRAIN_COUNT = 256;
 
@@ -37,7 +39,7 @@ final class TaskQueue implements Executor {
         tasks.forEach(Runnable::run);
         if (tasks.size() < MAX_DRAIN_COUNT) {
           onIdle.run();
-          Thread.sleep(2);
+          Thread.sleep(POLL_INTERVAL);
         }
         tasks.clear();
       }

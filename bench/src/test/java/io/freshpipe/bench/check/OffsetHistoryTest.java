@@ -33,7 +33,8 @@ class OffsetHistoryTest {
               .mapToLong(Observation::offset)
               .max()
               .orElse(OffsetHistory.NONE);
-      assertThat(history.findHighestBefore(key, nanos))
+      assertThat(history.findOffsetAbove(key, expected, nanos)).isEqualTo(OffsetHistory.NONE);
+      assertThat(history.findOffsetAbove(key, expected - 1, nanos))
           .isBetween(age < 32 ? expected : OffsetHistory.NONE, expected);
     }
   }
