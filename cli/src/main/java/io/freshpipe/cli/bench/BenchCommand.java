@@ -318,6 +318,7 @@ public final class BenchCommand implements Callable<Integer> {
                       workload.getDecisionRate() / MAX_DECISION_RATE_PER_CLIENT)),
               faults,
               timelineFile);
+      HeapSizing.setSoftLimit(workload, options);
       RunListener progress =
           new ConsoleProgress(spec.commandLine().getErr(), false, PROGRESS_INTERVAL_SECONDS);
       RunResult result = BenchRun.runWorkload(workload, options, admin, nodes, progress);

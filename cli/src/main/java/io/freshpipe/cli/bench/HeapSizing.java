@@ -1,0 +1,37 @@
+package io.freshpipe.cli.bench;
+
+import com.sun.management.HotSpotDiagnosticMXBean;
+import io.freshpipe.bench.run.RunOptions;
+import io.freshpipe.bench.workload.KeySpace;
+import io.freshpipe.bench.workload.Workload;
+import java.lang.management.ManagementFactory;
+
+/**
+ * Sizes the generator's heap for its workload. Without a soft limit, ZGC keeps committing new
+ * memory, which blocks the allocating threads; see journal/load-generator.md.
+ */
+final class HeapSizing {
+  private static final long BASE_BYTES = 768L << 20;
+
+  /** Twice the checker's arrays, which is the headroom that a concurrent collector needs. */
+  private static final long BYTES_PER_KEY = 100;
+
+  private static final long BYTES_PER_KEY_AND_CLIENT = 48;
+
+  /** A few seconds of garbage, and of the events that the checker retains. */
+  private static final long BYTES_PER_EVENT_A_SECOND = 12_000;
+
+  private HeapSizing() {}
+
+  static void setSoftLimit(Workload workload, RunOptions options) {
+    long keyCount = workload.getKeySpaces().stream().mapToLong(KeySpace::getSize).sum();
+    long byteCount =
+        BASE_BYTES
+            + keyCount * (BYTES_PER_KEY + BYTES_PER_KEY_AND_CLIENT * options.decisionClientCount())
+            + (long) (workload.getEventRate() * BYTES_PER_EVENT_A_SECOND);
+    ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class)
+        .setVMOption(
+            "SoftMaxHeapSize",
+            Long.toString(Math.min(byteCount, Runtime.getRuntime().maxMemory() * 3 / 4)));
+  }
+}
