@@ -2,12 +2,15 @@
 
 import os
 import shutil
+import signal
 import time
+from collections.abc import Callable
 from pathlib import Path
 
-from harness import Cluster, Drill, measure_directory_bytes, run_cluster, run_load, wait_until
+from harness import Cluster, Drill, Json, measure_directory_bytes, run_cluster, run_load, wait_until
 
 MIB = 1 << 20
+FAULT_SECONDS = 5
 
 
 def corrupt_file(file: Path, position: int) -> None:
@@ -24,6 +27,55 @@ def corrupt_all_files(cluster: Cluster, node_id: int, pattern: str) -> int:
     for file in files:
         corrupt_file(file, file.stat().st_size // 2)
     return len(files)
+
+
+def inject_fault(cluster: Cluster, fault: Json) -> None:
+    cluster.fetch_json(2, "/v1/faults", {**fault, "duration_ms": FAULT_SECONDS * 1000})
+    time.sleep(FAULT_SECONDS)
+
+
+def pause_node(cluster: Cluster, action: Callable[[], object]) -> None:
+    os.kill(cluster.get_node(2)["pid"], signal.SIGSTOP)
+    action()
+    os.kill(cluster.get_node(2)["pid"], signal.SIGCONT)
+
+
+def restart_node(cluster: Cluster, replacement: Path | None) -> None:
+    cluster.stop_nodes(2)
+    if replacement:
+        shutil.rmtree(cluster.get_data_directory(2))
+        replacement.rename(cluster.get_data_directory(2))
+    time.sleep(2)
+    cluster.start_node(2)
+
+
+def run_one_node(drill: Drill) -> None:
+    """Pauses, cuts off, slows, kills, empties and rolls back one node. Every decision must stay fresh."""
+    old_disk, empty_disk = drill.directory / "old-disk", drill.directory / "empty-disk"
+    empty_disk.mkdir()
+    with run_cluster(drill) as cluster, run_load(cluster, 150) as load:
+        faults: dict[str, Callable[[], object]] = {
+            "no fault": lambda: time.sleep(FAULT_SECONDS),
+            "pause": lambda: pause_node(
+                cluster, lambda: (shutil.copytree(cluster.get_data_directory(2), old_disk), time.sleep(FAULT_SECONDS))),
+            "cut off": lambda: inject_fault(cluster, {"stage": "network", "peers": [1, 3]}),
+            "slow log": lambda: inject_fault(cluster, {"stage": "log", "delay_ms": 3000}),
+            "slow processor": lambda: inject_fault(cluster, {"stage": "processor", "delay_ms": 3000}),
+            "slow index": lambda: inject_fault(cluster, {"stage": "index", "delay_ms": 3000}),
+            "kill": lambda: restart_node(cluster, None),
+            "empty disk": lambda: restart_node(cluster, empty_disk),
+            "old disk": lambda: restart_node(cluster, old_disk),
+        }
+        for name, run_fault in faults.items():
+            load.begin_phase(name)
+            run_fault()
+            # Each fault must hit a node that leads its share again.
+            wait_until(lambda: cluster.fetch_metric(2, "leader_replicas") >= 20, "the leaders to return")
+            time.sleep(2)
+        load.begin_phase("recovered")
+        result = load.collect_result()
+        drill.check_condition(result["not_fresh_count"] == 0, "every decision is fresh")
+        drill.check_condition(result["longest_ack_gap_ms"] <= 1000, "acknowledgments resume within 1 s")
 
 
 def run_corruption(drill: Drill) -> None:
@@ -121,4 +173,4 @@ def run_restart_times(drill: Drill) -> None:
         drill.check_condition(copy_speed >= write_speed / 2, "history is copied at half the disk's write speed")
 
 
-DRILLS = {"corruption": run_corruption, "restart-times": run_restart_times}
+DRILLS = {"one-node": run_one_node, "corruption": run_corruption, "restart-times": run_restart_times}

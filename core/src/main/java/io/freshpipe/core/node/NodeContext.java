@@ -58,7 +58,11 @@ final class NodeContext implements RaftHost, PartitionHost {
     faults = new NetworkFaults(runtime.clock());
     network = new PeerNetwork(nodeId, runtime, faults::isPeerBlocked);
     scheduler = new BackgroundScheduler(runtime);
-    historyResources = new HistoryResources(scheduler);
+    historyResources =
+        new HistoryResources(
+            scheduler,
+            Math.min(HistoryResources.DEFAULT_CACHE_BYTES, settings.heapBytes() / 16),
+            HistoryResources.DEFAULT_MIN_FREE_BYTES);
     limits =
         new ResourceLimits(
             settings.rowMemoryLimitBytes(),

@@ -107,7 +107,7 @@ final class RecentIds {
   void addRecord(long eventTime, boolean isLive, long sourceTime) {
     int shardIndex = getShardIndex(hashHigh);
     if (usedSlotCounts[shardIndex] * 5L * SLOT_LONGS >= shards[shardIndex].length * 4L) {
-      rebuildShard(shardIndex);
+      rebuildShard(shardIndex, Integer.MAX_VALUE);
     }
     long sourceSeconds = Math.clamp(sourceTime / 1000 - SOURCE_EPOCH_SECONDS, 0, LIVE_FLAG - 1);
     insertSlot(
@@ -151,10 +151,12 @@ final class RecentIds {
     raiseHorizon(limit.logTimeMillis() - RESEND_WINDOW_MILLIS);
   }
 
-  /** Evicts from one shard, so that the table shrinks after its traffic has stopped. */
+  /**
+   * Evicts from one shard, so that the table shrinks after its traffic has stopped. It never grows.
+   */
   void sweepNextShard() {
     if (usedSlotCounts[nextSweptShard] > 0) {
-      rebuildShard(nextSweptShard);
+      rebuildShard(nextSweptShard, shards[nextSweptShard].length / SLOT_LONGS);
     }
     nextSweptShard = (nextSweptShard + 1) % SHARD_COUNT;
   }
@@ -163,7 +165,7 @@ final class RecentIds {
     return memoryBytes;
   }
 
-  private void rebuildShard(int shardIndex) {
+  private void rebuildShard(int shardIndex, int maxSlotCount) {
     long[] oldSlots = shards[shardIndex];
     int keptCount = 0;
     for (int slot = 0; slot < oldSlots.length; slot += SLOT_LONGS) {
@@ -172,7 +174,7 @@ final class RecentIds {
       }
       keptCount += oldSlots[slot] == 0 ? 0 : 1;
     }
-    long[] slots = new long[Math.max(MIN_SLOT_COUNT, keptCount * 2) * SLOT_LONGS];
+    long[] slots = new long[Math.clamp(keptCount * 2L, MIN_SLOT_COUNT, maxSlotCount) * SLOT_LONGS];
     for (int slot = 0; slot < oldSlots.length; slot += SLOT_LONGS) {
       if (oldSlots[slot] != 0) {
         insertSlot(slots, oldSlots[slot], oldSlots[slot + 1], oldSlots[slot + 2]);

@@ -82,6 +82,17 @@ class RecentIdsTest {
     assertThat(evictedCount).isGreaterThan(recordCount / 2);
   }
 
+  @Test
+  void sweepNeverGrowsTheTable() {
+    for (int i = 0; i < 5000; i++) {
+      selectIdentity("c-1", "p-" + i);
+      ids.addRecord(NOW, true, NOW);
+      long memoryBytes = ids.getMemoryBytes();
+      ids.sweepNextShard();
+      assertThat(ids.getMemoryBytes()).isLessThanOrEqualTo(memoryBytes);
+    }
+  }
+
   private void selectIdentity(String key, String eventId) {
     byte[] keyBytes = key.getBytes(StandardCharsets.UTF_8);
     byte[] idBytes = eventId.getBytes(StandardCharsets.UTF_8);
