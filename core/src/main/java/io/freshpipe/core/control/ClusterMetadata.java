@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -129,6 +130,20 @@ public record ClusterMetadata(
     partitions.forEach(placement -> hostIds.addAll(placement.hosts()));
     partitions.forEach(placement -> hostIds.addAll(placement.getReadHosts()));
     return hostIds;
+  }
+
+  /** Returns the index nodes of a node's replicas, or the replicas of an index node's copies. */
+  public Set<Integer> findFeedPeerIds(int nodeId) {
+    Set<Integer> peerIds = new TreeSet<>();
+    for (Placement placement : partitions) {
+      List<Integer> indexNodeIds = placement.indexCopies().getHosts();
+      if (indexNodeIds.contains(nodeId)) {
+        peerIds.addAll(placement.hosts());
+      } else if (placement.hosts().contains(nodeId)) {
+        peerIds.addAll(indexNodeIds);
+      }
+    }
+    return peerIds;
   }
 
   /** Returns the addresses of all nodes that are not removed. */

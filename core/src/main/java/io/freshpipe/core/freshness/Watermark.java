@@ -26,4 +26,9 @@ public record Watermark(long offset, long sourceTime, long proofNanos) {
     long elapsedNanos = nowNanos - proofNanos;
     return elapsedNanos + Math.ceilDiv(elapsedNanos, DRIFT_DIVISOR);
   }
+
+  /** Returns the bound in milliseconds, rounded up; or -1 without a proof. */
+  public long computeAgeMillis(long nowNanos) {
+    return hasProof() ? Math.ceilDiv(computeBoundNanos(nowNanos), 1_000_000) : -1;
+  }
 }

@@ -10,6 +10,7 @@ import io.freshpipe.core.control.ControlHost;
 import io.freshpipe.core.control.ControlPlane;
 import io.freshpipe.core.control.MetadataCodec;
 import io.freshpipe.core.control.NodeReport;
+import io.freshpipe.core.control.NodeRole;
 import io.freshpipe.core.control.Placement;
 import io.freshpipe.core.freshness.SourceWatermarks;
 import io.freshpipe.core.log.FrameStamp;
@@ -27,19 +28,27 @@ import io.freshpipe.core.runtime.NodeClock;
 import io.freshpipe.core.runtime.NodeRuntime;
 import io.freshpipe.core.runtime.WalDevice;
 import io.freshpipe.core.runtime.WorkClass;
+import io.freshpipe.core.serving.FeedMessage;
+import io.freshpipe.core.serving.FeedMessageCodec;
+import io.freshpipe.core.serving.FeedService;
+import io.freshpipe.core.serving.IndexCopy;
+import io.freshpipe.core.serving.IndexService;
 import io.freshpipe.protocol.ByteReader;
 import io.freshpipe.protocol.message.ErrorCode;
 import io.freshpipe.protocol.message.Request;
 import io.freshpipe.protocol.message.Response;
+import io.freshpipe.protocol.message.Stage;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -59,6 +68,9 @@ public final class Node {
   private final NodeContext context;
   private final LiveScheduler liveScheduler;
   private final ViewManager views;
+  private final FeedService feeds;
+  private final IndexService indexes;
+  private final NodeRole role;
   private final ReplicaSet replicaSet;
   private final AdmissionController admission;
   private final ControlPlane control;
@@ -77,7 +89,10 @@ public final class Node {
     sources = new SourceGossip(context);
     liveScheduler = new LiveScheduler(runtime.clock());
     views = new ViewManager(context, settings.workerCount());
-    replicaSet = new ReplicaSet(context, views, liveScheduler);
+    feeds = new FeedService(context, settings.workerCount());
+    indexes = new IndexService(context, source -> new ReadQueue(context, source));
+    role = settings.self().role();
+    replicaSet = new ReplicaSet(context, views, feeds, liveScheduler);
     admission =
         new AdmissionController(
             settings.admissionPolicy(), context.getScheduler(), settings.workerCount());
@@ -152,6 +167,9 @@ public final class Node {
   }
 
   public void onClientRequest(Request request, Consumer<Response> reply) {
+    if (indexes.tryHandleRequest(request, reply)) {
+      return;
+    }
     switch (request) {
       case Request.GetRouting routing -> reply.accept(describeRouting(routing));
       case Request.ReportSource report -> sources.onReport(report, reply);
@@ -217,6 +235,9 @@ public final class Node {
         || !context.getClusterClock().isTrusted()) {
       return "the node has not yet heard from the cluster";
     }
+    if (Objects.requireNonNull(metadata.findNode(context.getNodeId())).info().role() != role) {
+      return "the node has joined the cluster with another role; restore it, or use a new node_id";
+    }
     for (Replica replica : replicaSet.getReplicas()) {
       String reason = replica.findBlockedReason();
       if (reason == null
@@ -228,7 +249,7 @@ public final class Node {
         return "partition " + replica.getGroup().getGroupId() + ": " + reason;
       }
     }
-    return null;
+    return indexes.findUnreadyReason();
   }
 
   /** Starts a drill, and returns false if it names a partition that this node does not hold. */
@@ -257,7 +278,19 @@ public final class Node {
                     .injectDelay(
                         slow.delayMillis() * MILLISECOND,
                         nowNanos + slow.durationMillis() * MILLISECOND));
-        return slow.partition() == null || !replicas.isEmpty();
+        List<IndexCopy> copies =
+            indexes.getCopies().stream()
+                .filter(copy -> slow.stage() == Stage.INDEX)
+                .filter(copy -> slow.partition() == null || slow.partition() == copy.partition())
+                .toList();
+        copies.forEach(
+            copy ->
+                copy.index()
+                    .getGate()
+                    .injectDelay(
+                        slow.delayMillis() * MILLISECOND,
+                        nowNanos + slow.durationMillis() * MILLISECOND));
+        return slow.partition() == null || !replicas.isEmpty() || !copies.isEmpty();
       }
     }
     return true;
@@ -303,7 +336,19 @@ public final class Node {
     ResourceLimits limits = context.getLimits();
     PeerNetwork network = context.getNetwork();
     return new NodeMetrics(
-        replicaSet.getReplicas().stream().map(Replica::collectMetrics).toList(),
+        Stream.concat(
+                replicaSet.getReplicas().stream().map(Replica::collectMetrics),
+                indexes.getCopies().stream()
+                    .map(
+                        copy ->
+                            new NodeMetrics.Partition(
+                                copy.partition(),
+                                false,
+                                copy.describeWatermarks(context.getNowNanos()),
+                                0,
+                                0,
+                                0)))
+            .toList(),
         createReport(),
         admission.getSlackNanos(),
         admission.getAllowedWorkers(),
@@ -322,6 +367,10 @@ public final class Node {
     context.getLimits().getRowMemory().close();
   }
 
+  IndexService getIndexService() {
+    return indexes;
+  }
+
   ReplicaSet getReplicaSet() {
     return replicaSet;
   }
@@ -333,7 +382,10 @@ public final class Node {
         Math.clamp(replicas.size() * TICK_NANOS_PER_REPLICA, MIN_TICK_NANOS, MAX_TICK_NANOS);
     tickDeadlineNanos = nowNanos + tickNanos;
     context.checkDiskStall(nowNanos);
-    long worstAgeNanos = 0;
+    long worstAgeNanos =
+        Math.max(
+            indexes.onTick(nowNanos, tickNanos, latenessNanos),
+            feeds.computeWorstDelayNanos(nowNanos));
     for (Replica replica : replicas) {
       replica.onTick(nowNanos);
       // A new learner has no watermark yet, and serves nobody.
@@ -356,6 +408,8 @@ public final class Node {
       context.getNetwork().updateClusterClock();
       context.getWal().releaseOldFiles();
       views.runHousekeeping();
+      feeds.runHousekeeping(nowNanos);
+      indexes.runHousekeeping();
     }
     RaftGroup metadataGroup = replicaSet.findGroup(ClusterMetadata.METADATA_GROUP);
     if (metadataGroup != null) {
@@ -372,8 +426,15 @@ public final class Node {
     context.setMetadata(metadata);
 
     replicaSet.applyPlacement();
+    if (role == NodeRole.INDEX) {
+      indexes.applyMetadata(metadata);
+    }
     // A node with no replicas passes reports to the voters of the metadata group.
-    List<Integer> peerIds = replicaSet.findPeerIds();
+    List<Integer> peerIds =
+        Stream.concat(
+                replicaSet.findPeerIds().stream(),
+                metadata.findFeedPeerIds(context.getNodeId()).stream())
+            .toList();
     sources.setPeerIds(peerIds.isEmpty() ? metadata.metadataPlacement().target() : peerIds);
   }
 
@@ -409,8 +470,13 @@ public final class Node {
     long nowNanos = context.getNowNanos();
     ResourceLimits limits = context.getLimits();
     return new NodeReport(
-        replicaSet.getReplicas().stream().map(replica -> replica.createReport(nowNanos)).toList(),
-        views.createReports(admission.getHoldReason()),
+        Stream.concat(
+                replicaSet.getReplicas().stream().map(replica -> replica.createReport(nowNanos)),
+                indexes.getCopies().stream().map(copy -> copy.createReport(nowNanos)))
+            .toList(),
+        role == NodeRole.INDEX
+            ? indexes.createViewReports(admission.getHoldReason())
+            : views.createReports(admission.getHoldReason()),
         limits.getRowMemory().getUsedBytes(),
         limits.getRowLimitBytes(),
         context.getRuntime().files().getFreeBytes());
@@ -420,6 +486,8 @@ public final class Node {
     @Override
     public void onPeerRestarted(int peerId) {
       replicaSet.getGroups().forEach(group -> group.onPeerRestarted(peerId));
+      feeds.onPeerRestarted(peerId);
+      indexes.onPeerRestarted(peerId);
     }
 
     @Override
@@ -438,6 +506,13 @@ public final class Node {
           }
         }
         case SOURCE -> sources.addClaim(SourceWatermarks.Claim.readFrom(reader));
+        case FEED -> {
+          switch (FeedMessageCodec.readMessage(reader, context.getUpdatePool())) {
+            case FeedMessage.Upstream message ->
+                feeds.onMessage(message, stamp, admission.getHoldReason());
+            case FeedMessage.Downstream message -> indexes.onMessage(message, stamp);
+          }
+        }
         case CONTROL -> control.onMessage(stamp.senderId(), reader.readBytes());
       }
     }

@@ -12,12 +12,12 @@ import io.freshpipe.core.log.RaftMessage;
 import io.freshpipe.core.log.RaftMessageCodec;
 import io.freshpipe.core.log.SharedWal;
 import io.freshpipe.core.partition.IngestStatistics;
-import io.freshpipe.core.partition.PartitionHost;
 import io.freshpipe.core.partition.ResourceLimits;
 import io.freshpipe.core.peer.ClusterClock;
 import io.freshpipe.core.peer.PeerChannel;
 import io.freshpipe.core.peer.PeerNetwork;
 import io.freshpipe.core.runtime.NodeRuntime;
+import io.freshpipe.core.serving.ServingHost;
 import io.freshpipe.protocol.ByteWriter;
 import io.freshpipe.protocol.catalog.Catalog;
 import io.freshpipe.protocol.message.ErrorCode;
@@ -31,7 +31,7 @@ import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /** The services that all groups and stages of a node share, on the event loop. */
-final class NodeContext implements RaftHost, PartitionHost {
+final class NodeContext implements RaftHost, ServingHost {
   private static final long DISK_STALL_NANOS = TimeUnit.MILLISECONDS.toNanos(400);
 
   private final int nodeId;
@@ -160,6 +160,11 @@ final class NodeContext implements RaftHost, PartitionHost {
     return isShuttingDown || isDiskStalled;
   }
 
+  @Override
+  public boolean hasIndexNodes() {
+    return metadata != null && metadata.hasIndexNodes();
+  }
+
   @Nullable ClusterMetadata getMetadata() {
     return metadata;
   }
@@ -182,7 +187,8 @@ final class NodeContext implements RaftHost, PartitionHost {
         request.requestId(), code, NodeAddress.NO_NODE, getMetadataVersion(), message);
   }
 
-  PeerNetwork getNetwork() {
+  @Override
+  public PeerNetwork getNetwork() {
     return network;
   }
 
@@ -190,7 +196,8 @@ final class NodeContext implements RaftHost, PartitionHost {
     return faults;
   }
 
-  UpdateBatchPool getUpdatePool() {
+  @Override
+  public UpdateBatchPool getUpdatePool() {
     return updatePool;
   }
 

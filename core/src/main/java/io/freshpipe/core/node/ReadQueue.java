@@ -3,7 +3,8 @@ package io.freshpipe.core.node;
 import io.freshpipe.core.feature.ViewRows;
 import io.freshpipe.core.freshness.SourceWatermarks;
 import io.freshpipe.core.freshness.Watermark;
-import io.freshpipe.core.replay.PartitionStages;
+import io.freshpipe.core.index.ReadHandler;
+import io.freshpipe.core.index.ReadSource;
 import io.freshpipe.protocol.ByteWriter;
 import io.freshpipe.protocol.catalog.Catalog;
 import io.freshpipe.protocol.catalog.ViewDefinition;
@@ -21,24 +22,25 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
 /** Answers a replica's reads from its index, and holds those that must wait for it to advance. */
-final class ReadQueue {
+final class ReadQueue implements ReadHandler {
   private static final int MAX_WAITING_READS = 8192;
   private static final int MAX_WAIT_MILLIS = 60_000;
 
   private final NodeContext context;
-  private final PartitionStages stages;
+  private final ReadSource stages;
   private final List<PendingRead> waitingReads = new ArrayList<>();
 
   /** A read whose answer needs a proof instant after {@code minProofNanos}. */
   private record PendingRead(
       Read request, Consumer<Response> reply, long minProofNanos, long deadlineNanos) {}
 
-  ReadQueue(NodeContext context, PartitionStages stages) {
+  ReadQueue(NodeContext context, ReadSource stages) {
     this.context = context;
     this.stages = stages;
   }
 
-  void submitRead(Read request, Consumer<Response> reply) {
+  @Override
+  public void submitRead(Read request, Consumer<Response> reply) {
     long nowNanos = context.getNowNanos();
     PendingRead read =
         new PendingRead(
@@ -56,26 +58,27 @@ final class ReadQueue {
     }
     waitingReads.add(read);
     if (request.latest()) {
-      stages.log().getGroup().requestProof();
+      stages.requestProof();
     }
   }
 
-  /** Answers the reads that the index has reached, and fails those past their deadline. */
-  void answerWaitingReads(long nowNanos) {
+  @Override
+  public void answerWaitingReads(long nowNanos) {
     if (!waitingReads.isEmpty()) {
       waitingReads.removeIf(read -> tryAnswer(read, nowNanos));
     }
   }
 
-  void failAll() {
+  @Override
+  public void failAll() {
     waitingReads.forEach(read -> fail(read, ErrorCode.NOT_REPLICA, "the replica has moved"));
     waitingReads.clear();
   }
 
-  /** Returns the stage that adds most to the index's bound. */
-  Stage findSlowestStage(long nowNanos) {
-    long logProofNanos = stages.log().getMark().watermark().proofNanos();
-    long processorProofNanos = stages.processor().getMark().watermark().proofNanos();
+  @Override
+  public Stage findSlowestStage(long nowNanos) {
+    long logProofNanos = stages.getLogWatermark().proofNanos();
+    long processorProofNanos = stages.getProcessorWatermark().proofNanos();
     long processorDelayNanos = logProofNanos - processorProofNanos;
     long indexDelayNanos = processorProofNanos - stages.index().getMark().watermark().proofNanos();
     if (logProofNanos == Watermark.NO_PROOF
@@ -115,8 +118,7 @@ final class ReadQueue {
           read,
           ErrorCode.UNAVAILABLE,
           Objects.requireNonNullElse(
-              stages.log().getGroup().getBlockedReason(),
-              "the replica is still building view " + request.view()));
+              stages.getBlockedReason(), "the replica is still building view " + request.view()));
     } else if (watermark.proofNanos() > read.minProofNanos()
         && watermark.offset() >= request.minOffset()) {
       read.reply().accept(createAnswer(request, view.definition(), rows, nowNanos));
@@ -179,7 +181,7 @@ final class ReadQueue {
             new Response.Failure(
                 read.request().requestId(),
                 code,
-                stages.log().getGroup().getLeaderId(),
+                stages.getLeaderId(),
                 context.getMetadataVersion(),
                 message));
   }

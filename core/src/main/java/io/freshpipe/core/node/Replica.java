@@ -12,26 +12,33 @@ import io.freshpipe.core.partition.PartitionLog;
 import io.freshpipe.core.processor.Processor;
 import io.freshpipe.core.replay.PartitionStages;
 import io.freshpipe.core.replay.ViewManager;
+import io.freshpipe.core.serving.FeedService;
 import io.freshpipe.protocol.message.Response;
 import io.freshpipe.protocol.message.Stage;
 import java.util.List;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One partition on one node: its log, processor and index, and the reads that wait on them. */
 final class Replica implements PartitionLog.Downstream {
   private final NodeContext context;
   private final ViewManager views;
+  private final FeedService feeds;
   private final LiveScheduler liveScheduler;
   private final int partition;
   private final PartitionLog log;
   private final Processor processor;
   private final Index index;
+  private final PartitionStages stages;
   private final ReadQueue reads;
   private boolean isScheduled;
 
   Replica(
-      NodeContext context, GroupStorage storage, ViewManager views, LiveScheduler liveScheduler) {
+      NodeContext context,
+      GroupStorage storage,
+      ViewManager views,
+      FeedService feeds,
+      LiveScheduler liveScheduler) {
+    this.feeds = feeds;
     this.context = context;
     this.views = views;
     this.liveScheduler = liveScheduler;
@@ -39,9 +46,10 @@ final class Replica implements PartitionLog.Downstream {
     log = new PartitionLog(context, storage, this);
     processor = new Processor(log, context.getUpdatePool());
     index = new Index(log.getMark(), context.getUpdatePool());
-    PartitionStages stages = new PartitionStages(partition, log, processor, index);
+    stages = new PartitionStages(partition, log, processor, index);
     reads = new ReadQueue(context, stages);
     views.addPartition(stages);
+    feeds.addPartition(stages, this::onLogAdvanced);
   }
 
   PartitionLog getLog() {
@@ -78,7 +86,7 @@ final class Replica implements PartitionLog.Downstream {
 
   @Override
   public long getProcessedIndex() {
-    return index.getMark().index();
+    return Math.min(index.getMark().index(), feeds.getConsumedIndex(partition));
   }
 
   @Override
@@ -88,7 +96,7 @@ final class Replica implements PartitionLog.Downstream {
 
   @Override
   public long getUrgentAfterOffset() {
-    return views.getUrgentAfterOffset(partition);
+    return Math.min(views.getUrgentAfterOffset(partition), feeds.getUrgentAfterOffset(partition));
   }
 
   /**
@@ -113,9 +121,11 @@ final class Replica implements PartitionLog.Downstream {
     if (committed != null) {
       reads.answerWaitingReads(nowNanos);
     }
-    isScheduled = processed != null || committed != null;
+    int fedCount = feeds.sendBatches(partition, nowNanos);
+    isScheduled = processed != null || committed != null || fedCount > 0;
     return isScheduled
         ? 1
+            + fedCount
             + Math.max(
                 processed == null ? 0 : processed.recordCount(),
                 committed == null ? 0 : committed.recordCount())
@@ -139,6 +149,7 @@ final class Replica implements PartitionLog.Downstream {
     isScheduled = false;
     reads.failAll();
     views.removePartition(partition);
+    feeds.removePartition(partition);
     log.delete(onDeleted);
   }
 
@@ -154,14 +165,7 @@ final class Replica implements PartitionLog.Downstream {
   }
 
   List<Response.StageWatermark> describeWatermarks(long nowNanos) {
-    return Stream.of(log.getMark(), processor.getMark(), index.getMark())
-        .map(
-            mark ->
-                new Response.StageWatermark(
-                    mark.getOffset(),
-                    mark.getSourceTime(),
-                    computeAgeMillis(mark.watermark(), nowNanos)))
-        .toList();
+    return stages.describeWatermarks(nowNanos);
   }
 
   NodeReport.Replica createReport(long nowNanos) {
@@ -175,7 +179,7 @@ final class Replica implements PartitionLog.Downstream {
         group.getSettledEpoch(),
         reason == null,
         reason == null ? findWriteObstacle() : reason,
-        computeAgeMillis(getIndexWatermark(), nowNanos),
+        getIndexWatermark().computeAgeMillis(nowNanos),
         reads.findSlowestStage(nowNanos));
   }
 
@@ -195,11 +199,5 @@ final class Replica implements PartitionLog.Downstream {
     return shortage == null && context.isDiskStalled()
         ? "the write-ahead log is stalled; the disk is slow or full"
         : shortage;
-  }
-
-  private static long computeAgeMillis(Watermark watermark, long nowNanos) {
-    return watermark.hasProof()
-        ? Math.ceilDiv(watermark.computeBoundNanos(nowNanos), 1_000_000)
-        : NodeReport.UNKNOWN_AGE;
   }
 }

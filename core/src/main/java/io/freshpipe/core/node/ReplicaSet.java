@@ -1,6 +1,8 @@
 package io.freshpipe.core.node;
 
 import io.freshpipe.core.control.ClusterMetadata;
+import io.freshpipe.core.control.NodeEntry;
+import io.freshpipe.core.control.NodeRole;
 import io.freshpipe.core.control.Placement;
 import io.freshpipe.core.log.Fitness;
 import io.freshpipe.core.log.GroupStorage;
@@ -8,6 +10,7 @@ import io.freshpipe.core.log.LogBase;
 import io.freshpipe.core.log.RaftGroup;
 import io.freshpipe.core.log.RaftListener;
 import io.freshpipe.core.replay.ViewManager;
+import io.freshpipe.core.serving.FeedService;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -26,6 +29,7 @@ final class ReplicaSet {
 
   private final NodeContext context;
   private final ViewManager views;
+  private final FeedService feeds;
   private final LiveScheduler liveScheduler;
   private final Map<Integer, RaftGroup> groups = new HashMap<>();
   private final Map<Integer, Replica> replicasByPartition = new HashMap<>();
@@ -35,7 +39,9 @@ final class ReplicaSet {
 
   private boolean isMetadataCurrent;
 
-  ReplicaSet(NodeContext context, ViewManager views, LiveScheduler liveScheduler) {
+  ReplicaSet(
+      NodeContext context, ViewManager views, FeedService feeds, LiveScheduler liveScheduler) {
+    this.feeds = feeds;
     this.context = context;
     this.views = views;
     this.liveScheduler = liveScheduler;
@@ -81,7 +87,7 @@ final class ReplicaSet {
                 }
               }));
     } else {
-      Replica replica = new Replica(context, storage, views, liveScheduler);
+      Replica replica = new Replica(context, storage, views, feeds, liveScheduler);
       groups.put(groupId, replica.getGroup());
       replicasByPartition.put(groupId, replica);
       replicas.add(replica);
@@ -122,7 +128,12 @@ final class ReplicaSet {
       group.setHosts(placement.hosts());
     }
     context.getLimits().setReplicaCount(replicas.size());
-    views.applyCatalog();
+    NodeEntry self = metadata.findNode(nodeId);
+    if (!metadata.hasIndexNodes()) {
+      views.applyCatalog();
+    } else if (self != null && self.info().role() == NodeRole.REPLICA) {
+      feeds.applyCatalog();
+    }
   }
 
   private void deleteGroup(RaftGroup group) {

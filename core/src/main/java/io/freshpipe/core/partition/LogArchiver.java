@@ -18,6 +18,8 @@ final class LogArchiver {
   private final PartitionLog log;
   private final PartitionHost host;
   private LogMark sealedMark;
+  private LogMark previousSealedMark;
+  private long sealedNanos;
   private long sealDeadlineNanos;
   private long retryNanos;
   // Identifies the seal in progress; 0 if there is none.
@@ -28,6 +30,7 @@ final class LogArchiver {
     this.log = log;
     this.host = host;
     sealedMark = baseMark;
+    previousSealedMark = baseMark;
   }
 
   LogMark getSealedMark() {
@@ -37,6 +40,7 @@ final class LogArchiver {
   /** Starts again from a base that the leader has supplied. */
   void restartFrom(LogMark baseMark) {
     sealedMark = baseMark;
+    previousSealedMark = baseMark;
     sealingIndex = 0;
   }
 
@@ -70,16 +74,22 @@ final class LogArchiver {
    * Whoever still needs them then reads history.
    */
   void compactIfDue(long processedIndex) {
+    // An index copy that changes feeders continues from the new one's log, or else must reload.
+    boolean keepsLastSeal =
+        host.hasIndexNodes()
+            && host.getNowNanos() - sealedNanos < host.getLimits().getTuning().sealAgeNanos() / 2
+            && host.getLimits().findLiveShortage() == null;
+    LogMark mark = keepsLastSeal ? previousSealedMark : sealedMark;
     RaftGroup group = log.getGroup();
-    if (sealedMark.index() <= group.getBase().index()) {
+    if (mark.index() <= group.getBase().index()) {
       return;
     }
-    boolean isNeeded = Math.min(processedIndex, group.getReplicatedIndex()) < sealedMark.index();
+    boolean isNeeded = Math.min(processedIndex, group.getReplicatedIndex()) < mark.index();
     boolean isLarge =
-        group.getBytesBetween(0, sealedMark.index())
+        group.getBytesBetween(0, mark.index())
             > host.getLimits().getTuning().sealBytes() * MAX_UNCOMPACTED_SEALS;
     if (!isNeeded || isLarge || host.getLimits().findLiveShortage() != null) {
-      group.compact(sealedMark.index(), PartitionLog.encodeBaseState(sealedMark));
+      group.compact(mark.index(), PartitionLog.encodeBaseState(mark));
     }
   }
 
@@ -91,6 +101,8 @@ final class LogArchiver {
             () -> {
               if (sealingIndex == mark.index()) {
                 sealingIndex = 0;
+                previousSealedMark = sealedMark;
+                sealedNanos = host.getNowNanos();
                 sealedMark = mark;
                 sealDeadlineNanos = 0;
                 hasFailed = false;

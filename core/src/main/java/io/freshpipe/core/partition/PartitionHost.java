@@ -32,6 +32,9 @@ public interface PartitionHost {
   /** Returns whether the node's disk is stalled or the node is shutting down. */
   boolean isUnfitToLead();
 
+  /** Returns whether index nodes hold the rows, and follow the log from a distance. */
+  boolean hasIndexNodes();
+
   default long getNowNanos() {
     return getRaftHost().getNowNanos();
   }

@@ -7,5 +7,7 @@ public enum PeerChannel {
   /** A length and a control plane message. */
   CONTROL,
   /** A declared source's claim. */
-  SOURCE
+  SOURCE,
+  /** A {@code FeedMessage}, between a replica and an index node. */
+  FEED
 }

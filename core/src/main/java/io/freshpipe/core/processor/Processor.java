@@ -11,6 +11,7 @@ import io.freshpipe.protocol.record.RecordCursor;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,6 +22,7 @@ public final class Processor {
   private static final int TARGET_BATCH_RECORDS = 256;
 
   private final PartitionLog log;
+  private final Supplier<LogMark> upstream;
   private final UpdateBatchPool pool;
   private final List<ViewProjection> projections = new ArrayList<>();
   private final StageGate<LogMark> gate = new StageGate<>();
@@ -31,9 +33,15 @@ public final class Processor {
   private long batchCount;
 
   public Processor(PartitionLog log, UpdateBatchPool pool) {
+    this(log, log::getMark, pool);
+  }
+
+  /** Creates a processor that reads the log only as far as the mark that {@code upstream} gives. */
+  public Processor(PartitionLog log, Supplier<LogMark> upstream, UpdateBatchPool pool) {
+    this.upstream = upstream;
     this.log = log;
     this.pool = pool;
-    mark = log.getMark();
+    mark = upstream.get();
     target = mark;
   }
 
@@ -64,7 +72,7 @@ public final class Processor {
   /** Returns the next batch for the index, or null if the processor has caught up. */
   public @Nullable IndexBatch processNextBatch(long nowNanos) {
     if (mark.equals(target)) {
-      target = Objects.requireNonNullElse(gate.pass(log.getMark(), nowNanos), target);
+      target = Objects.requireNonNullElse(gate.pass(upstream.get(), nowNanos), target);
       if (mark.equals(target)) {
         return null;
       }

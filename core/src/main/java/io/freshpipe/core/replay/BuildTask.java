@@ -28,7 +28,7 @@ final class BuildTask implements SlicedTask<BuildTask.Result> {
   private static final long PROGRESS_CHECKPOINT_NANOS = TimeUnit.SECONDS.toNanos(30);
 
   /** Folding a record takes about as long as loading this many bytes of rows, times four. */
-  private static final long ROW_BYTES_PER_RECORD = 25;
+  static final long ROW_BYTES_PER_RECORD = 25;
 
   private final NodeRuntime runtime;
   private final ReplayJob job;

@@ -36,7 +36,7 @@ public final class ViewManager {
   public void addPartition(PartitionStages stages) {
     partitions.put(stages.partition(), stages);
     views.values().forEach(view -> addReplica(view, stages));
-    deleteObsoleteCheckpoints(stages.partition());
+    deleteObsoleteCheckpoints(host, stages.partition());
   }
 
   public void removePartition(int partition) {
@@ -59,7 +59,7 @@ public final class ViewManager {
       host.getScheduler().setReplayThrottle(viewId, null);
     }
     if (!removedIds.isEmpty()) {
-      partitions.keySet().forEach(this::deleteObsoleteCheckpoints);
+      partitions.keySet().forEach(partition -> deleteObsoleteCheckpoints(host, partition));
     }
     for (ViewEntry entry : catalog.views()) {
       if (isBuilt(entry)) {
@@ -207,7 +207,7 @@ public final class ViewManager {
     }
   }
 
-  private void deleteObsoleteCheckpoints(int partition) {
+  static void deleteObsoleteCheckpoints(PartitionHost host, int partition) {
     Catalog catalog = host.getCatalog();
     // A view id beyond the catalog's belongs to metadata that this node has yet to learn again.
     DeleteCheckpointsTask task =
@@ -229,7 +229,7 @@ public final class ViewManager {
                     failure.toString()));
   }
 
-  private static boolean isBuilt(@Nullable ViewEntry entry) {
+  static boolean isBuilt(@Nullable ViewEntry entry) {
     return entry != null && entry.state() != ViewState.FAILED;
   }
 

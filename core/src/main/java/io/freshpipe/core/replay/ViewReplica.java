@@ -1,6 +1,7 @@
 package io.freshpipe.core.replay;
 
 import io.freshpipe.core.control.NodeReport;
+import io.freshpipe.core.feature.ViewProgram;
 import io.freshpipe.core.feature.ViewRows;
 import io.freshpipe.core.freshness.LogMark;
 import io.freshpipe.core.history.HistorySnapshot;
@@ -84,7 +85,7 @@ final class ViewReplica {
         && job.isCompiled()
         && log.getHistory().isLoaded()
         && log.getMark().watermark().hasProof()) {
-      estimatedCount = estimateInputCount();
+      estimatedCount = estimateInputCount(log, job.getProgram());
     }
     return new NodeReport.ViewPartition(
         stages.partition(),
@@ -339,7 +340,7 @@ final class ViewReplica {
   }
 
   /** Counts the view's inputs in history, and assumes the same share of the log's tail. */
-  private long estimateInputCount() {
+  static long estimateInputCount(PartitionLog log, ViewProgram program) {
     long sealedOffset = log.getSealedMark().getOffset();
     long tailCount = log.getMark().getOffset() - sealedOffset;
     if (sealedOffset == 0 || !log.getHistory().covers(0, sealedOffset)) {
@@ -348,8 +349,8 @@ final class ViewReplica {
     long inputCount = 0;
     try (HistorySnapshot history = log.getHistory().pinSnapshot()) {
       for (SegmentRange range : history.getRanges(0, sealedOffset)) {
-        for (int streamId : job.getProgram().getStreamIds()) {
-          inputCount += range.getRecordCount(streamId, job.getProgram().getDefinition().entityId());
+        for (int streamId : program.getStreamIds()) {
+          inputCount += range.getRecordCount(streamId, program.getDefinition().entityId());
         }
       }
     }

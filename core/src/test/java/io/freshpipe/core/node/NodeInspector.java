@@ -3,6 +3,7 @@ package io.freshpipe.core.node;
 import io.freshpipe.core.freshness.Watermark;
 import io.freshpipe.core.log.Fitness;
 import io.freshpipe.core.log.RaftGroup;
+import io.freshpipe.core.serving.IndexCopy;
 import java.util.Collection;
 
 /** Shows the simulator's invariants what a node keeps to itself. */
@@ -11,6 +12,10 @@ public final class NodeInspector {
 
   public static Collection<RaftGroup> getGroups(Node node) {
     return node.getReplicaSet().getGroups();
+  }
+
+  public static Collection<IndexCopy> getIndexCopies(Node node) {
+    return node.getIndexService().getCopies();
   }
 
   /** Returns the watermark of a partition's index, or null if the node has no such replica. */

@@ -172,7 +172,7 @@ final class FaultInjector {
           wrongClockMachine.setWallErrorMillis(
               random.nextLong(-3_600_000, 3_600_000) * (random.nextBoolean() ? 1 : 1000));
       case ADD_NODE -> {
-        if (cluster.getMachines().size() < MAX_NODE_COUNT) {
+        if (cluster.getMachines().size() < MAX_NODE_COUNT + cluster.getShape().indexNodeCount()) {
           cluster.addMachine().startProcess();
         }
       }

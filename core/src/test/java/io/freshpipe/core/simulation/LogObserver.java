@@ -6,6 +6,7 @@ import io.freshpipe.core.log.LogEntry;
 import io.freshpipe.core.log.LogPosition;
 import io.freshpipe.core.log.RaftGroup;
 import io.freshpipe.core.node.NodeInspector;
+import io.freshpipe.core.serving.IndexCopy;
 import io.freshpipe.protocol.record.RecordBatch;
 import io.freshpipe.protocol.record.RecordCursor;
 import java.nio.charset.StandardCharsets;
@@ -25,7 +26,7 @@ final class LogObserver {
 
   private final Timeline timeline;
   private final Map<Integer, GroupTruth> groups = new TreeMap<>();
-  private final Map<RaftGroup, Progress> progressByReplica = new HashMap<>();
+  private final Map<Object, Progress> progressByReplica = new HashMap<>();
   private ClusterMetadata newestMetadata;
 
   /** A committed record. */
@@ -79,6 +80,13 @@ final class LogObserver {
         && (newestMetadata == null || metadata.version() > newestMetadata.version())) {
       newestMetadata = metadata;
     }
+    for (IndexCopy copy : NodeInspector.getIndexCopies(process.getNode())) {
+      observeWatermark(
+          process,
+          getTruth(copy.partition()),
+          progressByReplica.computeIfAbsent(copy, _ -> new Progress()),
+          copy.index().getMark().watermark());
+    }
     for (RaftGroup group : NodeInspector.getGroups(process.getNode())) {
       GroupTruth truth = getTruth(group.getGroupId());
       Progress progress = progressByReplica.computeIfAbsent(group, _ -> new Progress());
@@ -92,13 +100,7 @@ final class LogObserver {
       }
       progress.commitIndex = group.getCommitIndex();
       Watermark watermark = NodeInspector.findIndexWatermark(process.getNode(), group.getGroupId());
-      if (watermark != null && watermark.proofNanos() > progress.proofNanos) {
-        progress.proofNanos = watermark.proofNanos();
-        truth.proofByOffset.merge(
-            watermark.offset(),
-            process.getClock().convertToTrueNanos(watermark.proofNanos()),
-            Math::max);
-      }
+      observeWatermark(process, truth, progress, watermark);
     }
   }
 
@@ -194,5 +196,16 @@ final class LogObserver {
 
   private GroupTruth getTruth(int groupId) {
     return groups.computeIfAbsent(groupId, _ -> new GroupTruth());
+  }
+
+  private static void observeWatermark(
+      SimulatedProcess process, GroupTruth truth, Progress progress, Watermark watermark) {
+    if (watermark != null && watermark.proofNanos() > progress.proofNanos) {
+      progress.proofNanos = watermark.proofNanos();
+      truth.proofByOffset.merge(
+          watermark.offset(),
+          process.getClock().convertToTrueNanos(watermark.proofNanos()),
+          Math::max);
+    }
   }
 }

@@ -34,6 +34,7 @@ class OverloadTest {
           new SplittableRandom(1),
           new SimulatedCluster.Shape(
               3,
+              0,
               1,
               MILLISECOND,
               1L << 30,

@@ -26,9 +26,7 @@ final class SimulatedClient implements ClientTransport {
     timeline = cluster.getTimeline();
     List<String> addresses =
         cluster.getMachines().stream()
-            .map(
-                machine ->
-                    SimulatedCluster.createNodeInfo(machine.getId()).address().clientAddress())
+            .map(machine -> cluster.createNodeInfo(machine.getId()).address().clientAddress())
             .toList();
     core =
         new RoutingCore(

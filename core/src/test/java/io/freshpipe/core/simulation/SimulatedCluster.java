@@ -5,6 +5,7 @@ import io.freshpipe.core.control.AdminCommand;
 import io.freshpipe.core.control.AdminResult;
 import io.freshpipe.core.control.ClusterMetadata;
 import io.freshpipe.core.control.NodeInfo;
+import io.freshpipe.core.control.NodeRole;
 import io.freshpipe.core.node.Node;
 import io.freshpipe.core.node.NodeSettings;
 import io.freshpipe.core.partition.LogTuning;
@@ -31,6 +32,7 @@ final class SimulatedCluster implements AutoCloseable {
   /** What varies between clusters. */
   record Shape(
       int nodeCount,
+      int indexNodeCount,
       int partitionCount,
       long networkDelayNanos,
       long rowMemoryLimitBytes,
@@ -45,22 +47,29 @@ final class SimulatedCluster implements AutoCloseable {
     ClusterMetadata metadata =
         ClusterMetadata.createInitial(
             CLUSTER_ID,
-            IntStream.rangeClosed(1, shape.nodeCount())
-                .mapToObj(SimulatedCluster::createNodeInfo)
+            IntStream.rangeClosed(1, shape.nodeCount() + shape.indexNodeCount())
+                .mapToObj(this::createNodeInfo)
                 .toList(),
             shape.partitionCount());
-    for (int i = 0; i < shape.nodeCount(); i++) {
+    for (int i = 0; i < shape.nodeCount() + shape.indexNodeCount(); i++) {
       formatMachine(addMachine(), metadata);
     }
     machines.forEach(SimulatedMachine::startProcess);
   }
 
-  static NodeInfo createNodeInfo(int nodeId) {
+  /** The index nodes follow the founding replicas. Nodes that join later alternate in role. */
+  NodeInfo createNodeInfo(int nodeId) {
+    int joinNumber = nodeId - shape.nodeCount() - shape.indexNodeCount();
+    boolean isIndexNode =
+        shape.indexNodeCount() > 0
+            && nodeId > shape.nodeCount()
+            && (joinNumber <= 0 || joinNumber % 2 == 1);
     String host = "machine-" + nodeId;
     return new NodeInfo(
         new NodeAddress(nodeId, host + ":4", host + ":3", "http://" + host + ":1", host + ":2"),
         host,
-        "zone");
+        "zone",
+        isIndexNode ? NodeRole.INDEX : NodeRole.REPLICA);
   }
 
   static int parseNodeId(String address) {

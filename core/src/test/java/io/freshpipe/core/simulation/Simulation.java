@@ -57,6 +57,7 @@ final class Simulation {
     SimulatedCluster.Shape shape =
         new SimulatedCluster.Shape(
             random.nextInt(3, 6),
+            seed % 5 == 0 ? 2 + (int) (seed / 5 & 1) : 0,
             random.nextInt(1, 4),
             random.nextLong(50_000, random.nextInt(4) == 0 ? 20 * MILLISECOND : MILLISECOND),
             1L << 30,

@@ -22,7 +22,9 @@ public final class SimulationRunner {
     LongAdder passCount = new LongAdder();
     LongAdder acknowledgmentCount = new LongAdder();
     LongAdder answerCount = new LongAdder();
-    LongStream.range(firstSeed, firstSeed + seedCount)
+    long seedStep = arguments.length > 2 ? Long.parseLong(arguments[2]) : 1;
+    LongStream.range(0, seedCount)
+        .map(i -> firstSeed + i * seedStep)
         .parallel()
         .filter(_ -> failureCount.get() < MAX_FAILURE_COUNT)
         .forEach(
