@@ -12,7 +12,6 @@ import org.jspecify.annotations.Nullable;
 /** Replication for one term as leader: what to send to each follower, and what a majority has. */
 final class Leadership {
   private static final long MAX_IN_FLIGHT_BYTES = 4 << 20;
-  private static final long MAX_APPEND_BYTES = 1 << 20;
 
   private final RaftHost host;
   private final GroupStorage storage;
@@ -155,7 +154,7 @@ final class Leadership {
     }
     long allowedBytes =
         Math.min(
-            MAX_APPEND_BYTES,
+            host.getMaxAppendBytes(),
             MAX_IN_FLIGHT_BYTES - log.getBytesBetween(follower.windowStartIndex, previousIndex));
     List<LogEntry> entries = log.getEntriesAfter(previousIndex);
     int entryCount = 0;

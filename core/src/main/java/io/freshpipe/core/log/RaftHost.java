@@ -20,4 +20,7 @@ public interface RaftHost {
 
   /** Asks for one call of {@link RaftGroup#flush} before the next frames are sent. */
   void scheduleFlush(RaftGroup group);
+
+  /** Returns the size of entries after which a leader ends an append. */
+  long getMaxAppendBytes();
 }

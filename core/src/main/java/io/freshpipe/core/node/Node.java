@@ -371,6 +371,10 @@ public final class Node {
     return indexes;
   }
 
+  NodeContext getContext() {
+    return context;
+  }
+
   ReplicaSet getReplicaSet() {
     return replicaSet;
   }

@@ -106,6 +106,11 @@ final class NodeContext implements RaftHost, ServingHost {
   }
 
   @Override
+  public long getMaxAppendBytes() {
+    return limits.getTuning().maxAppendBytes();
+  }
+
+  @Override
   public void scheduleFlush(RaftGroup group) {
     unflushedGroups.add(group);
   }

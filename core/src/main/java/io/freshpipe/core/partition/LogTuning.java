@@ -9,8 +9,10 @@ import java.util.concurrent.TimeUnit;
  * @param sealBytes the size of unsealed entries that starts a seal
  * @param sealAgeNanos the age of unsealed entries that starts a seal
  * @param minCheckpointRecords the fewest folded records that are worth a checkpoint
+ * @param maxAppendBytes the size of entries after which a leader ends an append
  */
-public record LogTuning(long sealBytes, long sealAgeNanos, long minCheckpointRecords) {
+public record LogTuning(
+    long sealBytes, long sealAgeNanos, long minCheckpointRecords, long maxAppendBytes) {
   public static final LogTuning DEFAULT =
-      new LogTuning(4 << 20, TimeUnit.SECONDS.toNanos(60), 250_000);
+      new LogTuning(4 << 20, TimeUnit.SECONDS.toNanos(60), 250_000, 1 << 20);
 }

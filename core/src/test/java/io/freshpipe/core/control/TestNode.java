@@ -277,6 +277,11 @@ final class TestNode implements ControlHost, RaftHost, NodeClock, PeerTransport,
   }
 
   @Override
+  public long getMaxAppendBytes() {
+    return 1 << 20;
+  }
+
+  @Override
   public boolean canSendEntries(int peerId) {
     return true;
   }

@@ -1,5 +1,6 @@
 package io.freshpipe.core.node;
 
+import io.freshpipe.core.feature.RowMemory;
 import io.freshpipe.core.freshness.Watermark;
 import io.freshpipe.core.log.Fitness;
 import io.freshpipe.core.log.RaftGroup;
@@ -54,5 +55,13 @@ public final class NodeInspector {
   public static boolean holdsAllData(Node node) {
     return node.getReplicaSet().getReplicas().stream()
         .allMatch(replica -> replica.getLog().getFitness() == Fitness.SERVING);
+  }
+
+  public static RaftGroup findGroup(Node node, int groupId) {
+    return node.getReplicaSet().findGroup(groupId);
+  }
+
+  public static RowMemory getRowMemory(Node node) {
+    return node.getContext().getLimits().getRowMemory();
   }
 }

@@ -1,6 +1,7 @@
 package io.freshpipe.core.simulation;
 
 import io.freshpipe.client.EncodedEvent;
+import io.freshpipe.client.ReadCause;
 import io.freshpipe.client.ReadResult;
 import io.freshpipe.client.ReadStatus;
 import io.freshpipe.client.WriteResult;
@@ -10,6 +11,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntPredicate;
 
 /** What the clients sent and got back, checked against the true log, promise by promise. */
 final class ClientHistory {
@@ -22,6 +24,10 @@ final class ClientHistory {
   private final List<Answer> answers = new ArrayList<>();
   private final Map<String, Long> acknowledgedOffsetByKey = new HashMap<>();
   private final Map<String, Long> offsetByClientAndKey = new HashMap<>();
+  private final Map<Integer, Integer> lastAnsweringNodeByClient = new HashMap<>();
+  private final Map<Integer, Long> boundToleranceNanosByNode = new HashMap<>();
+  private IntPredicate isPartitionAvailable = _ -> false;
+  private long availableSinceNanos;
 
   private record Acknowledgment(
       int partition, String key, String eventId, long offset, boolean isDuplicate) {}
@@ -41,7 +47,65 @@ final class ClientHistory {
     return answers.size();
   }
 
-  void recordWrite(Map<String, Object> event, EncodedEvent encoded, WriteResult result) {
+  int getLastAnsweringNode(int clientId) {
+    return lastAnsweringNodeByClient.get(clientId);
+  }
+
+  /** Allows for the error with which a client measures the time that a node's clock omitted. */
+  void setBoundTolerance(int nodeId, long toleranceNanos) {
+    boundToleranceNanosByNode.put(nodeId, toleranceNanos);
+  }
+
+  /** Requires fresh session reads and prompt acknowledgments for requests sent from now on. */
+  void requireAvailability(IntPredicate isPartitionSelected) {
+    isPartitionAvailable = isPartitionSelected;
+    availableSinceNanos = timeline.getNowNanos();
+  }
+
+  void checkReadAvailability(long sentNanos, List<ReadResult> results) {
+    if (sentNanos < availableSinceNanos
+        || !results.stream().allMatch(result -> isPartitionAvailable.test(result.partition()))) {
+      return;
+    }
+    for (ReadResult result : results) {
+      // The operator may have dropped the version.
+      if (result.status() != ReadStatus.FRESH && result.cause() != ReadCause.UNKNOWN_VIEW) {
+        throw new InvariantViolation("session reads stay fresh", result.toString());
+      }
+    }
+  }
+
+  void checkWriteAvailability(
+      long sentNanos, List<EncodedEvent> events, List<WriteResult> results) {
+    long latencyNanos = timeline.getNowNanos() - sentNanos;
+    if (sentNanos >= availableSinceNanos
+        && events.stream()
+            .flatMap(event -> event.getRecords().stream())
+            .allMatch(record -> isPartitionAvailable.test(record.partition()))
+        && (latencyNanos > Timeline.SECOND
+            || !results.stream().allMatch(WriteResult::isAcknowledged))) {
+      throw new InvariantViolation(
+          "acknowledgments resume within 1 s",
+          "a write sent at "
+              + sentNanos / Timeline.MILLISECOND
+              + " ms took "
+              + latencyNanos / Timeline.MILLISECOND
+              + " ms: "
+              + results);
+    }
+  }
+
+  /** Returns each key's acknowledged offset, which the records of a write sent now must exceed. */
+  Map<String, Long> copyAcknowledgedOffsets() {
+    return new HashMap<>(acknowledgedOffsetByKey);
+  }
+
+  /** Records one event of a batch, and advances {@code precedingOffsets} for the next event. */
+  void recordWrite(
+      Map<String, Object> event,
+      EncodedEvent encoded,
+      WriteResult result,
+      Map<String, Long> precedingOffsets) {
     if (!result.isAcknowledged()) {
       return;
     }
@@ -55,7 +119,17 @@ final class ClientHistory {
               (String) event.get("event_id"),
               offset,
               result.status() == WriteStatus.DUPLICATE));
+      if (offset > observer.getRecords(record.partition()).size()) {
+        throw new InvariantViolation(
+            "acknowledged after the commit", acknowledgments.getLast() + " is not committed");
+      }
       if (result.status() == WriteStatus.ACCEPTED) {
+        Long precedingOffset = precedingOffsets.put(key, offset);
+        if (precedingOffset != null && offset <= precedingOffset) {
+          throw new InvariantViolation(
+              "batch and acknowledgment order",
+              acknowledgments.getLast() + " must follow offset " + precedingOffset);
+        }
         acknowledgedOffsetByKey.merge(key, offset, Math::max);
       }
     }
@@ -94,6 +168,7 @@ final class ClientHistory {
       throw new InvariantViolation(
           "one wrong clock changes no answer", "at " + timeline.getWallMillis() + ": " + result);
     }
+    lastAnsweringNodeByClient.put(clientId, result.nodeId());
     answers.add(new Answer(result, timeline.getNowNanos()));
   }
 
@@ -132,6 +207,7 @@ final class ClientHistory {
     List<TrueRecord> log = observer.getRecords(result.partition());
     long coveredNanos =
         answer.deliveredNanos()
+            - boundToleranceNanosByNode.getOrDefault(result.nodeId(), 0L)
             - result.stalenessBoundMillis().orElseThrow() * Timeline.MILLISECOND;
     if (result.offset() < log.size()
         && log.get((int) result.offset()).acceptedNanos() < coveredNanos) {

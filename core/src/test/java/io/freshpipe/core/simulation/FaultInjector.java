@@ -4,6 +4,7 @@ import static io.freshpipe.core.simulation.Timeline.MILLISECOND;
 import static io.freshpipe.core.simulation.Timeline.SECOND;
 
 import io.freshpipe.core.control.AdminCommand;
+import io.freshpipe.core.feature.RowMemoryBallast;
 import io.freshpipe.core.node.Fault;
 import io.freshpipe.core.node.NodeInspector;
 import io.freshpipe.core.runtime.MemoryFileStore;
@@ -58,6 +59,9 @@ final class FaultInjector {
     SLOW_DISK,
     FULL_DISK,
     SLOW_STAGE,
+    CONGESTION,
+    BLOCKED_FILE_TRANSFER,
+    MEMORY_PRESSURE,
     WRONG_CLOCK,
     ADD_NODE,
     DRAIN_NODE
@@ -104,7 +108,7 @@ final class FaultInjector {
         () -> {
           if (!isStopped) {
             Kind kind = cluster.pickOne(kinds);
-            SimulatedMachine machine = cluster.pickMachine();
+            SimulatedMachine machine = pickVictim();
             long durationNanos =
                 random.nextLong(
                     MILLISECOND, random.nextInt(5) == 0 ? MAX_FAULT_NANOS : 1500 * MILLISECOND);
@@ -122,6 +126,19 @@ final class FaultInjector {
             scheduleNextFault();
           }
         });
+  }
+
+  /** Returns any machine, or as often one that leads a group. */
+  private SimulatedMachine pickVictim() {
+    List<SimulatedMachine> leaders =
+        cluster.getMachines().stream()
+            .filter(
+                machine ->
+                    machine.getProcess() != null && machine.getProcess().getNode().hasLeaderships())
+            .toList();
+    return leaders.isEmpty() || random.nextBoolean()
+        ? cluster.pickMachine()
+        : cluster.pickOne(leaders);
   }
 
   private void injectFault(Kind kind, SimulatedMachine machine, long durationNanos) {
@@ -167,6 +184,15 @@ final class FaultInjector {
         timeline.schedule(durationNanos, () -> machine.setExtraDiskNanos(0));
       }
       case FULL_DISK -> fillDisk(machine, durationNanos);
+      case CONGESTION -> {
+        machine.setCongested(true);
+        timeline.schedule(durationNanos, () -> machine.setCongested(false));
+      }
+      case BLOCKED_FILE_TRANSFER -> {
+        machine.setFileTransferBlocked(true);
+        timeline.schedule(durationNanos, () -> machine.setFileTransferBlocked(false));
+      }
+      case MEMORY_PRESSURE -> fillRowMemory(process, durationNanos);
       case SLOW_STAGE -> slowStage(process, durationNanos);
       case WRONG_CLOCK ->
           wrongClockMachine.setWallErrorMillis(
@@ -277,6 +303,16 @@ final class FaultInjector {
     MemoryFileStore files = machine.getDisk().getFiles();
     files.setCapacityBytes(files.getUsedBytes());
     timeline.schedule(durationNanos, () -> files.setCapacityBytes(Long.MAX_VALUE));
+  }
+
+  private void fillRowMemory(SimulatedProcess process, long durationNanos) {
+    long byteCount =
+        (long) (cluster.getShape().rowMemoryLimitBytes() * random.nextDouble(0.8, 1.2));
+    if (process != null) {
+      timeline.schedule(
+          durationNanos,
+          RowMemoryBallast.add(NodeInspector.getRowMemory(process.getNode()), byteCount)::remove);
+    }
   }
 
   private void slowStage(SimulatedProcess process, long durationNanos) {

@@ -1,9 +1,11 @@
 package io.freshpipe.core.simulation;
 
 import io.freshpipe.core.control.ClusterMetadata;
+import io.freshpipe.core.control.Placement;
 import io.freshpipe.core.freshness.Watermark;
 import io.freshpipe.core.log.LogEntry;
 import io.freshpipe.core.log.LogPosition;
+import io.freshpipe.core.log.Membership;
 import io.freshpipe.core.log.RaftGroup;
 import io.freshpipe.core.node.NodeInspector;
 import io.freshpipe.core.serving.IndexCopy;
@@ -13,8 +15,10 @@ import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 
 /**
@@ -46,6 +50,9 @@ final class LogObserver {
     final Map<Long, LogEntry> committedEntries = new HashMap<>();
     final List<TrueRecord> records = new ArrayList<>();
 
+    /** The nodes whose log has held each membership. */
+    final Map<Membership, Set<Integer>> holderIdsByMembership = new HashMap<>();
+
     /** The latest true instant that any replica has claimed for each offset. */
     final Map<Long, Long> proofByOffset = new TreeMap<>();
   }
@@ -55,6 +62,7 @@ final class LogObserver {
     long leaderTerm;
     long leaderLastIndex;
     long proofNanos;
+    Membership membership;
   }
 
   LogObserver(Timeline timeline) {
@@ -74,6 +82,18 @@ final class LogObserver {
     return getTruth(groupId).committedEntries.size() + 1L;
   }
 
+  /** Returns an action that forgets what a partition commits from now on, as all its WALs do. */
+  Runnable prepareRollback(int partition) {
+    GroupTruth truth = getTruth(partition);
+    long commitIndex = getCommitIndex(partition);
+    int recordCount = truth.records.size();
+    return () -> {
+      truth.committedEntries.keySet().removeIf(index -> index > commitIndex);
+      truth.records.subList(recordCount, truth.records.size()).clear();
+      truth.proofByOffset.keySet().removeIf(offset -> offset > recordCount);
+    };
+  }
+
   void observeNode(SimulatedProcess process) {
     ClusterMetadata metadata = process.getNode().getMetadata();
     if (metadata != null
@@ -90,6 +110,9 @@ final class LogObserver {
     for (RaftGroup group : NodeInspector.getGroups(process.getNode())) {
       GroupTruth truth = getTruth(group.getGroupId());
       Progress progress = progressByReplica.computeIfAbsent(group, _ -> new Progress());
+      if (!group.getMembership().equals(progress.membership)) {
+        observeMembership(process.getNodeId(), group, truth, progress);
+      }
       if (group.isLeader()) {
         observeLeader(process.getNodeId(), group, truth, progress);
       }
@@ -126,6 +149,34 @@ final class LogObserver {
                     }
                   }
                 }));
+  }
+
+  private void observeMembership(int nodeId, RaftGroup group, GroupTruth truth, Progress progress) {
+    Membership previous = progress.membership;
+    progress.membership = group.getMembership();
+    truth
+        .holderIdsByMembership
+        .computeIfAbsent(progress.membership, _ -> new HashSet<>())
+        .add(nodeId);
+    if (!group.isLeader() || previous == null) {
+      return;
+    }
+    Placement placement = newestMetadata.getPlacement(group.getGroupId());
+    for (int voterId : previous.voters()) {
+      if (placement.epoch() == progress.membership.epoch()
+          && placement.target().contains(voterId)
+          && !truth.holderIdsByMembership.get(previous).contains(voterId)) {
+        throw new InvariantViolation(
+            "kept voters store each membership",
+            "group "
+                + group.getGroupId()
+                + " left "
+                + previous
+                + " before node "
+                + voterId
+                + " had it");
+      }
+    }
   }
 
   private void observeLeader(int nodeId, RaftGroup group, GroupTruth truth, Progress progress) {

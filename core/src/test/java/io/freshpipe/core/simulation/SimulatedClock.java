@@ -1,6 +1,8 @@
 package io.freshpipe.core.simulation;
 
 import io.freshpipe.core.runtime.NodeClock;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
 
@@ -12,6 +14,10 @@ final class SimulatedClock implements NodeClock {
   private final LongSupplier wallErrorMillis;
   private final long originNanos;
   private final double rate;
+  private final List<Suspension> suspensions = new ArrayList<>();
+  private long suspendedNanos;
+
+  private record Suspension(long startNanos, long durationNanos) {}
 
   SimulatedClock(Timeline timeline, RandomGenerator random, LongSupplier wallErrorMillis) {
     this.timeline = timeline;
@@ -22,7 +28,7 @@ final class SimulatedClock implements NodeClock {
 
   @Override
   public long getMonotonicNanos() {
-    return originNanos + (long) (timeline.getNowNanos() * rate);
+    return originNanos + (long) ((timeline.getNowNanos() - suspendedNanos) * rate);
   }
 
   @Override
@@ -32,6 +38,16 @@ final class SimulatedClock implements NodeClock {
 
   /** Returns the true instant of a monotonic reading. */
   long convertToTrueNanos(long readingNanos) {
-    return (long) ((readingNanos - originNanos) / rate);
+    long trueNanos = (long) ((readingNanos - originNanos) / rate);
+    for (Suspension suspension : suspensions) {
+      trueNanos += trueNanos > suspension.startNanos() ? suspension.durationNanos() : 0;
+    }
+    return trueNanos;
+  }
+
+  /** Makes the monotonic clock omit the time since {@code startNanos}, as a suspended VM does. */
+  void omitTimeSince(long startNanos) {
+    suspensions.add(new Suspension(startNanos, timeline.getNowNanos() - startNanos));
+    suspendedNanos += suspensions.getLast().durationNanos();
   }
 }

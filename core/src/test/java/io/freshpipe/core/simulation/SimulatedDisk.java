@@ -44,6 +44,13 @@ final class SimulatedDisk {
     truncateWal(random.nextInt(syncedCount, batches.size() + 1));
   }
 
+  /** Replaces the WAL by that of an earlier copy, and keeps the files. */
+  void restoreWal(SimulatedDisk backup) {
+    batches.clear();
+    batches.addAll(backup.batches);
+    appendedBytes = backup.appendedBytes;
+  }
+
   /** Damages one batch, which ends recovery there. */
   void corruptWal(RandomGenerator random) {
     truncateWal(random.nextInt(batches.size() + 1));

@@ -8,6 +8,8 @@ final class SimulatedMachine {
   private SimulatedProcess process;
   private long wallErrorMillis;
   private long extraDiskNanos;
+  private boolean isCongested;
+  private boolean isFileTransferBlocked;
 
   SimulatedMachine(SimulatedCluster cluster, int id) {
     this.cluster = cluster;
@@ -41,6 +43,24 @@ final class SimulatedMachine {
 
   void setExtraDiskNanos(long nanos) {
     extraDiskNanos = nanos;
+  }
+
+  /** Returns whether the node's connections have room for heartbeats only. */
+  boolean isCongested() {
+    return isCongested;
+  }
+
+  void setCongested(boolean congested) {
+    isCongested = congested;
+  }
+
+  /** Returns whether the node fails to read its peers' files. */
+  boolean isFileTransferBlocked() {
+    return isFileTransferBlocked;
+  }
+
+  void setFileTransferBlocked(boolean blocked) {
+    isFileTransferBlocked = blocked;
   }
 
   long drawDiskNanos() {

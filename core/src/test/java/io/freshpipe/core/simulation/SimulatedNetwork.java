@@ -36,8 +36,13 @@ final class SimulatedNetwork {
     faultProbability = probability;
   }
 
-  void cutLink(Link link, long durationNanos) {
+  /** Cuts a link until {@link #restoreLink}. */
+  void cutLink(Link link) {
     cutCounts.merge(link, 1, Integer::sum);
+  }
+
+  void cutLink(Link link, long durationNanos) {
+    cutLink(link);
     timeline.schedule(durationNanos, () -> restoreLink(link));
   }
 
@@ -75,7 +80,7 @@ final class SimulatedNetwork {
     }
   }
 
-  private void restoreLink(Link link) {
+  void restoreLink(Link link) {
     if (cutCounts.computeIfPresent(link, (_, count) -> count == 1 ? null : count - 1) == null
         && heldMessages.containsKey(link)) {
       heldMessages

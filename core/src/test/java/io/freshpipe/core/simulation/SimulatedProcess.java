@@ -110,7 +110,7 @@ final class SimulatedProcess implements PeerTransport, RemoteFiles {
 
   @Override
   public boolean isWritable(int nodeId) {
-    return true;
+    return !machine.isCongested();
   }
 
   @Override
@@ -163,6 +163,7 @@ final class SimulatedProcess implements PeerTransport, RemoteFiles {
     SimulatedProcess peer = cluster.findProcess(nodeId);
     if (peer == null
         || !peer.isRunning()
+        || machine.isFileTransferBlocked()
         || cluster.getNetwork().isCut(getNodeId(), nodeId)
         || cluster.getNetwork().isCut(nodeId, getNodeId())) {
       throw new IOException("node " + nodeId + " is unreachable");

@@ -12,7 +12,7 @@ import io.freshpipe.core.control.NodeState;
 import io.freshpipe.core.control.Placement;
 import io.freshpipe.core.node.Node;
 import io.freshpipe.core.node.NodeInspector;
-import io.freshpipe.core.partition.LogTuning;
+import io.freshpipe.core.runtime.FileStore;
 import io.freshpipe.protocol.catalog.ViewState;
 import java.util.ArrayList;
 import java.util.List;
@@ -48,29 +48,19 @@ final class Simulation {
 
   /** Runs one seed, and throws if a promise or an invariant breaks. */
   static Summary runSeed(long seed, Consumer<String> output) {
+    return runScenario(Scenario.selectForSeed(seed), seed, output);
+  }
+
+  static Summary runScenario(Scenario scenario, long seed, Consumer<String> output) {
     RandomGenerator random = new SplittableRandom(seed);
-    LogTuning tuning =
-        new LogTuning(
-            random.nextLong(300, 10_000),
-            random.nextLong(300, 8000) * MILLISECOND,
-            random.nextLong(5, 200));
-    SimulatedCluster.Shape shape =
-        new SimulatedCluster.Shape(
-            random.nextInt(3, 6),
-            seed % 5 == 0 ? 2 + (int) (seed / 5 & 1) : 0,
-            random.nextInt(1, 4),
-            random.nextLong(50_000, random.nextInt(4) == 0 ? 20 * MILLISECOND : MILLISECOND),
-            1L << 30,
-            1L << 30,
-            random.nextLong(500, 6000),
-            tuning);
-    output.accept(shape.toString());
+    SimulatedCluster.Shape shape = scenario.createShape(random);
+    output.accept(scenario + " on " + shape);
     try (SimulatedCluster cluster = new SimulatedCluster(random, shape)) {
-      return new Simulation(cluster, output).run();
+      return new Simulation(cluster, output).run(scenario);
     }
   }
 
-  private Summary run() {
+  private Summary run(Scenario scenario) {
     for (String entity : SimulatedPipeline.ENTITIES) {
       cluster.sendAdminCommand(
           cluster.pickMachine(),
@@ -84,13 +74,11 @@ final class Simulation {
     }
     clients.addAll(List.of(new SimulatedClient(cluster, 101), new SimulatedClient(cluster, 102)));
     timeline.runFor(300 * MILLISECOND);
-    FaultInjector faults =
-        new FaultInjector(cluster, clients.stream().map(SimulatedClient::getId).toList(), trace);
     workload.start();
-    faults.start();
-    timeline.runFor(cluster.getRandom().nextLong(5 * SECOND, 15 * SECOND));
-    faults.stop();
-    requireProgress("the faults end", faults::areFaultsOver);
+    ScenarioContext context =
+        new ScenarioContext(cluster, clients, workload, history, trace, this::requireProgress);
+    scenario.runFaults(context);
+    context.endAllFaults();
     trace.accept("the faults are over");
     timeline.runFor(SECOND);
     workload.stop();
@@ -112,6 +100,9 @@ final class Simulation {
             areReplaysFinished()
                 && cluster.getNewestMetadata().partitions().stream()
                     .noneMatch(Placement::isMoving));
+    requireProgress(
+        "no node keeps files of a partition that has moved",
+        () -> cluster.getMachines().stream().noneMatch(this::hasOrphanFiles));
     int[] successCount = {0};
     workload.writeToAllCards(() -> successCount[0]++);
     requireProgress("writes are acknowledged", () -> successCount[0] == workload.getCardCount());
@@ -119,9 +110,9 @@ final class Simulation {
     List<KeyRead> reads = workload.listAllReads();
     reads.forEach(
         read ->
-            workload.readKey(
+            workload.readKeys(
                 clients.getFirst(),
-                read,
+                List.of(read),
                 true,
                 result -> {
                   if (result.status() != ReadStatus.FRESH) {
@@ -140,6 +131,16 @@ final class Simulation {
         && entry != null
         && (entry.state() == NodeState.REMOVED
             || (node.getReadiness() == null && NodeInspector.holdsAllData(node)));
+  }
+
+  private boolean hasOrphanFiles(SimulatedMachine machine) {
+    return machine.getDisk().getFiles().listAllFiles().stream()
+        .map(FileStore.FileInfo::name)
+        .filter(name -> name.startsWith("partitions/"))
+        .map(
+            name ->
+                cluster.getNewestMetadata().getPlacement(Integer.parseInt(name.split("/", -1)[1])))
+        .anyMatch(placement -> !placement.hosts().contains(machine.getId()));
   }
 
   private boolean areReplaysFinished() {

@@ -1,12 +1,25 @@
 package io.freshpipe.core.simulation;
 
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
-import java.util.stream.LongStream;
+import java.util.stream.IntStream;
 
-/** Runs a range of seeds on all cores. With a single seed, it prints that run's faults too. */
+/**
+ * Runs a range of seeds on all cores, in ascending order. With a single seed, it prints that run's
+ * faults too.
+ *
+ * <p>The system property {@code scenario} restricts the run to the seeds of one {@link Scenario},
+ * and {@code maxFailures} ends it after that many failures.
+ */
 public final class SimulationRunner {
-  private static final int MAX_FAILURE_COUNT = 20;
+  private static final int MAX_FAILURE_COUNT = Integer.getInteger("maxFailures", 20);
+  private static final String SCENARIO = System.getProperty("scenario");
+
+  private final AtomicInteger failureCount = new AtomicInteger();
+  private final LongAdder passCount = new LongAdder();
+  private final LongAdder acknowledgmentCount = new LongAdder();
+  private final LongAdder answerCount = new LongAdder();
 
   private SimulationRunner() {}
 
@@ -18,30 +31,38 @@ public final class SimulationRunner {
       System.out.println(Simulation.runSeed(firstSeed, System.out::println));
       return;
     }
-    AtomicInteger failureCount = new AtomicInteger();
-    LongAdder passCount = new LongAdder();
-    LongAdder acknowledgmentCount = new LongAdder();
-    LongAdder answerCount = new LongAdder();
-    long seedStep = arguments.length > 2 ? Long.parseLong(arguments[2]) : 1;
-    LongStream.range(0, seedCount)
-        .map(i -> firstSeed + i * seedStep)
+    SimulationRunner runner = new SimulationRunner();
+    AtomicLong nextSeed = new AtomicLong(firstSeed);
+    IntStream.range(0, Runtime.getRuntime().availableProcessors())
         .parallel()
-        .filter(_ -> failureCount.get() < MAX_FAILURE_COUNT)
-        .forEach(
-            seed -> {
-              try {
-                Simulation.Summary summary = Simulation.runSeed(seed, _ -> {});
-                passCount.increment();
-                acknowledgmentCount.add(summary.acknowledgmentCount());
-                answerCount.add(summary.answerCount());
-              } catch (RuntimeException | InvariantViolation e) {
-                failureCount.incrementAndGet();
-                System.out.println("seed " + seed + ": " + e);
-              }
-            });
+        .forEach(_ -> runner.runSeeds(nextSeed, firstSeed + seedCount));
     System.out.println(
-        "checked " + acknowledgmentCount + " acknowledgments and " + answerCount + " answers");
-    System.out.println(passCount + " passed, " + failureCount + " failed");
-    System.exit(failureCount.get() == 0 ? 0 : 1);
+        "checked "
+            + runner.acknowledgmentCount
+            + " acknowledgments and "
+            + runner.answerCount
+            + " answers");
+    System.out.println(runner.passCount + " passed, " + runner.failureCount + " failed");
+    System.exit(runner.failureCount.get() == 0 ? 0 : 1);
+  }
+
+  private void runSeeds(AtomicLong nextSeed, long endSeed) {
+    for (long seed = nextSeed.getAndIncrement();
+        seed < endSeed && failureCount.get() < MAX_FAILURE_COUNT;
+        seed = nextSeed.getAndIncrement()) {
+      Scenario scenario = Scenario.selectForSeed(seed);
+      if (SCENARIO != null && scenario != Scenario.valueOf(SCENARIO)) {
+        continue;
+      }
+      try {
+        Simulation.Summary summary = Simulation.runSeed(seed, _ -> {});
+        passCount.increment();
+        acknowledgmentCount.add(summary.acknowledgmentCount());
+        answerCount.add(summary.answerCount());
+      } catch (RuntimeException | InvariantViolation e) {
+        failureCount.incrementAndGet();
+        System.out.println("seed " + seed + " (" + scenario + "): " + e);
+      }
+    }
   }
 }

@@ -42,12 +42,16 @@ final class Timeline {
 
   /** Runs until {@code condition} holds, checked every 100 ms, and returns whether it does. */
   boolean runUntil(BooleanSupplier condition, long timeoutNanos) {
+    return runUntil(condition, timeoutNanos, 100 * MILLISECOND);
+  }
+
+  boolean runUntil(BooleanSupplier condition, long timeoutNanos, long stepNanos) {
     long deadlineNanos = nowNanos + timeoutNanos;
     while (!condition.getAsBoolean()) {
       if (nowNanos >= deadlineNanos) {
         return false;
       }
-      runFor(100 * MILLISECOND);
+      runFor(stepNanos);
     }
     return true;
   }

@@ -16,6 +16,7 @@ import io.freshpipe.core.control.AdminCommand;
 import io.freshpipe.protocol.catalog.ViewEntry;
 import io.freshpipe.protocol.catalog.ViewState;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -31,16 +32,24 @@ final class Workload {
   private static final int CARD_COUNT = 8;
   private static final int MERCHANT_COUNT = 2;
 
+  /** With the longest write timeout, this stays within the 2 minutes of the promise. */
+  private static final long MAX_RESTAMP_AGE_NANOS = 80 * SECOND;
+
   private final SimulatedCluster cluster;
   private final Timeline timeline;
   private final RandomGenerator random;
   private final List<SimulatedClient> clients;
   private final ClientHistory history;
   private final List<Map<String, Object>> sentPayments = new ArrayList<>();
+  // Live payments whose resend may carry a new event time, oldest first.
+  private final ArrayDeque<SentPayment> restampablePayments = new ArrayDeque<>();
   private int eventCount;
   private int versionCount = 1;
   private int pendingWriteCount;
   private boolean isStopped;
+  private boolean isPaused;
+
+  private record SentPayment(Map<String, Object> event, long sentNanos) {}
 
   Workload(SimulatedCluster cluster, List<SimulatedClient> clients, ClientHistory history) {
     this.cluster = cluster;
@@ -54,13 +63,43 @@ final class Workload {
     repeatAction(random.nextLong(15, 80) * MILLISECOND, this::writeLiveEvents);
     repeatAction(
         random.nextLong(10, 60) * MILLISECOND,
-        () -> readKey(cluster.pickOne(clients), pickRead(), random.nextInt(3) == 0, _ -> {}));
+        () -> readKeys(cluster.pickOne(clients), pickDecision(), random.nextInt(3) == 0, _ -> {}));
+    repeatAction(random.nextLong(100, 500) * MILLISECOND, this::writeRestampedPayment);
     repeatAction(random.nextLong(300, 3000) * MILLISECOND, this::backfillEvents);
     repeatAction(random.nextLong(200, 1500) * MILLISECOND, this::operateViews);
   }
 
   void stop() {
     isStopped = true;
+  }
+
+  void setPaused(boolean paused) {
+    isPaused = paused;
+  }
+
+  /** Writes one live batch of new payments. */
+  void writePayments(int paymentCount) {
+    writeEvents(
+        SimulatedPipeline.PAYMENTS,
+        Stream.generate(() -> createEvent(timeline.getWallMillis())).limit(paymentCount).toList(),
+        false,
+        _ -> {});
+  }
+
+  /** Writes payments whose acknowledgments are not checked, since the scenario loses them. */
+  void writeUncheckedPayments(int paymentCount) {
+    SimulatedClient client = clients.getFirst();
+    List<EncodedEvent> events =
+        Stream.generate(() -> createEvent(timeline.getWallMillis()))
+            .limit(paymentCount)
+            .map(
+                event ->
+                    client
+                        .getCore()
+                        .getEncoder()
+                        .encode(SimulatedPipeline.PAYMENTS, event, OptionalLong.empty()))
+            .toList();
+    client.runOnLoop(() -> client.getCore().write(events, WriteOptions.DEFAULT, _ -> {}));
   }
 
   boolean hasPendingWrites() {
@@ -75,9 +114,20 @@ final class Workload {
         .toList();
   }
 
-  void readKey(
-      SimulatedClient client, KeyRead read, boolean isLatest, Consumer<ReadResult> onResult) {
-    long requiredOffset = isLatest ? history.getAcknowledgedOffset(read.key()) : 0;
+  void readByAllClients(List<KeyRead> reads, Consumer<ReadResult> onResult) {
+    clients.forEach(client -> readKeys(client, reads, false, onResult));
+  }
+
+  void readKeys(
+      SimulatedClient client,
+      List<KeyRead> reads,
+      boolean isLatest,
+      Consumer<ReadResult> onResult) {
+    long sentNanos = timeline.getNowNanos();
+    List<Long> requiredOffsets =
+        reads.stream()
+            .map(read -> isLatest ? history.getAcknowledgedOffset(read.key()) : 0)
+            .toList();
     ReadOptions options =
         ReadOptions.DEFAULT
             .withConsistency(isLatest ? Consistency.LATEST : Consistency.SESSION)
@@ -87,12 +137,17 @@ final class Workload {
             client
                 .getCore()
                 .read(
-                    List.of(read),
+                    reads,
                     options,
                     decision -> {
-                      history.recordRead(
-                          client.getId(), decision.results().getFirst(), requiredOffset);
-                      onResult.accept(decision.results().getFirst());
+                      for (int i = 0; i < reads.size(); i++) {
+                        history.recordRead(
+                            client.getId(), decision.results().get(i), requiredOffsets.get(i));
+                        onResult.accept(decision.results().get(i));
+                      }
+                      if (!isLatest) {
+                        history.checkReadAvailability(sentNanos, decision.results());
+                      }
                     }));
   }
 
@@ -117,6 +172,16 @@ final class Workload {
     return CARD_COUNT;
   }
 
+  /** Returns the reads of one decision, whose keys differ. */
+  private List<KeyRead> pickDecision() {
+    Map<String, KeyRead> readsByKey = new LinkedHashMap<>();
+    for (int count = random.nextInt(4) == 0 ? 3 : 1; count > 0; count--) {
+      KeyRead read = pickRead();
+      readsByKey.put(read.key(), read);
+    }
+    return List.copyOf(readsByKey.values());
+  }
+
   private KeyRead pickRead() {
     KeyRead read = cluster.pickOne(listAllReads());
     List<ViewEntry> versions =
@@ -131,7 +196,9 @@ final class Workload {
         (long) (meanGapNanos * random.nextExponential()),
         () -> {
           if (!isStopped) {
-            action.run();
+            if (!isPaused) {
+              action.run();
+            }
             repeatAction(meanGapNanos, action);
           }
         });
@@ -157,6 +224,21 @@ final class Workload {
     writeEvents(SimulatedPipeline.PAYMENTS, events, false, _ -> {});
   }
 
+  /** Writes a new payment, or resends a recent one with a new event time. */
+  private void writeRestampedPayment() {
+    restampablePayments.removeIf(
+        payment -> timeline.getNowNanos() - payment.sentNanos() > MAX_RESTAMP_AGE_NANOS);
+    Map<String, Object> event;
+    if (restampablePayments.isEmpty() || random.nextBoolean()) {
+      event = createEvent(timeline.getWallMillis() - (random.nextBoolean() ? 0 : 600_000));
+      restampablePayments.addLast(new SentPayment(event, timeline.getNowNanos()));
+    } else {
+      event = new LinkedHashMap<>(cluster.pickOne(List.copyOf(restampablePayments)).event());
+      event.put("event_time", timeline.getWallMillis());
+    }
+    writeEvents(SimulatedPipeline.PAYMENTS, List.of(event), false, _ -> {});
+  }
+
   private void backfillEvents() {
     List<Map<String, Object>> events = new ArrayList<>();
     for (int count = random.nextInt(1, 30); count > 0; count--) {
@@ -170,7 +252,8 @@ final class Workload {
   /** Returns a new payment, or sometimes an earlier one to resend. */
   private Map<String, Object> pickPayment(long eventTime) {
     if (!sentPayments.isEmpty() && random.nextInt(5) == 0) {
-      return cluster.pickOne(sentPayments);
+      // The latest one is often still uncommitted.
+      return random.nextInt(3) == 0 ? sentPayments.getLast() : cluster.pickOne(sentPayments);
     }
     sentPayments.add(createEvent(eventTime));
     return sentPayments.getLast();
@@ -200,11 +283,16 @@ final class Workload {
     WriteOptions options =
         WriteOptions.DEFAULT.withTimeout(
             Duration.ofNanos(random.nextBoolean() ? 5 * SECOND : 30 * SECOND));
+    long sentNanos = timeline.getNowNanos();
+    Map<String, Long> precedingOffsets = history.copyAcknowledgedOffsets();
     Consumer<List<WriteResult>> callback =
         results -> {
           pendingWriteCount--;
+          if (!isBackfill) {
+            history.checkWriteAvailability(sentNanos, encoded, results);
+          }
           for (int i = 0; i < results.size(); i++) {
-            history.recordWrite(events.get(i), encoded.get(i), results.get(i));
+            history.recordWrite(events.get(i), encoded.get(i), results.get(i), precedingOffsets);
             onResult.accept(results.get(i));
           }
         };

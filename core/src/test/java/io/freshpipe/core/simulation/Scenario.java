@@ -1,0 +1,98 @@
+package io.freshpipe.core.simulation;
+
+import static io.freshpipe.core.simulation.Timeline.MILLISECOND;
+import static io.freshpipe.core.simulation.Timeline.SECOND;
+
+import io.freshpipe.core.partition.LogTuning;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+
+/**
+ * The faults of a run. Random faults rarely line up as a safety rule's counterexample needs, so the
+ * other scenarios direct them, with random timing, workload and tuning.
+ */
+enum Scenario {
+  RANDOM_FAULTS(0, 0, ScenarioContext::runRandomFaults),
+  SINGLE_FAULT(0, 0, AvailabilityScenarios::runSingleFault),
+  METADATA_GROUP_DOWN(6, 3, AvailabilityScenarios::stopMetadataGroup),
+  DEAD_NODE(5, 2, AvailabilityScenarios::replaceDeadNode),
+  ROW_MEMORY_FULL(3, 2, AvailabilityScenarios::fillRowMemory),
+  LOST_COPY(3, 1, RestartScenarios::loseCopyOfLaggingGroup),
+  FORGOTTEN_TERM(3, 1, RestartScenarios::forgetTerm),
+  UNSYNCED_REPORT(3, 1, RestartScenarios::reportUnsyncedEntry),
+  OLD_MEMBERSHIP(4, 1, RestartScenarios::restoreOldMembership),
+  LAST_COPY_IN_LOG(3, 1, RestartScenarios::leaveLastCopyInLog),
+  ALL_WALS_DAMAGED(3, 1, RestartScenarios::damageAllWals),
+  DEPOSED_LEADER(3, 3, WatermarkScenarios::hearDeposedLeader),
+  DELAYED_REPLIES(3, 1, WatermarkScenarios::delayRepliesToDeposedLeader),
+  RETURNING_LEADER(3, 1, WatermarkScenarios::reelectLeaderWithOldEntries),
+  ISOLATED_LEARNER(4, 1, WatermarkScenarios::isolateLeaderWithLearner),
+  SUSPENDED_MACHINE(3, 1, WatermarkScenarios::suspendMachine),
+  // These two simulate several minutes.
+  ID_EVICTION(3, 1, AvailabilityScenarios::resendAfterEviction),
+  LIVE_OVERLOAD(3, 1, AvailabilityScenarios::overloadSmallHeap);
+
+  private static final int SLOW_SCENARIO_PERIOD = 200;
+  private static final long LARGE_LIMIT_BYTES = 1L << 30;
+
+  // 0 stands for a random count.
+  private final int nodeCount;
+  private final int partitionCount;
+
+  @SuppressWarnings("ImmutableEnumChecker") // The scripts are static methods.
+  private final Consumer<ScenarioContext> script;
+
+  Scenario(int nodeCount, int partitionCount, Consumer<ScenarioContext> script) {
+    this.nodeCount = nodeCount;
+    this.partitionCount = partitionCount;
+    this.script = script;
+  }
+
+  /** Gives the odd seeds random faults, and the even ones the other scenarios in turn. */
+  static Scenario selectForSeed(long seed) {
+    if (seed % SLOW_SCENARIO_PERIOD == 0) {
+      return seed / SLOW_SCENARIO_PERIOD % 2 == 0 ? LIVE_OVERLOAD : ID_EVICTION;
+    }
+    if (seed % 2 != 0) {
+      return RANDOM_FAULTS;
+    }
+    // The turns of the two slow scenarios go to SINGLE_FAULT.
+    int ordinal = 1 + Math.floorMod(seed / 2, values().length - 1);
+    return ordinal >= ID_EVICTION.ordinal() ? SINGLE_FAULT : values()[ordinal];
+  }
+
+  SimulatedCluster.Shape createShape(RandomGenerator random) {
+    boolean isNetworkSlow = this == RANDOM_FAULTS && random.nextInt(4) == 0;
+    return new SimulatedCluster.Shape(
+        nodeCount == 0 ? random.nextInt(3, 6) : nodeCount,
+        partitionCount == 0 ? random.nextInt(1, 4) : partitionCount,
+        random.nextLong(50_000, isNetworkSlow ? 20 * MILLISECOND : MILLISECOND),
+        LARGE_LIMIT_BYTES,
+        this == LIVE_OVERLOAD ? random.nextLong(200_000, 400_000) : LARGE_LIMIT_BYTES,
+        random.nextLong(500, 6000),
+        createTuning(random));
+  }
+
+  void runFaults(ScenarioContext context) {
+    if (this != RANDOM_FAULTS) {
+      context.runBetween(500, 1000);
+    }
+    script.accept(context);
+  }
+
+  private LogTuning createTuning(RandomGenerator random) {
+    long checkpointRecords = random.nextLong(5, 200);
+    long maxAppendBytes = random.nextInt(3) == 0 ? random.nextLong(1, 2000) : 1 << 20;
+    return switch (this) {
+      case RETURNING_LEADER -> new LogTuning(1 << 20, 60 * SECOND, checkpointRecords, 1);
+      case LAST_COPY_IN_LOG, ALL_WALS_DAMAGED ->
+          new LogTuning(300, 300 * MILLISECOND, checkpointRecords, maxAppendBytes);
+      default ->
+          new LogTuning(
+              random.nextLong(300, 10_000),
+              random.nextLong(300, 8000) * MILLISECOND,
+              checkpointRecords,
+              maxAppendBytes);
+    };
+  }
+}

@@ -1,0 +1,123 @@
+package io.freshpipe.core.simulation;
+
+import static io.freshpipe.core.simulation.Timeline.MILLISECOND;
+import static io.freshpipe.core.simulation.Timeline.SECOND;
+
+import io.freshpipe.core.freshness.Watermark;
+import io.freshpipe.core.log.RaftGroup;
+import io.freshpipe.core.node.NodeInspector;
+import io.freshpipe.core.simulation.ScenarioContext.Roles;
+import io.freshpipe.core.simulation.SimulatedNetwork.Link;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/** Counterexamples to the true bound, each of which one part of the watermark proof prevents. */
+final class WatermarkScenarios {
+  /** A client measures a shortfall to within a round trip and the drift since the last answer. */
+  private static final long SHORTFALL_ERROR_NANOS = 15 * MILLISECOND;
+
+  private WatermarkScenarios() {}
+
+  /** A follower of the new term gets a heartbeat with a recent echo from the previous leader. */
+  static void hearDeposedLeader(ScenarioContext context) {
+    Roles roles = context.waitForRoles();
+    context.cutFromClients(roles.leader());
+    context.runBetween(20, 40);
+    context.cutLinks(roles.leader(), roles.first());
+    context.cutOneWay(roles.leader(), roles.second());
+    context.runUntil(600, () -> context.isLeader(roles.first()));
+    context.runBetween(15, 30);
+    context.cutOneWay(roles.first(), roles.second());
+    RaftGroup group = context.findGroup(roles.first());
+    context.runUntil(200, () -> group.getLastIndex() > group.getCommitIndex());
+    context.runBetween(15, 30);
+    context.restoreOneWay(roles.leader(), roles.second());
+    context.runBetween(15, 30);
+  }
+
+  /** A leader gets a follower's replies only after the next leader has accepted writes. */
+  static void delayRepliesToDeposedLeader(ScenarioContext context) {
+    Roles roles = context.waitForRoles();
+    context.cutFromClients(roles.leader());
+    context.runBetween(20, 40);
+    context
+        .cluster
+        .getNetwork()
+        .delayLink(
+            new Link(roles.second(), roles.leader()),
+            context.random.nextLong(550, 750) * MILLISECOND,
+            SECOND);
+    context.runBetween(20, 40);
+    context.cutFromNodes(roles.leader());
+    context.runBetween(900, 1000);
+  }
+
+  /** A leader's unreplicated entries commit after another leader has come and gone. */
+  static void reelectLeaderWithOldEntries(ScenarioContext context) {
+    Roles roles = context.waitForRoles();
+    context.cluster.getMachines().forEach(machine -> machine.setCongested(true));
+    RaftGroup group = context.findGroup(roles.leader());
+    context.runUntil(1000, () -> group.getLastIndex() >= group.getCommitIndex() + 2);
+    context.cutFromNodes(roles.leader());
+    context.cutFromClients(roles.first());
+    context.runUntil(600, () -> context.isLeader(roles.first()));
+    context.runBetween(30, 60);
+    context.cutFromNodes(roles.first());
+    context.getMachine(roles.leader()).setCongested(false);
+    context.restoreLinks(roles.leader(), roles.second());
+    long lastIndex = group.getLastIndex();
+    context.runUntil(2000, () -> group.getCommitIndex() > lastIndex);
+  }
+
+  /** A leader and a learner, which are no majority, are cut off from the other voters. */
+  static void isolateLeaderWithLearner(ScenarioContext context) {
+    Roles roles = context.waitForRoles();
+    RaftGroup group = context.findGroup(roles.leader());
+    int learnerId =
+        IntStream.rangeClosed(1, 4)
+            .filter(nodeId -> context.findGroup(nodeId) == null)
+            .findFirst()
+            .orElseThrow();
+    context.drainNode(roles.second());
+    context.runUntil(3000, () -> group.getMembership().learners().contains(learnerId));
+    // A node that is shutting down is not promoted.
+    SimulatedProcess learner = context.cluster.findProcess(learnerId);
+    learner.runOnLoop(learner.getNode()::beginShutdown);
+    context.runUntil(
+        1000,
+        () -> {
+          Watermark watermark = NodeInspector.findIndexWatermark(learner.getNode(), 0);
+          return watermark != null && watermark.hasProof();
+        });
+    context.cutFromClients(roles.leader());
+    context.runBetween(40, 80);
+    for (int voterId : List.of(roles.first(), roles.second())) {
+      context.cutLinks(roles.leader(), voterId);
+      context.cutLinks(learnerId, voterId);
+    }
+    context.runBetween(900, 1000);
+    context.restartNode(learnerId);
+  }
+
+  /** A replica's monotonic clock stops, and a client then reads only from that replica. */
+  static void suspendMachine(ScenarioContext context) {
+    int clientId = context.clientIds.getFirst();
+    context.runBetween(500, 600);
+    int nodeId = context.history.getLastAnsweringNode(clientId);
+    context.history.setBoundTolerance(nodeId, SHORTFALL_ERROR_NANOS);
+    context.cutFromNodes(clientId);
+    context.cutFromNodes(nodeId);
+    context.cutFromClients(nodeId);
+    SimulatedProcess process = context.cluster.findProcess(nodeId);
+    long startNanos = context.timeline.getNowNanos();
+    process.pause();
+    context.runBetween(600, 3000);
+    process.getClock().omitTimeSince(startNanos);
+    process.resume();
+    context.restoreLinks(clientId, nodeId);
+    context.runBetween(500, 1000);
+    // The other client may have no earlier clock reading of this node to compare with.
+    context.cluster.getMachines().forEach(machine -> context.restoreLinks(nodeId, machine.getId()));
+    context.runBetween(1000, 1100);
+  }
+}
