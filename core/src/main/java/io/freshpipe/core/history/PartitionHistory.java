@@ -26,6 +26,7 @@ public final class PartitionHistory {
   private final int partition;
   private final NodeRuntime runtime;
   private final HistoryResources resources;
+  private final RecoveredLog recoveredLog;
   private final SegmentSet segments;
   private final TaskGroup tasks;
   private final GapFetcher urgentFetcher;
@@ -33,6 +34,8 @@ public final class PartitionHistory {
   private final SegmentMaintenance maintenance;
   private final List<Runnable> actionsAfterLoad = new ArrayList<>();
   private long loadRetryNanos = Long.MAX_VALUE;
+  // All segments, while some that exceed the recovered log wait for their truncation.
+  private List<Segment> segmentsBeforeTruncation = List.of();
   private boolean loaded;
   private boolean closed;
   private long sealedOffset;
@@ -42,8 +45,18 @@ public final class PartitionHistory {
     this(partition, runtime, new HistoryResources(executor));
   }
 
-  /** Starts loading the partition's segment summaries in the background. */
+  /** Creates a history that keeps every segment on the disk. */
   public PartitionHistory(int partition, NodeRuntime runtime, HistoryResources resources) {
+    this(partition, runtime, resources, RecoveredLog.UNBOUNDED);
+  }
+
+  /**
+   * Starts loading the partition's segment summaries in the background. The log must take no record
+   * until {@link #isLoaded}.
+   */
+  public PartitionHistory(
+      int partition, NodeRuntime runtime, HistoryResources resources, RecoveredLog recoveredLog) {
+    this.recoveredLog = recoveredLog;
     this.partition = partition;
     this.runtime = runtime;
     this.resources = resources;
@@ -62,6 +75,11 @@ public final class PartitionHistory {
     maintenance = new SegmentMaintenance(segments, runtime, tasks, resources);
     resources.adjustPartitionCount(1);
     startLoad();
+  }
+
+  /** Returns the directory that holds all files of a partition. */
+  public static String getPartitionPath(int partition) {
+    return "partitions/" + partition;
   }
 
   public boolean isLoaded() {
@@ -103,6 +121,9 @@ public final class PartitionHistory {
     if (!loaded) {
       if (runtime.clock().getMonotonicNanos() >= loadRetryNanos) {
         startLoad();
+      } else if (!segmentsBeforeTruncation.isEmpty()
+          && recoveredLog.mayDeleteSegments().getAsBoolean()) {
+        startTruncation(segmentsBeforeTruncation);
       }
       return;
     }
@@ -254,17 +275,41 @@ public final class PartitionHistory {
 
   private void startLoad() {
     loadRetryNanos = Long.MAX_VALUE;
+    submitLoadStep(
+        recoveredLog.checkpointDeletion(),
+        _ -> submitLoadStep(new LoadTask(segments.getDirectory()), this::onSegmentsListed));
+  }
+
+  private void onSegmentsListed(List<Segment> found) {
+    long maxOffset = recoveredLog.lastOffset();
+    if (found.stream().allMatch(segment -> segment.getName().lastOffset() <= maxOffset)) {
+      segments.addSegments(found);
+      loaded = true;
+      actionsAfterLoad.forEach(Runnable::run);
+      actionsAfterLoad.clear();
+    } else {
+      segmentsBeforeTruncation = found;
+    }
+  }
+
+  private void startTruncation(List<Segment> found) {
+    LOGGER.warn(
+        "Partition {} discards its history after offset {}, where its log ends",
+        partition,
+        recoveredLog.lastOffset());
+    segmentsBeforeTruncation = List.of();
+    submitLoadStep(
+        new TruncateTask(segments.getDirectory(), found, recoveredLog.lastOffset()),
+        _ -> startLoad());
+  }
+
+  private <T> void submitLoadStep(SlicedTask<T> task, Consumer<T> onSuccess) {
     submitTask(
         WorkClass.RECOVERY,
-        new LoadTask(segments.getDirectory()),
-        found -> {
-          segments.addSegments(found);
-          loaded = true;
-          actionsAfterLoad.forEach(Runnable::run);
-          actionsAfterLoad.clear();
-        },
+        task,
+        onSuccess,
         cause -> {
-          LOGGER.warn("Cannot list the history of partition {}: {}", partition, cause.toString());
+          LOGGER.warn("Cannot load the history of partition {}: {}", partition, cause.toString());
           loadRetryNanos = runtime.clock().getMonotonicNanos() + LOAD_RETRY_DELAY_NANOS;
         });
   }

@@ -17,7 +17,7 @@ final class SegmentDirectory {
 
   SegmentDirectory(FileStore files, int partition) {
     this.files = files;
-    partitionPath = "partitions/" + partition;
+    partitionPath = PartitionHistory.getPartitionPath(partition);
   }
 
   FileStore getFiles() {

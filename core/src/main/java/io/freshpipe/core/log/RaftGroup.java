@@ -126,6 +126,10 @@ public final class RaftGroup {
     return log.getLastIndex();
   }
 
+  public long getDurableIndex() {
+    return storage.getDurableIndex();
+  }
+
   public LogBase getBase() {
     return log.getBase();
   }

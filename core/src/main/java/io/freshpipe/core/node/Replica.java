@@ -13,6 +13,7 @@ import io.freshpipe.core.processor.Processor;
 import io.freshpipe.core.replay.PartitionStages;
 import io.freshpipe.core.replay.ViewManager;
 import io.freshpipe.core.serving.FeedService;
+import io.freshpipe.core.runtime.SlicedTask;
 import io.freshpipe.protocol.message.Response;
 import io.freshpipe.protocol.message.Stage;
 import java.util.List;
@@ -92,6 +93,11 @@ final class Replica implements PartitionLog.Downstream {
   @Override
   public boolean isServing() {
     return getIndexWatermark().hasProof() && views.isServing(partition);
+  }
+
+  @Override
+  public SlicedTask<?> createCheckpointDeletion(long afterOffset) {
+    return views.createCheckpointDeletion(partition, afterOffset);
   }
 
   @Override

@@ -11,6 +11,7 @@ import io.freshpipe.core.log.RaftGroup;
 import io.freshpipe.core.log.RaftListener;
 import io.freshpipe.core.replay.ViewManager;
 import io.freshpipe.core.serving.FeedService;
+import io.freshpipe.core.runtime.WorkClass;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -19,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -99,6 +101,7 @@ final class ReplicaSet {
     if (!isMetadataCurrent) {
       isMetadataCurrent = true;
       applyPlacement();
+      deleteOrphanFiles();
     }
   }
 
@@ -134,6 +137,34 @@ final class ReplicaSet {
     } else if (self != null && self.info().role() == NodeRole.REPLICA) {
       feeds.applyCatalog();
     }
+  }
+
+  /** Deletes the files of replicas that a crash or a damaged WAL has left without a group. */
+  private void deleteOrphanFiles() {
+    List<Integer> partitions =
+        IntStream.range(0, context.getPartitionCount())
+            .filter(
+                partition ->
+                    !groups.containsKey(partition) && !deletingPartitions.contains(partition))
+            .boxed()
+            .toList();
+    deletingPartitions.addAll(partitions);
+    Runnable onEnded =
+        () -> {
+          partitions.forEach(deletingPartitions::remove);
+          applyPlacement();
+        };
+    context
+        .getScheduler()
+        .submitTask(
+            WorkClass.SEALING,
+            0,
+            new DeletePartitionsTask(context.getRuntime().files(), partitions),
+            _ -> onEnded.run(),
+            failure -> {
+              LOGGER.warn("deleting the files of moved replicas failed: {}", failure.toString());
+              onEnded.run();
+            });
   }
 
   private void deleteGroup(RaftGroup group) {

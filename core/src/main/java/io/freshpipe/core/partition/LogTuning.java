@@ -14,5 +14,10 @@ import java.util.concurrent.TimeUnit;
 public record LogTuning(
     long sealBytes, long sealAgeNanos, long minCheckpointRecords, long maxAppendBytes) {
   public static final LogTuning DEFAULT =
-      new LogTuning(4 << 20, TimeUnit.SECONDS.toNanos(60), 250_000, 1 << 20);
+      new LogTuning(4 << 20, TimeUnit.SECONDS.toNanos(60), 250_000);
+
+  /** Uses appends of 1 MiB. */
+  public LogTuning(long sealBytes, long sealAgeNanos, long minCheckpointRecords) {
+    this(sealBytes, sealAgeNanos, minCheckpointRecords, 1 << 20);
+  }
 }

@@ -5,12 +5,14 @@ import io.freshpipe.core.freshness.StageGate;
 import io.freshpipe.core.freshness.Watermark;
 import io.freshpipe.core.history.HistoryContext;
 import io.freshpipe.core.history.PartitionHistory;
+import io.freshpipe.core.history.RecoveredLog;
 import io.freshpipe.core.log.Fitness;
 import io.freshpipe.core.log.GroupStorage;
 import io.freshpipe.core.log.LogBase;
 import io.freshpipe.core.log.LogEntry;
 import io.freshpipe.core.log.RaftGroup;
 import io.freshpipe.core.log.RaftListener;
+import io.freshpipe.core.runtime.SlicedTask;
 import io.freshpipe.protocol.ByteReader;
 import io.freshpipe.protocol.ByteWriter;
 import io.freshpipe.protocol.MalformedDataException;
@@ -74,6 +76,9 @@ public final class PartitionLog implements RaftListener {
 
     /** Returns the offset after which a view needs history before it can serve. */
     long getUrgentAfterOffset();
+
+    /** Returns a repeatable task that deletes the checkpoints beyond {@code afterOffset}. */
+    SlicedTask<?> createCheckpointDeletion(long afterOffset);
   }
 
   private record Commit(long commitIndex, long readableIndex, long proofNanos) {}
@@ -85,14 +90,22 @@ public final class PartitionLog implements RaftListener {
     this.host = host;
     this.downstream = downstream;
     group = new RaftGroup(host.getRaftHost(), storage, this);
-    history =
-        new PartitionHistory(storage.getGroupId(), host.getRuntime(), host.getHistoryResources());
+
     mark = decodeBase(group.getBase());
     archiver = new LogArchiver(this, host, mark);
     writes = new WriteQueue(this, host);
     lastOffset = mark.getOffset();
     lastSourceTime = mark.getSourceTime();
     collectBatches(lastOffset, group.getLastIndex()).forEach(this::trackLastBatch);
+    history =
+        new PartitionHistory(
+            storage.getGroupId(),
+            host.getRuntime(),
+            host.getHistoryResources(),
+            new RecoveredLog(
+                lastOffset,
+                downstream.createCheckpointDeletion(lastOffset),
+                () -> group.getBlockedReason() == null));
   }
 
   public RaftGroup getGroup() {
@@ -276,7 +289,9 @@ public final class PartitionLog implements RaftListener {
 
   @Override
   public boolean canAcceptEntries() {
-    return getTailBytes() <= getTailLimitBytes() && !host.getLimits().isExhausted();
+    return history.isLoaded()
+        && getTailBytes() <= getTailLimitBytes()
+        && !host.getLimits().isExhausted();
   }
 
   @Override
@@ -307,7 +322,10 @@ public final class PartitionLog implements RaftListener {
 
   @Override
   public long getArchivedOffset() {
-    return isHistoryComplete ? getSealedMark().getOffset() : 0;
+    // A restart discards the segments beyond the durable log, so no peer may count on them.
+    return isHistoryComplete && getSealedMark().index() <= group.getDurableIndex()
+        ? getSealedMark().getOffset()
+        : 0;
   }
 
   static byte[] encodeBaseState(LogMark baseMark) {

@@ -3,6 +3,7 @@ package io.freshpipe.core.replay;
 import io.freshpipe.core.control.NodeReport;
 import io.freshpipe.core.feature.ViewProgram;
 import io.freshpipe.core.partition.PartitionHost;
+import io.freshpipe.core.runtime.SlicedTask;
 import io.freshpipe.core.runtime.WorkClass;
 import io.freshpipe.protocol.catalog.Catalog;
 import io.freshpipe.protocol.catalog.ViewEntry;
@@ -121,6 +122,14 @@ public final class ViewManager {
       offset = Math.min(offset, getReplica(view, partition).getUrgentAfterOffset());
     }
     return offset;
+  }
+
+  /**
+   * Returns a repeatable task that deletes a partition's checkpoints beyond {@code afterOffset}.
+   */
+  public SlicedTask<?> createCheckpointDeletion(int partition, long afterOffset) {
+    return new DeleteCheckpointsTask(
+        host.getRuntime().files(), partition, file -> file.offset() > afterOffset);
   }
 
   /** Describes each version's progress, with what the admission controller says holds it back. */

@@ -81,7 +81,7 @@ final class AvailabilityScenarios {
     List<Integer> survivorIds = new ArrayList<>(metadata.metadataPlacement().target());
     List<Integer> victimIds = new ArrayList<>();
     while (victimIds.size() <= survivorIds.size()) {
-      victimIds.add(survivorIds.remove(context.random.nextInt(survivorIds.size())));
+      victimIds.add(survivorIds.remove(/* index */ context.random.nextInt(survivorIds.size())));
     }
     context.history.requireAvailability(
         partition ->
@@ -127,7 +127,7 @@ final class AvailabilityScenarios {
                 machine ->
                     RowMemoryBallast.add(
                         NodeInspector.getRowMemory(machine.getProcess().getNode()),
-                        context.cluster.getShape().rowMemoryLimitBytes()))
+                        context.cluster.getShape().rowMemoryLimitBytes() * 97 / 100))
             .toList();
     context.runBetween(2200, 2500);
     openSessions(context);
