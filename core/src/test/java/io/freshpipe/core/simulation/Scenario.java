@@ -4,6 +4,7 @@ import static io.freshpipe.core.simulation.Timeline.MILLISECOND;
 import static io.freshpipe.core.simulation.Timeline.SECOND;
 
 import io.freshpipe.core.partition.LogTuning;
+import java.util.List;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 
@@ -56,9 +57,9 @@ enum Scenario {
     if (seed % 2 != 0) {
       return RANDOM_FAULTS;
     }
-    // The turns of the two slow scenarios go to SINGLE_FAULT.
-    int ordinal = 1 + Math.floorMod(seed / 2, values().length - 1);
-    return ordinal >= ID_EVICTION.ordinal() ? SINGLE_FAULT : values()[ordinal];
+    List<Scenario> directed = List.of(values()).subList(1, values().length);
+    Scenario scenario = directed.get(Math.floorMod(seed / 2, directed.size()));
+    return scenario == ID_EVICTION || scenario == LIVE_OVERLOAD ? SINGLE_FAULT : scenario;
   }
 
   SimulatedCluster.Shape createShape(RandomGenerator random) {

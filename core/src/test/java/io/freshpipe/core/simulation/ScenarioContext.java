@@ -113,7 +113,7 @@ final class ScenarioContext {
     List<Integer> voters = new ArrayList<>(cluster.getNewestMetadata().getPlacement(0).target());
     requireProgress("partition 0 has a leader", () -> voters.stream().anyMatch(this::isLeader));
     Integer leaderId = voters.stream().filter(this::isLeader).findFirst().orElseThrow();
-    voters.remove(leaderId);
+    voters.remove(/* element */ leaderId);
     Roles roles = new Roles(leaderId, voters.get(0), voters.get(1));
     traceStep(roles.toString());
     return roles;

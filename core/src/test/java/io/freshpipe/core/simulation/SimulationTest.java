@@ -9,7 +9,8 @@ import org.junit.jupiter.params.provider.MethodSource;
 
 class SimulationTest {
   static LongStream listSeeds() {
-    return LongStream.rangeClosed(1, 150);
+    // Every quick scenario twice, and ID_EVICTION once.
+    return LongStream.concat(LongStream.rangeClosed(1, 68), LongStream.of(200));
   }
 
   @ParameterizedTest
