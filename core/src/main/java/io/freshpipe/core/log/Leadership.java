@@ -1,5 +1,6 @@
 package io.freshpipe.core.log;
 
+import java.util.Comparator;
 import io.freshpipe.core.log.RaftMessage.Append;
 import io.freshpipe.core.log.RaftMessage.AppendReply;
 import io.freshpipe.core.log.RaftMessage.InstallBase;
@@ -117,6 +118,13 @@ final class Leadership {
       }
     }
     return hasRefusal && acceptingCount < membership.getQuorumSize();
+  }
+
+  FollowerProgress findLastRespondingVoter() {
+    return followers.stream()
+        .filter(follower -> membership.isVoter(follower.nodeId))
+        .max(Comparator.comparingLong(follower -> follower.repliedNanos))
+        .orElseThrow();
   }
 
   void requestHeartbeats() {
