@@ -49,6 +49,9 @@ final class Followership {
   }
 
   void storeEntries(Append append, long commitIndex) {
+    if (append.lastIndex() < commitIndex) {
+      throw createDivergenceError("ends at index " + append.lastIndex(), commitIndex);
+    }
     probeId = append.probeId();
     isReplyDue |= append.requestsReply();
     if (!log.matches(append.previousIndex(), append.previousTerm())) {
@@ -106,17 +109,22 @@ final class Followership {
 
   private void discardConflict(long index, long commitIndex) {
     if (index <= commitIndex) {
-      throw new IllegalStateException(
-          "group "
-              + storage.getGroupId()
-              + ": leader "
-              + leaderId
-              + " conflicts at index "
-              + index
-              + ", at or below commit index "
-              + commitIndex);
+      throw createDivergenceError("conflicts at index " + index, commitIndex);
     }
     log.getEntriesAfter(index - 1).reversed().forEach(listener::onEntryDiscarded);
     storage.truncateAfter(index - 1);
+  }
+
+  private IllegalStateException createDivergenceError(String leaderLogState, long commitIndex) {
+    return new IllegalStateException(
+        "group "
+            + storage.getGroupId()
+            + ": the log of leader "
+            + leaderId
+            + " "
+            + leaderLogState
+            + ", but this replica has committed index "
+            + commitIndex
+            + "; if the group was recovered without this node, start the node with an empty data directory");
   }
 }

@@ -1,11 +1,11 @@
 package io.freshpipe.core.log;
 
-import java.util.Comparator;
 import io.freshpipe.core.log.RaftMessage.Append;
 import io.freshpipe.core.log.RaftMessage.AppendReply;
 import io.freshpipe.core.log.RaftMessage.InstallBase;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;

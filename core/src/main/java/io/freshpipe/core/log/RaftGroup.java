@@ -610,7 +610,8 @@ public final class RaftGroup {
 
   private void tickLeader(Leadership leader, long nowNanos) {
     if (nowNanos - leader.computeQuorumContactNanos() > CHECK_QUORUM_NANOS) {
-      // Followers that still hear this leader would otherwise start their election timeout only now.
+      // Followers that still hear this leader would otherwise start their election timeout only
+      // now.
       sendMessage(leader.findLastRespondingVoter().nodeId, new TimeoutNow(getTerm()));
       clearRole();
       resetElectionTimer();

@@ -105,4 +105,20 @@ class HistoryRepairTest {
     peer.runTicks(1, 600, START_MILLIS);
     peer.assertMatches(log);
   }
+
+  @Test
+  void truncatesSegmentsBeyondTheRecoveredLogOnlyOnceAllowed() throws IOException {
+    boolean[] isAllowed = {false};
+    TestReplica restarted =
+        new TestReplica(peer.files, new RecoveredLog(250, () -> true, () -> isAllowed[0]));
+    restarted.runTicks(2, 250, START_MILLIS);
+    assertThat(restarted.history.isLoaded()).isFalse();
+    assertThat(peer.files.listAllFiles()).hasSize(6);
+
+    isAllowed[0] = true;
+    restarted.runTicks(1, 250, START_MILLIS);
+    restarted.assertMatches(log, 0, 250, TestReplica.ALL_FIELDS);
+    assertThat(peer.files.listAllFiles())
+        .allMatch(file -> SegmentName.parse(file.name()).lastOffset() <= 250);
+  }
 }

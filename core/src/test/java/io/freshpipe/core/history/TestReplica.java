@@ -46,12 +46,17 @@ final class TestReplica implements NodeClock, RemoteFiles {
   }
 
   TestReplica(MemoryFileStore files) {
+    this(files, RecoveredLog.UNBOUNDED);
+  }
+
+  TestReplica(MemoryFileStore files, RecoveredLog recoveredLog) {
     this.files = files;
     NodeRuntime runtime =
         new NodeRuntime(
             this, new SplittableRandom(1), Runnable::run, null, null, files, this, () -> {});
     history =
-        new PartitionHistory(7, runtime, new HistoryResources(executor, 1 << 20, MIN_FREE_BYTES));
+        new PartitionHistory(
+            7, runtime, new HistoryResources(executor, 1 << 20, MIN_FREE_BYTES), recoveredLog);
     executor.runUntilIdle();
   }
 

@@ -86,7 +86,8 @@ final class ClientHistory {
             || !results.stream().allMatch(WriteResult::isAcknowledged))) {
       throw new InvariantViolation(
           "acknowledgments resume within 1 s",
-          "a write sent at " + sentNanos / Timeline.MILLISECOND
+          "a write sent at "
+              + sentNanos / Timeline.MILLISECOND
               + " ms took "
               + latencyNanos / Timeline.MILLISECOND
               + " ms: "

@@ -59,6 +59,7 @@ final class FaultInjector {
     SLOW_DISK,
     FULL_DISK,
     SLOW_STAGE,
+    SLOW_CLIENT,
     CONGESTION,
     BLOCKED_FILE_TRANSFER,
     MEMORY_PRESSURE,
@@ -184,6 +185,15 @@ final class FaultInjector {
         timeline.schedule(durationNanos, () -> machine.setExtraDiskNanos(0));
       }
       case FULL_DISK -> fillDisk(machine, durationNanos);
+      case SLOW_CLIENT -> {
+        Link link = new Link(cluster.pickOne(clientIds), machine.getId());
+        cluster
+            .getNetwork()
+            .delayLink(
+                random.nextBoolean() ? link : link.reverse(),
+                random.nextLong(2500 * MILLISECOND),
+                durationNanos);
+      }
       case CONGESTION -> {
         machine.setCongested(true);
         timeline.schedule(durationNanos, () -> machine.setCongested(false));

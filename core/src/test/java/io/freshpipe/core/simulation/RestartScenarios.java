@@ -130,4 +130,22 @@ final class RestartScenarios {
     context.runBetween(2000, 3000);
     context.restartNode(context.waitForRoles().leader());
   }
+
+  /** With one peer down, a restarted replica waits until an operator trusts its disk. */
+  static void trustDiskWithoutPeer(ScenarioContext context) {
+    Roles roles = context.waitForRoles();
+    context.getMachine(roles.leader()).killProcess();
+    context.runBetween(1, 1000);
+    context.restartNode(roles.first());
+    context.runBetween(1000, 2000);
+    if (context.isParticipating(roles.first())) {
+      throw new InvariantViolation("a restarted replica waits for both reports", roles.toString());
+    }
+    SimulatedProcess process = context.cluster.findProcess(roles.first());
+    process.runOnLoop(() -> process.getNode().trustDisk(_ -> true));
+    long commitIndex = context.cluster.getObserver().getCommitIndex(0);
+    context.requireProgress(
+        "two replicas commit again",
+        () -> context.cluster.getObserver().getCommitIndex(0) > commitIndex + 10);
+  }
 }

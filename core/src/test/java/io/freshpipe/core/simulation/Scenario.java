@@ -24,6 +24,7 @@ enum Scenario {
   OLD_MEMBERSHIP(4, 1, RestartScenarios::restoreOldMembership),
   LAST_COPY_IN_LOG(3, 1, RestartScenarios::leaveLastCopyInLog),
   ALL_WALS_DAMAGED(3, 1, RestartScenarios::damageAllWals),
+  TRUSTED_DISK(3, 2, RestartScenarios::trustDiskWithoutPeer),
   DEPOSED_LEADER(3, 3, WatermarkScenarios::hearDeposedLeader),
   DELAYED_REPLIES(3, 1, WatermarkScenarios::delayRepliesToDeposedLeader),
   RETURNING_LEADER(3, 1, WatermarkScenarios::reelectLeaderWithOldEntries),
@@ -62,10 +63,12 @@ enum Scenario {
     return scenario == ID_EVICTION || scenario == LIVE_OVERLOAD ? SINGLE_FAULT : scenario;
   }
 
-  SimulatedCluster.Shape createShape(RandomGenerator random) {
+  /** Only the scenarios that direct no fault at a role follow {@code prefersIndexNodes}. */
+  SimulatedCluster.Shape createShape(RandomGenerator random, boolean prefersIndexNodes) {
     boolean isNetworkSlow = this == RANDOM_FAULTS && random.nextInt(4) == 0;
     return new SimulatedCluster.Shape(
         nodeCount == 0 ? random.nextInt(3, 6) : nodeCount,
+        nodeCount == 0 && prefersIndexNodes ? random.nextInt(2, 4) : 0,
         partitionCount == 0 ? random.nextInt(1, 4) : partitionCount,
         random.nextLong(50_000, isNetworkSlow ? 20 * MILLISECOND : MILLISECOND),
         LARGE_LIMIT_BYTES,

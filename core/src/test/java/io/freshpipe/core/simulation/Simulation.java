@@ -53,7 +53,7 @@ final class Simulation {
 
   static Summary runScenario(Scenario scenario, long seed, Consumer<String> output) {
     RandomGenerator random = new SplittableRandom(seed);
-    SimulatedCluster.Shape shape = scenario.createShape(random);
+    SimulatedCluster.Shape shape = scenario.createShape(random, seed % 5 == 0);
     output.accept(scenario + " on " + shape);
     try (SimulatedCluster cluster = new SimulatedCluster(random, shape)) {
       return new Simulation(cluster, output).run(scenario);

@@ -23,7 +23,9 @@ public final class SimulationRunner {
 
   private SimulationRunner() {}
 
-  /** Takes the first seed and the number of seeds. Exits with 1 if any seed fails. */
+  /**
+   * Takes the first seed, the number of seeds and an optional step. Exits with 1 if any seed fails.
+   */
   public static void main(String[] arguments) {
     long firstSeed = Long.parseLong(arguments[0]);
     long seedCount = Long.parseLong(arguments[1]);
@@ -32,10 +34,11 @@ public final class SimulationRunner {
       return;
     }
     SimulationRunner runner = new SimulationRunner();
+    long seedStep = arguments.length > 2 ? Long.parseLong(arguments[2]) : 1;
     AtomicLong nextSeed = new AtomicLong(firstSeed);
     IntStream.range(0, Runtime.getRuntime().availableProcessors())
         .parallel()
-        .forEach(_ -> runner.runSeeds(nextSeed, firstSeed + seedCount));
+        .forEach(_ -> runner.runSeeds(nextSeed, firstSeed + seedCount * seedStep, seedStep));
     System.out.println(
         "checked "
             + runner.acknowledgmentCount
@@ -46,10 +49,10 @@ public final class SimulationRunner {
     System.exit(runner.failureCount.get() == 0 ? 0 : 1);
   }
 
-  private void runSeeds(AtomicLong nextSeed, long endSeed) {
-    for (long seed = nextSeed.getAndIncrement();
+  private void runSeeds(AtomicLong nextSeed, long endSeed, long seedStep) {
+    for (long seed = nextSeed.getAndAdd(seedStep);
         seed < endSeed && failureCount.get() < MAX_FAILURE_COUNT;
-        seed = nextSeed.getAndIncrement()) {
+        seed = nextSeed.getAndAdd(seedStep)) {
       Scenario scenario = Scenario.selectForSeed(seed);
       if (SCENARIO != null && scenario != Scenario.valueOf(SCENARIO)) {
         continue;

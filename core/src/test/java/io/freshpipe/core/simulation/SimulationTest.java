@@ -10,7 +10,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 class SimulationTest {
   static LongStream listSeeds() {
     // Every quick scenario twice, and ID_EVICTION once.
-    return LongStream.concat(LongStream.rangeClosed(1, 68), LongStream.of(200));
+    return LongStream.concat(LongStream.rangeClosed(1, 72), LongStream.of(200));
   }
 
   @ParameterizedTest
