@@ -2,7 +2,10 @@ package io.freshpipe.client;
 
 import io.freshpipe.client.routing.RoutingConfig;
 import io.freshpipe.client.routing.RoutingCore;
+import io.freshpipe.client.routing.SourceReporter;
+import io.freshpipe.client.routing.SourceTracker;
 import io.freshpipe.protocol.message.NodeAddress;
+import io.freshpipe.protocol.message.Response;
 import io.freshpipe.protocol.message.RoutingTable;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
@@ -280,6 +283,32 @@ public final class FreshpipeClient implements AutoCloseable {
   public WriteResult writeBlocking(
       String stream, Map<String, ? extends @Nullable Object> properties) {
     return awaitResult(write(stream, properties));
+  }
+
+  /**
+   * Refreshes the catalog, blocking, and opens one of a stream's declared sources.
+   *
+   * @param maxDisorder how much older than an earlier written event a later one may be
+   * @throws IllegalArgumentException if the stream does not declare the source
+   */
+  public DeclaredSource openSource(String stream, String source, Duration maxDisorder) {
+    SourceTracker tracker = new SourceTracker(maxDisorder);
+    awaitResult(refreshRouting());
+    SourceReporter reporter =
+        awaitResult(
+            driver.submit(future -> future.complete(core.startReporter(stream, source, tracker))));
+    return new DeclaredSource(this, stream, tracker, reporter);
+  }
+
+  /**
+   * Reports a watermark that the caller tracks itself; most producers use {@link #openSource}. The
+   * result is a {@link Response.SourceWatermark}, or a {@link Response.Failure} after at most 2 s.
+   */
+  public CompletableFuture<Response> reportSource(int streamId, String source, long eventTime) {
+    return driver.submit(
+        future ->
+            core.reportSource(
+                streamId, source, eventTime, Limits.STALENESS_BUDGET, future::complete));
   }
 
   /** Refreshes the catalog, blocking, and begins an import at the current cluster time. */

@@ -15,7 +15,7 @@ import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Converts the Java values of an event. A wrong value throws {@link IllegalArgumentException}. */
-final class InputValues {
+public final class InputValues {
   private static final Pattern RFC_3339 =
       Pattern.compile(
           "(\\d{4})-(\\d\\d)-(\\d\\d)[Tt ](\\d\\d):(\\d\\d):([0-5]\\d|60)(?:\\.(\\d{1,3})\\d*)?"
@@ -60,7 +60,8 @@ final class InputValues {
     throw createTypeError(name, "a string or an integer", id);
   }
 
-  static long toEpochMillis(String name, @Nullable Object value) {
+  /** Converts a time in any form that an event may use. {@code name} is for the error message. */
+  public static long toEpochMillis(String name, @Nullable Object value) {
     Object time = requirePresent(name, value);
     try {
       if (time instanceof Number) {

@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Checks what clients send and get back against the promises, as the run proceeds.
@@ -34,6 +35,7 @@ public final class HistoryChecker {
   private final List<BitSet> writtenKeys = new ArrayList<>();
   private final EventCounts eventCounts;
   private final ValueChecker valueChecker;
+  private @Nullable EventTimeChecker eventTimeChecker;
   private long answerCount;
   private long acknowledgmentCount;
   private long readBackCount;
@@ -58,6 +60,14 @@ public final class HistoryChecker {
     return workload.getKeySpaces().stream()
         .map(keys -> new OffsetHistory(shard.countKeys(keys), capacity))
         .toList();
+  }
+
+  /**
+   * Also checks bounds against {@code event_time}. {@code originMillis} is the wall time at instant
+   * 0.
+   */
+  public void enableEventTimeChecks(long originMillis) {
+    eventTimeChecker = new EventTimeChecker(workload, originMillis, violations);
   }
 
   /** Records the first send of an event. */
@@ -86,6 +96,9 @@ public final class HistoryChecker {
           case ACCEPTED -> {
             checkOrder(write, outcome.offsets()[slot], batchOffsets, sentNanos, receivedNanos);
             recordAcknowledgment(write, outcome.offsets()[slot], true, receivedNanos);
+            if (eventTimeChecker != null) {
+              eventTimeChecker.recordWrite(write, outcome.offsets()[slot]);
+            }
           }
           case DUPLICATE ->
               recordAcknowledgment(write, outcome.offsets()[slot], false, receivedNanos);
@@ -174,6 +187,9 @@ public final class HistoryChecker {
     readOffsets.recordOffset(localIndex, answer.receivedNanos(), answer.offset());
     if (keySpace.isSampled(answer.keyIndex())) {
       valueChecker.offerAnswer(answer);
+      if (eventTimeChecker != null) {
+        eventTimeChecker.offerAnswer(answer);
+      }
     }
   }
 
@@ -187,6 +203,9 @@ public final class HistoryChecker {
   /** Compares deferred answers. {@code Long.MAX_VALUE} compares all of them. */
   public void advanceTime(long nowNanos) {
     valueChecker.compareDueAnswers(nowNanos);
+    if (eventTimeChecker != null) {
+      eventTimeChecker.checkDueAnswers(nowNanos);
+    }
   }
 
   /** Sets the indexes of the keys that any event has named. */
@@ -206,6 +225,9 @@ public final class HistoryChecker {
     counts.put("checked_acknowledgment_count", acknowledgmentCount);
     counts.put("checked_answer_count", answerCount);
     valueChecker.exportCounts(counts);
+    if (eventTimeChecker != null) {
+      counts.put("event_time_checked_answer_count", eventTimeChecker.getCheckedCount());
+    }
     counts.put("read_back_key_count", readBackCount);
     return counts;
   }

@@ -7,6 +7,10 @@ public record Violation(Kind kind, String detail) {
     LOST_WRITE,
     DOUBLE_COUNT,
     FALSE_BOUND,
+    /**
+     * An answer lacks an event whose {@code event_time} its bound covers through a declared source.
+     */
+    FALSE_EVENT_TIME_BOUND,
     FALSELY_FRESH,
     BACKWARD_READ,
     WRITE_ORDER,

@@ -102,7 +102,11 @@ public final class AdminClient implements AutoCloseable {
   /** Applies a pipeline. {@code maxRate} caps its replays, or is 0. */
   public void applyPipeline(WorkloadFile.Pipeline pipeline, long maxRate)
       throws IOException, InterruptedException {
-    send("POST", "/v1/pipeline" + (maxRate > 0 ? "?max_rate=" + maxRate : ""), pipeline.toYaml());
+    applyYaml(pipeline.toYaml(), maxRate);
+  }
+
+  public void applyYaml(String yaml, long maxRate) throws IOException, InterruptedException {
+    send("POST", "/v1/pipeline" + (maxRate > 0 ? "?max_rate=" + maxRate : ""), yaml);
   }
 
   public void promoteVersion(String view, int version) throws IOException, InterruptedException {

@@ -171,13 +171,15 @@ public final class BenchRun {
       context.listener().onMessage("waiting for the other generators");
       ClusterSetup.awaitGenerators(context, observer);
     }
+    List<@Nullable ProducerSources> sources = openSources(producers);
     Schedule schedule = createSchedule();
     Measurements measurements = new Measurements(schedule, context.admin().getPartitionCount());
     ProbeReader probes = new ProbeReader(context, measurements, observer);
     List<TaskGroup.Task> drivers = new ArrayList<>();
     for (int index = 0; index < producers.size(); index++) {
       drivers.add(
-          new ProducerDriver(context, schedule, measurements, probes, producers, index)
+          new ProducerDriver(
+                  context, schedule, measurements, probes, producers, index, sources.get(index))
               ::sendEvents);
     }
     for (int index = 0; index < deciders.size(); index++) {
@@ -205,6 +207,20 @@ public final class BenchRun {
     tasks.awaitTasks(drivers.stream().map(driver -> tasks.startTask("driver", driver)).toList());
     probes.awaitProbes();
     exportFigures(context.recorder().queryState(() -> measurements), replays);
+  }
+
+  /** Returns each producer's declared sources, or nulls if the workload has none. */
+  private List<@Nullable ProducerSources> openSources(List<FreshpipeClient> producers)
+      throws IOException, InterruptedException {
+    WorkloadFile.Sources settings = workload.getFile().sources();
+    List<@Nullable ProducerSources> sources = new ArrayList<>();
+    for (FreshpipeClient producer : producers) {
+      sources.add(
+          settings == null
+              ? null
+              : new ProducerSources(context, settings, producer, sources.size()));
+    }
+    return sources;
   }
 
   private Schedule createSchedule() {

@@ -12,6 +12,7 @@ import io.freshpipe.client.WriteOptions;
 import io.freshpipe.protocol.Partitioner;
 import io.freshpipe.protocol.catalog.StreamSchema;
 import io.freshpipe.protocol.message.RoutingTable;
+import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -22,6 +23,7 @@ import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.ToIntFunction;
 import java.util.random.RandomGenerator;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** One producer's thread. It sends the events that became due in each millisecond as one batch. */
@@ -46,6 +48,7 @@ final class ProducerDriver {
   private final @Nullable TrackedWrite[] resendCandidates = new TrackedWrite[RESEND_LEVEL_COUNT];
   private final double resentShare;
   private final double probeShare;
+  private final @Nullable ProducerSources sources;
   private long sequence;
 
   private record Sender(FreshpipeClient client, EventEncoder encoder) {}
@@ -59,7 +62,9 @@ final class ProducerDriver {
       Measurements measurements,
       ProbeReader probes,
       List<FreshpipeClient> clients,
-      int index) {
+      int index,
+      @Nullable ProducerSources sources) {
+    this.sources = sources;
     this.context = context;
     this.measurements = measurements;
     this.probes = probes;
@@ -100,24 +105,34 @@ final class ProducerDriver {
     };
   }
 
-  void sendEvents() throws InterruptedException {
+  void sendEvents() throws IOException, InterruptedException {
     RunClock clock = context.clock();
     while (pacer.hasNext()) {
       clock.sleepUntil(Math.ceilDiv(pacer.peekDueNanos(), TICK_NANOS) * TICK_NANOS);
       long nowNanos = clock.getNanos();
-      long nowMillis = System.currentTimeMillis();
+      long eventTime =
+          System.currentTimeMillis() - (sources == null ? 0 : sources.getDelayMillis());
       List<Send> batch = new ArrayList<>();
       while (pacer.hasNext() && pacer.peekDueNanos() <= nowNanos && batch.size() < MAX_BATCH_SIZE) {
-        addDueEvent(pacer.takeDueNanos(), nowNanos, nowMillis, batch);
+        addDueEvent(pacer.takeDueNanos(), nowNanos, eventTime, batch);
       }
-      if (!batch.isEmpty()) {
+      if (sources != null) {
+        batch.stream()
+            .collect(Collectors.groupingBy(send -> send.write.getEvent().stream().id()))
+            .values()
+            .forEach(streamBatch -> sendBatch(originals, streamBatch, true));
+        sources.advanceTime(eventTime);
+      } else if (!batch.isEmpty()) {
         sendBatch(originals, batch, true);
       }
     }
     pending.awaitResponses("writes");
+    if (sources != null) {
+      sources.retire();
+    }
   }
 
-  private void addDueEvent(long dueNanos, long nowNanos, long nowMillis, List<Send> batch) {
+  private void addDueEvent(long dueNanos, long nowNanos, long eventTime, List<Send> batch) {
     if (nowNanos - dueNanos > Pacer.MAX_LATENESS_NANOS) {
       context.recorder().submitTask(() -> measurements.recordRefusedWrite(dueNanos));
       return;
@@ -128,7 +143,7 @@ final class ProducerDriver {
       sendBatch(resends, List.of(new Send(earlier, dueNanos, false)), false);
     } else {
       GeneratedEvent event =
-          generator.createLiveEvent(nowMillis, pacer.computeElapsedMillis(dueNanos));
+          generator.createLiveEvent(eventTime, pacer.computeElapsedMillis(dueNanos));
       batch.add(
           new Send(new TrackedWrite(event, nowNanos), dueNanos, random.nextDouble() < probeShare));
     }
@@ -157,7 +172,9 @@ final class ProducerDriver {
     context
         .tasks()
         .handleResult(
-            sender.client.write(encoded, WRITE_OPTIONS),
+            sources != null && firstSend
+                ? sources.writeEvents(writes, encoded, WRITE_OPTIONS)
+                : sender.client.write(encoded, WRITE_OPTIONS),
             results -> {
               long receivedNanos = context.clock().getNanos();
               List<WriteOutcome> outcomes = EventEncoder.convertResults(writes, results);

@@ -35,9 +35,11 @@ final class Recorder {
   private final List<CheckerThread> shards = new ArrayList<>();
   private final Map<Violation.Kind, Long> violationCounts = new ConcurrentHashMap<>();
   private final RunListener listener;
+  private final boolean hasSources;
 
   Recorder(Workload workload, int clientCount, RunListener listener) {
     this.listener = listener;
+    hasSources = workload.getFile().sources() != null;
     int maxShardCount = Math.max(1, Runtime.getRuntime().availableProcessors() / 2);
     int shardCount =
         Math.min(maxShardCount, 2 + (int) (workload.getEventRate() / EVENT_RATE_PER_SHARD));
@@ -50,6 +52,10 @@ final class Recorder {
   }
 
   void startThreads(TaskGroup tasks, RunClock clock) {
+    if (hasSources) {
+      long originMillis = System.currentTimeMillis() - clock.getNanos() / 1_000_000;
+      shards.forEach(shard -> shard.checker.enableEventTimeChecks(originMillis));
+    }
     var _ = tasks.startTask("measurements", () -> measurementQueue.processTasks(() -> {}));
     for (CheckerThread shard : shards) {
       var _ =

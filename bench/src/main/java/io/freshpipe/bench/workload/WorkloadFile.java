@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.charset.StandardCharsets;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -20,6 +21,7 @@ public record WorkloadFile(
     Map<String, Traffic> traffic,
     @Nullable HotKey hotKey,
     @Nullable Bursts bursts,
+    @Nullable Sources sources,
     Pipeline pipeline) {
   private static final YAMLMapper YAML =
       YAMLMapper.builder()
@@ -35,6 +37,10 @@ public record WorkloadFile(
     Objects.requireNonNull(entities, "entities is required");
     Objects.requireNonNull(traffic, "traffic is required");
     Objects.requireNonNull(pipeline, "pipeline is required");
+    if (sources != null && load.lateShare() != 0) {
+      throw new IllegalArgumentException(
+          "late_share must be 0 with sources, since the bound does not cover late events");
+    }
   }
 
   /** Parses YAML text, or throws {@link IllegalArgumentException} with the cause. */
@@ -54,13 +60,17 @@ public record WorkloadFile(
     }
   }
 
+  public static String formatYaml(Object value) {
+    return YAML.writeValueAsString(value);
+  }
+
   /** Returns the same workload over fewer keys. */
   public WorkloadFile divideKeys(int divisor) {
     Map<String, Entity> divided = new LinkedHashMap<>(entities);
     divided.replaceAll(
         (_, entity) ->
             new Entity(entity.keysPerNode / divisor, entity.zipfExponent, entity.affinity));
-    return new WorkloadFile(load, divided, traffic, hotKey, bursts, pipeline);
+    return new WorkloadFile(load, divided, traffic, hotKey, bursts, sources, pipeline);
   }
 
   /** Rates and sizes for one node. */
@@ -99,10 +109,21 @@ public record WorkloadFile(
       int primaryKeyCount,
       Map<String, Value> values) {}
 
+  /**
+   * Makes each producer a declared source of every stream.
+   *
+   * @param delayMillis how long after its {@code event_time} a producer sends an event
+   * @param overstatementMillis how far each watermark is ahead of the truth, to test the checker
+   */
+  public record Sources(long delayMillis, long overstatementMillis) {}
+
+  /** The part of a pipeline file's stream that adds and retires sources. */
+  public record SourceChange(List<String> sources, List<String> retiredSources) {}
+
   /** A pipeline file. */
   public record Pipeline(Map<String, StreamSpec> streams, Map<String, ViewSpec> views) {
     public String toYaml() {
-      return YAML.writeValueAsString(this);
+      return formatYaml(this);
     }
   }
 

@@ -57,6 +57,21 @@ class HistoryCheckerTest {
     return write;
   }
 
+  @Test
+  void reportsEventThatArrivesAfterAnswerCoveredItsEventTime() {
+    checker.enableEventTimeChecks(NOW);
+    checker.checkAnswer(createAnswer(0, KEY, 1000, false, true, 600, 0, 0, null));
+    checker.checkAnswer(createAnswer(1, KEY, 1000, false, true, 400, 0, 0, null));
+    completeWrite(sendEvent(KEY, 5, NOW + 500, false, 3000), Status.ACCEPTED, 1, 3005);
+    checker.advanceTime(Long.MAX_VALUE);
+
+    assertThat(violations)
+        .singleElement()
+        .asString()
+        .startsWith("FALSE_EVENT_TIME_BOUND")
+        .contains("bound 400 ms");
+  }
+
   private static WriteOutcome createOutcome(TrackedWrite write, Status status, long offset) {
     return new WriteOutcome(write, status, new long[] {offset}, "");
   }

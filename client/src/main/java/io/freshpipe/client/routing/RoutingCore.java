@@ -12,6 +12,8 @@ import io.freshpipe.client.ReplicaInspection;
 import io.freshpipe.client.Session;
 import io.freshpipe.client.WriteOptions;
 import io.freshpipe.client.WriteResult;
+import io.freshpipe.protocol.catalog.StreamSchema;
+import io.freshpipe.protocol.message.Response;
 import io.freshpipe.protocol.message.RoutingTable;
 import java.time.Duration;
 import java.util.List;
@@ -37,6 +39,8 @@ public final class RoutingCore {
   private final WriteRouter liveWrites;
   private final WriteRouter backfillWrites;
   private final ReplicaSelector selector;
+  private final RandomGenerator random;
+  private final int preferredNodeId;
   private final Session defaultSession = new Session();
 
   /** A wait for a refresh, with a timeout. */
@@ -77,6 +81,8 @@ public final class RoutingCore {
       RandomGenerator random,
       ClientTransport transport) {
     scheduler = new Scheduler(nanoClock);
+    this.random = random;
+    preferredNodeId = config.preferredNodeId();
     pool = new ConnectionPool(scheduler, transport, config.blockedNodes(), counters);
     routing = new RoutingCache(scheduler, pool, random, config.bootstrapAddresses());
     context = new CoreContext(scheduler, pool, routing, counters);
@@ -159,6 +165,34 @@ public final class RoutingCore {
           "partition must be between 0 and " + (partitionCount - 1) + ", but is " + partition);
     }
     Inspection.start(context, partition, callback);
+  }
+
+  /**
+   * Reports a declared source's watermark once. The callback gets a {@link
+   * Response.SourceWatermark} or a {@link Response.Failure}. Throws {@link FreshpipeException}
+   * until the first table has arrived.
+   */
+  public void reportSource(
+      int streamId, String source, long eventTime, Duration timeout, Consumer<Response> callback) {
+    checkOpen();
+    getRoutingTable();
+    new SourceReport(context, streamId, source, eventTime, callback)
+        .start(preferredNodeId, random, timeout.toNanos());
+  }
+
+  /**
+   * Starts to report a watermark. Throws {@link IllegalArgumentException} for an undeclared source.
+   */
+  public SourceReporter startReporter(String stream, String source, SourceTracker tracker) {
+    checkOpen();
+    StreamSchema schema = getRoutingTable().catalog().findStream(stream);
+    if (schema == null) {
+      throw new IllegalArgumentException("unknown stream '" + stream + "'");
+    }
+    if (!schema.sources().contains(source)) {
+      throw new IllegalArgumentException(schema.describeUndeclaredSource(source));
+    }
+    return new SourceReporter(this, scheduler, schema.id(), source, tracker);
   }
 
   /** Fetches a table that is at least as new as the queried nodes' tables were at this call. */

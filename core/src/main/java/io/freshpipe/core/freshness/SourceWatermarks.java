@@ -62,6 +62,10 @@ public final class SourceWatermarks {
    */
   public record Laggard(String name, long agedFromMillis) {}
 
+  /** A declared source's newest watermark and its age. Both are null before its first report. */
+  public record Status(
+      String stream, String source, @Nullable Long eventTime, @Nullable Long ageMillis) {}
+
   private record Receipt(Claim claim, long receivedNanos) {}
 
   /** Records a claim, and returns whether it is news that peers need. */
@@ -83,6 +87,34 @@ public final class SourceWatermarks {
   public @Nullable Claim findNewestClaim(SourceId id) {
     List<Receipt> receipts = receiptsBySource.get(id);
     return receipts == null ? null : receipts.getLast().claim();
+  }
+
+  public List<Status> listStatuses(Catalog catalog, long clusterMillis) {
+    List<Status> statuses = new ArrayList<>();
+    for (StreamSchema stream : catalog.streams()) {
+      for (String source : stream.sources()) {
+        Claim claim = findNewestClaim(new SourceId(stream.id(), source));
+        statuses.add(
+            claim == null
+                ? new Status(stream.name(), source, null, null)
+                : new Status(
+                    stream.name(),
+                    source,
+                    claim.eventTime(),
+                    Math.max(0, clusterMillis - Math.max(0, claim.agedFromMillis()))));
+      }
+    }
+    return statuses;
+  }
+
+  /** Forgets the claims of the sources that {@code catalog} does not declare. */
+  public void retainDeclared(Catalog catalog) {
+    receiptsBySource.keySet().removeIf(id -> !isDeclared(id, catalog));
+  }
+
+  public static boolean isDeclared(SourceId id, Catalog catalog) {
+    StreamSchema stream = catalog.findStream(id.streamId());
+    return stream != null && stream.sources().contains(id.source());
   }
 
   public List<Claim> getNewestClaims() {

@@ -319,6 +319,12 @@ public final class Node {
     return claim == null ? OptionalLong.empty() : OptionalLong.of(claim.eventTime());
   }
 
+  public List<SourceWatermarks.Status> listSources() {
+    return context
+        .getSourceWatermarks()
+        .listStatuses(context.getCatalog(), context.getClusterClock().getTimeMillis());
+  }
+
   /** Starts handing over the node's leaderships. */
   public void beginShutdown() {
     context.beginShutdown();
@@ -359,7 +365,7 @@ public final class Node {
         network.getSentBytes(),
         context.getClusterClock().getOwnErrorMillis(),
         context.getIngestStatistics().getSamples(),
-        context.getSourceWatermarks().getNewestClaims());
+        listSources());
   }
 
   /** Frees all row memory. No worker may be running, and the node is not used afterwards. */

@@ -28,7 +28,7 @@ public record NodeMetrics(
     long sentFrameBytes,
     long clockErrorMillis,
     List<IngestStatistics.Sample> streams,
-    List<SourceWatermarks.Claim> sources) {
+    List<SourceWatermarks.Status> sources) {
   /**
    * One replica.
    *

@@ -85,7 +85,8 @@ final class SourceGossip {
   }
 
   void addClaim(Claim claim) {
-    if (watermarks.addClaim(claim, context.getNowNanos())) {
+    if (SourceWatermarks.isDeclared(claim.id(), context.getCatalog())
+        && watermarks.addClaim(claim, context.getNowNanos())) {
       unsentClaims.put(claim.id(), claim);
     }
   }
@@ -96,6 +97,7 @@ final class SourceGossip {
     }
     if (nowNanos >= repeatDeadlineNanos) {
       repeatDeadlineNanos = nowNanos + REPEAT_NANOS;
+      watermarks.retainDeclared(context.getCatalog());
       watermarks.getNewestClaims().forEach(claim -> unsentClaims.put(claim.id(), claim));
     }
     for (Claim claim : unsentClaims.values()) {

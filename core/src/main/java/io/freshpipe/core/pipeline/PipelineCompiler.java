@@ -102,8 +102,11 @@ public final class PipelineCompiler {
         .forEach(
             field -> changes.add("added field " + field.name() + " to stream " + stream.name()));
     stream.sources().stream()
-        .skip(previous.sources().size())
+        .filter(source -> !previous.sources().contains(source))
         .forEach(source -> changes.add("added source " + source + " to stream " + stream.name()));
+    previous.sources().stream()
+        .filter(source -> !stream.sources().contains(source))
+        .forEach(source -> changes.add("retired source " + source + " of stream " + stream.name()));
   }
 
   private void applyView(YamlValue value) {

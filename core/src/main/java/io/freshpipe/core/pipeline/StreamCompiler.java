@@ -39,7 +39,13 @@ final class StreamCompiler {
     name = stream.getName();
     section =
         stream.readSection(
-            "retention", "fields", "keys", "event_id_field", "event_time_field", "sources");
+            "retention",
+            "fields",
+            "keys",
+            "event_id_field",
+            "event_time_field",
+            "sources",
+            "retired_sources");
     existing = catalog.findStream(name);
     if (existing != null) {
       fields.addAll(existing.fields());
@@ -57,7 +63,7 @@ final class StreamCompiler {
     if (hasValidFields) {
       diagnostics.runStep(this::addKeys);
     }
-    diagnostics.runStep(this::addSources);
+    diagnostics.runStep(this::mergeSources);
     String eventIdField =
         readSetting(
             "event_id_field", YamlValue::readFieldName, StreamSchema::eventIdField, "event_id");
@@ -181,19 +187,30 @@ final class StreamCompiler {
     return maxEntityId + 1;
   }
 
-  private void addSources() {
-    YamlValue list = section.findValue("sources");
-    if (list == null) {
-      return;
-    }
+  private void mergeSources() {
     Set<String> listed = new LinkedHashSet<>();
-    for (YamlValue source : list.readList(MAX_SOURCES)) {
-      String sourceName = source.readName();
-      if (!listed.add(sourceName)) {
-        throw source.createError("duplicate source " + quoteText(sourceName));
-      }
+    for (YamlValue source : readSourceList("sources")) {
+      sources.add(readUniqueSource(source, listed));
     }
-    sources.addAll(listed);
-    list.requireSize(sources.size(), MAX_SOURCES);
+    for (YamlValue source : readSourceList("retired_sources")) {
+      sources.remove(readUniqueSource(source, listed));
+    }
+    YamlValue list = section.findValue("sources");
+    if (list != null) {
+      list.requireSize(sources.size(), MAX_SOURCES);
+    }
+  }
+
+  private List<YamlValue> readSourceList(String property) {
+    YamlValue list = section.findValue(property);
+    return list == null ? List.of() : list.readList(MAX_SOURCES);
+  }
+
+  private static String readUniqueSource(YamlValue source, Set<String> listed) {
+    String sourceName = source.readName();
+    if (!listed.add(sourceName)) {
+      throw source.createError("duplicate source " + quoteText(sourceName));
+    }
+    return sourceName;
   }
 }

@@ -18,6 +18,17 @@ public record StreamSchema(
     String eventIdField,
     String eventTimeField,
     List<String> sources) {
+  /** Returns the error message for a source that is not in {@link #sources}. */
+  public String describeUndeclaredSource(String source) {
+    return "stream '"
+        + name
+        + "' does not declare source '"
+        + source
+        + "'; its sources are "
+        + sources
+        + "; add it to 'sources' in the pipeline file";
+  }
+
   /** A named, nullable column. */
   public record Field(String name, FieldType type) {}
 

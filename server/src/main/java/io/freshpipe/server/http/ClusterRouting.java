@@ -2,7 +2,10 @@ package io.freshpipe.server.http;
 
 import io.freshpipe.client.FreshpipeClient;
 import io.freshpipe.client.FreshpipeException;
+import io.freshpipe.protocol.catalog.Catalog;
+import io.freshpipe.protocol.catalog.StreamSchema;
 import io.freshpipe.protocol.message.RoutingTable;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
@@ -33,6 +36,34 @@ final class ClusterRouting {
               throw ApiException.unavailable(
                   "this node cannot get the cluster's metadata; see GET /readyz, or use another node");
             });
+  }
+
+  /** Returns a stream, or fails with 404 if it is unknown or does not declare {@code source}. */
+  static CompletableFuture<StreamSchema> getStream(
+      FreshpipeClient client, String name, @Nullable String source) {
+    return getTable(client, table -> findProblem(table.catalog(), name, source) == null)
+        .thenApply(
+            table -> {
+              String problem = findProblem(table.catalog(), name, source);
+              if (problem != null) {
+                throw ApiException.notFound(problem);
+              }
+              return Objects.requireNonNull(table.catalog().findStream(name));
+            });
+  }
+
+  private static @Nullable String findProblem(
+      Catalog catalog, String name, @Nullable String source) {
+    StreamSchema schema = catalog.findStream(name);
+    if (schema == null) {
+      return "unknown stream '"
+          + Json.abbreviate(name)
+          + "'; the streams are "
+          + catalog.streams().stream().map(StreamSchema::name).toList();
+    }
+    return source == null || schema.sources().contains(source)
+        ? null
+        : schema.describeUndeclaredSource(Json.abbreviate(source));
   }
 
   /** Returns null before the client has its first table. */

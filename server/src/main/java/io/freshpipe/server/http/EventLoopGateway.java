@@ -3,11 +3,13 @@ package io.freshpipe.server.http;
 import io.freshpipe.core.control.AdminCommand;
 import io.freshpipe.core.control.AdminResult;
 import io.freshpipe.core.control.ClusterStatus;
+import io.freshpipe.core.freshness.SourceWatermarks;
 import io.freshpipe.core.node.Fault;
 import io.freshpipe.core.node.Node;
 import io.freshpipe.core.node.NodeMetrics;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
@@ -54,6 +56,17 @@ public final class EventLoopGateway implements NodeGateway {
   @Override
   public CompletableFuture<List<Integer>> trustDisk(IntPredicate isGroupSelected) {
     return callNode(LOCAL_TIMEOUT_SECONDS, reply -> reply.accept(node.trustDisk(isGroupSelected)));
+  }
+
+  @Override
+  public CompletableFuture<List<SourceWatermarks.Status>> listSources() {
+    return callNode(LOCAL_TIMEOUT_SECONDS, reply -> reply.accept(node.listSources()));
+  }
+
+  @Override
+  public CompletableFuture<OptionalLong> findSourceWatermark(int streamId, String source) {
+    return callNode(
+        LOCAL_TIMEOUT_SECONDS, reply -> reply.accept(node.findSourceWatermark(streamId, source)));
   }
 
   @Override

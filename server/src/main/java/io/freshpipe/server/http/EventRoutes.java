@@ -6,13 +6,13 @@ import io.freshpipe.client.Session;
 import io.freshpipe.client.WriteOptions;
 import io.freshpipe.client.WriteResult;
 import io.freshpipe.client.WriteStatus;
-import io.freshpipe.protocol.catalog.Catalog;
 import io.freshpipe.protocol.catalog.StreamSchema;
 import io.netty.handler.codec.http.HttpMethod;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonGenerator;
@@ -21,42 +21,63 @@ import tools.jackson.core.JsonGenerator;
 final class EventRoutes {
   private static final Duration WRITE_TIMEOUT = Duration.ofSeconds(5);
 
+  private final NodeGateway node;
   private final FreshpipeClient client;
   private final RequestMetrics metrics;
 
-  EventRoutes(FreshpipeClient client, RequestMetrics metrics) {
+  EventRoutes(NodeGateway node, FreshpipeClient client, RequestMetrics metrics) {
+    this.node = node;
     this.client = client;
     this.metrics = metrics;
   }
 
   void addRoutes(Router router) {
     router.addRoute(
-        HttpMethod.POST, "/v1/streams/{stream}/events", this::writeEvents, "session_token");
+        HttpMethod.POST,
+        "/v1/streams/{stream}/events",
+        this::writeEvents,
+        "session_token",
+        "source");
   }
 
   private CompletableFuture<ApiResponse> writeEvents(ApiRequest request) {
-    String stream = request.getString("stream");
+    String source = request.findString("source");
     Session session = ContextRoutes.openSession(request.findString("session_token"));
-    return ClusterRouting.getTable(client, table -> table.catalog().findStream(stream) != null)
-        .thenComposeAsync(
-            table -> writeBatch(getStream(table.catalog(), stream), request, session),
-            request.executor());
+    return ClusterRouting.getStream(client, request.getString("stream"), source)
+        .thenCompose(
+            schema ->
+                findWatermark(schema, source)
+                    .thenComposeAsync(
+                        watermark -> writeBatch(schema, watermark, request, session),
+                        request.executor()));
   }
 
-  private static StreamSchema getStream(Catalog catalog, String name) {
-    StreamSchema schema = catalog.findStream(name);
-    if (schema == null) {
-      throw ApiException.notFound(
-          "unknown stream '"
-              + Json.abbreviate(name)
-              + "'; the streams are "
-              + catalog.streams().stream().map(StreamSchema::name).toList());
+  private CompletableFuture<OptionalLong> findWatermark(
+      StreamSchema schema, @Nullable String source) {
+    return source == null
+        ? CompletableFuture.completedFuture(OptionalLong.empty())
+        : node.findSourceWatermark(schema.id(), source);
+  }
+
+  private List<WriteResult> markLateEvents(
+      ApiRequest request, long watermark, List<EncodedEvent> events, List<WriteResult> results) {
+    List<WriteResult> marked = new ArrayList<>(results);
+    for (int index = 0; index < events.size(); index++) {
+      if (events.get(index).getEventTime() <= watermark) {
+        marked.set(index, results.get(index).markLate());
+      }
     }
-    return schema;
+    metrics.recordLateEvents(
+        request.getString("stream"),
+        request.getString("source"),
+        marked.stream()
+            .filter(result -> result.late() && result.status() == WriteStatus.ACCEPTED)
+            .count());
+    return marked;
   }
 
   private CompletableFuture<ApiResponse> writeBatch(
-      StreamSchema schema, ApiRequest request, Session session) {
+      StreamSchema schema, OptionalLong watermark, ApiRequest request, Session session) {
     List<EncodedEvent> events = new ArrayList<>();
     List<@Nullable String> parseErrors = new ArrayList<>();
     long unknownFieldCount = 0;
@@ -74,7 +95,13 @@ final class EventRoutes {
     return client
         .write(events, WriteOptions.DEFAULT.withTimeout(WRITE_TIMEOUT).withSession(session))
         .thenApplyAsync(
-            results -> encodeResults(schema.name(), parseErrors, results.iterator(), session),
+            results -> {
+              List<WriteResult> marked =
+                  watermark.isEmpty()
+                      ? results
+                      : markLateEvents(request, watermark.getAsLong(), events, results);
+              return encodeResults(schema.name(), parseErrors, marked.iterator(), session);
+            },
             request.executor());
   }
 
@@ -108,6 +135,9 @@ final class EventRoutes {
       json.writeObjectPropertyStart("offsets");
       result.offsets().forEach(json::writeNumberProperty);
       json.writeEndObject();
+      if (result.late()) {
+        json.writeBooleanProperty("late", true);
+      }
     } else {
       json.writeStringProperty("error", result.error());
     }

@@ -54,7 +54,8 @@ public final class HttpServer implements AutoCloseable {
       Executor workers) {
     Router router = new Router();
     new ContextRoutes(client, metrics).addRoutes(router);
-    new EventRoutes(client, metrics).addRoutes(router);
+    new EventRoutes(node, client, metrics).addRoutes(router);
+    new SourceRoutes(node, client).addRoutes(router);
     new PartitionRoutes(client).addRoutes(router);
     new MonitoringRoutes(node, client, metrics, workers).addRoutes(router);
     new AdminRoutes(node).addRoutes(router);

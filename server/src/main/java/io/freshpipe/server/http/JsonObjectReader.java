@@ -1,5 +1,6 @@
 package io.freshpipe.server.http;
 
+import io.freshpipe.client.InputValues;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -86,6 +87,15 @@ final class JsonObjectReader {
       }
     }
     throw describeMismatch(name, "one of " + names, getValue(name));
+  }
+
+  /** Returns epoch milliseconds, from any form that an event's time may have. */
+  long getTime(String name) {
+    try {
+      return InputValues.toEpochMillis(name, Json.MAPPER.treeToValue(getValue(name), Object.class));
+    } catch (IllegalArgumentException e) {
+      throw ApiException.badRequest(String.valueOf(e.getMessage()));
+    }
   }
 
   int getInt(String name, int minimum, int maximum) {

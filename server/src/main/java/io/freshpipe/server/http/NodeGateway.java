@@ -3,10 +3,12 @@ package io.freshpipe.server.http;
 import io.freshpipe.core.control.AdminCommand;
 import io.freshpipe.core.control.AdminResult;
 import io.freshpipe.core.control.ClusterStatus;
+import io.freshpipe.core.freshness.SourceWatermarks;
 import io.freshpipe.core.node.Fault;
 import io.freshpipe.core.node.NodeMetrics;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntPredicate;
 
@@ -29,4 +31,9 @@ public interface NodeGateway {
   CompletableFuture<List<Integer>> trustDisk(IntPredicate isGroupSelected);
 
   CompletableFuture<NodeMetrics> collectMetrics();
+
+  CompletableFuture<List<SourceWatermarks.Status>> listSources();
+
+  /** Returns the highest watermark that a declared source has reported, if the node knows one. */
+  CompletableFuture<OptionalLong> findSourceWatermark(int streamId, String source);
 }

@@ -45,6 +45,13 @@ final class RequestMetrics {
           .labelNames("stream")
           .withoutExemplars()
           .register(registry);
+  private final Counter lateEvents =
+      Counter.builder()
+          .name("freshpipe_http_late_events")
+          .help("Events accepted at or below their own declared source's watermark.")
+          .labelNames("stream", "source")
+          .withoutExemplars()
+          .register(registry);
   private final Counter reads =
       Counter.builder()
           .name("freshpipe_http_reads")
@@ -72,6 +79,10 @@ final class RequestMetrics {
 
   void recordUnknownFields(String stream, long count) {
     unknownFields.labelValues(stream).inc(count);
+  }
+
+  void recordLateEvents(String stream, String source, long count) {
+    lateEvents.labelValues(stream, source).inc(count);
   }
 
   void recordRead(String status) {

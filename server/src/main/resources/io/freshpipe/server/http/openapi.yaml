@@ -15,6 +15,7 @@ paths:
       parameters:
         - {name: stream, in: path, required: true, schema: {type: string}}
         - {name: session_token, in: query, schema: {type: string}, description: A token that the reply's token must cover.}
+        - {name: source, in: query, schema: {type: string}, description: The declared source that sends the events.}
       requestBody:
         required: true
         content:
@@ -26,6 +27,60 @@ paths:
         "200":
           description: One result for each event. Check every status.
           content: {application/json: {schema: {$ref: "#/components/schemas/WriteAnswer"}}}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/streams/{stream}/sources/{source}/watermark:
+    post:
+      operationId: reportSourceWatermark
+      summary: States that all of a declared source's events up to event_time are acknowledged.
+      parameters:
+        - {name: stream, in: path, required: true, schema: {type: string}}
+        - {name: source, in: path, required: true, schema: {type: string}}
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [event_time]
+              additionalProperties: false
+              properties:
+                event_time: {type: [string, integer], description: RFC 3339 or epoch milliseconds.}
+      responses:
+        "200":
+          description: The highest watermark that the source has reported.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [event_time]
+                properties:
+                  event_time: {type: integer, format: int64}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/sources:
+    get:
+      operationId: listSources
+      summary: Lists the declared sources, with the newest watermark that this node knows for each.
+      responses:
+        "200":
+          description: The sources. Both values are null before a source's first report.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [sources]
+                properties:
+                  sources:
+                    type: array
+                    items:
+                      type: object
+                      required: [stream, source, event_time, age_ms]
+                      properties:
+                        stream: {type: string}
+                        source: {type: string}
+                        event_time: {type: [integer, "null"], format: int64}
+                        age_ms: {type: [integer, "null"], format: int64}
         default: {$ref: "#/components/responses/Error"}
 
   /v1/context:
@@ -309,6 +364,7 @@ components:
               status: {type: string, enum: [ACCEPTED, DUPLICATE, REJECTED, UNKNOWN]}
               source_time: {type: integer, format: int64}
               offsets: {type: object, additionalProperties: {type: integer, format: int64}}
+              late: {type: boolean, description: True if the event is at or below its source's watermark; otherwise absent.}
               error: {type: string}
 
     ContextRequest:

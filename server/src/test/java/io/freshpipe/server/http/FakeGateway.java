@@ -5,12 +5,14 @@ import io.freshpipe.core.control.AdminResult;
 import io.freshpipe.core.control.ClusterMetadata;
 import io.freshpipe.core.control.ClusterStatus;
 import io.freshpipe.core.control.NodeReport;
+import io.freshpipe.core.freshness.SourceWatermarks;
 import io.freshpipe.core.node.Fault;
 import io.freshpipe.core.node.NodeMetrics;
 import io.freshpipe.protocol.message.Response;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.IntPredicate;
@@ -49,6 +51,16 @@ final class FakeGateway implements NodeGateway {
   public CompletableFuture<List<Integer>> trustDisk(IntPredicate isGroupSelected) {
     return CompletableFuture.completedFuture(
         IntStream.of(ClusterMetadata.METADATA_GROUP, 7).filter(isGroupSelected).boxed().toList());
+  }
+
+  @Override
+  public CompletableFuture<List<SourceWatermarks.Status>> listSources() {
+    return CompletableFuture.completedFuture(List.of());
+  }
+
+  @Override
+  public CompletableFuture<OptionalLong> findSourceWatermark(int streamId, String source) {
+    return CompletableFuture.completedFuture(OptionalLong.empty());
   }
 
   /** Gives each partition an index watermark age of twice its id, in milliseconds. */

@@ -1,0 +1,66 @@
+package io.freshpipe.bench.run;
+
+import io.freshpipe.bench.check.TrackedWrite;
+import io.freshpipe.bench.workload.StreamModel;
+import io.freshpipe.bench.workload.WorkloadFile;
+import io.freshpipe.client.DeclaredSource;
+import io.freshpipe.client.EncodedEvent;
+import io.freshpipe.client.FreshpipeClient;
+import io.freshpipe.client.WriteOptions;
+import io.freshpipe.client.WriteResult;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+
+/** One producer as a declared source of every stream. */
+final class ProducerSources {
+  private final RunContext context;
+  private final WorkloadFile.Sources settings;
+  private final String name;
+  private final List<DeclaredSource> sources = new ArrayList<>();
+
+  /** Adds the source to the pipeline, and opens it. */
+  ProducerSources(
+      RunContext context, WorkloadFile.Sources settings, FreshpipeClient client, int producerIndex)
+      throws IOException, InterruptedException {
+    this.context = context;
+    this.settings = settings;
+    name = "producer-" + context.workload().getScale().generatorIndex() + "-" + producerIndex;
+    applyToStreams(new WorkloadFile.SourceChange(List.of(name), List.of()));
+    for (StreamModel stream : context.workload().getStreams()) {
+      sources.add(client.openSource(stream.name(), name, Duration.ZERO));
+    }
+  }
+
+  /** States that the producer has written every event before {@code eventTime}. */
+  void advanceTime(long eventTime) {
+    sources.forEach(source -> source.advanceTo(eventTime - 1 + settings.overstatementMillis()));
+  }
+
+  long getDelayMillis() {
+    return settings.delayMillis();
+  }
+
+  /** Writes events of one stream. */
+  CompletableFuture<List<WriteResult>> writeEvents(
+      List<TrackedWrite> writes, List<EncodedEvent> events, WriteOptions options) {
+    return sources.get(writes.getFirst().getEvent().stream().id()).write(events, options);
+  }
+
+  /** Removes the source from the pipeline, so that its silence does not fail the read-back. */
+  void retire() throws IOException, InterruptedException {
+    sources.forEach(DeclaredSource::close);
+    applyToStreams(new WorkloadFile.SourceChange(List.of(), List.of(name)));
+  }
+
+  private void applyToStreams(WorkloadFile.SourceChange change)
+      throws IOException, InterruptedException {
+    Map<String, WorkloadFile.SourceChange> streams = new LinkedHashMap<>();
+    context.workload().getStreams().forEach(stream -> streams.put(stream.name(), change));
+    context.admin().applyYaml(WorkloadFile.formatYaml(Map.of("streams", streams)), 0);
+  }
+}

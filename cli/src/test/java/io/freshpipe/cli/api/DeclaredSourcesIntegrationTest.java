@@ -1,0 +1,147 @@
+package io.freshpipe.cli.api;
+
+import static io.freshpipe.cli.api.ClusterFixture.createPayment;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import io.freshpipe.client.DeclaredSource;
+import io.freshpipe.client.FreshpipeClient;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.JsonNode;
+
+/** Follows two declared sources, one over HTTP and one on the Java client, on node processes. */
+class DeclaredSourcesIntegrationTest {
+  private static final Duration TIMEOUT = Duration.ofSeconds(30);
+
+  private ClusterFixture fixture;
+
+  @Test
+  void sourcesSetBoundUntilRetired(@TempDir Path directory) throws Exception {
+    try (ClusterFixture cluster = new ClusterFixture(directory)) {
+      fixture = cluster;
+      fixture.startCluster();
+      applyToPayments("sources: [east, west]");
+      assertThat(fixture.readCard(2, "c-1", "").json().path("error").asString())
+          .contains("payments/east");
+
+      long laggingTime = System.currentTimeMillis() - 30_000;
+      assertThat(
+              reportWatermark("east", "\"" + Instant.ofEpochMilli(laggingTime) + "\"")
+                  .json()
+                  .path("event_time")
+                  .asLong())
+          .isEqualTo(laggingTime);
+      assertThat(reportWatermark("east", laggingTime - 1).json().path("event_time").asLong())
+          .isEqualTo(laggingTime);
+      checkBadReports();
+      checkLateEvents(laggingTime);
+      checkJavaSource();
+
+      assertThat(applyToPayments("retired_sources: [west]")).contains("retired source west");
+      assertThat(fixture.callRoute(3, "GET", "/v1/sources", "").json().findValuesAsString("source"))
+          .isEmpty();
+      assertThat(fixture.readFeatures("c-1").path("count_1d").asInt()).isEqualTo(4);
+    }
+  }
+
+  private void checkBadReports() throws Exception {
+    ClusterFixture.Answer undeclared = reportWatermark("north", 1);
+    assertThat(undeclared.status()).isEqualTo(404);
+    assertThat(undeclared.json().path("error").asString()).contains("north", "[east, west]");
+    assertThat(
+            fixture.callRoute(1, "POST", "/v1/streams/payments/events?source=north", "[]").status())
+        .isEqualTo(404);
+    for (Object time :
+        List.of("\"yesterday\"", "1.5", "null", "[]", System.currentTimeMillis() + 3_600_000)) {
+      assertThat(reportWatermark("east", time).status()).as("%s", time).isEqualTo(400);
+    }
+  }
+
+  private void checkLateEvents(long watermark) throws Exception {
+    String body =
+        "{bad\n"
+            + createPayment("late", watermark, "c-1")
+            + "\n"
+            + createPayment("on-time", watermark + 1, "c-1");
+    JsonNode results =
+        fixture
+            .callRoute(1, "POST", "/v1/streams/payments/events?source=east", body)
+            .json()
+            .path("results");
+    assertThat(results.findValuesAsString("status"))
+        .containsExactly("REJECTED", "ACCEPTED", "ACCEPTED");
+    assertThat(results.valueStream().map(result -> result.has("late")))
+        .containsExactly(false, true, false);
+    assertThat(fixture.getText(1, "/metrics"))
+        .contains("freshpipe_http_late_events_total{source=\"east\",stream=\"payments\"} 1.0");
+  }
+
+  private void checkJavaSource() throws Exception {
+    try (FreshpipeClient client =
+            FreshpipeClient.builder()
+                .bootstrap(fixture.getCluster().getNode(1).httpUrl())
+                .connect();
+        DeclaredSource west = client.openSource("payments", "west", Duration.ZERO)) {
+      assertThatThrownBy(() -> client.openSource("payments", "north", Duration.ZERO))
+          .isInstanceOf(IllegalArgumentException.class)
+          .hasMessageContaining("north");
+      assertThat(west.write(createEvent("w-1", System.currentTimeMillis())).join().late())
+          .isFalse();
+      await()
+          .atMost(TIMEOUT)
+          .untilAsserted(
+              () -> {
+                west.advanceTo(System.currentTimeMillis());
+                JsonNode result =
+                    fixture.readCard(3, "c-1", ",\"on_stale\":\"mark\"").json().at("/results/0");
+                assertThat(result.path("warning").asString()).contains("payments/east");
+                assertThat(result.path("staleness_bound_ms").asLong()).isGreaterThan(30_000);
+              });
+      assertThat(
+              west.write(createEvent("w-2", System.currentTimeMillis() - 3_600_000)).join().late())
+          .isTrue();
+
+      applyToPayments("retired_sources: [east]");
+      await()
+          .atMost(TIMEOUT)
+          .until(
+              () -> {
+                west.advanceTo(System.currentTimeMillis());
+                return fixture.readCard(3, "c-1", "").status() == 200;
+              });
+      await()
+          .atMost(TIMEOUT)
+          .untilAsserted(
+              () ->
+                  assertThat(fixture.readCard(2, "c-1", "").json().path("error").asString(""))
+                      .contains("payments/west"));
+    }
+  }
+
+  private static Map<String, Object> createEvent(String eventId, long eventTime) {
+    return Map.of("event_id", eventId, "event_time", eventTime, "card_id", "c-1");
+  }
+
+  private String applyToPayments(String setting) throws IOException {
+    return fixture
+        .runSuccessfully(
+            "apply", fixture.writeFile("sources.yaml", "streams: {payments: {" + setting + "}}"))
+        .output();
+  }
+
+  private ClusterFixture.Answer reportWatermark(String source, Object eventTime) throws Exception {
+    return fixture.callRoute(
+        1,
+        "POST",
+        "/v1/streams/payments/sources/" + source + "/watermark",
+        "{\"event_time\":" + eventTime + "}");
+  }
+}

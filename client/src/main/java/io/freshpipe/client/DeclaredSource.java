@@ -1,0 +1,99 @@
+package io.freshpipe.client;
+
+import io.freshpipe.client.routing.SourceReporter;
+import io.freshpipe.client.routing.SourceTracker;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Writes one declared source's events to its stream, and reports its watermark every 50 ms.
+ * Thread-safe. Only one instance at a time may use a source's name.
+ *
+ * <p>The watermark follows the written events' times, less the {@code maxDisorder} of {@link
+ * FreshpipeClient#openSource}, and never passes an unacknowledged event. It does not follow the
+ * clock: an idle producer calls {@link #advanceTo}, or the stream's views become stale.
+ */
+public final class DeclaredSource implements AutoCloseable {
+  private final FreshpipeClient client;
+  private final String stream;
+  private final SourceTracker tracker;
+  private final SourceReporter reporter;
+
+  DeclaredSource(
+      FreshpipeClient client, String stream, SourceTracker tracker, SourceReporter reporter) {
+    this.client = client;
+    this.stream = stream;
+    this.tracker = tracker;
+    this.reporter = reporter;
+  }
+
+  /**
+   * Writes events of the source's stream. An event whose result is {@code UNKNOWN} holds the
+   * watermark until an equal event is written and acknowledged, or until {@link #abandonEvent}.
+   */
+  public CompletableFuture<List<WriteResult>> write(
+      List<EncodedEvent> events, WriteOptions options) {
+    // The client could encode an invalid event again and send it, with no hold on the watermark.
+    List<EncodedEvent> copy =
+        events.stream()
+            .map(
+                event ->
+                    event.getError() == null ? event : EncodedEvent.createInvalid(event.getError()))
+            .toList();
+    BitSet lateIndexes = tracker.addEvents(copy);
+    return client
+        .write(copy, options)
+        .thenApply(
+            results -> {
+              tracker.recordResults(copy, results);
+              List<WriteResult> flagged = new ArrayList<>(results);
+              lateIndexes.stream()
+                  .forEach(index -> flagged.set(index, results.get(index).markLate()));
+              return flagged;
+            });
+  }
+
+  public CompletableFuture<WriteResult> write(Map<String, ? extends @Nullable Object> properties) {
+    return write(List.of(client.encode(stream, properties)), WriteOptions.DEFAULT)
+        .thenApply(results -> results.get(0));
+  }
+
+  /**
+   * States that every event up to and including {@code eventTime}, in epoch milliseconds, has been
+   * passed to {@code write}.
+   *
+   * @throws IllegalArgumentException if {@code eventTime} is over 5 minutes ahead of cluster time
+   */
+  public void advanceTo(long eventTime) {
+    long clusterTime = client.getClusterTimeMillis();
+    if (eventTime > clusterTime + Duration.ofMinutes(5).toMillis()) {
+      throw new IllegalArgumentException(
+          "eventTime "
+              + eventTime
+              + " is more than 5 minutes ahead of cluster time "
+              + clusterTime);
+    }
+    tracker.advanceTo(eventTime);
+  }
+
+  /** Lets the watermark pass an {@code UNKNOWN} event, which fresh answers may then lack. */
+  public void abandonEvent(EncodedEvent event) {
+    tracker.releaseEvent(event);
+  }
+
+  /** Returns why the last report of the watermark failed, or null if it succeeded. */
+  public @Nullable String getReportError() {
+    return reporter.getLastError();
+  }
+
+  /** Ends the reports. The stream's views become stale until the source resumes or is retired. */
+  @Override
+  public void close() {
+    reporter.stop();
+  }
+}
