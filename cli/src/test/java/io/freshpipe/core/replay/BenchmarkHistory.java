@@ -27,7 +27,9 @@ import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -48,7 +50,10 @@ final class BenchmarkHistory implements NodeClock, TaskExecutor {
 
   BenchmarkHistory(WorkloadFile file, Path directory, int partitionCount) throws IOException {
     workload = new Workload(file, new Scale(NODE_COUNT, 1, 0, 1, "", 1, 1));
-    catalog = PipelineCompiler.apply(Catalog.EMPTY, file.pipeline().toYaml(), 0).catalog();
+    Map<String, WorkloadFile.ViewSpec> views = new LinkedHashMap<>(file.pipeline().views());
+    views.replaceAll((_, view) -> view.withVersion(1));
+    String yaml = new WorkloadFile.Pipeline(file.pipeline().streams(), views).toYaml();
+    catalog = PipelineCompiler.apply(Catalog.EMPTY, yaml, 0).catalog();
     DiskFileStore files = new DiskFileStore(DataDirectory.openDirectory(directory, "bench", 1), 0);
     runtime =
         new NodeRuntime(

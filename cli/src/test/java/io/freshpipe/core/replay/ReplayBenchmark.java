@@ -63,7 +63,7 @@ final class ReplayBenchmark {
     boolean isReplayOnly = arguments.length > 7;
     List<List<RecordBatch>> live =
         isReplayOnly ? List.of() : generateLiveBatches(history, eventCount);
-    try (RowMemory memory = new RowMemory()) {
+    try (RowMemory memory = new RowMemory(Long.MAX_VALUE)) {
       for (int repetition = Integer.parseInt(arguments[5]); repetition > 0; repetition--) {
         for (ViewEntry view : history.catalog.views()) {
           if (arguments.length == 6 || view.definition().name().matches(arguments[6])) {

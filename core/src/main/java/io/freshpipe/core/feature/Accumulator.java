@@ -17,15 +17,16 @@ abstract class Accumulator {
 
   abstract int getCellCount();
 
-  abstract void addUpdate(BucketPage page, int base, long previousCount, Update update);
+  /** Adds the updates of {@code targets} in which the input is present, in order. */
+  abstract void addUpdates(BucketPage page, Updates updates, BucketTargets targets);
 
   /** Merges a bucket with {@code count} values into {@code total}, which has older values only. */
   abstract void mergeBucket(
       BucketPage total, long totalCount, BucketPage page, int base, long count);
 
-  abstract void writeCells(BucketPage page, int base, ByteWriter output);
+  abstract void writeCells(BucketPage page, int base, long count, ByteWriter output);
 
-  abstract void readCells(BucketPage page, int base, ByteReader source);
+  abstract void readCells(BucketPage page, int base, long count, ByteReader source);
 
   /** Evaluates {@code function} over the {@code count} values in {@code total}. */
   abstract void evaluateTotal(FeatureFunction function, BucketPage total, long count, Value result);

@@ -31,16 +31,16 @@ final class AnswerWriter implements FieldValues {
     evaluatedAt = time;
     for (int i = 0; i < totals.length; i++) {
       TotalPlan plan = program.totals.get(i);
-      BucketSeries series = (BucketSeries) row.getSection(plan.sectionIndex());
+      BucketSeries series = (BucketSeries) row.openSection(plan.sectionIndex());
       series.computeTotal(plan.window().computeFirstBucket(time), totals[i]);
     }
     for (int i = 0; i < program.features.size(); i++) {
       switch (program.features.get(i)) {
         case FeaturePlan.Bucketed plan -> writeBucketed(i, plan, output);
         case FeaturePlan.Recent plan ->
-            writeRecent(i, (RecentValues) row.getSection(plan.sectionIndex()), plan, output);
+            writeRecent(i, (RecentValues) row.openSection(plan.sectionIndex()), plan, output);
         case FeaturePlan.Distinct plan -> {
-          DistinctCounter counter = (DistinctCounter) row.getSection(plan.sectionIndex());
+          DistinctCounter counter = (DistinctCounter) row.openSection(plan.sectionIndex());
           values[i].setLong(counter.countFrom(plan.window().computeFirstBucket(time)));
           writeFeature(i, output);
         }

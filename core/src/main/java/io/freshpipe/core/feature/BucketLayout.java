@@ -65,24 +65,38 @@ final class BucketLayout {
     return new BucketPage(stride, hasStrings);
   }
 
-  boolean isAffectedBy(Update update) {
+  boolean isAffectedBy(Updates updates, int index) {
     for (Group group : groups) {
-      if (update.isPresent(group.input)) {
+      if (updates.presence[group.input.index()][index] != 0) {
         return true;
       }
     }
     return false;
   }
 
-  void addUpdate(BucketPage page, int base, Update update) {
+  /** Adds the updates of {@code targets} to their buckets, one column at a time, and empties it. */
+  void addUpdates(BucketPage page, Updates updates, BucketTargets targets) {
+    long[] cells = page.cells;
     for (Group group : groups) {
-      if (update.isPresent(group.input)) {
-        long previousCount = page.cells[base + group.countColumn]++;
-        for (Accumulator accumulator : group.accumulators) {
-          accumulator.addUpdate(page, base, previousCount, update);
-        }
+      byte[] presence = updates.presence[group.input.index()];
+      int presentCount = 0;
+      for (int i = 0; i < targets.size; i++) {
+        int update = targets.updateIndexes[i];
+        int base = targets.bases[i];
+        long previousCount = cells[base + group.countColumn];
+        cells[base + group.countColumn] = previousCount + presence[update];
+        // Written for each target and kept for a present one, which avoids a branch.
+        targets.presentIndexes[presentCount] = update;
+        targets.presentBases[presentCount] = base;
+        targets.previousCounts[presentCount] = previousCount;
+        presentCount += presence[update];
+      }
+      targets.presentCount = presentCount;
+      for (Accumulator accumulator : group.accumulators) {
+        accumulator.addUpdates(page, updates, targets);
       }
     }
+    targets.size = 0;
   }
 
   /** Merges a bucket of {@code page} into the first bucket of {@code total}. */
@@ -105,7 +119,7 @@ final class BucketLayout {
       output.writeVarLong(count);
       if (count != 0) {
         for (Accumulator accumulator : group.accumulators) {
-          accumulator.writeCells(page, base, output);
+          accumulator.writeCells(page, base, count, output);
         }
       }
     }
@@ -117,7 +131,7 @@ final class BucketLayout {
       page.cells[base + group.countColumn] = count;
       if (count != 0) {
         for (Accumulator accumulator : group.accumulators) {
-          accumulator.readCells(page, base, input);
+          accumulator.readCells(page, base, count, input);
         }
       }
     }

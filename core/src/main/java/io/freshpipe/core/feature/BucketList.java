@@ -51,6 +51,17 @@ final class BucketList {
     return insertBucket(pageIndex, openedBase, bucket);
   }
 
+  /** Returns whether opening {@code bucket} returns the last page and moves none of its buckets. */
+  boolean isAppendable(long bucket) {
+    return lastPage.limit == 0
+        || (lastPage.limit < MAX_PAGE_BUCKET_COUNT * stride
+            && lastPage.cells[lastPage.limit - stride] <= bucket);
+  }
+
+  BucketPage getLastPage() {
+    return lastPage;
+  }
+
   int getOpenedBase() {
     return openedBase;
   }
@@ -87,9 +98,9 @@ final class BucketList {
   }
 
   void writeTo(ByteWriter output) {
-    output.writeVarLong(bucketCount);
     long previousBucket = 0;
-    for (BucketPage page : pages) {
+    for (int i = 0; i < pages.size(); i++) {
+      BucketPage page = pages.get(i);
       for (int base = 0; base < page.limit; base += stride) {
         output.writeVarLong(page.cells[base] - previousBucket);
         previousBucket = page.cells[base];
@@ -98,9 +109,10 @@ final class BucketList {
     }
   }
 
-  void readFrom(ByteReader input) {
+  /** Reads buckets until {@code input} ends or there are {@code maxCount}. */
+  void readFrom(ByteReader input, int maxCount) {
     long bucket = 0;
-    for (int remaining = input.readVarInt(); remaining > 0; remaining--) {
+    while (bucketCount < maxCount && input.hasRemaining()) {
       bucket += input.readVarLong();
       BucketPage page = openBucket(bucket);
       layout.readBucket(page, openedBase, input);

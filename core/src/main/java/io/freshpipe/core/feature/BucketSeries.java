@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
  * The buckets that all features of one stream and resolution share. A window of many buckets has a
  * second, coarser level, so that a read merges a number in the order of the square root of them.
  */
-final class BucketSeries implements RowSection {
+final class BucketSeries extends RowSection {
   private static final int MAX_SINGLE_LEVEL_BUCKET_COUNT = 2048;
 
   private final BucketLayout layout;
@@ -17,6 +17,7 @@ final class BucketSeries implements RowSection {
   private final @Nullable BucketList rollups;
   // Bucket b belongs to rollup b >> rollupShift.
   private final int rollupShift;
+  private long evictionTime = Long.MIN_VALUE;
   private long firstBucket;
 
   /** Creates a series that keeps the buckets of {@code window}, the longest of its features. */
@@ -26,36 +27,68 @@ final class BucketSeries implements RowSection {
     buckets = new BucketList(layout);
     long bucketCount = window.windowMillis() / window.resolutionMillis();
     rollups = bucketCount > MAX_SINGLE_LEVEL_BUCKET_COUNT ? new BucketList(layout) : null;
+    firstBucket = window.computeFirstBucket(evictionTime);
     rollupShift = (Long.SIZE - Long.numberOfLeadingZeros(bucketCount)) / 2;
   }
 
   @Override
-  public void clear() {
+  void reset(long newEvictionTime) {
     buckets.clear();
     if (rollups != null) {
       rollups.clear();
     }
+    setEvictionTime(newEvictionTime);
   }
 
   @Override
-  public void setEvictionTime(long evictionTime) {
-    firstBucket = window.computeFirstBucket(evictionTime);
-  }
-
-  @Override
-  public void addUpdate(Update update) {
-    long eventTime = update.getEventTime();
-    if (eventTime < firstBucket * window.resolutionMillis() || !layout.isAffectedBy(update)) {
-      return;
-    }
-    long bucket = window.computeBucket(eventTime);
-    int previousBucketCount = buckets.getBucketCount();
-    layout.addUpdate(buckets.openBucket(bucket), buckets.getOpenedBase(), update);
-    if (rollups != null) {
-      layout.addUpdate(rollups.openBucket(bucket >> rollupShift), rollups.getOpenedBase(), update);
-    }
-    if (buckets.getBucketCount() > previousBucketCount) {
+  void setEvictionTime(long newEvictionTime) {
+    if (newEvictionTime != evictionTime) {
+      evictionTime = newEvictionTime;
+      firstBucket = window.computeFirstBucket(newEvictionTime);
       removeExpired();
+    }
+  }
+
+  @Override
+  void addUpdates(Updates updates, int start, int end, BucketTargets targets) {
+    addToLevel(buckets, 0, updates, start, end, targets);
+    if (rollups != null) {
+      addToLevel(rollups, rollupShift, updates, start, end, targets);
+    }
+  }
+
+  /** Finds the buckets of many updates, and adds those whenever a further one could move them. */
+  @SuppressWarnings("ReferenceEquality")
+  private void addToLevel(
+      BucketList level, int shift, Updates updates, int start, int end, BucketTargets targets) {
+    long resolution = window.resolutionMillis();
+    long minEventTime = firstBucket * resolution;
+    BucketPage page = level.getLastPage();
+    long bucketStartTime = Long.MAX_VALUE;
+    int base = 0;
+    for (int i = start; i < end; i++) {
+      long eventTime = Updates.extractEventTime(updates.ranks[i]);
+      if (eventTime < bucketStartTime || eventTime - bucketStartTime >= resolution) {
+        if (eventTime < minEventTime || !layout.isAffectedBy(updates, i)) {
+          continue;
+        }
+        long bucket = window.computeBucket(eventTime);
+        if (targets.size > 0
+            && !(page == level.getLastPage() && level.isAppendable(bucket >> shift))) {
+          layout.addUpdates(page, updates, targets);
+        }
+        page = level.openBucket(bucket >> shift);
+        base = level.getOpenedBase();
+        bucketStartTime = bucket * resolution;
+      }
+      targets.updateIndexes[targets.size] = i;
+      targets.bases[targets.size] = base;
+      if (++targets.size == BucketTargets.CAPACITY) {
+        layout.addUpdates(page, updates, targets);
+      }
+    }
+    if (targets.size > 0) {
+      layout.addUpdates(page, updates, targets);
     }
   }
 
@@ -84,36 +117,33 @@ final class BucketSeries implements RowSection {
   }
 
   @Override
-  public void removeExpired() {
+  long removeExpired() {
     buckets.removeBefore(firstBucket);
     if (rollups != null) {
       rollups.removeBefore(Math.ceilDiv(firstBucket, 1L << rollupShift));
     }
+    return 2L * buckets.getBucketCount();
   }
 
   @Override
-  public void writeTo(ByteWriter output) {
-    buckets.writeTo(output);
-    if (rollups != null) {
+  void writeTo(ByteWriter output) {
+    if (rollups != null && buckets.getBucketCount() > 0) {
+      output.writeVarLong(rollups.getBucketCount());
       rollups.writeTo(output);
     }
+    buckets.writeTo(output);
   }
 
   @Override
-  public void readFrom(ByteReader input) {
-    buckets.readFrom(input);
+  void readFrom(ByteReader input) {
     if (rollups != null) {
-      rollups.readFrom(input);
+      rollups.readFrom(input, input.readVarInt());
     }
+    buckets.readFrom(input, Integer.MAX_VALUE);
   }
 
   @Override
-  public int getEntryCount() {
-    return buckets.getBucketCount();
-  }
-
-  @Override
-  public long estimateHeapBytes() {
+  long estimateHeapBytes() {
     return buckets.estimateHeapBytes() + (rollups == null ? 0 : rollups.estimateHeapBytes());
   }
 }

@@ -25,7 +25,6 @@ public final class CheckpointCursor {
   private final ViewRows rows;
   private final RowTable table;
   private final HeapRows heapRows;
-  private final RowIndex.Cursor cursor;
   private final long modificationCount;
   private final ByteWriter heapRowState = new ByteWriter();
   private int writtenStateBytes;
@@ -38,8 +37,7 @@ public final class CheckpointCursor {
     this.table = table;
     this.heapRows = heapRows;
     modificationCount = rows.getModificationCount();
-    cursor = table.createCursor();
-    location = cursor.findNextLocation();
+    location = table.findNextLocation(RowIndex.NO_LOCATION);
   }
 
   /**
@@ -79,13 +77,13 @@ public final class CheckpointCursor {
     output.writeBytes(table.copyKey(location));
     output.writeVarLong(stateLength);
     output.writeBytes(buffer, 0, dataLength);
-    location = cursor.findNextLocation();
+    location = table.findNextLocation(location);
   }
 
   private void writeHeapRowFragment(int id, int maxLength, ByteWriter output) {
     if (writtenStateBytes == 0) {
       heapRowState.truncate(0);
-      heapRows.getRow(id).writeTo(heapRowState);
+      heapRows.getRow(id).writeTo(heapRowState, new ByteWriter());
     }
     int length = Math.min(maxLength, heapRowState.getSize() - writtenStateBytes);
     output.writeByte(HEAP_ROW_FRAGMENT);
@@ -95,7 +93,7 @@ public final class CheckpointCursor {
       output.writeByte(HEAP_ROW);
       output.writeBytes(table.copyKey(location));
       writtenStateBytes = 0;
-      location = cursor.findNextLocation();
+      location = table.findNextLocation(location);
     }
   }
 }

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * new. So a window with no more than that many in the map has no other values, even after a burst.
  * The answer is a function of the window's set of values alone.
  */
-final class DistinctCounter implements RowSection {
+final class DistinctCounter extends RowSection {
   static final int MAX_EXACT_COUNT = 512;
 
   private static final Hasher64 HASHER = Hashing.komihash5_0();
@@ -36,14 +36,15 @@ final class DistinctCounter implements RowSection {
   }
 
   @Override
-  public void clear() {
+  void reset(long newEvictionTime) {
     recent.clear();
     sketch = null;
     saturatedBucket = Long.MIN_VALUE;
+    setEvictionTime(newEvictionTime);
   }
 
   @Override
-  public void setEvictionTime(long newEvictionTime) {
+  void setEvictionTime(long newEvictionTime) {
     evictionTime = newEvictionTime;
     firstBucket = window.computeFirstBucket(newEvictionTime);
     if (sketch != null) {
@@ -52,13 +53,27 @@ final class DistinctCounter implements RowSection {
   }
 
   @Override
-  public void addUpdate(Update update) {
-    if (!update.isPresent(input)
-        || update.getEventTime() < firstBucket * window.resolutionMillis()) {
-      return;
+  void addUpdates(Updates updates, int start, int end, BucketTargets targets) {
+    byte[] presence = updates.presence[input.index()];
+    long[] values = updates.values[input.valueIndex()];
+    byte[] strings = updates.stringArrays[input.valueIndex()];
+    long minEventTime = firstBucket * window.resolutionMillis();
+    // Going backward, a repeated value is usually older than its neighbor, and changes nothing.
+    long previousValue = 0;
+    long previousTime = Long.MIN_VALUE;
+    for (int i = end - 1; i >= start; i--) {
+      long eventTime = Updates.extractEventTime(updates.ranks[i]);
+      if (presence[i] != 0
+          && eventTime >= minEventTime
+          && (values[i] != previousValue || eventTime > previousTime)) {
+        previousValue = values[i];
+        previousTime = eventTime;
+        addOccurrence(computeFingerprint(values[i], strings), window.computeBucket(eventTime));
+      }
     }
-    long bucket = window.computeBucket(update.getEventTime());
-    long fingerprint = computeFingerprint(update);
+  }
+
+  private void addOccurrence(long fingerprint, long bucket) {
     if (bucket > saturatedBucket) {
       recent.addOccurrence(fingerprint, bucket);
     }
@@ -83,23 +98,26 @@ final class DistinctCounter implements RowSection {
   }
 
   @Override
-  public void removeExpired() {
+  long removeExpired() {
     recent.removeBefore(firstBucket);
     if (recent.getSize() <= MAX_EXACT_COUNT) {
       sketch = null;
     }
+    return 2L * recent.getSize() + (sketch == null ? 0 : 3L * sketch.getEntryCount());
   }
 
   @Override
-  public void writeTo(ByteWriter output) {
-    recent.writeTo(output);
+  void writeTo(ByteWriter output) {
+    if (recent.getSize() > 0) {
+      recent.writeTo(output);
+    }
     if (recent.getSize() > MAX_EXACT_COUNT) {
       Objects.requireNonNull(sketch).writeTo(output);
     }
   }
 
   @Override
-  public void readFrom(ByteReader source) {
+  void readFrom(ByteReader source) {
     recent.readFrom(source);
     if (recent.getSize() > MAX_EXACT_COUNT) {
       sketch = new DistinctSketch(window, evictionTime);
@@ -108,27 +126,21 @@ final class DistinctCounter implements RowSection {
   }
 
   @Override
-  public int getEntryCount() {
-    return recent.getSize() + (sketch == null ? 0 : sketch.getEntryCount());
-  }
-
-  @Override
-  public long estimateHeapBytes() {
+  long estimateHeapBytes() {
     return recent.estimateHeapBytes() + (sketch == null ? 0 : sketch.estimateHeapBytes());
   }
 
   /** Returns the value itself if it fits in 64 bits, and otherwise a 64-bit hash. */
-  private long computeFingerprint(Update update) {
+  private long computeFingerprint(long value, byte[] array) {
     if (input.type() == FieldType.DOUBLE) {
       // Adding zero turns -0.0 into 0.0, which SQL treats as the same value.
-      return Double.doubleToLongBits(Double.longBitsToDouble(update.getBits(input)) + 0.0);
+      return Double.doubleToLongBits(Double.longBitsToDouble(value) + 0.0);
     }
     if (input.type() != FieldType.STRING) {
-      return update.getBits(input);
+      return value;
     }
-    byte[] array = update.getStringArray();
-    int start = update.getStringStart(input);
-    int length = update.getStringLength(input);
+    int start = Updates.extractStringStart(value);
+    int length = Updates.extractStringLength(value);
     if (length >= Long.BYTES) {
       return HASHER.hashBytesToLong(array, start, length);
     }

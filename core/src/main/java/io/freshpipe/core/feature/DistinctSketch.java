@@ -22,7 +22,7 @@ final class DistinctSketch {
   private static final Hasher64 HASHER = Hashing.komihash5_0();
   private static final BucketLayout COUNT_LAYOUT = new BucketLayout();
   private static final int COUNT_COLUMN =
-      COUNT_LAYOUT.addGroup(new Input(0, Input.NONE, Input.NONE, FieldType.LONG)).countColumn;
+      COUNT_LAYOUT.addGroup(new Input(0, Input.NONE, Input.NONE, FieldType.LONG, 0)).countColumn;
 
   private final Window window;
   private final List<CouponTable> levels = new ArrayList<>();
@@ -39,7 +39,6 @@ final class DistinctSketch {
   void setEvictionTime(long evictionTime) {
     firstBucket = window.computeFirstBucket(evictionTime);
     couponCounts.setEvictionTime(evictionTime);
-    couponCounts.removeExpired();
   }
 
   void addOccurrence(long fingerprint, long bucket) {

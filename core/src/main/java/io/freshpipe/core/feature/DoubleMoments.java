@@ -27,8 +27,14 @@ final class DoubleMoments extends Accumulator {
   }
 
   @Override
-  void addUpdate(BucketPage page, int base, long previousCount, Update update) {
-    mergeMoments(page.cells, base + column, previousCount, update.getBits(input), 0, 0, 1);
+  void addUpdates(BucketPage page, Updates updates, BucketTargets targets) {
+    long[] cells = page.cells;
+    long[] values = updates.values[input.valueIndex()];
+    for (int i = 0; i < targets.presentCount; i++) {
+      int index = targets.presentBases[i] + column;
+      long value = values[targets.presentIndexes[i]];
+      mergeMoments(cells, index, targets.previousCounts[i], value, 0, 0, 1);
+    }
   }
 
   @Override
@@ -40,14 +46,14 @@ final class DoubleMoments extends Accumulator {
   }
 
   @Override
-  void writeCells(BucketPage page, int base, ByteWriter output) {
+  void writeCells(BucketPage page, int base, long count, ByteWriter output) {
     output.writeLong(page.cells[base + column]);
     ValueCodec.writeShortDouble(page.cells[base + column + MEAN], output);
     ValueCodec.writeShortDouble(page.cells[base + column + SQUARED_DEVIATIONS], output);
   }
 
   @Override
-  void readCells(BucketPage page, int base, ByteReader source) {
+  void readCells(BucketPage page, int base, long count, ByteReader source) {
     page.cells[base + column] = source.readLong();
     page.cells[base + column + MEAN] = ValueCodec.readShortDouble(source);
     page.cells[base + column + SQUARED_DEVIATIONS] = ValueCodec.readShortDouble(source);

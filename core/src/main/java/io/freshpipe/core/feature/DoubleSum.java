@@ -20,8 +20,14 @@ final class DoubleSum extends Accumulator {
   }
 
   @Override
-  void addUpdate(BucketPage page, int base, long previousCount, Update update) {
-    addTerm(page.cells, base + column, longBitsToDouble(update.getBits(input)), 0);
+  void addUpdates(BucketPage page, Updates updates, BucketTargets targets) {
+    long[] cells = page.cells;
+    long[] values = updates.values[input.valueIndex()];
+    for (int i = 0; i < targets.presentCount; i++) {
+      int index = targets.presentBases[i] + column;
+      long value = values[targets.presentIndexes[i]];
+      addTerm(cells, index, longBitsToDouble(value), 0);
+    }
   }
 
   @Override
@@ -31,13 +37,13 @@ final class DoubleSum extends Accumulator {
   }
 
   @Override
-  void writeCells(BucketPage page, int base, ByteWriter output) {
+  void writeCells(BucketPage page, int base, long count, ByteWriter output) {
     output.writeLong(page.cells[base + column]);
     ValueCodec.writeShortDouble(page.cells[base + column + 1], output);
   }
 
   @Override
-  void readCells(BucketPage page, int base, ByteReader source) {
+  void readCells(BucketPage page, int base, long count, ByteReader source) {
     page.cells[base + column] = source.readLong();
     page.cells[base + column + 1] = ValueCodec.readShortDouble(source);
   }

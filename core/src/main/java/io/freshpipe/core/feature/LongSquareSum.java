@@ -7,7 +7,10 @@ import io.freshpipe.protocol.catalog.FeatureFunction;
 import java.math.BigInteger;
 import java.nio.ByteBuffer;
 
-/** An exact sum of squares in three unsigned words, so that the variance has no cancellation. */
+/**
+ * An exact sum of squares in three unsigned words, so that the variance has no cancellation. That
+ * of one value is not stored, since the bucket's sum precedes it.
+ */
 final class LongSquareSum extends Accumulator {
   private static final int WORD_COUNT = 3;
 
@@ -27,10 +30,14 @@ final class LongSquareSum extends Accumulator {
   }
 
   @Override
-  void addUpdate(BucketPage page, int base, long previousCount, Update update) {
-    long value = update.getBits(input);
-    addWord(page.cells, base + column, 0, value * value);
-    addWord(page.cells, base + column, 1, Math.multiplyHigh(value, value));
+  void addUpdates(BucketPage page, Updates updates, BucketTargets targets) {
+    long[] cells = page.cells;
+    long[] values = updates.values[input.valueIndex()];
+    for (int i = 0; i < targets.presentCount; i++) {
+      int index = targets.presentBases[i] + column;
+      long value = values[targets.presentIndexes[i]];
+      addSquare(cells, index, value);
+    }
   }
 
   @Override
@@ -41,7 +48,10 @@ final class LongSquareSum extends Accumulator {
   }
 
   @Override
-  void writeCells(BucketPage page, int base, ByteWriter output) {
+  void writeCells(BucketPage page, int base, long count, ByteWriter output) {
+    if (count == 1) {
+      return;
+    }
     long[] cells = page.cells;
     int index = base + column;
     if (cells[index] >= 0 && cells[index + 1] == 0 && cells[index + 2] == 0) {
@@ -55,7 +65,11 @@ final class LongSquareSum extends Accumulator {
   }
 
   @Override
-  void readCells(BucketPage page, int base, ByteReader source) {
+  void readCells(BucketPage page, int base, long count, ByteReader source) {
+    if (count == 1) {
+      addSquare(page.cells, base + column, page.cells[base + sum.column]);
+      return;
+    }
     long prefix = source.readVarLong();
     if (prefix != WIDE_MARKER) {
       page.cells[base + column] = prefix >>> 1;
@@ -81,6 +95,16 @@ final class LongSquareSum extends Accumulator {
             .multiply(BigInteger.valueOf(count))
             .subtract(sum.toBigInteger(total).pow(2));
     result.setDouble(Math.sqrt(numerator.doubleValue() / count / (count - 1)));
+  }
+
+  private static void addSquare(long[] cells, int index, long value) {
+    long square = value * value;
+    if (value == (int) value && cells[index] >= 0) {
+      cells[index] += square;
+    } else {
+      addWord(cells, index, 0, square);
+      addWord(cells, index, 1, Math.multiplyHigh(value, value));
+    }
   }
 
   private static void addWord(long[] cells, int index, int wordIndex, long word) {

@@ -21,8 +21,14 @@ final class LongSum extends Accumulator {
   }
 
   @Override
-  void addUpdate(BucketPage page, int base, long previousCount, Update update) {
-    addTerm(page.cells, base + column, update.getBits(input));
+  void addUpdates(BucketPage page, Updates updates, BucketTargets targets) {
+    long[] cells = page.cells;
+    long[] values = updates.values[input.valueIndex()];
+    for (int i = 0; i < targets.presentCount; i++) {
+      int index = targets.presentBases[i] + column;
+      long value = values[targets.presentIndexes[i]];
+      addTerm(cells, index, value);
+    }
   }
 
   @Override
@@ -32,7 +38,7 @@ final class LongSum extends Accumulator {
   }
 
   @Override
-  void writeCells(BucketPage page, int base, ByteWriter output) {
+  void writeCells(BucketPage page, int base, long count, ByteWriter output) {
     long low = page.cells[base + column];
     long high = page.cells[base + column + 1];
     if (high == 0 && (low << 1) >> 1 == low) {
@@ -45,7 +51,7 @@ final class LongSum extends Accumulator {
   }
 
   @Override
-  void readCells(BucketPage page, int base, ByteReader source) {
+  void readCells(BucketPage page, int base, long count, ByteReader source) {
     long prefix = source.readSignedVarLong();
     if (prefix == WIDE_MARKER) {
       page.cells[base + column] = source.readLong();

@@ -10,7 +10,7 @@ import java.util.Arrays;
  * The {@code limit} values with the highest ranks, for {@code last} and {@code last_n}. A window
  * has no upper edge, so these include the newest values of the window at any time.
  */
-final class RecentValues implements RowSection {
+final class RecentValues extends RowSection {
   private static final int STRING_OVERHEAD_BYTES = 24;
 
   private final Input input;
@@ -33,22 +33,40 @@ final class RecentValues implements RowSection {
   }
 
   @Override
-  public void clear() {
+  void reset(long evictionTime) {
     start = 0;
     end = 0;
+    setEvictionTime(evictionTime);
   }
 
   @Override
-  public void setEvictionTime(long evictionTime) {
+  void setEvictionTime(long evictionTime) {
     minEventTime = window.computeMinEventTime(evictionTime);
   }
 
   @Override
-  public void addUpdate(Update update) {
-    if (!update.isPresent(input) || update.getEventTime() < minEventTime) {
+  void addUpdates(Updates updates, int updateStart, int updateEnd, BucketTargets targets) {
+    byte[] presence = updates.presence[input.index()];
+    int newest = -1;
+    long newestRank = Long.MIN_VALUE;
+    for (int i = updateStart; i < updateEnd; i++) {
+      if (presence[i] != 0 && limit > 1) {
+        addUpdate(updates, i);
+      } else if (presence[i] != 0 && updates.ranks[i] >= newestRank) {
+        newest = i;
+        newestRank = updates.ranks[i];
+      }
+    }
+    if (newest >= 0) {
+      addUpdate(updates, newest);
+    }
+  }
+
+  private void addUpdate(Updates updates, int update) {
+    long rank = updates.ranks[update];
+    if (Updates.extractEventTime(rank) < minEventTime) {
       return;
     }
-    long rank = update.getRank();
     if (end - start == limit) {
       if (rank < ranks[start]) {
         return;
@@ -57,9 +75,9 @@ final class RecentValues implements RowSection {
     }
     int index = insertEntry(rank);
     if (isString) {
-      strings[index] = update.copyString(input, strings[index]);
+      strings[index] = updates.copyString(input, update, strings[index]);
     } else {
-      values[index] = update.getBits(input);
+      values[index] = updates.values[input.valueIndex()][update];
     }
   }
 
@@ -79,13 +97,17 @@ final class RecentValues implements RowSection {
   }
 
   @Override
-  public void removeExpired() {
+  long removeExpired() {
     start = findFirstIndex(minEventTime);
+    long byteCount = 2L * (end - start);
+    for (int i = start; isString && i < end; i++) {
+      byteCount += strings[i].length;
+    }
+    return byteCount;
   }
 
   @Override
-  public void writeTo(ByteWriter output) {
-    output.writeVarLong(getEntryCount());
+  void writeTo(ByteWriter output) {
     for (int i = start; i < end; i++) {
       output.writeVarLong(ranks[i] - (i == start ? 0 : ranks[i - 1]));
       if (isString) {
@@ -97,9 +119,9 @@ final class RecentValues implements RowSection {
   }
 
   @Override
-  public void readFrom(ByteReader source) {
+  void readFrom(ByteReader source) {
     long rank = 0;
-    for (int remaining = source.readVarInt(); remaining > 0; remaining--) {
+    while (source.hasRemaining()) {
       rank += source.readVarLong();
       int index = insertEntry(rank);
       if (isString) {
@@ -110,21 +132,16 @@ final class RecentValues implements RowSection {
     }
   }
 
-  @Override
-  public int getEntryCount() {
-    return end - start;
-  }
-
   /** Takes the newest string's length for that of all strings. */
   @Override
-  public long estimateHeapBytes() {
+  long estimateHeapBytes() {
     int stringBytes = isString && end > start ? STRING_OVERHEAD_BYTES + strings[end - 1].length : 0;
     return (long) ranks.length * (2 * Long.BYTES + Integer.BYTES + stringBytes);
   }
 
   private int findFirstIndex(long firstEventTime) {
     int index = start;
-    while (index < end && Update.extractEventTime(ranks[index]) < firstEventTime) {
+    while (index < end && Updates.extractEventTime(ranks[index]) < firstEventTime) {
       index++;
     }
     return index;
@@ -133,7 +150,8 @@ final class RecentValues implements RowSection {
   /** Inserts an entry after all entries of the same or a lower rank, and returns its index. */
   private int insertEntry(long rank) {
     if (start == end) {
-      clear();
+      start = 0;
+      end = 0;
     } else if (end == ranks.length) {
       int newEnd = start + 2 * (end - start) + 2;
       ranks = Arrays.copyOfRange(ranks, start, newEnd);

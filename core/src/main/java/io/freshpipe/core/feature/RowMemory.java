@@ -3,9 +3,10 @@ package io.freshpipe.core.feature;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.util.ArrayDeque;
-import java.util.HashMap;
-import java.util.Map;
+import java.util.Iterator;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Stream;
 
 /**
  * A node's off-heap pages, and the account of its row memory. Thread-safe. A released page returns
@@ -13,12 +14,34 @@ import java.util.concurrent.atomic.AtomicLong;
  * arena closes with the node; an access after that throws instead of reading freed memory.
  */
 public final class RowMemory implements AutoCloseable {
+  private static final int COLLECTED_PAGES_PER_ALLOCATION = 256;
+
   private final Arena arena = Arena.ofShared();
-  // Free pages by size, which is a power of two.
-  private final Map<Long, ArrayDeque<MemorySegment>> freePages = new HashMap<>();
+  // Free pages by the logarithm of their size, which is a power of two.
+  private final List<ArrayDeque<MemorySegment>> freePages =
+      Stream.generate(() -> new ArrayDeque<MemorySegment>(0)).limit(Long.SIZE).toList();
+  // The pages of closed tables, which allocations move into freePages a few at a time.
+  private final ArrayDeque<Iterator<MemorySegment>> releasedTables = new ArrayDeque<>();
   private final AtomicLong pageBytes = new AtomicLong();
   private final AtomicLong heapBytes = new AtomicLong();
   private final AtomicLong reservedBytes = new AtomicLong();
+
+  private final long heapLimitBytes;
+
+  /** Creates the memory of a node whose rows may take {@code heapLimitBytes} of its heap. */
+  public RowMemory(long heapLimitBytes) {
+    this.heapLimitBytes = heapLimitBytes;
+  }
+
+  /** Returns {@link #getHeapBytes} as a fraction of its limit. */
+  public double getHeapFraction() {
+    return (double) heapBytes.get() / heapLimitBytes;
+  }
+
+  /** Returns whether large rows should stay off the heap, at the cost of slower reads. */
+  boolean isHeapShort() {
+    return heapBytes.get() > heapLimitBytes / 2;
+  }
 
   /** Returns the bytes that all open {@link ViewRows} hold, on and off the heap. */
   public long getUsedBytes() {
@@ -39,7 +62,8 @@ public final class RowMemory implements AutoCloseable {
   public synchronized void close() {
     if (arena.scope().isAlive()) {
       arena.close();
-      freePages.clear();
+      freePages.forEach(ArrayDeque::clear);
+      releasedTables.clear();
     }
   }
 
@@ -47,6 +71,7 @@ public final class RowMemory implements AutoCloseable {
   MemorySegment allocatePage(long byteCount) {
     MemorySegment page;
     synchronized (this) {
+      collectReleasedPages();
       page = getFreePages(byteCount).pollLast();
     }
     if (page == null) {
@@ -62,11 +87,28 @@ public final class RowMemory implements AutoCloseable {
     pageBytes.addAndGet(-page.byteSize());
   }
 
+  /** Releases pages of {@code byteCount} in all, in constant time. */
+  synchronized void releasePages(Iterator<MemorySegment> pages, long byteCount) {
+    releasedTables.addLast(pages);
+    pageBytes.addAndGet(-byteCount);
+  }
+
   void addHeapBytes(long delta) {
     heapBytes.addAndGet(delta);
   }
 
+  private void collectReleasedPages() {
+    for (int i = 0; i < COLLECTED_PAGES_PER_ALLOCATION && !releasedTables.isEmpty(); i++) {
+      if (releasedTables.getFirst().hasNext()) {
+        MemorySegment page = releasedTables.getFirst().next();
+        getFreePages(page.byteSize()).addLast(page);
+      } else {
+        releasedTables.removeFirst();
+      }
+    }
+  }
+
   private ArrayDeque<MemorySegment> getFreePages(long byteCount) {
-    return freePages.computeIfAbsent(byteCount, _ -> new ArrayDeque<>());
+    return freePages.get(Long.numberOfTrailingZeros(byteCount));
   }
 }

@@ -7,24 +7,27 @@ import io.freshpipe.protocol.ByteWriter;
  * The decoded state of some features of a row. An answer at or after the eviction time must not
  * depend on whether, or when, expired entries were removed.
  */
-interface RowSection {
-  void clear();
+abstract class RowSection {
+  /** Empties the section, after which the eviction time may be any value. */
+  abstract void reset(long evictionTime);
 
-  /** Sets the time whose window later calls keep. It decreases only after {@link #clear}. */
-  void setEvictionTime(long evictionTime);
+  /** Raises the time whose window later calls keep. */
+  abstract void setEvictionTime(long evictionTime);
 
-  /** Folds an update of the section's stream, in amortized constant or logarithmic time. */
-  void addUpdate(Update update);
+  /**
+   * Folds the updates from {@code start} to {@code end - 1}, each in amortized constant or
+   * logarithmic time. {@code targets} is empty before and after.
+   */
+  abstract void addUpdates(Updates updates, int start, int end, BucketTargets targets);
 
-  void removeExpired();
+  /** Removes expired entries, and returns a lower bound of the size of the encoding. */
+  abstract long removeExpired();
 
-  void writeTo(ByteWriter output);
+  /** Writes the encoding, which has no bytes if the section is empty. */
+  abstract void writeTo(ByteWriter output);
 
-  /** Loads what {@link #writeTo} wrote into a cleared section. */
-  void readFrom(ByteReader input);
+  /** Loads all of {@code input}, which {@link #writeTo} wrote, into an empty section. */
+  abstract void readFrom(ByteReader input);
 
-  /** Returns the number of buckets or values, each of which takes at least a byte to encode. */
-  int getEntryCount();
-
-  long estimateHeapBytes();
+  abstract long estimateHeapBytes();
 }

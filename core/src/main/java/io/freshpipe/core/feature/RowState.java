@@ -2,85 +2,131 @@ package io.freshpipe.core.feature;
 
 import io.freshpipe.protocol.ByteReader;
 import io.freshpipe.protocol.ByteWriter;
-import java.util.Arrays;
-import java.util.List;
-import java.util.stream.IntStream;
 
-/** A decoded row. Its encoding is the concatenation of its sections. */
+/**
+ * A row whose sections are decoded on demand, so that an update costs nothing in the others. Its
+ * encoding is the length and the bytes of each section, up to the last one that is not empty.
+ */
 final class RowState {
   private static final int SECTION_OVERHEAD_BYTES = 200;
+  private static final byte[] NO_BYTES = new byte[0];
+
+  // The states of a section. An outdated one is decoded, but lacks the current eviction time.
+  private static final byte ENCODED = 0;
+  private static final byte OUTDATED = 1;
+  private static final byte CURRENT = 2;
 
   private final RowSection[] sections;
-  private final RowSection[][] sectionsByStream;
+  private final long[] maxAges;
+  private final byte[] states;
+  private final int[] encodedStarts;
+  private final int[] encodedLengths;
+  private final ByteReader reader = new ByteReader(NO_BYTES);
+  private byte[] encoding = NO_BYTES;
+  // The sections from this index on are empty, and their elements of the arrays are not set.
+  private int sectionLimit;
   private long evictionTime;
 
   RowState(ViewProgram program) {
-    List<ViewProgram.SectionPlan> plans = program.sections;
-    sections = plans.stream().map(plan -> plan.factory().get()).toArray(RowSection[]::new);
-    sectionsByStream = new RowSection[program.streams.length][];
-    Arrays.setAll(
-        sectionsByStream,
-        streamIndex ->
-            IntStream.range(0, sections.length)
-                .filter(i -> plans.get(i).streamIndex() == streamIndex)
-                .mapToObj(i -> sections[i])
-                .toArray(RowSection[]::new));
-    for (RowSection section : sections) {
-      section.setEvictionTime(evictionTime);
+    sections =
+        program.sections.stream().map(plan -> plan.factory().get()).toArray(RowSection[]::new);
+    maxAges = program.sections.stream().mapToLong(ViewProgram.SectionPlan::maxAge).toArray();
+    states = new byte[sections.length];
+    encodedStarts = new int[sections.length];
+    encodedLengths = new int[sections.length];
+  }
+
+  /**
+   * Replaces the content with the encoding at the start of {@code array}, which must not change
+   * until the next call or {@link #decodeAllSections}.
+   */
+  void load(byte[] array, int length, long newEvictionTime) {
+    evictionTime = newEvictionTime;
+    sectionLimit = 0;
+    if (length > 0) {
+      encoding = array;
+      for (reader.reset(array, 0, length); reader.hasRemaining(); sectionLimit++) {
+        states[sectionLimit] = ENCODED;
+        encodedLengths[sectionLimit] = reader.readVarInt();
+        encodedStarts[sectionLimit] = reader.skipBytes(encodedLengths[sectionLimit]);
+      }
     }
   }
 
-  RowSection getSection(int index) {
+  /** Returns a section in decoded form. */
+  RowSection openSection(int index) {
+    if (index >= sectionLimit || states[index] != CURRENT) {
+      prepareSection(index);
+    }
     return sections[index];
   }
 
-  /** Empties the row, after which the eviction time may be any value. */
-  void reset(long newEvictionTime) {
-    for (RowSection section : sections) {
-      section.clear();
+  /** Makes the row independent of the array that it was loaded from. */
+  void decodeAllSections() {
+    for (int i = 0; i < sectionLimit; i++) {
+      if (states[i] == ENCODED && encodedLengths[i] > 0) {
+        prepareSection(i);
+      }
     }
-    setEvictionTime(newEvictionTime);
+    encoding = NO_BYTES;
+    reader.reset(NO_BYTES, 0, 0);
   }
 
+  /** Raises the eviction time. */
   void setEvictionTime(long newEvictionTime) {
     if (newEvictionTime != evictionTime) {
       evictionTime = newEvictionTime;
-      for (RowSection section : sections) {
-        section.setEvictionTime(newEvictionTime);
+      for (int i = 0; i < sectionLimit; i++) {
+        states[i] = states[i] == ENCODED ? ENCODED : OUTDATED;
       }
     }
   }
 
-  /** Folds all remaining updates of {@code input}, decoding each into {@code update}. */
-  void addUpdates(ByteReader input, Update update) {
-    while (input.hasRemaining()) {
-      update.readFrom(input);
-      for (RowSection section : sectionsByStream[update.getStreamIndex()]) {
-        section.addUpdate(update);
+  /** See {@link RowSection#addUpdates}. Sections that all updates are too old for stay encoded. */
+  void addUpdates(Updates updates, int start, int end, BucketTargets targets) {
+    long maxRank = updates.ranks[start];
+    for (int i = start + 1; i < end; i++) {
+      maxRank = Math.max(maxRank, updates.ranks[i]);
+    }
+    long minAge = Window.computeAge(Updates.extractEventTime(maxRank), evictionTime);
+    for (int index : updates.stream.sectionIndexes) {
+      if (minAge > maxAges[index]) {
+        return;
       }
+      openSection(index).addUpdates(updates, start, end, targets);
     }
   }
 
-  /** Removes expired entries, and returns the number of remaining ones. */
+  /** Removes expired entries of decoded sections, and returns a lower bound of the encoded size. */
   long removeExpired() {
-    long entryCount = 0;
-    for (RowSection section : sections) {
-      section.removeExpired();
-      entryCount += section.getEntryCount();
+    long byteCount = 0;
+    for (int i = 0; i < sectionLimit; i++) {
+      byteCount += states[i] == ENCODED ? encodedLengths[i] : openSection(i).removeExpired();
     }
-    return entryCount;
+    return byteCount;
   }
 
-  void writeTo(ByteWriter output) {
-    for (RowSection section : sections) {
-      section.writeTo(output);
+  /** Appends the encoding to {@code output}, and overwrites {@code scratch}. */
+  void writeTo(ByteWriter output, ByteWriter scratch) {
+    int end = output.getSize();
+    for (int i = 0; i < sectionLimit; i++) {
+      int length;
+      if (states[i] == ENCODED) {
+        length = encodedLengths[i];
+        if (length == 0) {
+          output.writeByte(0);
+        } else {
+          output.writeBytes(encoding, encodedStarts[i], length);
+        }
+      } else {
+        scratch.truncate(0);
+        sections[i].writeTo(scratch);
+        length = scratch.getSize();
+        output.writeBytes(scratch.getArray(), 0, length);
+      }
+      end = length > 0 ? output.getSize() : end;
     }
-  }
-
-  void readFrom(ByteReader input) {
-    for (RowSection section : sections) {
-      section.readFrom(input);
-    }
+    output.truncate(end);
   }
 
   long estimateHeapBytes() {
@@ -89,5 +135,23 @@ final class RowState {
       byteCount += SECTION_OVERHEAD_BYTES + section.estimateHeapBytes();
     }
     return byteCount;
+  }
+
+  private void prepareSection(int index) {
+    for (; sectionLimit <= index; sectionLimit++) {
+      states[sectionLimit] = ENCODED;
+      encodedLengths[sectionLimit] = 0;
+    }
+    RowSection section = sections[index];
+    if (states[index] == OUTDATED) {
+      section.setEvictionTime(evictionTime);
+    } else {
+      section.reset(evictionTime);
+      if (encodedLengths[index] > 0) {
+        reader.reset(encoding, encodedStarts[index], encodedLengths[index]);
+        section.readFrom(reader);
+      }
+    }
+    states[index] = CURRENT;
   }
 }

@@ -64,14 +64,25 @@ final class RowTable {
     }
   }
 
-  /** Adds a row with no data and with capacity for {@code dataCapacity} bytes of it. */
-  int addRow(int hash, byte[] array, int keyStart, int keyLength, int dataCapacity) {
-    int location = slots.allocateSlot(HEADER_BYTES + keyLength + dataCapacity);
-    setField(location, HASH, hash);
-    setField(location, KEY_LENGTH, keyLength);
-    setField(location, STATE_LENGTH, 0);
-    setField(location, DATA_LENGTH, 0);
-    copyIntoSlot(array, keyStart, keyLength, location, HEADER_BYTES);
+  /** Adds a row whose data is {@code length} bytes of {@code array}. */
+  int addRow(
+      int hash,
+      byte[] keyArray,
+      int keyStart,
+      int keyLength,
+      int stateLength,
+      byte[] array,
+      int start,
+      int length) {
+    int location = slots.allocateSlot(HEADER_BYTES + keyLength + length);
+    MemorySegment segment = slots.getSegment(location);
+    long offset = slots.getOffset(location);
+    segment.set(JAVA_INT_UNALIGNED, offset + HASH, hash);
+    segment.set(JAVA_INT_UNALIGNED, offset + KEY_LENGTH, keyLength);
+    segment.set(JAVA_INT_UNALIGNED, offset + STATE_LENGTH, stateLength);
+    segment.set(JAVA_INT_UNALIGNED, offset + DATA_LENGTH, length);
+    MemorySegment.copy(keyArray, keyStart, segment, JAVA_BYTE, offset + HEADER_BYTES, keyLength);
+    MemorySegment.copy(array, start, segment, JAVA_BYTE, offset + HEADER_BYTES + keyLength, length);
     index.addLocation(hash, location);
     return location;
   }
@@ -124,6 +135,11 @@ final class RowTable {
     byte[] key = new byte[getField(location, KEY_LENGTH)];
     copyFromSlot(location, HEADER_BYTES, key, key.length);
     return key;
+  }
+
+  /** See {@link SlotAllocator#findNextLocation}. */
+  int findNextLocation(int location) {
+    return slots.findNextLocation(location);
   }
 
   RowIndex.Cursor createCursor() {

@@ -31,18 +31,24 @@ final class Selection extends Accumulator {
   }
 
   @Override
-  void addUpdate(BucketPage page, int base, long previousCount, Update update) {
-    int index = base + column;
-    if (previousCount > 0 && direction * compareUpdate(update, page, index) <= 0) {
-      return;
-    }
-    if (isString) {
-      page.strings[index] = update.copyString(input, null);
-    } else {
-      page.cells[index] = update.getBits(input);
-    }
-    if (isFirst) {
-      page.cells[index + 1] = update.getRank();
+  void addUpdates(BucketPage page, Updates updates, BucketTargets targets) {
+    long[] cells = page.cells;
+    long[] values = updates.values[input.valueIndex()];
+    for (int i = 0; i < targets.presentCount; i++) {
+      int index = targets.presentBases[i] + column;
+      long value = values[targets.presentIndexes[i]];
+      int update = targets.presentIndexes[i];
+      if (targets.previousCounts[i] == 0
+          || direction * compareUpdate(updates, update, value, page, index) > 0) {
+        if (isString) {
+          page.strings[index] = updates.copyString(input, update, null);
+        } else {
+          cells[index] = value;
+        }
+        if (isFirst) {
+          cells[index + 1] = updates.ranks[update];
+        }
+      }
     }
   }
 
@@ -63,7 +69,7 @@ final class Selection extends Accumulator {
   }
 
   @Override
-  void writeCells(BucketPage page, int base, ByteWriter output) {
+  void writeCells(BucketPage page, int base, long count, ByteWriter output) {
     if (isString) {
       output.writeBytes(page.strings[base + column]);
     } else {
@@ -75,7 +81,7 @@ final class Selection extends Accumulator {
   }
 
   @Override
-  void readCells(BucketPage page, int base, ByteReader source) {
+  void readCells(BucketPage page, int base, long count, ByteReader source) {
     if (isString) {
       page.strings[base + column] = source.readBytes();
     } else {
@@ -99,20 +105,21 @@ final class Selection extends Accumulator {
 
   /** Returns a lower bound of the bucket's ranks, relative to which a rank takes fewer bytes. */
   private long computeBaseRank(BucketPage page, int base) {
-    return Update.computeRank(page.cells[base] * resolutionMillis, true);
+    return Updates.computeRank(page.cells[base] * resolutionMillis, true);
   }
 
-  private int compareUpdate(Update update, BucketPage page, int index) {
+  private int compareUpdate(Updates updates, int update, long value, BucketPage page, int index) {
     if (isFirst) {
-      return Long.compare(update.getRank(), page.cells[index + 1]);
+      return Long.compare(updates.ranks[update], page.cells[index + 1]);
     }
     if (!isString) {
-      return compareBits(update.getBits(input), page.cells[index]);
+      return compareBits(value, page.cells[index]);
     }
     byte[] current = page.strings[index];
-    int start = update.getStringStart(input);
-    int end = start + update.getStringLength(input);
-    return Arrays.compareUnsigned(update.getStringArray(), start, end, current, 0, current.length);
+    int start = Updates.extractStringStart(value);
+    int end = start + Updates.extractStringLength(value);
+    return Arrays.compareUnsigned(
+        updates.stringArrays[input.valueIndex()], start, end, current, 0, current.length);
   }
 
   private int compareBits(long left, long right) {

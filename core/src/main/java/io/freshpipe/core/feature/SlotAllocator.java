@@ -105,6 +105,22 @@ final class SlotAllocator {
         getSegment(source), getOffset(source), getSegment(target), getOffset(target), byteCount);
   }
 
+  /**
+   * Returns the used slot that follows {@code location} in memory order, or the first for {@link
+   * RowIndex#NO_LOCATION}, which it also returns after the last.
+   */
+  int findNextLocation(int location) {
+    if (location != RowIndex.NO_LOCATION && location != getPage(location).getLastLocation()) {
+      return location + 1;
+    }
+    for (int id = (location >>> SLOT_NUMBER_BITS) + 1; id < pages.length; id++) {
+      if (pages[id] != null) {
+        return id << SLOT_NUMBER_BITS;
+      }
+    }
+    return RowIndex.NO_LOCATION;
+  }
+
   MemorySegment getSegment(int location) {
     return getPage(location).segment;
   }
@@ -123,10 +139,10 @@ final class SlotAllocator {
 
   /** Releases all pages. The allocator must not be used afterwards. */
   void releasePages() {
-    for (Page page : pages) {
-      if (page != null) {
-        memory.releasePage(page.segment);
-      }
+    if (pageBytes > 0) {
+      memory.releasePages(
+          Arrays.stream(pages).filter(Objects::nonNull).map(page -> page.segment).iterator(),
+          pageBytes);
     }
     pages = new Page[0];
     pageBytes = 0;

@@ -1,47 +1,57 @@
 package io.freshpipe.core.feature;
 
 import io.freshpipe.core.expression.CompiledExpression;
+import io.freshpipe.protocol.catalog.FieldType;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.stream.IntStream;
 
-/** The expressions and inputs that a view evaluates on the events of one stream. */
+/**
+ * The expressions, inputs and sections that a view has for the events of one stream. Each kind is
+ * in descending order of {@link Window#computeMaxAge}, so an old event needs only a prefix of it.
+ */
 final class StreamPlan {
+  /** An expression, and the age above which no feature needs it. */
+  record Operand(CompiledExpression expression, FieldType type, int fieldIndex, long maxAge) {
+    Operand(CompiledExpression expression, long maxAge) {
+      this(expression, expression.getType(), expression.getPlainInputIndex(), maxAge);
+    }
+  }
+
   final int streamId;
 
   /** The position among the view's streams. */
   final int index;
 
-  final CompiledExpression[] expressions;
+  final Operand[] operands;
   final Input[] inputs;
+  final int[] sectionIndexes;
 
-  /** For each expression, the inputs that need its value and not only its presence. */
+  /** For each operand, the inputs that need its value and not only its presence. */
   final int[][] consumerInputs;
+
+  /** The operands that have such inputs. */
+  final int[] storedOperands;
 
   StreamPlan(
       int streamId,
       int index,
-      List<CompiledExpression> expressions,
+      List<Operand> operands,
       List<Input> inputs,
-      BitSet valueInputs) {
+      BitSet valueInputs,
+      BitSet sectionIndexes) {
     this.streamId = streamId;
     this.index = index;
-    this.expressions = expressions.toArray(CompiledExpression[]::new);
+    this.operands = operands.toArray(Operand[]::new);
     this.inputs = inputs.toArray(Input[]::new);
-    consumerInputs = new int[expressions.size()][];
+    this.sectionIndexes = sectionIndexes.stream().toArray();
+    consumerInputs = new int[operands.size()][];
     Arrays.setAll(
         consumerInputs,
         valueIndex ->
             valueInputs.stream().filter(i -> inputs.get(i).valueIndex() == valueIndex).toArray());
-  }
-
-  /** Returns whether an update with the inputs in {@code presence} carries the value. */
-  boolean isValueStored(int valueIndex, boolean[] presence) {
-    for (int inputIndex : consumerInputs[valueIndex]) {
-      if (presence[inputIndex]) {
-        return true;
-      }
-    }
-    return false;
+    storedOperands =
+        IntStream.range(0, operands.size()).filter(i -> consumerInputs[i].length > 0).toArray();
   }
 }

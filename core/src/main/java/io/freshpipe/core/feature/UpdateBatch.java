@@ -61,7 +61,7 @@ public final class UpdateBatch {
     }
   }
 
-  /** Returns the writer to which the caller appends one {@link Update} of the key. */
+  /** Returns the writer to which the caller appends one update of the key. */
   ByteWriter beginUpdate(byte[] keyArray, int keyStart, int keyLength) {
     int last = runCount - 1;
     if (last < 0

@@ -1,6 +1,5 @@
 package io.freshpipe.core.feature;
 
-import io.freshpipe.core.expression.CompiledExpression;
 import io.freshpipe.core.expression.ExpressionCompiler;
 import io.freshpipe.core.expression.Scope;
 import io.freshpipe.core.expression.ViewScopes;
@@ -14,24 +13,26 @@ import io.freshpipe.protocol.catalog.ViewDefinition;
 import io.freshpipe.protocol.catalog.ViewDefinition.Feature;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Assigns a view's features to shared expressions, inputs and row sections. The result depends only
- * on the definition and the field types, and is part of the row format.
+ * on the definition and the field types, and is part of the row format. Features are planned from
+ * the longest window to the shortest, so the first user of anything shared determines its window.
  */
 final class ViewPlanner {
   final List<SectionPlan> sections = new ArrayList<>();
   final List<TotalPlan> totals = new ArrayList<>();
-  final List<FeaturePlan> features = new ArrayList<>();
-  final List<FieldType> resultTypes = new ArrayList<>();
+  final FeaturePlan[] features;
+  final FieldType[] resultTypes;
 
   private final ViewDefinition view;
   private final Catalog catalog;
@@ -46,8 +47,9 @@ final class ViewPlanner {
     final int streamId;
     final int index;
     final Scope scope;
-    final Map<String, Integer> expressionIndexes = new HashMap<>();
-    final List<CompiledExpression> expressions = new ArrayList<>();
+    final Map<String, Integer> operandIndexes = new HashMap<>();
+    final List<StreamPlan.Operand> operands = new ArrayList<>();
+    final BitSet sectionIndexes = new BitSet();
     final List<Input> inputs = new ArrayList<>();
     final BitSet valueInputs = new BitSet();
 
@@ -57,29 +59,29 @@ final class ViewPlanner {
       scope = ViewScopes.createStreamScope(schema);
     }
 
-    int addExpression(@Nullable String sql) {
+    int addOperand(@Nullable String sql, long maxAge) {
       if (sql == null) {
         return Input.NONE;
       }
-      return expressionIndexes.computeIfAbsent(
+      return operandIndexes.computeIfAbsent(
           sql,
           _ -> {
-            expressions.add(ExpressionCompiler.compile(sql, scope));
-            return expressions.size() - 1;
+            operands.add(new StreamPlan.Operand(ExpressionCompiler.compile(sql, scope), maxAge));
+            return operands.size() - 1;
           });
     }
 
     Input addInput(Feature feature) {
-      int whereIndex = addExpression(feature.where());
-      int valueIndex = addExpression(feature.value());
+      long maxAge = Window.of(feature).computeMaxAge();
+      int whereIndex = addOperand(feature.where(), maxAge);
+      int valueIndex = addOperand(feature.value(), maxAge);
       for (Input input : inputs) {
         if (input.whereIndex() == whereIndex && input.valueIndex() == valueIndex) {
           return input;
         }
       }
-      FieldType type =
-          valueIndex == Input.NONE ? FieldType.LONG : expressions.get(valueIndex).getType();
-      inputs.add(new Input(inputs.size(), whereIndex, valueIndex, type));
+      FieldType type = valueIndex == Input.NONE ? FieldType.LONG : operands.get(valueIndex).type();
+      inputs.add(new Input(inputs.size(), whereIndex, valueIndex, type, maxAge));
       return inputs.getLast();
     }
   }
@@ -87,9 +89,13 @@ final class ViewPlanner {
   ViewPlanner(ViewDefinition view, Catalog catalog) {
     this.view = view;
     this.catalog = catalog;
-    for (Feature feature : view.features()) {
-      features.add(planFeature(feature));
-    }
+    List<Feature> definitions = view.features();
+    features = new FeaturePlan[definitions.size()];
+    resultTypes = new FieldType[definitions.size()];
+    IntStream.range(0, features.length)
+        .boxed()
+        .sorted(Comparator.comparingLong(i -> -Window.of(definitions.get(i)).computeMaxAge()))
+        .forEachOrdered(i -> features[i] = planFeature(i, definitions.get(i)));
   }
 
   StreamPlan[] createStreamPlans() {
@@ -99,39 +105,36 @@ final class ViewPlanner {
                 new StreamPlan(
                     stream.streamId,
                     stream.index,
-                    stream.expressions,
+                    stream.operands,
                     stream.inputs,
-                    stream.valueInputs))
+                    stream.valueInputs,
+                    stream.sectionIndexes))
         .toArray(StreamPlan[]::new);
   }
 
-  private FeaturePlan planFeature(Feature feature) {
+  private FeaturePlan planFeature(int featureIndex, Feature feature) {
     StreamPlanner stream = streams.computeIfAbsent(feature.streamId(), this::createStreamPlanner);
     Input input = stream.addInput(feature);
     FeatureFunction function = feature.function();
-    resultTypes.add(
-        ViewScopes.getResultType(function, feature.value() == null ? null : input.type()));
+    resultTypes[featureIndex] =
+        ViewScopes.getResultType(function, feature.value() == null ? null : input.type());
     if (function != FeatureFunction.COUNT) {
       stream.valueInputs.set(input.index());
     }
-    Window window = new Window(feature.windowMillis(), feature.resolutionMillis());
+    Window window = Window.of(feature);
     return switch (function) {
       case COUNT, SUM, AVG, MIN, MAX, STDDEV, FIRST -> planBucketed(feature, stream, input, window);
       case LAST, LAST_N -> {
         boolean isList = function == FeatureFunction.LAST_N;
         int limit = isList ? feature.limit() : 1;
-        int index = addSection(stream, () -> new RecentValues(input, window, limit));
+        int index = addSection(stream, window, () -> new RecentValues(input, window, limit));
         yield new FeaturePlan.Recent(index, isList);
       }
       case COUNT_DISTINCT -> {
-        Window longest =
-            findLongestWindow(
-                feature,
-                other -> other.function() == function && stream.addInput(other).equals(input));
         int index =
             sectionIndexes.computeIfAbsent(
                 new SectionKey(feature.streamId(), feature.resolutionMillis(), input),
-                _ -> addSection(stream, () -> new DistinctCounter(input, longest)));
+                _ -> addSection(stream, window, () -> new DistinctCounter(input, window)));
         yield new FeaturePlan.Distinct(index, window);
       }
     };
@@ -140,7 +143,7 @@ final class ViewPlanner {
   private FeaturePlan planBucketed(
       Feature feature, StreamPlanner stream, Input input, Window window) {
     SectionKey key = new SectionKey(feature.streamId(), feature.resolutionMillis(), null);
-    int sectionIndex = sectionIndexes.computeIfAbsent(key, _ -> addSeries(feature, stream));
+    int sectionIndex = sectionIndexes.computeIfAbsent(key, _ -> addSeries(stream, window));
     BucketLayout layout = Objects.requireNonNull(layoutsBySection.get(sectionIndex));
     TotalPlan total = new TotalPlan(sectionIndex, window, layout);
     if (!totals.contains(total)) {
@@ -155,30 +158,17 @@ final class ViewPlanner {
         feature.function(), totals.indexOf(total), group.countColumn, accumulator);
   }
 
-  private int addSeries(Feature feature, StreamPlanner stream) {
+  private int addSeries(StreamPlanner stream, Window window) {
     BucketLayout layout = new BucketLayout();
-    Window longest = findLongestWindow(feature, other -> isBucketed(other.function()));
-    int index = addSection(stream, () -> new BucketSeries(layout, longest));
+    int index = addSection(stream, window, () -> new BucketSeries(layout, window));
     layoutsBySection.put(index, layout);
     return index;
   }
 
-  private int addSection(StreamPlanner stream, Supplier<RowSection> factory) {
-    sections.add(new SectionPlan(stream.index, factory));
+  private int addSection(StreamPlanner stream, Window window, Supplier<RowSection> factory) {
+    stream.sectionIndexes.set(sections.size());
+    sections.add(new SectionPlan(window.computeMaxAge(), factory));
     return sections.size() - 1;
-  }
-
-  /** Searches the features with the stream and resolution of {@code feature}. */
-  private Window findLongestWindow(Feature feature, Predicate<Feature> sharesSection) {
-    long windowMillis = feature.windowMillis();
-    for (Feature other : view.features()) {
-      if (other.streamId() == feature.streamId()
-          && other.resolutionMillis() == feature.resolutionMillis()
-          && sharesSection.test(other)) {
-        windowMillis = Math.max(windowMillis, other.windowMillis());
-      }
-    }
-    return new Window(windowMillis, feature.resolutionMillis());
   }
 
   private StreamPlanner createStreamPlanner(int streamId) {
@@ -188,12 +178,5 @@ final class ViewPlanner {
           "view " + view.name() + " uses stream id " + streamId + ", which is not in the catalog");
     }
     return new StreamPlanner(schema, streams.size());
-  }
-
-  private static boolean isBucketed(FeatureFunction function) {
-    return switch (function) {
-      case COUNT, SUM, AVG, MIN, MAX, STDDEV, FIRST -> true;
-      case LAST, LAST_N, COUNT_DISTINCT -> false;
-    };
   }
 }

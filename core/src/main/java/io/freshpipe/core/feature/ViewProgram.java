@@ -14,8 +14,8 @@ import org.jspecify.annotations.Nullable;
 
 /** A compiled view version. Thread-safe, and immutable apart from its pool of scratch space. */
 public final class ViewProgram {
-  /** A section of each row, which the updates of one stream feed. */
-  record SectionPlan(int streamIndex, Supplier<RowSection> factory) {}
+  /** A section of each row, which the updates of one stream feed up to an age. */
+  record SectionPlan(long maxAge, Supplier<RowSection> factory) {}
 
   final StreamPlan[] streams;
   final List<SectionPlan> sections;
@@ -23,8 +23,6 @@ public final class ViewProgram {
   final List<FeaturePlan> features;
   final List<FieldType> resultTypes;
   final List<CompiledExpression> derived;
-  final int maxInputCount;
-  final int maxExpressionCount;
 
   private final ViewDefinition definition;
   // Holds as many workspaces as threads have used the program at once.
@@ -35,12 +33,9 @@ public final class ViewProgram {
     streams = planner.createStreamPlans();
     sections = List.copyOf(planner.sections);
     totals = List.copyOf(planner.totals);
-    features = List.copyOf(planner.features);
-    resultTypes = List.copyOf(planner.resultTypes);
+    features = List.of(planner.features);
+    resultTypes = List.of(planner.resultTypes);
     derived = ViewScopes.compileDerived(definition, resultTypes);
-    maxInputCount = Arrays.stream(streams).mapToInt(stream -> stream.inputs.length).max().orElse(0);
-    maxExpressionCount =
-        Arrays.stream(streams).mapToInt(stream -> stream.expressions.length).max().orElse(0);
   }
 
   /** Compiles a validated definition against the streams of {@code catalog}. */
@@ -57,12 +52,17 @@ public final class ViewProgram {
     return Arrays.stream(streams).mapToInt(stream -> stream.streamId).sorted().toArray();
   }
 
-  /** Returns the indexes of the stream's fields that the view reads, ascending. */
-  public int[] getFieldIndexes(int streamId) {
+  /**
+   * Returns the indexes, ascending, of the fields that the view reads in the stream's events up to
+   * {@code maxEventTime}, for answers at or after {@code evictionTime}.
+   */
+  public int[] getFieldIndexes(int streamId, long maxEventTime, long evictionTime) {
+    long minAge = Window.computeAge(maxEventTime, evictionTime);
     return Arrays.stream(streams)
         .filter(stream -> stream.streamId == streamId)
-        .flatMap(stream -> Arrays.stream(stream.expressions))
-        .flatMapToInt(expression -> Arrays.stream(expression.getInputIndexes()))
+        .flatMap(stream -> Arrays.stream(stream.operands))
+        .filter(operand -> minAge <= operand.maxAge())
+        .flatMapToInt(operand -> Arrays.stream(operand.expression().getInputIndexes()))
         .distinct()
         .sorted()
         .toArray();
@@ -77,7 +77,7 @@ public final class ViewProgram {
     long minEventTime = Long.MAX_VALUE;
     for (Feature feature : definition.features()) {
       if (feature.streamId() == streamId) {
-        Window window = new Window(feature.windowMillis(), feature.resolutionMillis());
+        Window window = Window.of(feature);
         minEventTime = Math.min(minEventTime, window.computeMinEventTime(evictionTime));
       }
     }

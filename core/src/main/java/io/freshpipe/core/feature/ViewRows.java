@@ -14,14 +14,14 @@ import org.jspecify.annotations.Nullable;
  * <p>A row is normally packed off the heap, as its encoded state followed by pending updates. An
  * update is appended; when the pending ones outgrow a share of the state, they are folded into it.
  * A read folds them into a scratch copy. A row whose state exceeds a size limit stays decoded on
- * the heap instead, where the cost of an update or a read does not depend on its size. All forms
- * give the same answers. See journal/row-store.md.
+ * the heap instead, where the cost of an update or a read does not depend on its size. The limit is
+ * higher while the heap is short. All forms give the same answers. See journal/row-store.md.
  */
 public final class ViewRows implements AutoCloseable {
   /** Changes whenever the encoding of rows or the planning of a view does. */
-  public static final int ROW_FORMAT_VERSION = 1;
+  public static final int ROW_FORMAT_VERSION = 2;
 
-  private static final int MIN_PENDING_BYTES = 384;
+  static final int MIN_PENDING_BYTES = 384;
   private static final int PENDING_SHARE_DIVISOR = 3;
   private static final int APPEND_SPARE_BYTES = 64;
 
@@ -30,6 +30,9 @@ public final class ViewRows implements AutoCloseable {
 
   private static final int MIN_PACKED_LIMIT_BYTES = 8 * 1024;
   private static final int PACKED_LIMIT_BYTES_PER_FEATURE = 400;
+
+  /** The limit while the heap is short. A read of a packed row takes time in proportion to it. */
+  private static final int HEAP_SHORT_PACKED_LIMIT_BYTES = 128 * 1024;
 
   /** Bounds the time of one sweep call, at about 5 ns a byte. */
   private static final int MAX_SWEEP_BYTES = 128 * 1024;
@@ -73,11 +76,26 @@ public final class ViewRows implements AutoCloseable {
       }
       table.prefetchRows(hashes, runCount);
       for (int i = 0; i < runCount; i++) {
-        applyRun(batch, firstRun + i, hashes[i], workspace);
+        int run = firstRun + i;
+        applyRun(
+            hashes[i],
+            batch.getArray(),
+            batch.getKeyStart(run),
+            batch.getKeyLength(run),
+            batch.getArray(),
+            batch.getUpdatesStart(run),
+            batch.getUpdatesLength(run),
+            workspace);
       }
     }
     program.releaseWorkspace(workspace);
     updateHeapAccounting();
+  }
+
+  /** Starts a fold of events that are grouped by key; {@code newEvictionTime} is as above. */
+  public RowBuilder createBuilder(long newEvictionTime) {
+    beginModification(newEvictionTime);
+    return new RowBuilder(program, this);
   }
 
   /**
@@ -119,8 +137,10 @@ public final class ViewRows implements AutoCloseable {
         sweepCursor = null;
         break;
       }
-      sweptBytes += isOnHeap(location) ? maxPackedBytes : table.getDataLength(location);
-      if (!storeRow(location, openRow(location, workspace), 0, workspace)) {
+      sweptBytes += isOnHeap(location) ? MAX_SWEEP_BYTES / 2 : table.getDataLength(location);
+      RowState row = openRow(location, workspace);
+      row.decodeAllSections();
+      if (!storeRow(location, row, 0, workspace)) {
         cursor.revisitSlot();
       }
     }
@@ -179,33 +199,70 @@ public final class ViewRows implements AutoCloseable {
     return modificationCount;
   }
 
-  private void applyRun(UpdateBatch batch, int run, int hash, RowWorkspace workspace) {
-    byte[] array = batch.getArray();
-    int keyStart = batch.getKeyStart(run);
-    int keyLength = batch.getKeyLength(run);
-    int length = batch.getUpdatesLength(run);
-    int location = table.findRow(hash, array, keyStart, keyLength);
+  int findRow(int hash, byte[] array, int keyStart, int keyLength) {
+    requireOpen();
+    return table.findRow(hash, array, keyStart, keyLength);
+  }
+
+  /** Stores a row that {@link #openRow} returned, and returns the number of encoded bytes. */
+  int storeBuiltRow(int location, int hash, ByteWriter key, RowState row, RowWorkspace workspace) {
+    ByteWriter state = packRow(location, row, workspace);
+    if (location != NO_LOCATION) {
+      replaceRow(location, row, state, 0, workspace);
+    } else if (state == null) {
+      int added = table.addRow(hash, key.getArray(), 0, key.getSize(), 0, NO_BYTES, 0, 0);
+      replaceRow(added, row, null, 0, workspace);
+    } else if (state.getSize() > 0) {
+      table.addRow(
+          hash,
+          key.getArray(),
+          0,
+          key.getSize(),
+          state.getSize(),
+          state.getArray(),
+          0,
+          state.getSize());
+    }
+    return state == null ? 0 : state.getSize();
+  }
+
+  /** Applies the encoded updates of one key, which are in {@code array}. */
+  void applyRun(
+      int hash,
+      byte[] keyArray,
+      int keyStart,
+      int keyLength,
+      byte[] array,
+      int start,
+      int length,
+      RowWorkspace workspace) {
+    int location = table.findRow(hash, keyArray, keyStart, keyLength);
     if (location == NO_LOCATION) {
-      int capacity = length <= MIN_PENDING_BYTES ? length : 0;
-      location = table.addRow(hash, array, keyStart, keyLength, capacity);
+      boolean fits = length <= MIN_PENDING_BYTES;
+      location =
+          table.addRow(hash, keyArray, keyStart, keyLength, 0, array, start, fits ? length : 0);
+      if (fits) {
+        return;
+      }
     }
     int stateLength = table.getStateLength(location);
     if (HeapRows.isHeapRowId(stateLength)) {
-      workspace.addRun(openRow(location, workspace), batch, run);
+      workspace.addUpdates(openRow(location, workspace), array, start, length);
       heapRows.updateAccounting(stateLength);
       return;
     }
     int maxPendingBytes = Math.max(MIN_PENDING_BYTES, stateLength / PENDING_SHARE_DIVISOR);
     if (table.getDataLength(location) - stateLength + length <= maxPendingBytes) {
-      table.appendData(location, array, batch.getUpdatesStart(run), length, APPEND_SPARE_BYTES);
+      table.appendData(location, array, start, length, APPEND_SPARE_BYTES);
     } else {
       RowState row = openRow(location, workspace);
-      workspace.addRun(row, batch, run);
+      workspace.addUpdates(row, array, start, length);
       storeRow(location, row, stateLength < SMALL_STATE_BYTES ? MIN_PENDING_BYTES : 0, workspace);
     }
   }
 
-  private RowState openRow(int location, RowWorkspace workspace) {
+  /** Returns the row at {@code location}, or an empty one for {@code NO_LOCATION}. */
+  RowState openRow(int location, RowWorkspace workspace) {
     if (location == NO_LOCATION || !isOnHeap(location)) {
       return workspace.decodeRow(table, location, evictionTime);
     }
@@ -216,12 +273,29 @@ public final class ViewRows implements AutoCloseable {
 
   /** Stores an opened row in the form that suits its size. Returns false if it was removed. */
   private boolean storeRow(int location, RowState row, int spareBytes, RowWorkspace workspace) {
-    boolean wasOnHeap = isOnHeap(location);
+    return replaceRow(location, row, packRow(location, row, workspace), spareBytes, workspace);
+  }
+
+  /** Returns the encoding of an opened row, or null if the row is too large to be packed. */
+  private @Nullable ByteWriter packRow(int location, RowState row, RowWorkspace workspace) {
+    int limitBytes =
+        memory.isHeapShort()
+            ? Math.max(maxPackedBytes, HEAP_SHORT_PACKED_LIMIT_BYTES)
+            : maxPackedBytes;
     // The lower limit keeps a row near the limit from alternating between the two forms.
-    int maxBytes = wasOnHeap ? maxPackedBytes / 2 : maxPackedBytes;
-    long entryCount = row.removeExpired();
-    ByteWriter state = entryCount <= maxBytes ? workspace.encodeRow(row) : null;
-    if (state == null || state.getSize() > maxBytes) {
+    int maxBytes = location != NO_LOCATION && isOnHeap(location) ? limitBytes / 2 : limitBytes;
+    ByteWriter state = row.removeExpired() <= maxBytes ? workspace.encodeRow(row) : null;
+    return state != null && state.getSize() <= maxBytes ? state : null;
+  }
+
+  private boolean replaceRow(
+      int location,
+      RowState row,
+      @Nullable ByteWriter state,
+      int spareBytes,
+      RowWorkspace workspace) {
+    boolean wasOnHeap = isOnHeap(location);
+    if (state == null) {
       if (wasOnHeap) {
         heapRows.updateAccounting(table.getStateLength(location));
       } else {
@@ -233,7 +307,7 @@ public final class ViewRows implements AutoCloseable {
     if (wasOnHeap) {
       heapRows.removeRow(table.getStateLength(location));
     }
-    if (entryCount == 0) {
+    if (state.getSize() == 0) {
       table.removeRow(location);
       return false;
     }
@@ -243,6 +317,7 @@ public final class ViewRows implements AutoCloseable {
 
   private void moveToHeap(int location, RowState row) {
     table.replaceData(location, heapRows.addRow(row), NO_BYTES, 0, 0, 0);
+    updateHeapAccounting();
   }
 
   private boolean isOnHeap(int location) {
@@ -253,26 +328,31 @@ public final class ViewRows implements AutoCloseable {
     int stateLength = input.readVarInt();
     int dataLength = input.readVarInt();
     int dataStart = input.skipBytes(dataLength);
-    int location = addCheckpointRow(input.getArray(), keyStart, keyLength, dataLength);
-    table.replaceData(location, stateLength, input.getArray(), dataStart, dataLength, 0);
+    byte[] array = input.getArray();
+    int hash = hashNewKey(array, keyStart, keyLength);
+    table.addRow(hash, array, keyStart, keyLength, stateLength, array, dataStart, dataLength);
   }
 
   private void readHeapRow(byte[] array, int keyStart, int keyLength) {
     ByteWriter state = getHeapRowFragments();
     heapRowFragments = null;
-    RowState row = new RowState(program);
-    row.reset(evictionTime);
-    row.readFrom(new ByteReader(state.getArray(), 0, state.getSize()));
-    moveToHeap(addCheckpointRow(array, keyStart, keyLength, 0), row);
+    int location =
+        table.addRow(
+            hashNewKey(array, keyStart, keyLength), array, keyStart, keyLength, 0, NO_BYTES, 0, 0);
+    RowWorkspace workspace = program.acquireWorkspace();
+    RowState row = openRow(location, workspace);
+    row.load(state.getArray(), state.getSize(), evictionTime);
+    storeRow(location, row, 0, workspace);
+    program.releaseWorkspace(workspace);
   }
 
-  private int addCheckpointRow(byte[] array, int keyStart, int keyLength, int dataCapacity) {
+  private int hashNewKey(byte[] array, int keyStart, int keyLength) {
     int hash = RowTable.hashKey(array, keyStart, keyLength);
     if (table.findRow(hash, array, keyStart, keyLength) != NO_LOCATION) {
       String key = new String(array, keyStart, keyLength, StandardCharsets.UTF_8);
       throw new MalformedDataException("checkpoint has a second row for key " + key);
     }
-    return table.addRow(hash, array, keyStart, keyLength, dataCapacity);
+    return hash;
   }
 
   private ByteWriter getHeapRowFragments() {
@@ -288,7 +368,7 @@ public final class ViewRows implements AutoCloseable {
     evictionTime = Math.max(evictionTime, newEvictionTime);
   }
 
-  private void updateHeapAccounting() {
+  void updateHeapAccounting() {
     long heapBytes = table.getHeapBytes() + heapRows.getHeapBytes();
     if (heapBytes != accountedHeapBytes) {
       memory.addHeapBytes(heapBytes - accountedHeapBytes);

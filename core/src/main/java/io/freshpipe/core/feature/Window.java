@@ -7,6 +7,22 @@ record Window(long windowMillis, long resolutionMillis) {
   /** Keeps window arithmetic from overflowing when the time is {@link Long#MIN_VALUE}. */
   private static final long MIN_TIME = -(1L << 60);
 
+  static Window of(ViewDefinition.Feature feature) {
+    return new Window(feature.windowMillis(), feature.resolutionMillis());
+  }
+
+  /** Returns how long before {@code time} the event is, which is negative for a later event. */
+  static long computeAge(long eventTime, long time) {
+    return Math.max(time, MIN_TIME) - eventTime;
+  }
+
+  /** Returns an age above which an event is outside the window, whatever the buckets' phase. */
+  long computeMaxAge() {
+    return windowMillis == ViewDefinition.UNBOUNDED_WINDOW
+        ? Long.MAX_VALUE
+        : windowMillis + resolutionMillis;
+  }
+
   long computeBucket(long eventTime) {
     return Math.floorDiv(eventTime, resolutionMillis);
   }

@@ -2,14 +2,33 @@ package io.freshpipe.core.history;
 
 import io.freshpipe.protocol.ByteReader;
 import io.freshpipe.protocol.record.ValueTag;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
 import java.util.Arrays;
 
 /** One column of the current block, as {@link ColumnBuilder} encoded it. It starts all null. */
 final class DecodedColumn {
-  final byte[] tags = new byte[SegmentFormat.MAX_BLOCK_RECORDS];
-  final long[] numbers = new long[SegmentFormat.MAX_BLOCK_RECORDS];
-  final int[] stringStarts = new int[SegmentFormat.MAX_BLOCK_RECORDS];
+  private static final VarHandle BIG_ENDIAN_LONG_VIEW =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
+
+  final byte[] tags;
+  final long[] numbers;
+  final int[] stringStarts;
   byte[] contents = new byte[0];
+
+  /** Whether any value has {@link SegmentFormat#KEY_TAG}. */
+  boolean hasKeyTags;
+
+  DecodedColumn() {
+    this(SegmentFormat.MAX_BLOCK_RECORDS);
+  }
+
+  DecodedColumn(int capacity) {
+    tags = new byte[capacity];
+    numbers = new long[capacity];
+    stringStarts = new int[capacity];
+  }
 
   void fillWithNulls() {
     Arrays.fill(tags, (byte) ValueTag.NULL);
@@ -30,8 +49,12 @@ final class DecodedColumn {
     for (int i = 0; i < valueCount; i++) {
       numbers[i] = (numbers[i] >>> 1) ^ -(numbers[i] & 1);
     }
+    hasKeyTags = commonTag == SegmentFormat.KEY_TAG;
     if (commonTag == SegmentFormat.MIXED_TAGS) {
       System.arraycopy(contents, reader.skipBytes(valueCount), tags, 0, valueCount);
+      for (int i = 0; i < valueCount; i++) {
+        hasKeyTags |= tags[i] == SegmentFormat.KEY_TAG;
+      }
     } else {
       Arrays.fill(tags, 0, valueCount, (byte) commonTag);
     }
@@ -49,6 +72,21 @@ final class DecodedColumn {
       sum += numbers[i];
       numbers[i] = sum;
     }
+  }
+
+  /** Returns a string's first 8 bytes, padded with zeros. Unsigned order agrees with theirs. */
+  long getStringPrefix(int index) {
+    int start = stringStarts[index];
+    int length = (int) numbers[index];
+    if (length > 0 && start + Long.BYTES <= contents.length) {
+      long mask = -1L << (Byte.SIZE * Math.max(0, Long.BYTES - length));
+      return (long) BIG_ENDIAN_LONG_VIEW.get(contents, start) & mask;
+    }
+    long prefix = 0;
+    for (int i = 0; i < Long.BYTES; i++) {
+      prefix = prefix << Byte.SIZE | (i < length ? contents[start + i] & 0xFF : 0);
+    }
+    return prefix;
   }
 
   boolean isStringEqual(int index, byte[] other, int start, int length) {

@@ -12,11 +12,17 @@ import org.jspecify.annotations.Nullable;
 /** Reads one segment, opening it at the first read. Any failure marks the segment damaged. */
 final class SegmentFile implements Closeable {
   private final Segment segment;
-  private final PageDecoder decoder = new PageDecoder();
+  private final PageDecoder decoder;
   private FileStore.@Nullable Reader reader;
 
   SegmentFile(Segment segment) {
+    this(segment, new PageDecoder());
+  }
+
+  /** Shares {@code decoder} with other files, all of which must be closed together. */
+  SegmentFile(Segment segment, PageDecoder decoder) {
     this.segment = segment;
+    this.decoder = decoder;
   }
 
   void readFully(long position, byte[] destination, int start, int length) throws IOException {

@@ -29,6 +29,13 @@ public final class SegmentRange {
     return section == null ? 0 : Math.min(section.recordCount(), offsetCount);
   }
 
+  /** Returns an upper bound of the event times of a stream and entity. */
+  public long getMaxEventTime(int streamId, int entityId) {
+    SectionSummary section =
+        segment.getSummary().findSection(SegmentFormat.computeSectionId(streamId, entityId));
+    return section == null ? 0 : section.maxTime();
+  }
+
   /**
    * Creates a scanner, which does no I/O before its first {@code next}.
    *

@@ -46,7 +46,24 @@ public final class SegmentScanner implements SortedRecords, Closeable {
       int[] fieldIndexes,
       boolean readsEventIds,
       long minEventTime) {
-    file = new SegmentFile(range.getSegment());
+    this(
+        range,
+        new SegmentFile(range.getSegment()),
+        sectionId,
+        fieldIndexes,
+        readsEventIds,
+        minEventTime);
+  }
+
+  /** Creates a scanner that shares {@code file} with others on the same thread. */
+  SegmentScanner(
+      SegmentRange range,
+      SegmentFile file,
+      long sectionId,
+      int[] fieldIndexes,
+      boolean readsEventIds,
+      long minEventTime) {
+    this.file = file;
     section = range.getSegment().getSummary().findSection(sectionId);
     afterOffset = range.getOffsets().afterOffset();
     throughOffset = range.getOffsets().throughOffset();
@@ -70,7 +87,7 @@ public final class SegmentScanner implements SortedRecords, Closeable {
   @Override
   public boolean next() throws IOException {
     while (true) {
-      if (++row >= rowCount && !decodeNextBlock()) {
+      if (++row >= rowCount && decodeNextBlock() == 0) {
         return false;
       }
       if (row == runEnd) {
@@ -187,7 +204,24 @@ public final class SegmentScanner implements SortedRecords, Closeable {
     file.close();
   }
 
-  private DecodedColumn getField(int fieldIndex) {
+  int getMaxBlockRecordCount() {
+    return section == null
+        ? 0
+        : (int) Math.min(section.recordCount(), SegmentFormat.MAX_BLOCK_RECORDS);
+  }
+
+  /** Moves to a record of the current block, whether or not it is in the range. */
+  void seekInBlock(int recordIndex) {
+    if (recordIndex < row) {
+      run = -1;
+      runEnd = 0;
+    }
+    for (row = recordIndex; row >= runEnd; ) {
+      runEnd += (int) runLengths[++run];
+    }
+  }
+
+  DecodedColumn getField(int fieldIndex) {
     return fieldIndex < fields.length ? fields[fieldIndex] : NULL_COLUMN;
   }
 
@@ -195,11 +229,13 @@ public final class SegmentScanner implements SortedRecords, Closeable {
     return getField(fieldIndex).tags[row] == SegmentFormat.KEY_TAG;
   }
 
-  private DecodedColumn selectColumn(int columnIndex) {
-    return columnsByIndex.computeIfAbsent(columnIndex, _ -> new DecodedColumn());
+  DecodedColumn selectColumn(int columnIndex) {
+    return columnsByIndex.computeIfAbsent(
+        columnIndex, _ -> new DecodedColumn(getMaxBlockRecordCount()));
   }
 
-  private boolean decodeNextBlock() throws IOException {
+  /** Returns the number of records in the next block, or 0 if there is none. */
+  int decodeNextBlock() throws IOException {
     if (!started) {
       selectBlocks();
       started = true;
@@ -208,13 +244,13 @@ public final class SegmentScanner implements SortedRecords, Closeable {
     row = 0;
     rowCount = 0;
     if (nextIndex < 0 || blockReader == null) {
-      return false;
+      return 0;
     }
     rowCount = blockReader.decodeBlock(nextIndex).recordCount();
     blockIndex = nextIndex;
     run = -1;
     runEnd = 0;
-    return true;
+    return rowCount;
   }
 
   private void selectBlocks() throws IOException {

@@ -68,7 +68,7 @@ final class NodeContext implements RaftHost, ServingHost {
             settings.rowMemoryLimitBytes(),
             settings.heapBytes(),
             settings.tuning(),
-            new RowMemory(),
+            new RowMemory(settings.heapBytes() / 5),
             wal,
             runtime.files());
   }

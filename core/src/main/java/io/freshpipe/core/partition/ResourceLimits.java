@@ -87,16 +87,21 @@ public final class ResourceLimits {
 
   /** Returns whether replays must pause for lack of memory. Any thread may call it. */
   public boolean isRowMemoryShort() {
-    return rowMemory.getUsedBytes() > rowLimitBytes * BACKGROUND_STOP_FRACTION;
+    return computeRowMemoryFraction() > BACKGROUND_STOP_FRACTION;
   }
 
   /** Returns whether replays must give up their memory. */
   public boolean isRowMemoryCritical() {
-    return rowMemory.getUsedBytes() > rowLimitBytes * REPLAY_RELEASE_FRACTION;
+    return computeRowMemoryFraction() > REPLAY_RELEASE_FRACTION;
   }
 
   public boolean isRowMemoryFull() {
-    return rowMemory.getUsedBytes() > rowLimitBytes;
+    return computeRowMemoryFraction() > 1;
+  }
+
+  /** Returns the use of the limit on all rows or of that on their heap, whichever is higher. */
+  private double computeRowMemoryFraction() {
+    return Math.max((double) rowMemory.getUsedBytes() / rowLimitBytes, rowMemory.getHeapFraction());
   }
 
   /** Returns why the node admits no more writes, or null. */

@@ -1,10 +1,8 @@
 package io.freshpipe.core.replay;
 
-import io.freshpipe.core.feature.ViewProgram;
 import io.freshpipe.core.feature.ViewRows;
 import io.freshpipe.core.history.HistorySnapshot;
 import io.freshpipe.core.history.SegmentRange;
-import io.freshpipe.core.history.SegmentScanner;
 import io.freshpipe.core.runtime.NodeRuntime;
 import io.freshpipe.core.runtime.SlicedTask;
 import io.freshpipe.protocol.MalformedDataException;
@@ -36,13 +34,10 @@ final class BuildTask implements SlicedTask<BuildTask.Result> {
   private final Plan plan;
   private final ArrayDeque<SegmentRange> ranges;
   private final ArrayDeque<RecordBatch> batches;
-  private final int[] streamIds;
   private boolean needsLoading;
   private CheckpointFile.@Nullable Reader reader;
   private CheckpointFile.@Nullable Writer writer;
-  private @Nullable SegmentScanner scanner;
-  private int streamIndex;
-  private long scannedSkipCount;
+  private @Nullable MergedFold fold;
   private long checkpointOffset;
   private long checkpointNanos;
   private boolean isFinalCheckpointConsidered;
@@ -79,7 +74,6 @@ final class BuildTask implements SlicedTask<BuildTask.Result> {
     this.plan = plan;
     ranges = new ArrayDeque<>(plan.ranges());
     batches = new ArrayDeque<>(plan.batches());
-    streamIds = build.getProgram().getStreamIds();
     checkpointOffset = plan.checkpointOffset();
     needsLoading = build.getOffset() < checkpointOffset;
     checkpointNanos = runtime.clock().getMonotonicNanos();
@@ -100,8 +94,8 @@ final class BuildTask implements SlicedTask<BuildTask.Result> {
       loadCheckpointBlock();
     } else if (writer != null) {
       writeCheckpointBlock(writer);
-    } else if (!ranges.isEmpty()) {
-      foldRangeSlice(ranges.getFirst());
+    } else if (fold != null || !ranges.isEmpty()) {
+      foldHistorySlice();
     } else if (!batches.isEmpty()) {
       foldBatchSlice();
     } else if (!isFinalCheckpointConsidered) {
@@ -123,7 +117,7 @@ final class BuildTask implements SlicedTask<BuildTask.Result> {
     try (HistorySnapshot _ = plan.history();
         Closeable _ = reader;
         Closeable _ = writer;
-        Closeable _ = scanner) {
+        Closeable _ = fold) {
       if (!isHandedOver) {
         build.close();
       }
@@ -153,32 +147,20 @@ final class BuildTask implements SlicedTask<BuildTask.Result> {
     }
   }
 
-  private void foldRangeSlice(SegmentRange range) throws IOException {
-    ViewProgram program = build.getProgram();
-    int streamId = streamIds[streamIndex];
-    if (scanner == null) {
-      scanner =
-          range.openScanner(
-              streamId,
-              program.getDefinition().entityId(),
-              program.getFieldIndexes(streamId),
-              program.computeMinEventTime(streamId, plan.evictionTime()));
-      scannedSkipCount = 0;
+  private void foldHistorySlice() throws IOException {
+    if (fold == null) {
+      // A checkpoint can be written only between folds, so a capped replay takes fewer ranges.
+      long maxRecordCount = job.computeMaxRecordCount(PROGRESS_CHECKPOINT_NANOS);
+      fold = new MergedFold(build, ranges, maxRecordCount, plan.evictionTime());
     }
-    int maxCount = job.getSliceRecordCount();
-    int readCount = build.foldSection(scanner, streamId, maxCount, plan.evictionTime());
-    long recordCount = readCount + scanner.getSkippedRecordCount() - scannedSkipCount;
-    scannedSkipCount = scanner.getSkippedRecordCount();
+    long recordCount =
+        fold.foldSlice(job.isCapped() ? job.getSliceRecordCount() : Integer.MAX_VALUE);
     build.addFoldedCount(recordCount);
     chargeRecords(recordCount);
-    if (readCount == maxCount) {
-      return;
-    }
-    scanner.close();
-    scanner = null;
-    if (++streamIndex == streamIds.length) {
-      streamIndex = 0;
-      build.setOffset(ranges.removeFirst().getLastOffset());
+    if (fold.isFinished()) {
+      build.setOffset(fold.getLastOffset());
+      fold.close();
+      fold = null;
       if (runtime.clock().getMonotonicNanos() - checkpointNanos > PROGRESS_CHECKPOINT_NANOS
           && !ranges.isEmpty()) {
         startCheckpoint();

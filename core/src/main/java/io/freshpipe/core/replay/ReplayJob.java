@@ -74,6 +74,11 @@ final class ReplayJob implements JobThrottle {
         : MAX_SLICE_RECORDS;
   }
 
+  /** Returns the most records that the rate cap allows in {@code nanos}. */
+  long computeMaxRecordCount(long nanos) {
+    return isCapped() ? (long) (maxRecordsPerSecond * nanos / 1e9) : Long.MAX_VALUE;
+  }
+
   synchronized void chargeRecords(long recordCount) {
     if (isCapped()) {
       rateLimit.charge((double) recordCount);

@@ -1,14 +1,11 @@
 package io.freshpipe.core.replay;
 
-import io.freshpipe.core.feature.Projector;
 import io.freshpipe.core.feature.UpdateBatch;
 import io.freshpipe.core.feature.ViewProgram;
 import io.freshpipe.core.feature.ViewRows;
-import io.freshpipe.core.history.SegmentScanner;
 import io.freshpipe.core.processor.ViewProjection;
 import io.freshpipe.protocol.record.RecordBatch;
 import io.freshpipe.protocol.record.RecordCursor;
-import java.io.IOException;
 
 /**
  * One view version's rows in one partition while they are off the live path: the fold of the log up
@@ -68,41 +65,17 @@ final class ViewBuild implements AutoCloseable {
       throw new IllegalStateException(
           "batch at offset " + batch.firstOffset() + " does not follow offset " + offset);
     }
+    projection.getProjector().setEvictionTime(evictionTime);
     int inputCount = projection.projectBatch(batch, cursor, updates);
-    applyUpdates(evictionTime);
+    rows.applyUpdates(updates, evictionTime);
+    updates.clear();
     addFoldedCount(inputCount);
     offset = batch.getLastOffset();
     return inputCount;
   }
 
-  /** Folds up to {@code maxCount} records of a segment's section, and returns how many it read. */
-  int foldSection(SegmentScanner scanner, int streamId, int maxCount, long evictionTime)
-      throws IOException {
-    Projector projector = projection.getProjector();
-    int recordCount = 0;
-    while (recordCount < maxCount && scanner.next()) {
-      projector.projectEvent(
-          streamId,
-          scanner.getKeyArray(),
-          scanner.getKeyStart(),
-          scanner.getKeyLength(),
-          scanner,
-          scanner.getOffset(),
-          scanner.isBackfill(),
-          updates);
-      recordCount++;
-    }
-    applyUpdates(evictionTime);
-    return recordCount;
-  }
-
   @Override
   public void close() {
     rows.close();
-  }
-
-  private void applyUpdates(long evictionTime) {
-    rows.applyUpdates(updates, evictionTime);
-    updates.clear();
   }
 }

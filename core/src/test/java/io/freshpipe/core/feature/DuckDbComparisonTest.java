@@ -6,9 +6,12 @@ import static io.freshpipe.core.feature.TestView.NOW;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
+import io.freshpipe.core.replay.SegmentReplay;
 import io.freshpipe.protocol.catalog.FeatureFunction;
 import io.freshpipe.protocol.catalog.ViewDefinition;
 import io.freshpipe.protocol.catalog.ViewDefinition.Feature;
+import io.freshpipe.protocol.record.RecordBatch;
+import java.io.IOException;
 import java.math.BigInteger;
 import java.sql.Array;
 import java.sql.Connection;
@@ -18,7 +21,6 @@ import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Comparator;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.Collectors;
@@ -32,7 +34,9 @@ class DuckDbComparisonTest {
   private static final int PHASE_COUNT = 3;
   private static final int EVENTS_PER_PHASE = 4000;
   private static final int KEY_COUNT = 40;
-  private static final String[] ALL_VALUES = {"amount", "score", "merchant", "approved"};
+  private static final String[] ALL_VALUES = {
+    "amount", "score", "merchant", "approved", "merchant || 'y'"
+  };
   private static final String[] CONDITIONS = {null, null, "approved", "amount > 500"};
   // Pairs of window and resolution. Some share a resolution, and some need rollups.
   private static final long[][] WINDOWS = {
@@ -42,7 +46,7 @@ class DuckDbComparisonTest {
 
   @ParameterizedTest
   @ValueSource(ints = {1, 2, 3, 4, 5, 6})
-  void liveAndReplayedRowsEqualSqlAggregates(int seed) throws SQLException {
+  void liveAndReplayedRowsEqualSqlAggregates(int seed) throws SQLException, IOException {
     SplittableRandom random = new SplittableRandom(seed);
     List<Feature> features = generateFeatures(random);
     ViewProgram program = TestView.compileView(features, List.of());
@@ -54,20 +58,52 @@ class DuckDbComparisonTest {
           "SET threads = 1; CREATE TABLE events (stream_id INTEGER, row_key VARCHAR, event_time"
               + " BIGINT, live BOOLEAN, log_offset BIGINT, amount BIGINT, merchant VARCHAR, score"
               + " DOUBLE, approved BOOLEAN)");
+      SegmentReplay segments = new SegmentReplay();
       long time = NOW;
       for (int phase = 0; phase < PHASE_COUNT; phase++) {
         List<TestEvent> events = new ArrayList<>();
         time = applyLiveEvents(live, random, time, seed % 3 == 0, events);
         insertEvents(database, events, (long) phase * EVENTS_PER_PHASE);
-        // A stable sort keeps the offset order of each key and stream.
-        events.sort(Comparator.comparingInt(TestEvent::streamId).thenComparing(TestEvent::key));
-        replayed.applyEvents(phase == 0 ? Long.MIN_VALUE : time, events);
+        long afterOffset = (long) phase * EVENTS_PER_PHASE;
+        sealEvents(segments, random, events, afterOffset, time);
+        // The split falls inside a segment, so that both folds read a part of it.
+        long splitOffset = afterOffset + random.nextInt(EVENTS_PER_PHASE / 4);
+        long evictionTime = phase == 0 ? Long.MIN_VALUE : time;
+        segments.foldOffsets(program, replayed.rows, afterOffset, splitOffset, evictionTime);
+        segments.foldOffsets(
+            program, replayed.rows, splitOffset, afterOffset + EVENTS_PER_PHASE, evictionTime);
         replayed.restoreFromCheckpoint();
         for (long delay : new long[] {0, random.nextLong(20 * MINUTE), 58 * MINUTE}) {
           compareWithDatabase(statement, features, live, replayed, time + delay);
         }
       }
     }
+  }
+
+  /** Seals segments of one record up to several blocks. */
+  private static void sealEvents(
+      SegmentReplay segments,
+      SplittableRandom random,
+      List<TestEvent> events,
+      long afterOffset,
+      long time) {
+    for (int start = 0, end; start < events.size(); start = end) {
+      end =
+          Math.min(events.size(), start + 1 + random.nextInt(random.nextInt(6) == 0 ? 3000 : 100));
+      List<RecordBatch> batches = new ArrayList<>();
+      for (int i = start; i < end; i++) {
+        TestEvent event = events.get(i);
+        batches.add(
+            RecordBatch.create(
+                afterOffset + i + 1, 1, time, event.backfill(), event.encodeRecord()));
+      }
+      segments.sealSegment(batches);
+    }
+  }
+
+  /** Returns keys that are shorter than, as long as, and longer than their common 8-byte prefix. */
+  private static String formatKey(int index) {
+    return "key-é-0123".substring(0, index % 10) + (index < 10 ? "" : index);
   }
 
   private static List<Feature> generateFeatures(SplittableRandom random) {
@@ -137,7 +173,9 @@ class DuckDbComparisonTest {
     for (int i = 0; i < fields.length; i++) {
       fields[i] = random.nextInt(8) == 0 ? null : fields[i];
     }
-    String key = "k" + (int) (KEY_COUNT * Math.pow(random.nextDouble(), 6));
+    String key = formatKey(KEY_COUNT - 1 - (int) (KEY_COUNT * Math.pow(random.nextDouble(), 6)));
+    // A segment does not store a value that equals its key.
+    fields[1] = random.nextInt(500) == 0 ? key : fields[1];
     return new TestEvent(
         random.nextInt(4) == 0 ? 2 : 1,
         key,

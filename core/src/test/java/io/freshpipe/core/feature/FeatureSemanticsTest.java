@@ -108,7 +108,8 @@ class FeatureSemanticsTest {
     Feature sum = new Feature("sum", 2, SUM, "score", "approved", HOUR, MINUTE, 0);
     ViewProgram program = compileView(List.of(sum), List.of());
     assertThat(program.getStreamIds()).containsExactly(2);
-    assertThat(program.getFieldIndexes(2)).containsExactly(2, 3);
+    assertThat(program.getFieldIndexes(2, NOW - HOUR, NOW)).containsExactly(2, 3);
+    assertThat(program.getFieldIndexes(2, NOW - 2 * HOUR, NOW)).isEmpty();
     assertThat(program.computeMinEventTime(2, NOW + 30_000)).isEqualTo(NOW - HOUR);
     try (TestView view = new TestView(program)) {
       view.applyEvents(NOW, createLive("k", NOW, 1, "m", 1.0, true));

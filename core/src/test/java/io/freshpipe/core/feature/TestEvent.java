@@ -1,6 +1,8 @@
 package io.freshpipe.core.feature;
 
+import io.freshpipe.protocol.ByteWriter;
 import io.freshpipe.protocol.record.FieldValues;
+import io.freshpipe.protocol.record.RecordWriter;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.List;
@@ -15,6 +17,24 @@ record TestEvent(int streamId, String key, long eventTime, boolean backfill, Lis
 
   static TestEvent createBackfilled(String key, long eventTime, Object... fields) {
     return new TestEvent(1, key, eventTime, true, Arrays.asList(fields));
+  }
+
+  /** Returns the event's record for entity 1. */
+  ByteWriter encodeRecord() {
+    RecordWriter writer = new RecordWriter();
+    writer.beginEvent(new byte[] {1}, getTimeMillis());
+    for (Object field : fields) {
+      switch (field) {
+        case null -> writer.addNull();
+        case Double value -> writer.addDouble(value);
+        case Number value -> writer.addLong(value.longValue());
+        case Boolean value -> writer.addBoolean(value);
+        default -> writer.addString((String) field);
+      }
+    }
+    ByteWriter output = new ByteWriter();
+    writer.writeRecord(streamId, 1, key.getBytes(StandardCharsets.UTF_8), output);
+    return output;
   }
 
   @Override

@@ -32,7 +32,7 @@ final class TestView implements AutoCloseable {
   /** A decoded {@link ValueTag#ERROR}. */
   record FeatureError(String reason) {}
 
-  final RowMemory memory = new RowMemory();
+  final RowMemory memory;
   final ViewProgram program;
   final Projector projector;
   ViewRows rows;
@@ -43,6 +43,11 @@ final class TestView implements AutoCloseable {
   }
 
   TestView(ViewProgram program) {
+    this(program, Long.MAX_VALUE);
+  }
+
+  TestView(ViewProgram program, long heapLimitBytes) {
+    memory = new RowMemory(heapLimitBytes);
     this.program = program;
     projector = program.createProjector();
     rows = new ViewRows(program, memory);

@@ -104,6 +104,31 @@ class ViewRowsTest {
   }
 
   @Test
+  void manyLargeRowsStayWithinTheHeapLimit() {
+    Feature distinct = createFeature(FeatureFunction.COUNT_DISTINCT, "amount", HOUR);
+    ViewProgram program = TestView.compileView(List.of(distinct), List.of());
+    try (TestView limited = new TestView(program, 1 << 20);
+        TestView unlimited = new TestView(program)) {
+      for (int key = 0; key < 100; key++) {
+        String name = "merchant-" + key;
+        List<TestEvent> events =
+            IntStream.range(0, 3000 + key).mapToObj(i -> createLive(name, NOW, i)).toList();
+        limited.applyEvents(NOW, events);
+        unlimited.applyEvents(NOW, events);
+      }
+      assertThat(unlimited.memory.getHeapBytes()).isGreaterThan(4 << 20);
+      assertThat(limited.memory.getHeapFraction()).isBetween(0.4, 0.7);
+      limited.restoreFromCheckpoint();
+      limited.sweepAllRows(NOW);
+      assertThat(limited.memory.getHeapFraction()).isLessThan(0.7);
+      for (int key = 0; key < 100; key++) {
+        assertThat(limited.readFeatures("merchant-" + key, NOW))
+            .isEqualTo(unlimited.readFeatures("merchant-" + key, NOW));
+      }
+    }
+  }
+
+  @Test
   void keysAndValuesMayBeEmptyOrLargerThanAPage() {
     String longText = "x".repeat(200_000);
     try (TestView large = new TestView(createFeature(FeatureFunction.LAST, "merchant", HOUR))) {

@@ -1,0 +1,142 @@
+package io.freshpipe.core.feature;
+
+import io.freshpipe.protocol.ByteReader;
+import io.freshpipe.protocol.ByteWriter;
+import io.freshpipe.protocol.catalog.FieldType;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decoded updates of one stream, by column, and the codec of an update. Batches and rows share the
+ * encoding:
+ *
+ * <pre>
+ * varint  the stream's position in the view
+ * int64   rank: 2 * event time, plus 1 for a live event
+ * byte*   one presence bit for each input
+ * value*  each value that a present input needs, in operand order
+ * </pre>
+ *
+ * <p>Of two updates with equal ranks, the one that is applied later has the higher offset.
+ */
+final class Updates {
+  private static final byte[] NO_BYTES = new byte[0];
+
+  final StreamPlan stream;
+  final long[] ranks;
+
+  /** For each input, 1 for the updates in which it is present, and otherwise 0. */
+  final byte[][] presence;
+
+  /** For each operand: a long, a boolean as 0 or 1, a double's bits, or a {@link #packString}. */
+  final long[][] values;
+
+  /** For each operand, the array that holds its strings. */
+  final byte[][] stringArrays;
+
+  Updates(StreamPlan stream, int capacity) {
+    this.stream = stream;
+    ranks = new long[capacity];
+    presence = new byte[stream.inputs.length][];
+    Arrays.setAll(presence, _ -> new byte[capacity]);
+    values = new long[stream.operands.length][];
+    Arrays.setAll(values, _ -> new long[capacity]);
+    stringArrays = new byte[stream.operands.length][];
+    Arrays.fill(stringArrays, NO_BYTES);
+  }
+
+  static long computeRank(long eventTime, boolean backfill) {
+    return 2 * eventTime + (backfill ? 0 : 1);
+  }
+
+  static long extractEventTime(long rank) {
+    return rank >> 1;
+  }
+
+  static long packString(int start, int length) {
+    return (long) start << Integer.SIZE | length;
+  }
+
+  static int extractStringStart(long value) {
+    return (int) (value >>> Integer.SIZE);
+  }
+
+  static int extractStringLength(long value) {
+    return (int) value;
+  }
+
+  /** Returns whether update {@code index} has any input, and so can affect a feature. */
+  boolean hasAnyInput(int index) {
+    for (byte[] flags : presence) {
+      if (flags[index] != 0) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  void writeUpdate(int index, ByteWriter output) {
+    output.writeVarLong(stream.index);
+    output.writeLong(ranks[index]);
+    int mask = 0;
+    for (int i = 0; i < presence.length; i++) {
+      mask |= presence[i][index] << (i % Byte.SIZE);
+      if (i % Byte.SIZE == Byte.SIZE - 1 || i == presence.length - 1) {
+        output.writeByte(mask);
+        mask = 0;
+      }
+    }
+    for (int operand : stream.storedOperands) {
+      if (isValueStored(operand, index)) {
+        FieldType type = stream.operands[operand].type();
+        long value = values[operand][index];
+        if (type == FieldType.STRING) {
+          output.writeBytes(
+              stringArrays[operand], extractStringStart(value), extractStringLength(value));
+        } else {
+          ValueCodec.writeBits(type, value, output);
+        }
+      }
+    }
+  }
+
+  /** Decodes an update after its stream position. Strings refer to the array of {@code input}. */
+  void readUpdate(int index, ByteReader input) {
+    ranks[index] = input.readLong();
+    int mask = 0;
+    for (int i = 0; i < presence.length; i++) {
+      mask = i % Byte.SIZE == 0 ? input.readByte() : mask >>> 1;
+      presence[i][index] = (byte) (mask & 1);
+    }
+    for (int operand : stream.storedOperands) {
+      if (isValueStored(operand, index)) {
+        FieldType type = stream.operands[operand].type();
+        if (type == FieldType.STRING) {
+          int length = input.readVarInt();
+          stringArrays[operand] = input.getArray();
+          values[operand][index] = packString(input.skipBytes(length), length);
+        } else {
+          values[operand][index] = ValueCodec.readBits(type, input);
+        }
+      }
+    }
+  }
+
+  /** Returns a copy of a string, in {@code reusable} if that has the right length. */
+  byte[] copyString(Input input, int index, byte @Nullable [] reusable) {
+    long value = values[input.valueIndex()][index];
+    int length = extractStringLength(value);
+    byte[] copy = reusable != null && reusable.length == length ? reusable : new byte[length];
+    System.arraycopy(stringArrays[input.valueIndex()], extractStringStart(value), copy, 0, length);
+    return copy;
+  }
+
+  private boolean isValueStored(int operand, int index) {
+    for (int inputIndex : stream.consumerInputs[operand]) {
+      if (presence[inputIndex][index] != 0) {
+        return true;
+      }
+    }
+    return false;
+  }
+}

@@ -1,0 +1,28 @@
+package io.freshpipe.protocol.record;
+
+import org.jspecify.annotations.Nullable;
+
+/** Decoded records of one stream, by column. Arrays have an element for each record, or more. */
+public interface RecordBlock {
+  /**
+   * One field's values.
+   *
+   * @param tags each value's {@link ValueTag}
+   * @param numbers a long, the bits of a double, or a string's length
+   * @param stringStarts a string's position in {@code contents}
+   */
+  @SuppressWarnings("ArrayRecordComponent") // Never compared or hashed.
+  record Column(byte[] tags, long[] numbers, int[] stringStarts, byte[] contents) {}
+
+  int getRecordCount();
+
+  long[] getEventTimes();
+
+  boolean isBackfill(int recordIndex);
+
+  /** Returns a field's values, or null if only {@link #selectRecord} gives access to them. */
+  @Nullable Column findColumn(int fieldIndex);
+
+  /** Returns one record, which is valid until the next call. Ascending order is the fastest. */
+  FieldValues selectRecord(int recordIndex);
+}
