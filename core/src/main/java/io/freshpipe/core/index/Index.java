@@ -16,14 +16,16 @@ import org.jspecify.annotations.Nullable;
 public final class Index {
   private static final int MAX_QUEUED_BATCHES = 2048;
   private static final int MAX_QUEUED_RECORDS = 1 << 17;
-  private static final int SWEPT_ROWS_PER_CALL = 8;
+  /** At ten calls a second, a pass over all rows takes ten minutes. */
+ private static final int CALLS_PER_SWEEP = 6000;
 
   private final UpdateBatchPool pool;
   private final Map<Integer, ViewRows> rowsByViewId = new TreeMap<>();
   private final ArrayDeque<IndexBatch> queue = new ArrayDeque<>();
   private final StageGate<Long> gate = new StageGate<>();
   private LogMark mark;
-  private long releasedSequence;
+  private long sweepCallCount;
+ private long releasedSequence;
   private int queuedRecordCount;
 
   public Index(LogMark mark, UpdateBatchPool pool) {
@@ -106,8 +108,11 @@ public final class Index {
 
   /** Frees what has expired in a few rows of each view. */
   public void sweepRows() {
-    for (ViewRows rows : rowsByViewId.values()) {
-      rows.sweepExpiredRows(mark.getSourceTime(), SWEPT_ROWS_PER_CALL);
-    }
+    sweepCallCount++;
+ for (ViewRows rows : rowsByViewId.values()) {
+   long rowCount = rows.getRowCount();
+   long dueCount = rowCount * sweepCallCount / CALLS_PER_SWEEP - rowCount * (sweepCallCount - 1) / CALLS_PER_SWEEP;
+   if (dueCount > 0) { rows.sweepExpiredRows(mark.getSourceTime(), (int) dueCount); }
+ }
   }
 }
