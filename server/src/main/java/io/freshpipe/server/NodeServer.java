@@ -1,5 +1,6 @@
 package io.freshpipe.server;
 
+import io.freshpipe.server.process.StallMonitor;
 import io.freshpipe.client.FreshpipeClient;
 import io.freshpipe.core.control.ClusterMetadata;
 import io.freshpipe.core.node.Node;
@@ -69,7 +70,8 @@ public final class NodeServer {
 
   private final NodeSecurity security;
   private final NodeLoop loop;
-  private final Node node;
+  private final StallMonitor loopMonitor = new StallMonitor("node");
+ private final Node node;
   private volatile @Nullable ClusterMetadata publishedMetadata;
 
   /** Recovers the node from its data directory, and starts to serve. */
@@ -157,7 +159,9 @@ public final class NodeServer {
 
   /** Also publishes the node's metadata to other threads. */
   private long runDutyCycle() {
-    long nextCycle = node.runDutyCycle();
+    // The loop runs a cycle on every tick, so it is never idle for long.
+ loopMonitor.beginStep();
+ long nextCycle = node.runDutyCycle();
     publishedMetadata = node.getMetadata();
     return nextCycle;
   }

@@ -1,5 +1,7 @@
 package io.freshpipe.core.log;
 
+import org.slf4j.LoggerFactory;
+import org.slf4j.Logger;
 import io.freshpipe.core.freshness.ProofTracker;
 import io.freshpipe.core.log.RaftMessage.Append;
 import io.freshpipe.core.log.RaftMessage.AppendReply;
@@ -28,7 +30,8 @@ import org.jspecify.annotations.Nullable;
  * carries was received. The watermark proof depends on that order.
  */
 public final class RaftGroup {
-  private static final long MILLISECOND = 1_000_000;
+  private static final Logger LOGGER = LoggerFactory.getLogger(RaftGroup.class);
+ private static final long MILLISECOND = 1_000_000;
   private static final long LEADER_LEASE_NANOS = 250 * MILLISECOND;
   private static final long ELECTION_TIMEOUT_NANOS = 300 * MILLISECOND;
   private static final long ELECTION_STAGGER_NANOS = 60 * MILLISECOND;
@@ -412,6 +415,7 @@ public final class RaftGroup {
   }
 
   private void startElection(boolean transfer) {
+ if (!transfer && getTerm() > 1) { LOGGER.info("group {}: starting an election for term {}", getGroupId(), getTerm() + 1); }
     enterTerm(getTerm() + 1, nodeId);
     campaign = new Campaign(getTerm(), false, new TreeSet<>(List.of(nodeId)));
     // A slow disk or network must not make every election time out.
