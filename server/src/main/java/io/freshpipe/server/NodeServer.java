@@ -1,6 +1,5 @@
 package io.freshpipe.server;
 
-import io.freshpipe.server.process.StallMonitor;
 import io.freshpipe.client.FreshpipeClient;
 import io.freshpipe.core.control.ClusterMetadata;
 import io.freshpipe.core.node.Node;
@@ -26,6 +25,8 @@ import io.freshpipe.server.network.PeerDirectory;
 import io.freshpipe.server.network.SocketRemoteFiles;
 import io.freshpipe.server.network.Sockets;
 import io.freshpipe.server.process.FatalErrors;
+import io.freshpipe.server.process.HeapSizer;
+import io.freshpipe.server.process.StallMonitor;
 import io.freshpipe.server.process.SystemClock;
 import io.freshpipe.server.process.WorkerPool;
 import io.freshpipe.server.security.NodeSecurity;
@@ -71,7 +72,7 @@ public final class NodeServer {
   private final NodeSecurity security;
   private final NodeLoop loop;
   private final StallMonitor loopMonitor = new StallMonitor("node");
- private final Node node;
+  private final Node node;
   private volatile @Nullable ClusterMetadata publishedMetadata;
 
   /** Recovers the node from its data directory, and starts to serve. */
@@ -117,6 +118,7 @@ public final class NodeServer {
     Future<?> _ =
         fileLoops.scheduleWithFixedDelay(
             () -> sampleFreeSpace(files), 0, FREE_SPACE_SAMPLE_MILLIS, TimeUnit.MILLISECONDS);
+    Future<?> _ = fileLoops.scheduleWithFixedDelay(new HeapSizer(), 0, 250, TimeUnit.MILLISECONDS);
     NodeEndpoint endpoint = config.endpoint();
     transport.bindListener(
         getListenAddress(endpoint.getPeerPort()),
@@ -160,8 +162,8 @@ public final class NodeServer {
   /** Also publishes the node's metadata to other threads. */
   private long runDutyCycle() {
     // The loop runs a cycle on every tick, so it is never idle for long.
- loopMonitor.beginStep();
- long nextCycle = node.runDutyCycle();
+    loopMonitor.beginStep();
+    long nextCycle = node.runDutyCycle();
     publishedMetadata = node.getMetadata();
     return nextCycle;
   }

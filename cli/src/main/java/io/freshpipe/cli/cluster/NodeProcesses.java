@@ -23,6 +23,8 @@ import org.jspecify.annotations.Nullable;
 /** Starts, finds and signals node processes, on Linux. */
 final class NodeProcesses {
   private static final long MIN_HEAP_BYTES = 384L << 20;
+  private static final long SMALL_HEAP_BYTES = 256L << 20;
+  private static final long INITIAL_HEAP_BYTES = 1280L << 20;
   private static final long MAX_HEAP_BYTES = 3L << 30;
   private static final Duration POLL_INTERVAL = Duration.ofMillis(20);
 
@@ -111,6 +113,13 @@ final class NodeProcesses {
     long heapBytes =
         Math.clamp(options.getMemoryShareBytes() * 35 / 100, MIN_HEAP_BYTES, MAX_HEAP_BYTES);
     jvmOptions.add("-Xmx" + (heapBytes >> 20) + "m");
+    // Nodes on CPUs of their own are being measured; the others should start fast and stay small.
+    jvmOptions.add(
+        "-Xms"
+            + (Math.min(
+                    heapBytes, options.cpuList() == null ? SMALL_HEAP_BYTES : INITIAL_HEAP_BYTES)
+                >> 20)
+            + "m");
     // Each JVM would otherwise size its collector, compiler and worker pools for the whole machine.
     jvmOptions.add(
         "-XX:ActiveProcessorCount="

@@ -25,8 +25,8 @@ final class WriteRouter {
   static final Profile LIVE = new Profile(false, 256 << 10, 8 << 20, 50 * MILLISECOND);
   static final Profile BACKFILL = new Profile(true, 512 << 10, 1 << 20, 250 * MILLISECOND);
 
-  // Holds a busy client near 2,000 frames a second, until the linger reaches its limit.
-  private static final long LINGER_PER_NODE = MILLISECOND / 2;
+  // Holds a busy client near 1,000 frames a second, until the linger reaches its limit.
+  private static final long LINGER_PER_NODE = MILLISECOND;
 
   private final CoreContext context;
   private final Profile profile;

@@ -16,8 +16,9 @@ import org.jspecify.annotations.Nullable;
 public final class Index {
   private static final int MAX_QUEUED_BATCHES = 2048;
   private static final int MAX_QUEUED_RECORDS = 1 << 17;
+
   /** At ten calls a second, a pass over all rows takes ten minutes. */
- private static final int CALLS_PER_SWEEP = 6000;
+  private static final int CALLS_PER_SWEEP = 6000;
 
   private final UpdateBatchPool pool;
   private final Map<Integer, ViewRows> rowsByViewId = new TreeMap<>();
@@ -25,7 +26,7 @@ public final class Index {
   private final StageGate<Long> gate = new StageGate<>();
   private LogMark mark;
   private long sweepCallCount;
- private long releasedSequence;
+  private long releasedSequence;
   private int queuedRecordCount;
 
   public Index(LogMark mark, UpdateBatchPool pool) {
@@ -109,10 +110,14 @@ public final class Index {
   /** Frees what has expired in a few rows of each view. */
   public void sweepRows() {
     sweepCallCount++;
- for (ViewRows rows : rowsByViewId.values()) {
-   long rowCount = rows.getRowCount();
-   long dueCount = rowCount * sweepCallCount / CALLS_PER_SWEEP - rowCount * (sweepCallCount - 1) / CALLS_PER_SWEEP;
-   if (dueCount > 0) { rows.sweepExpiredRows(mark.getSourceTime(), (int) dueCount); }
- }
+    for (ViewRows rows : rowsByViewId.values()) {
+      long rowCount = rows.getRowCount();
+      long dueCount =
+          rowCount * sweepCallCount / CALLS_PER_SWEEP
+              - rowCount * (sweepCallCount - 1) / CALLS_PER_SWEEP;
+      if (dueCount > 0) {
+        rows.sweepExpiredRows(mark.getSourceTime(), (int) dueCount);
+      }
+    }
   }
 }

@@ -1,7 +1,5 @@
 package io.freshpipe.core.log;
 
-import org.slf4j.LoggerFactory;
-import org.slf4j.Logger;
 import io.freshpipe.core.freshness.ProofTracker;
 import io.freshpipe.core.log.RaftMessage.Append;
 import io.freshpipe.core.log.RaftMessage.AppendReply;
@@ -17,6 +15,8 @@ import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * One replica of a Raft group, with pre-vote, check-quorum, leadership transfer, the {@link
@@ -31,7 +31,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class RaftGroup {
   private static final Logger LOGGER = LoggerFactory.getLogger(RaftGroup.class);
- private static final long MILLISECOND = 1_000_000;
+  private static final long MILLISECOND = 1_000_000;
   private static final long LEADER_LEASE_NANOS = 250 * MILLISECOND;
   private static final long ELECTION_TIMEOUT_NANOS = 300 * MILLISECOND;
   private static final long ELECTION_STAGGER_NANOS = 60 * MILLISECOND;
@@ -415,7 +415,9 @@ public final class RaftGroup {
   }
 
   private void startElection(boolean transfer) {
- if (!transfer && getTerm() > 1) { LOGGER.info("group {}: starting an election for term {}", getGroupId(), getTerm() + 1); }
+    if (!transfer && getTerm() > 1) {
+      LOGGER.info("group {}: starting an election for term {}", getGroupId(), getTerm() + 1);
+    }
     enterTerm(getTerm() + 1, nodeId);
     campaign = new Campaign(getTerm(), false, new TreeSet<>(List.of(nodeId)));
     // A slow disk or network must not make every election time out.

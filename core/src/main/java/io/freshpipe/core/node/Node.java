@@ -62,7 +62,7 @@ public final class Node {
   private static final long TICK_NANOS_PER_REPLICA = 20_000;
   private static final long HOUSEKEEPING_NANOS = 100 * MILLISECOND;
   // A message costs far more than an event, so each flush buys a pause in proportion to its frames.
-  private static final long FLUSH_PAUSE_NANOS_PER_FRAME = 500_000;
+  private static final long FLUSH_PAUSE_NANOS_PER_FRAME = 1_250_000;
   private static final long MAX_FLUSH_PAUSE_NANOS = 5 * MILLISECOND;
 
   private final NodeContext context;

@@ -62,8 +62,8 @@ public final class PartitionLog implements RaftListener {
   private long lastSourceTime;
   private long logTime;
   private boolean isHistoryComplete;
- // Sampled by housekeeping, since every frame asks for the fitness.
- private boolean isServing;
+  // Sampled by housekeeping, since every frame asks for the fitness.
+  private boolean isServing;
   private long sweepDeadlineNanos;
   private long accountedTailBytes;
   private long accountedIdBytes;
@@ -171,7 +171,7 @@ public final class PartitionLog implements RaftListener {
 
   /** Drives sealing, compaction and history. Called about every 100 ms. */
   public void runHousekeeping(long nowNanos) {
- isServing = downstream.isServing();
+    isServing = downstream.isServing();
     updateHistoryContext();
     RecentIds ids = recentIds;
     if (ids != null) {

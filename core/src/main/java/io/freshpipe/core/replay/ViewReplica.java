@@ -158,7 +158,7 @@ final class ViewReplica {
         result -> {
           retryNanos = result.checkpointOffset() > checkpointOffset ? 0 : retryNanos;
           checkpointOffset = result.checkpointOffset();
-          result.build().close();
+          closeInBackground(result.build());
         });
     return true;
   }
@@ -306,7 +306,7 @@ final class ViewReplica {
 
   private void discardBuild() {
     if (task == null && build != null) {
-      build.close();
+      closeInBackground(build);
     }
     cancelTask();
     forgetBuild();
@@ -318,6 +318,22 @@ final class ViewReplica {
     checkpointOffset = isAttached ? 0 : UNKNOWN_OFFSET;
     hasAskedPeers = false;
     setActive(false);
+  }
+
+  /**
+   * Freeing a partition's rows takes milliseconds, and a dropped version frees them all at once.
+   */
+  private void closeInBackground(ViewBuild unusedBuild) {
+    host.getScheduler()
+        .submitTask(
+            WorkClass.SEALING,
+            job.getViewId(),
+            () -> {
+              unusedBuild.close();
+              return true;
+            },
+            _ -> {},
+            _ -> {});
   }
 
   private void cancelTask() {

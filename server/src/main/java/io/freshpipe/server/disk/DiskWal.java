@@ -1,8 +1,8 @@
 package io.freshpipe.server.disk;
 
-import io.freshpipe.server.process.StallMonitor;
 import io.freshpipe.core.runtime.WalDevice;
 import io.freshpipe.server.process.FatalErrors;
+import io.freshpipe.server.process.StallMonitor;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.InterruptedIOException;
@@ -122,19 +122,21 @@ public final class DiskWal implements WalDevice, Closeable {
   }
 
   @SuppressWarnings("ReferenceEquality") // END_OF_QUEUE is a sentinel.
-  private void runWriter(WalWriter writer) { try (writer; StallMonitor monitor = new StallMonitor("wal")) {
+  private void runWriter(WalWriter writer) {
+    try (writer;
+        StallMonitor monitor = new StallMonitor("wal")) {
       boolean running = true;
       List<PendingBatch> group = new ArrayList<>();
       while (running) {
         group.add(queue.take());
         monitor.beginStep();
- queue.drainTo(group);
+        queue.drainTo(group);
         running = !group.removeIf(batch -> batch == END_OF_QUEUE);
         for (PendingBatch batch : group) {
           writer.writeBatch(batch.bytes());
         }
         writer.syncBatches();
- monitor.endStep();
+        monitor.endStep();
         List<Runnable> callbacks = group.stream().map(PendingBatch::onDurable).toList();
         group.clear();
         eventLoop.execute(() -> callbacks.forEach(Runnable::run));

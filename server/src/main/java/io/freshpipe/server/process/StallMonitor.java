@@ -1,13 +1,12 @@
 package io.freshpipe.server.process;
 
+import java.time.Duration;
 import java.util.Arrays;
+import java.util.concurrent.locks.LockSupport;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-
-import java.time.Duration;
-import java.util.concurrent.locks.LockSupport;
-import java.util.stream.Collectors;
 
 /** Logs where a thread of the live path is, once for each time that one of its steps takes long. */
 public final class StallMonitor implements AutoCloseable {
@@ -17,9 +16,11 @@ public final class StallMonitor implements AutoCloseable {
 
   private volatile @Nullable Thread thread;
   private volatile long stepStartNanos;
- private volatile boolean isClosed;
+  private volatile boolean isClosed;
 
-  public StallMonitor(String name) { FatalErrors.startThread(name + "-monitor", FatalErrors::haltProcess, this::watchThread); }
+  public StallMonitor(String name) {
+    FatalErrors.startThread(name + "-monitor", FatalErrors::haltProcess, this::watchThread);
+  }
 
   /** Marks the start of a step of the calling thread, and the end of the previous one. */
   public void beginStep() {
@@ -28,21 +29,34 @@ public final class StallMonitor implements AutoCloseable {
   }
 
   /** Marks the thread as idle until its next step. */
-  public void endStep() { thread = null; }
+  public void endStep() {
+    thread = null;
+  }
 
-  @Override public void close() { isClosed = true; }
+  @Override
+  public void close() {
+    isClosed = true;
+  }
 
- private void watchThread() {
+  private void watchThread() {
     long loggedStartNanos = 0;
     while (!isClosed) {
       LockSupport.parkNanos(STALL_THRESHOLD.toNanos() / 2);
       Thread watchedThread = thread;
       long startNanos = stepStartNanos;
       long elapsedNanos = System.nanoTime() - startNanos;
-      if (watchedThread != null && elapsedNanos > STALL_THRESHOLD.toNanos() && startNanos != loggedStartNanos) {
+      if (watchedThread != null
+          && elapsedNanos > STALL_THRESHOLD.toNanos()
+          && startNanos != loggedStartNanos) {
         loggedStartNanos = startNanos;
-        LOGGER.warn("Thread {} has stalled for {} ms at {}", watchedThread.getName(), elapsedNanos / 1_000_000,
-            Arrays.stream(watchedThread.getStackTrace()).limit(LOGGED_FRAME_COUNT).map(frame -> frame.getFileName() + ":" + frame.getLineNumber()).collect(Collectors.joining(" < ")));
+        LOGGER.warn(
+            "Thread {} has stalled for {} ms at {}",
+            watchedThread.getName(),
+            elapsedNanos / 1_000_000,
+            Arrays.stream(watchedThread.getStackTrace())
+                .limit(LOGGED_FRAME_COUNT)
+                .map(frame -> frame.getFileName() + ":" + frame.getLineNumber())
+                .collect(Collectors.joining(" < ")));
       }
     }
   }
