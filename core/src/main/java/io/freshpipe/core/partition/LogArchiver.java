@@ -41,7 +41,7 @@ final class LogArchiver {
   void restartFrom(LogMark baseMark) {
     sealedMark = baseMark;
     previousSealedMark = baseMark;
-    sealingIndex = 0;
+    endSeal();
   }
 
   /** Starts a seal if enough entries up to {@code committedMark} have collected. */
@@ -64,7 +64,7 @@ final class LogArchiver {
       if (committedMark.index() - sealedMark.index() > MAX_IDLE_ENTRIES) {
         sealedMark = committedMark;
       }
-    } else if (isDue) {
+    } else if (isDue && host.getLimits().canStartSeal()) {
       startSeal(committedMark);
     }
   }
@@ -93,16 +93,25 @@ final class LogArchiver {
     }
   }
 
+  /** Stops waiting for the seal in progress, if any. */
+  void endSeal() {
+    if (sealingIndex != 0) {
+      sealingIndex = 0;
+      host.getLimits().addActiveSeals(-1);
+    }
+  }
+
   private void startSeal(LogMark mark) {
     sealingIndex = mark.index();
+    host.getLimits().addActiveSeals(1);
     log.getHistory()
         .sealBatches(
             log.collectBatches(sealedMark.getOffset(), mark.index()),
             () -> {
               if (sealingIndex == mark.index()) {
-                sealingIndex = 0;
                 previousSealedMark = sealedMark;
                 sealedNanos = host.getNowNanos();
+                endSeal();
                 sealedMark = mark;
                 sealDeadlineNanos = 0;
                 hasFailed = false;
@@ -117,7 +126,9 @@ final class LogArchiver {
                     failure.toString());
               }
               hasFailed = true;
-              sealingIndex = sealingIndex == mark.index() ? 0 : sealingIndex;
+              if (sealingIndex == mark.index()) {
+                endSeal();
+              }
               retryNanos = host.getNowNanos() + RETRY_NANOS;
             });
   }

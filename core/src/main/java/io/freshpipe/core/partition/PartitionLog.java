@@ -197,6 +197,7 @@ public final class PartitionLog implements RaftListener {
   /** Stops the replica, and deletes its log and files. */
   public void delete(Runnable onDeleted) {
     group.delete();
+    archiver.endSeal();
     accountMemory(0, 0);
     loadingIds = null;
     history.deleteAll(onDeleted);

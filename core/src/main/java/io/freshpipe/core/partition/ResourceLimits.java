@@ -29,6 +29,7 @@ public final class ResourceLimits {
   private long tailBytes;
   private long recentIdBytes;
   private int replicaCount;
+  private int activeSealCount;
   private boolean hasSlack;
 
   public ResourceLimits(
@@ -79,6 +80,18 @@ public final class ResourceLimits {
   /** Returns whether memory is short enough that a log with this much unsealed should seal now. */
   boolean isEarlySealDue(long unsealedBytes) {
     return tailBytes > tailLimitBytes / 3 && unsealedBytes * replicaCount >= tailBytes;
+  }
+
+  /**
+   * Returns whether another seal may start. Each holds a copy of its records and keeps a worker
+   * busy, so a second one runs only when the first cannot keep up.
+   */
+  boolean canStartSeal() {
+    return activeSealCount < (tailBytes > tailLimitBytes / 2 ? 2 : 1);
+  }
+
+  void addActiveSeals(int delta) {
+    activeSealCount += delta;
   }
 
   public void setReplicaCount(int replicaCount) {
