@@ -13,7 +13,7 @@ import java.util.Objects;
 /**
  * Keeps the collector inside the smallest heap that fits. ZGC would otherwise fill the maximum heap
  * before it collects, and the first touch of a page can block an allocating thread for over 100 ms
- * on a virtual machine (journal/heap-size.md).
+ * on a virtual machine (journal/heap-and-stalls.md).
  */
 public final class HeapSizer implements Runnable {
   private static final double HEAP_PER_LIVE_BYTE = 2;
