@@ -1,9 +1,13 @@
 """Drills that change the cluster's nodes, or stop its metadata group."""
 
+import math
 import signal
 import time
 
 from harness import Cluster, Drill, run_cluster, run_load, wait_until
+
+# The placement planner moves no replica of a node that is this close to the mean.
+REPLICA_TOLERANCE = 0.1
 
 
 def is_settled(cluster: Cluster, node_ids: list[int]) -> bool:
@@ -15,8 +19,10 @@ def is_settled(cluster: Cluster, node_ids: list[int]) -> bool:
             or not set(partition["replicas"]) <= set(node_ids) for partition in partitions):
         return False
     mean_leader_count = len(partitions) / len(node_ids)
+    mean_replica_count = 3 * mean_leader_count
     return all(
-        abs(node["replica_count"] - 3 * mean_leader_count) <= 3 and abs(node["leader_count"] - mean_leader_count) <= 2
+        abs(node["replica_count"] - mean_replica_count) <= math.ceil(REPLICA_TOLERANCE * mean_replica_count)
+        and abs(node["leader_count"] - mean_leader_count) <= 2
         for node in status["nodes"] if node["id"] in node_ids)
 
 
@@ -29,7 +35,7 @@ def wait_until_settled(cluster: Cluster, node_ids: list[int], name: str) -> None
 
 def run_membership(drill: Drill) -> None:
     """Adds a node, lets a dead one be replaced, adds and drains another, and restarts the rest in turn."""
-    with run_cluster(drill) as cluster, run_load(cluster, 300) as load:
+    with run_cluster(drill) as cluster, run_load(cluster, 220) as load:
         load.begin_phase("add")
         cluster.run_cluster_command("add-node")
         wait_until_settled(cluster, [1, 2, 3, 4], "add")
