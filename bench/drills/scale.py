@@ -113,7 +113,7 @@ def check_paused_partition(drill: Drill, prober: Prober) -> None:
     reported = [
         (entry["id"], entry["slowest_stage"]) for entry in status["partitions"]
         if entry["watermark_age_ms"] is None or entry["watermark_age_ms"] > BUDGET_MS]
-    drill.record_figure("paused_status_entries", reported)
+    drill.record_figure("paused_status_entries", reported[:10])
     drill.check_condition(reported == [(partition, "processor")], "the status names the partition and stage")
 
     drill.record_figure("paused_partition_read_count", sum(each.partition == partition for each in observations))

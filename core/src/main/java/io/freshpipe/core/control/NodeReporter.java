@@ -23,6 +23,7 @@ final class NodeReporter {
   private static final long MIN_REPORT_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
   private static final long REPORT_INTERVAL_PER_NODE_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
   private static final long REPLAY_POLL_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(30);
+  private static final long POLL_INTERVAL_PER_REPLICA_NANOS = TimeUnit.MICROSECONDS.toNanos(125);
   private static final long IDLE_POLL_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
   private static final long MIN_REGISTRATION_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
   private static final int MISSED_HEARTBEAT_LIMIT = 3;
@@ -135,7 +136,11 @@ final class NodeReporter {
     NodeReport report = removeReadyViews(host.collectReport(), metadata.catalog());
     pollDeadlineNanos =
         nowNanos
-            + (report.views().isEmpty() ? IDLE_POLL_INTERVAL_NANOS : REPLAY_POLL_INTERVAL_NANOS);
+            + Math.max(
+                report.views().isEmpty() ? IDLE_POLL_INTERVAL_NANOS : REPLAY_POLL_INTERVAL_NANOS,
+                Math.min(
+                    MIN_REPORT_INTERVAL_NANOS / 2,
+                    report.replicas().size() * POLL_INTERVAL_PER_REPLICA_NANOS));
     long digest = computeDigest(report);
     if (nowNanos >= reportDeadlineNanos || digest != reportedDigest) {
       reportedDigest = digest;

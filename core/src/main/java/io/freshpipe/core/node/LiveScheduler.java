@@ -16,6 +16,9 @@ final class LiveScheduler {
   private static final int CYCLE_RECORDS = 1024;
   private static final int LATE_CYCLE_RECORDS = 256;
 
+  /** Every tick gives each replica work, so a fixed cycle would fall behind with many replicas. */
+  private static final int RECORDS_PER_WAITING_REPLICA = 4;
+
   private final PriorityQueue<Entry> onTimeReplicas =
       new PriorityQueue<>(Comparator.comparingLong(Entry::proofNanos));
   private final ArrayDeque<Replica> lateReplicas = new ArrayDeque<>();
@@ -39,11 +42,11 @@ final class LiveScheduler {
   /** Does a bounded amount of work, and returns whether more is left. */
   boolean runCycle() {
     long nowNanos = clock.getMonotonicNanos();
-    int remainingRecords = CYCLE_RECORDS;
+    int remainingRecords = CYCLE_RECORDS + RECORDS_PER_WAITING_REPLICA * onTimeReplicas.size();
     while (remainingRecords > 0 && !onTimeReplicas.isEmpty()) {
       remainingRecords -= runReplica(onTimeReplicas.remove().replica(), nowNanos);
     }
-    remainingRecords = LATE_CYCLE_RECORDS;
+    remainingRecords = LATE_CYCLE_RECORDS + RECORDS_PER_WAITING_REPLICA * lateReplicas.size();
     while (remainingRecords > 0 && !lateReplicas.isEmpty()) {
       remainingRecords -= runReplica(lateReplicas.removeFirst(), nowNanos);
     }

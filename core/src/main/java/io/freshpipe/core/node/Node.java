@@ -60,7 +60,7 @@ public final class Node {
   private static final long MIN_TICK_NANOS = 10 * MILLISECOND;
   private static final long MAX_TICK_NANOS = 50 * MILLISECOND;
   private static final long TICK_NANOS_PER_REPLICA = 20_000;
-  private static final long HOUSEKEEPING_NANOS = 100 * MILLISECOND;
+  private static final int TICKS_PER_HOUSEKEEPING = 10;
   // A message costs far more than an event, so each flush buys a pause in proportion to its frames.
   private static final long FLUSH_PAUSE_NANOS_PER_FRAME = 1_250_000;
   private static final long MAX_FLUSH_PAUSE_NANOS = 5 * MILLISECOND;
@@ -407,14 +407,12 @@ public final class Node {
     admission.updateAllowance(worstAgeNanos, latenessNanos, nowNanos);
     context.getLimits().setHasSlack(admission.getAllowedWorkers() > 0);
     // Each tick takes a share of the replicas, so that housekeeping causes no pause.
-    for (long count = Math.ceilDiv(replicas.size() * tickNanos, HOUSEKEEPING_NANOS);
-        count > 0;
-        count--) {
+    for (long count = Math.ceilDiv(replicas.size(), TICKS_PER_HOUSEKEEPING); count > 0; count--) {
       nextHousekeepingIndex = (nextHousekeepingIndex + 1) % replicas.size();
       replicas.get(nextHousekeepingIndex).runHousekeeping(nowNanos);
     }
     if (nowNanos >= housekeepingDeadlineNanos) {
-      housekeepingDeadlineNanos = nowNanos + HOUSEKEEPING_NANOS;
+      housekeepingDeadlineNanos = nowNanos + TICKS_PER_HOUSEKEEPING * tickNanos;
       context.getNetwork().updateClusterClock();
       context.getWal().releaseOldFiles();
       views.runHousekeeping();

@@ -169,7 +169,7 @@ public final class PartitionLog implements RaftListener {
     onProgress();
   }
 
-  /** Drives sealing, compaction and history. Called about every 100 ms. */
+  /** Drives sealing, compaction and history. Called every 100 to 500 ms. */
   public void runHousekeeping(long nowNanos) {
     isServing = downstream.isServing();
     updateHistoryContext();

@@ -8,6 +8,7 @@ import io.freshpipe.core.runtime.WorkClass;
 import io.freshpipe.protocol.catalog.Catalog;
 import io.freshpipe.protocol.catalog.ViewEntry;
 import io.freshpipe.protocol.catalog.ViewState;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -22,7 +23,7 @@ public final class ViewManager {
 
   private final PartitionHost host;
   private final int maxBuildCount;
-  private final Map<Integer, PartitionStages> partitions = new TreeMap<>();
+  private final Map<Integer, PartitionStages> partitions = new LinkedHashMap<>();
   private final Map<Integer, LocalView> views = new TreeMap<>();
 
   /** A view version with its replicas, by partition. */
@@ -80,7 +81,7 @@ public final class ViewManager {
     }
   }
 
-  /** Starts the builds and the checkpoint that are due. Called about every 100 ms. */
+  /** Starts the builds and the checkpoint that are due. Called every 100 to 500 ms. */
   public void runHousekeeping() {
     if (host.getLimits().isRowMemoryCritical()) {
       releaseNewestReplay();
@@ -168,7 +169,7 @@ public final class ViewManager {
   private LocalView createView(ViewEntry entry, Catalog catalog) {
     ReplayJob job = new ReplayJob(entry.definition().id(), host.getLimits());
     host.getScheduler().setReplayThrottle(job.getViewId(), job);
-    LocalView view = new LocalView(job, new TreeMap<>());
+    LocalView view = new LocalView(job, new LinkedHashMap<>());
     partitions.values().forEach(stages -> addReplica(view, stages));
     // Compiling takes about 10 ms for each expression, too long for the event loop.
     host.getScheduler()
