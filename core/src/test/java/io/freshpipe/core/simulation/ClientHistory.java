@@ -27,7 +27,7 @@ final class ClientHistory {
   private final Map<Integer, Integer> lastAnsweringNodeByClient = new HashMap<>();
   private final Map<Integer, Long> boundToleranceNanosByNode = new HashMap<>();
   private IntPredicate isPartitionAvailable = _ -> false;
-  private long availableSinceNanos;
+  private long availableSinceNanos = Long.MAX_VALUE;
 
   private record Acknowledgment(
       int partition, String key, String eventId, long offset, boolean isDuplicate) {}

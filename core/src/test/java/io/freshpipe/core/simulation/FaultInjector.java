@@ -108,25 +108,34 @@ final class FaultInjector {
         (long) (meanGapNanos * random.nextExponential()),
         () -> {
           if (!isStopped) {
-            Kind kind = cluster.pickOne(kinds);
-            SimulatedMachine machine = pickVictim();
-            long durationNanos =
-                random.nextLong(
-                    MILLISECOND, random.nextInt(5) == 0 ? MAX_FAULT_NANOS : 1500 * MILLISECOND);
-            trace.accept(
-                kind
-                    + " on node "
-                    + machine.getId()
-                    + " for "
-                    + durationNanos / MILLISECOND
-                    + " ms");
-            lastFaultEndNanos =
-                Math.max(
-                    lastFaultEndNanos, timeline.getNowNanos() + Math.max(SECOND, durationNanos));
-            injectFault(kind, machine, durationNanos);
+            if (random.nextInt(4) == 0) {
+              cluster
+                  .getObserver()
+                  .setTrigger(
+                      cluster.pickOne(List.of(LogObserver.Milestone.values())),
+                      nodeId ->
+                          timeline.schedule(
+                              random.nextLong(3 * MILLISECOND),
+                              () -> startFault(cluster.getMachines().get(nodeId - 1))));
+            }
+            startFault(pickVictim());
             scheduleNextFault();
           }
         });
+  }
+
+  private void startFault(SimulatedMachine machine) {
+    if (isStopped) {
+      return;
+    }
+    Kind kind = cluster.pickOne(kinds);
+    long durationNanos =
+        random.nextLong(MILLISECOND, random.nextInt(5) == 0 ? MAX_FAULT_NANOS : 1500 * MILLISECOND);
+    trace.accept(
+        kind + " on node " + machine.getId() + " for " + durationNanos / MILLISECOND + " ms");
+    lastFaultEndNanos =
+        Math.max(lastFaultEndNanos, timeline.getNowNanos() + Math.max(SECOND, durationNanos));
+    injectFault(kind, machine, durationNanos);
   }
 
   /** Returns any machine, or as often one that leads a group. */

@@ -14,12 +14,14 @@ import io.freshpipe.protocol.record.RecordCursor;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.IntConsumer;
 
 /**
  * Watches every replica after every step. It checks Raft's invariants, and builds the true log of
@@ -31,7 +33,16 @@ final class LogObserver {
   private final Timeline timeline;
   private final Map<Integer, GroupTruth> groups = new TreeMap<>();
   private final Map<Object, Progress> progressByReplica = new HashMap<>();
+  private final Map<Milestone, IntConsumer> triggers = new EnumMap<>(Milestone.class);
   private ClusterMetadata newestMetadata;
+
+  /** A step of the protocol just after which a fault is most likely to expose a bug. */
+  enum Milestone {
+    ELECTION,
+    MEMBERSHIP_CHANGE,
+    COMMIT,
+    BASE_CHANGE
+  }
 
   /** A committed record. */
   record TrueRecord(
@@ -59,6 +70,7 @@ final class LogObserver {
 
   private static final class Progress {
     long commitIndex;
+    long baseIndex;
     long leaderTerm;
     long leaderLastIndex;
     long proofNanos;
@@ -94,6 +106,11 @@ final class LogObserver {
     };
   }
 
+  /** Calls {@code trigger} once, with the id of the next node that reaches {@code milestone}. */
+  void setTrigger(Milestone milestone, IntConsumer trigger) {
+    triggers.put(milestone, trigger);
+  }
+
   void observeNode(SimulatedProcess process) {
     ClusterMetadata metadata = process.getNode().getMetadata();
     if (metadata != null
@@ -120,8 +137,13 @@ final class LogObserver {
           index <= group.getCommitIndex();
           index++) {
         observeCommit(process.getNodeId(), group, truth, group.getEntry(index));
+        fireTrigger(Milestone.COMMIT, process.getNodeId());
       }
       progress.commitIndex = group.getCommitIndex();
+      if (progress.baseIndex != group.getBase().index()) {
+        progress.baseIndex = group.getBase().index();
+        fireTrigger(Milestone.BASE_CHANGE, process.getNodeId());
+      }
       Watermark watermark = NodeInspector.findIndexWatermark(process.getNode(), group.getGroupId());
       observeWatermark(process, truth, progress, watermark);
     }
@@ -161,6 +183,7 @@ final class LogObserver {
     if (!group.isLeader() || previous == null) {
       return;
     }
+    fireTrigger(Milestone.MEMBERSHIP_CHANGE, nodeId);
     Placement placement = newestMetadata.getPlacement(group.getGroupId());
     for (int voterId : previous.voters()) {
       if (placement.epoch() == progress.membership.epoch()
@@ -195,6 +218,7 @@ final class LogObserver {
                 + group.getTerm());
       }
       progress.leaderTerm = group.getTerm();
+      fireTrigger(Milestone.ELECTION, nodeId);
       progress.leaderLastIndex = group.getBase().index();
     }
     while (progress.leaderLastIndex < group.getLastIndex()) {
@@ -243,6 +267,13 @@ final class LogObserver {
 
   private static String decodeText(RecordCursor cursor, int start, int length) {
     return new String(cursor.getArray(), start, length, StandardCharsets.UTF_8);
+  }
+
+  private void fireTrigger(Milestone milestone, int nodeId) {
+    IntConsumer trigger = triggers.remove(milestone);
+    if (trigger != null) {
+      trigger.accept(nodeId);
+    }
   }
 
   private GroupTruth getTruth(int groupId) {
