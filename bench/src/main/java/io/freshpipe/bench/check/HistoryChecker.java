@@ -92,6 +92,7 @@ public final class HistoryChecker {
         if (!shard.ownsKey(write.keySpace, write.keyIndex)) {
           continue;
         }
+        write.hasOutcome = true;
         switch (outcome.status()) {
           case ACCEPTED -> {
             checkOrder(write, outcome.offsets()[slot], batchOffsets, sentNanos, receivedNanos);

@@ -20,6 +20,7 @@ final class KeyWrite {
   /** Whether {@code offset} came from ACCEPTED. Otherwise it is an upper limit. */
   boolean exactOffset;
 
+  boolean hasOutcome;
   boolean rejected;
 
   KeyWrite(GeneratedEvent event, int slot, long firstSentNanos) {
@@ -31,10 +32,6 @@ final class KeyWrite {
 
   boolean isAcknowledged() {
     return firstAcknowledgedNanos != UNKNOWN;
-  }
-
-  boolean isResolved() {
-    return isAcknowledged() || rejected;
   }
 
   LoggedEvent toLoggedEvent() {

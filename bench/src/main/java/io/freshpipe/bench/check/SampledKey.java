@@ -2,109 +2,158 @@ package io.freshpipe.bench.check;
 
 import io.freshpipe.bench.oracle.LoggedEvent;
 import io.freshpipe.bench.oracle.ViewOracle;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Comparator;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.PriorityQueue;
+import java.util.Queue;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
-/** The events of one key whose feature values are checked. */
+/**
+ * The events and answers of one key whose feature values are checked. Answers are compared in
+ * offset order, so each event is folded into the oracle's state once, however often the key is
+ * read. No step scans the writes in flight, so a slow cluster does not slow the checker.
+ */
 final class SampledKey {
+  /**
+   * This long after an event is committed, every FRESH answer that omits it has been delivered: the
+   * budget, which includes transit, and a margin for the hand-over between threads.
+   */
+  static final long SETTLING_NANOS = TimeUnit.MILLISECONDS.toNanos(Answer.BUDGET_MILLIS + 200);
+
   /** Every subset of the events that an answer may or may not include is tried, up to this many. */
   private static final int MAX_AMBIGUOUS_COUNT = 4;
 
-  private static final int MIN_SETTLING_SIZE = 128;
+  /** Fewer events take less memory than the oracle's state for them. */
+  private static final int MIN_SETTLING_COUNT = 32;
 
-  /** An event that has been acknowledged for longer than the budget is in every FRESH answer. */
-  private static final long SETTLING_NANOS =
-      TimeUnit.MILLISECONDS.toNanos(Answer.BUDGET_MILLIS + 100);
-
-  /** A busy key's answers are compared at most once in this time for each recent event. */
-  private static final long INTERVAL_NANOS_PER_EVENT = 50_000;
+  /** A write with its position as of its first outcome. */
+  private record Completed(KeyWrite write, LoggedEvent logged) {}
 
   private final Map<Integer, ViewOracle> oraclesByView;
   private final Map<Integer, ViewOracle.KeyState> settledByView = new HashMap<>();
-  private final List<KeyWrite> recent = new ArrayList<>();
-  private final List<Answer> pendingAnswers = new ArrayList<>();
+
+  /** The oldest write without an outcome, and every write that was recorded after it. */
+  private final Queue<KeyWrite> inFlight = new ArrayDeque<>(2);
+
+  private final Queue<Completed> unsettled =
+      new PriorityQueue<>(2, Comparator.comparingLong(c -> c.logged.offset()));
+
+  /** The unsettled writes whose offset is only an upper limit, in the order of their sends. */
+  private final Map<KeyWrite, LoggedEvent> inexact = new LinkedHashMap<>();
+
+  private final Queue<Answer> pendingAnswers =
+      new PriorityQueue<>(1, Comparator.comparingLong(Answer::offset));
   private long settledOffset = OffsetHistory.NONE;
-  private int settlingSize = MIN_SETTLING_SIZE;
-  private long nextComparisonNanos;
+  private long writeCount;
 
   SampledKey(Map<Integer, ViewOracle> oraclesByView) {
     this.oraclesByView = oraclesByView;
   }
 
   void addWrite(KeyWrite write) {
-    recent.add(write);
-    if (recent.size() >= settlingSize) {
-      long oldestNeeded = write.firstSentNanos;
-      for (Answer answer : pendingAnswers) {
-        oldestNeeded = Math.min(oldestNeeded, answer.sentNanos());
-      }
-      settleEvents(oldestNeeded - SETTLING_NANOS);
-      settlingSize = Math.max(MIN_SETTLING_SIZE, recent.size() * 3 / 2);
+    inFlight.add(write);
+    if (++writeCount % MIN_SETTLING_COUNT == 0) {
+      collectOutcomes();
+      long maxOffset =
+          pendingAnswers.isEmpty() ? Long.MAX_VALUE - 1 : pendingAnswers.element().offset();
+      settleEvents(maxOffset, write.firstSentNanos - SETTLING_NANOS);
     }
   }
 
-  private void settleEvents(long beforeNanos) {
-    Predicate<KeyWrite> isSettled = write -> write.firstAcknowledgedNanos < beforeNanos;
-    List<LoggedEvent> events =
-        recent.stream().filter(isSettled).map(KeyWrite::toLoggedEvent).toList();
-    recent.removeIf(isSettled);
-    for (LoggedEvent event : events) {
-      settledOffset = Math.max(settledOffset, event.offset());
-    }
-    oraclesByView.forEach(
-        (viewId, oracle) ->
-            settledByView.computeIfAbsent(viewId, _ -> oracle.createKeyState()).addEvents(events));
-  }
-
-  /** Returns whether the answer was selected for {@link #compareAnswer}. */
-  boolean offerAnswer(Answer answer) {
-    if (!answer.latest()
-        && recent.size() > MIN_SETTLING_SIZE
-        && answer.sentNanos() < nextComparisonNanos) {
-      return false;
-    }
-    nextComparisonNanos = answer.sentNanos() + recent.size() * INTERVAL_NANOS_PER_EVENT;
+  void addAnswer(Answer answer) {
     pendingAnswers.add(answer);
-    return true;
   }
 
-  /** Returns the newest write that the answer may include and that still has no outcome. */
-  @Nullable KeyWrite findUnresolvedWrite(Answer answer) {
-    for (KeyWrite write : recent.reversed()) {
-      if (!write.isResolved() && write.firstSentNanos <= answer.receivedNanos()) {
-        return write;
-      }
-    }
-    return null;
+  /** Returns whether a pending answer has an offset of at most {@code maxOffset}. */
+  boolean hasAnswer(long maxOffset) {
+    return !pendingAnswers.isEmpty() && pendingAnswers.element().offset() <= maxOffset;
   }
 
-  /** Returns the answer's wrong values, or nothing if the events that it includes are not known. */
-  Optional<List<String>> compareAnswer(Answer answer) {
-    pendingAnswers.remove(answer);
-    List<LoggedEvent> included = new ArrayList<>();
-    List<LoggedEvent> ambiguous = new ArrayList<>();
-    for (KeyWrite write : recent) {
-      if (write.offset <= answer.offset()) {
-        included.add(write.toLoggedEvent());
-      } else if (!write.exactOffset
-          && !write.rejected
-          && write.firstSentNanos <= answer.receivedNanos()) {
-        boolean required = write.firstAcknowledgedNanos < answer.computeCoveredNanos();
-        (required ? included : ambiguous).add(write.toLoggedEvent());
+  Answer removeLowestAnswer() {
+    return pendingAnswers.remove();
+  }
+
+  /** Returns whether a write that was sent by {@code nanos} still has no outcome. */
+  boolean hasWriteInFlight(long nanos) {
+    collectOutcomes();
+    return !inFlight.isEmpty() && inFlight.element().firstSentNanos <= nanos;
+  }
+
+  private void collectOutcomes() {
+    while (!inFlight.isEmpty() && inFlight.element().hasOutcome) {
+      KeyWrite write = inFlight.remove();
+      if (!write.rejected) {
+        LoggedEvent logged = write.toLoggedEvent();
+        unsettled.add(new Completed(write, logged));
+        if (!logged.exactOffset()) {
+          inexact.put(write, logged);
+        }
       }
     }
-    if (answer.offset() < settledOffset || ambiguous.size() > MAX_AMBIGUOUS_COUNT) {
+  }
+
+  /**
+   * Returns the answer's wrong values, or nothing if the events that it includes are not known. No
+   * event that was sent after {@code lastSendNanos} can be at or below the answer's offset.
+   */
+  Optional<List<String>> compareAnswer(Answer answer, long lastSendNanos) {
+    if (answer.offset() < settledOffset || hasWriteInFlight(lastSendNanos)) {
       return Optional.empty();
     }
+    List<LoggedEvent> included = new ArrayList<>();
+    if (writeCount >= MIN_SETTLING_COUNT) {
+      settleEvents(answer.offset(), Long.MAX_VALUE);
+    } else {
+      unsettled.stream()
+          .map(Completed::logged)
+          .filter(event -> event.offset() <= answer.offset())
+          .forEach(included::add);
+    }
+    List<LoggedEvent> ambiguous = new ArrayList<>();
+    for (Map.Entry<KeyWrite, LoggedEvent> entry : inexact.entrySet()) {
+      if (entry.getKey().firstSentNanos > lastSendNanos) {
+        break;
+      }
+      if (entry.getValue().offset() > answer.offset()) {
+        boolean required = entry.getKey().firstAcknowledgedNanos < answer.computeCoveredNanos();
+        (required ? included : ambiguous).add(entry.getValue());
+      }
+      if (ambiguous.size() > MAX_AMBIGUOUS_COUNT) {
+        return Optional.empty();
+      }
+    }
     return Optional.of(findClosestMatch(answer, included, ambiguous));
+  }
+
+  /** Folds events in offset order, while they were acknowledged before {@code beforeNanos}. */
+  private void settleEvents(long maxOffset, long beforeNanos) {
+    List<LoggedEvent> events = new ArrayList<>();
+    while (!unsettled.isEmpty()
+        && unsettled.element().logged.offset() <= maxOffset
+        && unsettled.element().write.firstAcknowledgedNanos < beforeNanos) {
+      Completed next = unsettled.remove();
+      events.add(next.logged);
+      settledOffset = Math.max(settledOffset, next.logged.offset());
+      if (!next.logged.exactOffset()) {
+        inexact.remove(next.write);
+      }
+    }
+    if (!events.isEmpty()) {
+      oraclesByView.forEach(
+          (viewId, oracle) ->
+              settledByView
+                  .computeIfAbsent(viewId, _ -> oracle.createKeyState())
+                  .addEvents(events));
+    }
   }
 
   private List<String> findClosestMatch(

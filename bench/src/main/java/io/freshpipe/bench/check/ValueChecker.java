@@ -16,17 +16,16 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
 /**
- * Compares the answers for sampled keys with the oracle, once the writes in flight have outcomes.
+ * Compares the answers for sampled keys with the oracle, once no answer with a lower offset can
+ * arrive.
  */
 final class ValueChecker {
-  private static final long RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
-  private static final long MAX_WAIT_NANOS = TimeUnit.SECONDS.toNanos(10);
 
-  private record Pending(
-      Answer answer, SampledKey key, long dueNanos, @Nullable KeyWrite blocker) {}
+  private static final long MAX_WAIT_NANOS = TimeUnit.SECONDS.toNanos(30);
+
+  private record Pending(SampledKey key, long offset, long receivedNanos, long dueNanos) {}
 
   private final List<Map<Integer, ViewOracle>> oraclesByKeySpace = new ArrayList<>();
   private final List<Map<Integer, SampledKey>> keysByKeySpace = new ArrayList<>();
@@ -58,29 +57,41 @@ final class ValueChecker {
 
   void offerAnswer(Answer answer) {
     SampledKey key = getKey(answer.view().keySpace(), answer.keyIndex());
-    if (key.offerAnswer(answer)) {
-      pending.add(new Pending(answer, key, answer.receivedNanos() + RETRY_NANOS, null));
-    }
+    key.addAnswer(answer);
+    pending.add(
+        new Pending(
+            key,
+            answer.offset(),
+            answer.receivedNanos(),
+            answer.receivedNanos() + SampledKey.SETTLING_NANOS));
+    // The time comes from the observations, so a backlog in the checker shortens no wait.
+    compareDueAnswers(answer.receivedNanos());
   }
 
   /** Compares the answers that are due at {@code nowNanos}. */
   void compareDueAnswers(long nowNanos) {
     while (!pending.isEmpty() && pending.element().dueNanos <= nowNanos) {
       Pending next = pending.remove();
-      KeyWrite blocker =
-          (next.blocker != null && !next.blocker.isResolved())
-              ? next.blocker
-              : next.key.findUnresolvedWrite(next.answer);
-      if (blocker != null && nowNanos - next.answer.receivedNanos() < MAX_WAIT_NANOS) {
-        pending.add(new Pending(next.answer, next.key, nowNanos + RETRY_NANOS, blocker));
-      } else {
-        compareAnswer(next.answer, next.key);
+      if (!next.key.hasAnswer(next.offset)) {
+        continue;
+      }
+      if (nowNanos - next.receivedNanos < MAX_WAIT_NANOS
+          && next.key.hasWriteInFlight(next.receivedNanos)) {
+        pending.add(
+            new Pending(
+                next.key, next.offset, next.receivedNanos, nowNanos + SampledKey.SETTLING_NANOS));
+        continue;
+      }
+      while (next.key.hasAnswer(next.offset)) {
+        Answer answer = next.key.removeLowestAnswer();
+        recordComparison(
+            answer,
+            next.key.compareAnswer(answer, Math.min(next.receivedNanos, answer.receivedNanos())));
       }
     }
   }
 
-  private void compareAnswer(Answer answer, SampledKey key) {
-    Optional<List<String>> mismatches = key.compareAnswer(answer);
+  private void recordComparison(Answer answer, Optional<List<String>> mismatches) {
     if (mismatches.isEmpty()) {
       undecidedAnswerCount++;
       return;

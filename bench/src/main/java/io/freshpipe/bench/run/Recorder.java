@@ -56,12 +56,11 @@ final class Recorder {
       long originMillis = System.currentTimeMillis() - clock.getNanos() / 1_000_000;
       shards.forEach(shard -> shard.checker.enableEventTimeChecks(originMillis));
     }
-    var _ = tasks.startTask("measurements", () -> measurementQueue.processTasks(() -> {}));
+
+    var _ = tasks.startTask("measurements", measurementQueue::processTasks);
+
     for (CheckerThread shard : shards) {
-      var _ =
-          tasks.startTask(
-              "checker",
-              () -> shard.queue.processTasks(() -> shard.checker.advanceTime(clock.getNanos())));
+      var _ = tasks.startTask("checker", shard.queue::processTasks);
     }
   }
 

@@ -30,15 +30,15 @@ final class TaskQueue implements Executor {
     }
   }
 
-  /** Runs tasks until the thread is interrupted, and {@code onIdle} whenever it has caught up. */
-  void processTasks(Runnable onIdle) throws InterruptedException {
+  /** Runs tasks until the thread is interrupted. */
+  void processTasks() throws InterruptedException {
     List<Runnable> tasks = new ArrayList<>();
     try {
       while (!Thread.interrupted()) {
         queue.drainTo(tasks, MAX_DRAIN_COUNT);
         tasks.forEach(Runnable::run);
         if (tasks.size() < MAX_DRAIN_COUNT) {
-          onIdle.run();
+
           Thread.sleep(POLL_INTERVAL);
         }
         tasks.clear();

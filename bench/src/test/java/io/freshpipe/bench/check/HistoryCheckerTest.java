@@ -148,7 +148,7 @@ class HistoryCheckerTest {
     assertThat(checker.getCounts())
         .containsEntry("checked_answer_count", 2998L)
         .containsEntry("undecided_answer_count", 0L);
-    assertThat(checker.getCounts().get("value_checked_answer_count")).isGreaterThan(1000);
+    assertThat(checker.getCounts().get("value_checked_answer_count")).isEqualTo(2998);
   }
 
   @Test
@@ -158,6 +158,22 @@ class HistoryCheckerTest {
     }
     readKey(KEY, 20_000, 5, 1000, 999, 1000L);
     assertThat(finishChecks()).containsExactly(Kind.WRONG_VALUE);
+  }
+
+  @Test
+  void comparesAnAnswerFromALaggingReplicaAfterNewerAnswers() {
+    for (int index = 1; index <= 1000; index++) {
+      long millis = 10L * index;
+      writeEvent(KEY, index, index, millis);
+      readKey(KEY, millis + 6, 5, index, index, (long) index);
+      if (index > 190) {
+        long count = index == 700 ? 0 : index - 190;
+        checker.checkAnswer(
+            createAnswer(1, KEY, millis + 6, false, true, 1950, index - 190, count, index - 190L));
+      }
+    }
+    assertThat(finishChecks()).containsExactly(Kind.WRONG_VALUE);
+    assertThat(checker.getCounts()).containsEntry("undecided_answer_count", 0L);
   }
 
   @Test
@@ -263,8 +279,8 @@ class HistoryCheckerTest {
   void waitsForTheAcknowledgmentOfAWriteInFlight() {
     TrackedWrite write = sendEvent(KEY, 7, NOW, false, 0);
     readKey(KEY, 10, 20, 4, 1, 7L);
-    checker.advanceTime(1000 * MILLI);
-    completeWrite(write, Status.ACCEPTED, 5, 1500);
+    checker.advanceTime(3000 * MILLI);
+    completeWrite(write, Status.ACCEPTED, 5, 3500);
     assertThat(finishChecks())
         .as("the answer has an event above its offset")
         .containsExactly(Kind.WRONG_VALUE);
