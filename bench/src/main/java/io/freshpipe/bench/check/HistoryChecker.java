@@ -192,6 +192,8 @@ public final class HistoryChecker {
         eventTimeChecker.offerAnswer(answer);
       }
     }
+    // The time comes from the observations, so a backlog in the checker shortens no wait.
+    advanceTime(answer.receivedNanos());
   }
 
   /** Checks a {@code latest} answer that was requested after the last write ended. */

@@ -64,8 +64,6 @@ final class ValueChecker {
             answer.offset(),
             answer.receivedNanos(),
             answer.receivedNanos() + SampledKey.SETTLING_NANOS));
-    // The time comes from the observations, so a backlog in the checker shortens no wait.
-    compareDueAnswers(answer.receivedNanos());
   }
 
   /** Compares the answers that are due at {@code nowNanos}. */
