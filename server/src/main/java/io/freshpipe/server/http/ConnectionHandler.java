@@ -217,10 +217,14 @@ final class ConnectionHandler extends ChannelInboundHandlerAdapter {
     boolean isKeepAlive = HttpUtil.isKeepAlive(request);
     FullHttpResponse encoded = encodeResponse(response, !request.method().equals(HttpMethod.HEAD));
     HttpUtil.setKeepAlive(encoded.headers(), request.protocolVersion(), isKeepAlive);
+    // Responses that clients do not read count toward the limit that refuses large requests.
+    int responseBytes = response.body().length;
+    shared.bufferedBytes().addAndGet(responseBytes);
     context
         .writeAndFlush(encoded)
         .addListener(
             write -> {
+              shared.bufferedBytes().addAndGet(-responseBytes);
               if (write.isSuccess() && isKeepAlive && state == State.SERVING) {
                 state = State.IDLE;
                 processBacklog(context);

@@ -18,6 +18,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonGenerator;
 
@@ -36,6 +37,7 @@ final class ContextRoutes {
 
   private final FreshpipeClient client;
   private final RequestMetrics metrics;
+  private final Semaphore keyPermits = new Semaphore(HttpLimits.MAX_PENDING_READ_KEYS);
 
   ContextRoutes(FreshpipeClient client, RequestMetrics metrics) {
     this.client = client;
@@ -66,9 +68,16 @@ final class ContextRoutes {
     ReadOptions options =
         parseOptions(body, token.isEmpty() ? Consistency.LATEST : Consistency.SESSION)
             .withSession(session);
-    return client
-        .read(reads, options)
-        .thenApplyAsync(context -> encodeContext(context, session), request.executor());
+    if (!keyPermits.tryAcquire(reads.size())) {
+      throw ApiException.unavailable(
+          "the node is at its limit of "
+              + HttpLimits.MAX_PENDING_READ_KEYS
+              + " keys in pending reads");
+    }
+    return CompletableFuture.completedFuture(reads)
+        .thenCompose(keys -> client.read(keys, options))
+        .thenApplyAsync(context -> encodeContext(context, session), request.executor())
+        .whenComplete((_, _) -> keyPermits.release(reads.size()));
   }
 
   private static KeyRead parseRead(JsonObjectReader read) {

@@ -6,7 +6,8 @@ import java.time.Duration;
  * The resource limits of the HTTP server.
  *
  * @param maxBodyBytes the largest request body, before and after gzip decompression
- * @param maxBufferedBytes the total size of the request bodies that one node holds at a time
+ * @param maxBufferedBytes the total size of the request and unsent response bodies that one node
+ *     holds
  * @param requestTimeout the time in which a request's body must arrive after its headers
  * @param idleTimeout the time after which a connection with no traffic is closed
  */
@@ -22,4 +23,5 @@ public record HttpLimits(
   static final int MAX_REQUEST_LINE_BYTES = 16 << 10;
   static final int MAX_HEADER_BYTES = 16 << 10;
   static final int MAX_EVENTS_PER_REQUEST = 100_000;
+  static final int MAX_PENDING_READ_KEYS = 16_384;
 }

@@ -95,7 +95,7 @@ paths:
           description: No result is REFUSED.
           content: {application/json: {schema: {$ref: "#/components/schemas/ContextAnswer"}}}
         "503":
-          description: At least one result is REFUSED.
+          description: At least one result is REFUSED. A node at one of its limits answers with only an `error`.
           content: {application/json: {schema: {$ref: "#/components/schemas/ContextAnswer"}}}
         default: {$ref: "#/components/responses/Error"}
 

@@ -13,10 +13,16 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -152,6 +158,24 @@ final class HttpServerTest {
     assertThat(reply.parseJson().at("/results/0").propertyNames())
         .contains("error")
         .doesNotContain("features", "staleness_bound_ms");
+  }
+
+  @Test
+  void pendingReadKeysAreLimitedAndReleased() throws Exception {
+    String reads = String.join(",", Collections.nCopies(1000, "{\"view\":\"v\",\"key\":\"k\"}"));
+    Callable<String> read =
+        () ->
+            call("POST /v1/context", "{\"reads\":[" + reads + "],\"timeout_ms\":3000}").getError();
+    List<String> errors = new ArrayList<>();
+    try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
+      for (Future<String> error : executor.invokeAll(Collections.nCopies(40, read))) {
+        errors.add(error.get());
+      }
+    }
+
+    assertThat(errors).anyMatch(error -> error.contains("keys in pending reads"));
+    assertThat(call("POST /v1/context", "{\"reads\":[" + reads + "],\"timeout_ms\":1}").getError())
+        .doesNotContain("keys in pending reads");
   }
 
   @Test
