@@ -8,9 +8,12 @@ import org.jspecify.annotations.Nullable;
 
 /** The rows that are too large to decode for each access. Their ids are negative. */
 final class HeapRows {
+  private static final int MAX_UNACCOUNTED_UPDATE_BYTES = 512;
+
   private static final class Entry {
     final RowState row;
     long accountedBytes;
+    int unaccountedUpdateBytes;
 
     Entry(RowState row) {
       this.row = row;
@@ -40,12 +43,22 @@ final class HeapRows {
     return getEntry(id).row;
   }
 
+  /** Notes that a row has taken updates, and measures it again after enough of them. */
+  void recordUpdates(int id, int byteCount) {
+    Entry entry = getEntry(id);
+    entry.unaccountedUpdateBytes += byteCount;
+    if (entry.unaccountedUpdateBytes > MAX_UNACCOUNTED_UPDATE_BYTES) {
+      updateAccounting(id);
+    }
+  }
+
   /** Records the current size of a row that has changed. */
   void updateAccounting(int id) {
     Entry entry = getEntry(id);
     long byteCount = entry.row.estimateHeapBytes();
     heapBytes += byteCount - entry.accountedBytes;
     entry.accountedBytes = byteCount;
+    entry.unaccountedUpdateBytes = 0;
   }
 
   void removeRow(int id) {

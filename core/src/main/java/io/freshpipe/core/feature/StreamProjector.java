@@ -157,7 +157,11 @@ final class StreamProjector {
 
   private byte evaluateOperand(int operandIndex, FieldValues event, int updateIndex) {
     StreamPlan.Operand operand = stream.operands[operandIndex];
-    operand.expression().evaluate(event, result);
+    if (operand.fieldIndex() < 0) {
+      operand.expression().evaluate(event, result);
+    } else {
+      loadField(operand.fieldIndex(), operand.type(), event);
+    }
     if (result.isNull() || result.isError()) {
       return result.isNull() ? NULL : ERROR;
     }
@@ -168,6 +172,21 @@ final class StreamProjector {
     }
     updates.values[operandIndex][updateIndex] = value;
     return value == 0 ? VALUE : NONZERO_VALUE;
+  }
+
+  /** Does what the expression of one field does, without a call that cannot be inlined. */
+  private void loadField(int field, FieldType type, FieldValues event) {
+    if (event.isNull(field)) {
+      result.setNull();
+    } else if (type == FieldType.LONG) {
+      result.setLong(event.getLong(field));
+    } else if (type == FieldType.STRING) {
+      result.setString(event.getStringArray(field), event.getStringStart(field), event.getStringLength(field));
+    } else if (type == FieldType.BOOLEAN) {
+      result.setBoolean(event.getBoolean(field));
+    } else {
+      result.setDouble(event.getDouble(field));
+    }
   }
 
   /** Counts the failed operands of update 0, except values that their conditions exclude. */

@@ -23,7 +23,7 @@ public final class ViewRows implements AutoCloseable {
 
   static final int MIN_PENDING_BYTES = 384;
   private static final int PENDING_SHARE_DIVISOR = 3;
-  private static final int APPEND_SPARE_BYTES = 64;
+  private static final int APPEND_SPARE_BYTES = 192;
 
   /** A row with less state keeps its slot after a fold, since it would soon grow back into it. */
   private static final int SMALL_STATE_BYTES = MIN_PENDING_BYTES * PENDING_SHARE_DIVISOR;
@@ -248,7 +248,7 @@ public final class ViewRows implements AutoCloseable {
     int stateLength = table.getStateLength(location);
     if (HeapRows.isHeapRowId(stateLength)) {
       workspace.addUpdates(openRow(location, workspace), array, start, length);
-      heapRows.updateAccounting(stateLength);
+      heapRows.recordUpdates(stateLength, length);
       return;
     }
     int maxPendingBytes = Math.max(MIN_PENDING_BYTES, stateLength / PENDING_SHARE_DIVISOR);

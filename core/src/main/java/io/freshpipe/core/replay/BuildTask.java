@@ -173,9 +173,10 @@ final class BuildTask implements SlicedTask<BuildTask.Result> {
     int remainingCount = job.getSliceRecordCount() / 2;
     do {
       RecordBatch batch = batches.removeFirst();
-      chargeRecords(build.foldBatch(batch, plan.evictionTime()));
+      chargeRecords(build.projectBatch(batch, plan.evictionTime()));
       remainingCount -= batch.recordCount();
     } while (remainingCount > 0 && !batches.isEmpty());
+    build.applyUpdates(plan.evictionTime());
   }
 
   private void chargeRecords(long recordCount) {

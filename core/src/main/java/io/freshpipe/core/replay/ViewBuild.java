@@ -61,17 +61,31 @@ final class ViewBuild implements AutoCloseable {
 
   /** Folds the batch that follows the offset, and returns the number of inputs in it. */
   int foldBatch(RecordBatch batch, long evictionTime) {
+    int inputCount = projectBatch(batch, evictionTime);
+    applyUpdates(evictionTime);
+    return inputCount;
+  }
+
+  /**
+   * Does the first half of {@link #foldBatch}. Applying many small batches at once lets the cache
+   * misses of their rows overlap.
+   */
+  int projectBatch(RecordBatch batch, long evictionTime) {
     if (batch.firstOffset() != offset + 1) {
       throw new IllegalStateException(
           "batch at offset " + batch.firstOffset() + " does not follow offset " + offset);
     }
     projection.getProjector().setEvictionTime(evictionTime);
     int inputCount = projection.projectBatch(batch, cursor, updates);
-    rows.applyUpdates(updates, evictionTime);
-    updates.clear();
     addFoldedCount(inputCount);
     offset = batch.getLastOffset();
     return inputCount;
+  }
+
+  /** Applies the batches that {@link #projectBatch} has taken. */
+  void applyUpdates(long evictionTime) {
+    rows.applyUpdates(updates, evictionTime);
+    updates.clear();
   }
 
   @Override
