@@ -15,6 +15,9 @@ import java.util.stream.Stream;
  */
 public final class RowMemory implements AutoCloseable {
   private static final int COLLECTED_PAGES_PER_ALLOCATION = 256;
+  private static final double HEAP_PRESSURE_START_FRACTION = 0.5;
+  private static final double HEAP_FRACTION_PER_PRESSURE = 0.08;
+  private static final int MAX_HEAP_PRESSURE = 4;
 
   private final Arena arena = Arena.ofShared();
   // Free pages by the logarithm of their size, which is a power of two.
@@ -38,9 +41,13 @@ public final class RowMemory implements AutoCloseable {
     return (double) heapBytes.get() / heapLimitBytes;
   }
 
-  /** Returns whether large rows should stay off the heap, at the cost of slower reads. */
-  boolean isHeapShort() {
-    return heapBytes.get() > heapLimitBytes / 2;
+  /**
+   * Returns how often the size limit of packed rows doubles. It rises as the heap fills, so that
+   * the rows that are the cheapest to decode leave the heap first.
+   */
+  int getHeapPressure() {
+    double excess = getHeapFraction() - HEAP_PRESSURE_START_FRACTION;
+    return Math.clamp((long) Math.ceil(excess / HEAP_FRACTION_PER_PRESSURE), 0, MAX_HEAP_PRESSURE);
   }
 
   /** Returns the bytes that all open {@link ViewRows} hold, on and off the heap. */

@@ -181,7 +181,8 @@ final class StreamProjector {
     } else if (type == FieldType.LONG) {
       result.setLong(event.getLong(field));
     } else if (type == FieldType.STRING) {
-      result.setString(event.getStringArray(field), event.getStringStart(field), event.getStringLength(field));
+      result.setString(
+          event.getStringArray(field), event.getStringStart(field), event.getStringLength(field));
     } else if (type == FieldType.BOOLEAN) {
       result.setBoolean(event.getBoolean(field));
     } else {

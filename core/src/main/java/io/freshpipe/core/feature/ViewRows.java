@@ -31,9 +31,6 @@ public final class ViewRows implements AutoCloseable {
   private static final int MIN_PACKED_LIMIT_BYTES = 8 * 1024;
   private static final int PACKED_LIMIT_BYTES_PER_FEATURE = 400;
 
-  /** The limit while the heap is short. A read of a packed row takes time in proportion to it. */
-  private static final int HEAP_SHORT_PACKED_LIMIT_BYTES = 128 * 1024;
-
   /** Bounds the time of one sweep call, at about 5 ns a byte. */
   private static final int MAX_SWEEP_BYTES = 128 * 1024;
 
@@ -278,10 +275,7 @@ public final class ViewRows implements AutoCloseable {
 
   /** Returns the encoding of an opened row, or null if the row is too large to be packed. */
   private @Nullable ByteWriter packRow(int location, RowState row, RowWorkspace workspace) {
-    int limitBytes =
-        memory.isHeapShort()
-            ? Math.max(maxPackedBytes, HEAP_SHORT_PACKED_LIMIT_BYTES)
-            : maxPackedBytes;
+    int limitBytes = maxPackedBytes << memory.getHeapPressure();
     // The lower limit keeps a row near the limit from alternating between the two forms.
     int maxBytes = location != NO_LOCATION && isOnHeap(location) ? limitBytes / 2 : limitBytes;
     ByteWriter state = row.removeExpired() <= maxBytes ? workspace.encodeRow(row) : null;

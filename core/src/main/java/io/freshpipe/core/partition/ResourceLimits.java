@@ -141,7 +141,7 @@ public final class ResourceLimits {
     if (recentIdBytes > recentIdLimitBytes * fraction) {
       return "recent event ids have reached their memory limit; the event rate is too high";
     }
-    return rowMemory.getUsedBytes() > rowLimitBytes * fraction
+    return computeRowMemoryFraction() > fraction
         ? "feature rows have reached the node's memory limit"
         : null;
   }

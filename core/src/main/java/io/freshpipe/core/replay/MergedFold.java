@@ -14,14 +14,16 @@ import java.util.Deque;
  * is decoded and encoded once for all of them. See journal/replay-roofline.md.
  */
 final class MergedFold implements Closeable {
-  // The work of a slice, in units of the time to fold one record.
+  // The work of a slice, in units of the time to fold one record into a few features.
   private static final int SLICE_WORK = 6000;
+  private static final int FEATURES_PER_WORK = 24;
   private static final int ROW_WORK = 5;
   private static final int RUN_WORK = 3;
   private static final int ROW_BYTES_PER_WORK = 8;
 
   private final KeyMerger merger = new KeyMerger();
   private final RowBuilder builder;
+  private final int maxWork;
   private long lastOffset;
   private long reportedSkipCount;
   private boolean isInRow;
@@ -37,6 +39,8 @@ final class MergedFold implements Closeable {
     int entityId = program.getDefinition().entityId();
     int[] streamIds = program.getStreamIds();
     builder = build.getRows().createBuilder(evictionTime);
+    maxWork =
+        SLICE_WORK / Math.ceilDiv(program.getDefinition().features().size(), FEATURES_PER_WORK);
     int sectionCount = 0;
     long recordCount = 0;
     do {
@@ -76,7 +80,7 @@ final class MergedFold implements Closeable {
       return reportedSkipCount - previousCount;
     }
     int recordCount = 0;
-    for (int work = 0; work < SLICE_WORK && recordCount < maxCount && !isFinished; ) {
+    for (int work = 0; work < maxWork && recordCount < maxCount && !isFinished; ) {
       if (!isInRow) {
         beginRow();
         continue;

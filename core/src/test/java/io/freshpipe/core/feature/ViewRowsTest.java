@@ -117,10 +117,10 @@ class ViewRowsTest {
         unlimited.applyEvents(NOW, events);
       }
       assertThat(unlimited.memory.getHeapBytes()).isGreaterThan(4 << 20);
-      assertThat(limited.memory.getHeapFraction()).isBetween(0.4, 0.7);
+      assertThat(limited.memory.getHeapFraction()).isBetween(0.5, 0.85);
       limited.restoreFromCheckpoint();
       limited.sweepAllRows(NOW);
-      assertThat(limited.memory.getHeapFraction()).isLessThan(0.7);
+      assertThat(limited.memory.getHeapFraction()).isLessThan(0.85);
       for (int key = 0; key < 100; key++) {
         assertThat(limited.readFeatures("merchant-" + key, NOW))
             .isEqualTo(unlimited.readFeatures("merchant-" + key, NOW));
