@@ -28,6 +28,7 @@ import io.freshpipe.server.process.FatalErrors;
 import io.freshpipe.server.process.HeapSizer;
 import io.freshpipe.server.process.StallMonitor;
 import io.freshpipe.server.process.SystemClock;
+import io.freshpipe.server.process.ThreadPriority;
 import io.freshpipe.server.process.WorkerPool;
 import io.freshpipe.server.security.NodeSecurity;
 import io.freshpipe.server.security.NodeTls;
@@ -82,6 +83,11 @@ public final class NodeServer {
     security = loadSecurity(config, fileLoops);
     directory =
         DataDirectory.openDirectory(config.dataDirectory(), config.clusterId(), config.getNodeId());
+    boolean usesPriorities = config.admissionPolicy().usesThreadPriorities();
+    if (usesPriorities) {
+      // The event loops and the WAL writer inherit it.
+      ThreadPriority.LIVE.applyToCurrentThread();
+    }
     SystemClock clock = new SystemClock();
     loop =
         new NodeLoop(Sockets.createEventLoops("node", 1).next(), clock, FatalErrors::haltProcess);
@@ -94,7 +100,7 @@ public final class NodeServer {
             security.transport());
     NettyPeerTransport transport = new NettyPeerTransport(loop, peers);
     DiskFileStore files = new DiskFileStore(directory, config.diskReserveBytes());
-    WorkerPool workers = new WorkerPool();
+    WorkerPool workers = new WorkerPool(usesPriorities);
     // The node owns the injected faults, but needs the runtime first.
     AtomicReference<IntPredicate> faults = new AtomicReference<>(_ -> false);
     IntPredicate isPeerBlocked = peerId -> Objects.requireNonNull(faults.get()).test(peerId);

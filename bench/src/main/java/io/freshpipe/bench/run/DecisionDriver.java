@@ -47,6 +47,7 @@ final class DecisionDriver {
         new Pacer(
             schedule,
             context.workload().getDecisionRate(),
+            context.options().burst(),
             index,
             context.options().decisionClientCount());
     generator = new EventGenerator(context.workload(), "decision client " + index);

@@ -11,10 +11,12 @@ final class Pacer {
   private final Schedule schedule;
   private final double intervalNanos;
   private final double phase;
+  private final Burst burst;
   private long sequence;
 
   /** Paces one of {@code threadCount} interleaved threads, which together reach {@code rate}. */
-  Pacer(Schedule schedule, double rate, int threadIndex, int threadCount) {
+  Pacer(Schedule schedule, double rate, Burst burst, int threadIndex, int threadCount) {
+    this.burst = burst;
     this.schedule = schedule;
     intervalNanos = 1e9 * threadCount / rate;
     phase = (threadIndex + 0.5) / threadCount;
@@ -25,7 +27,9 @@ final class Pacer {
   }
 
   long peekDueNanos() {
-    return (long) (schedule.warmUpStartNanos() + (sequence + phase) * intervalNanos);
+    double steadyNanos =
+        schedule.warmUpStartNanos() - schedule.startNanos() + (sequence + phase) * intervalNanos;
+    return schedule.startNanos() + (long) burst.convertDueNanos(steadyNanos);
   }
 
   long takeDueNanos() {

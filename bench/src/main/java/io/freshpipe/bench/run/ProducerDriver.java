@@ -69,7 +69,9 @@ final class ProducerDriver {
     this.measurements = measurements;
     this.probes = probes;
     Workload workload = context.workload();
-    pacer = new Pacer(schedule, workload.getEventRate(), index, clients.size());
+    pacer =
+        new Pacer(
+            schedule, workload.getEventRate(), context.options().burst(), index, clients.size());
     generator = new EventGenerator(workload, "producer " + index);
     originals = createSender(workload, clients.get(index));
     resends = createSender(workload, clients.get((index + 1) % clients.size()));

@@ -29,5 +29,6 @@ public record RunOptions(
     double backfillMultiple,
     int producerCount,
     int decisionClientCount,
+    Burst burst,
     List<Fault> faults,
     @Nullable Path timelineFile) {}

@@ -6,6 +6,7 @@ import io.freshpipe.bench.cluster.NodeControl;
 import io.freshpipe.bench.report.Report;
 import io.freshpipe.bench.report.RunResult;
 import io.freshpipe.bench.run.BenchRun;
+import io.freshpipe.bench.run.Burst;
 import io.freshpipe.bench.run.RunListener;
 import io.freshpipe.bench.run.RunOptions;
 import io.freshpipe.bench.workload.Scale;
@@ -92,6 +93,13 @@ public final class BenchCommand implements Callable<Integer> {
       paramLabel = "X",
       description = "Scales the rates, not the keys. Default: 1.")
   double loadFactor = 1;
+
+  @Option(
+      names = "--burst",
+      paramLabel = "X@START+DURATION",
+      converter = BenchConverters.BurstConverter.class,
+      description = "Multiplies the live rates for a time, such as 3@10s+5s.")
+  Burst burst = Burst.NONE;
 
   @Option(
       names = "--replay-rate",
@@ -316,6 +324,7 @@ public final class BenchCommand implements Callable<Integer> {
                   computeClientCount(
                       nodeCount * DECISION_CLIENTS_PER_NODE,
                       workload.getDecisionRate() / MAX_DECISION_RATE_PER_CLIENT)),
+              burst,
               faults,
               timelineFile);
       HeapSizing.setSoftLimit(workload, options);

@@ -1,6 +1,7 @@
 package io.freshpipe.cli.bench;
 
 import io.freshpipe.bench.cluster.Fault;
+import io.freshpipe.bench.run.Burst;
 import io.freshpipe.bench.workload.Durations;
 import java.time.Duration;
 import java.util.function.Function;
@@ -23,6 +24,13 @@ final class BenchConverters {
     @Override
     public Duration convert(String text) {
       return parseValue(text, Durations::parse);
+    }
+  }
+
+  static final class BurstConverter implements ITypeConverter<Burst> {
+    @Override
+    public Burst convert(String text) {
+      return parseValue(text, Burst::parse);
     }
   }
 

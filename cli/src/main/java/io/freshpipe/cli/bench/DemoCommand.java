@@ -4,6 +4,7 @@ import io.freshpipe.bench.cluster.AdminClient;
 import io.freshpipe.bench.report.Report;
 import io.freshpipe.bench.report.RunResult;
 import io.freshpipe.bench.run.BenchRun;
+import io.freshpipe.bench.run.Burst;
 import io.freshpipe.bench.run.RunOptions;
 import io.freshpipe.bench.workload.Scale;
 import io.freshpipe.bench.workload.Workload;
@@ -69,6 +70,7 @@ public final class DemoCommand implements Callable<Integer> {
               0,
               2,
               2,
+              Burst.NONE,
               List.of(),
               null);
       RunResult result;

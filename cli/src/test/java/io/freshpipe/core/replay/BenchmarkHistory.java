@@ -57,7 +57,7 @@ final class BenchmarkHistory implements NodeClock, TaskExecutor {
     DiskFileStore files = new DiskFileStore(DataDirectory.openDirectory(directory, "bench", 1), 0);
     runtime =
         new NodeRuntime(
-            this, new SplittableRandom(1), Runnable::run, null, null, files, null, () -> {});
+            this, new SplittableRandom(1), Runnable::run, null, null, files, null, _ -> {});
     partitions =
         IntStream.range(0, partitionCount)
             .mapToObj(partition -> new PartitionHistory(partition, runtime, this))

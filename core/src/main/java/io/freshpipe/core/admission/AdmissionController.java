@@ -4,68 +4,99 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Sets the allowance of background work from the slack in the freshness budget.
+ * Sets the allowance of background work from the slack in the freshness budget. The law and its
+ * measurements are in journal/admission-control-law.md.
  *
- * <p>Slack is the budget, minus the worst index watermark age on this node, minus the queueing
- * delay before the log, minus a reserve for an election. With no slack, or no signal, the allowance
- * is zero. Otherwise it grows while the live delay stays within a margin of its baseline, and
- * halves when it does not.
+ * <p>Slack is the budget, minus the worst index watermark age on this node, minus the event loop's
+ * delay, minus a reserve for an election. With no slack, or no watermark, the allowance is zero.
+ * Otherwise four delays are each held within a margin of their baselines: the event loop's by the
+ * worker limit, the WAL's by the byte limit, and the watermark age and the index backlog by both.
  */
 public final class AdmissionController {
   public static final long BUDGET_NANOS = TimeUnit.SECONDS.toNanos(2);
 
   private static final long ELECTION_RESERVE_NANOS = TimeUnit.SECONDS.toNanos(1);
-  private static final long MARGIN_NANOS = TimeUnit.MILLISECONDS.toNanos(40);
-  private static final double FULL_GROWTH_SECONDS = 1;
   private static final double MIN_WORKERS = 0.05;
-  private static final double BASELINE_RISE_SECONDS = 30;
-  private static final double BASELINE_FALL_SECONDS = 1;
+  private static final double MIN_BYTES_PER_SECOND = 4e6;
+  private static final double MAX_BYTES_PER_SECOND = 4e9;
+  private static final double AGE_MARGIN_NANOS = 25e6;
+  private static final double BACKLOG_MARGIN_NANOS = 20e6;
+  private static final double LOOP_MARGIN_NANOS = 1e6;
+  private static final double SYNC_MARGIN_NANOS = 15e6;
+
+  /** One sample of the age or backlog this many margins high takes both limits to their minimum. */
+  private static final double CUTOFF_PRESSURE = 3;
+
+  /** One long pause, such as a compilation's, says little about the run queue. */
+  private static final double MAX_LOOP_SAMPLE_NANOS = 10e6;
+
+  /** The weight of each pressure while there is no live request to protect. */
+  private static final double NO_TRAFFIC_WEIGHT = 0.1;
+
+  private static final long TRAFFIC_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
+  private static final double MAX_STEP_SECONDS = 0.05;
 
   private final AdmissionPolicy policy;
   private final BackgroundScheduler scheduler;
   private final int workerCount;
-  private double allowedWorkers;
-  private double baselineNanos = -1;
+  private final DelaySignal watermarkAge = new DelaySignal(AGE_MARGIN_NANOS, 0.05);
+  private final DelaySignal backlog = new DelaySignal(BACKLOG_MARGIN_NANOS, 0.05);
+  private final DelaySignal loopDelay = new DelaySignal(LOOP_MARGIN_NANOS, 0.1);
+  private final DelaySignal syncDelay = new DelaySignal(SYNC_MARGIN_NANOS, 0.1);
+  private final RateLimit workerLimit;
+  private final RateLimit byteLimit =
+      new RateLimit(MIN_BYTES_PER_SECOND, MAX_BYTES_PER_SECOND, 2 * MIN_BYTES_PER_SECOND);
+  private Allowance allowance = Allowance.NONE;
   private long slackNanos;
   private long updatedNanos;
+  private long trafficExpiryNanos;
+
+  /**
+   * The live path's delays since the previous sample.
+   *
+   * @param worstAgeNanos the worst index watermark age, or {@link Long#MAX_VALUE} if one is missing
+   * @param backlogNanos the longest time since an index was level with its log. Unlike the age, it
+   *     has none of the network's jitter
+   * @param loopDelayNanos how late the event loop ran its timer, which is what a request queues for
+   * @param syncNanos the longest wait for a WAL sync
+   */
+  public record Sample(
+      long worstAgeNanos, long backlogNanos, long loopDelayNanos, long syncNanos) {}
 
   public AdmissionController(
       AdmissionPolicy policy, BackgroundScheduler scheduler, int workerCount) {
     this.policy = policy;
     this.scheduler = scheduler;
     this.workerCount = workerCount;
+    workerLimit = new RateLimit(MIN_WORKERS, workerCount, 2 * MIN_WORKERS);
   }
 
-  /**
-   * Takes one sample of the live path.
-   *
-   * @param worstAgeNanos the worst index watermark age, or {@link Long#MAX_VALUE} if one is missing
-   * @param queueingNanos how late the event loop has run since the previous sample
-   */
-  public void updateAllowance(long worstAgeNanos, long queueingNanos, long nowNanos) {
-    double elapsedSeconds = Math.min(0.1, (nowNanos - updatedNanos) / 1e9);
+  /** Records that a read or a live write has arrived. */
+  public void recordLiveRequest() {
+    trafficExpiryNanos = updatedNanos + TRAFFIC_TIMEOUT_NANOS;
+  }
+
+  /** Takes one sample of the live path. Called at each tick. */
+  public void updateAllowance(Sample sample, long nowNanos) {
+    double elapsedSeconds = Math.max(1, nowNanos - updatedNanos) / 1e9;
     updatedNanos = nowNanos;
-    long delayNanos = Math.min(worstAgeNanos, BUDGET_NANOS) + queueingNanos;
-    slackNanos = BUDGET_NANOS - ELECTION_RESERVE_NANOS - delayNanos;
+    workerLimit.recordUsage(scheduler.getMeteredNanos() / 1e9, elapsedSeconds);
+    byteLimit.recordUsage((double) scheduler.getMeteredBytes(), elapsedSeconds);
+    slackNanos =
+        BUDGET_NANOS
+            - ELECTION_RESERVE_NANOS
+            - Math.min(sample.worstAgeNanos(), BUDGET_NANOS)
+            - sample.loopDelayNanos();
     if (policy != AdmissionPolicy.SLACK) {
-      allowedWorkers = workerCount;
+      allowance = new Allowance(workerCount, Allowance.UNLIMITED.bytesPerSecond());
     } else if (slackNanos <= 0) {
-      allowedWorkers = 0;
+      resetLimits();
+      allowance = Allowance.NONE;
     } else {
-      if (baselineNanos < 0) {
-        baselineNanos = (double) delayNanos;
-      }
-      baselineNanos +=
-          (delayNanos - baselineNanos)
-              * elapsedSeconds
-              / (delayNanos > baselineNanos ? BASELINE_RISE_SECONDS : BASELINE_FALL_SECONDS);
-      allowedWorkers =
-          delayNanos > baselineNanos + MARGIN_NANOS
-              ? allowedWorkers / 2
-              : allowedWorkers + workerCount * elapsedSeconds / FULL_GROWTH_SECONDS;
-      allowedWorkers = Math.clamp(allowedWorkers, MIN_WORKERS, workerCount);
+      updateLimits(sample, Math.min(MAX_STEP_SECONDS, elapsedSeconds));
+      allowance = new Allowance(workerLimit.getRate(), byteLimit.getRate());
     }
-    scheduler.setAllowance(allowedWorkers);
+    scheduler.setAllowance(allowance);
   }
 
   public long getSlackNanos() {
@@ -73,14 +104,50 @@ public final class AdmissionController {
   }
 
   public double getAllowedWorkers() {
-    return allowedWorkers;
+    return allowance.workers();
   }
 
   /** Returns why replay runs below the node's capacity, or null. */
   public @Nullable String getHoldReason() {
-    if (allowedWorkers == 0) {
+    if (allowance.workers() == 0) {
       return "no slack in the freshness budget";
     }
-    return allowedWorkers < workerCount / 2.0 ? "live latency is above its baseline" : null;
+    if (allowance.workers() < workerCount / 2.0) {
+      return "live latency is above its baseline";
+    }
+    return policy == AdmissionPolicy.SLACK && syncDelay.getPressure() > 1
+        ? "log sync time is above its baseline"
+        : null;
+  }
+
+  private void updateLimits(Sample sample, double elapsedSeconds) {
+    double ageNanos = (double) sample.worstAgeNanos();
+    double backlogNanos = (double) sample.backlogNanos();
+    boolean isIdle = workerLimit.isIdle() && byteLimit.isIdle();
+    watermarkAge.addSample(ageNanos, elapsedSeconds, isIdle);
+    backlog.addSample(backlogNanos, elapsedSeconds, isIdle);
+    loopDelay.addSample(
+        Math.min(MAX_LOOP_SAMPLE_NANOS, (double) sample.loopDelayNanos()),
+        elapsedSeconds,
+        workerLimit.isIdle());
+    syncDelay.addSample((double) sample.syncNanos(), elapsedSeconds, byteLimit.isIdle());
+    double weight = updatedNanos < trafficExpiryNanos ? 1 : NO_TRAFFIC_WEIGHT;
+    if (weight
+            * Math.max(
+                watermarkAge.computePressure(ageNanos), backlog.computePressure(backlogNanos))
+        > CUTOFF_PRESSURE) {
+      resetLimits();
+      return;
+    }
+    double agePressure = Math.max(watermarkAge.getPressure(), backlog.getPressure());
+    workerLimit.applyPressure(
+        weight * Math.max(agePressure, loopDelay.getPressure()), elapsedSeconds);
+    byteLimit.applyPressure(
+        weight * Math.max(agePressure, syncDelay.getPressure()), elapsedSeconds);
+  }
+
+  private void resetLimits() {
+    workerLimit.resetToMinimum();
+    byteLimit.resetToMinimum();
   }
 }

@@ -1,16 +1,20 @@
 package io.freshpipe.core.admission;
 
 /**
- * How replay and backfill are admitted. Only {@link #SLACK} protects live context; the others exist
- * to measure what it gains (journal/admission-control-law.md), and are never right in production.
+ * How replay and backfill are admitted. Only {@link #SLACK} stops them when live context is late;
+ * the others exist to measure what it gains (journal/admission-control-law.md).
  */
 public enum AdmissionPolicy {
-  /** No limit. */
+  /** The processor takes live batches and replay tasks in arrival order, with no limit. */
   NONE,
-  /** Only the rate cap of {@code apply --max-rate}. */
+  /** Replay has its own threads at normal priority, limited only by {@code apply --max-rate}. */
   STATIC_RATE,
-  /** Live work goes first on each thread, with no feedback. */
+  /** Live threads pre-empt the background threads, with no feedback. */
   PRIORITY,
   /** Priority, and an allowance that follows the end-to-end slack. */
-  SLACK
+  SLACK;
+
+  public boolean usesThreadPriorities() {
+    return this == PRIORITY || this == SLACK;
+  }
 }

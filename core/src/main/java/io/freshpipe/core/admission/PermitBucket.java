@@ -23,8 +23,11 @@ public final class PermitBucket {
     balance -= units;
   }
 
-  /** Cancels the debt beyond {@code maxDebt} units. */
-  public void limitDebt(double maxDebt) {
+  /** Charges for work that has just ended, and cancels the debt beyond {@code maxDebt} units. */
+  void chargeCapped(double units, double maxDebt, long nowNanos) {
+    // What accrued during the work pays for it, even beyond the burst.
+    charge(units);
+    refill(nowNanos);
     balance = Math.max(balance, -maxDebt);
   }
 

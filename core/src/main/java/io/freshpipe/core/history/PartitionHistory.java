@@ -67,11 +67,7 @@ public final class PartitionHistory {
             segments, runtime, tasks, resources.getUrgentFetchExecutor(), WorkClass.RECOVERY);
     backgroundFetcher =
         new GapFetcher(
-            segments,
-            runtime,
-            tasks,
-            resources.getBackgroundFetchExecutor(),
-            WorkClass.MAINTENANCE);
+            segments, runtime, tasks, resources.getBackgroundFetchExecutor(), WorkClass.REPAIR);
     maintenance = new SegmentMaintenance(segments, runtime, tasks, resources);
     resources.adjustPartitionCount(1);
     startLoad();

@@ -1,11 +1,13 @@
 package io.freshpipe.core.node;
 
 import io.freshpipe.core.admission.AdmissionController;
+import io.freshpipe.core.admission.BackgroundScheduler;
 import io.freshpipe.core.freshness.Watermark;
 import io.freshpipe.core.runtime.NodeClock;
 import java.util.ArrayDeque;
 import java.util.Comparator;
 import java.util.PriorityQueue;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Orders the processor and index work of a node's replicas, earliest deadline first. A replica's
@@ -23,14 +25,26 @@ final class LiveScheduler {
       new PriorityQueue<>(Comparator.comparingLong(Entry::proofNanos));
   private final ArrayDeque<Replica> lateReplicas = new ArrayDeque<>();
   private final NodeClock clock;
+  private final @Nullable BackgroundScheduler sharedQueue;
+  // The newest background task when the waiting live work arrived.
+  private long arrivalSequence;
 
   private record Entry(Replica replica, long proofNanos) {}
 
-  LiveScheduler(NodeClock clock) {
+  /** Creates a scheduler. With {@code sharedQueue}, live work waits for earlier replay tasks. */
+  LiveScheduler(NodeClock clock, @Nullable BackgroundScheduler sharedQueue) {
+    this.sharedQueue = sharedQueue;
     this.clock = clock;
   }
 
   void scheduleReplica(Replica replica) {
+    if (sharedQueue != null && !hasWork()) {
+      arrivalSequence = sharedQueue.getLastSequence();
+    }
+    enqueueReplica(replica);
+  }
+
+  private void enqueueReplica(Replica replica) {
     Watermark watermark = replica.getIndexWatermark();
     if (watermark.computeBoundNanos(clock.getMonotonicNanos()) > AdmissionController.BUDGET_NANOS) {
       lateReplicas.addLast(replica);
@@ -41,6 +55,9 @@ final class LiveScheduler {
 
   /** Does a bounded amount of work, and returns whether more is left. */
   boolean runCycle() {
+    if (sharedQueue != null && hasWork() && sharedQueue.hasReplayTaskThrough(arrivalSequence)) {
+      return false;
+    }
     long nowNanos = clock.getMonotonicNanos();
     int remainingRecords = CYCLE_RECORDS + RECORDS_PER_WAITING_REPLICA * onTimeReplicas.size();
     while (remainingRecords > 0 && !onTimeReplicas.isEmpty()) {
@@ -50,13 +67,17 @@ final class LiveScheduler {
     while (remainingRecords > 0 && !lateReplicas.isEmpty()) {
       remainingRecords -= runReplica(lateReplicas.removeFirst(), nowNanos);
     }
+    return hasWork();
+  }
+
+  private boolean hasWork() {
     return !onTimeReplicas.isEmpty() || !lateReplicas.isEmpty();
   }
 
   private int runReplica(Replica replica, long nowNanos) {
     int recordCount = replica.runStages(nowNanos);
     if (recordCount > 0) {
-      scheduleReplica(replica);
+      enqueueReplica(replica);
     }
     return recordCount;
   }

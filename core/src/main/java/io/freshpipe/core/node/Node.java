@@ -1,7 +1,9 @@
 package io.freshpipe.core.node;
 
 import io.freshpipe.core.admission.AdmissionController;
+import io.freshpipe.core.admission.AdmissionPolicy;
 import io.freshpipe.core.admission.BackgroundScheduler;
+import io.freshpipe.core.admission.WatermarkSurvey;
 import io.freshpipe.core.control.AdminCommand;
 import io.freshpipe.core.control.AdminResult;
 import io.freshpipe.core.control.ClusterMetadata;
@@ -87,7 +89,10 @@ public final class Node {
   public Node(NodeSettings settings, NodeRuntime runtime) throws IOException {
     context = new NodeContext(settings, runtime);
     sources = new SourceGossip(context);
-    liveScheduler = new LiveScheduler(runtime.clock());
+    liveScheduler =
+        new LiveScheduler(
+            runtime.clock(),
+            settings.admissionPolicy() == AdmissionPolicy.NONE ? context.getScheduler() : null);
     views = new ViewManager(context, settings.workerCount());
     feeds = new FeedService(context, settings.workerCount());
     indexes = new IndexService(context, source -> new ReadQueue(context, source));
@@ -167,6 +172,10 @@ public final class Node {
   }
 
   public void onClientRequest(Request request, Consumer<Response> reply) {
+    if (request instanceof Request.Read
+        || (request instanceof Request.Write write && !write.backfill())) {
+      admission.recordLiveRequest();
+    }
     if (indexes.tryHandleRequest(request, reply)) {
       return;
     }
@@ -392,19 +401,28 @@ public final class Node {
         Math.clamp(replicas.size() * TICK_NANOS_PER_REPLICA, MIN_TICK_NANOS, MAX_TICK_NANOS);
     tickDeadlineNanos = nowNanos + tickNanos;
     context.checkDiskStall(nowNanos);
-    long worstAgeNanos =
+    long indexNodeDelayNanos =
         Math.max(
             indexes.onTick(nowNanos, tickNanos, latenessNanos),
             feeds.computeWorstDelayNanos(nowNanos));
+    WatermarkSurvey survey = new WatermarkSurvey();
     for (Replica replica : replicas) {
       replica.onTick(nowNanos);
       // A new learner has no watermark yet, and serves nobody.
       if (replica.getGroup().getMembership().isVoter(context.getNodeId())) {
-        worstAgeNanos =
-            Math.max(worstAgeNanos, replica.getIndexWatermark().computeBoundNanos(nowNanos));
+        survey.addReplica(
+            replica.getLog().getMark().watermark().computeBoundNanos(nowNanos),
+            replica.getIndexWatermark().computeBoundNanos(nowNanos),
+            replica.getBacklogNanos(nowNanos));
       }
     }
-    admission.updateAllowance(worstAgeNanos, latenessNanos, nowNanos);
+    admission.updateAllowance(
+        new AdmissionController.Sample(
+            Math.max(survey.getWorstAgeNanos(), indexNodeDelayNanos),
+            survey.getWorstBacklogNanos(),
+            latenessNanos,
+            context.getWal().takeMaxSyncNanos(nowNanos)),
+        nowNanos);
     context.getLimits().setHasSlack(admission.getAllowedWorkers() > 0);
     // Each tick takes a share of the replicas, so that housekeeping causes no pause.
     for (long count = Math.ceilDiv(replicas.size(), TICKS_PER_HOUSEKEEPING); count > 0; count--) {

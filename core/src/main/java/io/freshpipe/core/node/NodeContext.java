@@ -1,6 +1,7 @@
 package io.freshpipe.core.node;
 
 import io.freshpipe.core.admission.BackgroundScheduler;
+import io.freshpipe.core.admission.IoMeter;
 import io.freshpipe.core.control.ClusterMetadata;
 import io.freshpipe.core.feature.RowMemory;
 import io.freshpipe.core.freshness.SourceWatermarks;
@@ -53,11 +54,12 @@ final class NodeContext implements RaftHost, ServingHost {
 
   NodeContext(NodeSettings settings, NodeRuntime runtime) {
     this.nodeId = settings.self().id();
-    this.runtime = runtime;
+    this.runtime = IoMeter.meterRuntime(runtime);
     wal = new SharedWal(runtime.wal(), runtime.clock());
     faults = new NetworkFaults(runtime.clock());
     network = new PeerNetwork(nodeId, runtime, faults::isPeerBlocked);
-    scheduler = new BackgroundScheduler(runtime);
+    scheduler =
+        new BackgroundScheduler(runtime.clock(), runtime.eventLoop(), runtime.workerWakeup());
     historyResources =
         new HistoryResources(
             scheduler,

@@ -32,6 +32,7 @@ final class Replica implements PartitionLog.Downstream {
   private final PartitionStages stages;
   private final ReadQueue reads;
   private boolean isScheduled;
+  private long caughtUpNanos;
 
   Replica(
       NodeContext context,
@@ -67,6 +68,11 @@ final class Replica implements PartitionLog.Downstream {
 
   Watermark getIndexWatermark() {
     return index.getMark().watermark();
+  }
+
+  /** Returns the time since the index was last level with the log. */
+  long getBacklogNanos(long nowNanos) {
+    return Math.min(nowNanos - caughtUpNanos, getIndexWatermark().computeBoundNanos(nowNanos));
   }
 
   StageGate<?> getGate(Stage stage) {
@@ -125,6 +131,9 @@ final class Replica implements PartitionLog.Downstream {
     }
     IndexBatch committed = index.commitNextBatch(nowNanos);
     if (committed != null) {
+      if (index.getMark().equals(log.getMark())) {
+        caughtUpNanos = nowNanos;
+      }
       reads.answerWaitingReads(nowNanos);
     }
     int fedCount = feeds.sendBatches(partition, nowNanos);
@@ -140,7 +149,9 @@ final class Replica implements PartitionLog.Downstream {
 
   void onTick(long nowNanos) {
     log.onTick(nowNanos);
-    if (!index.getMark().equals(log.getMark())) {
+    if (index.getMark().equals(log.getMark())) {
+      caughtUpNanos = nowNanos;
+    } else {
       onLogAdvanced();
     }
     reads.answerWaitingReads(nowNanos);

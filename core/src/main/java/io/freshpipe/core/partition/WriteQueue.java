@@ -175,7 +175,9 @@ final class WriteQueue {
     if (getUncommittedBytes() > MAX_BACKFILL_UNCOMMITTED_BYTES || !log.acceptsBackfill()) {
       return "the partition is still storing earlier records";
     }
-    return host.getScheduler().tryTakePermit(write.recordCount * BACKFILL_RECORD_COST_NANOS)
+    return host.getScheduler()
+            .tryTakePermit(
+                write.recordCount * BACKFILL_RECORD_COST_NANOS, write.request.records().length)
         ? null
         : "waiting for a permit";
   }

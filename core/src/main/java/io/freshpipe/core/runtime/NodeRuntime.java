@@ -1,6 +1,7 @@
 package io.freshpipe.core.runtime;
 
 import java.util.concurrent.Executor;
+import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 
 /**
@@ -9,7 +10,8 @@ import java.util.random.RandomGenerator;
  *
  * @param random used only on the event loop; seeded differently at every start
  * @param eventLoop runs a callback from any thread on the node's single event loop
- * @param workerWakeup tells idle workers that the background scheduler has a runnable task
+ * @param workerWakeup tells the idle workers of a class that the background scheduler has a
+ *     runnable task
  */
 public record NodeRuntime(
     NodeClock clock,
@@ -19,4 +21,4 @@ public record NodeRuntime(
     WalDevice wal,
     FileStore files,
     RemoteFiles remoteFiles,
-    Runnable workerWakeup) {}
+    Consumer<WorkClass> workerWakeup) {}

@@ -2,13 +2,15 @@ package io.freshpipe.core.runtime;
 
 /** The priority of a background task, from highest to lowest. */
 public enum WorkClass {
-  /** A live request waits for it, such as a duplicate lookup. It has a worker of its own. */
+  /** A live request waits for it, such as a duplicate lookup. Needs no permit. */
   LIVE,
   /** A replica needs it before it can serve, such as loading a checkpoint. Needs no permit. */
   RECOVERY,
   /** Sealing and other work whose delay would block live writes. Needs no permit. */
   SEALING,
-  /** Merging, retention, checkpoints and history repair. It has a guaranteed minimum share. */
+  /** Copying history that no read waits for from a peer. It has a guaranteed minimum byte rate. */
+  REPAIR,
+  /** Merging, retention, scrubbing and checkpoints. It has a guaranteed minimum share. */
   MAINTENANCE,
   /** Replay and backfill, which run only on slack. */
   REPLAY

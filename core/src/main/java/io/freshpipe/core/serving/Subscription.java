@@ -177,7 +177,7 @@ final class Subscription {
             || (view.state() == ViewState.REPLAYING
                 && host.getScheduler()
                     .tryTakePermit(
-                        Math.min(gapCount, CATCH_UP_STEP_RECORDS) * CATCH_UP_NANOS_PER_RECORD)));
+                        Math.min(gapCount, CATCH_UP_STEP_RECORDS) * CATCH_UP_NANOS_PER_RECORD, 0)));
   }
 
   /** Returns false if the entries after the copy's position are compacted, or were lost. */

@@ -80,7 +80,7 @@ final class TestNode implements ControlHost, RaftHost, NodeClock, PeerTransport,
     }
     NodeRuntime runtime =
         new NodeRuntime(
-            this, cluster.random.split(), callbacks::add, this, this, files, null, () -> {});
+            this, cluster.random.split(), callbacks::add, this, this, files, null, _ -> {});
     control =
         new ControlPlane(
             info,

@@ -42,7 +42,7 @@ class HistoryRepairTest {
 
     empty.runTicks(1, 600, START_MILLIS);
     empty.assertMatches(log);
-    assertThat(empty.executor.getSubmittedClasses().getLast()).isEqualTo(WorkClass.MAINTENANCE);
+    assertThat(empty.executor.getSubmittedClasses().getLast()).isEqualTo(WorkClass.REPAIR);
   }
 
   @Test

@@ -53,7 +53,7 @@ final class TestReplica implements NodeClock, RemoteFiles {
     this.files = files;
     NodeRuntime runtime =
         new NodeRuntime(
-            this, new SplittableRandom(1), Runnable::run, null, null, files, this, () -> {});
+            this, new SplittableRandom(1), Runnable::run, null, null, files, this, _ -> {});
     history =
         new PartitionHistory(
             7, runtime, new HistoryResources(executor, 1 << 20, MIN_FREE_BYTES), recoveredLog);

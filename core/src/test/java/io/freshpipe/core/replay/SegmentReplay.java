@@ -27,7 +27,7 @@ public final class SegmentReplay implements NodeClock {
   public SegmentReplay() {
     NodeRuntime runtime =
         new NodeRuntime(
-            this, new SplittableRandom(1), Runnable::run, null, null, files, null, () -> {});
+            this, new SplittableRandom(1), Runnable::run, null, null, files, null, _ -> {});
     history = new PartitionHistory(0, runtime, executor);
     executor.runUntilIdle();
   }

@@ -5,6 +5,7 @@ import io.freshpipe.core.runtime.FileStore;
 import io.freshpipe.core.runtime.NodeRuntime;
 import io.freshpipe.core.runtime.PeerTransport;
 import io.freshpipe.core.runtime.RemoteFiles;
+import io.freshpipe.core.runtime.WorkClass;
 import io.freshpipe.protocol.message.NodeAddress;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -42,7 +43,7 @@ final class SimulatedProcess implements PeerTransport, RemoteFiles {
             machine.getDisk().openWal(this::scheduleSync),
             machine.getDisk().getFiles(),
             this,
-            () -> scheduleWorker(0));
+            _ -> scheduleWorker(0));
     try {
       node = new Node(cluster.createSettings(machine.getId(), WORKER_COUNT), runtime);
     } catch (IOException e) {
@@ -195,7 +196,9 @@ final class SimulatedProcess implements PeerTransport, RemoteFiles {
               runInProcess(
                   () -> {
                     workerDueNanos = Long.MAX_VALUE;
-                    scheduleWorker(node.getScheduler().runNextSlice(false));
+                    for (WorkClass workClass : WorkClass.values()) {
+                      scheduleWorker(node.getScheduler().runNextSlice(workClass));
+                    }
                   });
             }
           });

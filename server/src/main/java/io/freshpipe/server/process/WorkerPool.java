@@ -1,37 +1,87 @@
 package io.freshpipe.server.process;
 
+import io.freshpipe.core.runtime.WorkClass;
+import java.util.EnumMap;
 import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.ToLongFunction;
 
-/** The threads that run background slices: one for live work only, and the general workers. */
+/**
+ * The threads that run background slices. Each class of work has its own, since a thread cannot
+ * raise its priority again without a privilege.
+ */
 public final class WorkerPool {
-  private final List<Thread> threads = new CopyOnWriteArrayList<>();
+  private static final int REPAIR_THREAD_COUNT = 4;
 
-  /** Runs one slice and returns 0, or returns how many nanoseconds the worker may park. */
-  public interface SliceSource {
-    long runNextSlice(boolean liveOnly);
-  }
+  /** Recovery has this many extra threads, for its slices that wait for a peer. */
+  private static final int PEER_READ_THREAD_COUNT = 2;
 
-  public void startWorkers(int generalWorkerCount, SliceSource source) {
-    for (int index = 0; index <= generalWorkerCount; index++) {
-      boolean liveOnly = index == 0;
-      FatalErrors.startThread(
-          liveOnly ? "worker-live" : "worker-" + index,
-          FatalErrors::haltProcess,
-          () -> runWorker(source, liveOnly));
+  private final Map<WorkClass, List<Thread>> threads = new EnumMap<>(WorkClass.class);
+  private final boolean usesPriorities;
+
+  public WorkerPool(boolean usesPriorities) {
+    this.usesPriorities = usesPriorities;
+    for (WorkClass workClass : WorkClass.values()) {
+      threads.put(workClass, new CopyOnWriteArrayList<>());
     }
   }
 
-  /** Ends every worker's current or next park. Any thread may call this. */
-  public void wakeWorkers() {
-    threads.forEach(LockSupport::unpark);
+  /**
+   * Starts the threads.
+   *
+   * @param runSlice runs one slice and returns 0, or returns how many nanoseconds to park
+   */
+  public void startWorkers(int workerCount, ToLongFunction<WorkClass> runSlice) {
+    for (WorkClass workClass : WorkClass.values()) {
+      int threadCount =
+          switch (workClass) {
+            case LIVE -> 1;
+            case RECOVERY -> workerCount + PEER_READ_THREAD_COUNT;
+            case REPAIR -> REPAIR_THREAD_COUNT;
+            case SEALING, MAINTENANCE, REPLAY -> workerCount;
+          };
+      for (int index = 0; index < threadCount; index++) {
+        FatalErrors.startThread(
+            workClass.name().toLowerCase(Locale.ROOT) + "-" + index,
+            FatalErrors::haltProcess,
+            () -> runWorker(workClass, runSlice));
+      }
+    }
   }
 
-  private void runWorker(SliceSource source, boolean liveOnly) {
-    threads.add(Thread.currentThread());
+  /** Ends the current or next park of each worker of a class. Any thread may call this. */
+  public void wakeWorkers(WorkClass workClass) {
+    getThreads(workClass).forEach(LockSupport::unpark);
+  }
+
+  private void runWorker(WorkClass workClass, ToLongFunction<WorkClass> runSlice) {
+    getThreads(workClass).add(Thread.currentThread());
+    boolean isLowered = usesPriorities && workClass != WorkClass.LIVE;
+    if (isLowered) {
+      (workClass == WorkClass.REPLAY ? ThreadPriority.LOW : ThreadPriority.BATCH)
+          .applyToCurrentThread();
+    }
     while (true) {
-      LockSupport.parkNanos(source.runNextSlice(liveOnly));
+      long waitNanos = runSlice.applyAsLong(workClass);
+      if (waitNanos > 0) {
+        LockSupport.parkNanos(waitNanos);
+      } else if (isLowered) {
+        yieldProcessor();
+      }
     }
+  }
+
+  /** Between two slices a worker holds no lock, and a safepoint does not wait for it. */
+  @SuppressWarnings("ThreadPriorityCheck")
+  private static void yieldProcessor() {
+    Thread.yield();
+  }
+
+  private List<Thread> getThreads(WorkClass workClass) {
+    return Objects.requireNonNull(threads.get(workClass));
   }
 }

@@ -1,0 +1,227 @@
+#!/usr/bin/env python3
+"""Runs kestrel.yaml under each admission policy and scenario, on one local cluster.
+
+Writes POLICY.SCENARIO.ROUND.json and .csv to the output directory. plot_results.py reads them.
+"""
+
+import argparse
+import contextlib
+import json
+import os
+import shutil
+import signal
+import subprocess
+import sys
+import threading
+import time
+from collections.abc import Callable, Iterator
+from dataclasses import dataclass
+from pathlib import Path
+
+REPOSITORY_ROOT = Path(__file__).resolve().parents[2]
+FRESHPIPE = str(REPOSITORY_ROOT / "freshpipe")
+WORKLOAD = str(REPOSITORY_ROOT / "bench/workloads/kestrel.yaml")
+WARM_UP_SECONDS = 5
+DURATION_SECONDS = 14
+DISTURBANCE_START_SECONDS = 3
+DISTURBANCE_SECONDS = 7
+# The time from the bench's "sending" message to the start of its warm-up.
+START_DELAY_SECONDS = 0.55
+BULK_WRITE_BYTES = 64 << 20
+BULK_WRITE_PAUSE_SECONDS = 0.05
+FAILED_NODE_ID = 3
+BURST_OPTION = f"--burst=3@{DISTURBANCE_START_SECONDS}s+{DISTURBANCE_SECONDS}s"
+
+
+@dataclass(frozen=True)
+class Cluster:
+    data_directory: Path
+    base_port: int
+    cpus: range
+    session_nice: int
+
+    def set_session_weight(self, pid: int) -> None:
+        """Linux shares CPUs among sessions. Every session of the experiment gets one weight."""
+        if self.session_nice != 0:
+            Path(f"/proc/{pid}/autogroup").write_text(str(self.session_nice))
+
+    def run_command(self, *arguments: str) -> None:
+        command = [FRESHPIPE, "cluster", *arguments, f"--data-dir={self.data_directory}"]
+        subprocess.run(command, check=True, stdout=subprocess.DEVNULL)
+
+    @contextlib.contextmanager
+    def run_nodes(self, policy: str) -> Iterator[None]:
+        try:
+            self.run_command(
+                "up",
+                "--nodes=3",
+                "--partitions=60",
+                f"--base-port={self.base_port}",
+                f"--admission={policy}",
+                f"--cpus={self.cpus[0]}-{self.cpus[-1]}",
+                "--enable-fault-injection",
+            )
+            for node_id in (1, 2, 3):
+                self.set_session_weight(int(self.get_node(node_id)["pid"]))
+            yield
+        finally:
+            self.run_command("down")
+
+    def get_node(self, node_id: int) -> dict[str, str]:
+        nodes = json.loads((self.data_directory / "cluster.json").read_text())["nodes"]
+        return next(node for node in nodes if node["id"] == node_id)
+
+    def create_bench_command(self, *arguments: str) -> list[str]:
+        url = self.get_node(1)["http_url"]
+        return [FRESHPIPE, "bench", f"--workload={WORKLOAD}", f"--url={url}", "--json", *arguments]
+
+
+def write_bulk_data(cluster: Cluster) -> None:
+    """Slows the disk: overwrites a file on the nodes' file system, with an fsync each time."""
+    path = cluster.data_directory.with_name("bulk-writer")
+    block = os.urandom(1 << 20) * (BULK_WRITE_BYTES >> 20)
+    deadline = time.monotonic() + DISTURBANCE_SECONDS
+    with path.open("wb", buffering=0) as file:
+        while time.monotonic() < deadline:
+            os.pwrite(file.fileno(), block, 0)
+            os.fsync(file.fileno())
+            time.sleep(BULK_WRITE_PAUSE_SECONDS)
+    path.unlink()
+
+
+def run_busy_neighbor(cluster: Cluster) -> None:
+    """Runs a busy loop on each of the nodes' CPUs, in a session of its own like a node."""
+    loop = ["timeout", str(DISTURBANCE_SECONDS), "sh", "-c", "while :; do :; done"]
+    processes = [
+        subprocess.Popen(["taskset", "-c", str(cpu), *loop], start_new_session=True)
+        for cpu in cluster.cpus
+    ]
+    for process in processes:
+        cluster.set_session_weight(process.pid)
+    for process in processes:
+        process.wait()
+
+
+def restart_node(cluster: Cluster) -> None:
+    """Kills a node 1 s into the burst, and starts it again 2 s later."""
+    time.sleep(1)
+    os.kill(int(cluster.get_node(FAILED_NODE_ID)["pid"]), signal.SIGKILL)
+    time.sleep(2)
+    cluster.run_command("start-node", f"--node={FAILED_NODE_ID}")
+    cluster.set_session_weight(int(cluster.get_node(FAILED_NODE_ID)["pid"]))
+
+
+@dataclass(frozen=True)
+class Scenario:
+    disturb_cluster: Callable[[Cluster], None] = lambda cluster: None
+    bench_options: tuple[str, ...] = ()
+
+
+SCENARIOS = {
+    "steady": Scenario(),
+    "burst": Scenario(bench_options=(BURST_OPTION,)),
+    "slow-disk": Scenario(write_bulk_data),
+    "busy-neighbor": Scenario(run_busy_neighbor),
+    "node-failure": Scenario(restart_node, (BURST_OPTION,)),
+}
+
+
+def run_scenario(cluster: Cluster, scenario: Scenario, replay_rate: str, output_stem: Path) -> None:
+    command = cluster.create_bench_command(
+        "--history-events=0",
+        f"--warm-up={WARM_UP_SECONDS}s",
+        f"--duration={DURATION_SECONDS}s",
+        f"--replay-rate={replay_rate}",
+        f"--timeline={output_stem}.csv",
+        *scenario.bench_options,
+    )
+    delay_seconds = START_DELAY_SECONDS + WARM_UP_SECONDS + DISTURBANCE_START_SECONDS
+    disturbance = threading.Timer(delay_seconds, scenario.disturb_cluster, [cluster])
+    with (
+        open(f"{output_stem}.json", "w") as report,
+        open(f"{output_stem}.log", "w") as log,
+        subprocess.Popen(
+            command, stdout=report, stderr=subprocess.PIPE, text=True, start_new_session=True
+        ) as bench,
+    ):
+        assert bench.stderr is not None
+        cluster.set_session_weight(bench.pid)
+        for line in bench.stderr:
+            log.write(line)
+            if "sending " in line:
+                disturbance.start()
+    if bench.returncode != 0:
+        raise RuntimeError(f"bench exited with {bench.returncode}; see {output_stem}.log")
+    disturbance.join()
+
+
+def load_history(cluster: Cluster, event_count: int, snapshot_directory: Path) -> None:
+    with cluster.run_nodes("slack"):
+        options = [f"--history-events={event_count}", "--replay-rate=0", "--duration=1s"]
+        subprocess.run(cluster.create_bench_command(*options, "--warm-up=1s"), check=True)
+    shutil.copytree(cluster.data_directory, snapshot_directory)
+
+
+def restore_file(source: str, destination: str) -> None:
+    """Links a file of the immutable store, and copies and syncs any other."""
+    if "/files/" in source:
+        os.link(source, destination)
+        return
+    shutil.copy2(source, destination)
+    with open(destination, "rb") as file:
+        os.fsync(file.fileno())
+
+
+def run_variant(cluster: Cluster, variant: str, scenarios: list[str], output_pattern: str) -> None:
+    policy, _, replay_rate = variant.partition("@")
+    with cluster.run_nodes(policy):
+        # Lets the nodes compile the live path and the fold before the first measurement.
+        options = ["--history-events=0", "--replay-rate=max", "--warm-up=1s", "--duration=10s"]
+        subprocess.run(cluster.create_bench_command(*options), check=True, capture_output=True)
+        for name in scenarios:
+            output_stem = Path(output_pattern.format(variant=variant, scenario=name))
+            run_scenario(cluster, SCENARIOS[name], replay_rate or "max", output_stem)
+            print(f"wrote {output_stem}.json", file=sys.stderr)
+
+
+def parse_arguments() -> argparse.Namespace:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("output_directory", type=Path, help="also holds the cluster's data")
+    parser.add_argument(
+        "--variants",
+        nargs="+",
+        default=["slack@0", "none", "static-rate@100", "priority", "slack"],
+        help="POLICY, with uncapped replays, or POLICY@REPLAY_RATE",
+    )
+    parser.add_argument("--scenarios", nargs="+", choices=SCENARIOS, default=list(SCENARIOS))
+    parser.add_argument("--rounds", nargs="+", default=["1", "2", "3"], help="a name for each")
+    parser.add_argument("--history-events", type=int, default=12_000_000)
+    parser.add_argument("--first-server-cpu", type=int, default=0, help="the first of six")
+    parser.add_argument("--base-port", type=int, default=7001)
+    parser.add_argument(
+        "--session-nice", type=int, default=0, help="below 0, outweighs other jobs; needs root"
+    )
+    return parser.parse_args()
+
+
+def main() -> None:
+    arguments = parse_arguments()
+    output_directory: Path = arguments.output_directory.resolve()
+    output_directory.mkdir(parents=True, exist_ok=True)
+    cpus = range(arguments.first_server_cpu, arguments.first_server_cpu + 6)
+    os.sched_setaffinity(0, os.sched_getaffinity(0) - set(cpus))
+    cluster_directory = output_directory / "cluster"
+    cluster = Cluster(cluster_directory, arguments.base_port, cpus, arguments.session_nice)
+    snapshot_directory = output_directory / "cluster-snapshot"
+    if not snapshot_directory.exists():
+        load_history(cluster, arguments.history_events, snapshot_directory)
+    for round_name in arguments.rounds:
+        for variant in arguments.variants:
+            shutil.rmtree(cluster.data_directory)
+            shutil.copytree(snapshot_directory, cluster.data_directory, copy_function=restore_file)
+            pattern = f"{output_directory}/{{variant}}.{{scenario}}.{round_name}"
+            run_variant(cluster, variant, arguments.scenarios, pattern)
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,21 @@
+package io.freshpipe.core.admission;
+
+/**
+ * The rates at which a class of background work may use resources.
+ *
+ * @param workers the mean number of busy workers
+ * @param bytesPerSecond bytes read or written, on the disk and from peers
+ */
+public record Allowance(double workers, double bytesPerSecond) {
+  static final Allowance NONE = new Allowance(0, 0);
+  static final Allowance UNLIMITED = new Allowance(1e6, 1e15);
+
+  Allowance scale(double factor) {
+    return new Allowance(workers * factor, bytesPerSecond * factor);
+  }
+
+  Allowance raiseTo(Allowance minimum) {
+    return new Allowance(
+        Math.max(workers, minimum.workers), Math.max(bytesPerSecond, minimum.bytesPerSecond));
+  }
+}

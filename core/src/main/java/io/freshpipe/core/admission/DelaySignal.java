@@ -1,0 +1,76 @@
+package io.freshpipe.core.admission;
+
+/**
+ * One delay of the live path, compared with its baseline: what it is without background work.
+ *
+ * <p>The baseline is measured while background work is negligible, and otherwise never exceeds that
+ * measurement. So delay that replay causes never becomes the norm, and delay that remains after
+ * replay has given way, as on a slow network, stops counting against it.
+ */
+final class DelaySignal {
+  private static final double RISE_SECONDS = 0.5;
+  private static final double FALL_SECONDS = 3;
+  private static final double JITTER_FACTOR = 2;
+  private static final double MAX_MARGIN_FACTOR = 5;
+
+  private final double minMarginNanos;
+  private final double smoothingSeconds;
+  private double smoothedNanos = Double.NaN;
+  private double baselineNanos;
+  // The mean distance of a sample from the baseline, learned like the baseline.
+  private double jitterNanos;
+  // Their values when background work was last negligible.
+  private double idleBaselineNanos;
+  private double idleJitterNanos;
+
+  DelaySignal(double minMarginNanos, double smoothingSeconds) {
+    this.minMarginNanos = minMarginNanos;
+    this.smoothingSeconds = smoothingSeconds;
+  }
+
+  /** Moves {@code mean} toward {@code sample}, with the time constant {@code timeConstant}. */
+  static double updateMean(double mean, double sample, double elapsedSeconds, double timeConstant) {
+    return mean - (sample - mean) * Math.expm1(-elapsedSeconds / timeConstant);
+  }
+
+  void addSample(double delayNanos, double elapsedSeconds, boolean isBackgroundIdle) {
+    if (Double.isNaN(smoothedNanos)) {
+      smoothedNanos = delayNanos;
+      baselineNanos = delayNanos;
+      idleBaselineNanos = delayNanos;
+    }
+    smoothedNanos = updateMean(smoothedNanos, delayNanos, elapsedSeconds, smoothingSeconds);
+    double distanceNanos = Math.min(Math.abs(delayNanos - baselineNanos), getMaxMarginNanos());
+    if (isBackgroundIdle) {
+      baselineNanos = updateMean(baselineNanos, smoothedNanos, elapsedSeconds, RISE_SECONDS);
+      jitterNanos = updateMean(jitterNanos, distanceNanos, elapsedSeconds, RISE_SECONDS);
+      idleBaselineNanos = baselineNanos;
+      idleJitterNanos = jitterNanos;
+    } else {
+      baselineNanos =
+          Math.min(
+              idleBaselineNanos,
+              updateMean(baselineNanos, smoothedNanos, elapsedSeconds, FALL_SECONDS));
+      jitterNanos =
+          Math.min(
+              idleJitterNanos,
+              updateMean(jitterNanos, distanceNanos, elapsedSeconds, FALL_SECONDS));
+    }
+  }
+
+  /** Returns the smoothed delay's excess over the baseline, in margins. */
+  double getPressure() {
+    return computePressure(smoothedNanos);
+  }
+
+  /** Returns the excess of {@code delayNanos} over the baseline, in margins. */
+  double computePressure(double delayNanos) {
+    double marginNanos =
+        Math.clamp(JITTER_FACTOR * jitterNanos, minMarginNanos, getMaxMarginNanos());
+    return Math.max(0, delayNanos - baselineNanos) / marginNanos;
+  }
+
+  private double getMaxMarginNanos() {
+    return MAX_MARGIN_FACTOR * minMarginNanos;
+  }
+}

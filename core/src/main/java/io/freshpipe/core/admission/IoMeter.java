@@ -1,0 +1,112 @@
+package io.freshpipe.core.admission;
+
+import io.freshpipe.core.runtime.FileStore;
+import io.freshpipe.core.runtime.NodeRuntime;
+import io.freshpipe.core.runtime.RemoteFiles;
+import java.io.IOException;
+import java.util.List;
+
+/** Counts the bytes that each thread reads and writes, so that a slice can be charged for them. */
+public final class IoMeter {
+  private static final ThreadLocal<long[]> BYTE_COUNT = ThreadLocal.withInitial(() -> new long[1]);
+
+  private IoMeter() {}
+
+  /** Returns {@code runtime} with its local and remote files metered. */
+  public static NodeRuntime meterRuntime(NodeRuntime runtime) {
+    return new NodeRuntime(
+        runtime.clock(),
+        runtime.random(),
+        runtime.eventLoop(),
+        runtime.transport(),
+        runtime.wal(),
+        new MeteredStore(runtime.files()),
+        new MeteredRemoteFiles(runtime.remoteFiles()),
+        runtime.workerWakeup());
+  }
+
+  /** Returns the calling thread's total. */
+  static long getByteCount() {
+    return BYTE_COUNT.get()[0];
+  }
+
+  static void addBytes(long byteCount) {
+    BYTE_COUNT.get()[0] += byteCount;
+  }
+
+  private record MeteredStore(FileStore files) implements FileStore {
+    @Override
+    public List<FileInfo> listFiles(String directory) throws IOException {
+      return files.listFiles(directory);
+    }
+
+    @Override
+    public Reader openFile(String name) throws IOException {
+      return new MeteredReader(files.openFile(name));
+    }
+
+    @Override
+    public Writer createFile(String name) throws IOException {
+      return new MeteredWriter(files.createFile(name));
+    }
+
+    @Override
+    public void deletePath(String name) throws IOException {
+      files.deletePath(name);
+    }
+
+    @Override
+    public long getFreeBytes() {
+      return files.getFreeBytes();
+    }
+  }
+
+  private record MeteredRemoteFiles(RemoteFiles files) implements RemoteFiles {
+    @Override
+    public List<FileStore.FileInfo> listFiles(int nodeId, String directory) throws IOException {
+      return files.listFiles(nodeId, directory);
+    }
+
+    @Override
+    public FileStore.Reader openFile(int nodeId, String name) throws IOException {
+      return new MeteredReader(files.openFile(nodeId, name));
+    }
+  }
+
+  private record MeteredReader(FileStore.Reader reader) implements FileStore.Reader {
+    @Override
+    public long getSizeBytes() {
+      return reader.getSizeBytes();
+    }
+
+    @Override
+    public void readFully(long position, byte[] destination, int start, int length)
+        throws IOException {
+      addBytes(length);
+      reader.readFully(position, destination, start, length);
+    }
+
+    @Override
+    public void close() throws IOException {
+      reader.close();
+    }
+  }
+
+  private record MeteredWriter(FileStore.Writer writer) implements FileStore.Writer {
+    @Override
+    public void write(byte[] source, int start, int length) throws IOException {
+      addBytes(length);
+      writer.write(source, start, length);
+    }
+
+    @Override
+    public void publish() throws IOException {
+      writer.publish();
+    }
+
+    @Override
+    public void close() throws IOException {
+      writer.close();
+    }
+  }
+}

@@ -1,0 +1,73 @@
+package io.freshpipe.core.admission;
+
+import io.freshpipe.core.runtime.SlicedTask;
+import io.freshpipe.protocol.MalformedDataException;
+import java.io.IOException;
+import java.util.Objects;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** A submitted {@link SlicedTask} with its callbacks. */
+final class ScheduledTask<T> {
+  final int jobId;
+  final long sequence;
+  final long submittedNanos;
+  // Guarded by the lock of the task's WorkQueue.
+  boolean isRunning;
+  volatile boolean isCancelled;
+
+  private final SlicedTask<T> work;
+  private final Consumer<T> onSuccess;
+  private final Consumer<Exception> onFailure;
+
+  ScheduledTask(
+      int jobId,
+      long sequence,
+      long submittedNanos,
+      SlicedTask<T> work,
+      Consumer<T> onSuccess,
+      Consumer<Exception> onFailure) {
+    this.jobId = jobId;
+    this.sequence = sequence;
+    this.submittedNanos = submittedNanos;
+    this.work = work;
+    this.onSuccess = onSuccess;
+    this.onFailure = onFailure;
+  }
+
+  /** Runs a slice. If the task has ended, closes it and returns the event loop's callback. */
+  @Nullable Runnable runSlice() {
+    T result = null;
+    Exception failure = null;
+    try {
+      result = isCancelled ? null : work.runSlice();
+    } catch (IOException | MalformedDataException e) {
+      failure = e;
+    }
+    if (result == null && failure == null && !isCancelled) {
+      return null;
+    }
+    try {
+      work.close();
+    } catch (IOException e) {
+      failure = failure == null ? e : failure;
+    }
+    return createCallback(result, failure);
+  }
+
+  private Runnable createCallback(@Nullable T result, @Nullable Exception failure) {
+    return () -> {
+      if (result != null && (isCancelled || failure != null)) {
+        work.discardResult(result);
+      }
+      if (isCancelled) {
+        return;
+      }
+      if (failure != null) {
+        onFailure.accept(failure);
+      } else {
+        onSuccess.accept(Objects.requireNonNull(result));
+      }
+    };
+  }
+}

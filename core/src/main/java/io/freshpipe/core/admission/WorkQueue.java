@@ -1,0 +1,212 @@
+package io.freshpipe.core.admission;
+
+import io.freshpipe.core.runtime.NodeClock;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The tasks of one {@link WorkClass}. Its jobs get equal worker time, within the class's allowance.
+ *
+ * <p>Only the class's own workers take its lock, and they have one priority. The event loop submits
+ * and cancels through a lock-free queue, so it never waits for a descheduled worker.
+ */
+final class WorkQueue {
+  /** The age of its oldest task at which a class's minimum has grown by {@link #OVERDUE_FACTOR}. */
+  static final long DEADLINE_NANOS = TimeUnit.SECONDS.toNanos(60);
+
+  static final double OVERDUE_FACTOR = 10;
+
+  private static final long IDLE_WAIT_NANOS = TimeUnit.SECONDS.toNanos(1);
+  private static final long MIN_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
+  // Nothing wakes a worker when the allowance grows.
+  private static final long MAX_THROTTLED_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+  private static final long MAX_CREDIT_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+
+  private final NodeClock clock;
+  private final Executor eventLoop;
+  private final Allowance minimum;
+  private final Queue<Runnable> pendingChanges = new ConcurrentLinkedQueue<>();
+  private final Map<Integer, JobThrottle> throttles = new ConcurrentHashMap<>();
+  private final AtomicLong usedNanos = new AtomicLong();
+  private final AtomicLong usedBytes = new AtomicLong();
+  private volatile Allowance allowance = Allowance.UNLIMITED;
+  // The rest is guarded by this.
+  private final Map<Integer, Job> jobs = new LinkedHashMap<>();
+  private final ArrayDeque<ScheduledTask<?>> cancelledTasks = new ArrayDeque<>();
+  private final Permits permits = new Permits();
+  // The used time of the job that ran last, at which a new job starts.
+  private long virtualNanos;
+  private long waitNanos;
+
+  private static final class Job {
+    final List<ScheduledTask<?>> tasks = new ArrayList<>();
+    long virtualNanos;
+
+    @Nullable ScheduledTask<?> findIdleTask() {
+      for (ScheduledTask<?> task : tasks) {
+        if (!task.isRunning) {
+          return task;
+        }
+      }
+      return null;
+    }
+  }
+
+  WorkQueue(NodeClock clock, Executor eventLoop, Allowance minimum) {
+    this.clock = clock;
+    this.eventLoop = eventLoop;
+    this.minimum = minimum;
+  }
+
+  void addTask(ScheduledTask<?> task) {
+    pendingChanges.add(() -> jobs.computeIfAbsent(task.jobId, _ -> new Job()).tasks.add(task));
+  }
+
+  void cancelTask(ScheduledTask<?> task) {
+    task.isCancelled = true;
+    pendingChanges.add(() -> moveToCancelled(task));
+  }
+
+  void setAllowance(Allowance allowance) {
+    this.allowance = allowance;
+  }
+
+  void setThrottle(int jobId, @Nullable JobThrottle throttle) {
+    throttles.compute(jobId, (_, _) -> throttle);
+  }
+
+  long getUsedNanos() {
+    return usedNanos.get();
+  }
+
+  long getUsedBytes() {
+    return usedBytes.get();
+  }
+
+  void addUsage(long elapsedNanos, long byteCount) {
+    usedNanos.addAndGet(elapsedNanos);
+    usedBytes.addAndGet(byteCount);
+  }
+
+  /** Runs one slice and returns 0, or returns how long the worker may sleep unless it is woken. */
+  long runNextSlice() {
+    long startNanos = clock.getMonotonicNanos();
+    ScheduledTask<?> task;
+    synchronized (this) {
+      waitNanos = IDLE_WAIT_NANOS;
+      task = selectTask(startNanos);
+      if (task == null) {
+        return waitNanos;
+      }
+      task.isRunning = true;
+    }
+    long startBytes = IoMeter.getByteCount();
+    Runnable callback = task.runSlice();
+    finishSlice(task, callback != null, startNanos, IoMeter.getByteCount() - startBytes);
+    if (callback != null) {
+      eventLoop.execute(callback);
+    }
+    return 0;
+  }
+
+  /** Returns whether a job that is not throttled has a task at or before {@code sequence}. */
+  synchronized boolean hasTaskThrough(long sequence) {
+    applyChanges();
+    long nowNanos = clock.getMonotonicNanos();
+    return jobs.values().stream()
+        .map(job -> job.tasks.getFirst())
+        .anyMatch(task -> task.sequence <= sequence && !isThrottled(task.jobId, nowNanos));
+  }
+
+  private @Nullable ScheduledTask<?> selectTask(long nowNanos) {
+    applyChanges();
+    if (!cancelledTasks.isEmpty()) {
+      // Closing a task frees memory, so it needs no permit.
+      return cancelledTasks.removeFirst();
+    }
+    ScheduledTask<?> selected = null;
+    long selectedVirtualNanos = Long.MAX_VALUE;
+    long oldestNanos = nowNanos;
+    for (Job job : jobs.values()) {
+      oldestNanos = Math.min(oldestNanos, job.tasks.getFirst().submittedNanos);
+      // A job that was absent or throttled gets little credit for that time.
+      job.virtualNanos = Math.max(job.virtualNanos, virtualNanos - MAX_CREDIT_NANOS);
+      ScheduledTask<?> task = job.virtualNanos < selectedVirtualNanos ? job.findIdleTask() : null;
+      if (task != null && !isThrottled(task.jobId, nowNanos)) {
+        selected = task;
+        selectedVirtualNanos = job.virtualNanos;
+      }
+    }
+    if (selected == null) {
+      return null;
+    }
+    double urgency = Math.min(1, (double) (nowNanos - oldestNanos) / DEADLINE_NANOS);
+    Allowance current = allowance.raiseTo(minimum.scale(Math.pow(OVERDUE_FACTOR, urgency)));
+    return isDue(permits.computeWaitNanos(current, nowNanos)) ? selected : null;
+  }
+
+  private void applyChanges() {
+    for (Runnable change = pendingChanges.poll(); change != null; change = pendingChanges.poll()) {
+      change.run();
+    }
+  }
+
+  private boolean isThrottled(int jobId, long nowNanos) {
+    JobThrottle throttle = throttles.get(jobId);
+    return throttle != null && !isDue(throttle.computeWaitNanos(nowNanos));
+  }
+
+  private boolean isDue(long remainingNanos) {
+    if (remainingNanos > 0) {
+      waitNanos =
+          Math.min(waitNanos, Math.clamp(remainingNanos, MIN_WAIT_NANOS, MAX_THROTTLED_WAIT_NANOS));
+    }
+    return remainingNanos == 0;
+  }
+
+  private synchronized void finishSlice(
+      ScheduledTask<?> task, boolean hasEnded, long startNanos, long byteCount) {
+    long nowNanos = clock.getMonotonicNanos();
+    long elapsedNanos = Math.max(1, nowNanos - startNanos);
+    addUsage(elapsedNanos, byteCount);
+    permits.chargeUsage(elapsedNanos, byteCount, nowNanos);
+    Job job = jobs.get(task.jobId);
+    if (job != null) {
+      virtualNanos = Math.max(virtualNanos, job.virtualNanos);
+      job.virtualNanos += elapsedNanos;
+    }
+    task.isRunning = false;
+    if (hasEnded) {
+      removeTask(task);
+    } else if (task.isCancelled) {
+      moveToCancelled(task);
+    }
+  }
+
+  private void moveToCancelled(ScheduledTask<?> task) {
+    if (!task.isRunning && removeTask(task)) {
+      cancelledTasks.addLast(task);
+    }
+  }
+
+  private boolean removeTask(ScheduledTask<?> task) {
+    Job job = jobs.get(task.jobId);
+    if (job == null || !job.tasks.remove(task)) {
+      return false;
+    }
+    if (job.tasks.isEmpty()) {
+      jobs.remove(task.jobId);
+    }
+    return true;
+  }
+}

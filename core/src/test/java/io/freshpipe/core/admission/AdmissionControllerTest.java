@@ -1,0 +1,142 @@
+package io.freshpipe.core.admission;
+
+import static io.freshpipe.core.admission.VirtualWorkers.MILLISECOND;
+import static io.freshpipe.core.admission.VirtualWorkers.SLICE_NANOS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.freshpipe.core.admission.AdmissionController.Sample;
+import io.freshpipe.core.admission.VirtualWorkers.EndlessTask;
+import io.freshpipe.core.runtime.WorkClass;
+import java.util.ArrayDeque;
+import java.util.Collections;
+import java.util.Deque;
+import java.util.DoubleSummaryStatistics;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.function.DoubleFunction;
+import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Closes the loop around one replay worker, whose full rate is 1 and reads 200 MB/s. */
+class AdmissionControllerTest {
+  private static final long TICK_MILLIS = 10;
+  private static final int FEEDBACK_DELAY_TICKS = 5;
+
+  private final VirtualWorkers workers = new VirtualWorkers();
+  private final AdmissionController controller =
+      new AdmissionController(AdmissionPolicy.SLACK, workers.scheduler, 1);
+  private final EndlessTask replay = workers.startTask(WorkClass.REPLAY, 1, SLICE_NANOS, 50_000);
+  private final RandomGenerator random = new SplittableRandom(1);
+  private final Deque<Double> recentRates =
+      new ArrayDeque<>(Collections.nCopies(FEEDBACK_DELAY_TICKS, 0.0));
+
+  @ParameterizedTest
+  @ValueSource(doubles = {15, 120})
+  void givesWayWithin100MillisOfStallAndStopsWithoutSlack(double baseAgeMillis) {
+    assertThat(warmUp(baseAgeMillis)).isEqualTo(1);
+    long stallNanos = workers.getNowNanos();
+    DoubleFunction<Sample> stall =
+        _ -> createSample(baseAgeMillis + (workers.getNowNanos() - stallNanos) / 1e6, 0, 1);
+
+    runLoop(100, stall);
+    assertThat(runLoop(900, stall).getMax()).isLessThan(0.15);
+    assertThat(runLoop(2000, stall).getMax()).isZero();
+    assertThat(controller.getHoldReason()).isEqualTo("no slack in the freshness budget");
+
+    runLoop(1500, _ -> createSample(baseAgeMillis, 0, 1));
+    assertThat(runLoop(500, _ -> createSample(baseAgeMillis, 0, 1)).getMin()).isEqualTo(1);
+    assertThat(controller.getHoldReason()).isNull();
+  }
+
+  @Test
+  void givesWayWithin100MillisOfDelayThatNoWatermarkShows() {
+    warmUp(15);
+    runLoop(100, _ -> createSample(15, 8, 1));
+    assertThat(runLoop(100, _ -> createSample(15, 8, 1)).getAverage()).isLessThan(0.2);
+
+    warmUp(15);
+    runLoop(100, _ -> createSample(15, 0, 120));
+    assertThat(runLoop(100, _ -> createSample(15, 0, 120)).getAverage()).isLessThan(0.2);
+  }
+
+  @Test
+  void admitsNothingWithoutWatermark() {
+    assertThat(runLoop(1000, _ -> new Sample(Long.MAX_VALUE, 0, 0, 0)).getMax()).isZero();
+  }
+
+  @Test
+  void returnsWithin2SecondsIfReplayIsNotTheCause() {
+    warmUp(15);
+    runLoop(2000, _ -> createSample(120, 0, 1));
+
+    assertThat(runLoop(10_000, _ -> createSample(120, 0, 1)).getMin()).isEqualTo(1);
+  }
+
+  @Test
+  void settlesWithoutOscillationOrDriftOnSlowNetwork() {
+    // At its full rate, replay would add 100 ms to the age. The margin is 25 ms.
+    DoubleFunction<Sample> network = rate -> createSample(110 + 100 * rate, 0, 1);
+    runLoop(1000, _ -> createSample(110, 0, 1));
+    runLoop(4000, network);
+
+    List<Double> rates =
+        Stream.generate(() -> runLoop(200, network).getAverage()).limit(600).toList();
+
+    assertThat(rates).allSatisfy(rate -> assertThat(rate).isBetween(0.18, 0.36));
+  }
+
+  @Test
+  void ignoresOneLongPauseOfTheEventLoop() {
+    warmUp(15);
+    runLoop(TICK_MILLIS, _ -> createSample(45, 30, 1));
+
+    assertThat(runLoop(1000, _ -> createSample(15, 0, 1)).getAverage()).isGreaterThan(0.95);
+  }
+
+  @Test
+  void surveyLeavesOutOnlyMinorityOfStalledLogs() {
+    long stalledNanos = 3000 * MILLISECOND;
+    WatermarkSurvey survey = new WatermarkSurvey();
+    survey.addReplica(10, 20, 0);
+    survey.addReplica(10, 30, 0);
+    survey.addReplica(stalledNanos, stalledNanos, 0);
+    assertThat(survey.getWorstAgeNanos()).isEqualTo(30);
+
+    survey.addReplica(10, stalledNanos, 0);
+    assertThat(survey.getWorstAgeNanos()).isEqualTo(stalledNanos);
+
+    survey.addReplica(Long.MAX_VALUE, Long.MAX_VALUE, 0);
+    survey.addReplica(Long.MAX_VALUE, Long.MAX_VALUE, 0);
+    assertThat(survey.getWorstAgeNanos()).isEqualTo(Long.MAX_VALUE);
+  }
+
+  /** Returns the replay's rate after 5 s at a steady age. */
+  private double warmUp(double ageMillis) {
+    runLoop(5000, _ -> createSample(ageMillis, 0, 1));
+    return recentRates.getLast();
+  }
+
+  /** The age varies by up to a tick, as it does between two proofs. */
+  private Sample createSample(double ageMillis, long loopDelayMillis, long syncMillis) {
+    return new Sample(
+        (long) ((ageMillis + random.nextDouble(TICK_MILLIS)) * MILLISECOND),
+        0,
+        loopDelayMillis * MILLISECOND,
+        syncMillis * MILLISECOND);
+  }
+
+  /** Returns the replay's rate in each tick. {@code livePath} gets the rate of 50 ms earlier. */
+  private DoubleSummaryStatistics runLoop(long millis, DoubleFunction<Sample> livePath) {
+    DoubleSummaryStatistics rates = new DoubleSummaryStatistics();
+    for (long tick = 0; tick < millis / TICK_MILLIS; tick++) {
+      controller.recordLiveRequest();
+      controller.updateAllowance(livePath.apply(recentRates.removeFirst()), workers.getNowNanos());
+      recentRates.addLast(workers.measureRate(() -> replay.usedNanos, TICK_MILLIS) / 1e9);
+      rates.accept(recentRates.getLast());
+    }
+    return rates;
+  }
+}

@@ -1,0 +1,96 @@
+package io.freshpipe.core.admission;
+
+import io.freshpipe.core.runtime.ManualClock;
+import io.freshpipe.core.runtime.NodeClock;
+import io.freshpipe.core.runtime.SlicedTask;
+import io.freshpipe.core.runtime.WorkClass;
+import java.util.EnumMap;
+import java.util.Map;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/** Runs a scheduler's slices in virtual time, on one worker for each class. */
+final class VirtualWorkers {
+  static final long MILLISECOND = 1_000_000;
+  static final long SLICE_NANOS = 250_000;
+
+  private final Map<WorkClass, Long> dueNanos = new EnumMap<>(WorkClass.class);
+  private final ManualClock clock = new ManualClock();
+  // A slice advances the clock only for its own worker, as if each had a core.
+  private long sliceNanos;
+  final BackgroundScheduler scheduler =
+      new BackgroundScheduler(
+          new NodeClock() {
+            @Override
+            public long getMonotonicNanos() {
+              return getNowNanos() + sliceNanos;
+            }
+
+            @Override
+            public long getWallMillis() {
+              return clock.getWallMillis();
+            }
+          },
+          Runnable::run,
+          dueNanos::remove);
+
+  /** A task that never ends, and counts what it uses. */
+  final class EndlessTask implements SlicedTask<Boolean> {
+    private final long costNanos;
+    private final long costBytes;
+    long usedNanos;
+    long usedBytes;
+    int closeCount;
+
+    EndlessTask(long costNanos, long costBytes) {
+      this.costNanos = costNanos;
+      this.costBytes = costBytes;
+    }
+
+    @Override
+    public @Nullable Boolean runSlice() {
+      sliceNanos = costNanos;
+      IoMeter.addBytes(costBytes);
+      usedNanos += costNanos;
+      usedBytes += costBytes;
+      return null;
+    }
+
+    @Override
+    public void close() {
+      closeCount++;
+    }
+  }
+
+  EndlessTask startTask(WorkClass workClass, int jobId, long costNanos, long costBytes) {
+    EndlessTask task = new EndlessTask(costNanos, costBytes);
+    var _ = scheduler.submitTask(workClass, jobId, task, _ -> {}, _ -> {});
+    return task;
+  }
+
+  long getNowNanos() {
+    return clock.getMonotonicNanos();
+  }
+
+  void runForMillis(long millis) {
+    for (long step = 0; step < millis * MILLISECOND / SLICE_NANOS; step++) {
+      for (WorkClass workClass : WorkClass.values()) {
+        if (dueNanos.getOrDefault(workClass, 0L) <= getNowNanos()) {
+          long waitNanos = scheduler.runNextSlice(workClass);
+          dueNanos.put(workClass, getNowNanos() + waitNanos + sliceNanos);
+          sliceNanos = 0;
+        }
+      }
+      clock.advanceNanos(SLICE_NANOS);
+    }
+  }
+
+  /**
+   * Returns the rate at which {@code counter} grows in the next {@code millis}, for each second.
+   */
+  double measureRate(LongSupplier counter, long millis) {
+    long startCount = counter.getAsLong();
+    runForMillis(millis);
+    return (counter.getAsLong() - startCount) * 1000.0 / millis;
+  }
+}

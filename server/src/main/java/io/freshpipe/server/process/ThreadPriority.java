@@ -1,0 +1,98 @@
+package io.freshpipe.server.process;
+
+import java.lang.foreign.Arena;
+import java.lang.foreign.FunctionDescriptor;
+import java.lang.foreign.Linker;
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
+import java.lang.invoke.MethodHandle;
+import java.util.Map;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A thread's Linux scheduling attributes. None needs a privilege, and new threads inherit them.
+ *
+ * <p>None is {@code SCHED_IDLE}: beside a busy process, such a thread can stay descheduled for over
+ * a second while a safepoint waits for it (journal/admission-control-law.md).
+ */
+public enum ThreadPriority {
+  /** From Linux 6.12, a short time slice lets a thread pre-empt others when it wakes. */
+  LIVE(false, 0, 100_000),
+  /** A normal share of the CPU, but it pre-empts no other thread when it wakes. */
+  BATCH(true, 0, 0),
+  /** The same with a third of the weight. */
+  LOW(true, 5, 0);
+
+  private static final Logger LOGGER = LoggerFactory.getLogger(ThreadPriority.class);
+
+  /** The number of {@code sched_setattr}. That of {@code sched_getattr} is the next. */
+  private static final Map<String, Long> SET_ATTRIBUTES_NUMBERS =
+      Map.of("Linux amd64", 314L, "Linux aarch64", 274L);
+
+  private static final int SCHED_BATCH = 3;
+  private static final int MAX_NICE = 19;
+
+  // The layout of struct sched_attr, version 0.
+  private static final int ATTRIBUTES_BYTES = 48;
+  private static final int POLICY_OFFSET = 4;
+  private static final int NICE_OFFSET = 16;
+  private static final int RUNTIME_OFFSET = 24;
+
+  private final boolean isBatch;
+  private final int niceIncrement;
+  // 0 selects the kernel's default.
+  private final long sliceNanos;
+
+  ThreadPriority(boolean isBatch, int niceIncrement, long sliceNanos) {
+    this.isBatch = isBatch;
+    this.niceIncrement = niceIncrement;
+    this.sliceNanos = sliceNanos;
+  }
+
+  /** Applies the attributes, or logs a warning if the system does not take them. */
+  public void applyToCurrentThread() {
+    Long number =
+        SET_ATTRIBUTES_NUMBERS.get(
+            System.getProperty("os.name") + " " + System.getProperty("os.arch"));
+    if (number == null || !tryUpdateAttributes(number)) {
+      LOGGER.warn(
+          "Cannot give thread {} the priority {}; replay may add to the live latency",
+          Thread.currentThread().getName(),
+          this);
+    }
+  }
+
+  private boolean tryUpdateAttributes(long setNumber) {
+    try (Arena arena = Arena.ofConfined()) {
+      MemorySegment attributes = arena.allocate(ATTRIBUTES_BYTES, Long.BYTES);
+      if (callKernel(setNumber + 1, attributes, ATTRIBUTES_BYTES) != 0) {
+        return false;
+      }
+      if (isBatch) {
+        attributes.set(ValueLayout.JAVA_INT, POLICY_OFFSET, SCHED_BATCH);
+      }
+      int nice = attributes.get(ValueLayout.JAVA_INT, NICE_OFFSET);
+      attributes.set(ValueLayout.JAVA_INT, NICE_OFFSET, Math.min(MAX_NICE, nice + niceIncrement));
+      attributes.set(ValueLayout.JAVA_LONG, RUNTIME_OFFSET, sliceNanos);
+      return callKernel(setNumber, attributes, 0) == 0;
+    }
+  }
+
+  /** Makes a system call for the current thread. The C library wraps these only from glibc 2.41. */
+  @SuppressWarnings("restricted")
+  private static long callKernel(long number, MemorySegment attributes, long thirdArgument) {
+    Linker linker = Linker.nativeLinker();
+    ValueLayout word = ValueLayout.JAVA_LONG;
+    MethodHandle syscall =
+        linker.downcallHandle(
+            linker.defaultLookup().findOrThrow("syscall"),
+            FunctionDescriptor.of(word, word, word, ValueLayout.ADDRESS, word, word),
+            Linker.Option.firstVariadicArg(1));
+    try {
+      return (long) syscall.invokeExact(number, 0L, attributes, thirdArgument, 0L);
+    } catch (Throwable failure) {
+      throw new IllegalStateException("cannot make system call " + number, failure);
+    }
+  }
+}
