@@ -1,0 +1,84 @@
+# The fault simulator
+
+## Problem
+
+The first simulator injected independent random faults, and passed 8,000 seeds. That says little unless it also fails
+when a safety rule is removed. Most rules have a counterexample that needs four or five faults within one election
+timeout, in the right order and on the right nodes.
+
+## Options
+
+1. **More random seeds.** A seed costs about 0.4 s of one core, which is too slow to wait for such a coincidence. It was
+   not measured how many seeds each mutant would need.
+2. **Unit tests of `RaftGroup` with hand-written messages.** They would restate each rule, and show no broken promise.
+3. **Directed scenarios inside the simulator** (chosen). A script orders the faults and picks the nodes by role. Timing,
+   tuning and workload stay random, and the same checks judge the run.
+
+Odd seeds run random faults. Half of the victims are leaders, and a quarter of the faults arm another one for the
+moment after an election, a commit, a membership change or a compaction. Even seeds run the other values of `Scenario`
+in turn. Every 200th seed simulates several minutes, so that recent ids are evicted.
+
+`drop-claims` needs a follower's commit index to stop inside an earlier term's entries. That takes a tail longer than
+one append, so `LogTuning` has `maxAppendBytes`.
+
+## Mutations
+
+`scripts/mutate` compiles one patched file into a temporary directory, and runs the seeds of the scenario that targets
+the rule. The seeds below change with any edit that consumes random numbers.
+
+| rule removed | first failing seed | scenario | invariant |
+| --- | --- | --- | --- |
+| restart-rule | 8 | LOST_COPY | committed entries agree |
+| second-report | 44 | LOST_COPY | committed entries agree |
+| vote-floor | 80 | LOST_COPY | committed entries agree |
+| term-floor | 10 | FORGOTTEN_TERM | committed entries agree |
+| floor-replacement | 48 | UNSYNCED_REPORT | progress |
+| void-acknowledgments | 15 | RANDOM_FAULTS | progress |
+| incarnation-challenge | 13 | RANDOM_FAULTS | an assertion in the engine |
+| newest-membership | 14 | OLD_MEMBERSHIP | progress |
+| stored-membership | 14 | OLD_MEMBERSHIP | kept voters store each membership |
+| last-appended-on-follower | 1 | RANDOM_FAULTS | true watermark |
+| last-appended-on-leader | 1 | RANDOM_FAULTS | true watermark |
+| follower-term-check | 22 | DEPOSED_LEADER | true watermark |
+| echo-to-follower | 1 | RANDOM_FAULTS | true watermark |
+| echo-to-leader | 24 | DELAYED_REPLIES | true watermark |
+| drop-claims | 26 | RETURNING_LEADER | true watermark |
+| majority-confirmation | 28 | ISOLATED_LEARNER | latest includes acknowledged writes |
+| first-entry | 26 | RETURNING_LEADER | true watermark |
+| duplicate-waits | 1 | RANDOM_FAULTS | acknowledged after the commit |
+| history-lookup | 1 | RANDOM_FAULTS | a resent event counts once |
+| history-before-base | 16 | LAST_COPY_IN_LOG | progress |
+| median-clock | 11 | RANDOM_FAULTS | one wrong clock changes no answer |
+| delivery-check | 7 | RANDOM_FAULTS | monotonic prefix |
+| clock-shortfall | 30 | SUSPENDED_MACHINE | true bound |
+
+`stored-membership` is caught only by an invariant that restates the rule; no run broke a promise without it. It looks
+redundant here. A restarted voter waits for *all* other voters of each membership that it learns of, and each committed
+membership is stored by another voter of the previous one, so the reports lead to the newest. That argument has not
+been model-checked, so the rule stays.
+
+## Bugs
+
+| bug | found by | fix |
+| --- | --- | --- |
+| After a group lost records, their segments and checkpoints stood in for new records at the same offsets. Answers were wrong, or a build failed. | `ALL_WALS_DAMAGED`, 12 of 12 seeds (18, 52, 86, ...; the scenario's seeds have since moved) | A replica truncates its files to its recovered log before it takes a record. |
+| A leader that could send but not receive stalled writes for up to 1.22 s: 800 ms of heartbeats, then an election timeout. | `SINGLE_FAULT`, 20 of 193 seeds (542, 544, 612, ...; likewise) | It sends `TimeoutNow` when it steps down: 0 of 217 seeds. |
+| Files of a partition that neither the WAL nor the placement names were never deleted. | Review. Every run now checks it, and `DEAD_NODE` provokes it. | They are deleted once the metadata is confirmed. |
+| A replica that returned to a group recovered without it acknowledged entries below its own base, and served the lost records. | Review; no test. | It stops when its commit index exceeds the leader's log, as it already did on a conflict. |
+
+Truncating is safe only if no peer counted on the truncated files, so a replica reports history as archived only when
+its log is durable that far. Segments are deleted only after the restart rule has passed, so a missing WAL directory
+alone deletes no history. Deleting whole segments was rejected: a merged one can reach from old offsets to beyond the
+end of a healthy replica's log after a power loss. The cost is that a replica with a damaged WAL fetches again the
+history beyond the damage.
+
+## Limits
+
+- A client detects a suspended node's lost time only if that incarnation has answered it before, and only to within a
+  round trip and the drift since. `SUSPENDED_MACHINE` therefore reads through such a client, and allows 15 ms.
+- A failed fsync stops the node, so it is simulated as a power loss. The simulated WAL never runs out of space; it
+  stalls. Torn and corrupt WAL batches end recovery, and their detection is tested in `server`.
+- If a damaged WAL ends in uncommitted entries, and the group then loses the entries that replaced them, files for
+  those few offsets are not truncated.
+- Rows expire by the log's time. A node whose rows are at their limit refuses writes, so they do not expire by
+  themselves.
