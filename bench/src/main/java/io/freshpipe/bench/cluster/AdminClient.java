@@ -27,6 +27,7 @@ public final class AdminClient implements AutoCloseable {
   private final HttpClient http;
   private final AtomicInteger urlIndex = new AtomicInteger();
   private final List<String> urls = new ArrayList<>();
+  private final List<Integer> indexNodeIds;
   private final int nodeCount;
   private final int partitionCount;
 
@@ -50,10 +51,22 @@ public final class AdminClient implements AutoCloseable {
     urls.add(url.replaceFirst("/+$", ""));
     JsonNode status = sendOnce("GET", urls.getFirst() + "/v1/status", "");
     status.path("nodes").forEach(node -> urls.add(node.path("http_url").asString()));
-    nodeCount = status.path("nodes").size();
+    indexNodeIds =
+        status
+            .path("nodes")
+            .valueStream()
+            .filter(node -> node.path("role").asString().equals("index"))
+            .map(node -> node.path("id").asInt())
+            .toList();
+    nodeCount = status.path("nodes").size() - indexNodeIds.size();
     partitionCount = status.path("partitions").size();
   }
 
+  public List<Integer> getIndexNodeIds() {
+    return indexNodeIds;
+  }
+
+  /** Returns the number of nodes that hold replicas, by which the load scales. */
   public int getNodeCount() {
     return nodeCount;
   }

@@ -89,7 +89,12 @@ public final class FaultInjector {
   }
 
   private int selectNode(Fault fault) throws IOException, InterruptedException {
-    return fault.nodeId() == 0 ? admin.findBusiestLeader() : fault.nodeId();
+    if (fault.nodeId() != 0) {
+      return fault.nodeId();
+    }
+    return fault.kind() == Fault.Kind.SLOW_INDEX && !admin.getIndexNodeIds().isEmpty()
+        ? admin.getIndexNodeIds().getFirst()
+        : admin.findBusiestLeader();
   }
 
   private void postFault(Fault fault, int nodeId, Map<String, Object> properties)

@@ -275,8 +275,11 @@ public final class BenchCommand implements Callable<Integer> {
         "--run-id must be 1 to 16 letters, digits or underscores");
     for (Fault fault : local.faults) {
       requireOption(
-          fault.nodeId() <= local.nodeCount,
-          "--fault names node " + fault.nodeId() + ", but --nodes is " + local.nodeCount);
+          fault.nodeId() <= local.nodeCount + local.indexNodeCount,
+          "--fault names node "
+              + fault.nodeId()
+              + ", but the last node is "
+              + (local.nodeCount + local.indexNodeCount));
       requireOption(
           fault.start().compareTo(duration) < 0, "--fault must start before the end of --duration");
     }
