@@ -143,7 +143,7 @@ final class CheckpointExport {
       task.cancel();
       endTask();
     } else if (build != null) {
-      build.close();
+      RowDisposal.closeInBackground(host, job.getViewId(), build.getRows());
     }
     forgetCheckpoint();
   }
@@ -253,7 +253,7 @@ final class CheckpointExport {
     boolean isContinuedByLog = isWritten && checkpointOffset >= log.getBaseMark().getOffset();
     pinnedIndex = isContinuedByLog ? foldedIndex : NO_PIN;
     if (isContinuedByLog || taskClass == WorkClass.MAINTENANCE) {
-      result.build().close();
+      RowDisposal.closeInBackground(host, job.getViewId(), result.build().getRows());
       build = null;
       hasAskedPeers = false;
     }

@@ -320,20 +320,8 @@ final class ViewReplica {
     setActive(false);
   }
 
-  /**
-   * Freeing a partition's rows takes milliseconds, and a dropped version frees them all at once.
-   */
   private void closeInBackground(ViewBuild unusedBuild) {
-    host.getScheduler()
-        .submitTask(
-            WorkClass.SEALING,
-            job.getViewId(),
-            () -> {
-              unusedBuild.close();
-              return true;
-            },
-            _ -> {},
-            _ -> {});
+    RowDisposal.closeInBackground(host, job.getViewId(), unusedBuild.getRows());
   }
 
   private void cancelTask() {

@@ -6,6 +6,7 @@ import io.freshpipe.core.feature.ViewRows;
 import io.freshpipe.core.index.Index;
 import io.freshpipe.core.replay.CheckpointLoadTask;
 import io.freshpipe.core.replay.CheckpointOffer;
+import io.freshpipe.core.replay.RowDisposal;
 import io.freshpipe.core.runtime.TaskExecutor;
 import io.freshpipe.core.runtime.WorkClass;
 import java.util.Objects;
@@ -147,7 +148,7 @@ final class ViewLoad {
     cancelTask();
     ViewRows heldRows = isAttached ? index.detachRows(viewId) : rows;
     if (heldRows != null) {
-      heldRows.close();
+      RowDisposal.closeInBackground(host, viewId, heldRows);
     }
     rows = null;
     isAttached = false;
