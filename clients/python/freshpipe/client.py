@@ -2,6 +2,7 @@
 
 import json
 import math
+import os
 import ssl
 import threading
 import time
@@ -37,11 +38,16 @@ class Client:
         *,
         session_token: str | None = None,
         auth_token: str | None = None,
+        ca_file: str | os.PathLike[str] | None = None,
         ssl_context: ssl.SSLContext | None = None,
     ) -> None:
         url_list = [urls] if isinstance(urls, str) else urls
         if not url_list:
             raise ValueError("urls is empty, expected at least one node's URL")
+        if ca_file is not None:
+            if ssl_context is not None:
+                raise ValueError("ca_file and ssl_context are both set, expected at most one")
+            ssl_context = ssl.create_default_context(cafile=os.fspath(ca_file))
         self._nodes = [NodeConnection(url, auth_token, ssl_context) for url in url_list]
         self._session_token = session_token
         self._lock = threading.Lock()

@@ -1,7 +1,9 @@
 """JSON over one persistent HTTP connection."""
 
 import http.client
+import ipaddress
 import json
+import re
 import ssl
 from typing import Any
 from urllib.parse import urlsplit
@@ -32,6 +34,11 @@ class NodeConnection:
         self._path_prefix = parts.path.rstrip("/")
         self._headers = {"Content-Type": "application/json"}
         if auth_token is not None:
+            # http.client would quote an invalid header value in its error message.
+            if not re.fullmatch("[!-~]+", auth_token):
+                raise ValueError("auth_token must be printable ASCII, without spaces or newlines")
+            if parts.scheme == "http" and not _is_loopback(parts.hostname):
+                raise ValueError(f"refusing to send auth_token to {url!r} without TLS; use https://")
             self._headers["Authorization"] = f"Bearer {auth_token}"
         self._connection = (
             http.client.HTTPSConnection(parts.hostname, parts.port or 443, context=ssl_context)
@@ -71,6 +78,13 @@ class NodeConnection:
         self._connection.request("POST", self._path_prefix + path, body, self._headers)
         response = self._connection.getresponse()
         return response.status, response.read()
+
+
+def _is_loopback(host: str) -> bool:
+    try:
+        return ipaddress.ip_address(host).is_loopback
+    except ValueError:
+        return host == "localhost"
 
 
 def _parse_object(content: bytes) -> dict[str, Any]:

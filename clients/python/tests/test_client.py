@@ -26,6 +26,13 @@ class ClientTest(unittest.TestCase):
         self.addCleanup(client.close)
         return client
 
+    def test_refuses_to_expose_the_auth_token(self) -> None:
+        with self.assertRaisesRegex(ValueError, "without TLS"):
+            Client("http://node.invalid:7001", auth_token="secret")
+        with self.assertRaises(ValueError) as caught:
+            Client("http://127.0.0.1:7001", auth_token="secret\n")
+        self.assertNotIn("secret", str(caught.exception))
+
     def test_passes_the_newest_token_to_reads_and_writes(self) -> None:
         node = StubNode(
             create_write_reply("ACCEPTED", token="first"),

@@ -128,7 +128,7 @@ public final class NodeServer {
     NodeEndpoint endpoint = config.endpoint();
     transport.bindListener(
         getListenAddress(endpoint.getPeerPort()),
-        node::onPeerFrame,
+        node::decodePeerFrame,
         new FileServer(files, fileLoops, isPeerBlocked));
     ClientListener.bindListener(
         loop, getListenAddress(endpoint.getClientPort()), security, node::onClientRequest);

@@ -36,6 +36,7 @@ import io.freshpipe.core.serving.FeedService;
 import io.freshpipe.core.serving.IndexCopy;
 import io.freshpipe.core.serving.IndexService;
 import io.freshpipe.protocol.ByteReader;
+import io.freshpipe.protocol.MalformedDataException;
 import io.freshpipe.protocol.message.ErrorCode;
 import io.freshpipe.protocol.message.Request;
 import io.freshpipe.protocol.message.Response;
@@ -167,8 +168,12 @@ public final class Node {
     return context.getMetadata();
   }
 
-  public void onPeerFrame(byte[] frame) {
-    context.getNetwork().receiveFrame(frame, receiver);
+  /**
+   * Decodes a peer's frame, and returns the action that applies it. Decoding changes no state, so
+   * the node can continue after a {@link MalformedDataException}.
+   */
+  public Runnable decodePeerFrame(byte[] frame) {
+    return context.getNetwork().decodeFrame(frame, receiver);
   }
 
   public void onClientRequest(Request request, Consumer<Response> reply) {
@@ -522,25 +527,36 @@ public final class Node {
     }
 
     @Override
-    public void onPeerMessage(PeerChannel channel, ByteReader reader, FrameStamp stamp) {
-      switch (channel) {
+    public Consumer<FrameStamp> decodeMessage(PeerChannel channel, ByteReader reader) {
+      return switch (channel) {
         case REPLICATION -> {
-          RaftGroup group = replicaSet.findGroup(Math.toIntExact(reader.readSignedVarLong()));
+          long groupId = reader.readSignedVarLong();
+          if (groupId != (int) groupId) {
+            throw new MalformedDataException("group id " + groupId + " is outside the int range");
+          }
           RaftMessage message = RaftMessageCodec.readMessage(reader);
-          if (group != null) {
-            group.onMessage(message, stamp);
-          }
+          yield stamp -> {
+            RaftGroup group = replicaSet.findGroup((int) groupId);
+            if (group != null) {
+              group.onMessage(message, stamp);
+            }
+          };
         }
-        case SOURCE -> sources.addClaim(SourceWatermarks.Claim.readFrom(reader));
-        case FEED -> {
-          switch (FeedMessageCodec.readMessage(reader, context.getUpdatePool())) {
-            case FeedMessage.Upstream message ->
-                feeds.onMessage(message, stamp, admission.getHoldReason());
-            case FeedMessage.Downstream message -> indexes.onMessage(message, stamp);
-          }
+        case FEED ->
+            switch (FeedMessageCodec.readMessage(reader, context.getUpdatePool())) {
+              case FeedMessage.Upstream message ->
+                  stamp -> feeds.onMessage(message, stamp, admission.getHoldReason());
+              case FeedMessage.Downstream message -> stamp -> indexes.onMessage(message, stamp);
+            };
+        case SOURCE -> {
+          SourceWatermarks.Claim claim = SourceWatermarks.Claim.readFrom(reader);
+          yield _ -> sources.addClaim(claim);
         }
-        case CONTROL -> control.onMessage(stamp.senderId(), reader.readBytes());
-      }
+        case CONTROL -> {
+          byte[] payload = reader.readBytes();
+          yield stamp -> control.onMessage(stamp.senderId(), payload);
+        }
+      };
     }
   }
 

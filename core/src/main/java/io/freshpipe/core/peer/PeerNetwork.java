@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 
 /** Coalesces all of a node's messages into one frame for each peer and flush. */
@@ -35,8 +36,8 @@ public final class PeerNetwork {
 
     void onPeerMetadataVersion(int peerId, long metadataVersion);
 
-    /** Reads exactly one message from {@code reader}. */
-    void onPeerMessage(PeerChannel channel, ByteReader reader, FrameStamp stamp);
+    /** Reads exactly one message, changes no state, and returns the action that applies it. */
+    Consumer<FrameStamp> decodeMessage(PeerChannel channel, ByteReader reader);
   }
 
   public PeerNetwork(int nodeId, NodeRuntime runtime, IntPredicate isPeerBlocked) {
@@ -100,9 +101,19 @@ public final class PeerNetwork {
     return frameCount;
   }
 
-  public void receiveFrame(byte[] frame, Receiver receiver) {
+  /** Decodes a whole frame without changing any state, and returns the action that applies it. */
+  public Runnable decodeFrame(byte[] frame, Receiver receiver) {
     ByteReader reader = new ByteReader(frame);
     PeerLink.Header header = PeerLink.Header.readFrom(reader);
+    List<Consumer<FrameStamp>> messages = new ArrayList<>();
+    while (reader.hasRemaining()) {
+      messages.add(receiver.decodeMessage(reader.readEnum(CHANNELS), reader));
+    }
+    return () -> applyFrame(header, messages, receiver);
+  }
+
+  private void applyFrame(
+      PeerLink.Header header, List<Consumer<FrameStamp>> messages, Receiver receiver) {
     int peerId = header.senderId();
     if (isPeerBlocked.test(peerId)) {
       return;
@@ -126,9 +137,7 @@ public final class PeerNetwork {
     FrameStamp stamp = new FrameStamp(peerId, header.senderNanos(), header.echoNanos(), nowNanos);
     clusterClock.addSample(stamp, header.wallMillis());
     receiver.onPeerMetadataVersion(peerId, header.metadataVersion());
-    while (reader.hasRemaining()) {
-      receiver.onPeerMessage(reader.readEnum(CHANNELS), reader, stamp);
-    }
+    messages.forEach(message -> message.accept(stamp));
   }
 
   private PeerLink getLink(int peerId) {

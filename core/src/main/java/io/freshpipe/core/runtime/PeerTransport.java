@@ -5,7 +5,8 @@ import java.util.List;
 
 /**
  * Carries frames between nodes, on the event loop. Frames may be lost, delayed or duplicated, but
- * not altered. The receiver passes each to {@code Node.onPeerFrame}. Connections open on demand.
+ * not altered. The receiver passes each to {@code Node.decodePeerFrame}. Connections open on
+ * demand.
  */
 public interface PeerTransport {
   /**

@@ -28,6 +28,7 @@ final class SimulatedProcess implements PeerTransport, RemoteFiles {
   private long timerDueNanos = Long.MAX_VALUE;
   private long workerDueNanos = Long.MAX_VALUE;
   private long lastSyncNanos;
+  private byte[] lastSentFrame = new byte[0];
 
   SimulatedProcess(SimulatedCluster cluster, SimulatedMachine machine) {
     this.cluster = cluster;
@@ -54,6 +55,10 @@ final class SimulatedProcess implements PeerTransport, RemoteFiles {
 
   Node getNode() {
     return node;
+  }
+
+  byte[] getLastSentFrame() {
+    return lastSentFrame;
   }
 
   int getNodeId() {
@@ -116,6 +121,7 @@ final class SimulatedProcess implements PeerTransport, RemoteFiles {
 
   @Override
   public void sendFrame(int nodeId, byte[] frame) {
+    lastSentFrame = frame;
     cluster
         .getNetwork()
         .sendUnreliably(
@@ -124,7 +130,7 @@ final class SimulatedProcess implements PeerTransport, RemoteFiles {
             () -> {
               SimulatedProcess peer = cluster.findProcess(nodeId);
               if (peer != null) {
-                peer.runOnLoop(() -> peer.node.onPeerFrame(frame));
+                peer.runOnLoop(() -> peer.node.decodePeerFrame(frame).run());
               }
             });
   }

@@ -234,14 +234,14 @@ final class ProduceHandler {
         "an earlier batch was not acknowledged");
   }
 
-  /** Also logs the reason, since responses before version 8 cannot carry it. */
+  /** Logs the error without the reason, which can quote a field value. */
   private void failBatch(
       String topic, PartitionProduceResponse response, Errors error, String reason) {
     response.setErrorCode(error.code()).setErrorMessage(reason);
     long now = System.nanoTime();
     if (error != Errors.NOT_ENOUGH_REPLICAS && now - lastWarningNanos >= WARNING_INTERVAL_NANOS) {
       lastWarningNanos = now;
-      String description = (topic + ": " + reason).replaceAll("\\p{Cntrl}", "?");
+      String description = topic.replaceAll("\\p{Cntrl}", "?");
       LOGGER.warn(
           "A Kafka batch from {} failed with {} on topic {}", remoteHost, error, description);
     }

@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.Function;
 
 /** A {@link PeerTransport} over TCP, on the node's event loop. */
 public final class NettyPeerTransport implements PeerTransport {
@@ -27,7 +28,7 @@ public final class NettyPeerTransport implements PeerTransport {
   private final PeerDirectory directory;
   private final Bootstrap bootstrap;
   private final Map<Integer, PeerSession> sessions = new HashMap<>();
-  private Consumer<byte[]> receiver = _ -> {};
+  private Function<byte[], Runnable> decoder = _ -> () -> {};
 
   public NettyPeerTransport(NodeLoop loop, PeerDirectory directory) {
     this.loop = loop;
@@ -42,11 +43,16 @@ public final class NettyPeerTransport implements PeerTransport {
             .handler(Sockets.createInitializer(_ -> {}));
   }
 
-  /** Listens on the peer port, and starts to pass frames to {@code frameReceiver}. */
+  /**
+   * Listens on the peer port.
+   *
+   * @param frameDecoder returns the action that applies a frame. If it throws, the connection
+   *     closes; if the action does, the node halts.
+   */
   public Channel bindListener(
-      InetSocketAddress address, Consumer<byte[]> frameReceiver, FileServer fileServer)
+      InetSocketAddress address, Function<byte[], Runnable> frameDecoder, FileServer fileServer)
       throws IOException {
-    loop.getEventLoop().execute(() -> receiver = frameReceiver);
+    loop.getEventLoop().execute(() -> decoder = frameDecoder);
     Channel listener =
         Sockets.bindListener(
             loop.getEventLoop(),
@@ -82,7 +88,7 @@ public final class NettyPeerTransport implements PeerTransport {
               + PeerConnection.MAX_PEER_FRAME_BYTES);
     }
     if (nodeId == directory.getNodeId()) {
-      loop.execute(() -> receiver.accept(frame));
+      loop.execute(() -> decoder.apply(frame).run());
     } else {
       getSession(nodeId).sendFrame(frame);
     }
@@ -98,7 +104,7 @@ public final class NettyPeerTransport implements PeerTransport {
   }
 
   void deliverFrame(byte[] frame) {
-    loop.runCallback(() -> receiver.accept(frame));
+    loop.runCallback(decoder.apply(frame));
   }
 
   /** Resolves a peer's address off the event loop, and runs one callback on it. */

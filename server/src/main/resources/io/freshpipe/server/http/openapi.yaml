@@ -6,6 +6,7 @@ info:
   license: {name: Apache-2.0, identifier: Apache-2.0}
 servers:
   - url: http://127.0.0.1:7001
+security: [{token: []}, {}]
 
 paths:
   /v1/streams/{stream}/events:
@@ -313,6 +314,11 @@ paths:
           content: {application/yaml: {schema: {type: string}}}
 
 components:
+  securitySchemes:
+    token:
+      type: http
+      scheme: bearer
+      description: Required by a node with TLS, except for /healthz, /readyz and static files. An invalid token gets 401, and a missing role 403.
   parameters:
     View: {name: view, in: path, required: true, schema: {type: string}}
     Version: {name: version, in: path, required: true, schema: {type: integer, minimum: 1}}

@@ -5,9 +5,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.freshpipe.protocol.catalog.FieldType;
 import io.freshpipe.protocol.catalog.StreamSchema;
+import io.freshpipe.server.security.ByteMutator;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -126,6 +129,25 @@ final class EventBatchParserTest {
 
   private static List<ParsedEvent> parseBody(String body) {
     return EventBatchParser.parseBatch(SCHEMA, body.getBytes(StandardCharsets.UTF_8));
+  }
+
+  @Test
+  void aMutatedBatchIsParsedOrRefusedAsABadRequest() {
+    String event =
+        "{\"event_id\":\"e\\u00e9\",\"event_time\":1e3,\"amount\":-12,\"x\":[{},null,true]}";
+    ByteMutator mutator = new ByteMutator(1);
+    Set<String> outcomes = new TreeSet<>();
+    for (int index = 0; index < 20_000; index++) {
+      String body = index % 2 == 0 ? "[" + event + "," + event + "]" : event + "\n" + event;
+      try {
+        EventBatchParser.parseBatch(
+                SCHEMA, mutator.mutateBytes(body.getBytes(StandardCharsets.UTF_8)))
+            .forEach(parsed -> outcomes.add(parsed.getClass().getSimpleName()));
+      } catch (ApiException refusal) {
+        outcomes.add(refusal.toResponse().status().reasonPhrase());
+      }
+    }
+    assertThat(outcomes).containsExactly("Bad Request", "Invalid", "Valid");
   }
 
   private static ParsedEvent createEvent(String name, Object value) {

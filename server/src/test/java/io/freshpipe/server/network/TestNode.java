@@ -1,5 +1,6 @@
 package io.freshpipe.server.network;
 
+import io.freshpipe.protocol.MalformedDataException;
 import io.freshpipe.protocol.message.NodeAddress;
 import io.freshpipe.server.disk.DataDirectory;
 import io.freshpipe.server.disk.DiskFileStore;
@@ -23,6 +24,7 @@ import java.util.concurrent.TimeUnit;
 final class TestNode implements AutoCloseable {
   final BlockingQueue<byte[]> receivedFrames = new LinkedBlockingQueue<>();
   final Set<Integer> blockedPeers = ConcurrentHashMap.newKeySet();
+  volatile boolean isDecoderFailing;
   final DiskFileStore files;
   final NodeLoop loop;
   final NettyPeerTransport transport;
@@ -54,7 +56,7 @@ final class TestNode implements AutoCloseable {
         getPort(
             transport.bindListener(
                 createLoopbackAddress(port),
-                receivedFrames::add,
+                this::decodeFrame,
                 new FileServer(files, fileLoops, blockedPeers::contains)));
   }
 
@@ -64,6 +66,13 @@ final class TestNode implements AutoCloseable {
 
   static int getPort(Channel listener) {
     return ((InetSocketAddress) listener.localAddress()).getPort();
+  }
+
+  private Runnable decodeFrame(byte[] frame) {
+    if (isDecoderFailing) {
+      throw new MalformedDataException("the frame is malformed");
+    }
+    return () -> receivedFrames.add(frame);
   }
 
   void addPeer(int nodeId, int port) {

@@ -1,0 +1,102 @@
+package io.freshpipe.cli.deploy;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.freshpipe.cli.Main;
+import io.freshpipe.server.config.NodeConfig;
+import io.freshpipe.server.security.NodeTls;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.security.cert.X509Certificate;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class InitCommandTest {
+  @TempDir Path root;
+  private final StringWriter output = new StringWriter();
+
+  @Test
+  void writesUsableConfigurationsAndKeepsSecretsPrivate() throws IOException {
+    assertThat(
+            runInit(
+                "--hosts a,b,::1 --zones x,y --nodes-per-host 2 --memory-limit 1GiB --data-dir /data"))
+        .isZero();
+    assertThat(runInit("add-node b")).isZero();
+    List<NodeConfig> configs = new Deployment(new ClusterSecrets(root)).readConfigs();
+    assertThat(
+            configs.stream()
+                .map(config -> config.getAddress().httpUrl() + " " + config.endpoint().zone()))
+        .containsExactly(
+            "https://a:7001 x",
+            "https://a:7011 x",
+            "https://b:7001 y",
+            "https://b:7011 y",
+            "https://[::1]:7001 x",
+            "https://[::1]:7011 x",
+            "https://b:7021 y");
+    assertThat(configs.getFirst().partitionCount()).isEqualTo(120);
+    NodeConfig added = configs.getLast();
+    assertThat(added.dataDirectory()).isEqualTo(Path.of("/data/node-7"));
+    assertThat(added.foundingNodes()).isEmpty();
+    assertThat(added.seeds()).isEqualTo(configs.getFirst().foundingNodes());
+    for (String name :
+        List.of("ca.key", "admin.token", "tokens.yaml", "node-7/node.key", "node-7/tokens.yaml")) {
+      assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(root.resolve(name))))
+          .as(name)
+          .isEqualTo("rw-------");
+    }
+    assertThat(output.toString())
+        .doesNotContain(Files.readString(root.resolve("admin.token")).strip());
+    assertThatThrownBy(
+            () -> new NodeTls(Objects.requireNonNull(added.security()), added.clusterId(), 1))
+        .hasMessageContaining("has the subject 'CN=node-7");
+
+    X509Certificate certificate = NodeTls.readCertificate(root.resolve("node-7/node.pem"));
+    assertThat(runInit("renew")).isZero();
+    assertThat(NodeTls.readCertificate(root.resolve("node-7/node.pem")).getPublicKey())
+        .isNotEqualTo(certificate.getPublicKey());
+    assertThat(runInit("--hosts a,b,c")).isNotZero();
+    assertThat(output.toString()).contains("is not empty");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+      --hosts a,b                       | give 2 nodes
+      --hosts a,b,a                     | names a host twice
+      --hosts a,b,c:7001                | without a port
+      --hosts a,b,0.0.0.0               | of one machine
+      --hosts a --nodes-per-host 3      | needs --memory-limit
+      --hosts a,b,c --partitions 0      | --partitions must be
+      --hosts a,b,c,d --index-hosts d   | at least 2 index nodes
+      """)
+  void refusesInvalidOptionsBeforeItWrites(String arguments, String expectedMessage) {
+    assertThat(runInit(arguments)).isNotZero();
+    assertThat(output.toString()).contains(expectedMessage);
+    assertThat(root).isEmptyDirectory();
+  }
+
+  private int runInit(String arguments) {
+    PrintWriter writer = new PrintWriter(output, true);
+    return Main.createCommandLine()
+        .setOut(writer)
+        .setErr(writer)
+        .execute(
+            Stream.concat(
+                    Stream.of(("init " + arguments).split(" ", -1)),
+                    Stream.of("--output-dir", root.toString()))
+                .toArray(String[]::new));
+  }
+}

@@ -1,0 +1,250 @@
+package io.freshpipe.cli.deploy;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import io.freshpipe.cli.Main;
+import io.freshpipe.cli.cluster.ClusterOptions;
+import io.freshpipe.cli.cluster.LocalCluster;
+import io.freshpipe.cli.cluster.LocalNode;
+import io.freshpipe.client.Credentials;
+import io.freshpipe.client.FreshpipeClient;
+import io.freshpipe.client.FreshpipeException;
+import io.freshpipe.client.KeyRead;
+import io.freshpipe.client.ReadCause;
+import io.freshpipe.client.ReadStatus;
+import io.freshpipe.client.WriteStatus;
+import io.freshpipe.server.security.Role;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.serialization.StringSerializer;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.json.JsonMapper;
+
+/** Three node processes with TLS and tokens, used through every protocol. */
+@Timeout(180)
+class TlsClusterTest {
+  private static final String PIPELINE =
+      """
+      streams:
+        payments: {retention: 35d, fields: {card_id: string, amount: long}, keys: {card: card_id}}
+      views:
+        cards:
+          version: 1
+          entity: card
+          features: {count_1d: {stream: payments, function: count, window: 1d}}
+      """;
+  private static final String PRIVATE_PREFIX = "private-";
+
+  @TempDir static Path root;
+  private static LocalCluster cluster;
+  private static ClusterSecrets secrets;
+
+  @BeforeAll
+  static void startCluster() throws IOException {
+    cluster =
+        LocalCluster.createCluster(
+            root.resolve("cluster"),
+            ClusterOptions.createDefault(3, 3, LocalCluster.findFreeBasePort(3)).withTls(true));
+    secrets = cluster.getSecrets();
+    cluster.startAllNodes();
+    Files.writeString(root.resolve("pipeline.yaml"), PIPELINE);
+    assertThat(runCommand("admin", "apply", root.resolve("pipeline.yaml").toString(), "--wait"))
+        .startsWith("0 ");
+  }
+
+  @AfterAll
+  static void stopClusterAndCheckLogs() throws Exception {
+    try {
+      assertThat(sendRequest("/metrics", null))
+          .contains("freshpipe_")
+          .doesNotContain(PRIVATE_PREFIX);
+    } finally {
+      cluster.killAllNodes();
+    }
+    for (LocalNode node : cluster.getNodes()) {
+      assertThat(Path.of(node.logFile()))
+          .content()
+          .doesNotContain(PRIVATE_PREFIX, "fp_", "Halting");
+    }
+  }
+
+  @Test
+  void adminActionsNeedTheRoleAndAreLogged() throws IOException {
+    assertThat(runCommand("write", "drop", "cards", "1"))
+        .startsWith("1 ")
+        .contains("lacks the role 'admin'");
+    assertThat(Path.of(cluster.getNode(1).logFile()))
+        .content()
+        .containsPattern("token=admin .* uri=/v1/pipeline outcome=200")
+        .containsPattern(
+            "token=write .* method=DELETE uri=/v1/views/cards/versions/1 outcome=forbidden");
+  }
+
+  @Test
+  void theJavaClientHasOnlyItsTokensRoles() throws Exception {
+    String key = PRIVATE_PREFIX + "java";
+    try (FreshpipeClient writer = connectClient(secrets.readCredentials("write"));
+        FreshpipeClient reader = connectClient(secrets.readCredentials("read"))) {
+      assertThat(reader.write("payments", createEvent(key)).join().error())
+          .contains("lacks the role 'write'");
+      assertThat(
+              writer.readBlocking(List.of(new KeyRead("cards", key))).results().getFirst().cause())
+          .isEqualTo(ReadCause.FORBIDDEN);
+      assertThat(writer.write("payments", createEvent(key)).join().status())
+          .isEqualTo(WriteStatus.ACCEPTED);
+    }
+    assertThat(readCount(key)).contains("\"count_1d\":1");
+  }
+
+  @Test
+  void theClientPortRefusesAMissingOrWrongTokenAndPlaintext() throws IOException {
+    Credentials valid = secrets.readCredentials("read");
+    assertThatThrownBy(() -> connectClient(valid.withToken(null)))
+        .hasMessageContaining("requires a token");
+    assertThatThrownBy(() -> connectClient(valid.withToken("fp_wrong")))
+        .hasMessageContaining("not valid");
+    assertThatThrownBy(
+            () ->
+                FreshpipeClient.builder()
+                    .bootstrap(cluster.getNode(1).clientAddress())
+                    .connectTimeout(Duration.ofMillis(500))
+                    .connect())
+        .isInstanceOf(FreshpipeException.class);
+    ClusterSecrets other = new ClusterSecrets(Files.createDirectory(root.resolve("other")));
+    other.generateSecrets("other");
+    assertThatThrownBy(() -> connectClient(valid.withCaFile(other.getCaFile())))
+        .hasMessageContaining("TLS");
+    assertThatThrownBy(() -> valid.createAuthorization(URI.create("http://node.invalid")))
+        .hasMessageContaining("without TLS");
+  }
+
+  @Test
+  void aRemovedTokenStopsWorkingOnOpenConnections() throws IOException {
+    secrets.addToken("temporary", List.of(Role.READ));
+    await()
+        .atMost(Duration.ofSeconds(30))
+        .until(() -> runCommand("temporary", "status").startsWith("0 "));
+    List<KeyRead> reads = List.of(new KeyRead("cards", "c"));
+    try (FreshpipeClient client = connectClient(secrets.readCredentials("temporary"))) {
+      await()
+          .atMost(Duration.ofSeconds(30))
+          .until(
+              () -> client.readBlocking(reads).results().getFirst().status() == ReadStatus.FRESH);
+      secrets.removeToken("temporary");
+      await()
+          .atMost(Duration.ofSeconds(30))
+          .until(
+              () -> client.readBlocking(reads).results().getFirst().status() == ReadStatus.REFUSED);
+    }
+  }
+
+  @Test
+  void kafkaNeedsTheWriteRole() throws Exception {
+    String key = PRIVATE_PREFIX + "kafka";
+    String event = JsonMapper.shared().writeValueAsString(createEvent(key));
+    assertThatThrownBy(() -> produceEvent("read", event))
+        .hasMessageContaining("lacks the role 'write'");
+    assertThatThrownBy(
+            () ->
+                produceEvent(
+                    "write",
+                    "{\"event_id\":\"e\",\"card_id\":\"c\",\"event_time\":\"" + key + "\"}"))
+        .hasMessageContaining("event_time");
+    produceEvent("write", event);
+    assertThat(readCount(key)).contains("\"count_1d\":1");
+  }
+
+  private static Map<String, Object> createEvent(String key) {
+    return Map.of("event_id", "e", "event_time", System.currentTimeMillis(), "card_id", key);
+  }
+
+  private static FreshpipeClient connectClient(Credentials credentials) throws IOException {
+    return FreshpipeClient.builder()
+        .bootstrap(cluster.getNode(1).clientAddress())
+        .credentials(credentials)
+        .connect();
+  }
+
+  private static void produceEvent(String tokenName, String event) throws Exception {
+    Map<String, Object> config =
+        Map.of(
+            "bootstrap.servers",
+            cluster.getNode(2).kafkaAddress(),
+            "security.protocol",
+            "SASL_SSL",
+            "sasl.mechanism",
+            "PLAIN",
+            "sasl.jaas.config",
+            "org.apache.kafka.common.security.plain.PlainLoginModule required username=\"app\" password=\""
+                + Files.readString(secrets.getTokenFile(tokenName)).strip()
+                + "\";",
+            "ssl.truststore.type",
+            "PEM",
+            "ssl.truststore.location",
+            secrets.getCaFile().toString());
+    try (var producer =
+        new KafkaProducer<>(config, new StringSerializer(), new StringSerializer())) {
+      producer.send(new ProducerRecord<>("payments", event)).get();
+    }
+  }
+
+  private static String readCount(String key) throws Exception {
+    return sendRequest(
+        "/v1/context",
+        "{\"reads\":[{\"view\":\"cards\",\"key\":\"" + key + "\"}],\"timeout_ms\":20000}");
+  }
+
+  private static String sendRequest(String path, String body) throws Exception {
+    Credentials credentials = secrets.readCredentials("read");
+    URI uri = URI.create(cluster.getNode(3).httpUrl() + path);
+    HttpRequest.Builder request =
+        HttpRequest.newBuilder(uri).header("Authorization", credentials.createAuthorization(uri));
+    try (HttpClient http =
+        HttpClient.newBuilder().sslContext(credentials.createHttpsContext()).build()) {
+      return http.send(
+              (body == null ? request : request.POST(HttpRequest.BodyPublishers.ofString(body)))
+                  .build(),
+              HttpResponse.BodyHandlers.ofString())
+          .body();
+    }
+  }
+
+  /** Returns the exit code, a space and the output. */
+  private static String runCommand(String tokenName, String... arguments) throws IOException {
+    StringWriter output = new StringWriter();
+    PrintWriter writer = new PrintWriter(output, true);
+    Stream<String> options =
+        Stream.of(
+            "--url",
+            cluster.getNode(1).httpUrl(),
+            "--ca-file",
+            secrets.getCaFile().toString(),
+            "--token-file",
+            secrets.getTokenFile(tokenName).toString());
+    return Main.createCommandLine()
+            .setOut(writer)
+            .setErr(writer)
+            .execute(Stream.concat(Stream.of(arguments), options).toArray(String[]::new))
+        + " "
+        + output;
+  }
+}

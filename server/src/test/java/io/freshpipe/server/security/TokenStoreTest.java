@@ -1,0 +1,48 @@
+package io.freshpipe.server.security;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class TokenStoreTest {
+  private static final TokenFile TOKENS =
+      TokenFile.EMPTY
+          .withToken("app", List.of(Role.WRITE), "first-secret")
+          .withToken("ops", List.of(Role.ADMIN), "second-secret");
+
+  @TempDir Path directory;
+
+  @Test
+  void grantsRolesFromHashesAndFollowsOnlyAValidFile() throws IOException {
+    Path file = Files.writeString(directory.resolve("tokens.yaml"), TOKENS.formatYaml());
+    assertThat(file).content().doesNotContain("secret");
+    TokenStore store = new TokenStore(file);
+    assertThat(store.findRefusal("first-secret", Role.WRITE)).isNull();
+    assertThat(store.findRefusal("first-secret", Role.READ)).contains("lacks the role 'read'");
+    assertThat(store.findRefusal("second-secret", Role.READ)).isNull();
+    assertThat(store.findPrincipal(TOKENS.tokens().getFirst().sha256())).isNull();
+    assertThat(store.findPrincipal(null)).isNull();
+
+    Files.writeString(file, "tokens: [");
+    store.reloadTokens();
+    assertThat(store.findPrincipal("first-secret")).isNotNull();
+    Files.writeString(file, TOKENS.withoutToken("app").formatYaml());
+    store.reloadTokens();
+    assertThat(store.findPrincipal("first-secret")).isNull();
+    assertThat(store.getVersion()).isOne();
+  }
+
+  @Test
+  void anErrorDoesNotQuoteTheFile() throws IOException {
+    Path file = Files.writeString(directory.resolve("admin.token"), "fp_secret");
+    assertThatThrownBy(() -> new TokenStore(file))
+        .hasMessageContaining("is not a valid tokens file")
+        .hasMessageNotContaining("fp_secret");
+  }
+}
