@@ -85,19 +85,23 @@ public final class RowMemory implements AutoCloseable {
       page = arena.allocate(byteCount, Long.BYTES);
       reservedBytes.addAndGet(byteCount);
     }
-    pageBytes.addAndGet(byteCount);
+    addPageBytes(byteCount);
     return page;
   }
 
   synchronized void releasePage(MemorySegment page) {
     getFreePages(page.byteSize()).addLast(page);
-    pageBytes.addAndGet(-page.byteSize());
+    addPageBytes(-page.byteSize());
   }
 
   /** Releases pages of {@code byteCount} in all, in constant time. */
   synchronized void releasePages(Iterator<MemorySegment> pages, long byteCount) {
     releasedTables.addLast(pages);
-    pageBytes.addAndGet(-byteCount);
+    addPageBytes(-byteCount);
+  }
+
+  void addPageBytes(long delta) {
+    pageBytes.addAndGet(delta);
   }
 
   void addHeapBytes(long delta) {

@@ -3,11 +3,11 @@ package io.freshpipe.core.feature;
 /** Bytes that count against a node's row limit, as the rows of other keys would. */
 public record RowMemoryBallast(RowMemory memory, long byteCount) {
   public static RowMemoryBallast add(RowMemory memory, long byteCount) {
-    memory.addHeapBytes(byteCount);
+    memory.addPageBytes(byteCount);
     return new RowMemoryBallast(memory, byteCount);
   }
 
   public void remove() {
-    memory.addHeapBytes(-byteCount);
+    memory.addPageBytes(-byteCount);
   }
 }
