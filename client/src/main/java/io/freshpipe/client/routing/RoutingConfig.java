@@ -19,7 +19,7 @@ public record RoutingConfig(
     Duration maxLinger,
     int preferredNodeId,
     IntPredicate blockedNodes) {
-  public static final Duration DEFAULT_MAX_LINGER = Duration.ofMillis(10);
+  public static final Duration DEFAULT_MAX_LINGER = Duration.ofMillis(20);
 
   public RoutingConfig {
     bootstrapAddresses = List.copyOf(bootstrapAddresses);

@@ -16,7 +16,10 @@ final class FollowerProgress {
   long windowStartIndex;
 
   int probeId;
-  long sentCommitIndex;
+
+  /** The highest index that the follower has been told is committed, or durable on the leader. */
+  long announcedIndex;
+
   boolean isHeartbeatDue = true;
 
   /** The latest reply in this term. */

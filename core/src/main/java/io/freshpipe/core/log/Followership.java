@@ -13,6 +13,7 @@ final class Followership {
   // The log agrees with the leader's up to here.
   private long verifiedIndex;
   private long rejectedAfterIndex = RaftMessage.NOT_REJECTED;
+  private long leaderDurableIndex;
   private int probeId;
   private long repliedMatchIndex;
   private long repliedCommitIndex;
@@ -53,6 +54,7 @@ final class Followership {
       throw createDivergenceError("ends at index " + append.lastIndex(), commitIndex);
     }
     probeId = append.probeId();
+    leaderDurableIndex = append.durableIndex();
     isReplyDue |= append.requestsReply();
     if (!log.matches(append.previousIndex(), append.previousTerm())) {
       rejectedAfterIndex =
@@ -76,6 +78,15 @@ final class Followership {
       }
       verifiedIndex = Math.max(verifiedIndex, entry.index());
     }
+  }
+
+  /**
+   * Returns the highest index of this term that both the leader and this follower hold durably, or
+   * 0. It is committed, a round trip before the leader could say so.
+   */
+  long computePairCommitIndex() {
+    long index = Math.min(leaderDurableIndex, Math.min(verifiedIndex, storage.getDurableIndex()));
+    return index > log.getBase().index() && log.getTerm(index) == storage.getTerm() ? index : 0;
   }
 
   /** Returns the reply to send now, or null if the leader already knows everything. */

@@ -3,6 +3,7 @@ package io.freshpipe.core.log;
 import io.freshpipe.core.log.RaftMessage.Append;
 import io.freshpipe.core.log.RaftMessage.AppendReply;
 import io.freshpipe.core.log.RaftMessage.InstallBase;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -21,7 +22,11 @@ final class Leadership {
   private final long firstIndex;
   private final long electedNanos;
   private final List<FollowerProgress> followers = new ArrayList<>();
+  private final ArrayDeque<AppendTime> unconfirmedAppends = new ArrayDeque<>();
+  private long lastConfirmedIndex;
   private Membership membership = Membership.UNKNOWN;
+
+  private record AppendTime(long index, long nanos) {}
 
   /** Starts a term whose first entry is about to be appended. */
   Leadership(RaftHost host, GroupStorage storage, RaftListener listener) {
@@ -88,6 +93,22 @@ final class Leadership {
     return computeQuorumValue(Long.MAX_VALUE, follower -> follower.echoedNanos);
   }
 
+  void recordAppend(long index) {
+    unconfirmedAppends.addLast(new AppendTime(index, host.getNowNanos()));
+  }
+
+  /**
+   * Returns the last index that was appended before {@code confirmedNanos}, at least the term's
+   * first.
+   */
+  long findLastIndexBefore(long confirmedNanos) {
+    while (!unconfirmedAppends.isEmpty()
+        && unconfirmedAppends.getFirst().nanos() <= confirmedNanos) {
+      lastConfirmedIndex = unconfirmedAppends.removeFirst().index();
+    }
+    return Math.max(firstIndex, lastConfirmedIndex);
+  }
+
   /** Returns when a majority was last heard from. */
   long computeQuorumContactNanos() {
     return Math.max(
@@ -149,7 +170,9 @@ final class Leadership {
         continue;
       }
       List<LogEntry> entries = selectEntries(follower);
-      if (follower.isHeartbeatDue || !entries.isEmpty() || follower.sentCommitIndex < commitIndex) {
+      if (follower.isHeartbeatDue
+          || !entries.isEmpty()
+          || follower.announcedIndex < Math.max(commitIndex, getPairDurableIndex(follower))) {
         sendAppend(follower, entries, commitIndex);
       }
     }
@@ -182,17 +205,26 @@ final class Leadership {
             log.getTerm(previousIndex),
             entries,
             commitIndex,
+            getPairDurableIndex(follower),
             log.getLastIndex(),
             selectEcho(follower),
             follower.probeId,
             follower.isHeartbeatDue));
     follower.nextIndex += entries.size();
-    follower.sentCommitIndex = commitIndex;
+    follower.announcedIndex = Math.max(commitIndex, getPairDurableIndex(follower));
     follower.isHeartbeatDue = false;
   }
 
+  private boolean formsMajorityWith(FollowerProgress follower) {
+    return membership.getQuorumSize() <= 2 && membership.isVoter(follower.nodeId);
+  }
+
+  private long getPairDurableIndex(FollowerProgress follower) {
+    return formsMajorityWith(follower) ? storage.getDurableIndex() : 0;
+  }
+
   private long selectEcho(FollowerProgress follower) {
-    if (membership.getQuorumSize() <= 2 && membership.isVoter(follower.nodeId)) {
+    if (formsMajorityWith(follower)) {
       return RaftMessage.FRAME_ECHO;
     }
     FrameStamp stamp = follower.unconfirmedStamp;

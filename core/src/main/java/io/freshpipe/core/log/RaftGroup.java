@@ -12,6 +12,7 @@ import io.freshpipe.core.log.RaftMessage.VoteRequest;
 import io.freshpipe.protocol.ByteWriter;
 import io.freshpipe.protocol.message.NodeAddress;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
@@ -554,6 +555,11 @@ public final class RaftGroup {
         append.lastIndex());
     commitIndex =
         Math.max(commitIndex, Math.min(append.commitIndex(), follower.getVerifiedIndex()));
+    advanceFollowerCommit(follower);
+  }
+
+  private void advanceFollowerCommit(Followership follower) {
+    commitIndex = Math.max(commitIndex, follower.computePairCommitIndex());
     advanceReadableIndex(commitIndex);
   }
 
@@ -576,6 +582,7 @@ public final class RaftGroup {
   private long appendOwnEntry(LogEntry.Kind kind, byte[] payload) {
     LogEntry entry = new LogEntry(log.getLastIndex() + 1, getTerm(), kind, payload);
     storage.appendEntry(entry);
+    Objects.requireNonNull(leadership).recordAppend(entry.index());
     listener.onEntryAppended(entry);
     scheduleFlush();
     return entry.index();
@@ -589,7 +596,8 @@ public final class RaftGroup {
       return;
     }
     follower.recordReply(reply, stamp);
-    proofs.addClaim(leader.computeConfirmedNanos(), log.getLastIndex());
+    long confirmedNanos = leader.computeConfirmedNanos();
+    proofs.addClaim(confirmedNanos, leader.findLastIndexBefore(confirmedNanos));
     if (follower.isHeartbeatDue || follower.nextIndex <= log.getLastIndex()) {
       scheduleFlush();
     }
@@ -597,10 +605,11 @@ public final class RaftGroup {
   }
 
   private void onEntriesDurable() {
+    scheduleFlush();
     if (leadership != null) {
       advanceLeaderCommit(leadership);
-    } else {
-      scheduleFlush();
+    } else if (followership != null) {
+      advanceFollowerCommit(followership);
     }
   }
 

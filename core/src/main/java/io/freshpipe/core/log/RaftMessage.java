@@ -13,6 +13,8 @@ public sealed interface RaftMessage {
   /**
    * Entries, or a heartbeat if there are none.
    *
+   * @param durableIndex how far the leader's own copy is durable, if that and the follower's are a
+   *     majority; otherwise 0
    * @param lastIndex the leader's last appended index, which is the index of the watermark claim
    * @param echoNanos a reading of the follower's clock before which no newer leader existed: {@link
    *     #FRAME_ECHO} if the two are a majority, else one that a majority has confirmed, or 0
@@ -24,6 +26,7 @@ public sealed interface RaftMessage {
       long previousTerm,
       List<LogEntry> entries,
       long commitIndex,
+      long durableIndex,
       long lastIndex,
       long echoNanos,
       int probeId,

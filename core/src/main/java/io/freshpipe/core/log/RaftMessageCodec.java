@@ -78,6 +78,7 @@ public final class RaftMessageCodec {
               reader.readList(() -> LogEntry.readFrom(reader)),
               reader.readVarLong(),
               reader.readVarLong(),
+              reader.readVarLong(),
               reader.readSignedVarLong(),
               reader.readVarInt(),
               reader.readBoolean());
@@ -122,6 +123,7 @@ public final class RaftMessageCodec {
     writer.writeVarLong(append.previousTerm());
     writer.writeList(append.entries(), entry -> entry.writeTo(writer));
     writer.writeVarLong(append.commitIndex());
+    writer.writeVarLong(append.durableIndex());
     writer.writeVarLong(append.lastIndex());
     writer.writeSignedVarLong(append.echoNanos());
     writer.writeVarLong(append.probeId());
