@@ -14,6 +14,7 @@ import io.freshpipe.server.disk.DiskFileStore;
 import io.freshpipe.server.disk.DiskWal;
 import io.freshpipe.server.http.EventLoopGateway;
 import io.freshpipe.server.http.HttpServer;
+import io.freshpipe.server.http.RequestMetrics;
 import io.freshpipe.server.kafka.ClientBackend;
 import io.freshpipe.server.kafka.KafkaLimits;
 import io.freshpipe.server.kafka.KafkaServer;
@@ -133,14 +134,14 @@ public final class NodeServer {
     ClientListener.bindListener(
         loop, getListenAddress(endpoint.getClientPort()), security, node::onClientRequest);
     FreshpipeClient client = createClient(isPeerBlocked);
-    var _ =
+    HttpServer httpServer =
         new HttpServer(
             getListenAddress(endpoint.getHttpPort()),
             security,
             config.faultInjection(),
             new EventLoopGateway(node, loop),
             client);
-    startKafkaServer(client);
+    startKafkaServer(client, httpServer.getMetrics());
     LOGGER.info(
         "Node {} of cluster {} is running at {}",
         config.getNodeId(),
@@ -174,11 +175,11 @@ public final class NodeServer {
     return nextCycle;
   }
 
-  private void startKafkaServer(FreshpipeClient client) throws IOException {
+  private void startKafkaServer(FreshpipeClient client, RequestMetrics metrics) throws IOException {
     var _ =
         new KafkaServer(
             getListenAddress(config.endpoint().getKafkaPort()),
-            new ClientBackend(config.getNodeId(), () -> publishedMetadata, client),
+            new ClientBackend(config.getNodeId(), () -> publishedMetadata, client, metrics),
             token -> security.authenticator().findRefusal(token, Role.WRITE),
             security.transport()::acceptPublicConnection,
             KafkaLimits.DEFAULT);

@@ -379,7 +379,11 @@ public final class Node {
         network.getSentBytes(),
         context.getClusterClock().getOwnErrorMillis(),
         context.getIngestStatistics().getSamples(),
-        listSources());
+        listSources(),
+        context
+            .getIngestStatistics()
+            .getHotKeys()
+            .findEstimate(context.getClusterClock().getTimeMillis()));
   }
 
   /** Frees all row memory. No worker may be running, and the node is not used afterwards. */

@@ -2,11 +2,13 @@ package io.freshpipe.core.node;
 
 import io.freshpipe.core.control.NodeReport;
 import io.freshpipe.core.freshness.SourceWatermarks;
+import io.freshpipe.core.partition.HotKeyTracker;
 import io.freshpipe.core.partition.IngestStatistics;
 import io.freshpipe.core.runtime.WorkClass;
 import io.freshpipe.protocol.message.Response;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A sample of a node's gauges and counters.
@@ -28,7 +30,8 @@ public record NodeMetrics(
     long sentFrameBytes,
     long clockErrorMillis,
     List<IngestStatistics.Sample> streams,
-    List<SourceWatermarks.Status> sources) {
+    List<SourceWatermarks.Status> sources,
+    HotKeyTracker.@Nullable Estimate hottestKey) {
   /**
    * One replica.
    *

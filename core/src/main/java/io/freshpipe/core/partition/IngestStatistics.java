@@ -1,5 +1,6 @@
 package io.freshpipe.core.partition;
 
+import io.freshpipe.protocol.record.RecordCursor;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -7,6 +8,7 @@ import java.util.TreeMap;
 /** For each stream, how late its live events reach the partitions that this node leads. */
 public final class IngestStatistics {
   private final Map<Integer, Totals> totalsByStreamId = new TreeMap<>();
+  private final HotKeyTracker hotKeys = new HotKeyTracker();
 
   /**
    * One stream's totals since the node started.
@@ -21,6 +23,10 @@ public final class IngestStatistics {
     long lastSourceTime;
   }
 
+  public HotKeyTracker getHotKeys() {
+    return hotKeys;
+  }
+
   public List<Sample> getSamples() {
     return totalsByStreamId.entrySet().stream()
         .map(
@@ -33,10 +39,12 @@ public final class IngestStatistics {
         .toList();
   }
 
-  void addRecord(int streamId, long eventTime, long sourceTime) {
-    Totals totals = totalsByStreamId.computeIfAbsent(streamId, _ -> new Totals());
+  void addRecord(int partition, RecordCursor record, long sourceTime) {
+    hotKeys.addRecord(
+        partition, record.getArray(), record.getKeyStart(), record.getKeyLength(), sourceTime);
+    Totals totals = totalsByStreamId.computeIfAbsent(record.getStreamId(), _ -> new Totals());
     totals.recordCount++;
-    totals.delaySumMillis += Math.max(0, sourceTime - eventTime);
+    totals.delaySumMillis += Math.max(0, sourceTime - record.getTimeMillis());
     totals.lastSourceTime = sourceTime;
   }
 }

@@ -239,8 +239,7 @@ final class WriteQueue {
       }
       recentIds.addRecord(cursor.getTimeMillis(), isLive, sourceTime);
       if (isLive) {
-        host.getIngestStatistics()
-            .addRecord(cursor.getStreamId(), cursor.getTimeMillis(), sourceTime);
+        host.getIngestStatistics().addRecord(write.request.partition(), cursor, sourceTime);
       }
       records.writeRaw(cursor.getArray(), cursor.getRecordStart(), cursor.getRecordLength());
       if (++recordCount == MAX_ENTRY_RECORDS) {

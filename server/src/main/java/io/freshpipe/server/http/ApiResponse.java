@@ -2,9 +2,13 @@ package io.freshpipe.server.http;
 
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Consumer;
 import tools.jackson.core.JsonGenerator;
 
@@ -33,6 +37,16 @@ record ApiResponse(
 
   static ApiResponse text(HttpResponseStatus status, String text) {
     return new ApiResponse(status, TEXT_TYPE, text.getBytes(StandardCharsets.UTF_8), Map.of());
+  }
+
+  /** Reads a resource of this package, blocking. */
+  static ApiResponse loadResource(String name, String contentType) {
+    try (InputStream input =
+        Objects.requireNonNull(ApiResponse.class.getResourceAsStream(name), name)) {
+      return new ApiResponse(HttpResponseStatus.OK, contentType, input.readAllBytes(), Map.of());
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   static ApiResponse error(HttpResponseStatus status, String message) {

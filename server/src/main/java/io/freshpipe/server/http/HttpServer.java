@@ -20,6 +20,7 @@ public final class HttpServer implements AutoCloseable {
   private static final int MAX_WORKER_COUNT = 4;
 
   private final ExecutorService workers;
+  private final RequestMetrics metrics = new RequestMetrics();
   private final HttpListener listener;
 
   /**
@@ -40,7 +41,7 @@ public final class HttpServer implements AutoCloseable {
     this.workers =
         Executors.newFixedThreadPool(
             workerCount, new DefaultThreadFactory("freshpipe-http-worker", true));
-    RequestMetrics metrics = new RequestMetrics();
+
     Router router = createRouter(isFaultInjectionEnabled, node, client, metrics, workers);
     this.listener =
         new HttpListener(address, security, HttpLimits.DEFAULT, router, workers, metrics);
@@ -58,11 +59,17 @@ public final class HttpServer implements AutoCloseable {
     new SourceRoutes(node, client).addRoutes(router);
     new PartitionRoutes(client).addRoutes(router);
     new MonitoringRoutes(node, client, metrics, workers).addRoutes(router);
+    new DashboardRoutes().addRoutes(router);
     new AdminRoutes(node).addRoutes(router);
     if (isFaultInjectionEnabled) {
       new FaultRoutes(node).addRoutes(router);
     }
     return router;
+  }
+
+  /** Returns the request metrics of {@code /metrics}, to which other listeners add theirs. */
+  public RequestMetrics getMetrics() {
+    return metrics;
   }
 
   public int getPort() {

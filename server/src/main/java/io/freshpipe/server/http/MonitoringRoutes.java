@@ -11,12 +11,10 @@ import io.prometheus.metrics.model.snapshots.MetricSnapshot;
 import io.prometheus.metrics.model.snapshots.MetricSnapshots;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
-import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -70,20 +68,9 @@ final class MonitoringRoutes {
         HttpMethod.GET,
         "/metrics",
         _ -> node.collectMetrics().thenApplyAsync(this::encodeMetrics, workers));
-    addResource(router, "/v1/openapi.yaml", "openapi.yaml", "application/yaml");
-  }
-
-  private static void addResource(
-      Router router, String path, String resourceName, String contentType) {
-    try (InputStream input =
-        Objects.requireNonNull(
-            MonitoringRoutes.class.getResourceAsStream(resourceName), resourceName)) {
-      ApiResponse response =
-          new ApiResponse(HttpResponseStatus.OK, contentType, input.readAllBytes(), Map.of());
-      router.addRoute(HttpMethod.GET, path, _ -> CompletableFuture.completedFuture(response));
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
+    ApiResponse description = ApiResponse.loadResource("openapi.yaml", "application/yaml");
+    router.addRoute(
+        HttpMethod.GET, "/v1/openapi.yaml", _ -> CompletableFuture.completedFuture(description));
   }
 
   private static ApiResponse encodeReadiness(Optional<String> unreadyReason) {

@@ -2,8 +2,12 @@ package io.freshpipe.server.http;
 
 import io.freshpipe.client.Limits;
 import io.freshpipe.core.control.NodeReport;
+import io.freshpipe.core.freshness.SourceWatermarks;
 import io.freshpipe.core.node.NodeMetrics;
+import io.freshpipe.core.partition.HotKeyTracker;
+import io.freshpipe.core.partition.IngestStatistics;
 import io.freshpipe.protocol.catalog.Catalog;
+import io.freshpipe.protocol.catalog.StreamSchema;
 import io.freshpipe.protocol.catalog.ViewEntry;
 import io.freshpipe.protocol.message.Response;
 import io.prometheus.metrics.model.snapshots.CounterSnapshot;
@@ -44,6 +48,10 @@ final class NodeMetricsEncoder {
     NodeMetricsEncoder encoder = new NodeMetricsEncoder(sample);
     encoder.addWatermarks();
     encoder.addReplays(catalog);
+    encoder.addStreams(catalog);
+    encoder.addSources();
+    encoder.addHottestKey();
+    encoder.addViewStates(catalog);
     encoder.addResources();
     return encoder.snapshots;
   }
@@ -125,12 +133,7 @@ final class NodeMetricsEncoder {
     for (NodeReport.View view : sample.report().views()) {
       ViewEntry entry = catalog.findView(view.viewId());
       if (entry != null) {
-        Labels labels =
-            Labels.of(
-                "view",
-                entry.definition().name(),
-                "version",
-                Integer.toString(entry.definition().version()));
+        Labels labels = createViewLabels(entry);
         replayedCounts.put(
             labels,
             view.partitions().stream()
@@ -158,6 +161,81 @@ final class NodeMetricsEncoder {
         "replay_pending_replicas",
         "Replicas on which a view version has not joined the live path.",
         pendingCounts);
+  }
+
+  private void addViewStates(Catalog catalog) {
+    Map<Labels, Double> states = new HashMap<>();
+    catalog
+        .views()
+        .forEach(view -> states.put(createViewLabels(view).add("state", view.state().name()), 1.0));
+    addGauges("view_state", "1 for the current state of each view version.", states);
+  }
+
+  private static Labels createViewLabels(ViewEntry view) {
+    return Labels.of(
+        "view", view.definition().name(), "version", Integer.toString(view.definition().version()));
+  }
+
+  private void addStreams(Catalog catalog) {
+    Map<Labels, Double> recordCounts = new HashMap<>();
+    Map<Labels, Double> delaySums = new HashMap<>();
+    Map<Labels, Double> idleTimes = new HashMap<>();
+    catalog
+        .streams()
+        .forEach(
+            stream -> idleTimes.put(Labels.of("stream", stream.name()), Double.POSITIVE_INFINITY));
+    long clusterMillis = System.currentTimeMillis() - sample.clockErrorMillis();
+    for (IngestStatistics.Sample totals : sample.streams()) {
+      StreamSchema stream = catalog.findStream(totals.streamId());
+      if (stream != null) {
+        Labels labels = Labels.of("stream", stream.name());
+        recordCounts.put(labels, (double) totals.recordCount());
+        delaySums.put(labels, (double) totals.delaySumMillis() / MILLIS_PER_SECOND);
+        idleTimes.put(
+            labels,
+            (double) Math.max(0, clusterMillis - totals.lastSourceTime()) / MILLIS_PER_SECOND);
+      }
+    }
+    addCounters(
+        "stream_records",
+        "Live records, one for each key of an event, appended as leader.",
+        recordCounts);
+    addCounters(
+        "stream_ingest_delay_seconds",
+        "The sum of source_time minus event_time over those records.",
+        delaySums);
+    addGauges(
+        "stream_last_event_age_seconds",
+        "Time since this node last appended a live record; +Inf if it has not.",
+        idleTimes);
+  }
+
+  private void addSources() {
+    Map<Labels, Double> ages = new HashMap<>();
+    for (SourceWatermarks.Status source : sample.sources()) {
+      Long ageMillis = source.ageMillis();
+      ages.put(
+          Labels.of("stream", source.stream(), "source", source.source()),
+          ageMillis == null ? Double.POSITIVE_INFINITY : (double) ageMillis / MILLIS_PER_SECOND);
+    }
+    addGauges(
+        "source_watermark_age_seconds",
+        "Each declared source's watermark age; +Inf before its first report.",
+        ages);
+  }
+
+  private void addHottestKey() {
+    HotKeyTracker.Estimate estimate = sample.hottestKey();
+    if (estimate != null) {
+      addGauge(
+          "hottest_key_ratio",
+          "The busiest key's share of the records that this node leads.",
+          estimate.share());
+      addGauge(
+          "hottest_key_records_per_second", "The busiest key's rate.", estimate.recordsPerSecond());
+      addGauge(
+          "hottest_key_partition", "The id of the busiest key's partition.", estimate.partition());
+    }
   }
 
   private void addResources() {

@@ -7,10 +7,10 @@ import io.prometheus.metrics.model.snapshots.MetricSnapshot;
 import java.util.List;
 
 /**
- * The HTTP API's own metrics. Label values are route templates, statuses and stream names, never a
- * caller's text.
+ * The metrics of the HTTP and Kafka listeners. Label values are route templates, statuses and
+ * stream names, never a caller's text.
  */
-final class RequestMetrics {
+public final class RequestMetrics {
   private static final double NANOS_PER_SECOND = 1e9;
   private static final double MILLIS_PER_SECOND = 1e3;
 
@@ -67,6 +67,29 @@ final class RequestMetrics {
           .classicUpperBounds(0.01, 0.025, 0.05, 0.1, 0.25, 0.5, 1, 2, 10)
           .withoutExemplars()
           .register(registry);
+
+  private final Counter kafkaRequests =
+      Counter.builder()
+          .name("freshpipe_kafka_requests")
+          .help("Kafka requests by API.")
+          .labelNames("api")
+          .withoutExemplars()
+          .register(registry);
+  private final Counter kafkaUnknownFields =
+      Counter.builder()
+          .name("freshpipe_kafka_unknown_fields")
+          .help("Ignored properties of Kafka records that are not fields of the stream.")
+          .labelNames("stream")
+          .withoutExemplars()
+          .register(registry);
+
+  public void recordKafkaRequest(String api) {
+    kafkaRequests.labelValues(api).inc();
+  }
+
+  public void recordKafkaUnknownFields(String stream, long count) {
+    kafkaUnknownFields.labelValues(stream).inc(count);
+  }
 
   void recordRequest(String route, int statusCode, long durationNanos) {
     requests.labelValues(route, Integer.toString(statusCode)).inc();

@@ -6,11 +6,13 @@ import io.freshpipe.client.ReplicaInspection;
 import io.freshpipe.client.WriteOptions;
 import io.freshpipe.client.WriteResult;
 import io.freshpipe.core.control.ClusterMetadata;
+import io.freshpipe.server.http.RequestMetrics;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import org.apache.kafka.common.protocol.ApiKeys;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,7 +21,10 @@ import org.jspecify.annotations.Nullable;
  * @param client must run on a supplied event loop, so that it never blocks
  */
 public record ClientBackend(
-    int nodeId, Supplier<@Nullable ClusterMetadata> metadata, FreshpipeClient client)
+    int nodeId,
+    Supplier<@Nullable ClusterMetadata> metadata,
+    FreshpipeClient client,
+    RequestMetrics metrics)
     implements KafkaBackend {
   private static final WriteOptions WRITE_OPTIONS =
       WriteOptions.DEFAULT.withTimeout(Duration.ofSeconds(5)).withWholeBatchRejection();
@@ -36,7 +41,16 @@ public record ClientBackend(
 
   @Override
   public EncodedEvent encodeEvent(String stream, Map<String, @Nullable Object> properties) {
-    return client.encode(stream, properties);
+    EncodedEvent event = client.encode(stream, properties);
+    if (event.getUnknownFieldCount() > 0) {
+      metrics.recordKafkaUnknownFields(stream, event.getUnknownFieldCount());
+    }
+    return event;
+  }
+
+  @Override
+  public void countRequest(ApiKeys api) {
+    metrics.recordKafkaRequest(api.name);
   }
 
   @Override

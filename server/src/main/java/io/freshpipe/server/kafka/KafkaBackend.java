@@ -6,6 +6,7 @@ import io.freshpipe.core.control.ClusterMetadata;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import org.apache.kafka.common.protocol.ApiKeys;
 import org.jspecify.annotations.Nullable;
 
 /** What the Kafka listener needs from its node. Every method is thread-safe and does not block. */
@@ -14,6 +15,9 @@ public interface KafkaBackend {
 
   /** Returns null until the node has metadata. */
   @Nullable ClusterMetadata getMetadata();
+
+  /** Counts a request for the metrics. */
+  default void countRequest(ApiKeys api) {}
 
   EncodedEvent encodeEvent(String stream, Map<String, @Nullable Object> properties);
 

@@ -53,6 +53,7 @@ final class KafkaConnection extends ChannelInboundHandlerAdapter {
   private final Semaphore bytePermits;
   private final FrameReader frameReader;
   private final SaslSession sasl;
+  private final KafkaBackend backend;
   private final MetadataHandler metadataHandler;
   private final ProduceHandler produceHandler;
   private final Deque<QueuedRequest> queue = new ArrayDeque<>();
@@ -77,6 +78,7 @@ final class KafkaConnection extends ChannelInboundHandlerAdapter {
         channel.remoteAddress() instanceof InetSocketAddress address ? address.getHostString() : "";
     frameReader = new FrameReader(bytePermits);
     sasl = new SaslSession(authenticator);
+    this.backend = backend;
     metadataHandler = new MetadataHandler(backend);
     produceHandler = new ProduceHandler(backend, limits, channel.eventLoop(), remoteHost);
   }
@@ -183,7 +185,9 @@ final class KafkaConnection extends ChannelInboundHandlerAdapter {
         return;
       }
       heldBytes += frame.length;
-      queue.add(new QueuedRequest(KafkaRequest.parseFrame(frame), frame.length));
+      KafkaRequest request = KafkaRequest.parseFrame(frame);
+      backend.countRequest(request.header().apiKey());
+      queue.add(new QueuedRequest(request, frame.length));
     }
   }
 

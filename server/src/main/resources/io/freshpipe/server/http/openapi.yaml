@@ -84,6 +84,26 @@ paths:
                         age_ms: {type: [integer, "null"], format: int64}
         default: {$ref: "#/components/responses/Error"}
 
+  /:
+    get:
+      operationId: getDashboard
+      summary: Serves the dashboard.
+      responses:
+        "200":
+          description: The page.
+          content: {text/html: {schema: {type: string}}}
+
+  /dashboard/{file}:
+    get:
+      operationId: getDashboardFile
+      summary: Serves a script, style sheet or icon of the dashboard.
+      parameters:
+        - {name: file, in: path, required: true, schema: {type: string}}
+      responses:
+        "200":
+          description: The file.
+        default: {$ref: "#/components/responses/Error"}
+
   /v1/context:
     post:
       operationId: readContext

@@ -84,6 +84,18 @@ final class FakeGateway implements NodeGateway {
     NodeReport report = new NodeReport(List.of(), List.of(), 1, 2, 3);
     return CompletableFuture.completedFuture(
         new NodeMetrics(
-            partitions, report, 1_500_000_000, 1, Map.of(), 0, 0, 0, 0, 0, List.of(), List.of()));
+            partitions,
+            report,
+            1_500_000_000,
+            1,
+            Map.of(),
+            0,
+            0,
+            0,
+            0,
+            0,
+            List.of(),
+            List.of(),
+            null));
   }
 }

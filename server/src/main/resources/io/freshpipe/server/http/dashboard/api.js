@@ -1,0 +1,51 @@
+import { getElement } from "./dom.js";
+
+const TOKEN_KEY = "freshpipe-token";
+const TIMEOUT_MS = 8000;
+let pendingPrompt = null;
+
+/** Resolves when the dialog closes. Concurrent requests share one prompt. */
+function promptForToken(message) {
+  pendingPrompt ??= new Promise((resolve) => {
+    const dialog = getElement("token-dialog");
+    getElement("token-message").textContent = message;
+    dialog.onclose = () => {
+      sessionStorage.setItem(TOKEN_KEY, getElement("token").value.replace(/[^!-~]/g, ""));
+      getElement("token-form").reset();
+      pendingPrompt = null;
+      resolve();
+    };
+    dialog.showModal();
+  });
+  return pendingPrompt;
+}
+
+/** Sends a request, and repeats it with a new token for as long as the token is refused. */
+async function sendRequest(path, options) {
+  for (;;) {
+    const token = sessionStorage.getItem(TOKEN_KEY);
+    const headers = token ? { Authorization: `Bearer ${token}` } : {};
+    const response = await fetch(path, { ...options, headers, signal: AbortSignal.timeout(TIMEOUT_MS) });
+    if (response.status !== 401 && !(response.status === 403 && token)) return response;
+    if (token === sessionStorage.getItem(TOKEN_KEY)) {
+      await promptForToken(token ? "That token was refused. Enter one with the read role." : "Enter a token with the read role.");
+    }
+  }
+}
+
+export async function fetchText(path) {
+  const response = await sendRequest(path);
+  if (!response.ok) throw new Error((await response.json()).error);
+  return response.text();
+}
+
+export const fetchJson = async (path) => JSON.parse(await fetchText(path));
+
+/** Returns the answer whatever its status. An integer above 2^53 keeps its digits. */
+export async function readContext(read) {
+  const body = JSON.stringify({ reads: [read], on_stale: "mark" });
+  const response = await sendRequest("v1/context", { method: "POST", body });
+  return JSON.parse(await response.text(), (_, value, context) =>
+    Number.isInteger(value) && !Number.isSafeInteger(value) && context ? JSON.rawJSON(context.source) : value,
+  );
+}

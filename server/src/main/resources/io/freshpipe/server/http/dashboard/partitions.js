@@ -1,0 +1,98 @@
+// The heat map, and the stages of one partition.
+import { fetchJson } from "./api.js";
+import { createBar, createElement, createNote, getElement } from "./dom.js";
+import { BUDGET_MS, formatDuration, selectTone } from "./format.js";
+
+const LEVELS = [
+  [100, "up to 100 ms"],
+  [300, "300 ms"],
+  [1000, "1 s"],
+  [BUDGET_MS, "2 s"],
+  [Number.MAX_VALUE, "over budget"],
+  [Infinity, "no watermark"],
+];
+const STAGES = ["log", "processor", "index"];
+const LISTED_PARTITION_COUNT = 5;
+const MAX_LABELED_CELL_COUNT = 250;
+let partitions = [];
+let selectedId = null;
+
+export const getAge = (partition) => partition.watermark_age_ms ?? Infinity;
+export const sortOldestFirst = (list) => list.toSorted((left, right) => getAge(right) - getAge(left) || left.id - right.id);
+
+function toggleSelection(id) {
+  selectedId = selectedId === id ? null : id;
+  renderHeatMap(partitions);
+  renderStages();
+}
+
+function describePartition(partition) {
+  const cause = partition.slowest_stage ? `, most in the ${partition.slowest_stage} of node ${partition.slowest_node}` : "";
+  const blocked = partition.blocked_reason ? `\n${partition.blocked_reason}` : "";
+  return `Partition ${partition.id}: ${formatDuration(getAge(partition))}${cause}${blocked}`;
+}
+
+function createCells(map) {
+  const cellSize = Math.min(52, Math.max(7, Math.sqrt((map.clientWidth * 260) / partitions.length) - 3));
+  map.style.setProperty("--cell-size", `${Math.floor(cellSize)}px`);
+  const hasLabels = partitions.length <= MAX_LABELED_CELL_COUNT && cellSize >= 22;
+  map.replaceChildren(...partitions.map(({ id }) => createElement("div", { onclick: () => toggleSelection(id) }, hasLabels ? id : "")));
+  getElement("heat-legend").replaceChildren(
+    ...LEVELS.map(([, label], level) => createElement("span", { className: `level-${level}` }, label)),
+  );
+}
+
+export function renderHeatMap(newPartitions) {
+  partitions = newPartitions;
+  const map = getElement("heat-map");
+  if (map.childElementCount !== partitions.length) createCells(map);
+  partitions.forEach((partition, index) => {
+    const level = LEVELS.findIndex(([maxAge]) => getAge(partition) <= maxAge);
+    map.children[index].className = `level-${level}${partition.id === selectedId ? " selected" : ""}`;
+    map.children[index].title = describePartition(partition);
+  });
+  const list = getElement("oldest-partitions");
+  // Replacing a button would take the keyboard focus from it.
+  if (list.querySelector(":focus-visible")) return;
+  const buttons = sortOldestFirst(partitions).slice(0, LISTED_PARTITION_COUNT).map((partition) =>
+    createElement(
+      "button",
+      { className: selectTone(getAge(partition)), title: describePartition(partition), onclick: () => toggleSelection(partition.id) },
+      `#${partition.id} · ${formatDuration(getAge(partition))}`,
+    ),
+  );
+  list.replaceChildren("Oldest:", ...buttons);
+}
+
+function createReplica(replica, leaderId) {
+  const name = `Node ${replica.node}${replica.node === leaderId ? " · leader" : ""}`;
+  const totalMs = replica.index?.age_ms;
+  const heading = createElement("p", {}, name, createElement("strong", {}, formatDuration(totalMs)));
+  if (totalMs == null) {
+    return createElement("div", { className: "replica" }, heading, createNote(replica.error ?? replica.blocked_reason ?? "no proof yet"));
+  }
+  let previousMs = 0;
+  const shares = STAGES.map((stage) => {
+    const shareMs = Math.max(0, (replica[stage]?.age_ms ?? 0) - previousMs);
+    previousMs += shareMs;
+    return [stage, shareMs];
+  });
+  const bar = createBar(shares.map(([stage, shareMs]) => [stage, shareMs / Math.max(BUDGET_MS, totalMs)]));
+  const detail = shares.map(([stage, shareMs]) => `${stage} ${formatDuration(shareMs)}`).join(" · ");
+  const rest = totalMs > BUDGET_MS ? "over budget" : `${formatDuration(BUDGET_MS - totalMs)} left`;
+  const footer = createElement("p", {}, createElement("small", {}, detail), createElement("small", {}, rest));
+  return createElement("div", { className: "replica" }, heading, bar, footer);
+}
+
+/** Shows the selected partition's replicas, or else the oldest partition's. */
+export async function renderStages() {
+  const requestedId = selectedId;
+  const id = requestedId ?? sortOldestFirst(partitions)[0].id;
+  const content = await fetchJson(`v1/watermarks?partition=${id}`).then(
+    ({ replicas, leader }) => replicas.map((replica) => createReplica(replica, leader)),
+    (error) => [createNote(error.message)],
+  );
+  if (requestedId !== selectedId) return;
+  getElement("stage-subject").textContent = `partition ${id}, ${requestedId === null ? "the oldest" : "selected"}`;
+  getElement("stages").replaceChildren(...content);
+}

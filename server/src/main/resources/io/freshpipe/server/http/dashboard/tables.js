@@ -1,0 +1,54 @@
+import { createBadge, createBar, createElement, createNote, createTable, getElement } from "./dom.js";
+import { formatBytes, formatCount, formatDuration, selectTone } from "./format.js";
+
+const STATE_TONES = { READY: "good", UP: "good", REPLAYING: "worst", PAUSED: "caution", DRAINING: "caution", FAILED: "bad", DOWN: "bad" };
+const createState = (state) => createBadge(state, STATE_TONES[state] ?? "");
+
+function createViewRow(view) {
+  const name = createElement("span", {}, view.name, createElement("small", {}, `v${view.version}${view.active ? " · active" : ""}`));
+  if (view.state === "READY" || view.state === "FAILED") {
+    return [name, createState(view.state), "", formatCount(view.replayed_event_count), "", "", view.error ?? ""];
+  }
+  const fraction = view.total_event_count ? Math.min(1, view.replayed_event_count / view.total_event_count) : 0;
+  return [
+    name,
+    createState(view.state),
+    createBar([["worst", fraction]]),
+    `${formatCount(view.replayed_event_count)} (${Math.floor(100 * fraction)}%)`,
+    formatCount(view.events_per_second),
+    formatDuration(view.remaining_ms),
+    createElement("span", { className: "muted" }, view.hold_reason ?? ""),
+  ];
+}
+
+export function renderViews(views) {
+  const rows = views.toSorted((left, right) => (left.state === "READY") - (right.state === "READY")).map(createViewRow);
+  getElement("views").replaceChildren(
+    rows.length
+      ? createTable(["View", "State", "Progress", "Events replayed", "Events/s", "Time left", "Note"], rows)
+      : createNote("No views yet. Add some with: freshpipe apply pipeline.yaml"),
+  );
+}
+
+export function renderNodes(nodes) {
+  const rows = nodes.toSorted((left, right) => (left.state === "UP") - (right.state === "UP")).map((node) => [
+    createElement("span", { title: node.http_url }, node.id),
+    createState(node.state),
+    `${node.leader_count} of ${node.replica_count}`,
+    createElement("span", { title: `limit ${formatBytes(node.memory_limit_bytes)}` }, formatBytes(node.used_memory_bytes)),
+    formatBytes(node.free_disk_bytes),
+  ]);
+  getElement("nodes").replaceChildren(createTable(["Id", "State", "Leads", "Row memory", "Free disk"], rows));
+}
+
+export const getSourceAge = (source) => source.age_ms ?? Infinity;
+
+export function renderSources(sources) {
+  getElement("source-section").hidden = getElement("source-legend").hidden = sources.length === 0;
+  const rows = sources.map((source) => [
+    source.stream,
+    source.source,
+    createBadge(source.age_ms == null ? "no report" : formatDuration(source.age_ms), selectTone(getSourceAge(source))),
+  ]);
+  getElement("sources").replaceChildren(createTable(["Stream", "Source", "Watermark age"], rows));
+}
