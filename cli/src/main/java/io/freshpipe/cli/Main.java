@@ -28,6 +28,14 @@ import picocli.CommandLine.UnmatchedArgumentException;
 @Command(
     name = "freshpipe",
     description = "Serves per-key decision context with a proven staleness bound.",
+    footer = {
+      "%nExamples:",
+      "  freshpipe demo",
+      "  freshpipe cluster up --nodes 3",
+      "  freshpipe apply pipeline.yaml --wait",
+      "  freshpipe get card_activity c-17",
+      "  freshpipe cluster down"
+    },
     version = "freshpipe 0.1.0",
     scope = ScopeType.INHERIT,
     subcommands = {
@@ -47,6 +55,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
       StatusCommand.class,
       DrainCommand.class,
       RecoverCommand.class,
+      CompletionCommand.class,
     })
 public final class Main {
   // Not the standard help mixin: its --version would be inherited by commands that define their

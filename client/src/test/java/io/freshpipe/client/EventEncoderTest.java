@@ -18,7 +18,7 @@ import java.util.OptionalLong;
 import org.junit.jupiter.api.Test;
 
 class EventEncoderTest {
-  private final RoutingTable table = Fixtures.createTable(1, id -> "node" + id + ":1");
+  private final RoutingTable table = Fixtures.createTable(1, id -> "host-" + id + ":1");
   private final EventEncoder encoder = new EventEncoder(() -> table, () -> CLUSTER_TIME);
 
   private EncodedEvent encode(Object... overrides) {

@@ -43,6 +43,11 @@ import picocli.CommandLine.Spec;
 @Command(
     name = "bench",
     description = "Runs a checked, open-loop workload. Exits 1 if a promise was broken.",
+    footer = {
+      "%nExamples:",
+      "  freshpipe bench --workload bench/workloads/kestrel.yaml --duration 30s",
+      "  freshpipe bench --workload bench/workloads/kestrel.yaml --fault kill@5s+3s"
+    },
     sortOptions = false,
     abbreviateSynopsis = true)
 @SuppressWarnings("NullAway.Init") // Fields are injected by picocli.

@@ -28,7 +28,8 @@ import picocli.CommandLine.Spec;
 @Command(
     name = "demo",
     description =
-        "Starts a local cluster, history, live load and replays, and shows freshness as they run.")
+        "Starts a local cluster, history, live load and replays, and shows freshness as they run.",
+    footer = {"%nExample:", "  freshpipe demo"})
 @SuppressWarnings("NullAway.Init") // Fields are injected by picocli.
 public final class DemoCommand implements Callable<Integer> {
   private static final int NODE_COUNT = 3;

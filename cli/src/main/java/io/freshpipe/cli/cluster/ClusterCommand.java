@@ -11,6 +11,11 @@ import picocli.CommandLine.Spec;
 @Command(
     name = "cluster",
     description = "Runs a cluster of node processes on this machine.",
+    footer = {
+      "%nExamples:",
+      "  freshpipe cluster up --data-dir data",
+      "  freshpipe cluster down --data-dir data"
+    },
     subcommands = ClusterUpCommand.class)
 public final class ClusterCommand {
   static final String DEFAULT_DIRECTORY = "data";
@@ -24,7 +29,8 @@ public final class ClusterCommand {
 
   @Command(
       name = "start-node",
-      description = "Starts a node again, after stopping it if it is running.")
+      description = "Starts a node again, after stopping it if it is running.",
+      footer = {"%nExample:", "  freshpipe cluster start-node --node 2 --wait"})
   void startNode(
       @Option(
               names = "--data-dir",
@@ -41,7 +47,10 @@ public final class ClusterCommand {
     reportStart(cluster, nodeId, waitUntilReady);
   }
 
-  @Command(name = "add-node", description = "Starts a new node, which joins the cluster.")
+  @Command(
+      name = "add-node",
+      description = "Starts a new node, which joins the cluster.",
+      footer = {"%nExample:", "  freshpipe cluster add-node --wait"})
   void addNode(
       @Option(
               names = "--data-dir",
@@ -55,7 +64,10 @@ public final class ClusterCommand {
     reportStart(cluster, cluster.addNode().id(), waitUntilReady);
   }
 
-  @Command(name = "down", description = "Stops all nodes, and keeps their data.")
+  @Command(
+      name = "down",
+      description = "Stops all nodes, and keeps their data.",
+      footer = {"%nExample:", "  freshpipe cluster down --data-dir data"})
   void stopCluster(
       @Option(
               names = "--data-dir",

@@ -20,6 +20,11 @@ import picocli.CommandLine.Spec;
 @Command(
     name = "up",
     description = "Creates or restarts a cluster, and returns when every node is ready.",
+    footer = {
+      "%nExamples:",
+      "  freshpipe cluster up",
+      "  freshpipe cluster up --nodes 5 --partitions 100 --base-port 8001"
+    },
     sortOptions = false)
 @SuppressWarnings("NullAway.Init") // Fields are injected by picocli.
 final class ClusterUpCommand implements Callable<Integer> {

@@ -33,6 +33,7 @@ import picocli.CommandLine.Spec;
 @Command(
     name = "init",
     description = "Generates a cluster's certificates, tokens and node configurations.",
+    footer = {"%nExample:", "  freshpipe init --hosts pipe-a,pipe-b,pipe-c --output-dir kestrel"},
     sortOptions = false,
     subcommands = {
       UpdateCommand.AddNode.class,

@@ -42,7 +42,8 @@ abstract class UpdateCommand implements Callable<Integer> {
 
   @Command(
       name = "add-node",
-      description = "Generates the directory of a node that joins the cluster.")
+      description = "Generates the directory of a node that joins the cluster.",
+      footer = {"%nExample:", "  freshpipe init add-node pipe-d --output-dir kestrel"})
   static final class AddNode extends UpdateCommand {
     @Parameters(paramLabel = "HOST", description = "The machine's name or address.")
     String host;
@@ -70,7 +71,13 @@ abstract class UpdateCommand implements Callable<Integer> {
     }
   }
 
-  @Command(name = "add-token", description = "Generates a token.")
+  @Command(
+      name = "add-token",
+      description = "Generates a token.",
+      footer = {
+        "%nExample:",
+        "  freshpipe init add-token scorer --roles read --output-dir kestrel"
+      })
   static final class AddToken extends UpdateCommand {
     @Parameters(
         paramLabel = "NAME",
@@ -91,7 +98,10 @@ abstract class UpdateCommand implements Callable<Integer> {
     }
   }
 
-  @Command(name = "remove-token", description = "Revokes a token.")
+  @Command(
+      name = "remove-token",
+      description = "Revokes a token.",
+      footer = {"%nExample:", "  freshpipe init remove-token scorer --output-dir kestrel"})
   static final class RemoveToken extends UpdateCommand {
     @Parameters(paramLabel = "NAME", description = "The token's name.")
     String name;
@@ -103,7 +113,10 @@ abstract class UpdateCommand implements Callable<Integer> {
     }
   }
 
-  @Command(name = "renew", description = "Issues a new key and certificate for every node.")
+  @Command(
+      name = "renew",
+      description = "Issues a new key and certificate for every node.",
+      footer = {"%nExample:", "  freshpipe init renew --output-dir kestrel"})
   static final class Renew extends UpdateCommand {
     @Override
     String updateFiles(ClusterSecrets secrets) throws IOException {

@@ -18,7 +18,8 @@ import picocli.CommandLine.Spec;
 @Command(
     name = "format",
     description =
-        "Creates a founding node's storage. Run it once on each founding node of a new cluster.")
+        "Creates a founding node's storage. Run it once on each founding node of a new cluster.",
+    footer = {"%nExample:", "  freshpipe format --config node.yaml --partitions 60"})
 @SuppressWarnings("NullAway.Init") // Fields are injected by picocli.
 public final class FormatCommand implements Callable<Integer> {
   @Spec CommandSpec spec;

@@ -14,7 +14,8 @@ import picocli.CommandLine.Option;
 @Command(
     name = "node",
     description =
-        "Runs one node in the foreground. SIGTERM hands over its leaderships and stops it.")
+        "Runs one node in the foreground. SIGTERM hands over its leaderships and stops it.",
+    footer = {"%nExample:", "  freshpipe node --config /etc/freshpipe/node.yaml"})
 public final class NodeCommand implements Callable<Integer> {
   @SuppressWarnings("NullAway.Init") // Injected by picocli.
   @Option(

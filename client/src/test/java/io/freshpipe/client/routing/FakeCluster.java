@@ -71,7 +71,7 @@ final class FakeCluster implements ClientTransport {
   FakeCluster() {
     RoutingConfig config =
         new RoutingConfig(
-            List.of("node1:1", "node2:1"),
+            List.of("host-1:1", "host-2:1"),
             RoutingConfig.DEFAULT_MAX_LINGER,
             1,
             blockedNodes::contains);
@@ -80,7 +80,7 @@ final class FakeCluster implements ClientTransport {
   }
 
   static RoutingTable createTable(long version, String... extraFields) {
-    return Fixtures.createTable(version, id -> "node" + id + ":1", extraFields);
+    return Fixtures.createTable(version, id -> "host-" + id + ":1", extraFields);
   }
 
   Node getNode(int nodeId) {
@@ -133,7 +133,7 @@ final class FakeCluster implements ClientTransport {
 
   @Override
   public void connect(long connectionId, String address) {
-    Node node = getNode(address.charAt(4) - '0');
+    Node node = getNode(address.charAt(5) - '0');
     connections.put(connectionId, node);
     scheduleTask(
         2 * TRANSIT,

@@ -10,7 +10,7 @@ final class TestNodes {
   private TestNodes() {}
 
   static NodeInfo createNode(int id, String machine, String zone) {
-    String prefix = "node" + id + ".invalid:";
+    String prefix = "host-" + id + ".invalid:";
     return new NodeInfo(
         new NodeAddress(id, prefix + 3, prefix + 2, "http://" + prefix + 0, prefix + 1),
         machine,

@@ -1,0 +1,173 @@
+# Each case has a series that must fire and one that must not. Run: promtool test rules alerts-test.yaml
+rule_files: [alerts.yaml]
+evaluation_interval: 1m
+tests:
+  - interval: 1m
+    input_series:
+      - {series: 'up{job="freshpipe",instance="a"}', values: 0x30}
+      - {series: 'up{job="freshpipe",instance="b"}', values: 1x30}
+      - {series: 'up{job="other",instance="c"}', values: 0x30}
+    alert_rule_test:
+      - eval_time: 25m
+        alertname: FreshpipeNodeDown
+        exp_alerts:
+          - exp_labels: {severity: warning, job: freshpipe, instance: a}
+            exp_annotations: {summary: "a cannot be scraped."}
+
+  - interval: 1m
+    input_series:
+      - {series: 'freshpipe_watermark_age_seconds{instance="a",stage="index"}', values: 2.5x30}
+      - {series: 'freshpipe_watermark_age_seconds{instance="b",stage="index"}', values: 1.9x24 3}
+    alert_rule_test:
+      - eval_time: 25m
+        alertname: FreshpipeWatermarkOverBudget
+        exp_alerts:
+          - exp_labels: {severity: critical, instance: a, stage: index}
+            exp_annotations: {summary: "A replica on a is older than the 2 s budget."}
+
+  - interval: 1m
+    input_series:
+      - {series: 'freshpipe_source_watermark_age_seconds{instance="a",stream="s",source="east"}', values: 30x30}
+      - {series: 'freshpipe_source_watermark_age_seconds{instance="a",stream="s",source="west"}', values: 30x30}
+      - {series: 'freshpipe_source_watermark_age_seconds{instance="b",stream="s",source="west"}', values: 0.1x30}
+    alert_rule_test:
+      - eval_time: 25m
+        alertname: FreshpipeSourceBehind
+        exp_alerts:
+          - exp_labels: {severity: critical, stream: s, source: east}
+            exp_annotations: {summary: "Source s/east makes its stream's views stale."}
+
+  - interval: 1m
+    input_series:
+      - {series: 'freshpipe_http_events_total{stream="s",status="UNKNOWN"}', values: 0+5x30}
+      - {series: 'freshpipe_http_events_total{stream="t",status="UNKNOWN"}', values: 7x30}
+      - {series: 'freshpipe_http_events_total{stream="t",status="ACCEPTED"}', values: 0+5x30}
+    alert_rule_test:
+      - eval_time: 25m
+        alertname: FreshpipeWritesUnacknowledged
+        exp_alerts:
+          - exp_labels: {severity: critical, stream: s}
+            exp_annotations: {summary: "HTTP writes to s end as UNKNOWN."}
+
+  - interval: 1m
+    input_series:
+      - {series: 'freshpipe_blocked_replicas{instance="a"}', values: 1x30}
+      - {series: 'freshpipe_blocked_replicas{instance="b"}', values: 0x20 5x9}
+    alert_rule_test:
+      - eval_time: 25m
+        alertname: FreshpipeReplicasBlocked
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: a}
+            exp_annotations: {summary: "Replicas on a do not serve reads."}
+
+  - interval: 1m
+    input_series:
+      - {series: 'freshpipe_replay_permit_workers{instance="a"}', values: 0x30}
+      - {series: 'freshpipe_replay_permit_workers{instance="b"}', values: 0x19 1 0x9}
+    alert_rule_test:
+      - eval_time: 25m
+        alertname: FreshpipeNoReplayPermits
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: a}
+            exp_annotations: {summary: "Live traffic leaves a no slack for replays."}
+
+  - interval: 1m
+    input_series:
+      - {series: 'freshpipe_replay_done_records{view="v",version="1"}', values: 9x30}
+      - {series: 'freshpipe_replay_done_records{view="v",version="2"}', values: 9x30}
+      - {series: 'freshpipe_replay_done_records{view="v",version="3"}', values: 0+9x30}
+      - {series: 'freshpipe_view_state{view="v",version="1",state="PAUSED"}', values: 1x30}
+      - {series: 'freshpipe_view_state{view="v",version="2",state="REPLAYING"}', values: 1x30}
+      - {series: 'freshpipe_view_state{view="v",version="3",state="REPLAYING"}', values: 1x30}
+    alert_rule_test:
+      - eval_time: 25m
+        alertname: FreshpipeReplayStalled
+        exp_alerts:
+          - exp_labels: {severity: warning, view: v, version: "2"}
+            exp_annotations: {summary: "The replay of v version 2 makes no progress."}
+
+  - interval: 1m
+    input_series:
+      - {series: 'freshpipe_view_state{view="v",version="1",state="READY"}', values: 1x30}
+      - {series: 'freshpipe_view_state{view="v",version="2",state="FAILED"}', values: 1x30}
+    alert_rule_test:
+      - eval_time: 25m
+        alertname: FreshpipeViewFailed
+        exp_alerts:
+          - exp_labels: {severity: warning, view: v, version: "2"}
+            exp_annotations: {summary: "v version 2 has failed."}
+
+  - interval: 1m
+    input_series:
+      - {series: 'freshpipe_stream_records_total{stream="s"}', values: 0+10x30}
+      - {series: 'freshpipe_stream_records_total{stream="t"}', values: 0+100x30}
+      - {series: 'freshpipe_stream_ingest_delay_seconds_total{stream="s"}', values: 0+900x30}
+      - {series: 'freshpipe_stream_ingest_delay_seconds_total{stream="t"}', values: 0+900x30}
+    alert_rule_test:
+      - eval_time: 25m
+        alertname: FreshpipeIngestDelayed
+        exp_alerts:
+          - exp_labels: {severity: warning, stream: s}
+            exp_annotations: {summary: "Events of s arrive over a minute after their event_time on average."}
+
+  - interval: 1m
+    input_series:
+      - {series: 'freshpipe_stream_last_event_age_seconds{instance="a",stream="s"}', values: 0+60x30}
+      - {series: 'freshpipe_stream_last_event_age_seconds{instance="a",stream="t"}', values: 0+60x30}
+      - {series: 'freshpipe_stream_last_event_age_seconds{instance="b",stream="t"}', values: 1x30}
+    alert_rule_test:
+      - eval_time: 25m
+        alertname: FreshpipeStreamSilent
+        exp_alerts:
+          - exp_labels: {severity: warning, stream: s}
+            exp_annotations: {summary: "Stream s has had no live event for over 5 minutes."}
+
+  - interval: 1m
+    input_series:
+      - {series: 'freshpipe_hottest_key_ratio{instance="a"}', values: 0.7x30}
+      - {series: 'freshpipe_hottest_key_ratio{instance="b"}', values: 1x30}
+      - {series: 'freshpipe_hottest_key_records_per_second{instance="a"}', values: 9000x30}
+      - {series: 'freshpipe_hottest_key_records_per_second{instance="b"}', values: 3x30}
+    alert_rule_test:
+      - eval_time: 25m
+        alertname: FreshpipeHotKey
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: a}
+            exp_annotations: {summary: "One key has most of the writes that a leads."}
+
+  - interval: 1m
+    input_series:
+      - {series: 'freshpipe_row_memory_bytes{instance="a"}', values: 90x30}
+      - {series: 'freshpipe_row_memory_bytes{instance="b"}', values: 80x30}
+      - {series: 'freshpipe_row_memory_limit_bytes{instance="a"}', values: 100x30}
+      - {series: 'freshpipe_row_memory_limit_bytes{instance="b"}', values: 100x30}
+    alert_rule_test:
+      - eval_time: 25m
+        alertname: FreshpipeRowMemoryHigh
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: a}
+            exp_annotations: {summary: "a uses over 85% of its memory_limit."}
+
+  - interval: 1m
+    input_series:
+      - {series: 'freshpipe_disk_free_bytes{instance="a"}', values: 5000000000x30}
+      - {series: 'freshpipe_disk_free_bytes{instance="b"}', values: 5000000000x30}
+      - {series: 'freshpipe_history_bytes{instance="a"}', values: 90000000000x30}
+      - {series: 'freshpipe_history_bytes{instance="b"}', values: 1000x30}
+    alert_rule_test:
+      - eval_time: 25m
+        alertname: FreshpipeDiskLow
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: a}
+            exp_annotations: {summary: "a has little free disk space."}
+
+  - interval: 1m
+    input_series:
+      - {series: 'freshpipe_clock_error_seconds{instance="a"}', values: -3x30}
+      - {series: 'freshpipe_clock_error_seconds{instance="b"}', values: 0.01x30}
+    alert_rule_test:
+      - eval_time: 25m
+        alertname: FreshpipeClockError
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: a}
+            exp_annotations: {summary: "The clock of a is over 500 ms from cluster time."}
