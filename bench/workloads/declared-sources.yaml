@@ -10,12 +10,12 @@ load:
   resent_share: 0.001
 
 sources:
-  delay_ms: 300
-  overstatement_ms: 0   # any more makes the sources lie, and the run fail
+  delay_millis: 300
+  overstatement_millis: 0   # any more makes the sources lie, and the run fail
 
 entities:
   card: {keys_per_node: 20000, zipf_exponent: 0.9}
-  merchant: {keys_per_node: 500, zipf_exponent: 1.1}
+  merchant: {keys_per_node: 500, zipf_exponent: 0.95}
 
 traffic:
   payments:

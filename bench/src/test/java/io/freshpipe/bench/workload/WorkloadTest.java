@@ -33,6 +33,8 @@ class WorkloadTest {
             List.of(20, 8, 6),
             "wide.yaml",
             List.of(100, 60, 40),
+            "declared-sources.yaml",
+            List.of(3, 2),
             "card-only.yaml",
             List.of(10));
     for (Map.Entry<String, List<Integer>> entry : expected.entrySet()) {

@@ -81,7 +81,8 @@ class MonitoringIntegrationTest {
       waitForText("token-message", "refused");
       browser
           .findElement(By.id("token"))
-          .sendKeys(cluster.readAdminCredentials().getToken(), Keys.ENTER);
+          .sendKeys(
+              Files.readString(cluster.getSecrets().getTokenFile("read")).strip(), Keys.ENTER);
       waitForText("verdict", "Within budget");
     } finally {
       cluster.killAllNodes();
