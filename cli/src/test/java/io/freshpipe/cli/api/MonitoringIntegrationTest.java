@@ -11,9 +11,13 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.serialization.StringSerializer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.openqa.selenium.By;
@@ -122,6 +126,7 @@ class MonitoringIntegrationTest {
                         .toArray());
                 assertThat(fixture.getText(1, "/metrics")).contains(alertMetrics);
               });
+      checkKafkaMetrics(fixture);
       String metrics = fixture.getText(1, "/metrics");
       assertThat(metrics).doesNotContain("secret");
       assertThat(Files.readString(Path.of(fixture.getCluster().getNode(1).logFile())))
@@ -134,6 +139,25 @@ class MonitoringIntegrationTest {
     checkCommand(
         new ProcessBuilder(
             promtool, "test", "rules", rules.resolveSibling("alerts-test.yaml").toString()));
+  }
+
+  private static void checkKafkaMetrics(ClusterFixture fixture) throws Exception {
+    try (KafkaProducer<String, String> producer =
+        new KafkaProducer<>(
+            Map.of("bootstrap.servers", fixture.getCluster().getNode(1).kafkaAddress()),
+            new StringSerializer(),
+            new StringSerializer())) {
+      String event =
+          createPayment("k-1", System.currentTimeMillis(), "secret").put("extra", 1).toString();
+      producer.send(new ProducerRecord<>("payments", event)).get();
+    }
+    assertThat(
+            fixture.getText(1, "/metrics")
+                + fixture.getText(2, "/metrics")
+                + fixture.getText(3, "/metrics"))
+        .contains(
+            "freshpipe_kafka_requests_total{api=\"Produce\"}",
+            "freshpipe_kafka_unknown_fields_total{stream=\"payments\"}");
   }
 
   private static void checkCommand(ProcessBuilder command) throws Exception {
