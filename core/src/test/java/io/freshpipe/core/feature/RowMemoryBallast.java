@@ -1,6 +1,6 @@
 package io.freshpipe.core.feature;
 
-/** Bytes that count against a node's row limit, as the rows of other keys would. */
+/** Off-heap bytes that count against a node's row limit, as the rows of other keys would. */
 public record RowMemoryBallast(RowMemory memory, long byteCount) {
   public static RowMemoryBallast add(RowMemory memory, long byteCount) {
     memory.addPageBytes(byteCount);

@@ -8,6 +8,8 @@ import static io.freshpipe.core.feature.TestView.createFeature;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.freshpipe.core.partition.LogTuning;
+import io.freshpipe.core.partition.ResourceLimits;
 import io.freshpipe.protocol.ByteReader;
 import io.freshpipe.protocol.ByteWriter;
 import io.freshpipe.protocol.MalformedDataException;
@@ -125,6 +127,21 @@ class ViewRowsTest {
         assertThat(limited.readFeatures("merchant-" + key, NOW))
             .isEqualTo(unlimited.readFeatures("merchant-" + key, NOW));
       }
+    }
+  }
+
+  @Test
+  void aFullHeapShareCountsAsFullRowMemory() {
+    try (RowMemory memory = new RowMemory(1000)) {
+      ResourceLimits limits =
+          new ResourceLimits(1L << 30, 5000, LogTuning.DEFAULT, memory, null, null);
+      memory.addHeapBytes(800);
+      assertThat(limits.isRowMemoryShort()).isFalse();
+      memory.addHeapBytes(100);
+      assertThat(limits.isRowMemoryShort()).isTrue();
+      assertThat(limits.isRowMemoryFull()).isFalse();
+      memory.addHeapBytes(101);
+      assertThat(limits.isRowMemoryFull()).isTrue();
     }
   }
 
