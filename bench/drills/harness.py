@@ -196,9 +196,9 @@ class Load:
         self.phase_starts[name] = time.monotonic() - self.start
         print(f"[{self.phase_starts[name]:.1f} s] {name}", flush=True)
 
-    def collect_result(self) -> Json:
+    def collect_result(self, must_be_running: bool = True) -> Json:
         """Waits for the read-back, records the figures, and checks that no promise was broken."""
-        self.drill.check_condition(self.process.poll() is None, "the load outlasts the faults")
+        self.drill.check_condition(not must_be_running or self.process.poll() is None, "the load outlasts the faults")
         self.process.wait()
         lines = [line for line in self.output_file.read_text().splitlines() if line.startswith("{")]
         if not lines:

@@ -6,7 +6,7 @@ import resource
 import socket
 import subprocess
 import time
-from contextlib import ExitStack
+from contextlib import ExitStack, suppress
 from urllib.parse import urlsplit
 
 from harness import Cluster, Drill, Json, Load, run_cluster, run_load, wait_until
@@ -20,15 +20,12 @@ def set_free_bytes(cluster: Cluster, node_id: int, free_bytes: int | None) -> No
     filler.unlink(missing_ok=True)
     if free_bytes is not None:
         volume = os.statvfs(filler.parent)
-        with filler.open("wb", buffering=0) as stream:
-            os.posix_fallocate(stream.fileno(), 0, volume.f_bavail * volume.f_frsize - free_bytes - 32 * MIB)
-            stream.seek(0, os.SEEK_END)
-            try:
-                for _ in range(32 * MIB // 4096):
-                    stream.write(bytes(4096))
-            except OSError:
-                # The node has written meanwhile, so the volume is full already.
-                return
+        # The node keeps writing, so the last part is appended until it fits no more.
+        with filler.open("ab", buffering=0) as stream, suppress(OSError):
+            subprocess.run(
+                ["fallocate", "-l", str(volume.f_bavail * volume.f_frsize - free_bytes - 256 * MIB), filler], check=True)
+            for _ in range(256 if free_bytes else 1024):
+                stream.write(bytes(MIB))
 
 
 def record_state(cluster: Cluster, name: str) -> None:
@@ -70,7 +67,7 @@ def run_full_disk(drill: Drill) -> None:
         for node_id in (1, 2, 3):
             move_to_volume(cluster, node_id, mounts)
         cluster.run_cluster_command("up")
-        with run_load(cluster, 240, "--backfill-rate", 2) as load:
+        with run_load(cluster, 200, "--backfill-rate", 2) as load:
             drill.record_figure("no fault: records_per_second", measure_record_rate(cluster))
             for name, node_ids in (("one", [2]), ("all", [1, 2, 3])):
                 fill_disks(cluster, load, f"{name} at the reserve", node_ids, 1024 * MIB)
@@ -145,7 +142,7 @@ def find_error_line(cluster: Cluster, node_id: int) -> list[str]:
 
 def run_memory(drill: Drill) -> None:
     """Runs replays with too little row memory for them, and a small heap."""
-    with (run_cluster(drill, "--memory-limit", "400MiB", node_java_options="-Xmx512m") as cluster,
+    with (run_cluster(drill, "--memory-limit", "400MiB", node_java_options="-Xms128m -Xmx512m") as cluster,
           run_load(cluster, 90, "--replay-rate", 0) as load):
         record_state(cluster, "before")
         load.begin_phase("replays")
@@ -168,7 +165,7 @@ def create_wide_view(index: int) -> str:
 
 def run_slow_clients(drill: Drill) -> None:
     """Connects clients that never read their answers, and clients that never finish a request."""
-    with run_cluster(drill, node_java_options="-Xmx512m") as cluster, run_load(cluster, 45) as load:
+    with run_cluster(drill, node_java_options="-Xms128m -Xmx512m") as cluster, run_load(cluster, 45) as load:
         load.begin_phase("no fault")
         time.sleep(10)
         load.begin_phase("slow clients")
@@ -190,7 +187,7 @@ def run_slow_clients(drill: Drill) -> None:
 
 def run_overload(drill: Drill) -> None:
     """Offers 20 times the per-node rates to nodes with a small heap."""
-    with run_cluster(drill, node_java_options="-Xmx384m") as cluster:
+    with run_cluster(drill, node_java_options="-Xms128m -Xmx384m") as cluster:
         with run_load(cluster, 40, "--load-factor", 20) as load:
             load.begin_phase("overload")
             for sample in range(2):
@@ -204,7 +201,24 @@ def run_overload(drill: Drill) -> None:
         record_state(cluster, "after")
 
 
+def run_full_id_table(drill: Drill) -> None:
+    """Offers three times the per-node rates to nodes whose heap cannot hold two minutes of event ids."""
+    with run_cluster(drill, node_java_options="-Xms128m -Xmx256m") as cluster:
+        with run_load(cluster, 70, "--load-factor", 3, "--replay-rate", 0) as load:
+            load.begin_phase("filling")
+            wait_until(lambda: "recent event ids" in cluster.send_request(1, "/v1/status")[1], "a full id table")
+            load.begin_phase("full")
+            full_time = time.monotonic()
+            time.sleep(3)
+            record_state(cluster, "full")
+            drill.record_figure("full: write", write_payment(cluster))
+            wait_until(lambda: write_payment(cluster)["status"] == "ACCEPTED", "an accepted write", 180)
+            drill.record_figure("recovery_s", time.monotonic() - full_time)
+            load.collect_result(must_be_running=False)
+        cluster.check_nodes_running()
+
+
 DRILLS = {
     "full-disk": run_full_disk, "failed-sync": run_failed_sync, "memory": run_memory,
-    "slow-clients": run_slow_clients, "overload": run_overload,
+    "slow-clients": run_slow_clients, "overload": run_overload, "full-id-table": run_full_id_table,
 }
