@@ -14,6 +14,10 @@ public final class ResourceLimits {
   private static final double REPLAY_RELEASE_FRACTION = 0.92;
   // Leaders stop before followers do. An entry that no follower stores would stall the watermark.
   static final double LIVE_STOP_FRACTION = 0.96;
+
+  /** The heap that a node needs at any load: buffers, caches and room for the collector. */
+  private static final long FIXED_HEAP_BYTES = 128 << 20;
+
   private static final long MAX_TAIL_BYTES = 512 << 20;
   private static final long MAX_WAL_BACKLOG_BYTES = 64 << 20;
   private static final long MAX_BACKFILL_WAL_BACKLOG_BYTES = 2 << 20;
@@ -40,8 +44,9 @@ public final class ResourceLimits {
       SharedWal wal,
       FileStore files) {
     this.rowLimitBytes = rowLimitBytes;
-    this.tailLimitBytes = Math.min(MAX_TAIL_BYTES, heapBytes / 5);
-    this.recentIdLimitBytes = heapBytes * 2 / 5;
+    long sharedHeapBytes = Math.max(heapBytes / 4, heapBytes - FIXED_HEAP_BYTES);
+    this.tailLimitBytes = Math.min(MAX_TAIL_BYTES, sharedHeapBytes / 5);
+    this.recentIdLimitBytes = sharedHeapBytes * 2 / 5;
     this.tuning = tuning;
     this.rowMemory = rowMemory;
     this.wal = wal;

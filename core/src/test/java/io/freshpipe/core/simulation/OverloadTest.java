@@ -27,7 +27,7 @@ import org.junit.jupiter.api.Test;
 
 class OverloadTest {
   private static final int BATCH_EVENT_COUNT = 50;
-  private static final long HEAP_BYTES = 1 << 20;
+  private static final long HEAP_BYTES = 4 << 20;
 
   private final SimulatedCluster cluster =
       new SimulatedCluster(
