@@ -68,6 +68,9 @@ public final class Node {
   private static final long FLUSH_PAUSE_NANOS_PER_FRAME = 1_250_000;
   private static final long MAX_FLUSH_PAUSE_NANOS = 5 * MILLISECOND;
 
+  private static final long PAUSE_NANOS_PER_LATE_NANO = 5;
+  private static final long LATENESS_TICK_COUNT = 32;
+
   private final NodeContext context;
   private final LiveScheduler liveScheduler;
   private final ViewManager views;
@@ -82,6 +85,7 @@ public final class Node {
   private long tickDeadlineNanos;
   private long housekeepingDeadlineNanos;
   private long flushAllowedNanos;
+  private long meanLatenessNanos;
   private int nextHousekeepingIndex;
 
   /**
@@ -219,8 +223,7 @@ public final class Node {
       runTick(nowNanos);
     }
     if (nowNanos >= flushAllowedNanos && context.hasUnflushedWork()) {
-      flushAllowedNanos =
-          nowNanos + Math.min(MAX_FLUSH_PAUSE_NANOS, context.flush() * FLUSH_PAUSE_NANOS_PER_FRAME);
+      flushAllowedNanos = nowNanos + computeFlushPauseNanos(context.flush());
     }
     if (liveScheduler.runCycle()) {
       return nowNanos;
@@ -403,9 +406,17 @@ public final class Node {
     return replicaSet;
   }
 
+  /** A late event loop is short of CPU, so it batches more: fewer frames then lower the latency. */
+  private long computeFlushPauseNanos(int frameCount) {
+    long pauseNanos = Math.min(MAX_FLUSH_PAUSE_NANOS, frameCount * FLUSH_PAUSE_NANOS_PER_FRAME);
+    return pauseNanos + Math.min(pauseNanos, meanLatenessNanos * PAUSE_NANOS_PER_LATE_NANO);
+  }
+
   private void runTick(long nowNanos) {
     List<Replica> replicas = replicaSet.getReplicas();
     long latenessNanos = nowNanos - tickDeadlineNanos;
+    meanLatenessNanos +=
+        (Math.min(latenessNanos, MIN_TICK_NANOS) - meanLatenessNanos) / LATENESS_TICK_COUNT;
     long tickNanos =
         Math.clamp(replicas.size() * TICK_NANOS_PER_REPLICA, MIN_TICK_NANOS, MAX_TICK_NANOS);
     tickDeadlineNanos = nowNanos + tickNanos;
