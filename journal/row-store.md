@@ -12,6 +12,8 @@ are 5 KB.
 - **Packed rows, off the heap.** A row is its varint-encoded state, followed by pending updates. An update is appended.
   When the pending bytes exceed 384, or a third of the state, the row is decoded, folded and encoded again. A read folds
   into a scratch copy. Features of one stream and resolution share buckets, and empty buckets are not stored.
+- **Sections are decoded on demand.** Each has a length prefix, and they are ordered from the longest window to the
+  shortest, so an old event touches only the first few. Updates are folded by column; see replay-roofline.md.
 - **Decoded rows, on the heap,** once the state exceeds 8 KiB (or 400 bytes a feature). They use the same classes as the
   scratch copy, so each function has one implementation. A window of more than 2,048 buckets has a rollup level.
 - **Slots without gaps.** Freeing a slot moves the last slot of its size class into it. With free lists, a replay would
@@ -25,7 +27,7 @@ are 5 KB.
   0.39% in theory. With 2^14 registers, 3% would be 5.5 standard errors, or about one miss in 30 million independent
   reads, which is too little margin. The test stays within 1.5% up to 2 million values.
 
-## Measurements
+## Measurements of the first version
 
 `io.freshpipe.core.feature.RowStoreBenchmark SCENARIO` (core's test classes) folds 7 to 8 million events into 20 features
 on one thread. The host is a 32-core AMD EPYC virtual machine with Temurin 25, G1 and a 4 GiB heap. Its load average was
@@ -75,13 +77,49 @@ Packed rows in heap arrays were not measured, so this compares layout and locati
 Each gain is within the noise by itself. The three kept changes together took `live` from 1,349-1,768 to 863-953 ns.
 Keeping the slot of large rows too raised `live-dense` from 2,335 to 2,679 bytes with no gain in time.
 
-## Wrong guesses, and what to try next
+## Wrong guesses
 
 - An append was expected to make a run of one event cheap. In the profile, the index lookup, the row header and slot
   moves take over a third of the time in `sorted-short-runs`. Longer runs from merged segments help more than any
   change above.
-- For long runs the profile is flat: interpreting the plan, and encoding an update only to decode it again. The next
-  step is a fold generated for each view, which reads replay's columns directly.
-- A decoded row costs about 10 to 25 bytes of heap for each of its first 100,000 distinct values, and 2.4 MB for each
-  `count_distinct` at 5 million values. Tens of thousands of busy merchants on a node would need gigabytes of heap.
 - A checkpoint encodes a decoded row in one step before it splits it into chunks, which is long for a 48 MB row.
+
+## The heap limit
+
+A decoded row costs 10 to 25 bytes of heap for each of its first 100,000 distinct values, so tens of thousands of busy
+merchants could exhaust the heap. Indexes and decoded rows now have a fifth of it. The thresholds of the row memory limit
+apply to that share too: replays pause, then give up their memory, and then writes are refused.
+
+Refusing writes while off-heap memory is free would be a poor answer by itself. So from half of the share on, the size
+limit of packed rows doubles with every further 8%, up to 128 KiB, and sweeps move rows back off the heap. A first version
+jumped to 128 KiB at once. With that limit, reads of the dense scenario's cards took 167 µs on average instead of 12 to
+19, because the largest rows are also read the most. That remains the cost above 74% of the share.
+
+Closing a table hands its pages to the pool in constant time, and later allocations sort them, 256 at a time.
+
+## The second version
+
+Scenarios and conditions are those of replay-roofline.md; the host was overloaded, and these are ranges of single runs.
+
+| card view | first version | second version |
+| --- | --- | --- |
+| live update, sparse, ns (parsing and projection included) | 929-1,288 | 990-1,154 |
+| live update, dense, ns | 1,051 | 1,128-1,439, before the first two changes below |
+| read, sparse; dense, µs | 8-9; 14 | 6-7; 12-16 |
+| bytes a row after a replay: sparse card, device, merchant | 146, 160, 565 | 109, 95, 217 |
+| bytes a row after a replay, dense card | 7,402 | 7,102 |
+
+**Live updates are no faster, and miss their target of 750 ns.** On sparse rows, about half of their time is cache
+misses: the index slot, the row, and the row that fills the gap when this one moves.
+
+| change | result by itself | decision |
+| --- | --- | --- |
+| Measure a decoded row after 512 bytes of updates, not after each run | was 8% of the dense profile | kept |
+| Read plain fields without calling their expression | those calls were 7 to 10% of the profile | kept |
+| 192 spare bytes when a row moves, not 64 | 1,236-1,242 to 990-1,154 ns; 127 to 149 bytes a row | kept, since replay now leaves rows with no spare bytes |
+
+**A card with full windows misses its 1.5 KiB.** The dense scenario's mean is 7.1 KB, or 4.5 KB with every row packed.
+Without `merchant_count_24h` it is 1.9 KB. An exact distinct count needs about 9 bytes a value, and a busy card there
+sees hundreds of merchants a day. The means are of only 402 rows, so they include partly filled pages; the compressed
+checkpoint has 2.2 KB a row, and 1.1 KB without that feature. A shorter fingerprint would save the most, but would make
+the count inexact more often.
