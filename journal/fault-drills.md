@@ -1,0 +1,94 @@
+# Fault drills on real processes
+
+**Problem.** The simulator has no real disk, heap, CPU limit or process start. The drills in `bench/drills/` run node
+processes under `kestrel.yaml` at the per-node rates, with three replays and the checker.
+
+**Conditions.** Three nodes shared 6 CPUs, with 300,000 events of history unless noted. Other work shared those CPUs and
+the disk, with a load average of 20 to 140 on 32 CPUs. Each figure is from one run, and latencies are upper limits. A
+decision is *late* if it is answered more than 50 ms after it was due, which counts as not fresh.
+
+No drill found a lost write, a false bound or a wrong value. The one violation was `UNREADABLE`, in the first overload
+run.
+
+## What broke
+
+| symptom | cause | change |
+| --- | --- | --- |
+| After 20x load on a 384 MiB heap, 34 of 60 replicas on each node stayed stale with no traffic. | Followers refused entries at the same limit as leaders, so admitted entries never committed. Recent ids expired by the log's time, which stands still while writes are refused, so the table never emptied. | Leaders stop at 96% of each limit, or when no quorum has room. Cluster time expires ids too. `OverloadTest` covers a full table. |
+| Ids took 196 MB against a limit of 161 MB. | A sweep rebuilt each shard at half load, which grows a full shard by 60%. | A sweep never grows a shard. |
+| Nodes with a 256 MiB heap ran out of memory at 3x load. | Ids and unsealed entries could take 60% of the whole heap. | Their shares are of the heap above 128 MiB. The same drill then passed. |
+| The status gave no reason while a node's disk was full. | `blocked_reason` covered only reads. | It names a stalled WAL and each memory limit. |
+| 100 HTTP clients that read no answers took a 512 MiB heap to 508 MiB, and that node went stale until they left. | Pending keys and unsent answers were limited only by the connection count. | Both have limits. The drill was not run again. |
+| 2,000 partitions starved the stages. | See [failures-at-scale.md](failures-at-scale.md). | |
+
+Reading the id table's code showed one more gap: a history lookup could let the table evict a copy that was just too new
+to be among the lookup's candidates. The horizon now rises first. No run had shown it.
+
+## One node at a time
+
+Pause, cut-off, each slow stage, kill, empty disk and old disk, in one run. Target: every decision fresh, and
+acknowledgments within 1 s.
+
+| run | load average | decisions | not fresh | longest acknowledgment gap | refused writes |
+| --- | --- | --- | --- | --- | --- |
+| `bench --fault`, before the changes above | 20 to 30 | 243,000 | 31 | 444 ms | 0 |
+| `one-node` | 60 to 70 | 270,000 | 3,839, all late | 509 ms | 0 |
+RUN3
+
+**Miss:** not every decision was fresh. In the first run, the 31 took 51 to 61 ms: 2 when the paused node resumed, and 29
+while a restarted node rebuilt its views on the shared CPUs. That run's restarts took 8.2 s with the disk, 10.4 s with an
+empty one and 11.0 s with an old one. In the second, 116 were late in the 7 s before any fault.
+
+## Damaged disks and restarts
+
+| fault | until ready |
+| --- | --- |
+| a corrupted WAL file | 17.7 s |
+| all 260 checkpoints and 69 segments of a node corrupted | 25.4 s |
+| all nodes killed at once | 28.5 s; acknowledgments resumed after 15.8 s |
+| fdatasync fails with EIO | the node exited within 0.7 s; 34.5 s |
+| a write fails with EFBIG | the node exited within 0.5 s; 19.0 s |
+
+With 8 million events of history over the per-node keys (18.6 million records and 689 MiB on each node, 387 MiB of rows),
+at a load average above 110:
+
+| figure | target | measured |
+| --- | --- | --- |
+| restart with its disk, to serving | 30 s | 26.5 s |
+| emptied node, to serving | 60 s | 45.2 s |
+| history copied back | half of 482 MiB/s | 17.8 MiB/s: **miss** |
+
+The copy shared its workers and the CPUs with the rebuild of the views, which is the likely limit; we did not profile it.
+Of 234,000 decisions, 5,864 were late and 6 found no replica in time. Real history is thousands of times longer, and the
+two times depend on checkpoints there.
+
+## Membership
+
+| step | until replicas and leaders were balanced | leaders on each node |
+| --- | --- | --- |
+| add a fourth node | 15.4 s | 14, 15, 15, 16 |
+| a node dies (60 s replacement delay) | 70.2 s | 20, 21, 19 |
+| add one node and drain another | 16.1 s | 20, 21, 19 |
+| restart each in turn | 20 to 22 s each | 20, 20, 20 |
+
+No write was refused, and the longest gap was 969 ms. Of 396,000 decisions, 24,820 were late, most while a second drill
+used the same CPUs. The drill's first version wanted replica counts within 3 of the mean and never settled, at 46, 47,
+47 and 40. The planner tolerates 10% by design, so the drill now does too.
+
+On 7 nodes, two of the metadata group's voters were killed, and then the third. A write to 430 keys in the other
+partitions took 0.39 s, although 71 of them needed an election first, and all 430 were then read fresh. The partitions
+on those three nodes stopped until they were back, and 49 of the load's writes timed out after 30 s.
+
+## Resources
+
+| drill | result |
+| --- | --- |
+| 1 GiB free on one node, then on all | The logs went from 35,000 records a second to 22,000, the live rate. Backfill waited, and no write was refused. |
+| one disk full | Its WAL ran on recycled files for 15 s, then stalled. It gave up all leaderships, and the longest acknowledgment took 355 ms. |
+| all disks full | The WALs stalled after 41 s. Writes were `UNKNOWN`, and reads stale. Unsealed entries stayed under 280 MiB. All were ready 2.5 s after space was freed, with no restart, but 16,942 decisions were not fresh in the next minute. |
+| 12 replays in 400 MiB of rows and a 512 MiB heap | Replays paused, then failed one by one with the reason. Rows stayed under 365 MiB, and no write was refused. |
+| 3x load on a 256 MiB heap | Ids stopped at 51 MiB. Writes were `UNKNOWN` with the reason, all nodes stayed ready, and writes resumed by themselves 108 s later. Leaders moved to the last node with room (57, 0, 3). |
+| 20x load on a 384 MiB heap, after the first change | No node exited, and a write was accepted at once afterwards. The generator was short of CPU and delivered a tenth of the events, so this run reached no limit. |
+
+**Trade-off.** A full id table refuses writes for up to 2 minutes instead of slowing them. Evicting early would break
+the promise that a restamped resend counts once.
