@@ -33,11 +33,13 @@ acknowledgments within 1 s.
 | --- | --- | --- | --- | --- | --- |
 | `bench --fault`, before the changes above | 20 to 30 | 243,000 | 31 | 444 ms | 0 |
 | `one-node` | 60 to 70 | 270,000 | 3,839, all late | 509 ms | 0 |
-RUN3
+| `one-node` again | 40 to 60 | 270,000 | 443, all late | 475 ms | 0 |
 
 **Miss:** not every decision was fresh. In the first run, the 31 took 51 to 61 ms: 2 when the paused node resumed, and 29
 while a restarted node rebuilt its views on the shared CPUs. That run's restarts took 8.2 s with the disk, 10.4 s with an
-empty one and 11.0 s with an old one. In the second, 116 were late in the 7 s before any fault.
+empty one and 11.0 s with an old one. In the second, 116 were late in the 7 s before any fault. In the third, 323
+were, and then 95 in the pause, 1 with the slow processor, 21 with the old disk, 3 afterwards, and none in the other
+five faults.
 
 ## Damaged disks and restarts
 
@@ -72,7 +74,7 @@ two times depend on checkpoints there.
 | restart each in turn | 20 to 22 s each | 20, 20, 20 |
 
 No write was refused, and the longest gap was 969 ms. Of 396,000 decisions, 24,820 were late, most while a second drill
-used the same CPUs. The drill's first version wanted replica counts within 3 of the mean and never settled, at 46, 47,
+used the same CPUs. The drill's first version expected replica counts within 3 of the mean and never settled, at 46, 47,
 47 and 40. The planner tolerates 10% by design, so the drill now does too.
 
 On 7 nodes, two of the metadata group's voters were killed, and then the third. A write to 430 keys in the other
