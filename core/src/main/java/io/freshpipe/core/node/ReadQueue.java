@@ -24,6 +24,7 @@ import java.util.function.Consumer;
 /** Answers a replica's reads from its index, and holds those that must wait for it to advance. */
 final class ReadQueue implements ReadHandler {
   private static final int MAX_WAITING_READS = 8192;
+  private static final long METADATA_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(600);
   private static final int MAX_WAIT_MILLIS = 60_000;
 
   private final NodeContext context;
@@ -32,7 +33,11 @@ final class ReadQueue implements ReadHandler {
 
   /** A read whose answer needs a proof instant after {@code minProofNanos}. */
   private record PendingRead(
-      Read request, Consumer<Response> reply, long minProofNanos, long deadlineNanos) {}
+      Read request,
+      Consumer<Response> reply,
+      long arrivalNanos,
+      long minProofNanos,
+      long deadlineNanos) {}
 
   ReadQueue(NodeContext context, ReadSource stages) {
     this.context = context;
@@ -46,6 +51,7 @@ final class ReadQueue implements ReadHandler {
         new PendingRead(
             request,
             reply,
+            nowNanos,
             request.latest() ? nowNanos : Watermark.NO_PROOF,
             nowNanos
                 + TimeUnit.MILLISECONDS.toNanos(Math.min(request.waitMillis(), MAX_WAIT_MILLIS)));
@@ -103,6 +109,11 @@ final class ReadQueue implements ReadHandler {
               + (request.version() == Catalog.ACTIVE_VERSION
                   ? ""
                   : " with version " + request.version()));
+    } else if (view.state() == ViewState.REPLAYING
+        && rows != null
+        && nowNanos < Math.min(read.deadlineNanos(), read.arrivalNanos() + METADATA_WAIT_NANOS)) {
+      // The client may have heard from another node that the version is ready.
+      return false;
     } else if (view.state() != ViewState.READY) {
       fail(
           read,

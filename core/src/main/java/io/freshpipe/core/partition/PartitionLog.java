@@ -220,7 +220,11 @@ public final class PartitionLog implements RaftListener {
               + ", but the last offset is "
               + lastOffset);
     }
+    boolean wasSealed = lastOffset == getSealedMark().getOffset();
     trackLastBatch(batch);
+    if (wasSealed && recentIds != null) {
+      recentIds.setEvictionLimit(writes.computeEvictionLimit());
+    }
     // A leader has added the ids while it searched for duplicates.
     if (recentIds != null && !group.isLeader()) {
       addIds(batch, recentIds);
@@ -315,7 +319,8 @@ public final class PartitionLog implements RaftListener {
   public Fitness getFitness() {
     if (host.isUnfitToLead()
         || gate.getDelayNanos(host.getNowNanos()) > STALL_NANOS
-        || findShortage() != null) {
+        || findShortage() != null
+        || writes.hasRecentSlowLookup()) {
       return Fitness.STALLED;
     }
     if (recentIds == null || !isHistoryComplete) {
@@ -345,7 +350,13 @@ public final class PartitionLog implements RaftListener {
   }
 
   RecentIds.EvictionLimit getEvictionLimit() {
-    return new RecentIds.EvictionLimit(getSealedMark().getSourceTime(), logTime);
+    // The table rounds source times up, so the last sealed second needs a limit beyond it.
+    long sealedTime = getSealedMark().getSourceTime();
+    boolean isIdle =
+        lastOffset == getSealedMark().getOffset()
+            && logTime > sealedTime + RecentIds.RESEND_WINDOW_MILLIS;
+    return new RecentIds.EvictionLimit(
+        isIdle ? sealedTime + RecentIds.TIME_RESOLUTION_MILLIS : sealedTime, logTime);
   }
 
   long getLastOffset() {

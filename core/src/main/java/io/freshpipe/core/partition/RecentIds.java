@@ -19,6 +19,8 @@ final class RecentIds {
   /** The promised 2 minutes, and a margin for rounding and for clock error between leaders. */
   static final long RESEND_WINDOW_MILLIS = 125_000;
 
+  static final long TIME_RESOLUTION_MILLIS = 1000;
+
   private static final Hasher128 HASHER = Hashing.xxh3_128();
   private static final int SHARD_COUNT = 32;
   private static final int MIN_SLOT_COUNT = 16;

@@ -35,6 +35,11 @@ final class WriteQueue {
   /** The event loop time of one backfilled record on the leader and on each follower. */
   private static final long BACKFILL_RECORD_COST_NANOS = 1500;
 
+  private static final long SLOW_LOOKUP_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+
+  /** Long enough that the leadership does not circle when every replica is slow. */
+  private static final long SLOW_LOOKUP_MEMORY_NANOS = TimeUnit.SECONDS.toNanos(5);
+
   private final PartitionLog log;
   private final PartitionHost host;
   private final RecordCursor cursor = new RecordCursor();
@@ -42,6 +47,8 @@ final class WriteQueue {
   // Each lookup keeps in memory the recent ids that it does not cover.
   private final Map<PendingWrite, RecentIds.EvictionLimit> lookups = new LinkedHashMap<>();
   private final ArrayDeque<PendingWrite> commitQueue = new ArrayDeque<>();
+
+  private long slowLookupExpiryNanos;
 
   private static final class PendingWrite {
     final Write request;
@@ -112,6 +119,19 @@ final class WriteQueue {
         return;
       }
     }
+  }
+
+  /**
+   * Returns whether a live write has lately waited so long for the disk that another should lead.
+   */
+  boolean hasRecentSlowLookup() {
+    long nowNanos = host.getNowNanos();
+    for (PendingWrite write : lookups.keySet()) {
+      if (!write.request.backfill() && nowNanos - write.arrivalNanos > SLOW_LOOKUP_NANOS) {
+        slowLookupExpiryNanos = nowNanos + SLOW_LOOKUP_MEMORY_NANOS;
+      }
+    }
+    return nowNanos < slowLookupExpiryNanos;
   }
 
   void acknowledgeThrough(long commitIndex) {

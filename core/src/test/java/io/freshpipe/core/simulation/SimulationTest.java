@@ -9,8 +9,8 @@ import org.junit.jupiter.params.provider.MethodSource;
 
 class SimulationTest {
   static LongStream listSeeds() {
-    // Every quick scenario twice, and ID_EVICTION once.
-    return LongStream.concat(LongStream.rangeClosed(1, 72), LongStream.of(200));
+    // Every quick scenario twice, ID_EVICTION once, and seeds that have found bugs.
+    return LongStream.concat(LongStream.rangeClosed(1, 72), LongStream.of(200, 1580, 12800, 73724));
   }
 
   @ParameterizedTest
