@@ -105,7 +105,11 @@ public final class RowMemory implements AutoCloseable {
   }
 
   void addHeapBytes(long delta) {
-    heapBytes.addAndGet(delta);
+    // Most updates change nothing, and an atomic add would wait for their stores to reach the
+    // cache.
+    if (delta != 0) {
+      heapBytes.addAndGet(delta);
+    }
   }
 
   private void collectReleasedPages() {
