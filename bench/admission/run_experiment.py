@@ -89,12 +89,12 @@ def write_bulk_data(cluster: Cluster) -> None:
     path.unlink()
 
 
-def run_busy_neighbor(cluster: Cluster) -> None:
-    """Runs a busy loop on each of the nodes' CPUs, in a session of its own like a node."""
+def run_busy_loops(cluster: Cluster, loop_count: int) -> None:
+    """Runs busy loops on the nodes' CPUs, each in a session of its own like a node."""
     loop = ["timeout", str(DISTURBANCE_SECONDS), "sh", "-c", "while :; do :; done"]
     processes = [
         subprocess.Popen(["taskset", "-c", str(cpu), *loop], start_new_session=True)
-        for cpu in cluster.cpus
+        for cpu in cluster.cpus[:loop_count]
     ]
     for process in processes:
         cluster.set_session_weight(process.pid)
@@ -121,7 +121,8 @@ SCENARIOS = {
     "steady": Scenario(),
     "burst": Scenario(bench_options=(BURST_OPTION,)),
     "slow-disk": Scenario(write_bulk_data),
-    "busy-neighbor": Scenario(run_busy_neighbor),
+    "busy-neighbor": Scenario(lambda cluster: run_busy_loops(cluster, 3)),
+    "cpu-overload": Scenario(lambda cluster: run_busy_loops(cluster, 6)),
     "node-failure": Scenario(restart_node, (BURST_OPTION,)),
 }
 
@@ -190,7 +191,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument(
         "--variants",
         nargs="+",
-        default=["slack@0", "none", "static-rate@100", "priority", "slack"],
+        default=["slack@0", "none", "static-rate@40", "priority", "slack"],
         help="POLICY, with uncapped replays, or POLICY@REPLAY_RATE",
     )
     parser.add_argument("--scenarios", nargs="+", choices=SCENARIOS, default=list(SCENARIOS))

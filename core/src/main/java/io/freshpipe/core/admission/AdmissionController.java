@@ -19,10 +19,12 @@ public final class AdmissionController {
   private static final double MIN_WORKERS = 0.05;
   private static final double MIN_BYTES_PER_SECOND = 4e6;
   private static final double MAX_BYTES_PER_SECOND = 4e9;
-  private static final double AGE_MARGIN_NANOS = 25e6;
-  private static final double BACKLOG_MARGIN_NANOS = 20e6;
-  private static final double LOOP_MARGIN_NANOS = 1e6;
-  private static final double SYNC_MARGIN_NANOS = 15e6;
+  
+  
+  
+/** A mean event loop delay above this shows that the CPUs are oversubscribed, by whatever. */
+private static final double MAX_LOOP_DELAY_NANOS = 2.5e6;
+  
 
   /** One sample of the age or backlog this many margins high takes both limits to their minimum. */
   private static final double CUTOFF_PRESSURE = 3;
@@ -39,10 +41,10 @@ public final class AdmissionController {
   private final AdmissionPolicy policy;
   private final BackgroundScheduler scheduler;
   private final int workerCount;
-  private final DelaySignal watermarkAge = new DelaySignal(AGE_MARGIN_NANOS, 0.05);
-  private final DelaySignal backlog = new DelaySignal(BACKLOG_MARGIN_NANOS, 0.05);
-  private final DelaySignal loopDelay = new DelaySignal(LOOP_MARGIN_NANOS, 0.1);
-  private final DelaySignal syncDelay = new DelaySignal(SYNC_MARGIN_NANOS, 0.1);
+  private final DelaySignal watermarkAge = new DelaySignal(25e6, 125e6, 0.05);
+  private final DelaySignal backlog = new DelaySignal(20e6, 100e6, 0.05);
+  private final DelaySignal loopDelay = new DelaySignal(1e6, 1e6, 0.15);
+  private final DelaySignal syncDelay = new DelaySignal(15e6, 75e6, 0.1);
   private final RateLimit workerLimit;
   private final RateLimit byteLimit =
       new RateLimit(MIN_BYTES_PER_SECOND, MAX_BYTES_PER_SECOND, 2 * MIN_BYTES_PER_SECOND);
@@ -140,8 +142,8 @@ public final class AdmissionController {
       return;
     }
     double agePressure = Math.max(watermarkAge.getPressure(), backlog.getPressure());
-    workerLimit.applyPressure(
-        weight * Math.max(agePressure, loopDelay.getPressure()), elapsedSeconds);
+    double loopPressure = Math.max(loopDelay.getPressure(), loopDelay.getSmoothedNanos() / MAX_LOOP_DELAY_NANOS);
+workerLimit.applyPressure( weight * Math.max(agePressure, loopPressure), elapsedSeconds);
     byteLimit.applyPressure(
         weight * Math.max(agePressure, syncDelay.getPressure()), elapsedSeconds);
   }

@@ -11,9 +11,9 @@ final class DelaySignal {
   private static final double RISE_SECONDS = 0.5;
   private static final double FALL_SECONDS = 3;
   private static final double JITTER_FACTOR = 2;
-  private static final double MAX_MARGIN_FACTOR = 5;
+  
 
-  private final double minMarginNanos;
+  private final double minMarginNanos; private final double maxMarginNanos;
   private final double smoothingSeconds;
   private double smoothedNanos = Double.NaN;
   private double baselineNanos;
@@ -23,7 +23,8 @@ final class DelaySignal {
   private double idleBaselineNanos;
   private double idleJitterNanos;
 
-  DelaySignal(double minMarginNanos, double smoothingSeconds) {
+  /** Creates a signal whose margin follows the jitter, between the two limits. */
+DelaySignal(double minMarginNanos, double maxMarginNanos, double smoothingSeconds) { this.maxMarginNanos = maxMarginNanos;
     this.minMarginNanos = minMarginNanos;
     this.smoothingSeconds = smoothingSeconds;
   }
@@ -40,7 +41,7 @@ final class DelaySignal {
       idleBaselineNanos = delayNanos;
     }
     smoothedNanos = updateMean(smoothedNanos, delayNanos, elapsedSeconds, smoothingSeconds);
-    double distanceNanos = Math.min(Math.abs(delayNanos - baselineNanos), getMaxMarginNanos());
+    double distanceNanos = Math.min(Math.abs(delayNanos - baselineNanos), maxMarginNanos);
     if (isBackgroundIdle) {
       baselineNanos = updateMean(baselineNanos, smoothedNanos, elapsedSeconds, RISE_SECONDS);
       jitterNanos = updateMean(jitterNanos, distanceNanos, elapsedSeconds, RISE_SECONDS);
@@ -66,11 +67,9 @@ final class DelaySignal {
   /** Returns the excess of {@code delayNanos} over the baseline, in margins. */
   double computePressure(double delayNanos) {
     double marginNanos =
-        Math.clamp(JITTER_FACTOR * jitterNanos, minMarginNanos, getMaxMarginNanos());
+        Math.clamp(JITTER_FACTOR * jitterNanos, minMarginNanos, maxMarginNanos);
     return Math.max(0, delayNanos - baselineNanos) / marginNanos;
   }
 
-  private double getMaxMarginNanos() {
-    return MAX_MARGIN_FACTOR * minMarginNanos;
-  }
+  double getSmoothedNanos() { return smoothedNanos; }
 }

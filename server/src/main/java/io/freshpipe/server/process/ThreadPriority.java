@@ -17,8 +17,8 @@ import org.slf4j.LoggerFactory;
  * a second while a safepoint waits for it (journal/admission-control-law.md).
  */
 public enum ThreadPriority {
-  /** From Linux 6.12, a short time slice lets a thread pre-empt others when it wakes. */
-  LIVE(false, 0, 100_000),
+  /** From Linux 6.12, a time slice below the default lets a thread pre-empt others when it wakes. */
+  LIVE(false, 0, 1_000_000),
   /** A normal share of the CPU, but it pre-empts no other thread when it wakes. */
   BATCH(true, 0, 0),
   /** The same with a third of the weight. */
