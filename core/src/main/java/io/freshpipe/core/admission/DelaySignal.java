@@ -11,9 +11,9 @@ final class DelaySignal {
   private static final double RISE_SECONDS = 0.5;
   private static final double FALL_SECONDS = 3;
   private static final double JITTER_FACTOR = 2;
-  
 
-  private final double minMarginNanos; private final double maxMarginNanos;
+  private final double minMarginNanos;
+  private final double maxMarginNanos;
   private final double smoothingSeconds;
   private double smoothedNanos = Double.NaN;
   private double baselineNanos;
@@ -24,7 +24,8 @@ final class DelaySignal {
   private double idleJitterNanos;
 
   /** Creates a signal whose margin follows the jitter, between the two limits. */
-DelaySignal(double minMarginNanos, double maxMarginNanos, double smoothingSeconds) { this.maxMarginNanos = maxMarginNanos;
+  DelaySignal(double minMarginNanos, double maxMarginNanos, double smoothingSeconds) {
+    this.maxMarginNanos = maxMarginNanos;
     this.minMarginNanos = minMarginNanos;
     this.smoothingSeconds = smoothingSeconds;
   }
@@ -66,10 +67,11 @@ DelaySignal(double minMarginNanos, double maxMarginNanos, double smoothingSecond
 
   /** Returns the excess of {@code delayNanos} over the baseline, in margins. */
   double computePressure(double delayNanos) {
-    double marginNanos =
-        Math.clamp(JITTER_FACTOR * jitterNanos, minMarginNanos, maxMarginNanos);
+    double marginNanos = Math.clamp(JITTER_FACTOR * jitterNanos, minMarginNanos, maxMarginNanos);
     return Math.max(0, delayNanos - baselineNanos) / marginNanos;
   }
 
-  double getSmoothedNanos() { return smoothedNanos; }
+  double getSmoothedNanos() {
+    return smoothedNanos;
+  }
 }

@@ -29,6 +29,7 @@ class AdmissionSimulationTest {
           new SimulatedCluster.Shape(
               3, 0, 6, 20 * MILLISECOND, 1L << 30, 1L << 30, 60_000, LogTuning.DEFAULT));
   private final Timeline timeline = cluster.getTimeline();
+  private final long[] sliceCountsByNodeId = new long[4];
 
   @BeforeEach
   void startLoad() {
@@ -44,7 +45,11 @@ class AdmissionSimulationTest {
     timeline.runFor(SECOND);
     new Workload(cluster, clients, new ClientHistory(cluster.getObserver(), timeline)).start();
     for (SimulatedMachine machine : cluster.getMachines()) {
-      SlicedTask<Boolean> endlessTask = () -> null;
+      SlicedTask<Boolean> endlessTask =
+          () -> {
+            sliceCountsByNodeId[machine.getId()]++;
+            return null;
+          };
       var _ =
           getNode(machine.getId())
               .getScheduler()
@@ -70,9 +75,10 @@ class AdmissionSimulationTest {
     assertThat(timeline.runUntil(() -> isIndexBehindLog(1), SECOND)).isTrue();
     timeline.runFor(100 * MILLISECOND);
     assertThat(sampleAllowance(1, SECOND).getMax()).isLessThan(0.1);
-    long usedNanos = getNode(1).getScheduler().getUsedNanos(WorkClass.REPLAY);
+    long[] earlierCounts = sliceCountsByNodeId.clone();
     assertThat(sampleAllowance(2, 8 * SECOND).getAverage()).isGreaterThan(0.9 * FULL_ALLOWANCE);
-    assertThat(getNode(1).getScheduler().getUsedNanos(WorkClass.REPLAY)).isEqualTo(usedNanos);
+    assertThat(sliceCountsByNodeId[1]).isPositive().isEqualTo(earlierCounts[1]);
+    assertThat(sliceCountsByNodeId[2]).isGreaterThan(earlierCounts[2]);
 
     assertThat(timeline.runUntil(() -> getNode(1).collectMetrics().slackNanos() > 0, 5 * SECOND))
         .isTrue();

@@ -17,7 +17,9 @@ import org.slf4j.LoggerFactory;
  * a second while a safepoint waits for it (journal/admission-control-law.md).
  */
 public enum ThreadPriority {
-  /** From Linux 6.12, a time slice below the default lets a thread pre-empt others when it wakes. */
+  /**
+   * From Linux 6.12, a time slice below the default lets a thread pre-empt others when it wakes.
+   */
   LIVE(false, 0, 1_000_000),
   /** A normal share of the CPU, but it pre-empts no other thread when it wakes. */
   BATCH(true, 0, 0),
