@@ -111,8 +111,13 @@ final class WorkQueue {
       task.isRunning = true;
     }
     long startBytes = IoMeter.getByteCount();
+    // Closing a cancelled task needs no permit, so it is not charged to the remaining jobs either.
+    boolean isMetered = !task.isCancelled;
     Runnable callback = task.runSlice();
-    finishSlice(task, callback != null, startNanos, IoMeter.getByteCount() - startBytes);
+    if (isMetered) {
+      chargeSlice(task, startNanos, IoMeter.getByteCount() - startBytes);
+    }
+    finishSlice(task, callback != null);
     if (callback != null) {
       eventLoop.execute(callback);
     }
@@ -174,8 +179,7 @@ final class WorkQueue {
     return remainingNanos == 0;
   }
 
-  private synchronized void finishSlice(
-      ScheduledTask<?> task, boolean hasEnded, long startNanos, long byteCount) {
+  private synchronized void chargeSlice(ScheduledTask<?> task, long startNanos, long byteCount) {
     long nowNanos = clock.getMonotonicNanos();
     long elapsedNanos = Math.max(1, nowNanos - startNanos);
     addUsage(elapsedNanos, byteCount);
@@ -185,6 +189,9 @@ final class WorkQueue {
       virtualNanos = Math.max(virtualNanos, job.virtualNanos);
       job.virtualNanos += elapsedNanos;
     }
+  }
+
+  private synchronized void finishSlice(ScheduledTask<?> task, boolean hasEnded) {
     task.isRunning = false;
     if (hasEnded) {
       removeTask(task);
