@@ -133,6 +133,17 @@ final class HttpApiIntegrationTest {
   }
 
   @Test
+  void integerKeyIsReadByItsDecimalText() throws Exception {
+    fixture.writePayments(createPayment("i-1", now, "9007199254740993"));
+
+    String body =
+        "{\"reads\":[{\"view\":\"cards\",\"key\":9007199254740993}],\"timeout_ms\":20000}";
+    JsonNode result = fixture.callRoute(2, "POST", "/v1/context", body).json().at("/results/0");
+    assertThat(result.path("key").stringValue()).isEqualTo("9007199254740993");
+    assertThat(result.at("/features/count_1d").longValue()).isEqualTo(1);
+  }
+
+  @Test
   void extremeNumbersStayExactAndValidJson() throws Exception {
     fixture.writePayments(
         createPayment("x-1", now, "extreme").put("rate", 1e308).put("amount", Long.MAX_VALUE),

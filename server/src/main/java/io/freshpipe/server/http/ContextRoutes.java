@@ -86,7 +86,7 @@ final class ContextRoutes {
             ? read.getInt("version", 1, Integer.MAX_VALUE)
             : Catalog.ACTIVE_VERSION;
     try {
-      return new KeyRead(read.getString("view"), version, read.getString("key"));
+      return new KeyRead(read.getString("view"), version, read.getKey("key"));
     } catch (IllegalArgumentException e) {
       throw ApiException.badRequest(String.valueOf(e.getMessage()));
     }

@@ -64,6 +64,12 @@ final class JsonObjectReader {
     return object.hasNonNull(name);
   }
 
+  /** Returns a string, or the decimal text of an integer, by which a long key is read. */
+  String getKey(String name) {
+    JsonNode value = getValue(name);
+    return value.isIntegralNumber() ? value.asString() : getString(name);
+  }
+
   String getString(String name) {
     JsonNode value = getValue(name);
     if (!value.isString()) {

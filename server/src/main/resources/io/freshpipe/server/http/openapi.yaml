@@ -408,7 +408,7 @@ components:
             additionalProperties: false
             properties:
               view: {type: string}
-              key: {type: string}
+              key: {type: [string, integer], description: An integer means its decimal text.}
               version: {type: integer, minimum: 1, description: The default is the active version.}
         max_staleness_ms: {type: integer, minimum: 0, maximum: 2000, default: 2000}
         on_stale: {type: string, enum: [refuse, mark], default: refuse}

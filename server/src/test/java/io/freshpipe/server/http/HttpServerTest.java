@@ -124,7 +124,7 @@ final class HttpServerTest {
           """
       /v1/context | `` | must be a JSON object
       /v1/context | {"reads":[]} | 'reads' must be an array of 1 to 1000
-      /v1/context | {"reads":[{"view":"v","key":17}]} | 'reads[0].key' must be a string
+      /v1/context | {"reads":[{"view":"v","key":1.5}]} | 'reads[0].key' must be a string
       /v1/context | {"reads":[{"view":"v"}]} | 'reads[0].key' is required
       /v1/context | {"reads":[{"view":"v","key":"k","version":0}]} | 'reads[0].version' must be an integer from 1
       /v1/context | {"reads":[{"view":"v","key":"k","key":"j"}]} | Duplicate
