@@ -28,7 +28,10 @@ final class RowIndex {
     }
   }
 
-  /** Visits each location once, or with concurrent insertions nearly all of them. */
+  /**
+   * Visits each location once, or with concurrent insertions nearly all of them. It shrinks each
+   * shard that it leaves, so that removed rows free their index slots too.
+   */
   final class Cursor {
     private long shardStartHash;
     private int slot;
@@ -43,6 +46,7 @@ final class RowIndex {
             return (int) entry;
           }
         }
+        shrinkShard(shard, (int) shardStartHash);
         shardStartHash += 1L << (Integer.SIZE - shard.depth);
         slot = 0;
       }
@@ -133,7 +137,21 @@ final class RowIndex {
       installShard(new Shard(shard.depth + 1, length), hash ^ (Integer.MIN_VALUE >>> shard.depth));
     }
     slotCount += length;
-    for (long entry : shard.slots) {
+    reinsertEntries(shard);
+  }
+
+  /** Halves a shard until at least a quarter of its slots are in use. */
+  private void shrinkShard(Shard shard, int hash) {
+    int length = Math.max(2, 4 * Integer.highestOneBit(shard.size));
+    if (length < shard.slots.length) {
+      installShard(new Shard(shard.depth, length), hash);
+      slotCount -= shard.slots.length - length;
+      reinsertEntries(shard);
+    }
+  }
+
+  private void reinsertEntries(Shard replacedShard) {
+    for (long entry : replacedShard.slots) {
       if (entry != 0) {
         insertEntry(entry);
       }

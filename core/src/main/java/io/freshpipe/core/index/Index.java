@@ -107,8 +107,12 @@ public final class Index {
     mark = newMark;
   }
 
-  /** Frees what has expired in a few rows of each view. */
-  public void sweepRows() {
+  /**
+   * Frees what has expired in a few rows of each view, by the watermark's source time or by {@code
+   * minEvictionTime}, whichever is later.
+   */
+  public void sweepRows(long minEvictionTime) {
+    long evictionTime = Math.max(mark.getSourceTime(), minEvictionTime);
     sweepCallCount++;
     for (ViewRows rows : rowsByViewId.values()) {
       long rowCount = rows.getRowCount();
@@ -116,7 +120,7 @@ public final class Index {
           rowCount * sweepCallCount / CALLS_PER_SWEEP
               - rowCount * (sweepCallCount - 1) / CALLS_PER_SWEEP;
       if (dueCount > 0) {
-        rows.sweepExpiredRows(mark.getSourceTime(), (int) dueCount);
+        rows.sweepExpiredRows(evictionTime, (int) dueCount);
       }
     }
   }

@@ -159,7 +159,7 @@ final class Replica implements PartitionLog.Downstream {
 
   void runHousekeeping(long nowNanos) {
     log.runHousekeeping(nowNanos);
-    index.sweepRows();
+    index.sweepRows(context.getMinRowEvictionTime());
   }
 
   void delete(Runnable onDeleted) {

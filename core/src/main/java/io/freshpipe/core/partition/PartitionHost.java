@@ -38,4 +38,17 @@ public interface PartitionHost {
   default long getNowNanos() {
     return getRaftHost().getNowNanos();
   }
+
+  /** Returns cluster time, or 0 while one wrong clock could set it. */
+  default long getTrustedTimeMillis() {
+    return getClusterClock().isTrusted() ? getClusterClock().getTimeMillis() : 0;
+  }
+
+  /**
+   * Returns the time by which rows expire even if their log's time is earlier. A log that refuses
+   * writes for lack of row memory stops advancing, so cluster time applies while memory is short.
+   */
+  default long getMinRowEvictionTime() {
+    return getLimits().isRowMemoryShort() ? getTrustedTimeMillis() : 0;
+  }
 }

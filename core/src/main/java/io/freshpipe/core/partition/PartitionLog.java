@@ -393,10 +393,7 @@ public final class PartitionLog implements RaftListener {
     }
     // Retention and the expiry of recent ids follow the log's time. Cluster time advances it while
     // the partition is idle or refuses writes, or a full id table would refuse them forever.
-    logTime =
-        Math.max(
-            mark.getSourceTime(),
-            host.getClusterClock().isTrusted() ? host.getClusterClock().getTimeMillis() : 0);
+    logTime = Math.max(mark.getSourceTime(), host.getTrustedTimeMillis());
     history.onTick(
         offeredBase == null
             ? new HistoryContext(

@@ -187,7 +187,8 @@ public final class IndexService {
 
   /** Called about every 100 ms. */
   public void runHousekeeping() {
-    copies.values().forEach(copy -> copy.index().sweepRows());
+    long minEvictionTime = host.getMinRowEvictionTime();
+    copies.values().forEach(copy -> copy.index().sweepRows(minEvictionTime));
     if (host.getLimits().isRowMemoryCritical()) {
       releaseNewestReplay();
     }

@@ -22,83 +22,132 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.SplittableRandom;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
 class OverloadTest {
   private static final int BATCH_EVENT_COUNT = 50;
   private static final long HEAP_BYTES = 4 << 20;
 
-  private final SimulatedCluster cluster =
-      new SimulatedCluster(
-          new SplittableRandom(1),
-          new SimulatedCluster.Shape(
-              3,
-              0,
-              1,
-              MILLISECOND,
-              1L << 30,
-              HEAP_BYTES,
-              60_000,
-              new LogTuning(10_000, SECOND, 1_000_000)));
-  private final Timeline timeline = cluster.getTimeline();
-  private final SimulatedClient client = new SimulatedClient(cluster, 101);
+  private static final String SHORT_WINDOW_PIPELINE =
+      """
+      streams:
+        payments: {retention: 2h, fields: {card: string}, keys: {card: card}}
+      views:
+        card:
+          version: 1
+          entity: card
+          features:
+            payment_count: {stream: payments, function: count, window: 30s, resolution: 1s}
+      """;
+
+  private SimulatedCluster cluster;
+  private Timeline timeline;
+  private SimulatedClient client;
+
+  @AfterEach
+  void closeCluster() {
+    cluster.close();
+  }
 
   @Test
   void fullIdTableRefusesWritesKeepsReadsFreshAndEmptiesByItself() {
-    try (cluster) {
-      cluster.sendAdminCommand(
-          cluster.pickMachine(),
-          new AdminCommand.Apply(SimulatedPipeline.createFile("card", 1), 0),
-          _ -> {});
-      timeline.runFor(5 * SECOND);
-      client.runOnLoop(
-          () ->
-              client
-                  .getCore()
-                  .read(List.of(new KeyRead("card", "c")), ReadOptions.DEFAULT, _ -> {}));
-      timeline.runFor(SECOND);
-      long eventTime = timeline.getWallMillis();
-      int batchCount = 0;
-      WriteResult result = writeBatch(batchCount, eventTime);
-      while (result.isAcknowledged() && batchCount < 1000) {
-        result = writeBatch(++batchCount, eventTime);
-      }
-
-      assertThat(result.status()).isEqualTo(WriteStatus.UNKNOWN);
-      assertThat(result.error()).contains("memory limit");
-      assertThat(cluster.getMachines())
-          .anySatisfy(
-              machine ->
-                  assertThat(
-                          machine
-                              .getProcess()
-                              .getNode()
-                              .collectMetrics()
-                              .report()
-                              .replicas()
-                              .getFirst()
-                              .blockedReason())
-                      .contains("recent event ids"));
-      ReadResult read = readCard();
-      assertThat(read.status()).isEqualTo(ReadStatus.FRESH);
-      assertThat(read.features().getValues())
-          .containsEntry("payment_count", (long) batchCount * BATCH_EVENT_COUNT);
-
-      timeline.runFor(140 * SECOND);
-      assertThat(writeBatch(batchCount, eventTime).status()).isEqualTo(WriteStatus.ACCEPTED);
-      assertThat(writeBatch(0, eventTime).status()).isEqualTo(WriteStatus.DUPLICATE);
+    startCluster(1L << 30, HEAP_BYTES, SimulatedPipeline.createFile("card", 1));
+    long eventTime = timeline.getWallMillis();
+    int batchCount = 0;
+    WriteResult result = writeBatch(batchCount, eventTime);
+    while (result.isAcknowledged() && batchCount < 1000) {
+      result = writeBatch(++batchCount, eventTime);
     }
+
+    assertThat(result.status()).isEqualTo(WriteStatus.UNKNOWN);
+    assertThat(result.error()).contains("memory limit");
+    assertThat(cluster.getMachines())
+        .anySatisfy(
+            machine ->
+                assertThat(
+                        machine
+                            .getProcess()
+                            .getNode()
+                            .collectMetrics()
+                            .report()
+                            .replicas()
+                            .getFirst()
+                            .blockedReason())
+                    .contains("recent event ids"));
+    ReadResult read = readCard();
+    assertThat(read.status()).isEqualTo(ReadStatus.FRESH);
+    assertThat(read.features().getValues())
+        .containsEntry("payment_count", (long) batchCount * BATCH_EVENT_COUNT);
+
+    timeline.runFor(140 * SECOND);
+    assertThat(writeBatch(batchCount, eventTime).status()).isEqualTo(WriteStatus.ACCEPTED);
+    assertThat(writeBatch(0, eventTime).status()).isEqualTo(WriteStatus.DUPLICATE);
+  }
+
+  @Test
+  void fullRowMemoryRefusesWritesAndFreesExpiredRowsByItself() {
+    startCluster(128 << 10, 1L << 30, SHORT_WINDOW_PIPELINE);
+    int batchCount = 0;
+    WriteResult result;
+    do {
+      result = writeBatch(batchCount++, timeline.getWallMillis(), UnaryOperator.identity());
+    } while (result.isAcknowledged() && batchCount < 1000);
+    assertThat(result.status()).isEqualTo(WriteStatus.UNKNOWN);
+    assertThat(result.error()).contains("memory limit");
+
+    timeline.runFor(200 * SECOND);
+    assertThat(writeBatch(batchCount, timeline.getWallMillis()).status())
+        .isEqualTo(WriteStatus.ACCEPTED);
+    assertThat(readCard().features().getValues())
+        .containsEntry("payment_count", (long) BATCH_EVENT_COUNT);
+  }
+
+  private void startCluster(long rowMemoryLimitBytes, long heapBytes, String pipelineFile) {
+    cluster =
+        new SimulatedCluster(
+            new SplittableRandom(1),
+            new SimulatedCluster.Shape(
+                3,
+                0,
+                1,
+                MILLISECOND,
+                rowMemoryLimitBytes,
+                heapBytes,
+                60_000,
+                new LogTuning(10_000, SECOND, 1_000_000)));
+    timeline = cluster.getTimeline();
+    client = new SimulatedClient(cluster, 101);
+    cluster.sendAdminCommand(
+        cluster.pickMachine(), new AdminCommand.Apply(pipelineFile, 0), _ -> {});
+    timeline.runFor(5 * SECOND);
+    client.runOnLoop(
+        () ->
+            client.getCore().read(List.of(new KeyRead("card", "c")), ReadOptions.DEFAULT, _ -> {}));
+    timeline.runFor(SECOND);
   }
 
   /** Writes the numbered batch to one card, and returns the result of its first event. */
   private WriteResult writeBatch(int batchIndex, long eventTime) {
+    return writeBatch(batchIndex, eventTime, _ -> "c");
+  }
+
+  private WriteResult writeBatch(
+      int batchIndex, long eventTime, UnaryOperator<String> cardOfEventId) {
     List<EncodedEvent> events =
         IntStream.range(0, BATCH_EVENT_COUNT)
-            .mapToObj(
-                index ->
+            .mapToObj(index -> batchIndex + "-" + index)
+            .map(
+                eventId ->
                     Map.of(
-                        "event_id", batchIndex + "-" + index, "event_time", eventTime, "card", "c"))
+                        "event_id",
+                        eventId,
+                        "event_time",
+                        eventTime,
+                        "card",
+                        cardOfEventId.apply(eventId)))
             .map(
                 event ->
                     client
