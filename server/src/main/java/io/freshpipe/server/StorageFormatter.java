@@ -4,7 +4,7 @@ import io.freshpipe.core.control.ClusterMetadata;
 import io.freshpipe.core.control.MetadataCodec;
 import io.freshpipe.core.control.NodeRole;
 import io.freshpipe.core.control.Placement;
-import io.freshpipe.core.node.Node;
+import io.freshpipe.core.node.FoundingStorage;
 import io.freshpipe.server.config.ConfigException;
 import io.freshpipe.server.config.NodeConfig;
 import io.freshpipe.server.disk.DataDirectory;
@@ -85,7 +85,7 @@ public final class StorageFormatter {
             new DiskWal(
                 directory.getWalDirectory(), callbacks::add, outcome::completeExceptionally)) {
       directory.writeFoundingDescription(describeFounding());
-      Node.formatStorage(
+      FoundingStorage.formatStorage(
           config.getNodeId(),
           metadata,
           wal,

@@ -141,6 +141,26 @@ final class Leadership {
     return hasRefusal && acceptingCount < membership.getQuorumSize();
   }
 
+  /** Returns the lowest index that a responsive follower has, or {@link Long#MAX_VALUE}. */
+  long computeMinMatchIndex() {
+    long index = Long.MAX_VALUE;
+    for (FollowerProgress follower : followers) {
+      if (follower.isResponsive(host.getNowNanos())) {
+        index = Math.min(index, follower.matchIndex);
+      }
+    }
+    return index;
+  }
+
+  boolean doFollowersAcceptBackfill() {
+    return followers.stream()
+        .allMatch(
+            follower ->
+                follower.reply == null
+                    || !follower.isResponsive(host.getNowNanos())
+                    || follower.reply.acceptsBackfill());
+  }
+
   FollowerProgress findLastRespondingVoter() {
     return followers.stream()
         .filter(follower -> membership.isVoter(follower.nodeId))

@@ -34,14 +34,7 @@ public final class RaftGroup {
   private static final Logger LOGGER = LoggerFactory.getLogger(RaftGroup.class);
   private static final long MILLISECOND = 1_000_000;
   private static final long LEADER_LEASE_NANOS = 250 * MILLISECOND;
-  private static final long ELECTION_TIMEOUT_NANOS = 300 * MILLISECOND;
-  private static final long ELECTION_STAGGER_NANOS = 60 * MILLISECOND;
-  private static final long CAMPAIGN_TIMEOUT_NANOS = 100 * MILLISECOND;
-  private static final int MAX_CAMPAIGN_BACKOFF_SHIFT = 5;
   private static final long CHECK_QUORUM_NANOS = 800 * MILLISECOND;
-  private static final long REPORT_INTERVAL_NANOS = 100 * MILLISECOND;
-  private static final long TRANSFER_TIMEOUT_NANOS = 300 * MILLISECOND;
-  private static final long TRANSFER_RETRY_NANOS = 3000 * MILLISECOND;
   private static final long RECONFIGURATION_INTERVAL_NANOS = 50 * MILLISECOND;
 
   private final RaftHost host;
@@ -50,21 +43,17 @@ public final class RaftGroup {
   private final RaftListener listener;
   private final int nodeId;
   private final ProofTracker proofs = new ProofTracker();
+  private final ElectionTimer electionTimer;
+  private final LeadershipTransfer transfer;
   private Reconfiguration target = Reconfiguration.NONE;
   private List<Integer> hostPeerIds = List.of();
   private @Nullable RestartRule restartRule;
   private @Nullable Followership followership;
   private @Nullable Campaign campaign;
   private @Nullable Leadership leadership;
-  private @Nullable FollowerProgress successor;
   private long commitIndex;
   private long readableIndex;
-  private long electionDeadlineNanos;
-  private int failedCampaignCount;
-  private long reportDeadlineNanos;
-  private long transferStartedNanos = -TRANSFER_RETRY_NANOS;
   private long reconfigurationDeadlineNanos;
-  private boolean isTimeoutNowSent;
   private boolean isFlushScheduled;
   private boolean isClosed;
 
@@ -77,6 +66,8 @@ public final class RaftGroup {
     this.log = storage.getLog();
     this.listener = listener;
     nodeId = host.getNodeId();
+    electionTimer = new ElectionTimer(host);
+    transfer = new LeadershipTransfer(host, storage);
     restartRule = new RestartRule(nodeId, host.getRandom().nextLong());
     commitIndex = log.getBase().index();
     readableIndex = commitIndex;
@@ -98,7 +89,7 @@ public final class RaftGroup {
    * Returns whether {@link #propose} may be called: this replica leads, and is not handing over.
    */
   public boolean canPropose() {
-    return leadership != null && successor == null;
+    return leadership != null && !transfer.isActive();
   }
 
   /** Returns the leader's id, or {@link NodeAddress#NO_NODE}. */
@@ -169,27 +160,16 @@ public final class RaftGroup {
 
   /** Returns the epoch whose voters are committed and hold all data, or 0 during a move. */
   public long getSettledEpoch() {
-    Membership membership = log.getMembership();
-    boolean isSettled =
-        log.getMembershipIndex() <= commitIndex
-            && membership.learners().isEmpty()
-            && membership.epoch() == target.epoch()
-            && membership.voters().size() == target.voters().size()
-            && membership.voters().containsAll(target.voters());
-    return isSettled ? membership.epoch() : 0;
+    return log.getMembershipIndex() <= commitIndex && target.isReachedBy(log.getMembership())
+        ? target.epoch()
+        : 0;
   }
 
   /** Returns the lowest index that a responsive follower has, or the commit index if lower. */
   public long getReplicatedIndex() {
-    long index = commitIndex;
-    if (leadership != null) {
-      for (FollowerProgress follower : leadership.getFollowers()) {
-        if (follower.isResponsive(host.getNowNanos())) {
-          index = Math.min(index, follower.matchIndex);
-        }
-      }
-    }
-    return index;
+    return leadership == null
+        ? commitIndex
+        : Math.min(commitIndex, leadership.computeMinMatchIndex());
   }
 
   /** Returns whether this replica leads, and no quorum has memory to spare for more writes. */
@@ -199,25 +179,12 @@ public final class RaftGroup {
 
   /** Returns whether this replica leads and all its responsive followers consent to backfill. */
   public boolean doFollowersAcceptBackfill() {
-    return leadership != null
-        && leadership.getFollowers().stream()
-            .allMatch(
-                follower ->
-                    follower.reply == null
-                        || !follower.isResponsive(host.getNowNanos())
-                        || follower.reply.acceptsBackfill());
+    return leadership != null && leadership.doFollowersAcceptBackfill();
   }
 
   /** Returns why the restart rule keeps this replica out of the group, or null. */
   public @Nullable String getBlockedReason() {
-    if (restartRule == null || isParticipating()) {
-      return null;
-    }
-    Membership membership = restartRule.findNewestMembership(log);
-    return membership.voters().isEmpty()
-        ? "the replica is empty, and no peer has reported the group's members"
-        : "the replica restarted, and waits for reports from nodes "
-            + restartRule.findSilentVoters(membership);
+    return restartRule == null || isParticipating() ? null : restartRule.describeWait(log);
   }
 
   /**
@@ -265,9 +232,7 @@ public final class RaftGroup {
   public void onPeerRestarted(int peerId) {
     if (leadership != null) {
       leadership.resetFollower(peerId);
-      if (successor != null && successor.nodeId == peerId) {
-        successor = null;
-      }
+      transfer.onPeerRestarted(peerId);
     }
     if (campaign != null) {
       campaign.grants().remove(peerId);
@@ -275,7 +240,9 @@ public final class RaftGroup {
     if (followership != null && followership.getLeaderId() == peerId) {
       clearRole();
     }
-    reportDeadlineNanos = 0;
+    if (restartRule != null) {
+      restartRule.expireRound();
+    }
   }
 
   public void onMessage(RaftMessage message, FrameStamp stamp) {
@@ -306,7 +273,7 @@ public final class RaftGroup {
     }
     if (leadership != null) {
       tickLeader(leadership, nowNanos);
-    } else if (nowNanos >= electionDeadlineNanos && isParticipating()) {
+    } else if (electionTimer.isExpired(nowNanos) && isParticipating()) {
       clearRole();
       if (canCampaign()) {
         startPreVote();
@@ -350,12 +317,10 @@ public final class RaftGroup {
     LogPosition voteFloor = rule.getVoteFloor();
     if (voteFloor != null && log.getLastPosition().compareTo(voteFloor) >= 0) {
       restartRule = null;
-    } else if (nowNanos >= reportDeadlineNanos && (followership == null || voteFloor == null)) {
-      reportDeadlineNanos = nowNanos + REPORT_INTERVAL_NANOS;
-      Set<Integer> peerIds = new TreeSet<>(rule.findNewestMembership(log).getMembers());
-      peerIds.addAll(hostPeerIds);
-      peerIds.remove(nodeId);
-      peerIds.forEach(peerId -> sendMessage(peerId, new ReportRequest(rule.getStartId())));
+    } else if (rule.isRoundDue(nowNanos) && (followership == null || voteFloor == null)) {
+      for (int peerId : rule.startRound(log, hostPeerIds, nowNanos)) {
+        sendMessage(peerId, new ReportRequest(rule.getStartId()));
+      }
     }
   }
 
@@ -393,38 +358,24 @@ public final class RaftGroup {
   }
 
   private void resetElectionTimer() {
-    // Staggering by rank avoids split votes, and lets the preferred and fit replicas win.
-    int rank = target.getRank(nodeId) + (listener.getFitness().isBelow(Fitness.COMPLETE) ? 2 : 0);
-    electionDeadlineNanos =
-        host.getNowNanos()
-            + ELECTION_TIMEOUT_NANOS
-            + rank * ELECTION_STAGGER_NANOS
-            + host.getRandom().nextLong(ELECTION_STAGGER_NANOS / 2);
-  }
-
-  private void startCampaignTimer() {
-    long timeoutNanos =
-        CAMPAIGN_TIMEOUT_NANOS << Math.min(failedCampaignCount, MAX_CAMPAIGN_BACKOFF_SHIFT);
-    electionDeadlineNanos =
-        host.getNowNanos() + timeoutNanos + host.getRandom().nextLong(timeoutNanos);
+    electionTimer.startElectionTimeout(target.getRank(nodeId), listener.getFitness());
   }
 
   private void startPreVote() {
     campaign = new Campaign(getTerm() + 1, true, new TreeSet<>(List.of(nodeId)));
-    startCampaignTimer();
+    electionTimer.startCampaignTimeout();
     sendToVoters(new VoteRequest(getTerm() + 1, log.getLastPosition(), true, false));
   }
 
-  private void startElection(boolean transfer) {
-    if (!transfer && getTerm() > 1) {
+  private void startElection(boolean isTransfer) {
+    if (!isTransfer && getTerm() > 1) {
       LOGGER.info("group {}: starting an election for term {}", getGroupId(), getTerm() + 1);
     }
     enterTerm(getTerm() + 1, nodeId);
     campaign = new Campaign(getTerm(), false, new TreeSet<>(List.of(nodeId)));
-    // A slow disk or network must not make every election time out.
-    failedCampaignCount++;
-    startCampaignTimer();
-    VoteRequest request = new VoteRequest(getTerm(), log.getLastPosition(), false, transfer);
+    electionTimer.increaseBackoff();
+    electionTimer.startCampaignTimeout();
+    VoteRequest request = new VoteRequest(getTerm(), log.getLastPosition(), false, isTransfer);
     runWhenDurable(() -> sendToVoters(request));
   }
 
@@ -485,7 +436,7 @@ public final class RaftGroup {
       startElection(false);
     } else {
       clearRole();
-      failedCampaignCount = 0;
+      electionTimer.resetBackoff();
       leadership = new Leadership(host, storage, listener);
       appendOwnEntry(LogEntry.Kind.EMPTY, new byte[0]);
     }
@@ -505,7 +456,7 @@ public final class RaftGroup {
     followership = null;
     campaign = null;
     leadership = null;
-    successor = null;
+    transfer.cancel();
     if (wasLeader) {
       listener.onLeadershipLost();
     }
@@ -524,18 +475,12 @@ public final class RaftGroup {
     }
     if (leadership != null) {
       throw new IllegalStateException(
-          "group "
-              + getGroupId()
-              + ": nodes "
-              + nodeId
-              + " and "
-              + stamp.senderId()
-              + " both lead term "
-              + term);
+          "group %d: nodes %d and %d both lead term %d"
+              .formatted(getGroupId(), nodeId, stamp.senderId(), term));
     }
     if (followership == null) {
       clearRole();
-      failedCampaignCount = 0;
+      electionTimer.resetBackoff();
       followership = new Followership(stamp.senderId(), storage, listener);
     }
     followership.recordContact(stamp.receivedNanos());
@@ -620,13 +565,12 @@ public final class RaftGroup {
       scheduleFlush();
     }
     advanceReadableIndex(Math.min(commitIndex, leader.computeSharedCommitIndex()));
-    continueTransfer();
+    transfer.sendTimeoutIfCaughtUp();
   }
 
   private void tickLeader(Leadership leader, long nowNanos) {
     if (nowNanos - leader.computeQuorumContactNanos() > CHECK_QUORUM_NANOS) {
-      // Followers that still hear this leader would otherwise start their election timeout only
-      // now.
+      // Followers that still hear this leader would otherwise wait a full election timeout.
       sendMessage(leader.findLastRespondingVoter().nodeId, new TimeoutNow(getTerm()));
       clearRole();
       resetElectionTimer();
@@ -634,10 +578,8 @@ public final class RaftGroup {
     }
     leader.requestHeartbeats();
     scheduleFlush();
-    if (successor != null && nowNanos - transferStartedNanos > TRANSFER_TIMEOUT_NANOS) {
-      successor = null;
-    }
-    if (successor != null
+    transfer.cancelIfExpired(nowNanos);
+    if (transfer.isActive()
         || nowNanos < reconfigurationDeadlineNanos
         || commitIndex < Math.max(leader.getFirstIndex(), log.getMembershipIndex())) {
       return;
@@ -650,21 +592,12 @@ public final class RaftGroup {
       next.writeTo(payload);
       appendOwnEntry(LogEntry.Kind.MEMBERSHIP, payload.toByteArray());
       leader.updateFollowers();
-    } else if (transferStartedNanos < leader.getElectedNanos()
-        || nowNanos - transferStartedNanos > TRANSFER_RETRY_NANOS) {
-      successor = target.selectSuccessor(nodeId, listener.getFitness(), leader, log, nowNanos);
+    } else if (transfer.canStart(leader, nowNanos)) {
+      FollowerProgress successor =
+          target.selectSuccessor(nodeId, listener.getFitness(), leader, log, nowNanos);
       if (successor != null) {
-        transferStartedNanos = nowNanos;
-        isTimeoutNowSent = false;
-        continueTransfer();
+        transfer.start(successor, nowNanos);
       }
-    }
-  }
-
-  private void continueTransfer() {
-    if (successor != null && !isTimeoutNowSent && successor.matchIndex == log.getLastIndex()) {
-      isTimeoutNowSent = true;
-      sendMessage(successor.nodeId, new TimeoutNow(getTerm()));
     }
   }
 

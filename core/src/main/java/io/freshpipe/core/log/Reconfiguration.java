@@ -20,6 +20,13 @@ record Reconfiguration(List<Integer> voters, long epoch) {
   private static final long PREFERRED_LEADER_STABLE_NANOS = TimeUnit.SECONDS.toNanos(2);
   private static final long CAUGHT_UP_BYTES = 1 << 20;
 
+  boolean isReachedBy(Membership membership) {
+    return membership.learners().isEmpty()
+        && membership.epoch() == epoch
+        && membership.voters().size() == voters.size()
+        && membership.voters().containsAll(voters);
+  }
+
   /** Returns the next membership, or null. The current one must be committed in this term. */
   @Nullable Membership planMembership(Leadership leadership, RaftLog log, long nowNanos) {
     Membership current = log.getMembership();

@@ -4,7 +4,10 @@ import io.freshpipe.core.log.RaftMessage.Report;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,10 +20,13 @@ import org.jspecify.annotations.Nullable;
  * sender's previous one, since a reported entry may not have been synced.
  */
 final class RestartRule {
+  private static final long ROUND_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
   private final int nodeId;
   private final long startId;
   private final Map<Integer, Report> reports = new TreeMap<>();
   private @Nullable LogPosition voteFloor;
+  private long roundDeadlineNanos;
 
   RestartRule(int nodeId, long startId) {
     this.nodeId = nodeId;
@@ -34,6 +40,32 @@ final class RestartRule {
   /** Returns the vote floor, or null while the replica must stay out of the group. */
   @Nullable LogPosition getVoteFloor() {
     return voteFloor;
+  }
+
+  boolean isRoundDue(long nowNanos) {
+    return nowNanos >= roundDeadlineNanos;
+  }
+
+  /** Makes the next round of report requests due at once. */
+  void expireRound() {
+    roundDeadlineNanos = 0;
+  }
+
+  /** Starts a round of report requests, and returns the peers to ask. */
+  Set<Integer> startRound(RaftLog log, List<Integer> hostPeerIds, long nowNanos) {
+    roundDeadlineNanos = nowNanos + ROUND_INTERVAL_NANOS;
+    Set<Integer> peerIds = new TreeSet<>(findNewestMembership(log).getMembers());
+    peerIds.addAll(hostPeerIds);
+    peerIds.remove(nodeId);
+    return peerIds;
+  }
+
+  /** Returns what a replica with no vote floor waits for. */
+  String describeWait(RaftLog log) {
+    Membership membership = findNewestMembership(log);
+    return membership.voters().isEmpty()
+        ? "the replica is empty, and no peer has reported the group's members"
+        : "the replica restarted, and waits for reports from nodes " + findSilentVoters(membership);
   }
 
   void addReport(int peerId, Report report, RaftLog log) {
@@ -75,7 +107,7 @@ final class RestartRule {
     return membership;
   }
 
-  List<Integer> findSilentVoters(Membership membership) {
+  private List<Integer> findSilentVoters(Membership membership) {
     return membership.voters().stream()
         .filter(voter -> voter != nodeId && !reports.containsKey(voter))
         .toList();

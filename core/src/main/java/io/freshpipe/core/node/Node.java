@@ -10,26 +10,18 @@ import io.freshpipe.core.control.ClusterMetadata;
 import io.freshpipe.core.control.ClusterStatus;
 import io.freshpipe.core.control.ControlHost;
 import io.freshpipe.core.control.ControlPlane;
-import io.freshpipe.core.control.MetadataCodec;
 import io.freshpipe.core.control.NodeReport;
 import io.freshpipe.core.control.NodeRole;
-import io.freshpipe.core.control.Placement;
 import io.freshpipe.core.freshness.SourceWatermarks;
+import io.freshpipe.core.freshness.StageGate;
 import io.freshpipe.core.log.FrameStamp;
-import io.freshpipe.core.log.LogBase;
 import io.freshpipe.core.log.RaftGroup;
 import io.freshpipe.core.log.RaftMessage;
 import io.freshpipe.core.log.RaftMessageCodec;
-import io.freshpipe.core.log.SharedWal;
-import io.freshpipe.core.partition.ResourceLimits;
 import io.freshpipe.core.peer.PeerChannel;
 import io.freshpipe.core.peer.PeerNetwork;
 import io.freshpipe.core.replay.ViewManager;
-import io.freshpipe.core.runtime.FileStore;
-import io.freshpipe.core.runtime.NodeClock;
 import io.freshpipe.core.runtime.NodeRuntime;
-import io.freshpipe.core.runtime.WalDevice;
-import io.freshpipe.core.runtime.WorkClass;
 import io.freshpipe.core.serving.FeedMessage;
 import io.freshpipe.core.serving.FeedMessageCodec;
 import io.freshpipe.core.serving.FeedService;
@@ -44,11 +36,9 @@ import io.freshpipe.protocol.message.Stage;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.EnumMap;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
 import java.util.OptionalLong;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import java.util.stream.Stream;
@@ -59,17 +49,7 @@ import org.jspecify.annotations.Nullable;
  * NodeRuntime}. The event loop calls every method, unless it says otherwise.
  */
 public final class Node {
-  private static final long MILLISECOND = 1_000_000;
-  private static final long MIN_TICK_NANOS = 10 * MILLISECOND;
-  private static final long MAX_TICK_NANOS = 50 * MILLISECOND;
-  private static final long TICK_NANOS_PER_REPLICA = 20_000;
   private static final int TICKS_PER_HOUSEKEEPING = 10;
-  // A message costs far more than an event, so each flush buys a pause in proportion to its frames.
-  private static final long FLUSH_PAUSE_NANOS_PER_FRAME = 1_250_000;
-  private static final long MAX_FLUSH_PAUSE_NANOS = 5 * MILLISECOND;
-
-  private static final long PAUSE_NANOS_PER_LATE_NANO = 5;
-  private static final long LATENESS_TICK_COUNT = 32;
 
   private final NodeContext context;
   private final LiveScheduler liveScheduler;
@@ -82,10 +62,9 @@ public final class Node {
   private final ControlPlane control;
   private final SourceGossip sources;
   private final PeerNetwork.Receiver receiver = new FrameReceiver();
-  private long tickDeadlineNanos;
+  private final NodeMonitor monitor;
+  private final CyclePacer pacer;
   private long housekeepingDeadlineNanos;
-  private long flushAllowedNanos;
-  private long meanLatenessNanos;
   private int nextHousekeepingIndex;
 
   /**
@@ -106,6 +85,7 @@ public final class Node {
     admission =
         new AdmissionController(
             settings.admissionPolicy(), context.getScheduler(), settings.workerCount());
+    monitor = new NodeMonitor(context, role, replicaSet, views, indexes, admission);
     context.getWal().recoverGroups().forEach(replicaSet::openGroup);
     control =
         new ControlPlane(
@@ -120,42 +100,7 @@ public final class Node {
     if (metadata != null) {
       applyMetadata(metadata);
     }
-    tickDeadlineNanos = context.getNowNanos();
-  }
-
-  /**
-   * Writes a founding node's share of a new cluster to empty storage.
-   *
-   * @param onDurable runs as a callback of {@code device}, once the storage is complete
-   */
-  public static void formatStorage(
-      int nodeId,
-      ClusterMetadata metadata,
-      WalDevice device,
-      FileStore files,
-      NodeClock clock,
-      Runnable onDurable)
-      throws IOException {
-    SharedWal wal = new SharedWal(device, clock);
-    if (!wal.recoverGroups().isEmpty()) {
-      throw new IOException("the storage of node " + nodeId + " already holds replicas");
-    }
-    ControlPlane.writeInitialCache(files, metadata);
-    for (int groupId = ClusterMetadata.METADATA_GROUP;
-        groupId < metadata.getPartitionCount();
-        groupId++) {
-      Placement placement = metadata.getPlacement(groupId);
-      if (placement.target().contains(nodeId)) {
-        byte[] state =
-            groupId == ClusterMetadata.METADATA_GROUP
-                ? MetadataCodec.encodeMetadata(metadata)
-                : new byte[0];
-        wal.createGroup(
-            groupId, LogBase.createFounding(placement.target(), placement.epoch(), state));
-      }
-    }
-    wal.runWhenDurable(onDurable);
-    wal.flush();
+    pacer = new CyclePacer(context.getNowNanos());
   }
 
   /** Returns the scheduler that worker threads drive. Any thread may call this. */
@@ -219,18 +164,16 @@ public final class Node {
   /** Does the work that is due, and returns the monotonic time by which to call it again. */
   public long runDutyCycle() {
     long nowNanos = context.getNowNanos();
-    if (nowNanos >= tickDeadlineNanos) {
+    if (pacer.isTickDue(nowNanos)) {
       runTick(nowNanos);
     }
-    if (nowNanos >= flushAllowedNanos && context.hasUnflushedWork()) {
-      flushAllowedNanos = nowNanos + computeFlushPauseNanos(context.flush());
+    if (pacer.isFlushAllowed(nowNanos) && context.hasUnflushedWork()) {
+      pacer.recordFlush(context.flush(), nowNanos);
     }
     if (liveScheduler.runCycle()) {
       return nowNanos;
     }
-    return context.hasUnflushedWork()
-        ? Math.min(flushAllowedNanos, tickDeadlineNanos)
-        : tickDeadlineNanos;
+    return pacer.getNextDeadlineNanos(context.hasUnflushedWork());
   }
 
   public void handleAdmin(AdminCommand command, Consumer<AdminResult> reply) {
@@ -242,75 +185,34 @@ public final class Node {
   }
 
   /** Returns null if every replica serves fresh reads and knows a leader, or else the reason. */
-  public @Nullable String getReadiness() {
-    ClusterMetadata metadata = context.getMetadata();
-    if (context.isShuttingDown()) {
-      return "the node is shutting down";
-    }
-    if (metadata == null
-        || metadata.findNode(context.getNodeId()) == null
-        || !context.getClusterClock().isTrusted()) {
-      return "the node has not yet heard from the cluster";
-    }
-    if (Objects.requireNonNull(metadata.findNode(context.getNodeId())).info().role() != role) {
-      return "the node has joined the cluster with another role; restore it, or use a new node_id";
-    }
-    for (Replica replica : replicaSet.getReplicas()) {
-      String reason = replica.findBlockedReason();
-      if (reason == null
-          && replica.getIndexWatermark().computeBoundNanos(context.getNowNanos())
-              > AdmissionController.BUDGET_NANOS) {
-        reason = "the watermark is older than the budget";
-      }
-      if (reason != null) {
-        return "partition " + replica.getGroup().getGroupId() + ": " + reason;
-      }
-    }
-    return indexes.findUnreadyReason();
+  public @Nullable String findUnreadyReason() {
+    return monitor.findUnreadyReason();
   }
 
-  /** Starts a drill, and returns false if it names a partition that this node does not hold. */
+  /**
+   * Injects {@code fault}, and returns false if it names a partition that this node does not hold.
+   */
   public boolean injectFault(Fault fault) {
     long nowNanos = context.getNowNanos();
-    switch (fault) {
-      case Fault.DropTraffic drop ->
-          drop.peerIds()
-              .forEach(
-                  peerId ->
-                      context
-                          .getFaults()
-                          .blockPeer(peerId, nowNanos + drop.durationMillis() * MILLISECOND));
-      case Fault.SlowStage slow -> {
-        List<Replica> replicas =
-            replicaSet.getReplicas().stream()
-                .filter(
-                    replica ->
-                        slow.partition() == null
-                            || slow.partition() == replica.getGroup().getGroupId())
-                .toList();
-        replicas.forEach(
-            replica ->
-                replica
-                    .getGate(slow.stage())
-                    .injectDelay(
-                        slow.delayMillis() * MILLISECOND,
-                        nowNanos + slow.durationMillis() * MILLISECOND));
-        List<IndexCopy> copies =
-            indexes.getCopies().stream()
-                .filter(copy -> slow.stage() == Stage.INDEX)
-                .filter(copy -> slow.partition() == null || slow.partition() == copy.partition())
-                .toList();
-        copies.forEach(
-            copy ->
-                copy.index()
-                    .getGate()
-                    .injectDelay(
-                        slow.delayMillis() * MILLISECOND,
-                        nowNanos + slow.durationMillis() * MILLISECOND));
-        return slow.partition() == null || !replicas.isEmpty() || !copies.isEmpty();
+    return switch (fault) {
+      case Fault.DropTraffic drop -> {
+        long endNanos = nowNanos + TimeUnit.MILLISECONDS.toNanos(drop.durationMillis());
+        drop.peerIds().forEach(peerId -> getFaults().blockPeer(peerId, endNanos));
+        yield true;
       }
-    }
-    return true;
+      case Fault.SlowStage slow -> {
+        List<StageGate<?>> gates =
+            findGates(
+                slow.stage(),
+                partition -> slow.partition() == null || slow.partition() == partition);
+        for (StageGate<?> gate : gates) {
+          gate.injectDelay(
+              TimeUnit.MILLISECONDS.toNanos(slow.delayMillis()),
+              nowNanos + TimeUnit.MILLISECONDS.toNanos(slow.durationMillis()));
+        }
+        yield slow.partition() == null || !gates.isEmpty();
+      }
+    };
   }
 
   /**
@@ -337,9 +239,7 @@ public final class Node {
   }
 
   public List<SourceWatermarks.Status> listSources() {
-    return context
-        .getSourceWatermarks()
-        .listStatuses(context.getCatalog(), context.getClusterClock().getTimeMillis());
+    return monitor.listSources();
   }
 
   /** Starts handing over the node's leaderships. */
@@ -352,41 +252,7 @@ public final class Node {
   }
 
   public NodeMetrics collectMetrics() {
-    Map<WorkClass, Long> backgroundNanos = new EnumMap<>(WorkClass.class);
-    for (WorkClass workClass : WorkClass.values()) {
-      backgroundNanos.put(workClass, getScheduler().getUsedNanos(workClass));
-    }
-    ResourceLimits limits = context.getLimits();
-    PeerNetwork network = context.getNetwork();
-    return new NodeMetrics(
-        Stream.concat(
-                replicaSet.getReplicas().stream().map(Replica::collectMetrics),
-                indexes.getCopies().stream()
-                    .map(
-                        copy ->
-                            new NodeMetrics.Partition(
-                                copy.partition(),
-                                false,
-                                copy.describeWatermarks(context.getNowNanos()),
-                                0,
-                                0,
-                                0)))
-            .toList(),
-        createReport(),
-        admission.getSlackNanos(),
-        admission.getAllowedWorkers(),
-        backgroundNanos,
-        limits.getTailBytes(),
-        limits.getRecentIdBytes(),
-        network.getSentFrameCount(),
-        network.getSentBytes(),
-        context.getClusterClock().getOwnErrorMillis(),
-        context.getIngestStatistics().getSamples(),
-        listSources(),
-        context
-            .getIngestStatistics()
-            .getHotKeys()
-            .findEstimate(context.getClusterClock().getTimeMillis()));
+    return monitor.collectMetrics();
   }
 
   /** Frees all row memory. No worker may be running, and the node is not used afterwards. */
@@ -406,24 +272,13 @@ public final class Node {
     return replicaSet;
   }
 
-  /** A late event loop is short of CPU, so it batches more: fewer frames then lower the latency. */
-  private long computeFlushPauseNanos(int frameCount) {
-    long pauseNanos = Math.min(MAX_FLUSH_PAUSE_NANOS, frameCount * FLUSH_PAUSE_NANOS_PER_FRAME);
-    return pauseNanos + Math.min(pauseNanos, meanLatenessNanos * PAUSE_NANOS_PER_LATE_NANO);
-  }
-
   private void runTick(long nowNanos) {
     List<Replica> replicas = replicaSet.getReplicas();
-    long latenessNanos = nowNanos - tickDeadlineNanos;
-    meanLatenessNanos +=
-        (Math.min(latenessNanos, MIN_TICK_NANOS) - meanLatenessNanos) / LATENESS_TICK_COUNT;
-    long tickNanos =
-        Math.clamp(replicas.size() * TICK_NANOS_PER_REPLICA, MIN_TICK_NANOS, MAX_TICK_NANOS);
-    tickDeadlineNanos = nowNanos + tickNanos;
+    CyclePacer.Tick tick = pacer.startTick(replicas.size(), nowNanos);
     context.checkDiskStall(nowNanos);
     long indexNodeDelayNanos =
         Math.max(
-            indexes.onTick(nowNanos, tickNanos, latenessNanos),
+            indexes.onTick(nowNanos, tick.intervalNanos(), tick.latenessNanos()),
             feeds.computeWorstDelayNanos(nowNanos));
     WatermarkSurvey survey = new WatermarkSurvey();
     for (Replica replica : replicas) {
@@ -440,7 +295,7 @@ public final class Node {
         new AdmissionController.Sample(
             Math.max(survey.getWorstAgeNanos(), indexNodeDelayNanos),
             survey.getWorstBacklogNanos(),
-            latenessNanos,
+            tick.latenessNanos(),
             context.getWal().takeMaxSyncNanos(nowNanos)),
         nowNanos);
     context.getLimits().setHasSlack(admission.getAllowedWorkers() > 0);
@@ -450,7 +305,7 @@ public final class Node {
       replicas.get(nextHousekeepingIndex).runHousekeeping(nowNanos);
     }
     if (nowNanos >= housekeepingDeadlineNanos) {
-      housekeepingDeadlineNanos = nowNanos + TICKS_PER_HOUSEKEEPING * tickNanos;
+      housekeepingDeadlineNanos = nowNanos + TICKS_PER_HOUSEKEEPING * tick.intervalNanos();
       context.getNetwork().updateClusterClock();
       context.getWal().releaseOldFiles();
       views.runHousekeeping();
@@ -468,9 +323,23 @@ public final class Node {
     }
   }
 
+  private List<StageGate<?>> findGates(Stage stage, IntPredicate isPartitionSelected) {
+    List<StageGate<?>> gates = new ArrayList<>();
+    for (Replica replica : replicaSet.getReplicas()) {
+      if (isPartitionSelected.test(replica.getGroup().getGroupId())) {
+        gates.add(replica.getGate(stage));
+      }
+    }
+    for (IndexCopy copy : indexes.getCopies()) {
+      if (stage == Stage.INDEX && isPartitionSelected.test(copy.partition())) {
+        gates.add(copy.index().getGate());
+      }
+    }
+    return gates;
+  }
+
   private void applyMetadata(ClusterMetadata metadata) {
     context.setMetadata(metadata);
-
     replicaSet.applyPlacement();
     if (role == NodeRole.INDEX) {
       indexes.applyMetadata(metadata);
@@ -510,22 +379,6 @@ public final class Node {
     } else {
       action.accept(replica);
     }
-  }
-
-  private NodeReport createReport() {
-    long nowNanos = context.getNowNanos();
-    ResourceLimits limits = context.getLimits();
-    return new NodeReport(
-        Stream.concat(
-                replicaSet.getReplicas().stream().map(replica -> replica.createReport(nowNanos)),
-                indexes.getCopies().stream().map(copy -> copy.createReport(nowNanos)))
-            .toList(),
-        role == NodeRole.INDEX
-            ? indexes.createViewReports(admission.getHoldReason())
-            : views.createReports(admission.getHoldReason()),
-        limits.getRowMemory().getUsedBytes(),
-        limits.getRowLimitBytes(),
-        context.getRuntime().files().getFreeBytes());
   }
 
   private final class FrameReceiver implements PeerNetwork.Receiver {
@@ -593,7 +446,7 @@ public final class Node {
 
     @Override
     public NodeReport collectReport() {
-      return createReport();
+      return monitor.createReport();
     }
   }
 }

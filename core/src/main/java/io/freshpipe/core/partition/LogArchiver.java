@@ -89,7 +89,7 @@ final class LogArchiver {
         group.getBytesBetween(0, mark.index())
             > host.getLimits().getTuning().sealBytes() * MAX_UNCOMPACTED_SEALS;
     if (!isNeeded || isLarge || host.getLimits().findLiveShortage() != null) {
-      group.compact(mark.index(), PartitionLog.encodeBaseState(mark));
+      group.compact(mark.index(), BaseStateCodec.encodeMark(mark));
     }
   }
 

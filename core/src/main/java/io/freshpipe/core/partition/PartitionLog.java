@@ -2,7 +2,6 @@ package io.freshpipe.core.partition;
 
 import io.freshpipe.core.freshness.LogMark;
 import io.freshpipe.core.freshness.StageGate;
-import io.freshpipe.core.freshness.Watermark;
 import io.freshpipe.core.history.HistoryContext;
 import io.freshpipe.core.history.PartitionHistory;
 import io.freshpipe.core.history.RecoveredLog;
@@ -13,33 +12,23 @@ import io.freshpipe.core.log.LogEntry;
 import io.freshpipe.core.log.RaftGroup;
 import io.freshpipe.core.log.RaftListener;
 import io.freshpipe.core.runtime.SlicedTask;
-import io.freshpipe.protocol.ByteReader;
 import io.freshpipe.protocol.ByteWriter;
-import io.freshpipe.protocol.MalformedDataException;
 import io.freshpipe.protocol.message.Request;
 import io.freshpipe.protocol.message.Response;
 import io.freshpipe.protocol.record.RecordBatch;
-import io.freshpipe.protocol.record.RecordCursor;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
-import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * The log stage of one replica: a Raft group whose entries are record batches. It assigns offsets
  * and source times, removes duplicates, seals history, and publishes the log's watermark.
  */
 public final class PartitionLog implements RaftListener {
-  private static final Logger LOGGER = LoggerFactory.getLogger(PartitionLog.class);
-  private static final int BASE_STATE_VERSION = 1;
   private static final long STALL_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
-  private static final long SWEEP_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(4);
-  private static final long URGENT_SWEEP_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
   private static final int MAX_TAIL_SEALS = 8;
   private static final long MIN_TAIL_LIMIT_BYTES = 32 << 20;
   private static final long MAX_BACKFILL_UNPROCESSED_BYTES = 1 << 20;
@@ -51,11 +40,8 @@ public final class PartitionLog implements RaftListener {
   private final LogArchiver archiver;
   private final WriteQueue writes;
   private final StageGate<Commit> gate = new StageGate<>();
-  private final RecordCursor cursor = new RecordCursor();
+  private final RecentIdsMaintainer recentIds;
 
-  private @Nullable RecentIds recentIds;
-  // The table that a worker is filling. Nothing is sealed meanwhile.
-  private @Nullable RecentIds loadingIds;
   private @Nullable OfferedBase offeredBase;
   private LogMark mark;
   private long lastOffset;
@@ -64,7 +50,7 @@ public final class PartitionLog implements RaftListener {
   private boolean isHistoryComplete;
   // Sampled by housekeeping, since every frame asks for the fitness.
   private boolean isServing;
-  private long sweepDeadlineNanos;
+
   private long accountedTailBytes;
   private long accountedIdBytes;
 
@@ -93,9 +79,10 @@ public final class PartitionLog implements RaftListener {
     this.downstream = downstream;
     group = new RaftGroup(host.getRaftHost(), storage, this);
 
-    mark = decodeBase(group.getBase());
+    mark = BaseStateCodec.decodeMark(group.getBase());
     archiver = new LogArchiver(this, host, mark);
     writes = new WriteQueue(this, host);
+    recentIds = new RecentIdsMaintainer(this, host.getLimits());
     lastOffset = mark.getOffset();
     lastSourceTime = mark.getSourceTime();
     collectBatches(lastOffset, group.getLastIndex()).forEach(this::trackLastBatch);
@@ -129,7 +116,7 @@ public final class PartitionLog implements RaftListener {
 
   /** Returns the mark of the log's base, up to which records are only in history. */
   public LogMark getBaseMark() {
-    return decodeBase(group.getBase());
+    return BaseStateCodec.decodeMark(group.getBase());
   }
 
   public LogMark getSealedMark() {
@@ -173,25 +160,17 @@ public final class PartitionLog implements RaftListener {
   public void runHousekeeping(long nowNanos) {
     isServing = downstream.isServing();
     updateHistoryContext();
-    RecentIds ids = recentIds;
-    if (ids != null) {
-      ids.setEvictionLimit(writes.computeEvictionLimit());
-      if (nowNanos >= sweepDeadlineNanos) {
-        sweepDeadlineNanos =
-            nowNanos
-                + (host.getLimits().isRecentIdMemoryShort()
-                    ? URGENT_SWEEP_INTERVAL_NANOS
-                    : SWEEP_INTERVAL_NANOS);
-        ids.sweepNextShard();
-      }
-    } else if (loadingIds == null) {
-      loadRecentIds();
+    if (recentIds.getTable() != null) {
+      recentIds.evictIds(writes.computeEvictionLimit(), nowNanos);
+    } else if (offeredBase == null) {
+      recentIds.loadIfCovered();
     }
-    if (loadingIds == null && history.isLoaded()) {
+    // The table is loaded from history and the unsealed entries, so no entry may move between them.
+    if (!recentIds.isLoading() && history.isLoaded()) {
       archiver.sealIfDue(mark, nowNanos);
       archiver.compactIfDue(downstream.getProcessedIndex());
     }
-    accountMemory(getTailBytes(), ids == null ? 0 : ids.getMemoryBytes());
+    accountMemory(getTailBytes(), recentIds.getMemoryBytes());
   }
 
   /** Stops the replica, and deletes its log and files. */
@@ -199,7 +178,7 @@ public final class PartitionLog implements RaftListener {
     group.delete();
     archiver.endSeal();
     accountMemory(0, 0);
-    loadingIds = null;
+    recentIds.cancelLoad();
     history.deleteAll(onDeleted);
   }
 
@@ -226,8 +205,8 @@ public final class PartitionLog implements RaftListener {
       recentIds.setEvictionLimit(writes.computeEvictionLimit());
     }
     // A leader has added the ids while it searched for duplicates.
-    if (recentIds != null && !group.isLeader()) {
-      addIds(batch, recentIds);
+    if (!group.isLeader()) {
+      recentIds.addBatch(batch);
     }
   }
 
@@ -238,11 +217,7 @@ public final class PartitionLog implements RaftListener {
       return;
     }
     lastOffset = batch.firstOffset() - 1;
-    batch.resetCursor(cursor);
-    while (recentIds != null && cursor.next()) {
-      recentIds.selectIdentity(cursor);
-      recentIds.discardRecord(cursor.getTimeMillis());
-    }
+    recentIds.discardBatch(batch);
   }
 
   @Override
@@ -276,7 +251,7 @@ public final class PartitionLog implements RaftListener {
    */
   @Override
   public boolean prepareBaseInstall(LogBase base, long replicatedOffset) {
-    long offset = decodeBase(base).getOffset();
+    long offset = BaseStateCodec.decodeMark(base).getOffset();
     offeredBase = new OfferedBase(offset, Math.min(offset, replicatedOffset));
     return history.isLoaded() && history.covers(offeredBase.replicatedOffset(), offset);
   }
@@ -289,8 +264,7 @@ public final class PartitionLog implements RaftListener {
     archiver.restartFrom(mark);
     gate.dropPendingCommit();
     offeredBase = null;
-    recentIds = null;
-    loadingIds = null;
+    recentIds.dropTable();
     updateHistoryContext();
     downstream.onLogAdvanced();
   }
@@ -323,7 +297,7 @@ public final class PartitionLog implements RaftListener {
         || writes.hasRecentSlowLookup()) {
       return Fitness.STALLED;
     }
-    if (recentIds == null || !isHistoryComplete) {
+    if (recentIds.getTable() == null || !isHistoryComplete) {
       return Fitness.INCOMPLETE;
     }
     return isServing ? Fitness.SERVING : Fitness.COMPLETE;
@@ -337,16 +311,8 @@ public final class PartitionLog implements RaftListener {
         : 0;
   }
 
-  static byte[] encodeBaseState(LogMark baseMark) {
-    ByteWriter writer = new ByteWriter();
-    writer.writeByte(BASE_STATE_VERSION);
-    writer.writeVarLong(baseMark.getOffset());
-    writer.writeVarLong(baseMark.getSourceTime());
-    return writer.toByteArray();
-  }
-
   @Nullable RecentIds getRecentIds() {
-    return recentIds;
+    return recentIds.getTable();
   }
 
   RecentIds.EvictionLimit getEvictionLimit() {
@@ -387,9 +353,8 @@ public final class PartitionLog implements RaftListener {
     }
     List<Integer> peerIds = group.getHostPeerIds();
     long urgentAfterOffset = Math.min(sealedOffset, downstream.getUrgentAfterOffset());
-    if (recentIds == null && history.isLoaded()) {
-      urgentAfterOffset =
-          Math.min(urgentAfterOffset, history.getRecentAfterOffset(computeRecentMinTime()));
+    if (recentIds.getTable() == null && history.isLoaded()) {
+      urgentAfterOffset = Math.min(urgentAfterOffset, recentIds.findLoadAfterOffset());
     }
     // Retention and the expiry of recent ids follow the log's time. Cluster time advances it while
     // the partition is idle or refuses writes, or a full id table would refuse them forever.
@@ -405,65 +370,6 @@ public final class PartitionLog implements RaftListener {
                 host.getCatalog(),
                 logTime));
     isHistoryComplete = history.isLoaded() && history.covers(0, sealedOffset);
-  }
-
-  /** Returns the time from which records belong in the table of recent ids. */
-  private long computeRecentMinTime() {
-    return mark.getSourceTime() - RecentIds.RESEND_WINDOW_MILLIS;
-  }
-
-  private void loadRecentIds() {
-    long sealedOffset = getSealedMark().getOffset();
-    if (offeredBase != null
-        || !history.isLoaded()
-        || !history.covers(
-            Math.min(sealedOffset, history.getRecentAfterOffset(computeRecentMinTime())),
-            sealedOffset)) {
-      return;
-    }
-    RecentIds ids = new RecentIds();
-    loadingIds = ids;
-    history.scanRecentRecords(
-        computeRecentMinTime(),
-        (streamId,
-            entityId,
-            keyArray,
-            keyStart,
-            keyLength,
-            idArray,
-            idStart,
-            idLength,
-            eventTime,
-            sourceTime) -> {
-          ids.selectIdentity(
-              streamId, entityId, keyArray, keyStart, keyLength, idArray, idStart, idLength);
-          ids.addRecord(eventTime, true, sourceTime);
-        },
-        horizon -> {
-          if (Objects.equals(loadingIds, ids)) {
-            ids.raiseHorizon(horizon);
-            collectBatches(sealedOffset, group.getLastIndex()).forEach(batch -> addIds(batch, ids));
-            recentIds = ids;
-            loadingIds = null;
-          }
-        },
-        failure -> {
-          LOGGER.warn(
-              "partition {}: loading recent event ids failed: {}",
-              group.getGroupId(),
-              failure.toString());
-          if (Objects.equals(loadingIds, ids)) {
-            loadingIds = null;
-          }
-        });
-  }
-
-  private void addIds(RecordBatch batch, RecentIds ids) {
-    batch.resetCursor(cursor);
-    while (cursor.next()) {
-      ids.selectIdentity(cursor);
-      ids.addRecord(cursor.getTimeMillis(), !batch.backfill(), batch.sourceTime());
-    }
   }
 
   private void trackLastBatch(RecordBatch batch) {
@@ -488,23 +394,5 @@ public final class PartitionLog implements RaftListener {
 
   private static @Nullable RecordBatch decodeBatch(LogEntry entry) {
     return entry.kind() == LogEntry.Kind.DATA ? RecordBatch.decode(entry.payload()) : null;
-  }
-
-  private static LogMark decodeBase(LogBase base) {
-    if (base.state().length == 0) {
-      return new LogMark(base.index(), Watermark.INITIAL);
-    }
-    ByteReader reader = new ByteReader(base.state());
-    int version = reader.readByte();
-    if (version != BASE_STATE_VERSION) {
-      throw new MalformedDataException(
-          "log base has format version "
-              + version
-              + ", but this release reads "
-              + BASE_STATE_VERSION);
-    }
-    return new LogMark(
-        base.index(),
-        new Watermark(reader.readVarLong(), reader.readVarLong(), Watermark.NO_PROOF));
   }
 }

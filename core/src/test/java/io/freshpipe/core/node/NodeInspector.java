@@ -29,7 +29,7 @@ public final class NodeInspector {
     StringBuilder text =
         new StringBuilder(
             "readiness "
-                + node.getReadiness()
+                + node.findUnreadyReason()
                 + ", metadata "
                 + (node.getMetadata() == null ? 0 : node.getMetadata().version()));
     for (RaftGroup group : getGroups(node)) {

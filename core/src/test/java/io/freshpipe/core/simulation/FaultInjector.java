@@ -282,7 +282,7 @@ final class FaultInjector {
     boolean isHealthy =
         process != null
             && process.isRunning()
-            && process.getNode().getReadiness() == null
+            && process.getNode().findUnreadyReason() == null
             && NodeInspector.holdsAllData(process.getNode())
             && process.getNode().getMetadata().version() == cluster.getNewestMetadata().version()
             && NodeInspector.getGroups(process.getNode()).stream()

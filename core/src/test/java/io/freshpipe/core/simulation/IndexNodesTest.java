@@ -126,7 +126,7 @@ class IndexNodesTest {
     Response.Context answer = readNode(4);
     assertThat(answer.boundNanos()).isGreaterThan(3 * SECOND);
     assertThat(answer.slowestStage()).isEqualTo(Stage.INDEX);
-    assertThat(getNode(4).getReadiness()).contains("older than the budget");
+    assertThat(getNode(4).findUnreadyReason()).contains("older than the budget");
     timeline.runFor(7 * SECOND);
     assertThat(readNode(4).boundNanos()).isLessThan(100 * MILLISECOND);
   }

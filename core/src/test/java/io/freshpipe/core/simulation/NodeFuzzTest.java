@@ -99,7 +99,7 @@ class NodeFuzzTest {
         .hasAtLeastOneElementOfType(Response.Written.class)
         .hasAtLeastOneElementOfType(Response.Context.class);
     for (int nodeId = 1; nodeId <= 3; nodeId++) {
-      assertThat(Objects.requireNonNull(cluster.findProcess(nodeId)).getNode().getReadiness())
+      assertThat(Objects.requireNonNull(cluster.findProcess(nodeId)).getNode().findUnreadyReason())
           .isNull();
     }
   }

@@ -6,7 +6,7 @@ import io.freshpipe.core.control.AdminResult;
 import io.freshpipe.core.control.ClusterMetadata;
 import io.freshpipe.core.control.NodeInfo;
 import io.freshpipe.core.control.NodeRole;
-import io.freshpipe.core.node.Node;
+import io.freshpipe.core.node.FoundingStorage;
 import io.freshpipe.core.node.NodeSettings;
 import io.freshpipe.core.partition.LogTuning;
 import io.freshpipe.protocol.message.NodeAddress;
@@ -155,7 +155,7 @@ final class SimulatedCluster implements AutoCloseable {
 
   private void formatMachine(SimulatedMachine machine, ClusterMetadata metadata) {
     try {
-      Node.formatStorage(
+      FoundingStorage.formatStorage(
           machine.getId(),
           metadata,
           machine.getDisk().openWal(_ -> {}),

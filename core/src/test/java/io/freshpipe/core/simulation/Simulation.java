@@ -130,7 +130,7 @@ final class Simulation {
     return node != null
         && entry != null
         && (entry.state() == NodeState.REMOVED
-            || (node.getReadiness() == null && NodeInspector.holdsAllData(node)));
+            || (node.findUnreadyReason() == null && NodeInspector.holdsAllData(node)));
   }
 
   private boolean hasOrphanFiles(SimulatedMachine machine) {

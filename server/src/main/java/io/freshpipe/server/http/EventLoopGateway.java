@@ -45,7 +45,8 @@ public final class EventLoopGateway implements NodeGateway {
   @Override
   public CompletableFuture<Optional<String>> getUnreadyReason() {
     return callNode(
-        LOCAL_TIMEOUT_SECONDS, reply -> reply.accept(Optional.ofNullable(node.getReadiness())));
+        LOCAL_TIMEOUT_SECONDS,
+        reply -> reply.accept(Optional.ofNullable(node.findUnreadyReason())));
   }
 
   @Override

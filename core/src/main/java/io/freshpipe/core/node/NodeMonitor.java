@@ -1,0 +1,130 @@
+package io.freshpipe.core.node;
+
+import io.freshpipe.core.admission.AdmissionController;
+import io.freshpipe.core.control.ClusterMetadata;
+import io.freshpipe.core.control.NodeReport;
+import io.freshpipe.core.control.NodeRole;
+import io.freshpipe.core.freshness.SourceWatermarks;
+import io.freshpipe.core.partition.ResourceLimits;
+import io.freshpipe.core.peer.PeerNetwork;
+import io.freshpipe.core.replay.ViewManager;
+import io.freshpipe.core.runtime.WorkClass;
+import io.freshpipe.core.serving.IndexService;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Describes a node: its readiness, its metrics, and its report to the control plane. */
+final class NodeMonitor {
+  private final NodeContext context;
+  private final NodeRole role;
+  private final ReplicaSet replicaSet;
+  private final ViewManager views;
+  private final IndexService indexes;
+  private final AdmissionController admission;
+
+  NodeMonitor(
+      NodeContext context,
+      NodeRole role,
+      ReplicaSet replicaSet,
+      ViewManager views,
+      IndexService indexes,
+      AdmissionController admission) {
+    this.context = context;
+    this.role = role;
+    this.replicaSet = replicaSet;
+    this.views = views;
+    this.indexes = indexes;
+    this.admission = admission;
+  }
+
+  @Nullable String findUnreadyReason() {
+    ClusterMetadata metadata = context.getMetadata();
+    if (context.isShuttingDown()) {
+      return "the node is shutting down";
+    }
+    if (metadata == null
+        || metadata.findNode(context.getNodeId()) == null
+        || !context.getClusterClock().isTrusted()) {
+      return "the node has not yet heard from the cluster";
+    }
+    if (Objects.requireNonNull(metadata.findNode(context.getNodeId())).info().role() != role) {
+      return "the node has joined the cluster with another role; restore it, or use a new node_id";
+    }
+    for (Replica replica : replicaSet.getReplicas()) {
+      String reason = replica.findBlockedReason();
+      if (reason == null
+          && replica.getIndexWatermark().computeBoundNanos(context.getNowNanos())
+              > AdmissionController.BUDGET_NANOS) {
+        reason = "the watermark is older than the budget";
+      }
+      if (reason != null) {
+        return "partition " + replica.getGroup().getGroupId() + ": " + reason;
+      }
+    }
+    return indexes.findUnreadyReason();
+  }
+
+  NodeMetrics collectMetrics() {
+    Map<WorkClass, Long> backgroundNanos = new EnumMap<>(WorkClass.class);
+    for (WorkClass workClass : WorkClass.values()) {
+      backgroundNanos.put(workClass, context.getScheduler().getUsedNanos(workClass));
+    }
+    ResourceLimits limits = context.getLimits();
+    PeerNetwork network = context.getNetwork();
+    return new NodeMetrics(
+        Stream.concat(
+                replicaSet.getReplicas().stream().map(Replica::collectMetrics),
+                indexes.getCopies().stream()
+                    .map(
+                        copy ->
+                            new NodeMetrics.Partition(
+                                copy.partition(),
+                                false,
+                                copy.describeWatermarks(context.getNowNanos()),
+                                0,
+                                0,
+                                0)))
+            .toList(),
+        createReport(),
+        admission.getSlackNanos(),
+        admission.getAllowedWorkers(),
+        backgroundNanos,
+        limits.getTailBytes(),
+        limits.getRecentIdBytes(),
+        network.getSentFrameCount(),
+        network.getSentBytes(),
+        context.getClusterClock().getOwnErrorMillis(),
+        context.getIngestStatistics().getSamples(),
+        listSources(),
+        context
+            .getIngestStatistics()
+            .getHotKeys()
+            .findEstimate(context.getClusterClock().getTimeMillis()));
+  }
+
+  List<SourceWatermarks.Status> listSources() {
+    return context
+        .getSourceWatermarks()
+        .listStatuses(context.getCatalog(), context.getClusterClock().getTimeMillis());
+  }
+
+  NodeReport createReport() {
+    long nowNanos = context.getNowNanos();
+    ResourceLimits limits = context.getLimits();
+    return new NodeReport(
+        Stream.concat(
+                replicaSet.getReplicas().stream().map(replica -> replica.createReport(nowNanos)),
+                indexes.getCopies().stream().map(copy -> copy.createReport(nowNanos)))
+            .toList(),
+        role == NodeRole.INDEX
+            ? indexes.createViewReports(admission.getHoldReason())
+            : views.createReports(admission.getHoldReason()),
+        limits.getRowMemory().getUsedBytes(),
+        limits.getRowLimitBytes(),
+        context.getRuntime().files().getFreeBytes());
+  }
+}

@@ -1,0 +1,145 @@
+package io.freshpipe.core.partition;
+
+import io.freshpipe.core.history.PartitionHistory;
+import io.freshpipe.protocol.record.RecordBatch;
+import io.freshpipe.protocol.record.RecordCursor;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Loads a replica's {@link RecentIds} from history, and keeps it in step with the log. */
+final class RecentIdsMaintainer {
+  private static final Logger LOGGER = LoggerFactory.getLogger(RecentIdsMaintainer.class);
+  private static final long SWEEP_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(4);
+  private static final long URGENT_SWEEP_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+
+  private final PartitionLog log;
+  private final ResourceLimits limits;
+  private final RecordCursor cursor = new RecordCursor();
+  private @Nullable RecentIds table;
+  // The table that a worker is filling.
+  private @Nullable RecentIds loadingTable;
+  private long sweepDeadlineNanos;
+
+  RecentIdsMaintainer(PartitionLog log, ResourceLimits limits) {
+    this.log = log;
+    this.limits = limits;
+  }
+
+  /** Returns the table, or null until it is loaded. */
+  @Nullable RecentIds getTable() {
+    return table;
+  }
+
+  boolean isLoading() {
+    return loadingTable != null;
+  }
+
+  long getMemoryBytes() {
+    return table == null ? 0 : table.getMemoryBytes();
+  }
+
+  /** Returns the offset after which a load needs history. */
+  long findLoadAfterOffset() {
+    return log.getHistory().getRecentAfterOffset(computeRecentMinTime());
+  }
+
+  void addBatch(RecordBatch batch) {
+    if (table != null) {
+      addIds(batch, table);
+    }
+  }
+
+  void discardBatch(RecordBatch batch) {
+    batch.resetCursor(cursor);
+    while (table != null && cursor.next()) {
+      table.selectIdentity(cursor);
+      table.discardRecord(cursor.getTimeMillis());
+    }
+  }
+
+  /** Sets the loaded table's eviction limit, and sweeps a shard if one is due. */
+  void evictIds(RecentIds.EvictionLimit limit, long nowNanos) {
+    RecentIds ids = Objects.requireNonNull(table);
+    ids.setEvictionLimit(limit);
+    if (nowNanos >= sweepDeadlineNanos) {
+      sweepDeadlineNanos =
+          nowNanos
+              + (limits.isRecentIdMemoryShort()
+                  ? URGENT_SWEEP_INTERVAL_NANOS
+                  : SWEEP_INTERVAL_NANOS);
+      ids.sweepNextShard();
+    }
+  }
+
+  void cancelLoad() {
+    loadingTable = null;
+  }
+
+  void dropTable() {
+    table = null;
+    cancelLoad();
+  }
+
+  /** Starts a load, unless one is running or history lacks records of the resend window. */
+  void loadIfCovered() {
+    PartitionHistory history = log.getHistory();
+    long sealedOffset = log.getSealedMark().getOffset();
+    if (isLoading()
+        || !history.isLoaded()
+        || !history.covers(Math.min(sealedOffset, findLoadAfterOffset()), sealedOffset)) {
+      return;
+    }
+    RecentIds ids = new RecentIds();
+    loadingTable = ids;
+    history.scanRecentRecords(
+        computeRecentMinTime(),
+        (streamId,
+            entityId,
+            keyArray,
+            keyStart,
+            keyLength,
+            idArray,
+            idStart,
+            idLength,
+            eventTime,
+            sourceTime) -> {
+          ids.selectIdentity(
+              streamId, entityId, keyArray, keyStart, keyLength, idArray, idStart, idLength);
+          ids.addRecord(eventTime, true, sourceTime);
+        },
+        horizon -> {
+          if (Objects.equals(loadingTable, ids)) {
+            ids.raiseHorizon(horizon);
+            log.collectBatches(sealedOffset, log.getGroup().getLastIndex())
+                .forEach(batch -> addIds(batch, ids));
+            table = ids;
+            loadingTable = null;
+          }
+        },
+        failure -> {
+          LOGGER.warn(
+              "partition {}: loading recent event ids failed: {}",
+              log.getGroup().getGroupId(),
+              failure.toString());
+          if (Objects.equals(loadingTable, ids)) {
+            loadingTable = null;
+          }
+        });
+  }
+
+  /** Returns the time from which records belong in the table of recent ids. */
+  private long computeRecentMinTime() {
+    return log.getMark().getSourceTime() - RecentIds.RESEND_WINDOW_MILLIS;
+  }
+
+  private void addIds(RecordBatch batch, RecentIds ids) {
+    batch.resetCursor(cursor);
+    while (cursor.next()) {
+      ids.selectIdentity(cursor);
+      ids.addRecord(cursor.getTimeMillis(), !batch.backfill(), batch.sourceTime());
+    }
+  }
+}
