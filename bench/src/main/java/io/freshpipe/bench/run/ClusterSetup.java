@@ -35,12 +35,12 @@ final class ClusterSetup {
       streams.put(
           BARRIER_NAME,
           new WorkloadFile.StreamSpec(
-              "2d", Map.of("run_id", "string"), Map.of("bench_run", "run_id")));
+              "2d", Map.of("run_id", "string"), Map.of("generator_group", "run_id")));
       WorkloadFile.FeatureSpec count =
           new WorkloadFile.FeatureSpec(BARRIER_NAME, "count", null, null, "1d", null, null);
       views.put(
           BARRIER_NAME,
-          new WorkloadFile.ViewSpec(1, "bench_run", Map.of("arrival_count", count), null));
+          new WorkloadFile.ViewSpec(1, "generator_group", Map.of("arrival_count", count), null));
     }
     Set<String> unreadyViews = new TreeSet<>(views.keySet());
     if (context.workload().getScale().generatorIndex() == 0) {

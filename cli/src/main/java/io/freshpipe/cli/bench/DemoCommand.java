@@ -32,7 +32,7 @@ import picocli.CommandLine.Spec;
     footer = {"%nExample:", "  freshpipe demo"})
 @SuppressWarnings("NullAway.Init") // Fields are injected by picocli.
 public final class DemoCommand implements Callable<Integer> {
-  private static final int NODE_COUNT = 3;
+  private static final int CLUSTER_SIZE = 3;
   private static final int PARTITION_COUNT = 12;
   private static final int KEY_DIVISOR = 20;
   private static final int SAMPLE_KEY_COUNT = 1024;
@@ -52,11 +52,11 @@ public final class DemoCommand implements Callable<Integer> {
     Console console = System.console();
     boolean live = console != null && console.isTerminal() && !"dumb".equals(System.getenv("TERM"));
     ConsoleProgress progress = new ConsoleProgress(output, live, PLAIN_INTERVAL_SECONDS);
-    progress.onMessage("starting " + NODE_COUNT + " nodes in a temporary directory");
+    progress.onMessage("starting " + CLUSTER_SIZE + " nodes in a temporary directory");
     try (ManagedCluster cluster = new ManagedCluster(null, spec.commandLine().getErr())) {
       cluster.startCluster(
           ClusterOptions.createDefault(
-              NODE_COUNT, PARTITION_COUNT, LocalCluster.findFreeBasePort(NODE_COUNT)));
+              CLUSTER_SIZE, PARTITION_COUNT, LocalCluster.findFreeBasePort(CLUSTER_SIZE)));
       String url = cluster.getHttpUrl(1);
       progress.onMessage("dashboard: " + url);
       RunOptions options =
@@ -88,7 +88,7 @@ public final class DemoCommand implements Callable<Integer> {
 
   private static Workload createWorkload() throws IOException {
     WorkloadFile file = WorkloadFile.loadBundled("kestrel.yaml").divideKeys(KEY_DIVISOR);
-    return new Workload(file, new Scale(NODE_COUNT, LOAD_FACTOR, 0, 1, "", SAMPLE_KEY_COUNT, 1));
+    return new Workload(file, new Scale(CLUSTER_SIZE, LOAD_FACTOR, 0, 1, "", SAMPLE_KEY_COUNT, 1));
   }
 
   private static void printSummary(Report report, PrintWriter output) {

@@ -1,8 +1,8 @@
 package io.freshpipe.cli.cluster;
 
 import java.io.IOException;
-import java.nio.file.Path;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
@@ -18,8 +18,7 @@ import picocli.CommandLine.Spec;
     },
     subcommands = ClusterUpCommand.class)
 public final class ClusterCommand {
-  static final String DEFAULT_DIRECTORY = "data";
-  static final String DIRECTORY_DESCRIPTION = "The cluster's directory. Default: ${DEFAULT-VALUE}.";
+
   private static final String WAIT_DESCRIPTION =
       "Returns when the node is ready, not when it is running.";
 
@@ -32,17 +31,12 @@ public final class ClusterCommand {
       description = "Starts a node again, after stopping it if it is running.",
       footer = {"%nExample:", "  freshpipe cluster start-node --node 2 --wait"})
   void startNode(
-      @Option(
-              names = "--data-dir",
-              paramLabel = "DIR",
-              defaultValue = DEFAULT_DIRECTORY,
-              description = DIRECTORY_DESCRIPTION)
-          Path directory,
+      @Mixin DirectoryOption directory,
       @Option(names = "--node", paramLabel = "ID", required = true, description = "The node's id.")
           int nodeId,
       @Option(names = "--wait", description = WAIT_DESCRIPTION) boolean waitUntilReady)
       throws IOException {
-    LocalCluster cluster = LocalCluster.openCluster(directory);
+    LocalCluster cluster = LocalCluster.openCluster(directory.path);
     cluster.restartNode(nodeId);
     reportStart(cluster, nodeId, waitUntilReady);
   }
@@ -52,15 +46,10 @@ public final class ClusterCommand {
       description = "Starts a new node, which joins the cluster.",
       footer = {"%nExample:", "  freshpipe cluster add-node --wait"})
   void addNode(
-      @Option(
-              names = "--data-dir",
-              paramLabel = "DIR",
-              defaultValue = DEFAULT_DIRECTORY,
-              description = DIRECTORY_DESCRIPTION)
-          Path directory,
+      @Mixin DirectoryOption directory,
       @Option(names = "--wait", description = WAIT_DESCRIPTION) boolean waitUntilReady)
       throws IOException {
-    LocalCluster cluster = LocalCluster.openCluster(directory);
+    LocalCluster cluster = LocalCluster.openCluster(directory.path);
     reportStart(cluster, cluster.addNode().id(), waitUntilReady);
   }
 
@@ -68,15 +57,8 @@ public final class ClusterCommand {
       name = "down",
       description = "Stops all nodes, and keeps their data.",
       footer = {"%nExample:", "  freshpipe cluster down --data-dir data"})
-  void stopCluster(
-      @Option(
-              names = "--data-dir",
-              paramLabel = "DIR",
-              defaultValue = DEFAULT_DIRECTORY,
-              description = DIRECTORY_DESCRIPTION)
-          Path directory)
-      throws IOException {
-    int stoppedCount = LocalCluster.openCluster(directory).stopAllNodes();
+  void stopCluster(@Mixin DirectoryOption directory) throws IOException {
+    int stoppedCount = LocalCluster.openCluster(directory.path).stopAllNodes();
     spec.commandLine().getOut().println("Stopped " + stoppedCount + " running nodes.");
   }
 

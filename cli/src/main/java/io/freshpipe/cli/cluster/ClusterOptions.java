@@ -122,19 +122,6 @@ public record ClusterOptions(
         tls);
   }
 
-  public ClusterOptions withMemoryLimit(@Nullable Long limitBytes) {
-    return new ClusterOptions(
-        nodeCount,
-        partitionCount,
-        basePort,
-        faultInjection,
-        admissionPolicy,
-        cpuList,
-        limitBytes,
-        indexNodeIds,
-        tls);
-  }
-
   /** Appends {@code count} index nodes to the nodes of a new cluster. */
   public ClusterOptions withAddedIndexNodes(int count) {
     if (count != 0 && (count < IndexCopies.COPY_COUNT || count > MAX_NODE_COUNT - nodeCount)) {

@@ -5,13 +5,13 @@ import io.freshpipe.server.config.DataSizes;
 import io.freshpipe.server.config.NodeConfigFile;
 import java.io.IOException;
 import java.io.PrintWriter;
-import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
@@ -30,12 +30,7 @@ import picocli.CommandLine.Spec;
 final class ClusterUpCommand implements Callable<Integer> {
   @Spec CommandSpec spec;
 
-  @Option(
-      names = "--data-dir",
-      paramLabel = "DIR",
-      defaultValue = ClusterCommand.DEFAULT_DIRECTORY,
-      description = ClusterCommand.DIRECTORY_DESCRIPTION)
-  Path directory;
+  @Mixin DirectoryOption directory = new DirectoryOption();
 
   @Option(names = "--nodes", paramLabel = "N", description = "The number of nodes. Default: 3.")
   @Nullable Integer nodeCount;
@@ -94,7 +89,7 @@ final class ClusterUpCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     LocalCluster cluster =
-        LocalCluster.containsCluster(directory) ? reopenCluster() : createCluster();
+        LocalCluster.containsCluster(directory.path) ? reopenCluster() : createCluster();
     cluster.startAllNodes();
     PrintWriter output = spec.commandLine().getOut();
     List<LocalNode> nodes = cluster.getNodes();
@@ -119,11 +114,11 @@ final class ClusterUpCommand implements Callable<Integer> {
                     partitionCount, nodes * ClusterOptions.PARTITIONS_PER_NODE),
                 Objects.requireNonNullElse(basePort, NodeConfigFile.DEFAULT_BASE_PORT))
             .withAddedIndexNodes(Objects.requireNonNullElse(indexNodeCount, 0));
-    return LocalCluster.createCluster(directory, applyRuntimeOptions(options.withTls(isTls)));
+    return LocalCluster.createCluster(directory.path, applyRuntimeOptions(options.withTls(isTls)));
   }
 
   private LocalCluster reopenCluster() throws IOException {
-    LocalCluster cluster = LocalCluster.openCluster(directory);
+    LocalCluster cluster = LocalCluster.openCluster(directory.path);
     ClusterOptions stored = cluster.getOptions();
     requireUnchanged("--nodes", nodeCount, stored.nodeCount() - stored.indexNodeIds().size());
     requireUnchanged("--index-nodes", indexNodeCount, stored.indexNodeIds().size());
@@ -131,7 +126,9 @@ final class ClusterUpCommand implements Callable<Integer> {
     requireUnchanged("--base-port", basePort, stored.basePort());
     if (isTls && !stored.tls()) {
       throw new CommandException(
-          "the cluster in " + directory + " was created without --tls; use another --data-dir");
+          "the cluster in "
+              + directory.path
+              + " was created without --tls; use another --data-dir");
     }
     ClusterOptions options = applyRuntimeOptions(stored);
     if (!options.equals(stored)) {
@@ -161,7 +158,7 @@ final class ClusterUpCommand implements Callable<Integer> {
     if (requested != null && requested != stored) {
       throw new CommandException(
           "%s %d conflicts with the cluster in %s, which has %s %d; omit the option, or use another --data-dir"
-              .formatted(option, requested, directory, option, stored));
+              .formatted(option, requested, directory.path, option, stored));
     }
   }
 }

@@ -39,7 +39,7 @@ import java.util.stream.Stream;
 final class BenchmarkHistory implements NodeClock, TaskExecutor {
   static final long END_MILLIS = 1_800_000_000_000L;
   static final long SPAN_MILLIS = (30 * 24 - 2) * 3_600_000L;
-  private static final int NODE_COUNT = 3;
+  private static final int CLUSTER_SIZE = 3;
 
   final Workload workload;
   final Catalog catalog;
@@ -49,7 +49,7 @@ final class BenchmarkHistory implements NodeClock, TaskExecutor {
   private final RecordWriter writer = new RecordWriter();
 
   BenchmarkHistory(WorkloadFile file, Path directory, int partitionCount) throws IOException {
-    workload = new Workload(file, new Scale(NODE_COUNT, 1, 0, 1, "", 1, 1));
+    workload = new Workload(file, new Scale(CLUSTER_SIZE, 1, 0, 1, "", 1, 1));
     Map<String, WorkloadFile.ViewSpec> views = new LinkedHashMap<>(file.pipeline().views());
     views.replaceAll((_, view) -> view.withVersion(1));
     String yaml = new WorkloadFile.Pipeline(file.pipeline().streams(), views).toYaml();

@@ -142,11 +142,6 @@ public final class PartitionHistory {
     return new HistorySnapshot(segments.getCoverage().ranges());
   }
 
-  /** Returns false if missing offsets, as of the last tick, could hold an event with this time. */
-  public boolean canFindDuplicates(long eventTime) {
-    return loaded && eventTime > segments.refreshCoverage().getMaxMissingEventTime(sealedOffset);
-  }
-
   /**
    * Finds which candidates are in history with the same stream, entity, key, event id and event
    * time. The answer is exact: the lookup fails if missing offsets could change it.

@@ -63,10 +63,6 @@ public final class IndexService {
     return copies.values();
   }
 
-  public @Nullable IndexCopy findCopy(int partition) {
-    return copies.get(partition);
-  }
-
   /** Handles a read or an inspection of one of this node's copies; returns false for all else. */
   public boolean tryHandleRequest(Request request, Consumer<Response> reply) {
     if (request instanceof Request.Read read && copies.containsKey(read.partition())) {

@@ -13,6 +13,8 @@ import org.jspecify.annotations.Nullable;
  * @param endpoint this node's id, advertised host and ports
  * @param seeds the nodes through which a node with an empty disk joins
  * @param foundingNodes the members of a new cluster, for {@code freshpipe format}
+ * @param faultInjection enables {@code POST /v1/faults}, which drills need. It is off because a
+ *     fault makes a healthy node stale; turn it on only in a test cluster (journal/fault-drills.md)
  * @param partitionCount the partitions of a new cluster, for {@code freshpipe format}
  * @param security null only if {@code listenHost} is a loopback address
  */
