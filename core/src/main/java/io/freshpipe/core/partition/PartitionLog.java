@@ -201,8 +201,9 @@ public final class PartitionLog implements RaftListener {
     }
     boolean wasSealed = lastOffset == getSealedMark().getOffset();
     trackLastBatch(batch);
-    if (wasSealed && recentIds != null) {
-      recentIds.setEvictionLimit(writes.computeEvictionLimit());
+    RecentIds idTable = recentIds.getTable();
+    if (wasSealed && idTable != null) {
+      idTable.setEvictionLimit(writes.computeEvictionLimit());
     }
     // A leader has added the ids while it searched for duplicates.
     if (!group.isLeader()) {
