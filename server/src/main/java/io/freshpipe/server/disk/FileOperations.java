@@ -11,6 +11,8 @@ import java.nio.file.Path;
 import java.nio.file.SimpleFileVisitor;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.BasicFileAttributes;
+import java.nio.file.attribute.FileAttribute;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
@@ -21,6 +23,9 @@ final class FileOperations {
   /** Bulk writers sync after this many bytes, so that a WAL fsync never waits behind more. */
   static final int SYNC_INTERVAL_BYTES = 1 << 20;
 
+  private static final FileAttribute<?> OWNER_ONLY =
+      PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------"));
+
   private FileOperations() {}
 
   static void syncPath(Path path) throws IOException {
@@ -29,12 +34,15 @@ final class FileOperations {
     }
   }
 
-  /** Creates the missing directories of an absolute path, and syncs the entry of each. */
+  /**
+   * Creates the missing directories of an absolute path, and syncs the entry of each. Only their
+   * owner may open them, since events are stored unencrypted.
+   */
   static void createDirectoriesDurably(Path directory) throws IOException {
     if (!Files.isDirectory(directory)) {
       Path parent = Objects.requireNonNull(directory.getParent());
       createDirectoriesDurably(parent);
-      Files.createDirectories(directory);
+      Files.createDirectories(directory, OWNER_ONLY);
       syncPath(parent);
     }
   }

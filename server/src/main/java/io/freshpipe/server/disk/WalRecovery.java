@@ -80,6 +80,8 @@ final class WalRecovery {
     }
     // A killed process may have left batches only in the page cache.
     FileOperations.syncPath(file);
+    // After a failed fsync, the cache can hold clean pages that never reached the disk.
+    PageCache.evictFile(file);
     ByteBuffer contents = ByteBuffer.wrap(Files.readAllBytes(file));
     PageCache.evictFile(file);
     FileHeader header = format.decodeFileHeader(contents);

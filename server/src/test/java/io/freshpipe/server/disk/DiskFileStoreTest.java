@@ -8,7 +8,9 @@ import io.freshpipe.core.runtime.FileStore.FileInfo;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Arrays;
+import java.util.List;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -124,6 +126,18 @@ class DiskFileStoreTest {
         .isThrownBy(() -> DataDirectory.openDirectory(root, "test", 1))
         .withMessageContaining("not empty");
     directory = DataDirectory.openDirectory(path, "test", 1);
+  }
+
+  @Test
+  void onlyTheOwnerCanOpenCreatedDirectories() throws IOException {
+    for (Path path :
+        List.of(
+            root.resolve("data"),
+            directory.getFilesDirectory(),
+            directory.getTemporaryDirectory())) {
+      assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(path)))
+          .isEqualTo("rwx------");
+    }
   }
 
   private void publishFile(String name, int value) throws IOException {
