@@ -25,6 +25,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads the top-level columns of a Parquet file that the stream names. */
 final class ParquetSource implements RowSource {
+  private static final int MAX_EXACT_FLOAT_INTEGER = 1 << 24;
+
   private record Binding(Column column, String heading, boolean isUnsigned) {}
 
   private final ParquetFileReader file;
@@ -130,6 +132,12 @@ final class ParquetSource implements RowSource {
           convertDecimal(column, new BigDecimal(Long.toUnsignedString(number)));
       case Integer number when binding.isUnsigned() -> Integer.toUnsignedLong(number);
       case Long _, Integer _, Short _, Byte _ -> ((Number) value).longValue();
+      case Float number
+          when column.type() == FieldType.LONG && Math.abs(number) >= MAX_EXACT_FLOAT_INTEGER ->
+          throw new InvalidRowException(
+              column.name(),
+              number.toString(),
+              "but a 32-bit float of 2^24 or more may have been rounded; export the column as an integer");
       case Double _, Float _ -> convertFloatingPoint(column, ((Number) value).doubleValue());
       case BigDecimal number -> convertDecimal(column, number);
       default ->

@@ -265,6 +265,17 @@ final class RowSourcesTest {
     assertThat(rows.get(2L)).asString().contains("18446744073709551615", "range of a long");
   }
 
+  @Test
+  void parquetFloatThatMayBeRoundedIsNotReadAsLong() throws Exception {
+    Map<Long, Object> rows =
+        readFile(
+            writeParquet(
+                "SELECT 'p-1' AS event_id, TIMESTAMPTZ '2027-01-07 14:00:00+02' AS event_time, '7' AS card_id, amount::FLOAT AS amount FROM (VALUES (16777215), (16777217)) AS amounts(amount)",
+                "zstd"));
+    assertThat(((Map<?, ?>) rows.get(1L)).get("amount")).isEqualTo(16_777_215L);
+    assertThat(rows.get(2L)).asString().contains("may have been rounded");
+  }
+
   private Path writeParquet(String query, String codec) throws SQLException {
     Path file = directory.resolve("input.parquet");
     try (Connection connection = DriverManager.getConnection("jdbc:duckdb:");
