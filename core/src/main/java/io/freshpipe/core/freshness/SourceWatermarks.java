@@ -60,7 +60,7 @@ public final class SourceWatermarks {
    * @param name {@code stream/source}
    * @param agedFromMillis 0 if the answer includes no claim of the source
    */
-  public record Laggard(String name, long agedFromMillis) {}
+  public record OldestSource(String name, long agedFromMillis) {}
 
   /** A declared source's newest watermark and its age. Both are null before its first report. */
   public record Status(
@@ -122,8 +122,9 @@ public final class SourceWatermarks {
   }
 
   /** Returns the least watermark among a view's sources at a proof instant; null if it has none. */
-  public @Nullable Laggard findLaggard(ViewDefinition view, Catalog catalog, long proofNanos) {
-    Laggard laggard = null;
+  public @Nullable OldestSource findOldestSource(
+      ViewDefinition view, Catalog catalog, long proofNanos) {
+    OldestSource oldestSource = null;
     for (StreamSchema stream : catalog.streams()) {
       if (stream.sources().isEmpty()
           || view.features().stream().noneMatch(feature -> feature.streamId() == stream.id())) {
@@ -131,12 +132,12 @@ public final class SourceWatermarks {
       }
       for (String source : stream.sources()) {
         long agedFromMillis = findCoveredMillis(new SourceId(stream.id(), source), proofNanos);
-        if (laggard == null || agedFromMillis < laggard.agedFromMillis()) {
-          laggard = new Laggard(stream.name() + "/" + source, agedFromMillis);
+        if (oldestSource == null || agedFromMillis < oldestSource.agedFromMillis()) {
+          oldestSource = new OldestSource(stream.name() + "/" + source, agedFromMillis);
         }
       }
     }
-    return laggard;
+    return oldestSource;
   }
 
   private long findCoveredMillis(SourceId id, long proofNanos) {

@@ -161,15 +161,15 @@ final class ReadQueue implements ReadHandler {
     ByteWriter features = context.takeScratchBuffer();
     rows.writeFeatures(request.key(), evaluatedAt, features);
     long boundNanos = watermark.computeBoundNanos(nowNanos);
-    SourceWatermarks.Laggard laggard =
+    SourceWatermarks.OldestSource oldestSource =
         context
             .getSourceWatermarks()
-            .findLaggard(view, context.getCatalog(), watermark.proofNanos());
+            .findOldestSource(view, context.getCatalog(), watermark.proofNanos());
     // Cluster time is rounded down to a millisecond.
     long sourceAgeNanos =
-        laggard == null
+        oldestSource == null
             ? 0
-            : TimeUnit.MILLISECONDS.toNanos(clusterMillis + 1 - laggard.agedFromMillis());
+            : TimeUnit.MILLISECONDS.toNanos(clusterMillis + 1 - oldestSource.agedFromMillis());
     // A stalled index holds the sources' claims back too, and is then the cause to name.
     boolean isSourceLimiting = sourceAgeNanos > 2 * boundNanos;
     return new Response.Context(
@@ -182,7 +182,7 @@ final class ReadQueue implements ReadHandler {
         context.getNetwork().getIncarnation(),
         nowNanos,
         findSlowestStage(nowNanos),
-        laggard != null && isSourceLimiting ? laggard.name() : null,
+        oldestSource != null && isSourceLimiting ? oldestSource.name() : null,
         features.toByteArray());
   }
 

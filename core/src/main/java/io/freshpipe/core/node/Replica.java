@@ -195,7 +195,7 @@ final class Replica implements PartitionLog.Downstream {
         group.isLeader(),
         group.getSettledEpoch(),
         reason == null,
-        reason == null ? findWriteObstacle() : reason,
+        reason == null ? findWriteBlockedReason() : reason,
         getIndexWatermark().computeAgeMillis(nowNanos),
         reads.findSlowestStage(nowNanos));
   }
@@ -211,7 +211,7 @@ final class Replica implements PartitionLog.Downstream {
         history.getMissingOffsetCount());
   }
 
-  private @Nullable String findWriteObstacle() {
+  private @Nullable String findWriteBlockedReason() {
     String shortage = log.findShortage();
     return shortage == null && context.isDiskStalled()
         ? "the write-ahead log is stalled; the disk is slow or full"

@@ -11,7 +11,7 @@ import java.util.concurrent.TimeUnit;
 /**
  * The median of this node's wall clock and its peers', so that one wrong clock changes no answer
  * and deletes nothing. Each clock is kept as an offset from the local monotonic clock, so a peer
- * that is down keeps its say.
+ * that is down still counts in the median.
  */
 public final class ClusterClock {
   private static final long MAX_SAMPLE_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
