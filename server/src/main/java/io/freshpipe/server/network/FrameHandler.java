@@ -89,6 +89,16 @@ abstract class FrameHandler extends ByteToMessageDecoder {
     }
   }
 
+  /**
+   * The inherited method requests another read whenever {@link #decode} has no output, which is
+   * always, and so would defeat {@code setAutoRead(false)}.
+   */
+  @Override
+  public final void channelReadComplete(ChannelHandlerContext context) {
+    discardSomeReadBytes();
+    context.fireChannelReadComplete();
+  }
+
   @Override
   public final void exceptionCaught(ChannelHandlerContext context, Throwable failure) {
     Throwable cause =

@@ -19,6 +19,7 @@ import java.net.InetAddress;
 import java.net.Socket;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
@@ -106,6 +107,21 @@ class ClientListenerTest {
     CompletableFuture<Integer> servedCount =
         CompletableFuture.supplyAsync(requestCount::get, node.loop);
     assertThat(servedCount.join()).isLessThan(100);
+  }
+
+  @Test
+  void readsNoRequestsUntilTheClientReadsItsResponses() throws IOException {
+    int largeResponseCount = 24;
+    completeHandshake();
+    sendRequests(largeResponseCount, 1 << 20);
+    await().until(() -> requestCount.get() == largeResponseCount);
+    sendRequests(1, 1);
+    await().during(Duration.ofMillis(300)).until(() -> requestCount.get() == largeResponseCount);
+
+    for (int i = 0; i <= largeResponseCount; i++) {
+      readFrame(socket);
+    }
+    assertThat(requestCount).hasValue(largeResponseCount + 1);
   }
 
   private void completeHandshake() throws IOException {
