@@ -27,6 +27,8 @@ import org.jspecify.annotations.Nullable;
 final class Decision {
   private static final int UNKNOWN_PARTITION = -1;
 
+  private record EntityKey(int entityId, String key) {}
+
   private final CoreContext context;
   private final ReplicaSelector selector;
   private final List<KeyRead> reads;
@@ -90,19 +92,23 @@ final class Decision {
 
   private void startReads() {
     isStarted = true;
+    Map<EntityKey, PendingRead> lastReadByKey = new HashMap<>();
     for (int i = 0; i < reads.size(); i++) {
       ViewEntry view = findView(reads.get(i));
       if (view != null) {
-        pendingReads.put(
-            i,
+        EntityKey key = new EntityKey(view.definition().entityId(), reads.get(i).key());
+        PendingRead read =
             new PendingRead(
                 context,
                 selector,
                 reads.get(i),
-                view.definition().entityId(),
+                key.entityId(),
                 options,
                 session,
-                this::requestAdvance));
+                lastReadByKey.get(key),
+                this::requestAdvance);
+        pendingReads.put(i, read);
+        lastReadByKey.put(key, read);
       }
     }
     requestAdvance();

@@ -52,12 +52,15 @@ final class PendingRead {
   private final Session.KeyFloor floor;
   private final long sessionOffset;
   private final boolean isLatest;
+  // The decision's previous read of the same key, whose offset this one must not be below.
+  private final @Nullable PendingRead previousRead;
   private final Map<Integer, Long> sentAtByPendingNode = new TreeMap<>();
   private final Map<Integer, String> errorsByNode = new HashMap<>();
   private final Set<Integer> triedNodes = new HashSet<>();
   private final Set<Integer> respondedNodes = new HashSet<>();
   private @Nullable Answer bestAnswer;
   private ReadCause failureCause = ReadCause.UNAVAILABLE;
+  private long previousReadOffset;
   private int attemptCount;
   private int expiredAnswerCount;
   private long nextAttemptAt;
@@ -72,12 +75,14 @@ final class PendingRead {
       int entityId,
       ReadOptions options,
       Session session,
+      @Nullable PendingRead previousRead,
       Runnable changeListener) {
     this.context = context;
     this.selector = selector;
     this.read = read;
     this.entityId = entityId;
     this.options = options;
+    this.previousRead = previousRead;
     this.changeListener = changeListener;
     key = read.key().getBytes(StandardCharsets.UTF_8);
     partition =
@@ -95,9 +100,16 @@ final class PendingRead {
 
   /**
    * Discards an answer that a concurrent read has overtaken, and returns whether the read can be
-   * delivered.
+   * delivered. A decision calls it for its reads in order.
    */
   boolean checkSettled(long now) {
+    if (previousRead != null) {
+      Answer previousAnswer = previousRead.bestAnswer;
+      previousReadOffset =
+          previousAnswer == null
+              ? previousRead.previousReadOffset
+              : previousAnswer.context().offset();
+    }
     if (bestAnswer != null && bestAnswer.context().offset() < getMinOffset()) {
       errorsByNode.put(
           bestAnswer.nodeId(),
@@ -292,7 +304,7 @@ final class PendingRead {
   }
 
   private long getMinOffset() {
-    return Math.max(sessionOffset, floor.getOffset());
+    return Math.max(Math.max(sessionOffset, previousReadOffset), floor.getOffset());
   }
 
   private boolean isFresh(Answer answer, long now) {

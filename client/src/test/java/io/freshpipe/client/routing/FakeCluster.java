@@ -60,6 +60,7 @@ final class FakeCluster implements ClientTransport {
     long bound = 10 * MILLISECOND;
     long lostClockTime;
     long offset = 100;
+    Runnable beforeRead = () -> {};
     int routingRequestCount;
     IntFunction<ErrorCode> writeErrorByPartition = partition -> null;
 
@@ -182,6 +183,7 @@ final class FakeCluster implements ClientTransport {
           routing.knownMetadataVersion() < table.metadataVersion() ? table : null);
     } else if (request instanceof Request.Read read) {
       node.reads.add(read);
+      node.beforeRead.run();
       return node.offset < read.minOffset()
           ? createFailure(id, ErrorCode.BEHIND)
           : new Response.Context(

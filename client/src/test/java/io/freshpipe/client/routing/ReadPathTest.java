@@ -124,6 +124,19 @@ class ReadPathTest {
   }
 
   @Test
+  void offsetsOfOneKeyDoNotDecreaseWithinADecision() {
+    read(10, ReadOptions.DEFAULT);
+    cluster.nodes.forEach(node -> node.offset = 101);
+    FakeCluster.Node node = cluster.getNode(1);
+    node.reads.clear();
+    // The second read gets an older answer, as when a retry replaces only the first read's.
+    node.beforeRead = () -> node.offset = node.reads.size() == 2 ? 100 : 101;
+    DecisionContext context = read(10, List.of(ONE_KEY.get(0), ONE_KEY.get(0)), MARK);
+    assertThat(context.getStatus()).isEqualTo(ReadStatus.FRESH);
+    assertThat(context.results()).extracting(ReadResult::offset).containsExactly(101L, 101L);
+  }
+
+  @Test
   void partitionThatATokenOmittedIsReadAsLatest() {
     Session session = new Session();
     IntStream.range(0, 2000).forEach(partition -> session.recordWrite(partition, 50));
