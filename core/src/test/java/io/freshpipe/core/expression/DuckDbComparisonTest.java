@@ -150,6 +150,7 @@ class DuckDbComparisonTest {
   void randomExpressionsMatchDuckDb() throws SQLException {
     List<String> mismatches = new ArrayList<>();
     int comparisonCount = 0;
+    int exemptedCount = 0;
     try (Connection connection = DriverManager.getConnection("jdbc:duckdb:")) {
       List<List<?>> rows = createTable(connection);
       for (int i = 0; i < EXPRESSION_COUNT; i++) {
@@ -161,18 +162,16 @@ class DuckDbComparisonTest {
           List<?> row = rows.get(rowIndex);
           Object expected = queryDuckDb(connection, sql, rowIndex);
           Object actual = ExpressionFixture.evaluate(expression, row);
-          // SQL does not define which operands are evaluated, so either side may skip a failing
-          // one.
-          if (expected instanceof ExpressionFixture.Failure
-              && (actual instanceof ExpressionFixture.Failure || hasOptionalOperand(sql))) {
+          boolean isExpectedFailure = expected instanceof ExpressionFixture.Failure;
+          boolean isActualFailure = actual instanceof ExpressionFixture.Failure;
+          if (isExpectedFailure && isActualFailure) {
             continue;
           }
-          if (actual instanceof ExpressionFixture.Failure
-              && subexpressions.stream()
-                  .anyMatch(
-                      operand ->
-                          queryDuckDb(connection, operand, rowIndex)
-                              instanceof ExpressionFixture.Failure)) {
+          // SQL does not define which operands are evaluated, so either side may skip a failing
+          // one. ExpressionCompilerTest checks the documented order.
+          if ((isExpectedFailure || isActualFailure)
+              && hasSkippableFailure(connection, sql, rowIndex, isActualFailure)) {
+            exemptedCount++;
             continue;
           }
           comparisonCount++;
@@ -184,7 +183,20 @@ class DuckDbComparisonTest {
       }
     }
     assertThat(mismatches).isEmpty();
-    assertThat(comparisonCount).isGreaterThan(EXPRESSION_COUNT * ROW_COUNT * 8 / 10);
+    assertThat(comparisonCount).isGreaterThan(EXPRESSION_COUNT * ROW_COUNT * 95 / 100);
+    assertThat(exemptedCount).isLessThan(EXPRESSION_COUNT * ROW_COUNT / 200);
+  }
+
+  /**
+   * Returns whether DuckDB fails on a subexpression that the other side may have skipped. DuckDB
+   * also skips the siblings of a null, but this engine skips only in a conditional operator.
+   */
+  private boolean hasSkippableFailure(
+      Connection connection, String sql, int rowIndex, boolean isSkippedByDuckDb) {
+    return subexpressions.stream()
+        .filter(part -> isSkippedByDuckDb ? !part.equals(sql) : hasOptionalOperand(part))
+        .anyMatch(
+            part -> queryDuckDb(connection, part, rowIndex) instanceof ExpressionFixture.Failure);
   }
 
   private static boolean hasOptionalOperand(String sql) {

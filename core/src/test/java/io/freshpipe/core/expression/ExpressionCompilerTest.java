@@ -39,6 +39,21 @@ class ExpressionCompilerTest {
       a % 0; Failure[reason=division by zero in %]
       a = 0 AND a % 0 = 1; false
       CASE WHEN p THEN 1 ELSE a % 0 END; 1
+      p OR a % 0 = 1; true
+      CASE WHEN NOT p THEN a % 0 ELSE 2 END; 2
+      CASE WHEN p THEN 1 WHEN a % 0 = 1 THEN 2 END; 1
+      CASE a WHEN a THEN 1 ELSE a % 0 END; 1
+      if(p, 1, a % 0); 1
+      coalesce(3, a % 0); 3
+      p AND a % 0 = 1; Failure[reason=division by zero in %]
+      NOT p OR a % 0 = 1; Failure[reason=division by zero in %]
+      a % 0 = 1 AND NOT p; Failure[reason=division by zero in %]
+      a % 0 = 1 OR p; Failure[reason=division by zero in %]
+      CASE WHEN a % 0 = 1 THEN 1 ELSE 2 END; Failure[reason=division by zero in %]
+      CASE WHEN p THEN a % 0 ELSE 2 END; Failure[reason=division by zero in %]
+      coalesce(a % 0, 3); Failure[reason=division by zero in %]
+      a % 0 IN (1, 2); Failure[reason=division by zero in %]
+      a % 0 BETWEEN 1 AND 2; Failure[reason=division by zero in %]
       TRY_CAST(a % 0 AS VARCHAR); Failure[reason=division by zero in %]
       CAST(a AS double  precision); 7.0
       NULL || t; null
