@@ -1,0 +1,283 @@
+#!/usr/bin/env python3
+"""Checks a record from record.py against the promises. Prints coverage counts, and exits 1 on a violation."""
+
+import argparse
+import itertools
+import json
+import math
+import sys
+from collections import Counter, defaultdict
+from collections.abc import Iterable
+from dataclasses import dataclass, field
+from pathlib import Path
+
+from model import (ACKNOWLEDGED, BUDGET_MS, NEWEST_COUNT, STREAM_ENTITIES, WINDOW_MS, Record, get_streams, get_view_name,
+                   read_records)
+
+UNKNOWN_DELAY_MS = 5000
+MAX_TOKEN_LENGTH = 2047
+
+
+@dataclass
+class Event:
+    """One event, as one of its keys sees it. `earlier_mask` has the bits of the events that must precede it."""
+
+    bit: int
+    serial: int
+    stream: str
+    origin: str
+    event_time: int
+    valid: bool
+    sent: float
+    acknowledged: float = math.inf
+    first_seen: float = math.inf
+    offset: int | None = None
+    offset_limit: float = math.inf
+    earlier_mask: int = 0
+    session: str = ""
+
+
+@dataclass
+class Answer:
+    result: Record
+    sent: float
+    received: float
+    client: str
+    node: int
+    is_latest: bool
+    has_token: bool
+    mask: int = 0
+
+
+@dataclass
+class Key:
+    entity: str
+    events: list[Event] = field(default_factory=list)
+    answers: list[Answer] = field(default_factory=list)
+
+
+class Checker:
+    def __init__(self, clock_error_ms: float) -> None:
+        self.clock_error_ms = clock_error_ms
+        self.keys: dict[tuple[str, str], Key] = {}
+        self.events: dict[str, dict[str, tuple[Key, Event]]] = {}
+        self.nodes: set[int] = set()
+        self.counts: Counter[str] = Counter()
+        self.violations: dict[str, list[str]] = defaultdict(list)
+
+    def require(self, condition: bool, kind: str, *details: object) -> None:
+        self.counts[f"checked {kind}"] += 1
+        if not condition:
+            self.violations[kind].append(" ".join(map(str, details)))
+
+    def get_key(self, entity: str, name: str) -> Key:
+        return self.keys.setdefault((entity, name), Key(entity))
+
+    def add_event(self, record: Record) -> None:
+        body = record["event"]
+        self.counts[f"events by {record['origin']}"] += 1
+        copies = self.events[body["event_id"]] = {}
+        for entity in STREAM_ENTITIES[record["stream"]]:
+            key = self.get_key(entity, body[f"{entity}_id"])
+            key.events.append(Event(body[f"{entity}_bit"], body["serial"], record["stream"], record["origin"],
+                                    body["event_time"], record["valid"], record["sent"]))
+            copies[entity] = (key, key.events[-1])
+
+    def acknowledge_event(self, event_id: str, received: float, session: str = "") -> None:
+        for _, event in self.events[event_id].values():
+            if event.acknowledged == math.inf:
+                event.acknowledged, event.session = received, session
+
+    def add_write(self, record: Record) -> None:
+        results = record["response"].get("results")
+        self.counts[f"write requests with HTTP status {record['http_status']}"] += 1
+        self.require(not 400 <= record["http_status"] < 500, "VALID_REQUEST_REFUSED", record)
+        if results is None:
+            return
+        batch_offsets: dict[int, int] = {}
+        for event_id, result in zip(record["ids"], results, strict=True):
+            status = result["status"]
+            self.counts[f"write results {status}"] += 1
+            for entity, (key, event) in self.events[event_id].items():
+                self.require((status == "REJECTED") != event.valid or status == "UNKNOWN", "WRONG_REJECTION", event_id, result)
+                if status == "ACCEPTED":
+                    offset = result["offsets"][entity]
+                    self.require(event.acknowledged > record["sent"], "ACCEPTED_TWICE", event_id, result)
+                    self.require(offset > batch_offsets.get(id(key), -1), "BATCH_ORDER", event_id, result)
+                    event.offset = batch_offsets[id(key)] = offset
+                if status in ACKNOWLEDGED:
+                    event.offset_limit = min(event.offset_limit, result["offsets"][entity])
+            if status == "ACCEPTED":
+                self.require(record["sent_epoch"] - self.clock_error_ms <= result["source_time"]
+                             <= record["received_epoch"] + self.clock_error_ms, "SOURCE_TIME", event_id, record)
+            if status == "UNKNOWN":
+                self.require(record["received"] - record["sent"] >= UNKNOWN_DELAY_MS, "EARLY_UNKNOWN", record)
+            if status in ACKNOWLEDGED:
+                self.acknowledge_event(event_id, record["received"], record["client"])
+
+    def add_kafka_result(self, record: Record) -> None:
+        self.counts[f"Kafka results {record['status']}"] += 1
+        if record["status"] != "OK":
+            return
+        self.acknowledge_event(record["id"], record["received"])
+        for key, event in self.events[record["id"]].values() if record["ordered"] else ():
+            event.earlier_mask |= sum(
+                other.bit for other in key.events if (other.origin, other.stream) == (event.origin, event.stream)
+                and other.sent < event.sent and other.acknowledged < math.inf)
+
+    def add_backfill(self, record: Record) -> None:
+        self.counts[f"backfills with exit code {record['exit_code']}"] += 1
+        self.require("REJECTED" not in record["error"], "WRONG_REJECTION", record["error"])
+        for event_id in record["ids"] if record["exit_code"] == 0 else ():
+            self.acknowledge_event(event_id, record["received"])
+
+    def add_read(self, record: Record) -> None:
+        request, results = record["request"], record["response"].get("results")
+        self.nodes.add(record["node"])
+        self.counts[f"read requests with HTTP status {record['http_status']}"] += 1
+        if results is None:
+            # A version that the request names may have been dropped.
+            is_dropped = record["http_status"] == 404 and any("version" in read for read in request["reads"])
+            self.require(is_dropped or not 400 <= record["http_status"] < 500, "VALID_REQUEST_REFUSED", record)
+            return
+        worst = max((result["status"] for result in results), key=("FRESH", "STALE", "REFUSED").index)
+        bounds = [result["staleness_bound_ms"] for result in results if result["status"] != "REFUSED"]
+        self.require(record["response"]["status"] == worst and record["http_status"] == (503 if worst == "REFUSED" else 200)
+                     and (worst == "REFUSED" or record["response"]["staleness_bound_ms"] == max(bounds))
+                     and record["token_length"] <= MAX_TOKEN_LENGTH, "RESPONSE_SUMMARY", record)
+        consistency = request.get("consistency", "session" if request["session_token"] else "latest")
+        for read, result in zip(request["reads"], results, strict=True):
+            self.counts[f"{consistency} results {result['status']}"] += 1
+            if result["status"] == "REFUSED":
+                self.require("features" not in result and bool(result["error"]), "REFUSAL_FORMAT", result)
+                continue
+            is_within_limit = result["staleness_bound_ms"] <= request.get("max_staleness_ms", BUDGET_MS)
+            self.require(is_within_limit if result["status"] == "FRESH" else request.get("on_stale") == "mark",
+                         "FALSELY_FRESH", request, result)
+            self.require(all(result[name] == value for name, value in read.items())
+                         and result["features"]["version_tag"] == result["version"], "WRONG_VERSION", read, result)
+            self.get_key(read["view"].removeprefix(get_view_name("")), read["key"]).answers.append(Answer(
+                result, record["sent"], record["received"], record["client"], record["node"], consistency == "latest",
+                request["session_token"]))
+
+    def check_contents(self, key: Key, answer: Answer) -> None:
+        """Decodes the answer's set of events, and recomputes the features that do not depend on log order."""
+        features = answer.result["features"]
+        for stream in get_streams(key.entity):
+            mask = features[f"{stream}_mask"]
+            answer.mask |= mask
+            events = [event for event in key.events if event.bit & mask and event.stream == stream and event.valid]
+            self.require(features[f"{stream}_count"] == mask.bit_count(), "DOUBLE_COUNT", answer)
+            self.require(sum(event.bit for event in events if event.sent < answer.received) == mask, "UNSENT_EVENT", answer)
+            start = answer.result["evaluated_at"] - WINDOW_MS + 1
+            self.require(features[f"{stream}_recent"] == sum(event.bit for event in events if event.event_time >= start),
+                         "WRONG_WINDOW", answer)
+            for event in events:
+                event.first_seen = min(event.first_seen, answer.received)
+
+    def check_prefix(self, key: Key) -> dict[int, int]:
+        """Checks that the answers form one chain. Returns the least answer offset that includes each bit."""
+        answers = sorted(key.answers, key=lambda answer: answer.result["offset"])
+        for lower, higher in itertools.pairwise(answers):
+            is_same_offset = lower.result["offset"] == higher.result["offset"]
+            self.require(lower.mask == higher.mask if is_same_offset else not lower.mask & ~higher.mask,
+                         "NOT_A_PREFIX", lower, higher)
+        return {event.bit: next((answer.result["offset"] for answer in answers if answer.mask & event.bit), -1)
+                for event in key.events}
+
+    def check_ordered_values(self, key: Key, answer: Answer, first_offsets: dict[int, int]) -> None:
+        """Checks `first`, `last` and `last_n`. Tied events may be in either order if the record does not fix one."""
+        features = answer.result["features"]
+        for stream in get_streams(key.entity):
+            events = {event.serial: event for event in key.events if event.bit & answer.mask and event.stream == stream}
+
+            def is_before(left: Event, right: Event) -> bool:
+                left_rank, right_rank = ((e.event_time, e.origin != "backfill") for e in (left, right))
+                if left_rank != right_rank:
+                    return left_rank < right_rank
+                if left.offset is not None and right.offset is not None:
+                    return left.offset < right.offset
+                return first_offsets[left.bit] < first_offsets[right.bit] or bool(left.bit & right.earlier_mask)
+
+            newest, first = features[f"{stream}_newest"], features[f"{stream}_first"]
+            is_valid = (len(newest) == min(NEWEST_COUNT, len(events)) and features[f"{stream}_last"] == next(iter(newest), None)
+                        and (first in events if events else first is None))
+            if is_valid and events:
+                is_valid = not any(is_before(other, events[first]) for other in events.values())
+            for serial in newest:
+                event = events.pop(serial, None)
+                is_valid = is_valid and event is not None and not any(is_before(event, other) for other in events.values())
+            self.require(is_valid, "WRONG_ORDERED_VALUE", stream, answer)
+
+    def check_membership(self, key: Key, answer: Answer) -> None:
+        offset, covered = answer.result["offset"], answer.sent - answer.result["staleness_bound_ms"]
+        missing = [event for event in key.events if not event.bit & answer.mask]
+        included = [event for event in key.events if event.bit & answer.mask]
+        # An event that another answer has shown was accepted before that answer arrived.
+        too_old = [e for e in missing if e.acknowledged < math.inf and min(e.acknowledged, e.first_seen) < covered]
+        self.require(not too_old, "FALSE_BOUND", too_old, answer)
+        earlier = [event for event in missing if event.acknowledged < answer.sent]
+        self.counts["answers that lack an acknowledged event, within their bound"] += bool(earlier and not too_old)
+        if answer.is_latest:
+            self.require(not earlier, "LOST_WRITE", earlier, answer)
+        if answer.has_token:
+            self.require(all(event.session != answer.client for event in earlier), "OWN_WRITE_MISSING", earlier, answer)
+        self.require(all(event.offset_limit > offset for event in missing)
+                     and all(event.offset is None or event.offset <= offset for event in included), "WRONG_OFFSET", answer)
+        self.require(not any(event.earlier_mask & ~answer.mask for event in included), "WRITE_ORDER", answer)
+
+    def check_key(self, name: str, key: Key) -> None:
+        for event in key.events:
+            event.earlier_mask |= sum(other.bit for other in key.events if other.acknowledged < event.sent)
+        for answer in key.answers:
+            self.check_contents(key, answer)
+        first_offsets = self.check_prefix(key)
+        previous_by_client: dict[str, Answer] = {}
+        highest_latest_offset = -1
+        completed = sorted((answer for answer in key.answers if answer.is_latest), key=lambda answer: -answer.received)
+        for answer in sorted(key.answers, key=lambda answer: answer.sent):
+            self.check_membership(key, answer)
+            self.check_ordered_values(key, answer, first_offsets)
+            previous = previous_by_client.get(answer.client, answer)
+            if answer.client:
+                self.require(previous.result["offset"] <= answer.result["offset"], "BACKWARD_READ", previous, answer)
+                previous_by_client[answer.client] = answer
+            while completed and completed[-1].received < answer.sent:
+                highest_latest_offset = max(highest_latest_offset, completed.pop().result["offset"])
+            if answer.is_latest:
+                self.require(highest_latest_offset <= answer.result["offset"], "BACKWARD_LATEST_READ", answer)
+        if key.events:
+            self.require({a.node for a in key.answers if a.client == "read-back"} == self.nodes, "UNREADABLE", name)
+
+    def check_records(self, records: Iterable[Record]) -> None:
+        handlers = {"event": self.add_event, "write": self.add_write, "kafka": self.add_kafka_result,
+                    "backfill": self.add_backfill, "read": self.add_read}
+        for record in records:
+            if record["kind"] == "command":
+                self.counts[f"commands {record['path'].split('/')[-1].strip('0123456789') or 'drop'} {record['http_status']}"] += 1
+            elif record["kind"] == "recorder_error":
+                self.require(False, "INCOMPLETE_RECORD", record)
+            else:
+                handlers[record["kind"]](record)
+        self.require(bool(self.nodes and self.events), "INCOMPLETE_RECORD", "the record has no reads or no events")
+        self.counts["keys"] = len(self.keys)
+        for (_, name), key in self.keys.items():
+            self.check_key(name, key)
+
+
+def main() -> int:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("record", type=Path)
+    parser.add_argument("--clock-error-ms", type=float, default=250, help="the wall clocks' error, for source_time")
+    arguments = parser.parse_args()
+    checker = Checker(arguments.clock_error_ms)
+    checker.check_records(read_records(arguments.record))
+    print(json.dumps(checker.counts, sort_keys=True))
+    for kind, details in checker.violations.items():
+        print(f"{kind}: {len(details)} violations", *(detail[:1500] for detail in details[:3]), sep="\n  ")
+    print(f"violation count: {sum(map(len, checker.violations.values()))}")
+    return 1 if checker.violations else 0
+
+
+if __name__ == "__main__":
+    sys.exit(main())

@@ -1,0 +1,300 @@
+#!/usr/bin/env python3
+"""Sends HTTP, Kafka and backfill traffic to a running cluster, and records each request and response as JSON Lines.
+
+All `sent` and `received` times are milliseconds of this machine's monotonic clock. The cluster must not have the audit's
+views yet. The environment supplies FRESHPIPE_CA_FILE and an admin FRESHPIPE_TOKEN. SIGTERM ends the load early.
+"""
+
+import argparse
+import http.client
+import itertools
+import json
+import os
+import random
+import signal
+import ssl
+import subprocess
+import sys
+import tempfile
+import threading
+import time
+from collections.abc import Callable
+from pathlib import Path
+from urllib.parse import urlsplit
+
+from model import (ACKNOWLEDGED, BITS_PER_KEY, BUDGET_MS, ENTITIES, STREAM_ENTITIES, Record, build_pipeline,
+                   get_view_name)
+
+OPEN_KEY_COUNT = 40
+HTTP_TIMEOUT_SECONDS = 7
+READ_BACK_TIMEOUT_SECONDS = 120
+
+
+def get_monotonic_ms() -> float:
+    return time.monotonic() * 1000
+
+
+def get_epoch_ms() -> int:
+    return int(time.time() * 1000)
+
+
+class Connection:
+    """One thread's keep-alive HTTPS connection to a node."""
+
+    def __init__(self, url: str) -> None:
+        context = ssl.create_default_context(cafile=os.environ["FRESHPIPE_CA_FILE"])
+        self.connection = http.client.HTTPSConnection(urlsplit(url).netloc, timeout=HTTP_TIMEOUT_SECONDS, context=context)
+
+    def send_request(self, method: str, path: str, body: object = None) -> Record:
+        """Returns the times, the HTTP status and the response. The status is 0 after a transport error."""
+        sent, sent_epoch = get_monotonic_ms(), get_epoch_ms()
+        try:
+            self.connection.request(method, path, None if body is None else json.dumps(body),
+                                    {"Authorization": "Bearer " + os.environ["FRESHPIPE_TOKEN"]})
+            reply = self.connection.getresponse()
+            status, response = reply.status, json.loads(reply.read() or "{}")
+        except (OSError, http.client.HTTPException) as error:
+            self.connection.close()
+            status, response = 0, {"error": repr(error)}
+        return {"sent": sent, "received": get_monotonic_ms(), "sent_epoch": sent_epoch,
+                "received_epoch": get_epoch_ms(), "http_status": status, "response": response}
+
+
+class Recorder:
+    def __init__(self, arguments: argparse.Namespace) -> None:
+        self.arguments = arguments
+        self.output = arguments.output.open("w")
+        self.lock = threading.Lock()
+        self.stopped = threading.Event()
+        self.serials = itertools.count()
+        self.open_keys: dict[str, list[str]] = {entity: [] for entity in ENTITIES}
+        self.keys: dict[str, list[str]] = {entity: [] for entity in ENTITIES}
+        self.bit_counts: dict[str, int] = {}
+        self.acknowledged: list[tuple[float, str, Record]] = []
+        self.active_version = 1
+
+    def connect_all(self) -> list[Connection]:
+        return [Connection(url) for url in self.arguments.urls]
+
+    def write_record(self, kind: str, record: Record) -> None:
+        line = json.dumps({"kind": kind} | record) + "\n"
+        with self.lock:
+            self.output.write(line)
+
+    def allocate_bit(self, entity: str) -> tuple[str, int]:
+        """Returns a skewed choice of key, and its next unused bit. The caller holds the lock."""
+        open_keys = self.open_keys[entity]
+        if len(open_keys) < OPEN_KEY_COUNT:
+            open_keys.append(f"{entity}-{len(self.keys[entity])}")
+            self.keys[entity].append(open_keys[-1])
+        key = open_keys[int(random.random() ** 2 * len(open_keys))]
+        bit = self.bit_counts.get(key, 0)
+        self.bit_counts[key] = bit + 1
+        if bit + 1 == BITS_PER_KEY:
+            open_keys.remove(key)
+        return key, 1 << bit
+
+    def create_event(self, stream: str, origin: str, is_valid: bool = True) -> Record:
+        # Times are multiples of 250 ms, so that events tie. Backfill rows overlap the live events' times.
+        age_ms = random.choice((0, 0, 0, 0, 0, -1500, random.randrange(4000), random.randrange(20 * 86_400_000)))
+        event_time = (get_epoch_ms() - (abs(age_ms) + 1000 if origin == "backfill" else age_ms)) // 250 * 250
+        with self.lock:
+            serial = next(self.serials)
+            event: Record = {"event_id": f"e-{serial}", "event_time": event_time, "serial": serial}
+            for entity in STREAM_ENTITIES[stream]:
+                event[f"{entity}_id"], event[f"{entity}_bit"] = self.allocate_bit(entity)
+        if not is_valid:
+            event |= random.choice(({"serial": "text"}, {"event_time": event_time - 40 * 86_400_000},
+                                    {"event_time": get_epoch_ms() + 86_400_000}))
+        self.write_record("event", {"stream": stream, "origin": origin, "valid": is_valid, "event": event,
+                                    "sent": get_monotonic_ms()})
+        return event
+
+    def choose_resends(self, stream: str, is_live: bool) -> list[Record]:
+        """Returns altered copies of acknowledged events, which must change nothing because the stored copy wins."""
+        resends = []
+        for depth in (50, len(self.acknowledged)) if self.acknowledged else ():
+            created, event_stream, event = self.acknowledged[-1 - random.randrange(min(depth, len(self.acknowledged)))]
+            if event_stream != stream or (not is_live and event["event_time"] > get_epoch_ms() - 1000):
+                continue
+            is_restamped = is_live and get_monotonic_ms() - created < 90_000 and random.random() < 0.5
+            resends.append(event | {"serial": -1} | ({"event_time": get_epoch_ms()} if is_restamped else {}))
+        return resends
+
+    def read_context(self, connections: list[Connection], node: int, client: str, request: Record) -> Record:
+        exchange = connections[node].send_request("POST", "/v1/context", request)
+        token = exchange["response"].pop("session_token", None)
+        self.write_record("read", exchange | {"node": node, "client": client, "token_length": len(token or ""),
+                                              "request": request | {"session_token": "session_token" in request}})
+        return exchange | {"token": token}
+
+    def create_read_request(self) -> Record:
+        reads = []
+        for entity in ENTITIES * 2:
+            candidates = list(self.open_keys[entity]) if random.random() < 0.8 else self.keys[entity]
+            read: Record = {"view": get_view_name(entity), "key": random.choice(candidates or ["unknown"])}
+            if random.random() < 0.15:
+                read["version"] = max(1, self.active_version - random.randrange(2))
+            reads.append(read)
+        return {"reads": reads, "on_stale": random.choice(("refuse", "mark")),
+                "max_staleness_ms": random.choice((BUDGET_MS,) * 4 + (30,))}
+
+    def run_http_writer(self, client: str) -> None:
+        """Writes batches through random nodes, resends until each is acknowledged, and reads within the same session."""
+        connections, token = self.connect_all(), None
+        while not self.stopped.wait(0.05):
+            stream = random.choice(list(STREAM_ENTITIES))
+            created = get_monotonic_ms()
+            events = [self.create_event(stream, "http", random.random() > 0.01) for _ in range(random.randint(1, 5))]
+            pending = events + (self.choose_resends(stream, True) if random.random() < 0.3 else [])
+            while pending and not self.stopped.is_set():
+                node = random.randrange(len(connections))
+                query = f"?session_token={token}" if token else ""
+                exchange = connections[node].send_request("POST", f"/v1/streams/{stream}/events{query}", pending)
+                token = exchange["response"].pop("session_token", token)
+                self.write_record("write", exchange | {"node": node, "client": client,
+                                                       "ids": [event["event_id"] for event in pending]})
+                results = exchange["response"].get("results") or [{"status": "UNKNOWN"}] * len(pending)
+                self.acknowledged += [(created, stream, event) for event, result in zip(pending, results)
+                                      if result["status"] in ACKNOWLEDGED and event in events]
+                # A restamped copy is not sent again, since it could then arrive after the 2 minutes for resends.
+                pending = [event for event, result in zip(pending, results)
+                           if result["status"] == "UNKNOWN" and event in events]
+                time.sleep(0.05 if pending else 0)
+            if token:
+                reads = [{"view": get_view_name(e), "key": events[-1][f"{e}_id"]} for e in STREAM_ENTITIES[stream]]
+                request = {"reads": reads, "session_token": token, "on_stale": "mark"}
+                token = self.read_context(connections, random.randrange(len(connections)), client, request)["token"] or token
+
+    def run_reader(self, client: str, consistency: str, fixed_node: int | None, keeps_token: bool) -> None:
+        connections, token = self.connect_all(), None
+        while not self.stopped.wait(0.04):
+            request = self.create_read_request() | {"consistency": consistency}
+            if token and keeps_token:
+                request["session_token"] = token
+            node = random.randrange(len(connections)) if fixed_node is None else fixed_node
+            name = client if keeps_token or consistency == "latest" else ""
+            token = self.read_context(connections, node, name, request)["token"] or token
+
+    def run_kafka_producer(self, client: str, acks: str) -> None:
+        command = [self.arguments.java, "-cp", self.arguments.class_path, str(Path(__file__).with_name("KafkaPipe.java")),
+                   self.arguments.kafka_addresses, client, acks]
+        process = subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True, bufsize=1)
+        assert process.stdin and process.stdout
+        results, permits = process.stdout, threading.Semaphore(200)
+
+        def record_results() -> None:
+            for line in results:
+                event_id, status = line.rstrip("\n").split("\t")
+                self.write_record("kafka", {"client": client, "id": event_id, "status": status, "ordered": acks == "all",
+                                            "received": get_monotonic_ms(), "received_epoch": get_epoch_ms()})
+                permits.release()
+
+        reader = threading.Thread(target=record_results)
+        reader.start()
+        while not self.stopped.wait(0.02):
+            if permits.acquire(timeout=0.1):
+                stream = random.choice(list(STREAM_ENTITIES))
+                event = self.create_event(stream, client)
+                process.stdin.write(f"{stream}\t{event['event_id']}\t{json.dumps(event)}\n")
+        process.stdin.close()
+        reader.join()
+        if process.wait() != 0:
+            raise RuntimeError(f"KafkaPipe exited with code {process.returncode}")
+
+    def run_backfill(self) -> None:
+        while not self.stopped.wait(3):
+            stream = random.choice(list(STREAM_ENTITIES))
+            events = [self.create_event(stream, "backfill") for _ in range(150)]
+            rows = events + [row for _ in range(20) for row in self.choose_resends(stream, False)]
+            with tempfile.NamedTemporaryFile("w", suffix=".jsonl") as file:
+                file.writelines(json.dumps(row) + "\n" for row in rows)
+                file.flush()
+                result = subprocess.run([self.arguments.freshpipe, "backfill", stream, file.name, "--url",
+                                         random.choice(self.arguments.urls)], capture_output=True, text=True, check=False)
+            self.write_record("backfill", {"ids": [event["event_id"] for event in events], "exit_code": result.returncode,
+                                           "error": result.stderr[-300:], "received": get_monotonic_ms()})
+
+    def send_command(self, connections: list[Connection], method: str, path: str, body: object = None) -> Record:
+        """Sends a command to random nodes until one gives a definite answer."""
+        while True:
+            exchange = random.choice(connections).send_request(method, path, body)
+            if method != "GET":
+                self.write_record("command", exchange | {"method": method, "path": path})
+            if 0 < exchange["http_status"] < 500 or self.stopped.wait(0.5):
+                return exchange
+
+    def build_version(self, connections: list[Connection], version: int) -> bool:
+        self.send_command(connections, "POST", "/v1/pipeline", build_pipeline(version))
+        names = {get_view_name(entity) for entity in ENTITIES}
+        while not self.stopped.wait(0.5):
+            views = self.send_command(connections, "GET", "/v1/views")["response"].get("views", [])
+            if names <= {view["name"] for view in views if view["version"] == version and view["state"] == "READY"}:
+                return True
+        return False
+
+    def run_replays(self) -> None:
+        connections = self.connect_all()
+        while not self.stopped.wait(3) and self.build_version(connections, version := self.active_version + 1):
+            for view in map(get_view_name, ENTITIES):
+                self.send_command(connections, "POST", f"/v1/views/{view}/versions/{version}/promote")
+            self.active_version = version
+            for view in map(get_view_name, ENTITIES if version > 2 else ()):
+                self.send_command(connections, "DELETE", f"/v1/views/{view}/versions/{version - 2}")
+
+    def read_back(self) -> None:
+        """Reads every key through every node, with both consistencies."""
+        connections, deadline = self.connect_all(), time.monotonic() + READ_BACK_TIMEOUT_SECONDS
+        reads = [{"view": get_view_name(entity), "key": key} for entity in ENTITIES for key in self.keys[entity]]
+        for node, consistency, start in itertools.product(range(len(connections)), ("latest", "session"),
+                                                          range(0, len(reads), 200)):
+            request = {"reads": reads[start:start + 200], "consistency": consistency}
+            client = "read-back" if consistency == "latest" else ""
+            while self.read_context(connections, node, client, request)["http_status"] != 200 and time.monotonic() < deadline:
+                time.sleep(0.5)
+
+    def run_all(self) -> None:
+        if not self.build_version(self.connect_all(), 1):
+            raise RuntimeError("stopped before version 1 was READY")
+        tasks: list[tuple[Callable[..., None], tuple[object, ...]]] = [
+            (self.run_backfill, ()), (self.run_replays, ()),
+            (self.run_kafka_producer, ("kafka-all", "all")), (self.run_kafka_producer, ("kafka-one", "1"))]
+        for node in range(len(self.arguments.urls)):
+            tasks += [(self.run_http_writer, (f"writer-{node}",)),
+                      (self.run_reader, (f"latest-{node}", "latest", node, False)),
+                      (self.run_reader, (f"tokenless-{node}", "session", node, False)),
+                      (self.run_reader, (f"session-{node}", "session", None, True))]
+        threads = [threading.Thread(target=task, args=arguments) for task, arguments in tasks]
+        for thread in threads:
+            thread.start()
+        self.stopped.wait(self.arguments.seconds)
+        self.stopped.set()
+        for thread in threads:
+            thread.join()
+        self.read_back()
+        self.output.close()
+
+
+def main() -> int:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--urls", required=True, type=lambda text: text.split(","), help="every node's https:// URL")
+    parser.add_argument("--kafka-addresses", required=True, help="comma-separated host:port")
+    parser.add_argument("--class-path", required=True, help="contains kafka-clients and slf4j-api")
+    parser.add_argument("--java", default="java")
+    parser.add_argument("--freshpipe", default="./freshpipe", help="the command that runs backfills")
+    parser.add_argument("--seconds", type=float, default=300)
+    parser.add_argument("--output", required=True, type=Path)
+    recorder = Recorder(parser.parse_args())
+    signal.signal(signal.SIGTERM, lambda *_: recorder.stopped.set())
+
+    def record_exception(failure: threading.ExceptHookArgs) -> None:
+        recorder.write_record("recorder_error", {"error": repr(failure.exc_value)})
+        threading.__excepthook__(failure)
+
+    threading.excepthook = record_exception
+    recorder.run_all()
+    return 0
+
+
+if __name__ == "__main__":
+    sys.exit(main())
