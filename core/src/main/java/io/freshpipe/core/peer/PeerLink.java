@@ -19,6 +19,7 @@ import java.util.Arrays;
  * varint  sender's metadata version
  * int64   receiver's incarnation, as the sender last saw it
  * varint  echo: the latest clock reading received from that incarnation
+ * byte    1 if the sender has yet to adopt that incarnation, and so needs an answer
  * ...     messages
  * </pre>
  *
@@ -28,7 +29,7 @@ import java.util.Arrays;
  * incarnations that have adopted each other, in order, with losses.
  */
 final class PeerLink {
-  private static final int FORMAT_VERSION = 1;
+  private static final int FORMAT_VERSION = 2;
   static final long NO_INCARNATION = 0;
 
   private final int peerId;
@@ -62,7 +63,8 @@ final class PeerLink {
       long wallMillis,
       long metadataVersion,
       long echoIncarnation,
-      long echoNanos) {
+      long echoNanos,
+      boolean isHandshakePending) {
     static Header readFrom(ByteReader reader) {
       int version = reader.readByte();
       if (version != FORMAT_VERSION) {
@@ -80,7 +82,8 @@ final class PeerLink {
           reader.readLong(),
           reader.readVarLong(),
           reader.readLong(),
-          reader.readVarLong());
+          reader.readVarLong(),
+          reader.readBoolean());
     }
   }
 
@@ -127,7 +130,9 @@ final class PeerLink {
   }
 
   byte[] takeFrame(int ownId, NodeClock clock, long metadataVersion) {
-    if (adoptedIncarnation == NO_INCARNATION || echoIncarnation != adoptedIncarnation) {
+    boolean isHandshakePending =
+        adoptedIncarnation == NO_INCARNATION || echoIncarnation != adoptedIncarnation;
+    if (isHandshakePending) {
       messages.truncate(0);
     }
     ByteWriter header = new ByteWriter(64);
@@ -140,6 +145,7 @@ final class PeerLink {
     header.writeVarLong(metadataVersion);
     header.writeLong(echoIncarnation);
     header.writeVarLong(echoNanos);
+    header.writeBoolean(isHandshakePending);
     byte[] frame = Arrays.copyOf(header.getArray(), header.getSize() + messages.getSize());
     System.arraycopy(messages.getArray(), 0, frame, header.getSize(), messages.getSize());
     messages.truncate(0);

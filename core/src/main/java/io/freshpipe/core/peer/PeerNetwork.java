@@ -132,7 +132,12 @@ public final class PeerNetwork {
         scheduleFrame(link);
         receiver.onPeerRestarted(peerId);
       }
-      case ACCEPTED -> {}
+      case ACCEPTED -> {
+        // The answer to the adopting frame may have been lost, and no other frame may be due.
+        if (header.isHandshakePending()) {
+          scheduleFrame(link);
+        }
+      }
     }
     FrameStamp stamp = new FrameStamp(peerId, header.senderNanos(), header.echoNanos(), nowNanos);
     clusterClock.addSample(stamp, header.wallMillis());

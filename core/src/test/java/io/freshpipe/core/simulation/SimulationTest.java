@@ -10,7 +10,8 @@ import org.junit.jupiter.params.provider.MethodSource;
 class SimulationTest {
   static LongStream listSeeds() {
     // Every quick scenario twice, ID_EVICTION once, and seeds that have found bugs.
-    return LongStream.concat(LongStream.rangeClosed(1, 72), LongStream.of(200, 1580, 12800, 73724));
+    return LongStream.concat(
+        LongStream.rangeClosed(1, 72), LongStream.of(200, 1580, 12800, 30361, 36385, 73724));
   }
 
   @ParameterizedTest
