@@ -72,6 +72,33 @@ alone deletes no history. Deleting whole segments was rejected: a merged one can
 end of a healthy replica's log after a power loss. The cost is that a replica with a damaged WAL fetches again the
 history beyond the damage.
 
+## Stalls that 100,000 seeds found
+
+Seeds 1 to 100,100 on f32c2b1 broke no safety promise, but about 50 failed a progress check.
+
+| bug | seeds | fix |
+| --- | --- | --- |
+| A node adopted a peer's incarnation, and its answer was lost. If it had nothing else to send to that peer, the peer sent empty frames forever. A restarted replica never got its reports, or a node never heard the metadata leader. | `RANDOM_FAULTS` 30361, 36385, 63681, 71181, 94227, 96911 | A frame's header says whether the sender's handshake is pending, and such a frame is always answered. |
+| The id table rounds source times up, so an idle log never evicted the ids of its last sealed second. A log at its memory limit stayed there. | `LIVE_OVERLOAD` 12800 | A log that is sealed and idle for the resend window raises its eviction limit by that second. |
+| A leader's disk was too fast for the WAL's 400 ms stall limit, but a history lookup takes several reads. Writes took 1.0 to 1.2 s. | `SINGLE_FAULT` 18140, 21236 and 8 more | A live lookup that takes over 250 ms makes the replica `STALLED` for 5 s, so it transfers its leadership. |
+| A version that had just become `READY` was refused by replicas whose metadata was older. | `SINGLE_FAULT` 2300, 64580 and others | See below. |
+
+The six handshake failures looked like four different bugs. What they shared was one silent pair of nodes, between
+which only one side had a reason to send. Answering every empty frame was rejected, since the answer is empty too and
+the exchange would never end.
+
+For the refused versions, the options were:
+
+1. **Hold the read for up to 600 ms** if the replica has built the version. This fixed 11 of the 12 seeds examined. A
+   session read waits only 50 ms on a node, and the refusal after that ended the client's retries. In 64580 the metadata
+   leader is cut off from its peers just after the commit, so the index nodes learn of it only after an election.
+2. **Hold it beyond its wait time.** Reads of any version whose replay has finished on this partition would then fill
+   the queue that live session reads need. Not built.
+3. **Serve a built version in any state.** The answer would be right, but the API says that it is refused. Not built.
+4. **Answer `BEHIND` for 2 s after a confirmation round** (chosen), so that the client retries. A version becomes
+   `READY` only after such a round, so at other times the refusal is immediate. The cost: in those 2 s, a read of
+   another version that is built on this partition but not everywhere is refused only at the read's timeout.
+
 ## Limits
 
 - A client detects a suspended node's lost time only if that incarnation has answered it before, and only to within a

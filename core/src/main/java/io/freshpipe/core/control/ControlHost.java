@@ -11,6 +11,9 @@ public interface ControlHost {
   /** Reports a newer version. Versions between it and the previous one may be skipped. */
   void onMetadataChanged(ClusterMetadata metadata);
 
+  /** Reports the leader's request for the report that may make a view version {@code READY}. */
+  default void onConfirmationRound() {}
+
   /** Returns this node's replica of the metadata group, or null if it hosts none. */
   @Nullable RaftGroup getMetadataGroup();
 

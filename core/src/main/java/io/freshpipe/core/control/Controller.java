@@ -26,7 +26,7 @@ final class Controller {
   private static final long STALL_THRESHOLD_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
   private static final long FIRST_REPORT_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
   private static final long STATUS_REUSE_PER_PARTITION_NANOS = TimeUnit.MICROSECONDS.toNanos(25);
-  private static final long FIRST_ROUND = 1;
+  static final long FIRST_ROUND = 1;
 
   private final long term;
   private final long startNanos;

@@ -76,6 +76,9 @@ final class NodeReporter {
     leaderDeadlineNanos = nowNanos + MISSED_HEARTBEAT_LIMIT * computeReportIntervalNanos(metadata);
     registrationIntervalNanos = MIN_REGISTRATION_INTERVAL_NANOS;
     if (isReportRequested) {
+      if (round > Controller.FIRST_ROUND) {
+        host.onConfirmationRound();
+      }
       reportDeadlineNanos = 0;
       pollDeadlineNanos = 0;
       onTick(metadata, nowNanos);

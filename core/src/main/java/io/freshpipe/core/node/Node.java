@@ -440,6 +440,11 @@ public final class Node {
     }
 
     @Override
+    public void onConfirmationRound() {
+      context.recordConfirmationRound();
+    }
+
+    @Override
     public @Nullable RaftGroup getMetadataGroup() {
       return replicaSet.findGroup(ClusterMetadata.METADATA_GROUP);
     }

@@ -33,6 +33,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The services that all groups and stages of a node share, on the event loop. */
 final class NodeContext implements RaftHost, ServingHost {
+  /** Covers a metadata leader that fails between committing a {@code READY} and announcing it. */
+  private static final long READY_PROPAGATION_NANOS = TimeUnit.SECONDS.toNanos(2);
+
   private static final long DISK_STALL_NANOS = TimeUnit.MILLISECONDS.toNanos(400);
 
   private final int nodeId;
@@ -51,6 +54,7 @@ final class NodeContext implements RaftHost, ServingHost {
   private @Nullable ClusterMetadata metadata;
   private boolean isShuttingDown;
   private boolean isDiskStalled;
+  private long readyPropagationDeadlineNanos;
 
   NodeContext(NodeSettings settings, NodeRuntime runtime) {
     this.nodeId = settings.self().id();
@@ -220,6 +224,15 @@ final class NodeContext implements RaftHost, ServingHost {
 
   boolean isDiskStalled() {
     return isDiskStalled;
+  }
+
+  void recordConfirmationRound() {
+    readyPropagationDeadlineNanos = getNowNanos() + READY_PROPAGATION_NANOS;
+  }
+
+  /** Returns whether other nodes may already show as {@code READY} a version that is built here. */
+  boolean isReadyStatePending(long nowNanos) {
+    return nowNanos < readyPropagationDeadlineNanos;
   }
 
   void beginShutdown() {

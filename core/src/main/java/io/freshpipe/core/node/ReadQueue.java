@@ -24,7 +24,6 @@ import java.util.function.Consumer;
 /** Answers a replica's reads from its index, and holds those that must wait for it to advance. */
 final class ReadQueue implements ReadHandler {
   private static final int MAX_WAITING_READS = 8192;
-  private static final long METADATA_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(600);
   private static final int MAX_WAIT_MILLIS = 60_000;
 
   private final NodeContext context;
@@ -33,11 +32,7 @@ final class ReadQueue implements ReadHandler {
 
   /** A read whose answer needs a proof instant after {@code minProofNanos}. */
   private record PendingRead(
-      Read request,
-      Consumer<Response> reply,
-      long arrivalNanos,
-      long minProofNanos,
-      long deadlineNanos) {}
+      Read request, Consumer<Response> reply, long minProofNanos, long deadlineNanos) {}
 
   ReadQueue(NodeContext context, ReadSource stages) {
     this.context = context;
@@ -51,7 +46,6 @@ final class ReadQueue implements ReadHandler {
         new PendingRead(
             request,
             reply,
-            nowNanos,
             request.latest() ? nowNanos : Watermark.NO_PROOF,
             nowNanos
                 + TimeUnit.MILLISECONDS.toNanos(Math.min(request.waitMillis(), MAX_WAIT_MILLIS)));
@@ -111,9 +105,19 @@ final class ReadQueue implements ReadHandler {
                   : " with version " + request.version()));
     } else if (view.state() == ViewState.REPLAYING
         && rows != null
-        && nowNanos < Math.min(read.deadlineNanos(), read.arrivalNanos() + METADATA_WAIT_NANOS)) {
-      // The client may have heard from another node that the version is ready.
-      return false;
+        && context.isReadyStatePending(nowNanos)) {
+      if (nowNanos < read.deadlineNanos()) {
+        return false;
+      }
+      // VIEW_NOT_READY would end the client's retries.
+      fail(
+          read,
+          ErrorCode.BEHIND,
+          "version "
+              + view.definition().version()
+              + " of view "
+              + request.view()
+              + " is REPLAYING, and the metadata leader is confirming whether it is READY");
     } else if (view.state() != ViewState.READY) {
       fail(
           read,
