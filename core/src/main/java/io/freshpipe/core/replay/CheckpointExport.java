@@ -51,6 +51,7 @@ final class CheckpointExport {
   private long refreshRetryNanos;
   private boolean hasAskedPeers;
   private boolean needsVerification;
+  private boolean isServedByAnotherCopy;
   // While a task runs, that task owns the rows.
   private @Nullable ViewBuild build;
   private TaskExecutor.@Nullable Handle task;
@@ -87,7 +88,9 @@ final class CheckpointExport {
         : Long.MAX_VALUE;
   }
 
-  CheckpointOffer handleRequest(boolean hasLoadFailed, @Nullable String holdReason) {
+  CheckpointOffer handleRequest(
+      boolean hasLoadFailed, boolean isServed, @Nullable String holdReason) {
+    isServedByAnotherCopy = isServed;
     pinnedIndex = isRequested() ? pinnedIndex : NO_PIN;
     requestedNanos = host.getNowNanos();
     needsVerification |= hasLoadFailed && task == null;
@@ -111,7 +114,7 @@ final class CheckpointExport {
 
   /** Takes the next step toward an offer. At most {@code maxTaskCount} of a job's tasks run. */
   void continueExport(int maxTaskCount) {
-    WorkClass expectedClass = isRequested() ? job.getWorkClass() : WorkClass.MAINTENANCE;
+    WorkClass expectedClass = isRequested() ? selectWorkClass() : WorkClass.MAINTENANCE;
     if ((task != null || build != null) && taskClass != expectedClass) {
       release();
     }
@@ -146,6 +149,13 @@ final class CheckpointExport {
       RowDisposal.closeInBackground(host, job.getViewId(), build.getRows());
     }
     forgetCheckpoint();
+  }
+
+  /** While another copy serves the version, no read waits for the build, so it needs permits. */
+  private WorkClass selectWorkClass() {
+    return job.getWorkClass() == WorkClass.RECOVERY && isServedByAnotherCopy
+        ? WorkClass.REPAIR
+        : job.getWorkClass();
   }
 
   private boolean isRequested() {

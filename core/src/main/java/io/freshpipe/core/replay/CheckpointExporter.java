@@ -64,10 +64,15 @@ public final class CheckpointExporter {
    * Renews an index node's request for a checkpoint, and returns how far it has come.
    *
    * @param hasLoadFailed whether the index node could not load the last checkpoint offered
+   * @param isServed whether another index copy is known to serve the version
    * @param admissionHoldReason what the admission controller says holds replay back
    */
   public CheckpointOffer handleRequest(
-      int partition, int viewId, boolean hasLoadFailed, @Nullable String admissionHoldReason) {
+      int partition,
+      int viewId,
+      boolean hasLoadFailed,
+      boolean isServed,
+      @Nullable String admissionHoldReason) {
     ExportedView view = views.get(viewId);
     CheckpointExport export = view == null ? null : view.exports().get(partition);
     if (view == null || export == null) {
@@ -79,7 +84,7 @@ public final class CheckpointExporter {
     } else if (admissionHoldReason != null) {
       holdReason = admissionHoldReason;
     }
-    return export.handleRequest(hasLoadFailed, holdReason);
+    return export.handleRequest(hasLoadFailed, isServed, holdReason);
   }
 
   /** Returns the log index after which a partition's entries must stay in memory. */

@@ -86,7 +86,12 @@ public final class FeedService {
               new FeedMessage.CheckpointStatus(
                   partition,
                   viewId,
-                  exporter.handleRequest(partition, viewId, hasLoadFailed, admissionHoldReason)));
+                  exporter.handleRequest(
+                      partition,
+                      viewId,
+                      hasLoadFailed,
+                      isServed(partition, viewId),
+                      admissionHoldReason)));
     }
   }
 
@@ -131,6 +136,12 @@ public final class FeedService {
         .values()
         .removeIf(subscriber -> subscriber.getSilenceNanos(nowNanos) > SUBSCRIBER_TIMEOUT_NANOS);
     exporter.runHousekeeping();
+  }
+
+  private boolean isServed(int partition, int viewId) {
+    return subscribers.values().stream()
+        .map(subscriber -> subscriber.getSubscriptions().get(partition))
+        .anyMatch(subscription -> subscription != null && subscription.hasAttachedView(viewId));
   }
 
   private void onProgress(Subscriber subscriber, FeedMessage.Progress progress) {

@@ -17,6 +17,8 @@ import io.freshpipe.protocol.catalog.ViewState;
 import io.freshpipe.protocol.record.RecordBatch;
 import io.freshpipe.protocol.record.RecordCursor;
 import java.util.ArrayDeque;
+import java.util.HashSet;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,6 +37,7 @@ final class Subscription {
   private final PartitionLog log;
   private final Processor upstream;
   private final long subscribedNanos;
+  private final Set<Integer> attachedViewIds;
   private final ArrayDeque<Joiner> joiners = new ArrayDeque<>();
   private @Nullable Processor processor;
   private long sentCount;
@@ -69,6 +72,7 @@ final class Subscription {
     log = stages.log();
     upstream = stages.processor();
     subscribedNanos = host.getNowNanos();
+    attachedViewIds = new HashSet<>(request.attachedViewIds());
     sentIndex = request.position().mark().index();
     committedIndex = sentIndex;
     request.joiningViews().forEach(view -> joiners.add(new Joiner(view)));
@@ -77,6 +81,10 @@ final class Subscription {
   /** Returns the log index through which the copy no longer needs entries. */
   long getCommittedIndex() {
     return isEnded ? Long.MAX_VALUE : committedIndex;
+  }
+
+  boolean hasAttachedView(int viewId) {
+    return !isEnded && attachedViewIds.contains(viewId);
   }
 
   void acknowledgeIndex(long index) {
@@ -142,6 +150,7 @@ final class Subscription {
     long startOffset = joiner.offset;
     if (sendCatchUpStep(joiner, projection, cursor.getMark())) {
       cursor.attachView(projection);
+      attachedViewIds.add(joiner.viewId);
     } else {
       joiners.addLast(joiner);
     }
