@@ -14,6 +14,7 @@ dashboard had only the searches for duplicates, unused methods and long methods.
 | A client that read no responses was still served, until its connection was closed at 32 MiB. | Netty's `ByteToMessageDecoder` requests another read whenever `decode` has no output, even with auto-read off. `FrameHandler` never has any. | It overrides `channelReadComplete`. | `ClientListenerTest`; fails without the fix. |
 | Outside systemd, every local user could read the stored events. | Directories took the umask. | New ones have mode 0700. Existing ones are unchanged. | `DiskFileStoreTest` |
 | A Parquet `FLOAT` of 16777217 entered a `long` field as 16777216. | It was held to a double's limit of 2^53. | From 2^24 the row is rejected. | `RowSourcesTest` |
+| The unknown-field metrics missed the first events of a stream, and counted a field that had just been added. | They used the catalog of the node's own client, which refreshes only after such an event. | They use the node's catalog. | `MonitoringIntegrationTest`, which failed when its producer picked a node that had served no write. |
 | Recovery could count WAL pages as durable that a failed fsync had left only in the page cache. | Linux does not write such pages again, and the next fsync succeeds. The writer evicted them on failure, unless it was killed first. | Recovery evicts each file between its sync and its read. | None: it needs a failing block device. |
 
 Using cluster time for every sweep would be simpler, but `evaluated_at` is never before the eviction time. If most clocks

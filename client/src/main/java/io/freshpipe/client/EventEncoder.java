@@ -42,7 +42,7 @@ public final class EventEncoder {
       event = EncodedEvent.createInvalid("unknown stream '" + stream + "'");
     } else {
       event = new EventBuilder(this, schema, importStartMillis).buildFromProperties(properties);
-      unknownFieldCount = properties.size() - countKnownProperties(schema, properties);
+      unknownFieldCount = schema.countUnknownProperties(properties.keySet());
       if (unknownFieldCount == 0) {
         return event;
       }
@@ -86,22 +86,5 @@ public final class EventEncoder {
   private @Nullable StreamSchema findStream(String name) {
     RoutingTable table = tableSupplier.get();
     return table == null ? null : table.catalog().findStream(name);
-  }
-
-  private static int countKnownProperties(
-      StreamSchema schema, Map<String, ? extends @Nullable Object> properties) {
-    String idField = schema.eventIdField();
-    String timeField = schema.eventTimeField();
-    int knownCount = properties.containsKey(idField) ? 1 : 0;
-    if (!timeField.equals(idField) && properties.containsKey(timeField)) {
-      knownCount++;
-    }
-    for (StreamSchema.Field field : schema.fields()) {
-      String name = field.name();
-      if (properties.containsKey(name) && !name.equals(idField) && !name.equals(timeField)) {
-        knownCount++;
-      }
-    }
-    return knownCount;
   }
 }

@@ -81,6 +81,8 @@ final class ClusterUpCommand implements Callable<Integer> {
           "Each node's memory for rows, such as 2GiB. Default: a share of half the machine.")
   @Nullable String memoryLimit;
 
+  // Off because a local cluster listens only on loopback, and every client would need a token. Turn
+  // it on to rehearse a deployment, or if the machine has other users (journal/tls.md).
   @Option(
       names = "--tls",
       description = "Requires TLS and tokens in a new cluster, and generates them in DIR.")

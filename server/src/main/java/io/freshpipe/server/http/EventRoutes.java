@@ -87,7 +87,10 @@ final class EventRoutes {
         case ParsedEvent.Valid valid -> {
           parseErrors.add(null);
           events.add(client.encode(schema.name(), valid.properties()));
-          unknownFieldCount += events.getLast().getUnknownFieldCount();
+          // The client's catalog can be older than the node's, so its own count can be wrong.
+          if (events.getLast().isProvisional()) {
+            unknownFieldCount += schema.countUnknownProperties(valid.properties().keySet());
+          }
         }
       }
     }

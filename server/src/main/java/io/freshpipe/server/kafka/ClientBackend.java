@@ -6,6 +6,7 @@ import io.freshpipe.client.ReplicaInspection;
 import io.freshpipe.client.WriteOptions;
 import io.freshpipe.client.WriteResult;
 import io.freshpipe.core.control.ClusterMetadata;
+import io.freshpipe.protocol.catalog.StreamSchema;
 import io.freshpipe.server.http.RequestMetrics;
 import java.time.Duration;
 import java.util.List;
@@ -40,10 +41,13 @@ public record ClientBackend(
   }
 
   @Override
-  public EncodedEvent encodeEvent(String stream, Map<String, @Nullable Object> properties) {
-    EncodedEvent event = client.encode(stream, properties);
-    if (event.getUnknownFieldCount() > 0) {
-      metrics.recordKafkaUnknownFields(stream, event.getUnknownFieldCount());
+  public EncodedEvent encodeEvent(StreamSchema schema, Map<String, @Nullable Object> properties) {
+    EncodedEvent event = client.encode(schema.name(), properties);
+    // The client's catalog can be older than the node's, so its own count can be wrong.
+    int unknownFieldCount =
+        event.isProvisional() ? schema.countUnknownProperties(properties.keySet()) : 0;
+    if (unknownFieldCount > 0) {
+      metrics.recordKafkaUnknownFields(schema.name(), unknownFieldCount);
     }
     return event;
   }

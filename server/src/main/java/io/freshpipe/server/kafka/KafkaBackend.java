@@ -3,6 +3,7 @@ package io.freshpipe.server.kafka;
 import io.freshpipe.client.EncodedEvent;
 import io.freshpipe.client.WriteResult;
 import io.freshpipe.core.control.ClusterMetadata;
+import io.freshpipe.protocol.catalog.StreamSchema;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -19,7 +20,7 @@ public interface KafkaBackend {
   /** Counts a request for the metrics. */
   default void countRequest(ApiKeys api) {}
 
-  EncodedEvent encodeEvent(String stream, Map<String, @Nullable Object> properties);
+  EncodedEvent encodeEvent(StreamSchema schema, Map<String, @Nullable Object> properties);
 
   /** Writes in order. If one event is invalid, all are {@code REJECTED} and none is sent. */
   CompletableFuture<List<WriteResult>> writeEvents(List<EncodedEvent> events);

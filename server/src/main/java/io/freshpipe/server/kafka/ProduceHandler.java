@@ -138,7 +138,7 @@ final class ProduceHandler {
         batch,
         ((MemoryRecords) partition.records()).buffer(),
         value -> {
-          EncodedEvent event = encodeValue(schema.name(), parser, value);
+          EncodedEvent event = encodeValue(schema, parser, value);
           // A provisional event is judged again by the write, against the newest catalog.
           if (event.getError() != null && !event.isProvisional()) {
             throw new InvalidRecordException(
@@ -149,13 +149,14 @@ final class ProduceHandler {
     return events;
   }
 
-  private EncodedEvent encodeValue(String stream, EventParser parser, @Nullable ByteBuffer value) {
+  private EncodedEvent encodeValue(
+      StreamSchema schema, EventParser parser, @Nullable ByteBuffer value) {
     if (value == null) {
       return EncodedEvent.createInvalid("the value is null, expected a JSON object");
     }
     return switch (parser.parseEvent(
         value.array(), value.arrayOffset() + value.position(), value.remaining())) {
-      case ParsedEvent.Valid valid -> backend.encodeEvent(stream, valid.properties());
+      case ParsedEvent.Valid valid -> backend.encodeEvent(schema, valid.properties());
       case ParsedEvent.Invalid invalid -> EncodedEvent.createInvalid(invalid.error());
     };
   }

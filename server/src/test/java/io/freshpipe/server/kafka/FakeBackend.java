@@ -102,8 +102,9 @@ final class FakeBackend implements KafkaBackend {
   }
 
   @Override
-  public synchronized EncodedEvent encodeEvent(String stream, Map<String, Object> properties) {
-    EncodedEvent event = encoder.encode(stream, properties);
+  public synchronized EncodedEvent encodeEvent(
+      StreamSchema schema, Map<String, Object> properties) {
+    EncodedEvent event = encoder.encode(schema.name(), properties);
     idsByEvent.put(event, String.valueOf(properties.get("event_id")));
     return event;
   }
