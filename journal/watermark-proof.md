@@ -25,8 +25,8 @@ appended index. Once that index commits in that term, `t` is proven.
 
 - It is the last *appended* index. With the commit index, a stalled disk would keep the watermark fresh
   while accepted events wait.
-- The leader uses its last index at the time of the reply, not at `t`. That is one rule for both roles
-  and needs no history of readings. It costs the leader at most one more commit.
+- At first the leader claimed its last index at the time of the reply, which is one rule for both roles. It now
+  claims its index at `t`; see [context-age.md](context-age.md).
 - With four voters, or for a learner, two replicas are no majority. The leader then holds the
   follower's reading until a real majority has echoed a later reading of its own.
 - Appends and replies are created only when the frame is built, on the thread that owns the group, so
