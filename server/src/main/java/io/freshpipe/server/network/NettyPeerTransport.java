@@ -109,12 +109,15 @@ public final class NettyPeerTransport implements PeerTransport {
 
   /** Resolves a peer's address off the event loop, and runs one callback on it. */
   void resolveAddress(
-      int nodeId, Consumer<InetSocketAddress> onSuccess, Consumer<Exception> onFailure) {
+      int nodeId,
+      boolean prefersSeed,
+      Consumer<InetSocketAddress> onSuccess,
+      Consumer<Exception> onFailure) {
     Thread.startVirtualThread(
         () -> {
           InetSocketAddress address;
           try {
-            address = directory.resolveAddress(nodeId);
+            address = directory.resolveAddress(nodeId, prefersSeed);
           } catch (IOException | IllegalArgumentException | IndexOutOfBoundsException exception) {
             loop.execute(() -> onFailure.accept(exception));
             return;

@@ -18,6 +18,7 @@ public final class PeerDirectory {
   private final TransportSecurity security;
   private final NodeAddress self;
   private final Map<Integer, String> peerAddresses = new ConcurrentHashMap<>();
+  private final Map<Integer, String> seedAddresses;
 
   public PeerDirectory(
       String clusterId,
@@ -30,6 +31,7 @@ public final class PeerDirectory {
     this.clusterId = clusterId;
     this.self = self;
     seeds.forEach(this::updateAddress);
+    seedAddresses = Map.copyOf(peerAddresses);
   }
 
   TransportSecurity getSecurity() {
@@ -44,9 +46,14 @@ public final class PeerDirectory {
     peerAddresses.put(node.id(), node.peerAddress());
   }
 
-  /** Returns a peer's address. Resolving its host name can block. */
-  InetSocketAddress resolveAddress(int nodeId) throws IOException {
-    String hostAndPort = peerAddresses.get(nodeId);
+  /**
+   * Returns a peer's last known address or, with {@code prefersSeed}, its configured one if it has
+   * one. Resolving its host name can block.
+   */
+  InetSocketAddress resolveAddress(int nodeId, boolean prefersSeed) throws IOException {
+    String hostAndPort =
+        (prefersSeed && seedAddresses.containsKey(nodeId) ? seedAddresses : peerAddresses)
+            .get(nodeId);
     if (hostAndPort == null) {
       throw new IOException("the address of node " + nodeId + " is not known");
     }

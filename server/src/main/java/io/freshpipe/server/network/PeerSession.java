@@ -3,6 +3,7 @@ package io.freshpipe.server.network;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import java.net.InetSocketAddress;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -26,13 +27,14 @@ final class PeerSession {
   private final NettyPeerTransport transport;
   private final List<Channel> dialAttempts = new ArrayList<>();
   private final List<byte[]> queuedFrames = new ArrayList<>();
+  private final ArrayDeque<String> recentFailures = new ArrayDeque<>();
   private @Nullable PeerConnection dialed;
   private @Nullable PeerConnection accepted;
-  private @Nullable String lastFailure;
   private int queuedBytes;
   private int queuedTicks;
   private int ticksUntilDial;
   private boolean resolving;
+  private boolean prefersSeed;
 
   PeerSession(int peerId, NettyPeerTransport transport) {
     this.peerId = peerId;
@@ -90,20 +92,26 @@ final class PeerSession {
   }
 
   void onEstablished() {
-    if (lastFailure != null) {
+    if (!recentFailures.isEmpty()) {
       LOGGER.info("Connected with node {}", peerId);
-      lastFailure = null;
+      recentFailures.clear();
     }
     List<byte[]> frames = List.copyOf(queuedFrames);
     clearQueue();
     frames.forEach(this::sendFrame);
   }
 
-  /** Logs a failure unless it repeats the previous one. */
+  /**
+   * Logs a failure unless it repeats one of the last two, which is one for each of a peer's
+   * addresses.
+   */
   void reportFailure(String reason) {
-    if (!reason.equals(lastFailure)) {
+    if (!recentFailures.contains(reason)) {
       LOGGER.info("No connection with node {}: {}", peerId, reason);
-      lastFailure = reason;
+      recentFailures.addLast(reason);
+      if (recentFailures.size() > 2) {
+        recentFailures.removeFirst();
+      }
     }
   }
 
@@ -132,8 +140,11 @@ final class PeerSession {
     }
     ticksUntilDial = DIAL_INTERVAL_TICKS;
     resolving = true;
+    // The stored address is outdated if all nodes have moved, and the configured one if one has.
+    prefersSeed = !prefersSeed;
     transport.resolveAddress(
         peerId,
+        prefersSeed,
         address -> {
           resolving = false;
           dialAddress(address);

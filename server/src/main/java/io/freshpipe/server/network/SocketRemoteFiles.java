@@ -101,7 +101,7 @@ public final class SocketRemoteFiles implements RemoteFiles {
     ByteReader sendFirstRequest(int code, String name) throws IOException {
       requireReachable();
       try {
-        InetSocketAddress address = directory.resolveAddress(nodeId);
+        InetSocketAddress address = directory.resolveAddress(nodeId, /* prefersSeed= */ false);
         socket.connect(address, CONNECT_TIMEOUT_MILLIS);
         stream = directory.getSecurity().wrapPeerSocket(socket, address);
       } catch (IOException exception) {
