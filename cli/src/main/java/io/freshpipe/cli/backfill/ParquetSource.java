@@ -21,11 +21,19 @@ import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.function.Consumer;
+import java.util.logging.Level;
+import java.util.logging.Logger;
 import org.jspecify.annotations.Nullable;
 
 /** Reads the top-level columns of a Parquet file that the stream names. */
 final class ParquetSource implements RowSource {
   private static final int MAX_EXACT_FLOAT_INTEGER = 1 << 24;
+  // The field keeps the logger, and so its level, from being collected.
+  private static final Logger LIBRARY_LOGGER = Logger.getLogger("dev.hardwood");
+
+  static {
+    LIBRARY_LOGGER.setLevel(Level.WARNING);
+  }
 
   private record Binding(Column column, String heading, boolean isUnsigned) {}
 

@@ -81,12 +81,15 @@ final class RowSources {
       InputOptions options,
       Consumer<String> warningSink)
       throws IOException {
+    // Spreadsheets and PowerShell write UTF-16 with a byte-order mark.
+    boolean isUtf16 =
+        options.encoding.equals(StandardCharsets.UTF_8)
+            && (startsWith(input, "\u00ff\u00fe") || startsWith(input, "\u00fe\u00ff"));
     BufferedReader reader =
         new BufferedReader(
             new InputStreamReader(
                 input,
-                options
-                    .encoding
+                (isUtf16 ? StandardCharsets.UTF_16 : options.encoding)
                     .newDecoder()
                     .replaceWith(UNDECODABLE)
                     .onMalformedInput(CodingErrorAction.REPLACE)

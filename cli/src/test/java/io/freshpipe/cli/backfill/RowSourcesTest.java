@@ -128,6 +128,15 @@ final class RowSourcesTest {
   }
 
   @Test
+  void byteOrderMarkSelectsUtf16() throws IOException {
+    String text = "\uFEFF" + HEADER + "\np-1,2027-01-07T12:00:00Z,007,1250,0.5,y\n";
+    for (String encoding : new String[] {"UTF-16LE", "UTF-16BE"}) {
+      Path file = Files.writeString(directory.resolve(encoding), text, Charset.forName(encoding));
+      assertThat(readFile(file)).containsExactly(Map.entry(2L, EVENT));
+    }
+  }
+
+  @Test
   void optionsSettleAmbiguousCells() throws IOException {
     options.timeZone = ZoneId.of("Europe/Berlin");
     options.timeFormat = "dd.MM.yyyy HH:mm";
