@@ -208,7 +208,12 @@ public final class NodeServer {
         Math.max(MIN_WORKER_COUNT, Runtime.getRuntime().availableProcessors()),
         config.admissionPolicy(),
         config.replacementDelay().toMillis(),
-        LogTuning.DEFAULT);
+        new LogTuning(
+            LogTuning.DEFAULT.sealBytes(),
+            LogTuning.DEFAULT.sealAgeNanos(),
+            // scripts/write-data-archive lowers this, so that a few events make a checkpoint.
+            Long.getLong(
+                "freshpipe.checkpoint.min_records", LogTuning.DEFAULT.minCheckpointRecords())));
   }
 
   /** Creates the client that carries the events and reads of other protocols. It never blocks. */

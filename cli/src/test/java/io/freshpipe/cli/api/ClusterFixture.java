@@ -69,9 +69,13 @@ final class ClusterFixture implements AutoCloseable {
                 .withFaultInjection(true));
   }
 
-  void startCluster() throws Exception {
+  void startNodes() throws Exception {
     cluster.startAllNodes();
     checker = new OpenApiChecker(getText(1, "/v1/openapi.yaml"));
+  }
+
+  void startCluster() throws Exception {
+    startNodes();
     runSuccessfully("apply", writeFile("pipeline.yaml", PIPELINE), "--wait");
   }
 

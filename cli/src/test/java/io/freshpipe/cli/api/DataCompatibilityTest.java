@@ -1,0 +1,112 @@
+package io.freshpipe.cli.api;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.withinPercentage;
+
+import io.freshpipe.cli.cluster.LocalCluster;
+import io.freshpipe.cli.cluster.LocalNode;
+import java.io.IOException;
+import java.nio.file.FileSystem;
+import java.nio.file.FileSystems;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.node.ObjectNode;
+
+/**
+ * Starts a cluster, on new ports, on the data of each release. {@code scripts/write-data-archive}
+ * writes the archives.
+ */
+class DataCompatibilityTest {
+  private static final JsonMapper JSON = JsonMapper.shared();
+
+  @TempDir private Path directory;
+
+  static List<Path> listArchives() throws IOException {
+    try (Stream<Path> archives = Files.list(Path.of("src/test/resources/data-archives"))) {
+      return archives.sorted().toList();
+    }
+  }
+
+  @ParameterizedTest
+  @MethodSource("listArchives")
+  void servesReplaysAndDeduplicatesTheDataOfARelease(Path archivePath) throws Exception {
+    try (FileSystem archive = FileSystems.newFileSystem(archivePath);
+        ClusterFixture fixture = new ClusterFixture(directory)) {
+      JsonNode expected = JSON.readTree(Files.readString(archive.getPath("expected.json")));
+      restoreNodes(archive, expected.path("cluster_id").stringValue(), fixture.getCluster());
+      fixture.startNodes();
+      assertResults(fixture, 1, expected.path("results"));
+
+      List<String> events = Files.readAllLines(archive.getPath("events.jsonl"));
+      assertThat(fixture.writePayments(events.toArray()))
+          .hasSameSizeAs(events)
+          .containsOnly("DUPLICATE");
+      assertResults(fixture, 1, expected.path("results"));
+
+      String nextVersions = Files.readString(archive.getPath("next-versions.yaml"));
+      fixture.runSuccessfully("apply", fixture.writeFile("next.yaml", nextVersions), "--wait");
+      assertResults(fixture, 2, expected.path("results"));
+
+      ObjectNode newEvent = ((ObjectNode) JSON.readTree(events.getFirst())).put("event_id", "new");
+      assertThat(fixture.writePayments(newEvent)).containsExactly("ACCEPTED");
+    }
+  }
+
+  /** Replaces the new cluster's id and data directories with the archive's. */
+  private void restoreNodes(FileSystem archive, String clusterId, LocalCluster cluster)
+      throws IOException {
+    Path manifestFile = cluster.getDirectory().resolve("cluster.json");
+    ObjectNode manifest = (ObjectNode) JSON.readTree(manifestFile);
+    JSON.writeValue(manifestFile, manifest.put("cluster_id", clusterId));
+    for (LocalNode node : cluster.getNodes()) {
+      Path dataDirectory = Path.of(node.dataDir());
+      Files.move(dataDirectory, directory.resolve("unused-" + node.id()));
+      Path source = archive.getPath("node-" + node.id(), "data");
+      try (Stream<Path> paths = Files.walk(source)) {
+        for (Path path : paths.toList()) {
+          Files.copy(path, dataDirectory.resolve(source.relativize(path).toString()));
+        }
+      }
+    }
+  }
+
+  private static void assertResults(ClusterFixture fixture, int version, JsonNode expectedResults)
+      throws Exception {
+    assertThat(expectedResults).isNotEmpty();
+    ObjectNode request = JSON.createObjectNode().put("timeout_ms", 20_000);
+    for (JsonNode expected : expectedResults) {
+      ObjectNode read = ((ObjectNode) expected.deepCopy()).retain("view", "key");
+      request.withArrayProperty("reads").add(read.put("version", version));
+    }
+    for (LocalNode node : fixture.getCluster().getNodes()) {
+      JsonNode answer =
+          fixture.callRoute(node.id(), "POST", "/v1/context", request.toString()).json();
+      assertThat(answer.path("status").asString()).as("%s", answer).isEqualTo("FRESH");
+      for (int index = 0; index < expectedResults.size(); index++) {
+        assertFeatures(answer.path("results").path(index), expectedResults.path(index));
+      }
+    }
+  }
+
+  private static void assertFeatures(JsonNode result, JsonNode expectedResult) {
+    for (Map.Entry<String, JsonNode> expected : expectedResult.path("features").properties()) {
+      JsonNode actual = result.path("features").path(expected.getKey());
+      if (expected.getValue().isFloatingPointNumber()) {
+        // Python's stdev rounds in another order.
+        assertThat(actual.doubleValue())
+            .as("%s of %s", expected.getKey(), result)
+            .isCloseTo(expected.getValue().doubleValue(), withinPercentage(1e-10));
+      } else {
+        assertThat(actual).as("%s of %s", expected.getKey(), result).isEqualTo(expected.getValue());
+      }
+    }
+  }
+}
