@@ -57,9 +57,10 @@ public final class ControlPlane {
   private final RequestForwarder<AdminResult> adminRequests;
   private final RequestForwarder<ClusterStatus> statusRequests;
   private final ReplayProgress progress = new ReplayProgress();
+  private final DowntimeTracker downtimes = new DowntimeTracker();
   private @Nullable Controller controller;
   private @Nullable String clusterIdConflict;
-  private List<NodeEntry> addressedNodes = List.of();
+  private List<NodeEntry> knownNodes = List.of();
   private long publishedVersion;
   private long fetchDeadlineNanos;
   private boolean isSynchronized;
@@ -114,7 +115,7 @@ public final class ControlPlane {
     adminRequests = new RequestForwarder<>(channel, CommandQueue.COMMAND_TIMEOUT_NANOS);
     statusRequests = new RequestForwarder<>(channel, STATUS_TIMEOUT_NANOS);
     if (cached != null) {
-      updateAddresses(cached);
+      updateNodes(cached);
     }
   }
 
@@ -225,7 +226,14 @@ public final class ControlPlane {
     if (controller == null || controller.getTerm() != group.getTerm()) {
       controller =
           new Controller(
-              group.getTerm(), channel, store, progress, executor, replacementDelayNanos, nowNanos);
+              group.getTerm(),
+              channel,
+              store,
+              progress,
+              downtimes,
+              executor,
+              replacementDelayNanos,
+              nowNanos);
     }
     controller.onTick(group, nowNanos);
   }
@@ -294,15 +302,16 @@ public final class ControlPlane {
     if (metadata != null && metadata.version() > publishedVersion) {
       publishedVersion = metadata.version();
       fetchDeadlineNanos = 0;
-      updateAddresses(metadata);
+      updateNodes(metadata);
       progress.removeDroppedViews(metadata.catalog());
       host.onMetadataChanged(metadata);
     }
   }
 
-  private void updateAddresses(ClusterMetadata metadata) {
-    if (!metadata.nodes().equals(addressedNodes)) {
-      addressedNodes = metadata.nodes();
+  private void updateNodes(ClusterMetadata metadata) {
+    if (!metadata.nodes().equals(knownNodes)) {
+      knownNodes = metadata.nodes();
+      downtimes.recordStates(knownNodes, runtime.clock().getMonotonicNanos());
       runtime.transport().updateAddresses(metadata.getAddresses());
     }
   }

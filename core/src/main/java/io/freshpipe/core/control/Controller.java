@@ -54,6 +54,7 @@ final class Controller {
       ControlChannel channel,
       MetadataStore store,
       ReplayProgress progress,
+      DowntimeTracker downtimes,
       TaskExecutor executor,
       long replacementDelayNanos,
       long nowNanos) {
@@ -64,7 +65,11 @@ final class Controller {
     startNanos = nowNanos;
     lastTickNanos = nowNanos;
     pushedVersion = store.getVersion();
-    tracker = new NodeTracker(Objects.requireNonNull(store.getMetadata()), nowNanos);
+    tracker =
+        new NodeTracker(
+            Objects.requireNonNull(store.getMetadata()),
+            downtimes.computeDowntimeNanos(nowNanos),
+            nowNanos);
     commands = new CommandQueue(channel, executor, tracker);
     readiness = new ReadinessTracker(tracker, progress, () -> ++round);
     topology = new TopologyManager(tracker, executor, replacementDelayNanos);

@@ -14,6 +14,8 @@ final class NodeTracker {
   private final Map<Integer, Contact> contacts = new HashMap<>();
   // Sorted by node id. Holds the latest report of each node that is running.
   private final Map<Integer, IndexedReport> reports = new TreeMap<>();
+  // By node id: how long each down node had been down when the term began.
+  private final Map<Integer, Long> priorDowntimeNanos;
   private long startNanos;
   private long silenceTimeoutNanos;
 
@@ -23,7 +25,8 @@ final class NodeTracker {
     long reportRound;
   }
 
-  NodeTracker(ClusterMetadata metadata, long nowNanos) {
+  NodeTracker(ClusterMetadata metadata, Map<Integer, Long> priorDowntimeNanos, long nowNanos) {
+    this.priorDowntimeNanos = priorDowntimeNanos;
     startNanos = nowNanos;
     removeExpiredReports(metadata, nowNanos);
   }
@@ -61,6 +64,17 @@ final class NodeTracker {
   long getSilenceNanos(int nodeId, long nowNanos) {
     Contact contact = contacts.get(nodeId);
     return nowNanos - (contact == null ? startNanos : contact.receivedNanos);
+  }
+
+  /**
+   * Returns the node's silence, plus its downtime before this term if it has sent nothing since.
+   * The latter counts only after the silence timeout, so a node that has returned can report first.
+   */
+  long getAbsenceNanos(int nodeId, long nowNanos) {
+    long silenceNanos = getSilenceNanos(nodeId, nowNanos);
+    return contacts.containsKey(nodeId) || silenceNanos <= silenceTimeoutNanos
+        ? silenceNanos
+        : silenceNanos + priorDowntimeNanos.getOrDefault(nodeId, 0L);
   }
 
   /** Returns whether a node must be assumed to run. A new leader starts from the stored state. */

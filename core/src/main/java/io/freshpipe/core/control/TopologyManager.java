@@ -136,7 +136,7 @@ final class TopologyManager {
     for (NodeEntry node : metadata.nodes()) {
       if (!tracker.isRunning(node, nowNanos)) {
         silentIds.add(node.id());
-        if (tracker.getSilenceNanos(node.id(), nowNanos) > replacementDelayNanos) {
+        if (tracker.getAbsenceNanos(node.id(), nowNanos) > replacementDelayNanos) {
           expiredIds.add(node.id());
         }
       }

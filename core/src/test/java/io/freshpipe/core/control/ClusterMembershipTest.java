@@ -56,6 +56,42 @@ class ClusterMembershipTest {
   }
 
   @Test
+  void replacementDelayContinuesAcrossLeaderChanges() {
+    TestCluster cluster = new TestCluster(6, 24, 1);
+    int nodeId = cluster.killNode(cluster.getNonMember().getNodeId()).getNodeId();
+
+    // Every term is shorter than the replacement delay of 10 s.
+    cluster.runFor(5000);
+    changeLeader(cluster);
+    cluster.runFor(3500);
+    assertThat(cluster.getMetadata().partitions()).isEqualTo(cluster.initialMetadata.partitions());
+    for (int i = 0; i < 3; i++) {
+      changeLeader(cluster);
+      cluster.runFor(6000);
+    }
+
+    assertThat(cluster.getMetadata().findHostIds()).doesNotContain(nodeId);
+  }
+
+  @Test
+  void newLeaderWaitsForReportsBeforeItReplacesADownNode() {
+    TestCluster cluster = new TestCluster(6, 24, 1);
+    TestNode node = cluster.killNode(cluster.getNonMember().getNodeId());
+    cluster.runFor(5000);
+    cluster.nodes.values().forEach(running -> running.isPaused = true);
+    cluster.runFor(2 * TestCluster.REPLACEMENT_DELAY.toMillis());
+    cluster.nodes.values().forEach(running -> running.isPaused = false);
+
+    changeLeader(cluster);
+    cluster.runFor(1000);
+    assertThat(cluster.getMetadata().partitions()).isEqualTo(cluster.initialMetadata.partitions());
+    cluster.restartNode(node);
+    cluster.runFor(15_000);
+
+    assertThat(cluster.getMetadata().partitions()).isEqualTo(cluster.initialMetadata.partitions());
+  }
+
+  @Test
   void pausedLeaderMarksNoOtherNodeDown() {
     TestCluster cluster = new TestCluster(6, 12, 1);
     cluster.nodes.values().forEach(node -> node.isPaused = true);
@@ -221,6 +257,13 @@ class ClusterMembershipTest {
           assertThat(result.changes()).isNotEmpty();
           assertThat(metadata.catalog().findView(AdminCommandTest.VIEW, version)).isNotNull();
         });
+  }
+
+  private static void changeLeader(TestCluster cluster) {
+    TestNode leader = cluster.getLeader();
+    leader.isPaused = true;
+    cluster.waitUntil(() -> !cluster.getLeader().equals(leader));
+    leader.isPaused = false;
   }
 
   private static void injectFault(TestCluster cluster) {
