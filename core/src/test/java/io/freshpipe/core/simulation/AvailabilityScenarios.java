@@ -14,6 +14,7 @@ import io.freshpipe.core.node.NodeInspector;
 import io.freshpipe.protocol.message.Stage;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 
 /** Faults and loads under which service must continue, or after which it must resume. */
@@ -129,6 +130,13 @@ final class AvailabilityScenarios {
                         NodeInspector.getRowMemory(machine.getProcess().getNode()),
                         context.cluster.getShape().rowMemoryLimitBytes() * 97 / 100))
             .toList();
+    long fullUntilNanos = context.timeline.getNowNanos() + TimeUnit.MILLISECONDS.toNanos(2200);
+    context.workload.writeToAllCards(
+        () -> {
+          if (context.timeline.getNowNanos() < fullUntilNanos) {
+            throw new InvariantViolation("no write is admitted at the row limit", "acknowledged");
+          }
+        });
     context.runBetween(2200, 2500);
     openSessions(context);
     ballasts.forEach(RowMemoryBallast::remove);
