@@ -110,6 +110,9 @@ final class ClientHistory {
       return;
     }
     for (EncodedEvent.KeyRecord record : encoded.getRecords()) {
+      if (!observer.isChecked(record.partition())) {
+        continue;
+      }
       String key = event.get(record.entity()).toString();
       long offset = result.offsets().get(record.entity());
       acknowledgments.add(
@@ -141,7 +144,7 @@ final class ClientHistory {
   }
 
   void recordRead(int clientId, ReadResult result, long requiredOffset) {
-    if (result.status() == ReadStatus.REFUSED) {
+    if (result.status() == ReadStatus.REFUSED || !observer.isChecked(result.partition())) {
       return;
     }
     long boundMillis = result.stalenessBoundMillis().orElseThrow();

@@ -35,6 +35,7 @@ final class LogObserver {
   private final Map<Object, Progress> progressByReplica = new HashMap<>();
   private final Map<Milestone, IntConsumer> triggers = new EnumMap<>(Milestone.class);
   private ClusterMetadata newestMetadata;
+  private int partitionStride = 1;
 
   /** A step of the protocol just after which a fault is most likely to expose a bug. */
   enum Milestone {
@@ -81,6 +82,15 @@ final class LogObserver {
     this.timeline = timeline;
   }
 
+  /** Restricts the checks to the metadata group and the multiples of {@code stride}. */
+  void setPartitionStride(int stride) {
+    partitionStride = stride;
+  }
+
+  boolean isChecked(int groupId) {
+    return groupId == ClusterMetadata.METADATA_GROUP || groupId % partitionStride == 0;
+  }
+
   ClusterMetadata getNewestMetadata() {
     return newestMetadata;
   }
@@ -125,6 +135,9 @@ final class LogObserver {
           copy.index().getMark().watermark());
     }
     for (RaftGroup group : NodeInspector.getGroups(process.getNode())) {
+      if (!isChecked(group.getGroupId())) {
+        continue;
+      }
       GroupTruth truth = getTruth(group.getGroupId());
       Progress progress = progressByReplica.computeIfAbsent(group, _ -> new Progress());
       if (!group.getMembership().equals(progress.membership)) {

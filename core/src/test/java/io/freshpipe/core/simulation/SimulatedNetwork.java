@@ -7,7 +7,8 @@ import java.util.Map;
 import java.util.random.RandomGenerator;
 
 /**
- * Delays, drops, duplicates and reorders messages between endpoints. Clients have ids above 100.
+ * Delays, drops, duplicates and reorders messages between endpoints. Client ids exceed all node
+ * ids.
  */
 final class SimulatedNetwork {
   private final Timeline timeline;

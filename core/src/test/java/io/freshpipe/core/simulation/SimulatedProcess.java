@@ -23,6 +23,7 @@ final class SimulatedProcess implements PeerTransport, RemoteFiles {
   private final SimulatedClock clock;
   private final Node node;
   private final ArrayDeque<Runnable> deferredActions = new ArrayDeque<>();
+  private PeerTraffic traffic = new PeerTraffic();
   private boolean isAlive = true;
   private boolean isPaused;
   private long timerDueNanos = Long.MAX_VALUE;
@@ -59,6 +60,13 @@ final class SimulatedProcess implements PeerTransport, RemoteFiles {
 
   byte[] getLastSentFrame() {
     return lastSentFrame;
+  }
+
+  /** Returns the traffic since the previous call. */
+  PeerTraffic takeTraffic() {
+    PeerTraffic measured = traffic;
+    traffic = new PeerTraffic();
+    return measured;
   }
 
   int getNodeId() {
@@ -122,6 +130,7 @@ final class SimulatedProcess implements PeerTransport, RemoteFiles {
   @Override
   public void sendFrame(int nodeId, byte[] frame) {
     lastSentFrame = frame;
+    traffic.recordSentFrame(nodeId, frame);
     cluster
         .getNetwork()
         .sendUnreliably(
@@ -130,6 +139,7 @@ final class SimulatedProcess implements PeerTransport, RemoteFiles {
             () -> {
               SimulatedProcess peer = cluster.findProcess(nodeId);
               if (peer != null) {
+                peer.traffic.recordReceivedFrame(frame);
                 peer.runOnLoop(() -> peer.node.decodePeerFrame(frame).run());
               }
             });

@@ -25,8 +25,19 @@ public final class SimulationRunner {
 
   /**
    * Takes the first seed, the number of seeds and an optional step. Exits with 1 if any seed fails.
+   * With {@code scale}, a node count and an optional load percentage, it runs {@link
+   * ScaleSimulation}.
    */
   public static void main(String[] arguments) {
+    if (arguments[0].equals("scale")) {
+      int nodeCount = Integer.parseInt(arguments[1]);
+      int loadPercent =
+          arguments.length > 2
+              ? Integer.parseInt(arguments[2])
+              : Math.clamp(1000 / nodeCount, 1, 100);
+      System.out.println(ScaleSimulation.runCluster(nodeCount, loadPercent, System.out::println));
+      return;
+    }
     long firstSeed = Long.parseLong(arguments[0]);
     long seedCount = Long.parseLong(arguments[1]);
     if (seedCount == 1) {
