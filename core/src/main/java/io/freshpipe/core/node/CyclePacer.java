@@ -11,6 +11,8 @@ final class CyclePacer {
   private static final long FLUSH_PAUSE_NANOS_PER_FRAME = 1_250_000;
   private static final long MAX_FLUSH_PAUSE_NANOS = 5 * MILLISECOND;
   private static final long PAUSE_NANOS_PER_LATE_NANO = 5;
+  // Timers on a virtual machine are up to this late with idle CPUs too.
+  private static final long TIMER_LATENESS_NANOS = MILLISECOND;
   private static final long LATENESS_TICK_COUNT = 32;
 
   private long tickDeadlineNanos;
@@ -50,6 +52,11 @@ final class CyclePacer {
   void recordFlush(int frameCount, long nowNanos) {
     long pauseNanos = Math.min(MAX_FLUSH_PAUSE_NANOS, frameCount * FLUSH_PAUSE_NANOS_PER_FRAME);
     flushAllowedNanos =
-        nowNanos + pauseNanos + Math.min(pauseNanos, meanLatenessNanos * PAUSE_NANOS_PER_LATE_NANO);
+        nowNanos
+            + pauseNanos
+            + Math.clamp(
+                (meanLatenessNanos - TIMER_LATENESS_NANOS) * PAUSE_NANOS_PER_LATE_NANO,
+                0,
+                pauseNanos);
   }
 }
