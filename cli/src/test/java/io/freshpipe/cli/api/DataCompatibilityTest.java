@@ -43,6 +43,14 @@ class DataCompatibilityTest {
       JsonNode expected = JSON.readTree(Files.readString(archive.getPath("expected.json")));
       restoreNodes(archive, expected.path("cluster_id").stringValue(), fixture.getCluster());
       fixture.startNodes();
+      for (LocalNode node : fixture.getCluster().getNodes()) {
+        assertThat(
+                fixture
+                    .callRoute(node.id(), "GET", "/v1/status", "")
+                    .json()
+                    .findValuesAsString("http_url"))
+            .contains(node.httpUrl());
+      }
       assertResults(fixture, 1, expected.path("results"));
 
       List<String> events = Files.readAllLines(archive.getPath("events.jsonl"));

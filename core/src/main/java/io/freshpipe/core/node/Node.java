@@ -85,7 +85,7 @@ public final class Node {
     admission =
         new AdmissionController(
             settings.admissionPolicy(), context.getScheduler(), settings.workerCount());
-    monitor = new NodeMonitor(context, role, replicaSet, views, indexes, admission);
+    monitor = new NodeMonitor(context, settings.self(), replicaSet, views, indexes, admission);
     context.getWal().recoverGroups().forEach(replicaSet::openGroup);
     control =
         new ControlPlane(

@@ -2,6 +2,7 @@ package io.freshpipe.core.node;
 
 import io.freshpipe.core.admission.AdmissionController;
 import io.freshpipe.core.control.ClusterMetadata;
+import io.freshpipe.core.control.NodeInfo;
 import io.freshpipe.core.control.NodeReport;
 import io.freshpipe.core.control.NodeRole;
 import io.freshpipe.core.freshness.SourceWatermarks;
@@ -20,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 /** Describes a node: its readiness, its metrics, and its report to the control plane. */
 final class NodeMonitor {
   private final NodeContext context;
-  private final NodeRole role;
+  private final NodeInfo self;
   private final ReplicaSet replicaSet;
   private final ViewManager views;
   private final IndexService indexes;
@@ -28,13 +29,13 @@ final class NodeMonitor {
 
   NodeMonitor(
       NodeContext context,
-      NodeRole role,
+      NodeInfo self,
       ReplicaSet replicaSet,
       ViewManager views,
       IndexService indexes,
       AdmissionController admission) {
     this.context = context;
-    this.role = role;
+    this.self = self;
     this.replicaSet = replicaSet;
     this.views = views;
     this.indexes = indexes;
@@ -51,8 +52,12 @@ final class NodeMonitor {
         || !context.getClusterClock().isTrusted()) {
       return "the node has not yet heard from the cluster";
     }
-    if (Objects.requireNonNull(metadata.findNode(context.getNodeId())).info().role() != role) {
+    NodeInfo registered = Objects.requireNonNull(metadata.findNode(context.getNodeId())).info();
+    if (registered.role() != self.role()) {
       return "the node has joined the cluster with another role; restore it, or use a new node_id";
+    }
+    if (!registered.address().equals(self.address())) {
+      return "the cluster's metadata still has the node's previous address";
     }
     for (Replica replica : replicaSet.getReplicas()) {
       String reason = replica.findBlockedReason();
@@ -120,7 +125,7 @@ final class NodeMonitor {
                 replicaSet.getReplicas().stream().map(replica -> replica.createReport(nowNanos)),
                 indexes.getCopies().stream().map(copy -> copy.createReport(nowNanos)))
             .toList(),
-        role == NodeRole.INDEX
+        self.role() == NodeRole.INDEX
             ? indexes.createViewReports(admission.getHoldReason())
             : views.createReports(admission.getHoldReason()),
         limits.getRowMemory().getUsedBytes(),
