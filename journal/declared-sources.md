@@ -30,8 +30,8 @@ The event that disproves an answer is often sent after the read, so a check at t
 case that matters. The checker defers each sampled answer by 10 s. It ignores the client's `late` flag, because a
 watermark that runs ahead would excuse its own victims; the workload has no late events instead.
 
-The simulator's scenario runs the production tracker and reporter under faults, 30 seeds, half with index nodes. It takes
-the earlier of true time and `evaluated_at` as the read's time, since ages are in cluster time. It finds no false bound,
+The simulator's scenario runs the production tracker and reporter under faults, 30 seeds, half with index nodes. It judges
+by true time; see [the audit](promise-audit.md) for the bug that judging by cluster time hid. It finds no false bound,
 and finds some as soon as a source overstates its watermark by 600 ms.
 
 On three local nodes with `declared-sources.yaml` at load factor 0.3 for 15 s, on a machine with a load average over 100:

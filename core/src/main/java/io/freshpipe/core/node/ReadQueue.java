@@ -173,7 +173,8 @@ final class ReadQueue implements ReadHandler {
     long sourceAgeNanos =
         oldestSource == null
             ? 0
-            : TimeUnit.MILLISECONDS.toNanos(clusterMillis + 1 - oldestSource.agedFromMillis());
+            : TimeUnit.MILLISECONDS.toNanos(
+                context.getClusterClock().getUpperTimeMillis() + 1 - oldestSource.agedFromMillis());
     // A stalled index holds the sources' claims back too, and is then the cause to name.
     boolean isSourceLimiting = sourceAgeNanos > 2 * boundNanos;
     return new Response.Context(

@@ -36,6 +36,16 @@ public final class ClusterClock {
     return getMonotonicMillis() + offsetMillis;
   }
 
+  /**
+   * Returns the time to use for an age that must not be understated. Peers' samples are old by
+   * their transit time, so the median lags even if all clocks are right. The local clock has no
+   * such lag, and counts unless it is further ahead than transit can explain.
+   */
+  public long getUpperTimeMillis() {
+    boolean isOwnClockAhead = ownErrorMillis > 0 && ownErrorMillis < AGREEMENT_MILLIS;
+    return getTimeMillis() + (isOwnClockAhead ? ownErrorMillis : 0);
+  }
+
   /** Returns whether enough clocks are known that one wrong clock cannot set the time. */
   public boolean isTrusted() {
     return isTrusted;

@@ -25,6 +25,7 @@ class ClusterClockTest {
     assertThat(clusterClock.isTrusted()).isTrue();
     assertThat(clusterClock.getTimeMillis()).isEqualTo(trueMillis);
     assertThat(clusterClock.getOwnErrorMillis()).isEqualTo(YEAR_MILLIS);
+    assertThat(clusterClock.getUpperTimeMillis()).isEqualTo(trueMillis);
   }
 
   @Test
@@ -38,6 +39,18 @@ class ClusterClockTest {
     clusterClock.updateMedian();
 
     assertThat(clusterClock.getTimeMillis()).isEqualTo(trueMillis + 3_600_000);
+  }
+
+  @Test
+  void upperTimeDoesNotLagByThePeersTransitTime() {
+    ClusterClock clusterClock = new ClusterClock(clock);
+    clock.advanceMillis(400);
+    addSample(clusterClock, 2, trueMillis);
+    addSample(clusterClock, 3, trueMillis);
+    clusterClock.updateMedian();
+
+    assertThat(clusterClock.getTimeMillis()).isEqualTo(trueMillis);
+    assertThat(clusterClock.getUpperTimeMillis()).isEqualTo(trueMillis + 400);
   }
 
   private void addSample(ClusterClock clusterClock, int peerId, long wallMillis) {

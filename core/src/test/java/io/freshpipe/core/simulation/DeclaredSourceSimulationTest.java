@@ -253,10 +253,7 @@ class DeclaredSourceSimulationTest {
 
   private boolean lacksCoveredEvent(Observation observation) {
     ReadResult result = observation.result();
-    // Ages are measured in cluster time, which may lag true time.
-    long coveredTime =
-        Math.min(observation.sentMillis(), result.evaluatedAt())
-            - result.stalenessBoundMillis().orElseThrow();
+    long coveredTime = observation.sentMillis() - result.stalenessBoundMillis().orElseThrow();
     long coveredCount = eventTimes.stream().filter(time -> time < coveredTime).count();
     return (Long) result.features().getValues().get("payment_count") < coveredCount
         || acceptedEvents.stream()
