@@ -1,0 +1,120 @@
+# Promise audit
+
+An independent check of the promises, from what clients sent and received while nodes failed under load.
+
+## Method
+
+Five nodes ran on five virtual machines with 2 cores each, with TLS and 100 partitions. Two more machines ran the clients.
+Their network is a tunnel that takes about half a core, and their speeds differ, so latencies are high and noisy.
+
+- **Java client:** `freshpipe bench --url`, with `kestrel.yaml` at 7,500 events and 1,500 decisions a second, or
+  `declared-sources.yaml` at 1,500 and 450. Both had late events or sources, resends, and continuous replays.
+- **HTTP, Kafka and backfill:** [`bench/audit`](../bench/audit/README.md), written for this audit. It sent about 200 events
+  and 180 decisions a second through every node, with `latest`, `session` with and without a token, `mark`, and a limit of
+  30 ms on a fifth of the reads. It sent late, invalid, altered and restamped events, and promoted new versions throughout.
+
+The benchmark's checker was read first. It compares offsets for every answer and values for sampled keys. It cannot place a
+`DUPLICATE` or `UNKNOWN` write exactly, and Kafka and backfill give no offsets at all. The new recorder therefore gives each
+of a key's 60 events its own bit in a sum, so every answer lists its events, and none is undecided. `mutate.py` altered a
+valid record in 28 ways, at least one for each of the 22 checks, and each was detected.
+
+## Runs
+
+| run | commit | faults | workload | Java: events | answers | violations | others: events | answers | violations |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 1 | 9996767 | sequence | kestrel | no report | |  | 88,090 | 269,090 | 1 |
+| 2 | 3c6627b | sequence | kestrel | 4,200,000 | 4,478,751 | 0 | 118,316 | 388,339 | 0 |
+| 3 | ea88338 | overlapping | declared-sources | 465,000 | 479,995 | 6 | 60,100 | 236,863 | 0 |
+| 4 | d1c9be9 and the fix of miss 2 | overlapping | declared-sources | 465,000 | 488,889 | 0 | 60,596 | 232,817 | 0 |
+
+The **sequence** has one fault at a time, as in the table below; a node may still be recovering from the previous one. In
+run 1, the partition cut a node off from its peers but not from clients, there was no split, and all nodes lost power while
+one was still restarting. They stayed down for over a minute, so the benchmark gave up without a report; it had printed no
+violation. The **overlapping** faults were drawn on each node independently, for 270 s: 34 cuts of one or two links, 23 pauses,
+29 stalls of a stage, and 6 kills, of which one emptied the disk and one restored an old copy.
+
+## Promises
+
+Counts are totals of all runs, from `bench/audit` unless they say Java. Each promise held, apart from the misses below.
+
+| promise | stated in | evidence |
+| --- | --- | --- |
+| An acknowledged write survives one node's crash, pause, partition, or empty or old disk, and a power loss on all. | brief, interfaces, guarantees, runbook | 139,447 `ACCEPTED` events. 8,378 keys read back through each node. Java: 5,130,000 events, 2,040,581 keys read back. |
+| A Kafka acknowledgment is the same promise, with `acks=1` too. | interfaces, Kafka | 151,981 acknowledgments, about half with `acks=1`. |
+| A backfill's rows count in every `READY` version when it returns. | interfaces, command line | 206 completed imports of 150 new rows, with resends. |
+| The bound is true. | brief, interfaces, guarantees | 1,127,109 answers, of which 1,558 lacked an acknowledged event within their bound. Java: 5,447,635. |
+| With declared sources, the bound covers `event_time`. | interfaces, declared sources | Java: 446,702 answers. **Miss 2.** |
+| An answer over the budget or the read's limit is never `FRESH`; `STALE` needs `mark`; `REFUSED` has no features. | brief, interfaces, guarantees | 40,742 `STALE` and 39,828 `REFUSED` results. |
+| A key has one order across streams and versions, and an answer is the prefix up to its `offset`. | brief, interfaces, guarantees | 1,118,716 pairs of answers; every answer against every known offset of its key. |
+| That order follows acknowledgments, batches and an idempotent Kafka producer. | interfaces, Kafka | Every answer; 209,169 offsets in batches. |
+| A client's offset for a key never decreases, on failover, `promote` or `STALE`. | brief, interfaces, guarantees | 668,278 answers, over 180 promotions. **Miss 1.** |
+| `latest` includes every earlier acknowledgment, and is monotonic on any node. | interfaces, HTTP API | 249,154 answers. |
+| A token makes reads include its writes, and stays under 2 KiB. | interfaces, HTTP API | 419,046 answers with a token. With 100 partitions, no token had to omit one. |
+| A resend counts once, live, by backfill or restamped; the stored copy wins. | interfaces, guarantees | 13,669 `DUPLICATE` results; 1,715,692 counts against their sets. |
+| A `READY` version equals a recomputation; replay and backfill never overwrite a newer live value; `first`, `last` and `last_n` have the stated order. | brief, interfaces, guarantees, replay | 1,715,692 sets of values, with ties. Java: 1,023,710 answers against the oracle, and 1,814 undecided. |
+| Replays and backfills never cause a live write to be refused. | brief, interfaces, guarantees | Java: none was refused in the runs with a report. |
+| Windows follow the formula, even with one wrong clock. | interfaces, guarantees | 1,715,692 values of a 3 s window, at the answer's `evaluated_at`. |
+| `source_time` is between send and acknowledgment, even with one wrong clock. | interfaces | 139,447 results, within 250 ms. |
+| An invalid event is `REJECTED` and never applied, and its batch is unaffected. | interfaces, HTTP API | 1,410 rejections. |
+| `UNKNOWN` comes only after 5 s. | interfaces, HTTP API | 209 results. |
+| The top-level status and bound are the worst, with 503 for a refusal; a read gets the version that it names. | interfaces, HTTP API | 299,854 responses. |
+
+Not checked here: two nodes losing data, damaged files, full disks, memory limits, membership changes, index nodes,
+retention, `count_distinct` above what the benchmark samples, Kafka's whole-batch rejection and its other clients, and the
+security rules. The [drills](../docs/guarantees.md#drills) and the test suite have those that are promised. One missing fsync
+of three would not show, since a power loss was not combined with a lost disk.
+
+## Misses
+
+1. **A lower offset after a higher one (run 1, fixed).** One decision read a key twice and got offsets 44,422 and 44,418. A
+   retry had replaced only the first read's answer. Two views of one entity would do the same. A decision now discards an
+   answer that is below its previous read of that key. `ReadPathTest` has the case.
+2. **A declared source's age was too low (run 3, fixed).** Six answers of 221,781 lacked an event that their bound covered,
+   by 1 to 5 ms beyond the checker's 10 ms. There were two causes.
+   - The generator's clock was 22 ms ahead of cluster time, which breaks the checker's assumption and is a documented limit.
+     It was set to within 4 ms for run 4, with the same seeds and tolerance.
+   - Cluster time is a median of samples that are old by their transit, so it lags by up to 500 ms when all clocks are right.
+     The simulator's check judged by cluster time and could not see that. By true time, seed 24 failed with a lag of 101 ms.
+     The age now uses the node's own clock if that is up to 1 s later, and all 30 seeds pass by true time. A node whose own
+     clock is slow or wrong still has the lag.
+3. **Some writes took over 1 s with one faulty node (open).** See below.
+4. **Replays nearly stop while a node recovers (allowed).** In run 2 the slowest view averaged 0.85 times the live rate, not 5.
+
+## Availability with one faulty node
+
+The target is that every decision is fresh, and that acknowledgments resume within 1 s. The table is from run 2. A
+phase includes the recovery. The Java columns give the slowest single request. The HTTP columns leave out requests to the
+faulty node, and reads with the 30 ms limit; `inf` is an `UNKNOWN` write.
+
+| phase | Java: not fresh in 50 ms | longest read, ms | highest bound, ms | longest ack, ms | HTTP: `session` not fresh | `latest` not fresh | longest ack, ms |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| kill, restart after 4 s | 252 of 33,000 | 74 | 544 | 829 | 0 of 2,133 | 0 of 452 | 531 |
+| none | 1 of 17,250 | 52 | 149 | 618 | 0 of 1,749 | 0 of 308 | 180 |
+| pause, 8 s | 225 of 28,950 | 91 | 558 | 586 | 0 of 1,866 | 0 of 435 | 550 |
+| clock +1 h, then -1 h | 21 of 55,800 | 59 | 211 | 415 | 0 of 6,808 | 0 of 1,198 | 238 |
+| emptied disk | 81 of 57,150 | 68 | 913 | 1,035 | 0 of 4,162 | 0 of 846 | 930 |
+| old disk | 824 of 50,100 | 129 | 604 | 1,252 | 0 of 3,076 | 0 of 687 | 982 |
+| index commits of 3 s, 8 s | 166 of 18,750 | 86 | 225 | 473 | 0 of 1,316 | 0 of 260 | 190 |
+| none | 23 of 25,500 | 67 | 160 | 236 | 0 of 2,640 | 0 of 563 | 162 |
+| disk at 20 IOPS, 15 s | 30 of 42,000 | 66 | 166 | 486 | 0 of 3,625 | 0 of 711 | 426 |
+| 10% loss and 100-150 ms delay, 10 s | 116 of 30,900 | 75 | 650 | 1,600 | 0 of 1,891 | 0 of 364 | 1,270 |
+| one node cut off from all, 15 s | 178 of 43,050 | 90 | 538 | 639 | 0 of 2,227 | 0 of 552 | 574 |
+| one node receives nothing from peers, 14 s | 409 of 46,050 | 112 | 887 | 958 | 0 of 2,517 | 0 of 607 | 922 |
+| split 2 and 3 | 1,553 of 45,750 | 186 | 804 | 958 | 152 of 2,441 | 51 of 487 | inf |
+| power loss on one node | 51 of 71,250 | 69 | 517 | 764 | 0 of 5,241 | 0 of 1,152 | 613 |
+| none | 6 of 23,250 | 65 | 886 | 1,510 | 0 of 2,076 | 1 of 394 | 1,222 |
+| power loss on all | 57,251 of 119,250 | 1,049 | 17,101 | 25,412 | 128 of 5,607 | 54 of 1,123 | inf |
+| none | 131 of 133,200 | 76 | 350 | 582 | 0 of 11,222 | 0 of 2,173 | 355 |
+
+With one faulty node, no Java decision was refused or stale. Up to 1.6% of a phase's were later than the benchmark's 50 ms, against
+up to 0.1% with no fault. The slowest write took 1.03 s and 1.25 s when a node was killed to change its disk, 1.6 s under packet
+loss, and 1.5 s about 45 s after a node's restart, when one `latest` read timed out too. The causes were not isolated.
+
+## Changed tests
+
+| change | verdict |
+| --- | --- |
+| `DuckDbComparisonTest` accepts our error if DuckDB fails on a subexpression alone. | **Too lax.** It would also accept an error in an operand that `OR`, `if` or `coalesce` must skip, and no other test covered those. It applied to 7 of 9,000 rows. |
+| It skips rows where DuckDB fails. | **Too lax.** It skipped any expression that contains `AND`, `OR`, `IN` or `CASE`, wherever the error was, and up to 20% of the rows could be skipped. It hid a difference in 6 of 9,000 rows, all legitimate. Both exemptions are now narrower and capped at 0.5% together, and 15 new cases check the documented order in both directions. |
+| The membership drill's balance limit went from 3 replicas to 10% (49f66a9). | **Looser, and right.** The planner's tolerance predates it, and both give 40 to 50 for a mean of 45. The limit on leaders is unchanged. The same commit shortens the load from 300 s to 220 s, which loses nothing, since the drill fails unless the load outlasts the faults. |
+| The simulator's row ballast is off-heap. | **As strict as before.** With followers made to stop at the leaders' threshold, 10 of 11 seeds fail. With the ballast at 97% of the heap share instead, all 11 pass. Before and after the change, the scenario passed with no limit on live writes at all; it now checks that none is admitted, and 11 of 11 seeds fail without the limit. |
