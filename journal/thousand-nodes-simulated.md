@@ -33,6 +33,8 @@ at 1,000, where the leader scans the topology once a second.
 
 **What this does not show.**
 
+- The 1,000-node repair had not ended after 17 minutes of wall time, so its duration is unknown, and the final checks of answers
+  against the log did not run. The checks that run at each step had found no violation.
 - Simulated nodes have unlimited CPU and bandwidth. The leader's overload on real processes, below, cannot occur here.
 - 1,000 nodes carry only 1% of their load. One virtual second of them takes about 70 s of one core, with or without that
   load. A profile of 100 nodes was flat, with the checks at 23%, so we shortened the schedule instead.
