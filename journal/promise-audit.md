@@ -26,6 +26,7 @@ valid record in 28 ways, at least one for each of the 22 checks, and each was de
 | 2 | 3c6627b | sequence | kestrel | 4,200,000 | 4,478,751 | 0 | 118,316 | 388,339 | 0 |
 | 3 | ea88338 | overlapping | declared-sources | 465,000 | 479,995 | 6 | 60,100 | 236,863 | 0 |
 | 4 | d1c9be9 and the fix of miss 2 | overlapping | declared-sources | 465,000 | 488,889 | 0 | 60,596 | 232,817 | 0 |
+| 5 | 133964f | sequence | kestrel | 3,450,000 | 3,852,974 | 0 | 91,167 | 283,228 | 0 |
 
 The **sequence** has one fault at a time, as in the table below; a node may still be recovering from the previous one. In
 run 1, the partition cut a node off from its peers but not from clients, there was no split, and all nodes lost power while
@@ -39,25 +40,25 @@ Counts are totals of all runs, from `bench/audit` unless they say Java. Each pro
 
 | promise | stated in | evidence |
 | --- | --- | --- |
-| An acknowledged write survives one node's crash, pause, partition, or empty or old disk, and a power loss on all. | brief, interfaces, guarantees, runbook | 139,447 `ACCEPTED` events. 8,378 keys read back through each node. Java: 5,130,000 events, 2,040,581 keys read back. |
-| A Kafka acknowledgment is the same promise, with `acks=1` too. | interfaces, Kafka | 151,981 acknowledgments, about half with `acks=1`. |
-| A backfill's rows count in every `READY` version when it returns. | interfaces, command line | 206 completed imports of 150 new rows, with resends. |
-| The bound is true. | brief, interfaces, guarantees | 1,127,109 answers, of which 1,558 lacked an acknowledged event within their bound. Java: 5,447,635. |
+| An acknowledged write survives one node's crash, pause, partition, or empty or old disk, and a power loss on all. | brief, interfaces, guarantees, runbook | 179,115 `ACCEPTED` events. 10,700 keys read back through each node. Java: 8,580,000 events, 3,757,234 keys read back. |
+| A Kafka acknowledgment is the same promise, with `acks=1` too. | interfaces, Kafka | 194,995 acknowledgments, about half with `acks=1`. |
+| A backfill's rows count in every `READY` version when it returns. | interfaces, command line | 257 completed imports of 150 new rows, with resends. |
+| The bound is true. | brief, interfaces, guarantees | 1,410,337 answers, of which 1,693 lacked an acknowledged event within their bound. Java: 9,300,609. |
 | With declared sources, the bound covers `event_time`. | interfaces, declared sources | Java: 446,702 answers. **Miss 2.** |
-| An answer over the budget or the read's limit is never `FRESH`; `STALE` needs `mark`; `REFUSED` has no features. | brief, interfaces, guarantees | 40,742 `STALE` and 39,828 `REFUSED` results. |
-| A key has one order across streams and versions, and an answer is the prefix up to its `offset`. | brief, interfaces, guarantees | 1,118,716 pairs of answers; every answer against every known offset of its key. |
-| That order follows acknowledgments, batches and an idempotent Kafka producer. | interfaces, Kafka | Every answer; 209,169 offsets in batches. |
-| A client's offset for a key never decreases, on failover, `promote` or `STALE`. | brief, interfaces, guarantees | 668,278 answers, over 180 promotions. **Miss 1.** |
-| `latest` includes every earlier acknowledgment, and is monotonic on any node. | interfaces, HTTP API | 249,154 answers. |
-| A token makes reads include its writes, and stays under 2 KiB. | interfaces, HTTP API | 419,046 answers with a token. With 100 partitions, no token had to omit one. |
-| A resend counts once, live, by backfill or restamped; the stored copy wins. | interfaces, guarantees | 13,669 `DUPLICATE` results; 1,715,692 counts against their sets. |
-| A `READY` version equals a recomputation; replay and backfill never overwrite a newer live value; `first`, `last` and `last_n` have the stated order. | brief, interfaces, guarantees, replay | 1,715,692 sets of values, with ties. Java: 1,023,710 answers against the oracle, and 1,814 undecided. |
+| An answer over the budget or the read's limit is never `FRESH`; `STALE` needs `mark`; `REFUSED` has no features. | brief, interfaces, guarantees | 54,471 `STALE` and 54,492 `REFUSED` results. |
+| A key has one order across streams and versions, and an answer is the prefix up to its `offset`. | brief, interfaces, guarantees | 1,399,618 pairs of answers; every answer against every known offset of its key. |
+| That order follows acknowledgments, batches and an idempotent Kafka producer. | interfaces, Kafka | Every answer; 268,706 offsets in batches. |
+| A client's offset for a key never decreases, on failover, `promote` or `STALE`. | brief, interfaces, guarantees | 840,668 answers, over 198 promotions. **Miss 1.** |
+| `latest` includes every earlier acknowledgment, and is monotonic on any node. | interfaces, HTTP API | 313,704 answers. |
+| A token makes reads include its writes, and stays under 2 KiB. | interfaces, HTTP API | 526,866 answers with a token. With 100 partitions, no token had to omit one. |
+| A resend counts once, live, by backfill or restamped; the stored copy wins. | interfaces, guarantees | 17,686 `DUPLICATE` results; 2,147,673 counts against their sets. |
+| A `READY` version equals a recomputation; replay and backfill never overwrite a newer live value; `first`, `last` and `last_n` have the stated order. | brief, interfaces, guarantees, replay | 2,147,673 sets of values, with ties. Java: 1,499,870 answers against the oracle, and 2,742 undecided. |
 | Replays and backfills never cause a live write to be refused. | brief, interfaces, guarantees | Java: none was refused in the runs with a report. |
-| Windows follow the formula, even with one wrong clock. | interfaces, guarantees | 1,715,692 values of a 3 s window, at the answer's `evaluated_at`. |
-| `source_time` is between send and acknowledgment, even with one wrong clock. | interfaces | 139,447 results, within 250 ms. |
-| An invalid event is `REJECTED` and never applied, and its batch is unaffected. | interfaces, HTTP API | 1,410 rejections. |
-| `UNKNOWN` comes only after 5 s. | interfaces, HTTP API | 209 results. |
-| The top-level status and bound are the worst, with 503 for a refusal; a read gets the version that it names. | interfaces, HTTP API | 299,854 responses. |
+| Windows follow the formula, even with one wrong clock. | interfaces, guarantees | 2,147,673 values of a 3 s window, at the answer's `evaluated_at`. |
+| `source_time` is between send and acknowledgment, even with one wrong clock. | interfaces | 179,115 results, within 250 ms. |
+| An invalid event is `REJECTED` and never applied, and its batch is unaffected. | interfaces, HTTP API | 1,760 rejections. |
+| `UNKNOWN` comes only after 5 s. | interfaces, HTTP API | 287 results. |
+| The top-level status and bound are the worst, with 503 for a refusal; a read gets the version that it names. | interfaces, HTTP API | 376,871 responses. |
 
 Not checked here: two nodes losing data, damaged files, full disks, memory limits, membership changes, index nodes,
 retention, `count_distinct` above what the benchmark samples, Kafka's whole-batch rejection and its other clients, and the
@@ -78,37 +79,45 @@ of three would not show, since a power loss was not combined with a lost disk.
      The age now uses the node's own clock if that is up to 1 s later, and all 30 seeds pass by true time. A node whose own
      clock is slow or wrong still has the lag.
 3. **Some writes took over 1 s with one faulty node (open).** See below.
-4. **Replays nearly stop while a node recovers (allowed).** In run 2 the slowest view averaged 0.85 times the live rate, not 5.
+4. **Replays nearly stop while a node recovers (allowed).** In runs 2 and 5, the slowest view averaged 0.85 and 0.86 times the
+   live rate, not 5.
 
 ## Availability with one faulty node
 
-The target is that every decision is fresh, and that acknowledgments resume within 1 s. The table is from run 2. A
+The target is that every decision is fresh, and that acknowledgments resume within 1 s. The table is from run 5. A
 phase includes the recovery. The Java columns give the slowest single request. The HTTP columns leave out requests to the
 faulty node, and reads with the 30 ms limit; `inf` is an `UNKNOWN` write.
 
 | phase | Java: not fresh in 50 ms | longest read, ms | highest bound, ms | longest ack, ms | HTTP: `session` not fresh | `latest` not fresh | longest ack, ms |
 | --- | --- | --- | --- | --- | --- | --- | --- |
-| kill, restart after 4 s | 252 of 33,000 | 74 | 544 | 829 | 0 of 2,133 | 0 of 452 | 531 |
-| none | 1 of 17,250 | 52 | 149 | 618 | 0 of 1,749 | 0 of 308 | 180 |
-| pause, 8 s | 225 of 28,950 | 91 | 558 | 586 | 0 of 1,866 | 0 of 435 | 550 |
-| clock +1 h, then -1 h | 21 of 55,800 | 59 | 211 | 415 | 0 of 6,808 | 0 of 1,198 | 238 |
-| emptied disk | 81 of 57,150 | 68 | 913 | 1,035 | 0 of 4,162 | 0 of 846 | 930 |
-| old disk | 824 of 50,100 | 129 | 604 | 1,252 | 0 of 3,076 | 0 of 687 | 982 |
-| index commits of 3 s, 8 s | 166 of 18,750 | 86 | 225 | 473 | 0 of 1,316 | 0 of 260 | 190 |
-| none | 23 of 25,500 | 67 | 160 | 236 | 0 of 2,640 | 0 of 563 | 162 |
-| disk at 20 IOPS, 15 s | 30 of 42,000 | 66 | 166 | 486 | 0 of 3,625 | 0 of 711 | 426 |
-| 10% loss and 100-150 ms delay, 10 s | 116 of 30,900 | 75 | 650 | 1,600 | 0 of 1,891 | 0 of 364 | 1,270 |
-| one node cut off from all, 15 s | 178 of 43,050 | 90 | 538 | 639 | 0 of 2,227 | 0 of 552 | 574 |
-| one node receives nothing from peers, 14 s | 409 of 46,050 | 112 | 887 | 958 | 0 of 2,517 | 0 of 607 | 922 |
-| split 2 and 3 | 1,553 of 45,750 | 186 | 804 | 958 | 152 of 2,441 | 51 of 487 | inf |
-| power loss on one node | 51 of 71,250 | 69 | 517 | 764 | 0 of 5,241 | 0 of 1,152 | 613 |
-| none | 6 of 23,250 | 65 | 886 | 1,510 | 0 of 2,076 | 1 of 394 | 1,222 |
-| power loss on all | 57,251 of 119,250 | 1,049 | 17,101 | 25,412 | 128 of 5,607 | 54 of 1,123 | inf |
-| none | 131 of 133,200 | 76 | 350 | 582 | 0 of 11,222 | 0 of 2,173 | 355 |
+| kill, restart after 4 s | 143 of 32,700 | 98 | 770 | 855 | 0 of 2,464 | 0 of 526 | 646 |
+| none | 43 of 16,500 | 138 | 230 | 518 | 0 of 1,460 | 0 of 292 | 404 |
+| pause, 8 s | 210 of 28,800 | 87 | 493 | 711 | 0 of 1,478 | 0 of 392 | 483 |
+| clock +1 h, then -1 h | 21 of 56,700 | 64 | 245 | 351 | 0 of 6,198 | 0 of 1,272 | 207 |
+| emptied disk | 290 of 57,900 | 124 | 549 | 619 | 0 of 3,758 | 0 of 857 | 492 |
+| old disk | 335 of 48,600 | 102 | 720 | 1,150 | 0 of 2,570 | 0 of 591 | 692 |
+| index commits of 3 s, 8 s | 526 of 16,350 | 104 | 437 | 275 | 0 of 942 | 0 of 166 | 225 |
+| disk at 20 IOPS, 14 s | 24 of 32,400 | 61 | 188 | 299 | 0 of 2,446 | 0 of 530 | 251 |
+| 10% loss and 100-150 ms delay, 10 s | 27 of 23,700 | 79 | 665 | 1,507 | 0 of 1,324 | 0 of 223 | 910 |
+| one node cut off from all, 12 s | 453 of 39,000 | 123 | 511 | 694 | 0 of 1,954 | 0 of 549 | 476 |
+| one node receives nothing from peers, 14 s | 407 of 39,000 | 109 | 585 | 728 | 0 of 2,046 | 0 of 512 | 637 |
+| split into 2 and 3 nodes, 18 s | 1,911 of 41,400 | 221 | 1,577 | 598 | 191 of 1,535 | 68 of 298 | inf |
+| power loss on one node | 65 of 95,700 | 71 | 628 | 1,178 | 0 of 7,059 | 0 of 1,520 | 531 |
+| power loss on all | 55,414 of 118,950 | 1,062 | 18,423 | 27,978 | 192 of 4,947 | 75 of 1,036 | inf |
+| none | 24 of 23,100 | 65 | 166 | 218 | 0 of 364 | 0 of 127 | 153 |
 
-With one faulty node, no Java decision was refused or stale. Up to 1.6% of a phase's were later than the benchmark's 50 ms, against
-up to 0.1% with no fault. The slowest write took 1.03 s and 1.25 s when a node was killed to change its disk, 1.6 s under packet
-loss, and 1.5 s about 45 s after a node's restart, when one `latest` read timed out too. The causes were not isolated.
+With one faulty node, no Java decision was refused or stale in run 2 or 5, and the slowest took 129 ms. But up to 3.2% of a
+phase's decisions missed the benchmark's 50 ms deadline, against up to 0.3% with no fault. **The 1 s target for writes was
+missed** in these phases; the causes were not isolated.
+
+| phase | slowest write in run 2 | in run 5 |
+| --- | --- | --- |
+| emptied disk | 1.03 s | 0.62 s |
+| old disk, 38 s after the emptied one | 1.25 s | 1.15 s |
+| packet loss and delay | 1.60 s | 1.51 s |
+| power loss on one node, and the minute after | 1.51 s, and one `latest` read timed out | 1.18 s |
+
+After the power loss on all nodes, which were started again within 3 s, the longest gap in acknowledgments was 22.5 s and 24.6 s.
 
 ## Changed tests
 
