@@ -29,3 +29,18 @@ Sealing at 1.5 MiB instead of 4 MiB was meant to shrink the log's tail, which a 
 several times the cost. In alternating runs of `kestrel.yaml` with uncapped replays, the slowest replay reached
 60x against 58x and 60x on one machine, and 69x and 97x against 79x on another. History grew from 34 to 36 bytes
 a record. The size stays at 4 MiB; the variant is that one constant in `LogTuning`.
+
+## The adaptive pause at first cost more than it gave
+
+Timers on these virtual machines are about 0.5 ms late with idle CPUs too, so the pause was nearly always doubled. It now
+ignores the first millisecond of lateness. One 45 s run each on three 8-core machines, with 3 nodes on 6 cores:
+
+| | before | after | after, with G1 and a fixed, touched heap |
+| --- | --- | --- | --- |
+| acknowledgment p50, ms | 24.9, 22.8, 25.3 | 17.7, 13.8, 15.9 | 15.2, 16.1, 15.2 |
+| context age p99.9, ms | 92, 56, 53 | 59, 43, 77 | 43, 78, 45 |
+| server cores | 3.5, 3.0, 3.5 | 3.8, 3.1, 3.6 | 3.5, 3.0, 3.3 |
+
+G1 was tried again because the event loop still stalls for 100-150 ms about once a minute on a loaded node, with ordinary
+write-path frames on its stack, and ZGC's relocation phase was the suspect. G1 saves about 7% of the CPU but doubles the
+resident memory, and one of its runs had the same tail, so the cause is **not established**.

@@ -102,3 +102,18 @@ and an acknowledgment beyond a subscription whose successor was lost. Removing a
 | Return only a reading that the proof has passed | 23 of 24 | true watermark |
 | Resubscribe at a sequence gap | 9 of 40 | features match the prefix |
 | Forget a restarted index node's readings | 16 of 40 | `latest` includes acknowledged writes |
+
+## Repeated on a machine with no other load
+
+`kestrel.yaml` with 5x replays on 6 cores of an 8-core virtual machine, 30 s after 40 s of warm-up, alternately, at a04b746.
+No run had a violation or a decision that was not fresh.
+
+| | default | 2 index nodes |
+| --- | --- | --- |
+| context age p99.9, ms | 51, 48, 58 | 51, 150, 81 |
+| read p99, ms | 6.5, 5.8, 6.1 | 4.3, 4.4, 4.1 |
+| replay multiple | 5.2, 5.2, 5.2 | 4.6, 4.6, 4.6 |
+| server cores | 2.8, 2.7, 2.8 | 2.9, 2.9, 2.8 |
+
+The default stays: it has the lower context age and reaches its replay rate. Index nodes answer reads sooner.
+With `declared-sources.yaml` and one index node paused for 4 s, all 27,000 decisions were fresh and the checker found nothing.

@@ -109,3 +109,12 @@ For the refused versions, the options were:
   those few offsets are not truncated.
 - Rows expire by the log's time. A node whose rows are at their limit refuses writes, so they do not expire by
   themselves.
+
+## Long runs
+
+Seeds 1 to 100,100, on 88 cores, in about four minutes each:
+
+| commit | result |
+| --- | --- |
+| f32c2b1 | No broken promise. About 50 seeds failed a progress check; the causes are above. |
+| a04b746 | All passed, with 112 million acknowledgments and 45 million answers checked. |

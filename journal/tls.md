@@ -58,3 +58,16 @@ handshake, at about 4x: a restarted node of a 100-node cluster does some 200 of 
   later still halts the node.
 - **Kafka's rejection reason left the log.** It was there for old clients that cannot receive it, but it can quote a
   field value.
+
+## On a machine with no other load
+
+`kestrel.yaml`, 3 nodes on 6 cores of an 8-core virtual machine, 30 s after 40 s of warm-up, alternately, at a04b746:
+
+| | plaintext | TLS |
+| --- | --- | --- |
+| server cores | 3.2, 3.2, 3.3 | 3.3, 3.3, 3.4 |
+| context age p99.9, ms | 110, 115, 66 | 188, 160, 61 |
+| read p99, ms | 13.7, 14.9, 12.6 | 16.8, 14.5, 12.5 |
+| decisions answered after 50 ms, of 54,000 | 0, 28, 2 | 0, 0, 0 |
+
+TLS costs about 0.1 core, or 3%. The tails differ more between runs than between the variants.
