@@ -118,3 +118,4 @@ Seeds 1 to 100,100, on 88 cores, in about four minutes each:
 | --- | --- |
 | f32c2b1 | No broken promise. About 50 seeds failed a progress check; the causes are above. |
 | a04b746 | All passed, with 112 million acknowledgments and 45 million answers checked. |
+| 399a940 | No broken promise. Seed 43277 fails a progress check, and is not fixed. |

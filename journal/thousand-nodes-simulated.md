@@ -18,13 +18,13 @@ skewed. Each column is one run of one seed, on a shared host.
 | the same, with load | 886 (913) | 828 (974) | 826 (944) | 700 (832) |
 | peers of a node, with load: mean (max) | 6.1 (7) | 6.5 (7) | 6.5 (7) | 6.5 (7) |
 | metadata leader, with load: frames sent; received a second | 869; 877 | 1,099; 1,106 | 1,106; 1,127 | 1,964; 1,971 |
-| the same, from the kill to the repair | 968; 799 | 1,778; 1,553 | 1,847; 1,633 | not finished |
+| the same, from the kill to the repair | 968; 799 | 1,778; 1,553 | 1,847; 1,633 | 2,819; 2,669 at the end |
 | kill to `DOWN` | 3.0 s | 2.9 s | 2.9 s | 6.0 s |
-| kill to all 61 replicas replaced | 5.5 s | 5.3 s | 5.4 s | not finished |
-| reads not fresh; writes not acknowledged | 0; 0 | 0; 0 | 0; 0 | not finished |
+| kill to all 61 replicas replaced | 5.5 s | 5.3 s | 5.4 s | 18.0 s |
+| reads not fresh; writes not acknowledged | 0; 0 | 0; 0 | 0; 0 | 0; 0 |
 | partitions checked | all 200 | 200 of 2,000 | 200 of 2,000 | 200 of 20,000 |
-| acknowledgments; answers checked, with no violation | 402,000; 80,400 | 389,558; 77,875 | 39,309; 7,899 | not finished |
-| wall time | 26 s | 168 s | 78 s | not finished |
+| acknowledgments; answers checked, with no violation | 402,000; 80,400 | 389,558; 77,875 | 39,309; 7,899 | 11,377; 2,349 |
+| wall time | 26 s | 168 s | 78 s | 1,301 s |
 
 The node rows exclude the metadata leader, whose rows include its own partitions' frames. Peers and frames of a node do not
 grow with the cluster. The leader is the only node that exchanges frames with all others. Detection takes six report
@@ -33,8 +33,6 @@ at 1,000, where the leader scans the topology once a second.
 
 **What this does not show.**
 
-- The 1,000-node repair had not ended after 17 minutes of wall time, so its duration is unknown, and the final checks of answers
-  against the log did not run. The checks that run at each step had found no violation.
 - Simulated nodes have unlimited CPU and bandwidth. The leader's overload on real processes, below, cannot occur here.
 - 1,000 nodes carry only 1% of their load. One virtual second of them takes about 70 s of one core, with or without that
   load. A profile of 100 nodes was flat, with the checks at 23%, so we shortened the schedule instead.
