@@ -19,7 +19,7 @@ import io.freshpipe.protocol.ByteWriter;
 
 /** The wire format: a version byte, the envelope's fields, a type code and the message's fields. */
 final class ControlMessageCodec {
-  private static final int FORMAT_VERSION = 1;
+  private static final int FORMAT_VERSION = 2;
 
   /** The ordinal is the wire code. */
   private enum MessageType {

@@ -36,6 +36,7 @@ final class Controller {
   private final NodeTracker tracker;
   private final CommandQueue commands;
   private final ReadinessTracker readiness;
+  private final ViewEvictor evictor;
   private final TopologyManager topology;
   private long round = FIRST_ROUND;
   private long announcedRound;
@@ -72,6 +73,7 @@ final class Controller {
             nowNanos);
     commands = new CommandQueue(channel, executor, tracker);
     readiness = new ReadinessTracker(tracker, progress, () -> ++round);
+    evictor = new ViewEvictor(tracker);
     topology = new TopologyManager(tracker, executor, replacementDelayNanos);
     progress.clearSamples();
   }
@@ -146,6 +148,9 @@ final class Controller {
               + Math.max(
                   SCAN_INTERVAL_NANOS, metadata.nodes().size() * SCAN_INTERVAL_PER_NODE_NANOS);
       delta = readiness.createFailureDelta(metadata);
+      if (delta == null) {
+        delta = evictor.createDelta(metadata, nowNanos);
+      }
       if (delta == null) {
         delta = topology.createDelta(metadata, group, nowNanos);
       }

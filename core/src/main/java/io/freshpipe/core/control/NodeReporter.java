@@ -167,12 +167,16 @@ final class NodeReporter {
         views,
         report.usedMemoryBytes(),
         report.memoryLimitBytes(),
-        report.freeDiskBytes());
+        report.freeDiskBytes(),
+        report.isMemoryCritical(),
+        report.usedViewIds());
   }
 
   /** Hashes the facts whose change is reported without waiting for the interval. */
   private static long computeDigest(NodeReport report) {
     var stream = Hashing.komihash5_0().hashStream();
+    stream.putBoolean(report.isMemoryCritical());
+    report.usedViewIds().forEach(stream::putInt);
     BitSet servingPartitions = new BitSet();
     for (NodeReport.Replica replica : report.replicas()) {
       stream.putInt(replica.partition()).putBoolean(replica.isLeader());

@@ -17,6 +17,8 @@ final class ReportCodec {
     output.writeSignedVarLong(report.usedMemoryBytes());
     output.writeSignedVarLong(report.memoryLimitBytes());
     output.writeSignedVarLong(report.freeDiskBytes());
+    output.writeBoolean(report.isMemoryCritical());
+    output.writeList(report.usedViewIds(), viewId -> output.writeVarLong(viewId));
   }
 
   static NodeReport readReport(ByteReader input) {
@@ -25,7 +27,9 @@ final class ReportCodec {
         input.readList(() -> readViewReport(input)),
         input.readSignedVarLong(),
         input.readSignedVarLong(),
-        input.readSignedVarLong());
+        input.readSignedVarLong(),
+        input.readBoolean(),
+        input.readList(input::readVarInt));
   }
 
   static void writeStatus(ByteWriter output, ClusterStatus status) {

@@ -49,6 +49,7 @@ final class NodeContext implements RaftHost, ServingHost {
   private final UpdateBatchPool updatePool = new UpdateBatchPool();
   private final SourceWatermarks sourceWatermarks = new SourceWatermarks();
   private final IngestStatistics ingestStatistics = new IngestStatistics();
+  private final ViewUsage viewUsage = new ViewUsage();
   private final ByteWriter scratchBuffer = new ByteWriter();
   private final List<RaftGroup> unflushedGroups = new ArrayList<>();
   private @Nullable ClusterMetadata metadata;
@@ -181,7 +182,12 @@ final class NodeContext implements RaftHost, ServingHost {
   }
 
   void setMetadata(ClusterMetadata metadata) {
+    viewUsage.applyCatalog(getCatalog(), metadata.catalog(), getNowNanos());
     this.metadata = metadata;
+  }
+
+  ViewUsage getViewUsage() {
+    return viewUsage;
   }
 
   @Override

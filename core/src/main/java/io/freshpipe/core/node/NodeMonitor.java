@@ -130,6 +130,8 @@ final class NodeMonitor {
             : views.createReports(admission.getHoldReason()),
         limits.getRowMemory().getUsedBytes(),
         limits.getRowLimitBytes(),
-        context.getRuntime().files().getFreeBytes());
+        context.getRuntime().files().getFreeBytes(),
+        limits.isRowMemoryCritical(),
+        context.getViewUsage().listUsedViewIds(nowNanos));
   }
 }

@@ -94,6 +94,9 @@ final class ReadQueue implements ReadHandler {
     ViewEntry view = context.getCatalog().findView(request.view(), request.version());
     ViewRows rows = view == null ? null : stages.index().findRows(view.definition().id());
     Watermark watermark = stages.index().getMark().watermark();
+    if (view != null) {
+      context.getViewUsage().recordUse(view.definition().id(), nowNanos);
+    }
     if (view == null) {
       fail(
           read,

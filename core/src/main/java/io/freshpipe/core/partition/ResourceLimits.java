@@ -108,6 +108,13 @@ public final class ResourceLimits {
     return computeRowMemoryFraction() > BACKGROUND_STOP_FRACTION;
   }
 
+  /** Returns whether background work may hold a second copy of rows of {@code byteCount}. */
+  public boolean hasRoomForRows(long byteCount) {
+    long usedBytes = Math.max(1, rowMemory.getUsedBytes());
+    return computeRowMemoryFraction() * (usedBytes + byteCount) / usedBytes
+        <= BACKGROUND_STOP_FRACTION;
+  }
+
   /** Returns whether replays must give up their memory. */
   public boolean isRowMemoryCritical() {
     return computeRowMemoryFraction() > REPLAY_RELEASE_FRACTION;

@@ -143,7 +143,7 @@ final class ViewReplica {
     if (rows == null
         || task != null
         || host.getNowNanos() < retryNanos
-        || host.getLimits().isRowMemoryShort()
+        || !host.getLimits().hasRoomForRows(rows.getMemoryBytes())
         || !BuildTask.isCheckpointWorthwhile(
             sealedOffset - checkpointOffset,
             rows,

@@ -38,7 +38,9 @@ class ControlMessageCodecTest {
                     1, List.of(new NodeReport.ViewPartition(0, true, 6, 7)), "held", "failed")),
             8,
             9,
-            10);
+            10,
+            true,
+            List.of(1, 3));
     ClusterStatus status =
         StatusBuilder.buildStatus(
             metadata, Map.of(2, new IndexedReport(report)), new ReplayProgress(), 1, "warning");
@@ -86,6 +88,6 @@ class ControlMessageCodecTest {
   @Test
   void unknownFormatVersionIsRefused() {
     assertThatThrownBy(() -> ControlMessageCodec.decodeEnvelope(new byte[] {9}))
-        .hasMessage("control message format version is 9; expected 1");
+        .hasMessage("control message format version is 9; expected 2");
   }
 }

@@ -49,6 +49,8 @@ final class TestNode implements ControlHost, RaftHost, NodeClock, PeerTransport,
   final Map<Integer, String> failures = new HashMap<>();
   RaftGroup group;
   String holdReason;
+  List<Integer> usedViewIds = List.of();
+  boolean isMemoryCritical;
   boolean isPaused;
   long receivedMessageCount;
   long receivedBytes;
@@ -211,7 +213,9 @@ final class TestNode implements ControlHost, RaftHost, NodeClock, PeerTransport,
         views,
         1,
         2,
-        3);
+        3,
+        isMemoryCritical,
+        usedViewIds);
   }
 
   /** Models a partition: its first running target node leads, and a move needs all three. */

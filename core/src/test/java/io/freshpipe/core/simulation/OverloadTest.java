@@ -16,6 +16,8 @@ import io.freshpipe.client.WriteResult;
 import io.freshpipe.client.WriteStatus;
 import io.freshpipe.core.control.AdminCommand;
 import io.freshpipe.core.partition.LogTuning;
+import io.freshpipe.protocol.catalog.ViewEntry;
+import io.freshpipe.protocol.catalog.ViewState;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -103,6 +105,33 @@ class OverloadTest {
         .isEqualTo(WriteStatus.ACCEPTED);
     assertThat(readCard().features().getValues())
         .containsEntry("payment_count", (long) BATCH_EVENT_COUNT);
+  }
+
+  @Test
+  void finishedReplayThatNobodyReadsGivesUpItsMemoryBeforeAWriteIsRefused() {
+    startCluster(2 << 20, 1L << 30, SimulatedPipeline.createFile("card", 1));
+    writeBatch(0, timeline.getWallMillis());
+    cluster.sendAdminCommand(
+        cluster.pickMachine(),
+        new AdminCommand.Apply(SimulatedPipeline.createFile("card", 2), 0),
+        _ -> {});
+    timeline.runFor(5 * SECOND);
+    assertThat(findView(2).state()).isEqualTo(ViewState.READY);
+
+    for (int batchIndex = 1; findView(2).state() == ViewState.READY; batchIndex++) {
+      WriteResult result =
+          writeBatch(batchIndex, timeline.getWallMillis(), UnaryOperator.identity());
+      assertThat(result.status()).isEqualTo(WriteStatus.ACCEPTED);
+      timeline.runFor(100 * MILLISECOND);
+    }
+
+    assertThat(findView(2).failure()).contains("for live traffic");
+    assertThat(findView(1).state()).isEqualTo(ViewState.READY);
+    assertThat(readCard().status()).isEqualTo(ReadStatus.FRESH);
+  }
+
+  private ViewEntry findView(int version) {
+    return cluster.getNewestMetadata().catalog().findView("card", version);
   }
 
   private void startCluster(long rowMemoryLimitBytes, long heapBytes, String pipelineFile) {

@@ -81,7 +81,7 @@ final class FakeGateway implements NodeGateway {
                         1,
                         0))
             .toList();
-    NodeReport report = new NodeReport(List.of(), List.of(), 1, 2, 3);
+    NodeReport report = new NodeReport(List.of(), List.of(), 1, 2, 3, false, List.of());
     return CompletableFuture.completedFuture(
         new NodeMetrics(
             partitions,
