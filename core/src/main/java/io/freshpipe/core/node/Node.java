@@ -306,7 +306,10 @@ public final class Node {
     }
     if (nowNanos >= housekeepingDeadlineNanos) {
       housekeepingDeadlineNanos = nowNanos + TICKS_PER_HOUSEKEEPING * tick.intervalNanos();
-      context.getNetwork().updateClusterClock();
+      ClusterMetadata metadata = context.getMetadata();
+      context
+          .getNetwork()
+          .updateClusterClock(metadata == null ? List.of() : metadata.metadataPlacement().hosts());
       context.getWal().releaseOldFiles();
       views.runHousekeeping();
       feeds.runHousekeeping(nowNanos);

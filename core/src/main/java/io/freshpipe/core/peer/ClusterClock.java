@@ -16,6 +16,7 @@ import java.util.concurrent.TimeUnit;
 public final class ClusterClock {
   private static final long MAX_SAMPLE_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
   private static final long SAMPLE_LIFETIME_NANOS = TimeUnit.MINUTES.toNanos(10);
+  private static final long SAMPLE_REFRESH_NANOS = TimeUnit.SECONDS.toNanos(2);
   private static final long AGREEMENT_MILLIS = 1000;
   private static final int MIN_PEER_COUNT = 2;
 
@@ -54,6 +55,16 @@ public final class ClusterClock {
   /** Returns how far the local wall clock is ahead of cluster time. */
   public long getOwnErrorMillis() {
     return ownErrorMillis;
+  }
+
+  /** Returns whether too few peers have a recent sample to outvote one wrong clock. */
+  boolean needsSamples() {
+    long nowNanos = clock.getMonotonicNanos();
+    return samples.values().stream()
+            .filter(sample -> nowNanos - sample.receivedNanos() < SAMPLE_REFRESH_NANOS)
+            .limit(MIN_PEER_COUNT)
+            .count()
+        < MIN_PEER_COUNT;
   }
 
   void addSample(FrameStamp stamp, long peerWallMillis) {

@@ -19,7 +19,7 @@ import java.util.Arrays;
  * varint  sender's metadata version
  * int64   receiver's incarnation, as the sender last saw it
  * varint  echo: the latest clock reading received from that incarnation
- * byte    1 if the sender has yet to adopt that incarnation, and so needs an answer
+ * byte    1 if the sender needs an answer: to adopt that incarnation, or as a clock sample
  * ...     messages
  * </pre>
  *
@@ -42,6 +42,7 @@ final class PeerLink {
   private long echoIncarnation = NO_INCARNATION;
   private long echoNanos;
   private boolean isScheduled;
+  private boolean isAnswerRequested;
 
   /** What a received frame means for the link. */
   enum Receipt {
@@ -64,7 +65,7 @@ final class PeerLink {
       long metadataVersion,
       long echoIncarnation,
       long echoNanos,
-      boolean isHandshakePending) {
+      boolean needsAnswer) {
     static Header readFrom(ByteReader reader) {
       int version = reader.readByte();
       if (version != FORMAT_VERSION) {
@@ -108,6 +109,11 @@ final class PeerLink {
     return !wasScheduled;
   }
 
+  /** Makes the peer answer the next frame, even if it has no message to send. */
+  void requestAnswer() {
+    isAnswerRequested = true;
+  }
+
   Receipt receiveHeader(Header header, long nowNanos) {
     boolean isAdopted = header.incarnation() == adoptedIncarnation;
     if (isAdopted && header.sequence() <= receivedSequence) {
@@ -145,7 +151,8 @@ final class PeerLink {
     header.writeVarLong(metadataVersion);
     header.writeLong(echoIncarnation);
     header.writeVarLong(echoNanos);
-    header.writeBoolean(isHandshakePending);
+    header.writeBoolean(isHandshakePending || isAnswerRequested);
+    isAnswerRequested = false;
     byte[] frame = Arrays.copyOf(header.getArray(), header.getSize() + messages.getSize());
     System.arraycopy(messages.getArray(), 0, frame, header.getSize(), messages.getSize());
     messages.truncate(0);

@@ -65,8 +65,23 @@ public final class PeerNetwork {
     return sentBytes;
   }
 
-  public void updateClusterClock() {
+  /**
+   * Recomputes cluster time. If other traffic supplies too few clock samples, as on a node that has
+   * no replica and talks only to the metadata leader, it requests one from each of {@code
+   * fallbackPeerIds}.
+   */
+  public void updateClusterClock(List<Integer> fallbackPeerIds) {
     clusterClock.updateMedian();
+    if (!clusterClock.needsSamples()) {
+      return;
+    }
+    for (int peerId : fallbackPeerIds) {
+      if (peerId != nodeId) {
+        PeerLink link = getLink(peerId);
+        link.requestAnswer();
+        scheduleFrame(link);
+      }
+    }
   }
 
   /** Starts a message in the next frame for a peer, and returns the buffer for its body. */
@@ -134,7 +149,7 @@ public final class PeerNetwork {
       }
       case ACCEPTED -> {
         // The answer to the adopting frame may have been lost, and no other frame may be due.
-        if (header.isHandshakePending()) {
+        if (header.needsAnswer()) {
           scheduleFrame(link);
         }
       }

@@ -11,6 +11,10 @@ import java.util.Collection;
 public final class NodeInspector {
   private NodeInspector() {}
 
+  public static long getClusterTimeMillis(Node node) {
+    return node.getContext().getClusterClock().getTimeMillis();
+  }
+
   public static Collection<RaftGroup> getGroups(Node node) {
     return node.getReplicaSet().getGroups();
   }
