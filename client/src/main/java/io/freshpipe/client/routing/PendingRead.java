@@ -30,11 +30,14 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The attempts to read one key. A round tries each replica once: the next after the hedge delay, or
- * at once after a failure or a stale answer. Rounds repeat with a backoff until the read settles.
+ * at once after a failure or a stale answer. Rounds repeat with a backoff until the read settles. A
+ * request beside a pending one or after a fresh answer is a hedge, which the {@link HedgeBudget}
+ * limits.
  */
 final class PendingRead {
   // How long a stale answer waits for a silent replica that might be fresh.
   private static final long GRACE_PERIOD = 100 * MILLISECOND;
+  private static final long OVERDUE_DELAY = 15 * MILLISECOND;
   private static final long MIN_BACKOFF = 5 * MILLISECOND;
   private static final long MAX_BACKOFF = 50 * MILLISECOND;
   private static final int MAX_SESSION_WAIT_MILLIS = 50;
@@ -63,6 +66,7 @@ final class PendingRead {
   private long previousReadOffset;
   private int attemptCount;
   private int expiredAnswerCount;
+  private long firstAttemptAt;
   private long nextAttemptAt;
   private long backoff;
   private long graceEndsAt = Long.MAX_VALUE;
@@ -144,20 +148,36 @@ final class PendingRead {
         && (bestAnswer.nodeBoundNanos() > ReplicaSelector.LAG_THRESHOLD || now >= graceEndsAt);
   }
 
-  /** Returns the best replicas for the next attempt. With none left, starts the backoff. */
+  /**
+   * Returns the best replicas for an attempt now. If there are none, sets the next attempt's time.
+   */
   List<Integer> selectCandidates(long now) {
     List<Integer> candidates = selector.selectHealthiest(listUntriedReplicas(), partition, now);
     if (candidates.isEmpty()) {
       triedNodes.clear();
       backoff = Math.min(MAX_BACKOFF, Math.max(MIN_BACKOFF, backoff * 2));
       nextAttemptAt = now + backoff;
+    } else if (isHedge(now)
+        && !selector.getHedgeBudget().tryAcquire(now - firstAttemptAt >= OVERDUE_DELAY)) {
+      nextAttemptAt =
+          now < firstAttemptAt + OVERDUE_DELAY ? firstAttemptAt + OVERDUE_DELAY : now + MAX_BACKOFF;
+      return List.of();
     }
     return candidates;
+  }
+
+  /** Returns whether a node that is not known to be silent may still answer the read. */
+  private boolean isHedge(long now) {
+    return sentAtByPendingNode.keySet().stream()
+        .anyMatch(nodeId -> context.pool().getEndpoint(nodeId).assessPenalty(now) == 0);
   }
 
   void sendAttempt(int nodeId, long now, long deadline) {
     if (attemptCount++ > 0) {
       context.counters().hedgedReadCount.increment();
+    } else {
+      firstAttemptAt = now;
+      selector.getHedgeBudget().recordRead();
     }
     triedNodes.add(nodeId);
     sentAtByPendingNode.put(nodeId, now);
@@ -236,7 +256,8 @@ final class PendingRead {
       recordFirstAnswer(sentAt, now);
       if (isLimitedByReplica
           && nodeBound > ReplicaSelector.LAG_THRESHOLD
-          && hasFresherReplica(nodeBound, now)) {
+          && hasFresherReplica(nodeBound, now)
+          && selector.getHedgeBudget().tryAcquire(true)) {
         secondAnswerDeadline = now + selector.getHedgeDelay(isLatest);
       }
     }

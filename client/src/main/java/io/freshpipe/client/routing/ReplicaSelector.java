@@ -30,6 +30,7 @@ final class ReplicaSelector {
   private final RandomGenerator random;
   private final int preferredNodeId;
   private final Map<Integer, NodeHealth> nodes = new HashMap<>();
+  private final HedgeBudget hedgeBudget = new HedgeBudget();
   private final RoundTrip sessionRoundTrip = new RoundTrip(MILLISECOND);
   private final RoundTrip latestRoundTrip = new RoundTrip(10 * MILLISECOND);
 
@@ -84,6 +85,10 @@ final class ReplicaSelector {
 
   long getHedgeDelay(boolean isLatest) {
     return (isLatest ? latestRoundTrip : sessionRoundTrip).getHedgeDelay();
+  }
+
+  HedgeBudget getHedgeBudget() {
+    return hedgeBudget;
   }
 
   ClockMonitor getClockMonitor(int nodeId) {

@@ -1,0 +1,84 @@
+package io.freshpipe.client.routing;
+
+import static io.freshpipe.client.routing.Scheduler.MILLISECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.freshpipe.client.DecisionContext;
+import io.freshpipe.client.KeyRead;
+import io.freshpipe.client.ReadOptions;
+import io.freshpipe.client.ReadStatus;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class HedgeBudgetTest {
+  private static final int KEY_COUNT = 10;
+  private static final int BURST_COUNT = 2000;
+  private static final List<KeyRead> READS =
+      IntStream.range(0, KEY_COUNT).mapToObj(key -> new KeyRead("cards", "c-" + key)).toList();
+
+  private final FakeCluster cluster = new FakeCluster();
+  private final SplittableRandom random = new SplittableRandom(1);
+
+  @Test
+  void overloadOfAllNodesAddsATenthToTheReads() {
+    List<DecisionContext> decisions = sendDecisions(3000, 20, 200);
+    cluster.runFor(1000);
+    assertThat(decisions).hasSize(3000).allMatch(each -> each.getStatus() == ReadStatus.FRESH);
+    assertThat(getHedgeCount()).isLessThanOrEqualTo(BURST_COUNT + 3000 * KEY_COUNT / 10);
+  }
+
+  @Test
+  void jitterLeavesTheTokensThatANodeFailureNeeds() {
+    // The hedge delay follows the many fast answers, so each slow one asks for a hedge.
+    for (int i = 0; i < 1000; i++) {
+      sendDecisions(3, 0, 0);
+      sendDecisions(1, 10, 10);
+    }
+    assertThat(getHedgeCount()).isGreaterThan(BURST_COUNT / 2 + 4000 * KEY_COUNT / 10 - 100);
+    cluster.nodes.forEach(node -> node.delay = 0);
+    for (FakeCluster.Node node : cluster.nodes) {
+      node.isPaused = true;
+      for (int i = 0; i < 20; i++) {
+        assertThat(readDecision(20).getStatus()).isEqualTo(ReadStatus.FRESH);
+      }
+      node.isPaused = false;
+    }
+  }
+
+  @Test
+  void readLeavesASilentNodeWithAnEmptyBudget() {
+    sendDecisions(3000, 20, 200);
+    List<DecisionContext> decisions = new ArrayList<>();
+    cluster.getNode(1).isPaused = true;
+    for (int i = 0; i < 100; i++) {
+      cluster.core.read(READS, ReadOptions.DEFAULT, decisions::add);
+      sendDecisions(1, 20, 200);
+    }
+    cluster.runFor(1000);
+    assertThat(decisions).hasSize(100).allMatch(each -> each.getStatus() == ReadStatus.FRESH);
+  }
+
+  /** Sends one decision each millisecond, while every node delays its answers at random. */
+  private List<DecisionContext> sendDecisions(int count, int minDelayMillis, int maxDelayMillis) {
+    List<DecisionContext> decisions = new ArrayList<>();
+    for (int i = 0; i < count; i++) {
+      cluster.nodes.forEach(
+          node -> node.delay = random.nextLong(minDelayMillis, maxDelayMillis + 1) * MILLISECOND);
+      cluster.core.read(READS, ReadOptions.DEFAULT, decisions::add);
+      cluster.runFor(1);
+    }
+    return decisions;
+  }
+
+  private DecisionContext readDecision(long timeoutMillis) {
+    return cluster.awaitResult(
+        timeoutMillis, callback -> cluster.core.read(READS, ReadOptions.DEFAULT, callback));
+  }
+
+  private long getHedgeCount() {
+    return cluster.core.getMetrics(0).hedgedReadCount();
+  }
+}
