@@ -2,6 +2,8 @@ package io.freshpipe.server;
 
 import io.freshpipe.client.FreshpipeClient;
 import io.freshpipe.core.control.ClusterMetadata;
+import io.freshpipe.core.control.NodeEntry;
+import io.freshpipe.core.control.NodeState;
 import io.freshpipe.core.node.Node;
 import io.freshpipe.core.node.NodeSettings;
 import io.freshpipe.core.partition.LogTuning;
@@ -71,6 +73,7 @@ public final class NodeServer {
   @SuppressWarnings({"unused", "FieldCanBeLocal"}) // Garbage collection would release the lock.
   private final DataDirectory directory;
 
+  private final @Nullable TokenStore tokens;
   private final NodeSecurity security;
   private final NodeLoop loop;
   private final StallMonitor loopMonitor = new StallMonitor("node");
@@ -81,7 +84,9 @@ public final class NodeServer {
   public NodeServer(NodeConfig config) throws IOException {
     this.config = config;
     EventLoopGroup fileLoops = Sockets.createEventLoops("files", 1);
-    security = loadSecurity(config, fileLoops);
+    SecurityFiles securityFiles = config.security();
+    tokens = securityFiles == null ? null : new TokenStore(securityFiles.tokensFile());
+    security = loadSecurity(fileLoops);
     directory =
         DataDirectory.openDirectory(config.dataDirectory(), config.clusterId(), config.getNodeId());
     boolean usesPriorities = config.admissionPolicy().usesThreadPriorities();
@@ -104,7 +109,8 @@ public final class NodeServer {
     WorkerPool workers = new WorkerPool(usesPriorities);
     // The node owns the injected faults, but needs the runtime first.
     AtomicReference<IntPredicate> faults = new AtomicReference<>(_ -> false);
-    IntPredicate isPeerBlocked = peerId -> Objects.requireNonNull(faults.get()).test(peerId);
+    IntPredicate isPeerBlocked =
+        peerId -> Objects.requireNonNull(faults.get()).test(peerId) || isNodeRevoked(peerId);
     NodeSettings settings = createSettings(config);
     node =
         new Node(
@@ -185,17 +191,35 @@ public final class NodeServer {
             KafkaLimits.DEFAULT);
   }
 
-  private static NodeSecurity loadSecurity(NodeConfig config, EventLoopGroup fileLoops)
-      throws IOException {
+  private NodeSecurity loadSecurity(EventLoopGroup fileLoops) throws IOException {
     SecurityFiles files = config.security();
-    if (files == null) {
+    TokenStore store = tokens;
+    if (files == null || store == null) {
       return NodeSecurity.NONE;
     }
-    TokenStore tokens = new TokenStore(files.tokensFile());
+    NodeTls tls = new NodeTls(files, config.clusterId(), config.getNodeId(), this::isNodeRevoked);
     Future<?> _ =
         fileLoops.scheduleWithFixedDelay(
-            tokens::reloadTokens, TOKEN_RELOAD_SECONDS, TOKEN_RELOAD_SECONDS, TimeUnit.SECONDS);
-    return new NodeSecurity(new NodeTls(files, config.clusterId(), config.getNodeId()), tokens);
+            () -> {
+              store.reloadTokens();
+              tls.closeRevokedConnections();
+            },
+            TOKEN_RELOAD_SECONDS,
+            TOKEN_RELOAD_SECONDS,
+            TimeUnit.SECONDS);
+    return new NodeSecurity(tls, store);
+  }
+
+  /**
+   * Returns whether the tokens file revokes a node, or it was drained. Only TLS identifies nodes.
+   */
+  private boolean isNodeRevoked(int nodeId) {
+    if (tokens == null) {
+      return false;
+    }
+    ClusterMetadata metadata = publishedMetadata;
+    NodeEntry entry = metadata == null ? null : metadata.findNode(nodeId);
+    return tokens.isNodeRevoked(nodeId) || (entry != null && entry.state() == NodeState.REMOVED);
   }
 
   private static NodeSettings createSettings(NodeConfig config) {

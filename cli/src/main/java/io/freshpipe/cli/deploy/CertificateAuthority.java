@@ -53,6 +53,7 @@ final class CertificateAuthority {
   /** A certificate and its PKCS #8 private key, both in PEM. */
   record PemPair(String certificate, String key) {}
 
+  /** Loads the first authority of {@code certificateFile}, which is the one that issues. */
   CertificateAuthority(Path certificateFile, Path keyFile) throws IOException {
     certificate = NodeTls.readCertificate(certificateFile);
     try (PEMParser parser = new PEMParser(Files.newBufferedReader(keyFile))) {
@@ -66,7 +67,10 @@ final class CertificateAuthority {
   static PemPair generateAuthority(String clusterId) throws IOException {
     try {
       KeyPair keys = generateKeys();
-      X500Principal subject = new X500Principal("CN=freshpipe CA,O=" + clusterId);
+      // Two authorities are trusted during a rotation, and verifiers look an issuer up by its name.
+      X500Principal subject =
+          new X500Principal(
+              "CN=freshpipe CA %08x,O=%s".formatted(new SecureRandom().nextInt(), clusterId));
       X509v3CertificateBuilder builder =
           startCertificate(subject, subject, keys.getPublic(), AUTHORITY_VALIDITY)
               .addExtension(Extension.basicConstraints, true, new BasicConstraints(0))
@@ -122,6 +126,14 @@ final class CertificateAuthority {
       throw new IOException(
           "cannot issue the certificate of node " + nodeId + ": " + exception, exception);
     }
+  }
+
+  boolean isIssuerOf(X509Certificate nodeCertificate) {
+    return nodeCertificate.getIssuerX500Principal().equals(certificate.getSubjectX500Principal());
+  }
+
+  String encodeCertificate() throws IOException {
+    return encodePem(certificate);
   }
 
   private static KeyPair generateKeys() throws GeneralSecurityException {

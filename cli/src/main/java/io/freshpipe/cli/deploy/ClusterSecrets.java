@@ -2,6 +2,7 @@ package io.freshpipe.cli.deploy;
 
 import io.freshpipe.cli.CommandException;
 import io.freshpipe.client.Credentials;
+import io.freshpipe.server.security.NodeTls;
 import io.freshpipe.server.security.Role;
 import io.freshpipe.server.security.TokenFile;
 import java.io.IOException;
@@ -31,6 +32,7 @@ public final class ClusterSecrets {
   private static final String SECRET_MODE = "rw-------";
   private static final String PUBLIC_MODE = "rw-r--r--";
   private static final int TOKEN_BYTES = 32;
+  private static final int QUORUM_SIZE = 2;
 
   private final Path root;
 
@@ -72,14 +74,54 @@ public final class ClusterSecrets {
    * directory.
    */
   public void issueNodeFiles(String clusterId, int nodeId, String host) throws IOException {
-    CertificateAuthority.PemPair pair =
-        new CertificateAuthority(getCaFile(), getCaKeyFile())
-            .issueCertificate(clusterId, nodeId, host);
+    CertificateAuthority.PemPair pair = loadAuthority().issueCertificate(clusterId, nodeId, host);
     Path directory = Files.createDirectories(getNodeDirectory(nodeId));
     writeFile(directory.resolve(KEY_FILE), pair.key(), SECRET_MODE);
     writeFile(directory.resolve(CA_FILE), Files.readString(getCaFile()), PUBLIC_MODE);
     writeFile(directory.resolve(TOKENS_FILE), readTokens().formatYaml(), SECRET_MODE);
     writeFile(directory.resolve(CERTIFICATE_FILE), pair.certificate(), PUBLIC_MODE);
+  }
+
+  /** Generates the authority that issues from now on. The previous ones remain trusted. */
+  void addAuthority(String clusterId) throws IOException {
+    CertificateAuthority.PemPair authority = CertificateAuthority.generateAuthority(clusterId);
+    writeSharedFile(CA_FILE, authority.certificate() + Files.readString(getCaFile()), PUBLIC_MODE);
+    writeFile(getCaKeyFile(), authority.key(), SECRET_MODE);
+  }
+
+  /** Leaves only the issuing authority in {@code ca.pem}. Every node must have its certificate. */
+  void removeOldAuthorities() throws IOException {
+    CertificateAuthority authority = loadAuthority();
+    for (int nodeId : listNodeIds()) {
+      Path file = getNodeDirectory(nodeId).resolve(CERTIFICATE_FILE);
+      if (!authority.isIssuerOf(NodeTls.readCertificate(file))) {
+        throw new CommandException(
+            file + " is from an old authority; run 'freshpipe init renew' first");
+      }
+    }
+    writeSharedFile(CA_FILE, authority.encodeCertificate(), PUBLIC_MODE);
+  }
+
+  /** Revokes every certificate of a node id, and deletes its key. Its other files remain. */
+  void revokeNode(int nodeId) throws IOException {
+    List<Integer> nodeIds = listNodeIds();
+    if (nodeId < 1 || nodeId > findHighestNodeId()) {
+      throw new CommandException("no node has the id " + nodeId + "; the nodes are " + nodeIds);
+    }
+    if (nodeIds.contains(nodeId) && nodeIds.size() <= QUORUM_SIZE) {
+      throw new CommandException(
+          "revoking node %d would leave one of the nodes %s, which is no quorum; run 'freshpipe init add-node' first"
+              .formatted(nodeId, nodeIds));
+    }
+    writeTokens(readTokens().withRevokedNode(nodeId));
+    Files.deleteIfExists(getNodeDirectory(nodeId).resolve(KEY_FILE));
+  }
+
+  /** Counts revoked nodes too, since their ids cannot be used again. */
+  int findHighestNodeId() throws IOException {
+    return Stream.concat(listNodeIds().stream(), readTokens().revokedNodeIds().stream())
+        .max(Integer::compare)
+        .orElse(0);
   }
 
   public boolean hasNodeFiles(int nodeId) {
@@ -126,12 +168,16 @@ public final class ClusterSecrets {
     return root.resolve(NODE_PREFIX + nodeId);
   }
 
+  /** Returns the ids of the nodes that are not revoked, in ascending order. */
   List<Integer> listNodeIds() throws IOException {
+    List<Integer> revokedIds =
+        Files.exists(root.resolve(TOKENS_FILE)) ? readTokens().revokedNodeIds() : List.of();
     try (Stream<Path> entries = Files.list(root)) {
       return entries
           .map(entry -> String.valueOf(entry.getFileName()))
           .filter(name -> name.matches(NODE_PREFIX + "[1-9]\\d{0,6}"))
           .map(name -> Integer.valueOf(name.substring(NODE_PREFIX.length())))
+          .filter(nodeId -> !revokedIds.contains(nodeId))
           .sorted()
           .toList();
     }
@@ -145,10 +191,19 @@ public final class ClusterSecrets {
     return TokenFile.readFile(root.resolve(TOKENS_FILE));
   }
 
+  private CertificateAuthority loadAuthority() throws IOException {
+    return new CertificateAuthority(getCaFile(), getCaKeyFile());
+  }
+
   private void writeTokens(TokenFile tokens) throws IOException {
-    writeFile(root.resolve(TOKENS_FILE), tokens.formatYaml(), SECRET_MODE);
+    writeSharedFile(TOKENS_FILE, tokens.formatYaml(), SECRET_MODE);
+  }
+
+  /** Writes a file to the root, and to the directory of each node that is not revoked. */
+  private void writeSharedFile(String name, String text, String mode) throws IOException {
+    writeFile(root.resolve(name), text, mode);
     for (int nodeId : listNodeIds()) {
-      writeFile(getNodeDirectory(nodeId).resolve(TOKENS_FILE), tokens.formatYaml(), SECRET_MODE);
+      writeFile(getNodeDirectory(nodeId).resolve(name), text, mode);
     }
   }
 

@@ -104,7 +104,7 @@ final class Deployment {
     }
     NodeEndpoint node =
         createEndpoint(
-            configs.getLast().getNodeId() + 1,
+            secrets.findHighestNodeId() + 1,
             host,
             Objects.requireNonNullElse(basePort, nextPort),
             Objects.requireNonNullElse(

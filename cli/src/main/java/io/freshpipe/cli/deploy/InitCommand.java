@@ -37,9 +37,12 @@ import picocli.CommandLine.Spec;
     sortOptions = false,
     subcommands = {
       UpdateCommand.AddNode.class,
+      UpdateCommand.RevokeNode.class,
       UpdateCommand.AddToken.class,
       UpdateCommand.RemoveToken.class,
-      UpdateCommand.Renew.class
+      UpdateCommand.Renew.class,
+      UpdateCommand.AddAuthority.class,
+      UpdateCommand.RemoveOldAuthorities.class
     })
 @SuppressWarnings("NullAway.Init") // Fields are injected by picocli.
 public final class InitCommand implements Callable<Integer> {

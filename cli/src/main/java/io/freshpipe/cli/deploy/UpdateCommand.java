@@ -20,6 +20,8 @@ import picocli.CommandLine.Spec;
 abstract class UpdateCommand implements Callable<Integer> {
   private static final String COPY_TOKENS =
       " Copy tokens.yaml to every node; a node reloads it within 2 s.";
+  private static final String COPY_CA_FILE =
+      " Copy ca.pem to every client and node, and restart the nodes one at a time.";
 
   @Spec CommandSpec spec;
 
@@ -68,6 +70,46 @@ abstract class UpdateCommand implements Callable<Integer> {
       Deployment deployment = new Deployment(secrets);
       return deployment.describeNode(deployment.addNode(host, basePort, zone, role))
           + "\nCopy the directory to the host, and run 'freshpipe node --config node.yaml' without formatting.";
+    }
+  }
+
+  @Command(
+      name = "revoke-node",
+      description = "Revokes every certificate of a node, for good. Drain a healthy node first.",
+      footer = {"%nExample:", "  freshpipe init revoke-node 4 --output-dir kestrel"})
+  static final class RevokeNode extends UpdateCommand {
+    @Parameters(paramLabel = "NODE", description = "The node's id.")
+    int nodeId;
+
+    @Override
+    String updateFiles(ClusterSecrets secrets) throws IOException {
+      secrets.revokeNode(nodeId);
+      return "Revoked node " + nodeId + "." + COPY_TOKENS;
+    }
+  }
+
+  @Command(
+      name = "add-authority",
+      description =
+          "Starts a rotation: generates a certificate authority, and keeps the old one trusted.",
+      footer = {"%nExample:", "  freshpipe init add-authority --output-dir kestrel"})
+  static final class AddAuthority extends UpdateCommand {
+    @Override
+    String updateFiles(ClusterSecrets secrets) throws IOException {
+      secrets.addAuthority(new Deployment(secrets).readConfigs().getFirst().clusterId());
+      return "Added an authority." + COPY_CA_FILE + " Then run 'freshpipe init renew'.";
+    }
+  }
+
+  @Command(
+      name = "remove-old-authorities",
+      description = "Ends a rotation: leaves only the newest certificate authority trusted.",
+      footer = {"%nExample:", "  freshpipe init remove-old-authorities --output-dir kestrel"})
+  static final class RemoveOldAuthorities extends UpdateCommand {
+    @Override
+    String updateFiles(ClusterSecrets secrets) throws IOException {
+      secrets.removeOldAuthorities();
+      return "Only the newest authority is trusted." + COPY_CA_FILE;
     }
   }
 

@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.freshpipe.cli.Main;
 import io.freshpipe.server.config.NodeConfig;
+import io.freshpipe.server.config.NodeEndpoint;
 import io.freshpipe.server.security.NodeTls;
+import io.freshpipe.server.security.TokenFile;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
@@ -58,7 +60,9 @@ class InitCommandTest {
     assertThat(output.toString())
         .doesNotContain(Files.readString(root.resolve("admin.token")).strip());
     assertThatThrownBy(
-            () -> new NodeTls(Objects.requireNonNull(added.security()), added.clusterId(), 1))
+            () ->
+                new NodeTls(
+                    Objects.requireNonNull(added.security()), added.clusterId(), 1, _ -> false))
         .hasMessageContaining("has the subject 'CN=node-7");
 
     X509Certificate certificate = NodeTls.readCertificate(root.resolve("node-7/node.pem"));
@@ -67,6 +71,40 @@ class InitCommandTest {
         .isNotEqualTo(certificate.getPublicKey());
     assertThat(runInit("--hosts a,b,c")).isNotZero();
     assertThat(output.toString()).contains("is not empty");
+  }
+
+  @Test
+  void neverReusesOrRenewsARevokedNodeId() throws IOException {
+    assertThat(runInit("--hosts a,b,c,d")).isZero();
+    assertThat(runInit("revoke-node 5")).isNotZero();
+    assertThat(runInit("revoke-node 4")).isZero();
+    assertThat(runInit("renew")).isZero();
+    assertThat(root.resolve("node-4/node.key")).doesNotExist();
+    assertThat(TokenFile.readFile(root.resolve("node-1/tokens.yaml")).revokedNodeIds())
+        .containsExactly(4);
+    assertThat(runInit("add-node d")).isZero();
+    NodeConfig added = new Deployment(new ClusterSecrets(root)).readConfigs().getLast();
+    assertThat(added.getNodeId()).isEqualTo(5);
+    assertThat(added.seeds()).extracting(NodeEndpoint::id).containsExactly(1, 2, 3);
+
+    assertThat(runInit("revoke-node 1") + runInit("revoke-node 2")).isZero();
+    assertThat(runInit("revoke-node 3")).isNotZero();
+    assertThat(output.toString()).contains("no quorum");
+  }
+
+  @Test
+  void removesAnAuthorityOnlyAfterAllCertificatesAreRenewed() throws IOException {
+    assertThat(runInit("--hosts a,b,c")).isZero();
+    String oldAuthority = Files.readString(root.resolve("ca.pem"));
+    assertThat(runInit("add-authority")).isZero();
+    assertThat(runInit("remove-old-authorities")).isNotZero();
+    assertThat(output.toString()).contains("is from an old authority");
+    assertThat(root.resolve("node-2/ca.pem"))
+        .content()
+        .endsWith(oldAuthority)
+        .isNotEqualTo(oldAuthority);
+    assertThat(runInit("renew") + runInit("remove-old-authorities")).isZero();
+    assertThat(root.resolve("node-2/ca.pem")).content().doesNotContain(oldAuthority);
   }
 
   @ParameterizedTest

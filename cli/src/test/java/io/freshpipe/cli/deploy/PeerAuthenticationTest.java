@@ -26,6 +26,7 @@ import io.netty.channel.epoll.Epoll;
 import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.handler.ssl.SslHandler;
+import io.netty.util.AttributeKey;
 import io.netty.util.concurrent.Future;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -34,7 +35,10 @@ import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import javax.net.ssl.SSLHandshakeException;
 import javax.net.ssl.SSLSocket;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -44,10 +48,14 @@ import org.junit.jupiter.api.io.TempDir;
 /** Dials one node's peer port on loopback, with valid and invalid identities. */
 class PeerAuthenticationTest {
   private static final String CLUSTER_ID = "test";
+  // A closed channel has no handlers, so its handshake's result is kept here.
+  private static final AttributeKey<Future<Channel>> HANDSHAKE = AttributeKey.valueOf("handshake");
 
   @TempDir Path root;
   private final EventLoopGroup eventLoops = Sockets.createEventLoops("test", 2);
   private DataDirectory directory;
+  private final Set<Integer> revokedIds = ConcurrentHashMap.newKeySet();
+  private NodeTls listenerTls;
   private int port;
 
   @BeforeEach
@@ -57,8 +65,9 @@ class PeerAuthenticationTest {
     }
     directory = DataDirectory.openDirectory(root.resolve("data"), CLUSTER_ID, 1);
     NodeLoop loop = new NodeLoop(eventLoops.next(), new SystemClock(), _ -> {});
+    listenerTls = createTls("own", 1);
     Channel listener =
-        new NettyPeerTransport(loop, createPeers(1, "6 partitions", createTls("own", 1)))
+        new NettyPeerTransport(loop, createPeers(1, "6 partitions", listenerTls))
             .bindListener(
                 new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
                 _ -> () -> {},
@@ -81,6 +90,48 @@ class PeerAuthenticationTest {
     assertThatIOException()
         .isThrownBy(() -> listFiles(createPeers(2, "", createTls("own", 3))))
         .withMessageContaining("not that of node 2");
+  }
+
+  @Test
+  void refusesARevokedNodeAndClosesItsConnections() throws IOException {
+    NodeTls tls = createTls("own", 2);
+    Channel channel = dialListener(tls, "localhost");
+    assertThat(getHandshake(channel).awaitUninterruptibly().isSuccess()).isTrue();
+    assertThat(listFiles(createPeers(2, "", tls))).isEmpty();
+    listenerTls.closeRevokedConnections();
+    assertThat(channel.closeFuture().awaitUninterruptibly(100)).isFalse();
+
+    revokedIds.add(2);
+    listenerTls.closeRevokedConnections();
+    // The listener's own timeout for a hello is 10 s.
+    assertThat(channel.closeFuture().awaitUninterruptibly(5000)).isTrue();
+    assertThatIOException()
+        .isThrownBy(() -> listFiles(createPeers(2, "", tls)))
+        .withMessageContaining("node 2 was removed from the cluster");
+    assertThat(listFiles(createPeers(3, "", createTls("own", 3)))).isEmpty();
+  }
+
+  @Test
+  void aDialerClosesAConnectionToARevokedNode() throws IOException {
+    revokedIds.add(1);
+    assertThat(
+            dialListener(createTls("own", 2), "localhost").closeFuture().awaitUninterruptibly(5000))
+        .isTrue();
+  }
+
+  @Test
+  void aNodeTrustsBothAuthoritiesOnlyDuringARotation() throws IOException {
+    ClusterSecrets secrets = new ClusterSecrets(root.resolve("own"));
+    secrets.addAuthority(CLUSTER_ID);
+    NodeTls renewed = createTls("own", 1);
+    assertThat(getHandshake(dialListener(renewed, "localhost")).awaitUninterruptibly().isSuccess())
+        .isTrue();
+    secrets.removeOldAuthorities();
+    assertThat(
+            getHandshake(dialListener(createTls("own", 2), "localhost"))
+                .awaitUninterruptibly()
+                .cause())
+        .isInstanceOf(SSLHandshakeException.class);
   }
 
   @Test
@@ -111,28 +162,8 @@ class PeerAuthenticationTest {
           .isThrownBy(wrapped::startHandshake)
           .withMessageContaining("other.invalid");
     }
-    Channel channel =
-        new Bootstrap()
-            .group(eventLoops)
-            .channel(Epoll.isAvailable() ? EpollSocketChannel.class : NioSocketChannel.class)
-            .handler(new ChannelInboundHandlerAdapter())
-            .connect(InetAddress.getLoopbackAddress(), port)
-            .syncUninterruptibly()
-            .channel();
-    Future<Channel> handshake =
-        channel
-            .eventLoop()
-            .submit(
-                () -> {
-                  tls.dialPeer(
-                      channel.pipeline(),
-                      InetSocketAddress.createUnresolved("other.invalid", port));
-                  return channel.pipeline().get(SslHandler.class);
-                })
-            .syncUninterruptibly()
-            .getNow()
-            .handshakeFuture();
-    assertThat(handshake.awaitUninterruptibly().cause()).hasStackTraceContaining("other.invalid");
+    assertThat(getHandshake(dialListener(tls, "other.invalid")).awaitUninterruptibly().cause())
+        .hasStackTraceContaining("other.invalid");
   }
 
   @Test
@@ -143,6 +174,33 @@ class PeerAuthenticationTest {
         .isThrownBy(() -> listFiles(createPeers(2, "7 partitions", tls)))
         .withMessageContaining(
             "node 1 was formatted for 6 partitions, but node 2 for 7 partitions");
+  }
+
+  private Channel dialListener(NodeTls tls, String expectedHost) {
+    Channel channel =
+        new Bootstrap()
+            .group(eventLoops)
+            .channel(Epoll.isAvailable() ? EpollSocketChannel.class : NioSocketChannel.class)
+            .handler(new ChannelInboundHandlerAdapter())
+            .connect(InetAddress.getLoopbackAddress(), port)
+            .syncUninterruptibly()
+            .channel();
+    channel
+        .eventLoop()
+        .submit(
+            () -> {
+              tls.dialPeer(
+                  channel.pipeline(), InetSocketAddress.createUnresolved(expectedHost, port));
+              channel
+                  .attr(HANDSHAKE)
+                  .set(channel.pipeline().get(SslHandler.class).handshakeFuture());
+            })
+        .syncUninterruptibly();
+    return channel;
+  }
+
+  private static Future<Channel> getHandshake(Channel channel) {
+    return channel.attr(HANDSHAKE).get();
   }
 
   private static List<FileStore.FileInfo> listFiles(PeerDirectory peers) throws IOException {
@@ -173,6 +231,7 @@ class PeerAuthenticationTest {
             files.resolve("node.key"),
             files.resolve("tokens.yaml")),
         CLUSTER_ID,
-        nodeId);
+        nodeId,
+        revokedIds::contains);
   }
 }

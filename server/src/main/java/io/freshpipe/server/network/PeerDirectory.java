@@ -79,9 +79,9 @@ public final class PeerDirectory {
               + "' differs from that of the node at "
               + self.peerAddress());
     }
-    if (!security.mayActAsNode(channel, hello.sender().id())) {
-      throw new MalformedDataException(
-          "the certificate is not that of node " + hello.sender().id());
+    String refusal = security.findPeerRefusal(channel, hello.sender().id());
+    if (refusal != null) {
+      throw new MalformedDataException(refusal);
     }
     if (!foundingDescription.isEmpty()
         && !hello.foundingDescription().isEmpty()

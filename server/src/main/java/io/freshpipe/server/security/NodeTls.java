@@ -1,8 +1,10 @@
 package io.freshpipe.server.security;
 
+import io.freshpipe.protocol.message.NodeAddress;
 import io.freshpipe.server.config.ConfigException;
 import io.freshpipe.server.config.SecurityFiles;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelPipeline;
 import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.JdkSslContext;
@@ -10,6 +12,7 @@ import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.ssl.SslProvider;
+import io.netty.util.concurrent.Future;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.InetSocketAddress;
@@ -22,12 +25,17 @@ import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.IntPredicate;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLParameters;
 import javax.net.ssl.SSLPeerUnverifiedException;
 import javax.net.ssl.SSLSocket;
 import javax.security.auth.x500.X500Principal;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -40,15 +48,26 @@ public final class NodeTls implements TransportSecurity {
   private static final long CLOSE_TIMEOUT_MILLIS = 100;
   private static final Duration EXPIRY_WARNING_TIME = Duration.ofDays(30);
 
-  private final String clusterId;
+  private final Pattern nodeSubjectPattern;
+  private final IntPredicate isNodeRevoked;
+  // The open connections whose other end has a node certificate, with its node id.
+  private final Map<Channel, Integer> nodeConnections = new ConcurrentHashMap<>();
   private final SslContext publicContext;
   private final SslContext clientListenerContext;
   private final SslContext peerListenerContext;
   private final SslContext dialerContext;
   private final SSLContext socketContext;
 
-  public NodeTls(SecurityFiles files, String clusterId, int nodeId) throws IOException {
-    this.clusterId = clusterId;
+  /**
+   * Loads the node's certificate and key.
+   *
+   * @param isNodeRevoked whether the certificates of a node id are refused; any thread calls it
+   */
+  public NodeTls(SecurityFiles files, String clusterId, int nodeId, IntPredicate isNodeRevoked)
+      throws IOException {
+    this.nodeSubjectPattern =
+        Pattern.compile("CN=node-([1-9]\\d{0,6}),O=" + Pattern.quote(clusterId));
+    this.isNodeRevoked = isNodeRevoked;
     checkCertificate(files, createSubject(clusterId, nodeId));
     if (Files.getPosixFilePermissions(files.keyFile()).contains(PosixFilePermission.OTHERS_READ)) {
       LOGGER.warn("Every user can read {}; set its mode to 0600", files.keyFile());
@@ -96,11 +115,13 @@ public final class NodeTls implements TransportSecurity {
   @Override
   public void acceptClientConnection(ChannelPipeline pipeline) {
     addHandler(pipeline, clientListenerContext.newHandler(pipeline.channel().alloc()));
+    trackNodeConnection(pipeline, /* isDialer= */ false);
   }
 
   @Override
   public void acceptPeerConnection(ChannelPipeline pipeline) {
     addHandler(pipeline, peerListenerContext.newHandler(pipeline.channel().alloc()));
+    trackNodeConnection(pipeline, /* isDialer= */ false);
   }
 
   @Override
@@ -109,6 +130,7 @@ public final class NodeTls implements TransportSecurity {
         pipeline,
         dialerContext.newHandler(
             pipeline.channel().alloc(), address.getHostString(), address.getPort()));
+    trackNodeConnection(pipeline, /* isDialer= */ true);
   }
 
   @Override
@@ -127,12 +149,19 @@ public final class NodeTls implements TransportSecurity {
 
   @Override
   public boolean hasNodeCertificate(Channel channel) {
-    return getPeerSubject(channel).matches("CN=node-\\d+,O=" + Pattern.quote(clusterId));
+    int peerId = getPeerNodeId(channel);
+    return peerId != NodeAddress.NO_NODE && !isNodeRevoked.test(peerId);
   }
 
   @Override
-  public boolean mayActAsNode(Channel channel, int nodeId) {
-    return getPeerSubject(channel).equals(createSubject(clusterId, nodeId).getName());
+  public @Nullable String findPeerRefusal(Channel channel, int nodeId) {
+    int peerId = getPeerNodeId(channel);
+    if (peerId == NodeAddress.NO_NODE || peerId != nodeId) {
+      return "the certificate is not that of node " + nodeId;
+    }
+    return isNodeRevoked.test(nodeId)
+        ? "node " + nodeId + " was removed from the cluster, so its certificate is revoked"
+        : null;
   }
 
   @Override
@@ -140,18 +169,56 @@ public final class NodeTls implements TransportSecurity {
     return dialerContext;
   }
 
-  /** Returns the subject of the verified certificate, or an empty string if there is none. */
-  private static String getPeerSubject(Channel channel) {
+  /** Closes the connections of the nodes that were revoked after they connected. */
+  public void closeRevokedConnections() {
+    nodeConnections.forEach(
+        (channel, peerId) -> {
+          if (isNodeRevoked.test(peerId)) {
+            ChannelFuture _ = channel.close();
+          }
+        });
+  }
+
+  /**
+   * Registers a connection for {@link #closeRevokedConnections} after its handshake. A dialer
+   * closes one with a revoked node at once; a listener first tells that node why it is refused.
+   */
+  private void trackNodeConnection(ChannelPipeline pipeline, boolean isDialer) {
+    Channel channel = pipeline.channel();
+    Future<Channel> _ =
+        pipeline
+            .get(SslHandler.class)
+            .handshakeFuture()
+            .addListener(
+                handshake -> {
+                  int peerId = handshake.isSuccess() ? getPeerNodeId(channel) : NodeAddress.NO_NODE;
+                  if (peerId == NodeAddress.NO_NODE) {
+                    return;
+                  }
+                  nodeConnections.put(channel, peerId);
+                  ChannelFuture _ =
+                      channel.closeFuture().addListener(_ -> nodeConnections.remove(channel));
+                  if (isDialer && isNodeRevoked.test(peerId)) {
+                    ChannelFuture _ = channel.close();
+                  }
+                });
+  }
+
+  /** Returns the node id in the verified certificate, or {@link NodeAddress#NO_NODE}. */
+  private int getPeerNodeId(Channel channel) {
     try {
-      return channel
-          .pipeline()
-          .get(SslHandler.class)
-          .engine()
-          .getSession()
-          .getPeerPrincipal()
-          .getName();
+      Matcher subject =
+          nodeSubjectPattern.matcher(
+              channel
+                  .pipeline()
+                  .get(SslHandler.class)
+                  .engine()
+                  .getSession()
+                  .getPeerPrincipal()
+                  .getName());
+      return subject.matches() ? Integer.parseInt(subject.group(1)) : NodeAddress.NO_NODE;
     } catch (SSLPeerUnverifiedException exception) {
-      return "";
+      return NodeAddress.NO_NODE;
     }
   }
 

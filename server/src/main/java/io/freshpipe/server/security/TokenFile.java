@@ -1,6 +1,8 @@
 package io.freshpipe.server.security;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import io.freshpipe.server.config.ConfigException;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -21,9 +23,16 @@ import tools.jackson.dataformat.yaml.YAMLMapper;
 /**
  * The contents of a tokens file. A token is 256 random bits, so one unsalted SHA-256 hash protects
  * it.
+ *
+ * @param revokedNodeIds the nodes whose certificates are refused; absent in format version 1
  */
-public record TokenFile(@JsonProperty("format_version") int formatVersion, List<Entry> tokens) {
-  public static final TokenFile EMPTY = new TokenFile(1, List.of());
+public record TokenFile(
+    @JsonProperty("format_version") int formatVersion,
+    List<Entry> tokens,
+    @JsonProperty("revoked_nodes") @JsonSetter(nulls = Nulls.AS_EMPTY)
+        List<Integer> revokedNodeIds) {
+  private static final int FORMAT_VERSION = 2;
+  public static final TokenFile EMPTY = new TokenFile(FORMAT_VERSION, List.of(), List.of());
 
   private static final int MAX_TOKEN_COUNT = 1000;
   private static final long MAX_FILE_BYTES = 1 << 20;
@@ -52,13 +61,15 @@ public record TokenFile(@JsonProperty("format_version") int formatVersion, List<
   }
 
   public TokenFile {
-    if (formatVersion != 1) {
-      throw new ConfigException("format_version is " + formatVersion + "; expected 1");
+    if (formatVersion < 1 || formatVersion > FORMAT_VERSION) {
+      throw new ConfigException(
+          "format_version is " + formatVersion + "; expected 1 to " + FORMAT_VERSION);
     }
     if (tokens.size() > MAX_TOKEN_COUNT) {
       throw new ConfigException("a cluster has at most " + MAX_TOKEN_COUNT + " tokens");
     }
     tokens = List.copyOf(tokens);
+    revokedNodeIds = revokedNodeIds.stream().distinct().sorted().toList();
   }
 
   public static TokenFile readFile(Path file) throws IOException {
@@ -75,7 +86,7 @@ public record TokenFile(@JsonProperty("format_version") int formatVersion, List<
               + " is not a valid tokens file: "
               + (exception.getCause() instanceof ConfigException cause
                   ? cause.getMessage()
-                  : "expected format_version, and tokens with name, roles and sha256"));
+                  : "expected format_version, revoked_nodes, and tokens with name, roles and sha256"));
     }
   }
 
@@ -84,7 +95,8 @@ public record TokenFile(@JsonProperty("format_version") int formatVersion, List<
     if (hasToken(name)) {
       throw new ConfigException("a token named '" + name + "' exists");
     }
-    return new TokenFile(formatVersion, Stream.concat(tokens.stream(), Stream.of(entry)).toList());
+    return new TokenFile(
+        FORMAT_VERSION, Stream.concat(tokens.stream(), Stream.of(entry)).toList(), revokedNodeIds);
   }
 
   public TokenFile withoutToken(String name) {
@@ -96,7 +108,14 @@ public record TokenFile(@JsonProperty("format_version") int formatVersion, List<
               + tokens.stream().map(Entry::name).toList());
     }
     return new TokenFile(
-        formatVersion, tokens.stream().filter(entry -> !entry.name().equals(name)).toList());
+        FORMAT_VERSION,
+        tokens.stream().filter(entry -> !entry.name().equals(name)).toList(),
+        revokedNodeIds);
+  }
+
+  public TokenFile withRevokedNode(int nodeId) {
+    return new TokenFile(
+        FORMAT_VERSION, tokens, Stream.concat(revokedNodeIds.stream(), Stream.of(nodeId)).toList());
   }
 
   public String formatYaml() {

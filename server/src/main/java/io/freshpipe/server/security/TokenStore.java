@@ -19,7 +19,7 @@ public final class TokenStore implements Authenticator {
   private final Path file;
   private final AtomicInteger version = new AtomicInteger();
   private volatile List<Grant> grants;
-  private TokenFile contents;
+  private volatile TokenFile contents;
   private @Nullable String lastFailure;
 
   @SuppressWarnings("ArrayRecordComponent") // The hash is compared only by findPrincipal.
@@ -52,6 +52,10 @@ public final class TokenStore implements Authenticator {
     return version.get();
   }
 
+  public boolean isNodeRevoked(int nodeId) {
+    return contents.revokedNodeIds().contains(nodeId);
+  }
+
   /**
    * Reads the file again. An invalid file leaves the previous tokens in force. One thread calls
    * this.
@@ -64,7 +68,11 @@ public final class TokenStore implements Authenticator {
         contents = current;
         grants = createGrants(current);
         version.incrementAndGet();
-        LOGGER.info("Loaded {} tokens from {}", grants.size(), file);
+        LOGGER.info(
+            "Loaded {} tokens and the revoked nodes {} from {}",
+            grants.size(),
+            current.revokedNodeIds(),
+            file);
       }
     } catch (IOException | ConfigException exception) {
       if (!exception.toString().equals(lastFailure)) {

@@ -32,14 +32,14 @@ public interface TransportSecurity {
     return socket;
   }
 
-  /** Returns whether the other end has presented a node certificate of this cluster. */
+  /** Returns whether the other end has the certificate of a node that is not revoked. */
   default boolean hasNodeCertificate(Channel channel) {
     return false;
   }
 
-  /** Returns whether the other end may act as node {@code nodeId}. */
-  default boolean mayActAsNode(Channel channel, int nodeId) {
-    return true;
+  /** Returns why the other end may not act as node {@code nodeId}, or null if it may. */
+  default @Nullable String findPeerRefusal(Channel channel, int nodeId) {
+    return null;
   }
 
   /** Returns the context of the node's own client, or null for plaintext. */

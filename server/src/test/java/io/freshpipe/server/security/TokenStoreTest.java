@@ -19,6 +19,18 @@ class TokenStoreTest {
   @TempDir Path directory;
 
   @Test
+  void readsFormatVersion1AndFollowsRevokedNodes(@TempDir Path directory) throws IOException {
+    Path file = directory.resolve("version-1.yaml");
+    Files.writeString(file, "format_version: 1\ntokens: []\n");
+    TokenStore store = new TokenStore(file);
+    assertThat(store.isNodeRevoked(4)).isFalse();
+    Files.writeString(file, TokenFile.readFile(file).withRevokedNode(4).formatYaml());
+    store.reloadTokens();
+    assertThat(store.isNodeRevoked(4)).isTrue();
+    assertThat(store.isNodeRevoked(3)).isFalse();
+  }
+
+  @Test
   void grantsRolesFromHashesAndFollowsOnlyAValidFile() throws IOException {
     Path file = Files.writeString(directory.resolve("tokens.yaml"), TOKENS.formatYaml());
     assertThat(file).content().doesNotContain("secret");
