@@ -8,7 +8,6 @@ final class ElectionTimer {
   private static final long STAGGER_NANOS = TimeUnit.MILLISECONDS.toNanos(60);
   private static final long CAMPAIGN_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
   private static final int MAX_BACKOFF_SHIFT = 5;
-  private static final int UNFIT_RANK_PENALTY = 2;
 
   private final RaftHost host;
   private long deadlineNanos;
@@ -22,9 +21,8 @@ final class ElectionTimer {
     return nowNanos >= deadlineNanos;
   }
 
-  /** Staggering by {@code rank} avoids split votes, and lets the preferred and fit replicas win. */
-  void startElectionTimeout(int rank, Fitness fitness) {
-    int staggerCount = rank + (fitness.isBelow(Fitness.COMPLETE) ? UNFIT_RANK_PENALTY : 0);
+  /** Staggering avoids split votes, and lets the preferred and fit replicas win. */
+  void startElectionTimeout(int staggerCount) {
     deadlineNanos =
         host.getNowNanos()
             + ELECTION_TIMEOUT_NANOS

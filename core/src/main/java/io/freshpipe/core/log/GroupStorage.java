@@ -16,6 +16,7 @@ public final class GroupStorage {
   private long syncRequestedIndex;
   // Counts truncations, each of which voids the pending durability callbacks.
   private long truncationCount;
+  private boolean isDeleted;
 
   GroupStorage(int groupId, SharedWal wal, long term, int votedFor, RaftLog log) {
     this.groupId = groupId;
@@ -73,6 +74,25 @@ public final class GroupStorage {
     log.replaceContents(base, List.of());
     limitDurableIndex(0);
     wal.rewriteGroup(this);
+  }
+
+  void delete() {
+    isDeleted = true;
+    wal.removeGroup(groupId);
+  }
+
+  boolean isDeleted() {
+    return isDeleted;
+  }
+
+  /** Runs {@code action} once all changes so far are durable, unless the group is deleted first. */
+  void runWhenDurable(Runnable action) {
+    wal.runWhenDurable(
+        () -> {
+          if (!isDeleted) {
+            action.run();
+          }
+        });
   }
 
   /** Runs {@code onAdvanced} once the entries appended since the previous call are durable. */

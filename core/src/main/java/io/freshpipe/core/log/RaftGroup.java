@@ -13,29 +13,26 @@ import io.freshpipe.protocol.ByteWriter;
 import io.freshpipe.protocol.message.NodeAddress;
 import java.util.List;
 import java.util.Objects;
-import java.util.Set;
-import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * One replica of a Raft group, with pre-vote, check-quorum, leadership transfer, the {@link
- * RestartRule} and the log's watermark proof. The event loop owns it.
+ * RestartRecovery} and the log's watermark proof. The event loop owns it.
  *
  * <p>A replica has at most one role: a {@link Followership} when it knows the term's leader, a
- * {@link Campaign}, or a {@link Leadership}. Every change of role passes through {@link
- * #clearRole}.
+ * campaign in its {@link Election}, or a {@link Leadership}. Every change of role passes through
+ * {@link #clearRole}.
  *
  * <p>Appends and their replies are created only in {@link #flush}, after the echo that their frame
  * carries was received. The watermark proof depends on that order.
  */
 public final class RaftGroup {
-  private static final Logger LOGGER = LoggerFactory.getLogger(RaftGroup.class);
+
   private static final long MILLISECOND = 1_000_000;
   private static final long LEADER_LEASE_NANOS = 250 * MILLISECOND;
   private static final long CHECK_QUORUM_NANOS = 800 * MILLISECOND;
   private static final long RECONFIGURATION_INTERVAL_NANOS = 50 * MILLISECOND;
+  private static final int UNFIT_RANK_PENALTY = 2;
 
   private final RaftHost host;
   private final GroupStorage storage;
@@ -43,22 +40,17 @@ public final class RaftGroup {
   private final RaftListener listener;
   private final int nodeId;
   private final ProofTracker proofs = new ProofTracker();
-  private final ElectionTimer electionTimer;
+  private final RestartRecovery recovery;
+  private final Election election;
   private final LeadershipTransfer transfer;
   private Reconfiguration target = Reconfiguration.NONE;
   private List<Integer> hostPeerIds = List.of();
-  private @Nullable RestartRule restartRule;
   private @Nullable Followership followership;
-  private @Nullable Campaign campaign;
   private @Nullable Leadership leadership;
   private long commitIndex;
   private long readableIndex;
   private long reconfigurationDeadlineNanos;
   private boolean isFlushScheduled;
-  private boolean isClosed;
-
-  /** A pre-vote or an election for {@code term}, with the voters that have agreed. */
-  private record Campaign(long term, boolean preVote, Set<Integer> grants) {}
 
   public RaftGroup(RaftHost host, GroupStorage storage, RaftListener listener) {
     this.host = host;
@@ -66,9 +58,9 @@ public final class RaftGroup {
     this.log = storage.getLog();
     this.listener = listener;
     nodeId = host.getNodeId();
-    electionTimer = new ElectionTimer(host);
+    recovery = new RestartRecovery(host, storage);
+    election = new Election(host, storage, recovery, new ElectionRoles());
     transfer = new LeadershipTransfer(host, storage);
-    restartRule = new RestartRule(nodeId, host.getRandom().nextLong());
     commitIndex = log.getBase().index();
     readableIndex = commitIndex;
   }
@@ -184,7 +176,7 @@ public final class RaftGroup {
 
   /** Returns why the restart rule keeps this replica out of the group, or null. */
   public @Nullable String getBlockedReason() {
-    return restartRule == null || isParticipating() ? null : restartRule.describeWait(log);
+    return recovery.getBlockedReason();
   }
 
   /**
@@ -192,14 +184,11 @@ public final class RaftGroup {
    * acknowledged writes can be lost. Returns whether it was blocked.
    */
   public boolean trustDisk() {
-    if (restartRule == null
-        || isParticipating()
-        || restartRule.findNewestMembership(log).voters().isEmpty()) {
-      return false;
+    boolean wasBlocked = recovery.trustDisk();
+    if (wasBlocked) {
+      election.resetTimer();
     }
-    restartRule.setFloorFromReports(log);
-    joinGroup(restartRule);
-    return true;
+    return wasBlocked;
   }
 
   /** Appends an entry, and returns its index; or 0 unless {@link #canPropose}. */
@@ -234,57 +223,55 @@ public final class RaftGroup {
       leadership.resetFollower(peerId);
       transfer.onPeerRestarted(peerId);
     }
-    if (campaign != null) {
-      campaign.grants().remove(peerId);
-    }
+    election.onPeerRestarted(peerId);
     if (followership != null && followership.getLeaderId() == peerId) {
       clearRole();
     }
-    if (restartRule != null) {
-      restartRule.expireRound();
-    }
+    recovery.onPeerRestarted();
   }
 
   public void onMessage(RaftMessage message, FrameStamp stamp) {
     int peerId = stamp.senderId();
-    if (!isParticipating() && !(message instanceof ReportRequest || message instanceof Report)) {
+    if (!recovery.isParticipating()
+        && !(message instanceof ReportRequest || message instanceof Report)) {
       return;
     }
     switch (message) {
       case Append append -> onAppend(append, stamp);
       case AppendReply reply -> onAppendReply(reply, stamp);
       case InstallBase install -> onInstallBase(install, stamp);
-      case VoteRequest request -> onVoteRequest(request, stamp);
-      case VoteReply reply -> onVoteReply(reply, peerId);
-      case TimeoutNow timeout -> {
-        if (timeout.term() == getTerm() && canCampaign()) {
-          startElection(true);
+      case VoteRequest request -> election.onVoteRequest(request, stamp);
+      case VoteReply reply -> election.onVoteReply(reply, peerId);
+      case TimeoutNow timeout -> election.onTimeoutNow(timeout.term());
+      case ReportRequest request -> {
+        // The peer's replica may have been deleted and created again within one incarnation.
+        if (leadership != null) {
+          leadership.resetFollower(peerId);
+        }
+        recovery.sendReport(request, peerId);
+      }
+      case Report report -> {
+        if (recovery.addReport(report, peerId)) {
+          election.resetTimer();
         }
       }
-      case ReportRequest request -> onReportRequest(request, peerId);
-      case Report report -> onReport(report, peerId);
     }
   }
 
   /** Runs the timers, and sends heartbeats. */
   public void onTick(long nowNanos) {
-    if (restartRule != null) {
-      continueRestart(restartRule, nowNanos);
-    }
+    recovery.onTick(hostPeerIds, followership != null, nowNanos);
     if (leadership != null) {
       tickLeader(leadership, nowNanos);
-    } else if (electionTimer.isExpired(nowNanos) && isParticipating()) {
-      clearRole();
-      if (canCampaign()) {
-        startPreVote();
-      }
+    } else {
+      election.onTick(nowNanos);
     }
   }
 
   /** Creates the appends or the reply for the frames that the host is about to send. */
   public void flush() {
     isFlushScheduled = false;
-    if (isClosed) {
+    if (storage.isDeleted()) {
       return;
     }
     storage.requestSync(this::onEntriesDurable);
@@ -293,7 +280,7 @@ public final class RaftGroup {
     } else if (followership != null) {
       AppendReply reply =
           followership.takeReply(
-              commitIndex, restartRule == null ? listener.getFitness() : Fitness.STALLED);
+              commitIndex, recovery.isComplete() ? listener.getFitness() : Fitness.STALLED);
       if (reply != null) {
         sendMessage(followership.getLeaderId(), reply);
       }
@@ -303,140 +290,38 @@ public final class RaftGroup {
   /** Stops the replica and removes it from the WAL. */
   public void delete() {
     clearRole();
-    isClosed = true;
-    host.getWal().removeGroup(getGroupId());
+    storage.delete();
   }
 
-  // Restart rule
+  // Roles
 
-  private boolean isParticipating() {
-    return restartRule == null || restartRule.getVoteFloor() != null;
-  }
-
-  private void continueRestart(RestartRule rule, long nowNanos) {
-    LogPosition voteFloor = rule.getVoteFloor();
-    if (voteFloor != null && log.getLastPosition().compareTo(voteFloor) >= 0) {
-      restartRule = null;
-    } else if (rule.isRoundDue(nowNanos) && (followership == null || voteFloor == null)) {
-      for (int peerId : rule.startRound(log, hostPeerIds, nowNanos)) {
-        sendMessage(peerId, new ReportRequest(rule.getStartId()));
-      }
+  private final class ElectionRoles implements Election.Roles {
+    @Override
+    public boolean hasLiveLeader(long nowNanos) {
+      return leadership != null
+          || (followership != null
+              && nowNanos - followership.getContactNanos() < LEADER_LEASE_NANOS);
     }
-  }
 
-  private void onReportRequest(ReportRequest request, int peerId) {
-    // The peer's replica may have been deleted and created again within one incarnation.
-    if (leadership != null) {
-      leadership.resetFollower(peerId);
+    @Override
+    public int getStaggerCount() {
+      return target.getRank(nodeId)
+          + (listener.getFitness().isBelow(Fitness.COMPLETE) ? UNFIT_RANK_PENALTY : 0);
     }
-    sendMessage(
-        peerId,
-        new Report(request.startId(), getTerm(), log.getLastPosition(), log.getMembership()));
-  }
 
-  private void onReport(Report report, int peerId) {
-    if (restartRule == null) {
-      return;
+    @Override
+    public void enterTerm(long term, int votedFor) {
+      RaftGroup.this.enterTerm(term, votedFor);
     }
-    boolean wasParticipating = isParticipating();
-    restartRule.addReport(peerId, report, log);
-    if (!wasParticipating && isParticipating()) {
-      joinGroup(restartRule);
+
+    @Override
+    public void clearRole() {
+      RaftGroup.this.clearRole();
     }
-  }
 
-  private void joinGroup(RestartRule rule) {
-    // A vote for itself stands for any vote that an earlier incarnation cast in this term.
-    storage.setVote(Math.max(getTerm(), rule.getHighestTerm()), nodeId);
-    resetElectionTimer();
-  }
-
-  // Elections
-
-  private boolean canCampaign() {
-    return restartRule == null && log.getMembership().isVoter(nodeId);
-  }
-
-  private void resetElectionTimer() {
-    electionTimer.startElectionTimeout(target.getRank(nodeId), listener.getFitness());
-  }
-
-  private void startPreVote() {
-    campaign = new Campaign(getTerm() + 1, true, new TreeSet<>(List.of(nodeId)));
-    electionTimer.startCampaignTimeout();
-    sendToVoters(new VoteRequest(getTerm() + 1, log.getLastPosition(), true, false));
-  }
-
-  private void startElection(boolean isTransfer) {
-    if (!isTransfer && getTerm() > 1) {
-      LOGGER.info("group {}: starting an election for term {}", getGroupId(), getTerm() + 1);
-    }
-    enterTerm(getTerm() + 1, nodeId);
-    campaign = new Campaign(getTerm(), false, new TreeSet<>(List.of(nodeId)));
-    electionTimer.increaseBackoff();
-    electionTimer.startCampaignTimeout();
-    VoteRequest request = new VoteRequest(getTerm(), log.getLastPosition(), false, isTransfer);
-    runWhenDurable(() -> sendToVoters(request));
-  }
-
-  private void onVoteRequest(VoteRequest request, FrameStamp stamp) {
-    int candidateId = stamp.senderId();
-    boolean hasLiveLeader =
-        leadership != null
-            || (followership != null
-                && stamp.receivedNanos() - followership.getContactNanos() < LEADER_LEASE_NANOS);
-    if (hasLiveLeader && !request.transfer()) {
-      return;
-    }
-    if (!request.preVote() && request.term() > getTerm()) {
-      enterTerm(request.term(), NodeAddress.NO_NODE);
-    }
-    LogPosition voteFloor = restartRule == null ? null : restartRule.getVoteFloor();
-    boolean isLogRecent =
-        request.position().compareTo(log.getLastPosition()) >= 0
-            && (voteFloor == null || request.position().compareTo(voteFloor) >= 0);
-    boolean isVoteFree =
-        request.preVote()
-            ? request.term() > getTerm()
-            : request.term() == getTerm() && storage.getVotedFor() == NodeAddress.NO_NODE;
-    if (!isLogRecent || !isVoteFree) {
-      sendMessage(candidateId, new VoteReply(getTerm(), request.preVote(), false));
-    } else if (request.preVote()) {
-      sendMessage(candidateId, new VoteReply(request.term(), true, true));
-    } else {
-      storage.setVote(getTerm(), candidateId);
+    @Override
+    public void becomeLeader() {
       clearRole();
-      resetElectionTimer();
-      runWhenDurable(
-          () -> {
-            resetElectionTimer();
-            sendMessage(candidateId, new VoteReply(request.term(), false, true));
-          });
-    }
-  }
-
-  private void onVoteReply(VoteReply reply, int voterId) {
-    if (!reply.granted()) {
-      if (reply.term() > getTerm()) {
-        enterTerm(reply.term(), NodeAddress.NO_NODE);
-      }
-      return;
-    }
-    if (campaign == null
-        || campaign.term() != reply.term()
-        || campaign.preVote() != reply.preVote()
-        || !log.getMembership().isVoter(voterId)) {
-      return;
-    }
-    campaign.grants().add(voterId);
-    if (campaign.grants().size() < log.getMembership().getQuorumSize()) {
-      return;
-    }
-    if (campaign.preVote()) {
-      startElection(false);
-    } else {
-      clearRole();
-      electionTimer.resetBackoff();
       leadership = new Leadership(host, storage, listener);
       appendOwnEntry(LogEntry.Kind.EMPTY, new byte[0]);
     }
@@ -444,7 +329,7 @@ public final class RaftGroup {
 
   private void enterTerm(long term, int votedFor) {
     if (leadership != null) {
-      resetElectionTimer();
+      election.resetTimer();
     }
     clearRole();
     proofs.dropPendingClaims();
@@ -454,7 +339,7 @@ public final class RaftGroup {
   private void clearRole() {
     boolean wasLeader = leadership != null;
     followership = null;
-    campaign = null;
+    election.cancelCampaign();
     leadership = null;
     transfer.cancel();
     if (wasLeader) {
@@ -480,11 +365,11 @@ public final class RaftGroup {
     }
     if (followership == null) {
       clearRole();
-      electionTimer.resetBackoff();
+      election.onLeaderFound();
       followership = new Followership(stamp.senderId(), storage, listener);
     }
     followership.recordContact(stamp.receivedNanos());
-    resetElectionTimer();
+    election.resetTimer();
     scheduleFlush();
     return followership;
   }
@@ -573,7 +458,7 @@ public final class RaftGroup {
       // Followers that still hear this leader would otherwise wait a full election timeout.
       sendMessage(leader.findLastRespondingVoter().nodeId, new TimeoutNow(getTerm()));
       clearRole();
-      resetElectionTimer();
+      election.resetTimer();
       return;
     }
     leader.requestHeartbeats();
@@ -610,27 +495,9 @@ public final class RaftGroup {
   }
 
   private void scheduleFlush() {
-    if (!isFlushScheduled && !isClosed) {
+    if (!isFlushScheduled && !storage.isDeleted()) {
       isFlushScheduled = true;
       host.scheduleFlush(this);
-    }
-  }
-
-  private void runWhenDurable(Runnable action) {
-    host.getWal()
-        .runWhenDurable(
-            () -> {
-              if (!isClosed) {
-                action.run();
-              }
-            });
-  }
-
-  private void sendToVoters(RaftMessage message) {
-    for (int voter : log.getMembership().voters()) {
-      if (voter != nodeId) {
-        sendMessage(voter, message);
-      }
     }
   }
 
