@@ -23,6 +23,20 @@ public record ClusterStatus(
   /** The value of a quantity that no current report gives. */
   public static final long UNKNOWN = -1;
 
+  /** The part of a status that grows with the cluster. */
+  record Topology(List<Node> nodes, List<Partition> partitions) {}
+
+  ClusterStatus withTopology(Topology topology) {
+    return new ClusterStatus(
+        clusterId,
+        metadataVersion,
+        metadataLeaderId,
+        warning,
+        topology.nodes(),
+        topology.partitions(),
+        views);
+  }
+
   /** A node. Its byte counts may be {@link #UNKNOWN}. */
   public record Node(
       NodeInfo info,

@@ -1,7 +1,9 @@
 package io.freshpipe.core.control;
 
+import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** A message between two control planes. It travels in an {@link Envelope}. */
 sealed interface ControlMessage {
@@ -11,8 +13,11 @@ sealed interface ControlMessage {
   /** A message that only the metadata leader handles. Any other node answers with a hint. */
   sealed interface LeaderRequest extends ControlMessage {}
 
+  /** A request that every node repeats, and that a relay may carry in a large cluster. */
+  sealed interface PeriodicRequest extends LeaderRequest {}
+
   /** Asks for the leader, and asks the leader to register the sender or its new addresses. */
-  record Registration(NodeInfo node) implements LeaderRequest {}
+  record Registration(NodeInfo node) implements PeriodicRequest {}
 
   /**
    * A node's state.
@@ -20,10 +25,10 @@ sealed interface ControlMessage {
    * @param term the term of the latest heartbeat received before the report was collected
    * @param round that heartbeat's round
    */
-  record Report(long term, long round, NodeReport report) implements LeaderRequest {}
+  record Report(long term, long round, NodeReport report) implements PeriodicRequest {}
 
-  /** Tells the leader the envelope's metadata version. */
-  record VersionAck() implements LeaderRequest {}
+  /** Tells the leader the envelope's metadata version, and that the sender is running. */
+  record VersionAck() implements PeriodicRequest {}
 
   /**
    * An admin command.
@@ -33,7 +38,7 @@ sealed interface ControlMessage {
   record AdminRequest(long requestId, long baseVersion, AdminCommand command)
       implements LeaderRequest {}
 
-  record StatusRequest(long requestId) implements LeaderRequest {}
+  record StatusRequest(long requestId, boolean includesTopology) implements LeaderRequest {}
 
   /**
    * Announces the leader. A node answers a new term or round with a report at once.
@@ -48,7 +53,9 @@ sealed interface ControlMessage {
 
   record AdminReply(long requestId, AdminResult result) implements ControlMessage {}
 
-  record StatusReply(long requestId, ClusterStatus status) implements ControlMessage {}
+  /** A status without nodes and partitions, and those encoded, if the request asked for them. */
+  record StatusReply(long requestId, ClusterStatus summary, @Nullable ByteBuffer topology)
+      implements ControlMessage {}
 
   /** Asks any node for the metadata after the envelope's version. */
   record Fetch() implements ControlMessage {}
@@ -58,6 +65,14 @@ sealed interface ControlMessage {
 
   /** Committed metadata, for a node that is too far behind for deltas. */
   record Snapshot(ClusterMetadata metadata) implements ControlMessage {}
+
+  /** Asks a relay to pass a message on. */
+  record RelayRequest(List<Integer> recipientIds, ControlMessage message)
+      implements ControlMessage {}
+
+  /** A message that a relay passes on, with the id and metadata version of its origin. */
+  record Relayed(int originId, long originVersion, ControlMessage message)
+      implements ControlMessage {}
 
   /** Answers a message from a different cluster. */
   record Refusal() implements ControlMessage {}

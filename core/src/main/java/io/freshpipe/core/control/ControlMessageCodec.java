@@ -9,6 +9,8 @@ import io.freshpipe.core.control.ControlMessage.Heartbeat;
 import io.freshpipe.core.control.ControlMessage.LeaderHint;
 import io.freshpipe.core.control.ControlMessage.Refusal;
 import io.freshpipe.core.control.ControlMessage.Registration;
+import io.freshpipe.core.control.ControlMessage.RelayRequest;
+import io.freshpipe.core.control.ControlMessage.Relayed;
 import io.freshpipe.core.control.ControlMessage.Report;
 import io.freshpipe.core.control.ControlMessage.Snapshot;
 import io.freshpipe.core.control.ControlMessage.StatusReply;
@@ -16,6 +18,8 @@ import io.freshpipe.core.control.ControlMessage.StatusRequest;
 import io.freshpipe.core.control.ControlMessage.VersionAck;
 import io.freshpipe.protocol.ByteReader;
 import io.freshpipe.protocol.ByteWriter;
+import io.freshpipe.protocol.MalformedDataException;
+import java.nio.ByteBuffer;
 
 /** The wire format: a version byte, the envelope's fields, a type code and the message's fields. */
 final class ControlMessageCodec {
@@ -35,7 +39,9 @@ final class ControlMessageCodec {
     FETCH,
     DELTAS,
     SNAPSHOT,
-    REFUSAL
+    REFUSAL,
+    RELAY_REQUEST,
+    RELAYED
   }
 
   /** The ordinal is the wire code. */
@@ -63,7 +69,7 @@ final class ControlMessageCodec {
   static Envelope decodeEnvelope(byte[] payload) {
     ByteReader input = new ByteReader(payload);
     WireFields.readFormatVersion(input, "control message", FORMAT_VERSION);
-    return new Envelope(input.readString(), input.readVarLong(), readMessage(input));
+    return new Envelope(input.readString(), input.readVarLong(), readMessage(input, false));
   }
 
   private static void writeMessage(ByteWriter output, ControlMessage message) {
@@ -88,6 +94,7 @@ final class ControlMessageCodec {
       case StatusRequest request -> {
         WireFields.writeEnum(output, MessageType.STATUS_REQUEST);
         output.writeLong(request.requestId());
+        output.writeBoolean(request.includesTopology());
       }
       case Heartbeat heartbeat -> {
         WireFields.writeEnum(output, MessageType.HEARTBEAT);
@@ -107,7 +114,12 @@ final class ControlMessageCodec {
       case StatusReply reply -> {
         WireFields.writeEnum(output, MessageType.STATUS_REPLY);
         output.writeLong(reply.requestId());
-        ReportCodec.writeStatus(output, reply.status());
+        ReportCodec.writeSummary(output, reply.summary());
+        WireFields.writeOptional(
+            output,
+            reply.topology(),
+            topology ->
+                output.writeBytes(topology.array(), topology.arrayOffset(), topology.limit()));
       }
       case Fetch _ -> WireFields.writeEnum(output, MessageType.FETCH);
       case Deltas deltas -> {
@@ -119,19 +131,34 @@ final class ControlMessageCodec {
         WireFields.writeEnum(output, MessageType.SNAPSHOT);
         output.writeBytes(MetadataCodec.encodeMetadata(snapshot.metadata()));
       }
+      case RelayRequest request -> {
+        WireFields.writeEnum(output, MessageType.RELAY_REQUEST);
+        WireFields.writeNodeIds(output, request.recipientIds());
+        writeMessage(output, request.message());
+      }
+      case Relayed relayed -> {
+        WireFields.writeEnum(output, MessageType.RELAYED);
+        output.writeVarLong(relayed.originId());
+        output.writeVarLong(relayed.originVersion());
+        writeMessage(output, relayed.message());
+      }
       case Refusal _ -> WireFields.writeEnum(output, MessageType.REFUSAL);
     }
   }
 
-  private static ControlMessage readMessage(ByteReader input) {
-    return switch (input.readEnum(MessageType.values())) {
+  private static ControlMessage readMessage(ByteReader input, boolean isRelayed) {
+    MessageType type = input.readEnum(MessageType.values());
+    if (isRelayed && (type == MessageType.RELAY_REQUEST || type == MessageType.RELAYED)) {
+      throw new MalformedDataException("a relayed control message has the type " + type);
+    }
+    return switch (type) {
       case REGISTRATION -> new Registration(MetadataCodec.readNodeInfo(input));
       case REPORT ->
           new Report(input.readVarLong(), input.readVarLong(), ReportCodec.readReport(input));
       case VERSION_ACK -> new VersionAck();
       case ADMIN_REQUEST ->
           new AdminRequest(input.readLong(), input.readVarLong(), readCommand(input));
-      case STATUS_REQUEST -> new StatusRequest(input.readLong());
+      case STATUS_REQUEST -> new StatusRequest(input.readLong(), input.readBoolean());
       case HEARTBEAT ->
           new Heartbeat(
               input.readVarLong(),
@@ -139,10 +166,18 @@ final class ControlMessageCodec {
               WireFields.readMap(input, input::readVarLong));
       case LEADER_HINT -> new LeaderHint(input.readVarInt());
       case ADMIN_REPLY -> new AdminReply(input.readLong(), MetadataCodec.readResult(input));
-      case STATUS_REPLY -> new StatusReply(input.readLong(), ReportCodec.readStatus(input));
+      case STATUS_REPLY ->
+          new StatusReply(
+              input.readLong(),
+              ReportCodec.readSummary(input),
+              WireFields.readOptional(input, () -> ByteBuffer.wrap(input.readBytes())));
       case FETCH -> new Fetch();
       case DELTAS -> new Deltas(input.readList(() -> MetadataCodec.decodeDelta(input.readBytes())));
       case SNAPSHOT -> new Snapshot(MetadataCodec.decodeMetadata(input.readBytes()));
+      case RELAY_REQUEST ->
+          new RelayRequest(WireFields.readNodeIds(input), readMessage(input, true));
+      case RELAYED ->
+          new Relayed(input.readVarInt(), input.readVarLong(), readMessage(input, true));
       case REFUSAL -> new Refusal();
     };
   }

@@ -9,8 +9,11 @@ import io.freshpipe.core.control.ControlMessage.Fetch;
 import io.freshpipe.core.control.ControlMessage.Heartbeat;
 import io.freshpipe.core.control.ControlMessage.LeaderHint;
 import io.freshpipe.core.control.ControlMessage.LeaderRequest;
+import io.freshpipe.core.control.ControlMessage.PeriodicRequest;
 import io.freshpipe.core.control.ControlMessage.Refusal;
 import io.freshpipe.core.control.ControlMessage.Registration;
+import io.freshpipe.core.control.ControlMessage.RelayRequest;
+import io.freshpipe.core.control.ControlMessage.Relayed;
 import io.freshpipe.core.control.ControlMessage.Snapshot;
 import io.freshpipe.core.control.ControlMessage.StatusReply;
 import io.freshpipe.core.control.ControlMessage.StatusRequest;
@@ -21,6 +24,7 @@ import io.freshpipe.core.runtime.TaskExecutor;
 import io.freshpipe.protocol.MalformedDataException;
 import io.freshpipe.protocol.message.NodeAddress;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -53,6 +57,7 @@ public final class ControlPlane {
   private final MetadataCache cache;
   private final MetadataStore store;
   private final ControlChannel channel;
+  private final ControlRelay relay;
   private final NodeReporter reporter;
   private final RequestForwarder<AdminResult> adminRequests;
   private final RequestForwarder<ClusterStatus> statusRequests;
@@ -110,8 +115,9 @@ public final class ControlPlane {
             host,
             runtime.eventLoop(),
             store::getVersion,
-            envelope -> dispatchMessage(self.id(), envelope));
-    reporter = new NodeReporter(self, seedIds, channel, host);
+            envelope -> dispatchMessage(self.id(), self.id(), envelope));
+    relay = new ControlRelay(channel);
+    reporter = new NodeReporter(self, seedIds, channel, relay, host);
     adminRequests = new RequestForwarder<>(channel, CommandQueue.COMMAND_TIMEOUT_NANOS);
     statusRequests = new RequestForwarder<>(channel, STATUS_TIMEOUT_NANOS);
     if (cached != null) {
@@ -152,6 +158,7 @@ public final class ControlPlane {
       cache.storeInBackground(metadata, nowNanos);
     }
     reporter.onTick(metadata, nowNanos);
+    relay.onTick(nowNanos);
     adminRequests.onTick(reporter.getLeaderId(), nowNanos);
     statusRequests.onTick(reporter.getLeaderId(), nowNanos);
   }
@@ -166,7 +173,7 @@ public final class ControlPlane {
       return;
     }
     if (envelope.clusterId().equals(clusterId)) {
-      dispatchMessage(fromNodeId, envelope);
+      dispatchMessage(fromNodeId, fromNodeId, envelope);
       onPeerVersion(fromNodeId, envelope.senderVersion());
     } else {
       refuseMessage(fromNodeId, envelope);
@@ -208,12 +215,19 @@ public final class ControlPlane {
     adminRequests.onTick(reporter.getLeaderId(), nowNanos);
   }
 
-  /** Gets the metadata leader's status, or after 1.5 s a local status with a warning. */
-  public void getClusterStatus(Consumer<ClusterStatus> callback) {
+  /**
+   * Gets the metadata leader's status, or after 1.5 s a local status with a warning. Its nodes and
+   * partitions may be empty unless {@code includesTopology}.
+   */
+  public void getClusterStatus(boolean includesTopology, Consumer<ClusterStatus> callback) {
     long nowNanos = runtime.clock().getMonotonicNanos();
     long requestId = runtime.random().nextLong();
     statusRequests.addRequest(
-        requestId, new StatusRequest(requestId), callback, this::buildLocalStatus, nowNanos);
+        requestId,
+        new StatusRequest(requestId, includesTopology),
+        callback,
+        () -> buildLocalStatus(includesTopology),
+        nowNanos);
     statusRequests.onTick(reporter.getLeaderId(), nowNanos);
   }
 
@@ -228,6 +242,7 @@ public final class ControlPlane {
           new Controller(
               group.getTerm(),
               channel,
+              relay,
               store,
               progress,
               downtimes,
@@ -238,8 +253,12 @@ public final class ControlPlane {
     controller.onTick(group, nowNanos);
   }
 
-  private void dispatchMessage(int senderId, Envelope envelope) {
+  /** Handles a message from {@code senderId}, which arrived from {@code hopId}. */
+  private void dispatchMessage(int senderId, int hopId, Envelope envelope) {
     long nowNanos = runtime.clock().getMonotonicNanos();
+    if (envelope.message() instanceof PeriodicRequest) {
+      relay.getRoutes().recordReturnHop(senderId, hopId);
+    }
     switch (envelope.message()) {
       case LeaderRequest request ->
           onLeaderRequest(senderId, envelope.senderVersion(), request, nowNanos);
@@ -250,9 +269,13 @@ public final class ControlPlane {
       }
       case LeaderHint hint -> reporter.onLeaderHint(senderId, hint);
       case AdminReply reply -> adminRequests.completeRequest(reply.requestId(), reply.result());
-      case StatusReply reply ->
-          statusRequests.completeRequest(
-              reply.requestId(), StatusBuilder.raiseCounts(reply.status(), progress));
+      case StatusReply reply -> onStatusReply(reply);
+      case RelayRequest request -> relay.forwardMessage(senderId, envelope, request);
+      case Relayed relayed ->
+          dispatchMessage(
+              relayed.originId(),
+              senderId,
+              new Envelope(clusterId, relayed.originVersion(), relayed.message()));
       case Fetch _ -> {
         ControlMessage update = store.createUpdate(envelope.senderVersion());
         if (update != null) {
@@ -264,6 +287,24 @@ public final class ControlPlane {
       case Refusal _ -> {}
     }
     publishMetadata();
+  }
+
+  private void onStatusReply(StatusReply reply) {
+    Consumer<ClusterStatus> complete =
+        status ->
+            statusRequests.completeRequest(
+                reply.requestId(), StatusBuilder.raiseCounts(status, progress));
+    ByteBuffer topology = reply.topology();
+    ClusterMetadata metadata = store.getMetadata();
+    if (topology == null) {
+      complete.accept(reply.summary());
+    } else {
+      StatusService.runTopologyTask(
+          executor,
+          metadata == null ? 0 : metadata.getPartitionCount(),
+          () -> reply.summary().withTopology(ReportCodec.decodeTopology(topology)),
+          complete);
+    }
   }
 
   private void onLeaderRequest(
@@ -279,8 +320,9 @@ public final class ControlPlane {
       controller.onRequest(senderId, senderVersion, request, nowNanos);
     } else {
       RaftGroup group = host.getMetadataGroup();
-      channel.sendMessage(
-          senderId, new LeaderHint(group == null ? reporter.getLeaderId() : group.getLeaderId()));
+      relay.sendDownstream(
+          List.of(senderId),
+          new LeaderHint(group == null ? reporter.getLeaderId() : group.getLeaderId()));
     }
   }
 
@@ -311,6 +353,7 @@ public final class ControlPlane {
   private void updateNodes(ClusterMetadata metadata) {
     if (!metadata.nodes().equals(knownNodes)) {
       knownNodes = metadata.nodes();
+      relay.updateNodes(knownNodes);
       downtimes.recordStates(knownNodes, runtime.clock().getMonotonicNanos());
       runtime.transport().updateAddresses(metadata.getAddresses());
     }
@@ -326,7 +369,7 @@ public final class ControlPlane {
     return AdminResult.of(Status.UNAVAILABLE, describeUnavailability() + "; " + effect);
   }
 
-  private ClusterStatus buildLocalStatus() {
+  private ClusterStatus buildLocalStatus(boolean includesTopology) {
     String warning = describeUnavailability() + "; this is what node " + self.id() + " knows";
     ClusterMetadata metadata = store.getMetadata();
     if (metadata == null) {
@@ -335,7 +378,11 @@ public final class ControlPlane {
     }
     Map<Integer, IndexedReport> reports =
         Map.of(self.id(), new IndexedReport(host.collectReport()));
-    return StatusBuilder.buildStatus(metadata, reports, progress, NodeAddress.NO_NODE, warning);
+    ClusterStatus summary =
+        StatusBuilder.buildSummary(metadata, reports, progress, NodeAddress.NO_NODE, warning);
+    return includesTopology
+        ? summary.withTopology(StatusBuilder.buildTopology(metadata, reports))
+        : summary;
   }
 
   private String describeUnavailability() {

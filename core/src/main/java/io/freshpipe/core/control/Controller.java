@@ -3,13 +3,14 @@ package io.freshpipe.core.control;
 import io.freshpipe.core.control.ControlMessage.AdminRequest;
 import io.freshpipe.core.control.ControlMessage.Heartbeat;
 import io.freshpipe.core.control.ControlMessage.LeaderRequest;
+import io.freshpipe.core.control.ControlMessage.PeriodicRequest;
 import io.freshpipe.core.control.ControlMessage.Registration;
 import io.freshpipe.core.control.ControlMessage.Report;
-import io.freshpipe.core.control.ControlMessage.StatusReply;
 import io.freshpipe.core.control.ControlMessage.StatusRequest;
 import io.freshpipe.core.control.ControlMessage.VersionAck;
 import io.freshpipe.core.log.RaftGroup;
 import io.freshpipe.core.runtime.TaskExecutor;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -25,12 +26,12 @@ final class Controller {
   private static final long MEASUREMENT_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
   private static final long STALL_THRESHOLD_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
   private static final long FIRST_REPORT_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
-  private static final long STATUS_REUSE_PER_PARTITION_NANOS = TimeUnit.MICROSECONDS.toNanos(25);
   static final long FIRST_ROUND = 1;
 
   private final long term;
   private final long startNanos;
-  private final ControlChannel channel;
+  private final ControlRelay relay;
+  private final StatusService statuses;
   private final MetadataStore store;
   private final ReplayProgress progress;
   private final NodeTracker tracker;
@@ -47,12 +48,11 @@ final class Controller {
   private long scanDeadlineNanos;
   private long measurementDeadlineNanos;
   private long lastTickNanos;
-  private @Nullable ClusterStatus status;
-  private long statusExpiryNanos;
 
   Controller(
       long term,
       ControlChannel channel,
+      ControlRelay relay,
       MetadataStore store,
       ReplayProgress progress,
       DowntimeTracker downtimes,
@@ -60,7 +60,7 @@ final class Controller {
       long replacementDelayNanos,
       long nowNanos) {
     this.term = term;
-    this.channel = channel;
+    this.relay = relay;
     this.store = store;
     this.progress = progress;
     startNanos = nowNanos;
@@ -73,6 +73,7 @@ final class Controller {
             nowNanos);
     commands = new CommandQueue(channel, executor, tracker);
     readiness = new ReadinessTracker(tracker, progress, () -> ++round);
+    statuses = new StatusService(channel, executor, tracker, progress);
     evictor = new ViewEvictor(tracker);
     topology = new TopologyManager(tracker, executor, replacementDelayNanos);
     progress.clearSamples();
@@ -86,14 +87,10 @@ final class Controller {
     ClusterMetadata metadata = Objects.requireNonNull(store.getMetadata());
     tracker.recordMessage(senderId, senderVersion, nowNanos);
     switch (request) {
-      case Registration registration -> {
-        topology.recordRegistration(registration.node(), metadata);
-        channel.sendMessage(senderId, createHeartbeat());
-      }
+      case Registration registration -> topology.recordRegistration(registration.node(), metadata);
       case Report report -> {
         tracker.recordReport(senderId, report.term() == term ? report.round() : 0, report.report());
         topology.recordReport(report.report(), metadata);
-        channel.sendMessage(senderId, createHeartbeat());
       }
       case VersionAck _ -> {}
       case AdminRequest admin -> commands.addCommand(senderId, admin, nowNanos);
@@ -101,10 +98,12 @@ final class Controller {
         // A new leader stays silent until it has the reports; the sender then asks again.
         if (nowNanos - startNanos > FIRST_REPORT_TIMEOUT_NANOS
             || tracker.findNodesBelowRound(metadata, FIRST_ROUND, nowNanos).isEmpty()) {
-          channel.sendMessage(
-              senderId, new StatusReply(statusRequest.requestId(), getStatus(metadata, nowNanos)));
+          statuses.answerRequest(senderId, statusRequest, metadata, nowNanos);
         }
       }
+    }
+    if (request instanceof PeriodicRequest) {
+      relay.sendDownstream(List.of(senderId), createHeartbeat());
     }
   }
 
@@ -117,12 +116,16 @@ final class Controller {
     ControlMessage update = store.createUpdate(pushedVersion);
     if (update != null) {
       pushedVersion = metadata.version();
-      channel.broadcastMessage(
+      relay.sendDownstream(
           tracker.findNodesBelowVersion(metadata, pushedVersion, nowNanos), update);
     }
     commands.sendReplies(metadata, nowNanos);
     if (nowNanos >= measurementDeadlineNanos) {
-      measurementDeadlineNanos = nowNanos + MEASUREMENT_INTERVAL_NANOS;
+      measurementDeadlineNanos =
+          nowNanos
+              + Math.max(
+                  MEASUREMENT_INTERVAL_NANOS,
+                  metadata.nodes().size() * SCAN_INTERVAL_PER_NODE_NANOS);
       tracker.removeExpiredReports(metadata, nowNanos);
       progress.measureViews(metadata, tracker.getReports().values(), nowNanos);
     }
@@ -163,26 +166,12 @@ final class Controller {
     if (announcedRound < round || nowNanos - announcementNanos >= SCAN_INTERVAL_NANOS) {
       announcedRound = round;
       announcementNanos = nowNanos;
-      channel.broadcastMessage(
+      relay.sendDownstream(
           tracker.findNodesBelowRound(metadata, round, nowNanos), createHeartbeat());
     }
   }
 
   private Heartbeat createHeartbeat() {
     return new Heartbeat(term, round, progress.copyCounts());
-  }
-
-  /** Reuses a status for a time proportional to its cost, which bounds the time spent on them. */
-  private ClusterStatus getStatus(ClusterMetadata metadata, long nowNanos) {
-    if (status == null
-        || status.metadataVersion() != metadata.version()
-        || nowNanos >= statusExpiryNanos) {
-      status =
-          StatusBuilder.buildStatus(
-              metadata, tracker.getReports(), progress, channel.getNodeId(), null);
-      statusExpiryNanos =
-          nowNanos + metadata.getPartitionCount() * STATUS_REUSE_PER_PARTITION_NANOS;
-    }
-    return status;
   }
 }

@@ -3,6 +3,7 @@ package io.freshpipe.core.control;
 import com.dynatrace.hash4j.hashing.Hashing;
 import io.freshpipe.core.control.ControlMessage.Heartbeat;
 import io.freshpipe.core.control.ControlMessage.LeaderHint;
+import io.freshpipe.core.control.ControlMessage.PeriodicRequest;
 import io.freshpipe.core.control.ControlMessage.Registration;
 import io.freshpipe.core.control.ControlMessage.Report;
 import io.freshpipe.core.control.ControlMessage.VersionAck;
@@ -22,37 +23,50 @@ import org.jspecify.annotations.Nullable;
 final class NodeReporter {
   private static final long MIN_REPORT_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
   private static final long REPORT_INTERVAL_PER_NODE_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
+
+  /** Keeps the leader at 250 unchanged reports a second or fewer; keepalives fill the gaps. */
+  private static final long FULL_REPORT_INTERVAL_PER_NODE_NANOS = TimeUnit.MILLISECONDS.toNanos(4);
+
   private static final long REPLAY_POLL_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(30);
   private static final long POLL_INTERVAL_PER_REPLICA_NANOS = TimeUnit.MICROSECONDS.toNanos(125);
   private static final long IDLE_POLL_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
   private static final long MIN_REGISTRATION_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+  private static final long NOT_STARTED = Long.MIN_VALUE;
   private static final int MISSED_HEARTBEAT_LIMIT = 3;
 
   private final NodeInfo self;
   private final List<Integer> seedIds;
   private final ControlChannel channel;
+  private final ControlRelay relay;
   private final ControlHost host;
   private int leaderId = NodeAddress.NO_NODE;
   private int hintedLeaderId = NodeAddress.NO_NODE;
   private long term;
   private long round;
-  private long leaderDeadlineNanos;
+  private long leaderDeadlineNanos = NOT_STARTED;
   private long registrationDeadlineNanos;
   private long registrationIntervalNanos = MIN_REGISTRATION_INTERVAL_NANOS;
   private int nextSeedIndex;
   private long reportDeadlineNanos;
+  private long keepaliveDeadlineNanos;
   private long pollDeadlineNanos;
   private long reportedDigest;
   private long reportedVersion;
 
-  NodeReporter(NodeInfo self, List<Integer> seedIds, ControlChannel channel, ControlHost host) {
+  NodeReporter(
+      NodeInfo self,
+      List<Integer> seedIds,
+      ControlChannel channel,
+      ControlRelay relay,
+      ControlHost host) {
+    this.relay = relay;
     this.self = self;
     this.seedIds = seedIds.stream().filter(seedId -> seedId != self.id()).toList();
     this.channel = channel;
     this.host = host;
   }
 
-  /** Returns an interval that keeps the leader at 1,000 periodic reports a second or fewer. */
+  /** Returns an interval that keeps the leader at 1,000 periodic messages a second or fewer. */
   static long computeReportIntervalNanos(@Nullable ClusterMetadata metadata) {
     int nodeCount = metadata == null ? 0 : metadata.nodes().size();
     return Math.max(MIN_REPORT_INTERVAL_NANOS, nodeCount * REPORT_INTERVAL_PER_NODE_NANOS);
@@ -73,7 +87,7 @@ final class NodeReporter {
     leaderId = senderId;
     term = heartbeat.term();
     round = heartbeat.round();
-    leaderDeadlineNanos = nowNanos + MISSED_HEARTBEAT_LIMIT * computeReportIntervalNanos(metadata);
+    extendLeaderDeadline(metadata, nowNanos);
     registrationIntervalNanos = MIN_REGISTRATION_INTERVAL_NANOS;
     if (isReportRequested) {
       if (round > Controller.FIRST_ROUND) {
@@ -94,8 +108,11 @@ final class NodeReporter {
   }
 
   void onTick(@Nullable ClusterMetadata metadata, long nowNanos) {
-    if (nowNanos > leaderDeadlineNanos) {
+    if (leaderDeadlineNanos == NOT_STARTED) {
+      extendLeaderDeadline(metadata, nowNanos);
+    } else if (nowNanos > leaderDeadlineNanos) {
       leaderId = NodeAddress.NO_NODE;
+      relay.getRoutes().bypassRelay(nowNanos);
     }
     if (nowNanos >= registrationDeadlineNanos) {
       sendRegistrationIfNeeded(metadata, nowNanos);
@@ -106,10 +123,20 @@ final class NodeReporter {
     if (nowNanos >= pollDeadlineNanos) {
       sendReportIfNeeded(metadata, nowNanos);
     }
-    if (reportedVersion != metadata.version()) {
-      reportedVersion = metadata.version();
-      channel.sendMessage(leaderId, new VersionAck());
+    if (reportedVersion != metadata.version()
+        || (nowNanos >= keepaliveDeadlineNanos && keepaliveDeadlineNanos < reportDeadlineNanos)) {
+      sendToLeader(new VersionAck(), metadata, nowNanos);
     }
+  }
+
+  private void extendLeaderDeadline(@Nullable ClusterMetadata metadata, long nowNanos) {
+    leaderDeadlineNanos = nowNanos + MISSED_HEARTBEAT_LIMIT * computeReportIntervalNanos(metadata);
+  }
+
+  private void sendToLeader(PeriodicRequest request, ClusterMetadata metadata, long nowNanos) {
+    reportedVersion = metadata.version();
+    keepaliveDeadlineNanos = nowNanos + computeReportIntervalNanos(metadata);
+    relay.sendUpstream(List.of(leaderId), request, nowNanos);
   }
 
   private void sendRegistrationIfNeeded(@Nullable ClusterMetadata metadata, long nowNanos) {
@@ -129,7 +156,12 @@ final class NodeReporter {
     } else if (entry == null || !entry.info().equals(self)) {
       recipientIds.add(leaderId);
     }
-    channel.broadcastMessage(recipientIds, new Registration(self));
+    if (entry != null && entry.info().equals(self)) {
+      relay.sendUpstream(recipientIds, new Registration(self), nowNanos);
+    } else {
+      // A relay would not know the address for the answer.
+      channel.broadcastMessage(recipientIds, new Registration(self));
+    }
     registrationDeadlineNanos = nowNanos + registrationIntervalNanos;
     registrationIntervalNanos =
         Math.min(2 * registrationIntervalNanos, computeReportIntervalNanos(metadata));
@@ -147,9 +179,12 @@ final class NodeReporter {
     long digest = computeDigest(report);
     if (nowNanos >= reportDeadlineNanos || digest != reportedDigest) {
       reportedDigest = digest;
-      reportedVersion = metadata.version();
-      reportDeadlineNanos = nowNanos + computeReportIntervalNanos(metadata);
-      channel.sendMessage(leaderId, new Report(term, round, report));
+      reportDeadlineNanos =
+          nowNanos
+              + Math.max(
+                  MIN_REPORT_INTERVAL_NANOS,
+                  metadata.nodes().size() * FULL_REPORT_INTERVAL_PER_NODE_NANOS);
+      sendToLeader(new Report(term, round, report), metadata, nowNanos);
     }
   }
 

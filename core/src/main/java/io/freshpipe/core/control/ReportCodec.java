@@ -4,6 +4,8 @@ import io.freshpipe.protocol.ByteReader;
 import io.freshpipe.protocol.ByteWriter;
 import io.freshpipe.protocol.catalog.ViewState;
 import io.freshpipe.protocol.message.Stage;
+import java.nio.ByteBuffer;
+import java.util.List;
 
 /** The encodings of {@link NodeReport} and {@link ClusterStatus} inside control messages. */
 final class ReportCodec {
@@ -32,25 +34,36 @@ final class ReportCodec {
         input.readList(input::readVarInt));
   }
 
-  static void writeStatus(ByteWriter output, ClusterStatus status) {
+  static void writeSummary(ByteWriter output, ClusterStatus status) {
     output.writeString(status.clusterId());
     output.writeVarLong(status.metadataVersion());
     output.writeVarLong(status.metadataLeaderId());
     WireFields.writeOptional(output, status.warning(), output::writeString);
-    output.writeList(status.nodes(), node -> writeNode(output, node));
-    output.writeList(status.partitions(), partition -> writePartition(output, partition));
     output.writeList(status.views(), view -> writeView(output, view));
   }
 
-  static ClusterStatus readStatus(ByteReader input) {
+  static ClusterStatus readSummary(ByteReader input) {
     return new ClusterStatus(
         input.readString(),
         input.readVarLong(),
         input.readVarInt(),
         WireFields.readOptional(input, input::readString),
-        input.readList(() -> readNode(input)),
-        input.readList(() -> readPartition(input)),
+        List.of(),
+        List.of(),
         input.readList(() -> readView(input)));
+  }
+
+  static ByteBuffer encodeTopology(ClusterStatus.Topology topology) {
+    ByteWriter output = new ByteWriter();
+    output.writeList(topology.nodes(), node -> writeNode(output, node));
+    output.writeList(topology.partitions(), partition -> writePartition(output, partition));
+    return ByteBuffer.wrap(output.toByteArray());
+  }
+
+  static ClusterStatus.Topology decodeTopology(ByteBuffer encoded) {
+    ByteReader input = new ByteReader(encoded.array(), encoded.arrayOffset(), encoded.limit());
+    return new ClusterStatus.Topology(
+        input.readList(() -> readNode(input)), input.readList(() -> readPartition(input)));
   }
 
   private static void writeReplica(ByteWriter output, NodeReport.Replica replica) {

@@ -16,25 +16,38 @@ import org.jspecify.annotations.Nullable;
 final class StatusBuilder {
   private final ClusterMetadata metadata;
   private final Map<Integer, IndexedReport> reports;
-  private final ReplayProgress progress;
   private final Map<Integer, Integer> replicaCounts = new HashMap<>();
   private final Map<Integer, Integer> leaderCounts = new HashMap<>();
 
-  private StatusBuilder(
-      ClusterMetadata metadata, Map<Integer, IndexedReport> reports, ReplayProgress progress) {
+  private StatusBuilder(ClusterMetadata metadata, Map<Integer, IndexedReport> reports) {
     this.metadata = metadata;
     this.reports = reports;
-    this.progress = progress;
   }
 
-  /** Builds a status from {@code reports}, which are sorted by node id. */
-  static ClusterStatus buildStatus(
+  /** Builds a status without nodes and partitions. {@code reports} are sorted by node id. */
+  static ClusterStatus buildSummary(
       ClusterMetadata metadata,
       Map<Integer, IndexedReport> reports,
       ReplayProgress progress,
       int metadataLeaderId,
       @Nullable String warning) {
-    StatusBuilder builder = new StatusBuilder(metadata, reports, progress);
+    StatusBuilder builder = new StatusBuilder(metadata, reports);
+    return new ClusterStatus(
+        metadata.clusterId(),
+        metadata.version(),
+        metadataLeaderId,
+        warning,
+        List.of(),
+        List.of(),
+        metadata.catalog().views().stream()
+            .map(view -> builder.buildView(view, progress))
+            .toList());
+  }
+
+  /** Lists the nodes and partitions. Any thread may call it. */
+  static ClusterStatus.Topology buildTopology(
+      ClusterMetadata metadata, Map<Integer, IndexedReport> reports) {
+    StatusBuilder builder = new StatusBuilder(metadata, reports);
     List<ClusterStatus.Partition> partitions =
         IntStream.range(0, metadata.getPartitionCount()).mapToObj(builder::buildPartition).toList();
     for (ClusterStatus.Partition partition : partitions) {
@@ -43,14 +56,8 @@ final class StatusBuilder {
         builder.replicaCounts.merge(nodeId, 1, Integer::sum);
       }
     }
-    return new ClusterStatus(
-        metadata.clusterId(),
-        metadata.version(),
-        metadataLeaderId,
-        warning,
-        metadata.nodes().stream().map(builder::buildNode).toList(),
-        partitions,
-        metadata.catalog().views().stream().map(builder::buildView).toList());
+    return new ClusterStatus.Topology(
+        metadata.nodes().stream().map(builder::buildNode).toList(), partitions);
   }
 
   /** Returns {@code status} with no replay count below what this node has already seen. */
@@ -139,7 +146,7 @@ final class StatusBuilder {
         blockedReason);
   }
 
-  private ClusterStatus.View buildView(ViewEntry view) {
+  private ClusterStatus.View buildView(ViewEntry view, ReplayProgress progress) {
     ViewDefinition definition = view.definition();
     int viewId = definition.id();
     long eventCount =

@@ -180,8 +180,8 @@ public final class Node {
     control.handleAdmin(command, reply);
   }
 
-  public void getClusterStatus(Consumer<ClusterStatus> reply) {
-    control.getClusterStatus(reply);
+  public void getClusterStatus(boolean includesTopology, Consumer<ClusterStatus> reply) {
+    control.getClusterStatus(includesTopology, reply);
   }
 
   /** Returns null if every replica serves fresh reads and knows a leader, or else the reason. */

@@ -41,9 +41,12 @@ class ControlMessageCodecTest {
             10,
             true,
             List.of(1, 3));
+    Map<Integer, IndexedReport> reports = Map.of(2, new IndexedReport(report));
+    ClusterStatus.Topology topology = StatusBuilder.buildTopology(metadata, reports);
+    assertThat(ReportCodec.decodeTopology(ReportCodec.encodeTopology(topology)))
+        .isEqualTo(topology);
     ClusterStatus status =
-        StatusBuilder.buildStatus(
-            metadata, Map.of(2, new IndexedReport(report)), new ReplayProgress(), 1, "warning");
+        StatusBuilder.buildSummary(metadata, reports, new ReplayProgress(), 1, "warning");
     Stream<ControlMessage> adminRequests =
         Stream.of(
                 new AdminCommand.Apply("yaml", 5),
@@ -60,11 +63,14 @@ class ControlMessageCodecTest {
             new ControlMessage.Registration(TestNodes.createNode(9, 2, 2)),
             new ControlMessage.Report(1, 2, report),
             new ControlMessage.VersionAck(),
-            new ControlMessage.StatusRequest(-3),
+            new ControlMessage.StatusRequest(-3, true),
+            new ControlMessage.RelayRequest(List.of(1, 2), new ControlMessage.VersionAck()),
+            new ControlMessage.Relayed(3, 4, new ControlMessage.LeaderHint(2)),
             new ControlMessage.Heartbeat(1, 2, Map.of(3, 4L)),
             new ControlMessage.LeaderHint(2),
             new ControlMessage.AdminReply(1, effect.result()),
-            new ControlMessage.StatusReply(1, status),
+            new ControlMessage.StatusReply(1, status, null),
+            new ControlMessage.StatusReply(1, status, ReportCodec.encodeTopology(topology)),
             new ControlMessage.Fetch(),
             new ControlMessage.Deltas(List.of(delta)),
             new ControlMessage.Snapshot(metadata),

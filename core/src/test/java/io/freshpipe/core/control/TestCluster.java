@@ -91,7 +91,7 @@ final class TestCluster {
   }
 
   ClusterStatus getStatus(TestNode origin) {
-    return waitForReply(origin.control::getClusterStatus);
+    return waitForReply(callback -> origin.control.getClusterStatus(true, callback));
   }
 
   void waitUntil(BooleanSupplier condition) {

@@ -28,7 +28,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
@@ -47,6 +49,8 @@ final class TestNode implements ControlHost, RaftHost, NodeClock, PeerTransport,
   // The records that each replica has replayed, by view id.
   final Map<Integer, Long> replayedCounts = new HashMap<>();
   final Map<Integer, String> failures = new HashMap<>();
+  // The nodes from which control messages have arrived.
+  final Set<Integer> senderIds = new TreeSet<>();
   RaftGroup group;
   String holdReason;
   List<Integer> usedViewIds = List.of();
@@ -152,6 +156,7 @@ final class TestNode implements ControlHost, RaftHost, NodeClock, PeerTransport,
           nodeId,
           recipient -> {
             recipient.receivedMessageCount++;
+            recipient.senderIds.add(info.id());
             recipient.receivedBytes += payload.length;
             recipient.control.onMessage(info.id(), payload);
           });

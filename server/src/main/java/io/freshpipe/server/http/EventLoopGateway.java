@@ -38,8 +38,9 @@ public final class EventLoopGateway implements NodeGateway {
   }
 
   @Override
-  public CompletableFuture<ClusterStatus> getClusterStatus() {
-    return callNode(CLUSTER_TIMEOUT_SECONDS, node::getClusterStatus);
+  public CompletableFuture<ClusterStatus> getClusterStatus(boolean includesTopology) {
+    return callNode(
+        CLUSTER_TIMEOUT_SECONDS, reply -> node.getClusterStatus(includesTopology, reply));
   }
 
   @Override

@@ -42,7 +42,7 @@ final class MonitoringRoutes {
         HttpMethod.GET,
         "/v1/status",
         _ ->
-            node.getClusterStatus()
+            node.getClusterStatus(true)
                 .thenApplyAsync(
                     status -> ApiResponse.json(json -> StatusEncoder.writeStatus(json, status)),
                     workers));
@@ -50,7 +50,7 @@ final class MonitoringRoutes {
         HttpMethod.GET,
         "/v1/views",
         _ ->
-            node.getClusterStatus()
+            node.getClusterStatus(false)
                 .thenApplyAsync(
                     status -> ApiResponse.json(json -> StatusEncoder.writeViews(json, status)),
                     workers));

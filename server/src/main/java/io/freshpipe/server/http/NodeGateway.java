@@ -19,7 +19,7 @@ import java.util.function.IntPredicate;
 public interface NodeGateway {
   CompletableFuture<AdminResult> submitCommand(AdminCommand command);
 
-  CompletableFuture<ClusterStatus> getClusterStatus();
+  CompletableFuture<ClusterStatus> getClusterStatus(boolean includesTopology);
 
   /** Returns why the node cannot serve fresh reads, or empty if it can. */
   CompletableFuture<Optional<String>> getUnreadyReason();

@@ -22,6 +22,7 @@ final class PeerConnection extends FrameHandler {
   private static final int KEEPALIVE_TICKS = 2;
   private static final int SILENCE_TIMEOUT_TICKS = 7;
   private static final int HANDSHAKE_TIMEOUT_TICKS = 20;
+  private static final int IDLE_TIMEOUT_TICKS = 300;
   private static final int MAX_ROUND_TRIP_MILLIS = 3000;
 
   private final PeerSession session;
@@ -33,6 +34,9 @@ final class PeerConnection extends FrameHandler {
 
   /** Ticks since the first frame bytes that this end has not followed with any frame, or -1. */
   private int unansweredTicks = -1;
+
+  /** Ticks since the last bytes arrived. */
+  private int idleTicks;
 
   /** Creates an end that is {@code established} if it accepted the hello, or awaits the reply. */
   PeerConnection(Channel channel, PeerSession session, boolean established, int roundTripMillis) {
@@ -67,7 +71,10 @@ final class PeerConnection extends FrameHandler {
     if (isClosed()) {
       return;
     }
-    if (silentTicks >= 0 && ++silentTicks >= timeoutTicks) {
+    if (++idleTicks >= IDLE_TIMEOUT_TICKS && silentTicks < 0) {
+      // Otherwise every node that ever sent a request to the metadata leader would stay connected.
+      closeConnection();
+    } else if (silentTicks >= 0 && ++silentTicks >= timeoutTicks) {
       session.reportFailure("silent for " + silentTicks * NettyPeerTransport.TICK_MILLIS + " ms");
       // A reset discards the unsent bytes, which the kernel would otherwise keep retransmitting.
       channel.config().setOption(ChannelOption.SO_LINGER, 0);
@@ -81,6 +88,7 @@ final class PeerConnection extends FrameHandler {
   @Override
   public void channelRead(ChannelHandlerContext context, Object message) throws Exception {
     silentTicks = -1;
+    idleTicks = 0;
     super.channelRead(context, message);
     if (established && actualReadableBytes() >= Integer.BYTES) {
       // A large frame can take longer to arrive than the sender's silence timeout.

@@ -32,7 +32,7 @@ final class FakeGateway implements NodeGateway {
   }
 
   @Override
-  public CompletableFuture<ClusterStatus> getClusterStatus() {
+  public CompletableFuture<ClusterStatus> getClusterStatus(boolean includesTopology) {
     throw new IllegalStateException("private detail");
   }
 
