@@ -156,6 +156,28 @@ def run_memory(drill: Drill) -> None:
         cluster.check_nodes_running()
 
 
+def run_memory_growth(drill: Drill) -> None:
+    """Lets replays finish in the memory that is free, and live traffic then grow their rows to the limit."""
+    with (run_cluster(drill, "--memory-limit", "400MiB", node_java_options="-Xms128m -Xmx1g") as cluster,
+          run_load(cluster, 150, "--replay-rate", 0) as load):
+
+        def fetch_states() -> list[str]:
+            return [view["state"] for view in cluster.fetch_json(1, "/v1/views")["views"]]
+
+        load.begin_phase("replays")
+        while cluster.fetch_metric(1, "row_memory_bytes") < 270 * MIB:
+            cluster.fetch_json(1, "/v1/pipeline", create_wide_view(len(fetch_states())))
+            wait_until(lambda: "REPLAYING" not in fetch_states(), "the replay to end")
+        record_state(cluster, "replayed")
+        load.begin_phase("growth")
+        result = load.collect_result()
+        record_state(cluster, "grown")
+        errors = [view["error"] or "" for view in cluster.fetch_json(1, "/v1/views")["views"]]
+        drill.check_condition(any("unread version" in error for error in errors), "an unread version fails")
+        drill.check_condition(result["refused_write_count"] == 0, "no live write is refused")
+        cluster.check_nodes_running()
+
+
 def create_wide_view(index: int) -> str:
     features = {
         f"spend_{days}d": {"stream": "payments", "function": "stddev", "value": "amount_minor", "window": f"{days}d"}
@@ -220,5 +242,6 @@ def run_full_id_table(drill: Drill) -> None:
 
 DRILLS = {
     "full-disk": run_full_disk, "failed-sync": run_failed_sync, "memory": run_memory,
+    "memory-growth": run_memory_growth,
     "slow-clients": run_slow_clients, "overload": run_overload, "full-id-table": run_full_id_table,
 }

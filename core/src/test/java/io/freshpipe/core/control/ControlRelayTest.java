@@ -7,12 +7,12 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class ControlRelayTest {
-  private static final int NODE_COUNT = 160;
+  private static final int CLUSTER_SIZE = 160;
   private static final int RELAY_ID = 65;
   // Five relays, the other two voters, and the members of the leader's own group.
   private static final int MAX_SENDER_COUNT = 5 + 2 + 31;
 
-  private final TestCluster cluster = new TestCluster(NODE_COUNT, 640, 1);
+  private final TestCluster cluster = new TestCluster(CLUSTER_SIZE, 640, 1);
 
   @Test
   void leaderHearsFromFewNodesThroughAReplayAndAnElection() {
