@@ -66,6 +66,7 @@ public final class GetCommand implements Runnable {
       if (options.isJson() || !isRefused) {
         options.printResult(answer, () -> formatResult(result));
       }
+      StatusCommand.printWarning(options, result);
       if (isRefused) {
         throw new CommandException("the read was REFUSED: " + result.path("error").asString());
       }

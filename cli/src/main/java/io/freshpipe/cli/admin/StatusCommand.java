@@ -12,10 +12,10 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import tools.jackson.databind.JsonNode;
 
-/** Shows the nodes, the partitions that need attention, and the views. */
+/** Shows the nodes, the partitions that need attention, the declared sources and the views. */
 @Command(
     name = "status",
-    description = "Shows nodes, partitions and views.",
+    description = "Shows nodes, partitions, declared sources and views.",
     footer = {
       "%nExamples:",
       "  freshpipe status",
@@ -44,7 +44,8 @@ public final class StatusCommand implements Runnable {
               String.join(
                   "\n",
                   formatNodes(status.path("nodes")),
-                  formatPartitions(status.path("partitions")),
+                  formatPartitions(status.path("partitions"))
+                      + formatSources(api.getJson("/v1/sources").path("sources")),
                   ViewProgress.formatTable(status.path("views"))));
     }
   }
@@ -125,6 +126,27 @@ public final class StatusCommand implements Runnable {
     return summary
         + TextFormats.formatTable(rows)
         + (listed.size() < unhealthy.size() ? "Pass --all-partitions for the rest.\n" : "");
+  }
+
+  /** Lists the declared sources, since one can make every read stale on healthy partitions. */
+  private static String formatSources(JsonNode sources) {
+    if (sources.isEmpty()) {
+      return "";
+    }
+    List<List<String>> rows = new ArrayList<>();
+    rows.add(List.of("STREAM", "SOURCE", "AGE MS", "STATE"));
+    for (JsonNode source : sources) {
+      JsonNode age = source.path("age_ms");
+      String reportedState =
+          age.asLong(0) > BUDGET_MILLIS ? "behind; its views are stale" : "on time";
+      rows.add(
+          List.of(
+              formatValue(source.path("stream")),
+              formatValue(source.path("source")),
+              formatValue(age),
+              age.isNumber() ? reportedState : "has not reported; its views are stale"));
+    }
+    return "\n" + TextFormats.formatTable(rows);
   }
 
   private static boolean isHealthy(JsonNode partition) {

@@ -4,6 +4,7 @@ import io.freshpipe.bench.cluster.Fault;
 import io.freshpipe.bench.workload.WorkloadFile;
 import io.freshpipe.cli.cluster.ClusterOptions;
 import io.freshpipe.cli.cluster.LocalCluster;
+import io.freshpipe.cli.cluster.RuntimeOptions;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -76,9 +77,7 @@ final class LocalClusterOptions {
                 ? LocalCluster.findFreeBasePort(nodeCount + Math.max(0, indexNodeCount))
                 : basePort)
         .withAddedIndexNodes(indexNodeCount)
-        .withFaultInjection(!faults.isEmpty())
-        .withAdmissionPolicy(admissionPolicy)
-        .withCpuList(cpuList)
+        .withRuntime(new RuntimeOptions(!faults.isEmpty(), admissionPolicy, cpuList, null))
         .withTls(isTls);
   }
 }

@@ -167,9 +167,9 @@ final class ClusterDirectory {
     config.put(
         "memory_limit",
         DataSizes.formatSize(
-            Objects.requireNonNullElse(options.memoryLimitBytes(), defaultLimitBytes)));
-    config.put("fault_injection", options.faultInjection());
-    config.put("admission_policy", options.admissionPolicy());
+            Objects.requireNonNullElse(options.runtime().memoryLimitBytes(), defaultLimitBytes)));
+    config.put("fault_injection", options.runtime().faultInjection());
+    config.put("admission_policy", options.runtime().admissionPolicy());
     config.put(
         "founding_nodes",
         IntStream.rangeClosed(1, manifest.foundingNodeCount())

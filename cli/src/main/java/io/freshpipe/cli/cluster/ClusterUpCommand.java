@@ -140,20 +140,16 @@ final class ClusterUpCommand implements Callable<Integer> {
     return cluster;
   }
 
-  /** Applies the options that may change between restarts. */
-  private ClusterOptions applyRuntimeOptions(ClusterOptions stored) {
-    return new ClusterOptions(
-        stored.nodeCount(),
-        stored.partitionCount(),
-        stored.basePort(),
-        Objects.requireNonNullElse(faultInjection, stored.faultInjection()),
-        admissionPolicy == null ? stored.admissionPolicy() : admissionPolicy,
-        cpuList == null ? stored.cpuList() : cpuList,
-        memoryLimit == null
-            ? stored.memoryLimitBytes()
-            : Long.valueOf(DataSizes.parseSize(memoryLimit)),
-        stored.indexNodeIds(),
-        stored.tls());
+  private ClusterOptions applyRuntimeOptions(ClusterOptions options) {
+    RuntimeOptions stored = options.runtime();
+    return options.withRuntime(
+        new RuntimeOptions(
+            Objects.requireNonNullElse(faultInjection, stored.faultInjection()),
+            admissionPolicy == null ? stored.admissionPolicy() : admissionPolicy,
+            cpuList == null ? stored.cpuList() : cpuList,
+            memoryLimit == null
+                ? stored.memoryLimitBytes()
+                : Long.valueOf(DataSizes.parseSize(memoryLimit))));
   }
 
   private void requireUnchanged(String option, @Nullable Integer requested, int stored) {

@@ -34,7 +34,7 @@ final class NodeProcesses {
   static Process spawnNode(ClusterOptions options, Path configFile, Path logFile)
       throws IOException {
     List<String> command = new ArrayList<>(List.of("setsid"));
-    String cpuList = options.cpuList();
+    String cpuList = options.runtime().cpuList();
     if (cpuList != null) {
       command.addAll(List.of("taskset", "-c", cpuList));
     }
@@ -117,13 +117,14 @@ final class NodeProcesses {
     jvmOptions.add(
         "-Xms"
             + (Math.min(
-                    heapBytes, options.cpuList() == null ? SMALL_HEAP_BYTES : INITIAL_HEAP_BYTES)
+                    heapBytes,
+                    options.runtime().cpuList() == null ? SMALL_HEAP_BYTES : INITIAL_HEAP_BYTES)
                 >> 20)
             + "m");
     // Each JVM would otherwise size its collector, compiler and worker pools for the whole machine.
     jvmOptions.add(
         "-XX:ActiveProcessorCount="
-            + Math.max(2, countCpus(options.cpuList()) / options.nodeCount()));
+            + Math.max(2, countCpus(options.runtime().cpuList()) / options.nodeCount()));
     String extraOptions = System.getenv().getOrDefault("FRESHPIPE_NODE_JAVA_OPTIONS", "");
     Arrays.stream(extraOptions.split("\\s+", -1))
         .filter(option -> !option.isEmpty())

@@ -5,11 +5,11 @@ import io.freshpipe.server.StorageFormatter;
 import io.freshpipe.server.config.NodeConfig;
 import io.freshpipe.server.config.NodeConfigFile;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
@@ -24,12 +24,7 @@ import picocli.CommandLine.Spec;
 public final class FormatCommand implements Callable<Integer> {
   @Spec CommandSpec spec;
 
-  @Option(
-      names = "--config",
-      paramLabel = "FILE",
-      required = true,
-      description = "The node's YAML configuration.")
-  Path configFile;
+  @Mixin ConfigOption configOption = new ConfigOption();
 
   @Option(
       names = "--partitions",
@@ -40,12 +35,12 @@ public final class FormatCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    NodeConfig config = NodeConfigFile.readConfig(configFile);
+    NodeConfig config = NodeConfigFile.readConfig(configOption.path);
     Integer partitionCount =
         requestedPartitionCount == null ? config.partitionCount() : requestedPartitionCount;
     if (partitionCount == null) {
       throw new CommandException(
-          "--partitions is required, since " + configFile + " has no key 'partitions'");
+          "--partitions is required, since " + configOption.path + " has no key 'partitions'");
     }
     new StorageFormatter(config, partitionCount).formatStorage(config);
     spec.commandLine()

@@ -4,11 +4,10 @@ import io.freshpipe.server.NodeServer;
 import io.freshpipe.server.config.NodeConfigFile;
 import io.freshpipe.server.process.FatalErrors;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
-import picocli.CommandLine.Option;
+import picocli.CommandLine.Mixin;
 
 /** The {@code node} command. */
 @Command(
@@ -17,18 +16,12 @@ import picocli.CommandLine.Option;
         "Runs one node in the foreground. SIGTERM hands over its leaderships and stops it.",
     footer = {"%nExample:", "  freshpipe node --config /etc/freshpipe/node.yaml"})
 public final class NodeCommand implements Callable<Integer> {
-  @SuppressWarnings("NullAway.Init") // Injected by picocli.
-  @Option(
-      names = "--config",
-      paramLabel = "FILE",
-      required = true,
-      description = "The node's YAML configuration.")
-  Path configFile;
+  @Mixin ConfigOption configOption = new ConfigOption();
 
   @Override
   public Integer call() throws IOException, InterruptedException {
     Thread.setDefaultUncaughtExceptionHandler((_, failure) -> FatalErrors.haltProcess(failure));
-    NodeServer server = new NodeServer(NodeConfigFile.readConfig(configFile));
+    NodeServer server = new NodeServer(NodeConfigFile.readConfig(configOption.path));
     Runtime.getRuntime()
         .addShutdownHook(
             new Thread(

@@ -5,35 +5,19 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.freshpipe.cli.api.ClusterFixture.CommandResult;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import org.junit.jupiter.api.io.TempDir;
 import tools.jackson.databind.JsonNode;
 
 @Timeout(120)
-final class CommandsIntegrationTest {
+final class CommandsIntegrationTest extends SharedClusterTest {
   private static final String HEADER = "event_id,event_time,card_id,amount,status\n";
 
-  private static ClusterFixture fixture;
   private final long now = System.currentTimeMillis();
-
-  @BeforeAll
-  static void startCluster(@TempDir Path directory) throws Exception {
-    fixture = new ClusterFixture(directory);
-    fixture.startCluster();
-  }
-
-  @AfterAll
-  static void stopCluster() throws IOException {
-    fixture.close();
-  }
 
   @Test
   void backfillCountsOnceAndKeepsNewerLiveValue() throws Exception {

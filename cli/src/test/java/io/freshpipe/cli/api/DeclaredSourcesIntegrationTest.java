@@ -30,7 +30,9 @@ class DeclaredSourcesIntegrationTest {
       fixture.startCluster();
       applyToPayments("sources: [east, west]");
       assertThat(fixture.readCard(2, "c-1", "").json().path("error").asString())
-          .contains("payments/east");
+          .contains("payments/east has not reported a watermark");
+      assertThat(fixture.runSuccessfully("status").output())
+          .containsPattern("west .* has not reported");
 
       long laggingTime = System.currentTimeMillis() - 30_000;
       assertThat(
@@ -102,7 +104,7 @@ class DeclaredSourcesIntegrationTest {
                 west.advanceTo(System.currentTimeMillis());
                 JsonNode result =
                     fixture.readCard(3, "c-1", ",\"on_stale\":\"mark\"").json().at("/results/0");
-                assertThat(result.path("warning").asString()).contains("payments/east");
+                assertThat(result.path("warning").asString()).contains("payments/east is behind");
                 assertThat(result.path("staleness_bound_ms").asLong()).isGreaterThan(30_000);
               });
       assertThat(

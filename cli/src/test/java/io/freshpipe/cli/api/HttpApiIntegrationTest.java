@@ -5,35 +5,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import io.freshpipe.cli.api.ClusterFixture.Answer;
-import java.io.IOException;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
 import java.util.List;
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import org.junit.jupiter.api.io.TempDir;
 import tools.jackson.databind.JsonNode;
 
 @Timeout(120)
-final class HttpApiIntegrationTest {
-  private static ClusterFixture fixture;
+final class HttpApiIntegrationTest extends SharedClusterTest {
   private final long now = System.currentTimeMillis();
-
-  @BeforeAll
-  static void startCluster(@TempDir Path directory) throws Exception {
-    fixture = new ClusterFixture(directory);
-    fixture.startCluster();
-  }
-
-  @AfterAll
-  static void stopCluster() throws IOException {
-    fixture.close();
-  }
 
   @Test
   void sessionTokenCarriesWriteToEveryNode() throws Exception {

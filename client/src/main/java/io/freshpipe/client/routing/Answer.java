@@ -43,6 +43,10 @@ record Answer(
       return "most of it is the time since the request was sent";
     } else if (shortfall > context.boundNanos()) {
       return "the node's clock lost " + shortfall / MILLISECOND + " ms";
+    } else if (context.lacksSourceWatermark()) {
+      return "source "
+          + context.limitingSource()
+          + " has not reported a watermark, so its age counts from 1970";
     } else if (context.limitingSource() != null) {
       return "source " + context.limitingSource() + " is behind";
     }

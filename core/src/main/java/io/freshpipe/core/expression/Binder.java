@@ -1,7 +1,7 @@
 package io.freshpipe.core.expression;
 
 import static io.freshpipe.core.expression.Suggestions.quoteText;
-import static io.freshpipe.core.expression.Terms.coerce;
+import static io.freshpipe.core.expression.Terms.coerceTerm;
 import static io.freshpipe.core.expression.Terms.createCall;
 import static io.freshpipe.core.expression.Terms.createComparison;
 import static io.freshpipe.core.expression.Terms.createNumeric;
@@ -64,20 +64,26 @@ final class Binder {
     return inputIndexes.stream().toArray();
   }
 
-  Term bind(Expression expression) {
+  Term bindExpression(Expression expression) {
     return switch (expression) {
       case Column column -> bindName(syntax.getText(column.getColumnName()));
       case LongValue number -> bindNumber(syntax.getText(number.getStringValue()));
       case StringValue string -> new Term.Literal(STRING, syntax.getText(string.getValue()));
       case BooleanValue bool -> new Term.Literal(BOOLEAN, bool.getValue());
       case NullValue _ -> Terms.NULL;
-      case ParenthesedExpressionList<?> list when list.size() == 1 -> bind(list.getFirst());
+      case ParenthesedExpressionList<?> list when list.size() == 1 ->
+          bindExpression(list.getFirst());
       case SignedExpression signed -> bindSigned(signed);
-      case NotExpression not -> negateIf(true, bind(not.getExpression()));
+      case NotExpression not -> negateIf(true, bindExpression(not.getExpression()));
       case AndExpression and ->
-          Terms.createAnd(List.of(bind(and.getLeftExpression()), bind(and.getRightExpression())));
+          Terms.createAnd(
+              List.of(
+                  bindExpression(and.getLeftExpression()),
+                  bindExpression(and.getRightExpression())));
       case OrExpression or ->
-          Terms.createOr(List.of(bind(or.getLeftExpression()), bind(or.getRightExpression())));
+          Terms.createOr(
+              List.of(
+                  bindExpression(or.getLeftExpression()), bindExpression(or.getRightExpression())));
       case IsNullExpression test ->
           negateIf(test.isNot(), Terms.createNullTest(bindOperand(test.getLeftExpression())));
       case IsBooleanExpression test -> bindBooleanTest(test);
@@ -96,7 +102,8 @@ final class Binder {
       case CaseExpression cases ->
           cases.getSwitchExpression() == null
               ? bindCase(cases, null)
-              : terms.share(bind(cases.getSwitchExpression()), subject -> bindCase(cases, subject));
+              : terms.shareValue(
+                  bindExpression(cases.getSwitchExpression()), subject -> bindCase(cases, subject));
       case CastExpression cast when !cast.isImplicitCast() -> bindCast(cast);
       case TrimFunction trim
           when trim.getExpression() != null || trim.getFromExpression() != null ->
@@ -111,11 +118,11 @@ final class Binder {
     if (operand instanceof NotExpression) {
       throw new ExpressionException("NOT is ambiguous as an operand; add parentheses");
     }
-    return bind(operand);
+    return bindExpression(operand);
   }
 
   private List<Term> bindAll(ExpressionList<?> expressions) {
-    return expressions.stream().map(this::bind).toList();
+    return expressions.stream().map(this::bindExpression).toList();
   }
 
   private Term bindName(String name) {
@@ -174,7 +181,8 @@ final class Binder {
       case "*" -> createNumeric("*", "Math.multiplyExact($0, $1)", "$0 * $1", left, right);
       case "%" -> createNumeric("%", "SqlNumbers.computeRemainder($0, $1)", "$0 % $1", left, right);
       case "/" ->
-          createCall(DOUBLE, "$0 / $1", coerce("/", left, DOUBLE), coerce("/", right, DOUBLE));
+          createCall(
+              DOUBLE, "$0 / $1", coerceTerm("/", left, DOUBLE), coerceTerm("/", right, DOUBLE));
       case "||" -> Terms.createConcatenation(left, right);
       case "=" -> createComparison("==", left, right);
       case "<>", "!=" -> createComparison("!=", left, right);
@@ -188,7 +196,7 @@ final class Binder {
 
   private Term bindBooleanTest(IsBooleanExpression test) {
     Term operand =
-        coerce(
+        coerceTerm(
             test.isTrue() ? "IS TRUE" : "IS FALSE", bindOperand(test.getLeftExpression()), BOOLEAN);
     return negateIf(
         test.isNot(),
@@ -197,13 +205,13 @@ final class Binder {
 
   private Term bindBetween(Between between) {
     List<Term> operands =
-        Terms.unify(
+        Terms.unifyTypes(
             "BETWEEN",
             List.of(
                 bindOperand(between.getLeftExpression()),
                 bindOperand(between.getBetweenExpressionStart()),
                 bindOperand(between.getBetweenExpressionEnd())));
-    return terms.share(
+    return terms.shareValue(
         operands.getFirst(),
         value ->
             Terms.createAnd(
@@ -215,7 +223,7 @@ final class Binder {
   private Term bindLike(LikeExpression like) {
     List<Term> operands = new ArrayList<>();
     for (Expression operand : List.of(like.getLeftExpression(), like.getRightExpression())) {
-      Term text = coerce("LIKE", bindOperand(operand), STRING);
+      Term text = coerceTerm("LIKE", bindOperand(operand), STRING);
       boolean ignoresCase = like.getLikeKeyWord() == LikeExpression.KeyWord.ILIKE;
       operands.add(ignoresCase ? functions.createFunctionCall("lower", List.of(text)) : text);
     }
@@ -237,11 +245,12 @@ final class Binder {
     List<Term> conditions = new ArrayList<>();
     List<Term> results = new ArrayList<>();
     for (WhenClause clause : cases.getWhenClauses()) {
-      Term condition = bind(clause.getWhenExpression());
+      Term condition = bindExpression(clause.getWhenExpression());
       conditions.add(subject == null ? condition : createComparison("==", subject, condition));
-      results.add(bind(clause.getThenExpression()));
+      results.add(bindExpression(clause.getThenExpression()));
     }
-    results.add(cases.getElseExpression() == null ? Terms.NULL : bind(cases.getElseExpression()));
+    results.add(
+        cases.getElseExpression() == null ? Terms.NULL : bindExpression(cases.getElseExpression()));
     return Terms.createCase(conditions, results);
   }
 
@@ -250,8 +259,8 @@ final class Binder {
         restoreText(cast.getColDataType().toString())
             .toUpperCase(Locale.ROOT)
             .replaceAll("\\s+", " ");
-    return terms.share(
-        bind(cast.getLeftExpression()),
+    return terms.shareValue(
+        bindExpression(cast.getLeftExpression()),
         operand -> {
           Term converted =
               switch (typeName) {
@@ -279,7 +288,7 @@ final class Binder {
     List<Term> arguments =
         Stream.of(trim.getExpression(), trim.getFromExpression())
             .filter(Objects::nonNull)
-            .map(this::bind)
+            .map(this::bindExpression)
             .toList();
     String name =
         switch (trim.getTrimSpecification()) {

@@ -24,9 +24,10 @@ final class CodeGenerator {
   private int localCount;
 
   CodeGenerator(Term root) {
-    int local = generate(root);
+    int local = generateTerm(root);
     String setter = "result.set" + getAccessorSuffix(root.type());
-    emit("if(n#)result.setNull();else " + setter + "(" + formatArgument(root, local) + ");", local);
+    emitCode(
+        "if(n#)result.setNull();else " + setter + "(" + formatArgument(root, local) + ");", local);
   }
 
   String getClassBody() {
@@ -49,16 +50,16 @@ final class CodeGenerator {
   }
 
   /** Emits the statements that evaluate {@code term}, and returns the number of its locals. */
-  private int generate(Term term) {
+  private int generateTerm(Term term) {
     if (term instanceof Term.Reference reference) {
       return Objects.requireNonNull(localsBySlot.get(reference.slot()));
     }
     if (term instanceof Term.Let let) {
-      localsBySlot.put(let.slot(), generate(let.value()));
-      return generate(let.body());
+      localsBySlot.put(let.slot(), generateTerm(let.value()));
+      return generateTerm(let.body());
     }
     int local = localCount++;
-    emit(
+    emitCode(
         "boolean n#=true;"
             + switch (term.type()) {
               case LONG -> "long v#=0;";
@@ -69,7 +70,8 @@ final class CodeGenerator {
             + (term instanceof Term.Try ? "try{" : "do{"),
         local);
     generateAssignment(term, local);
-    emit(term instanceof Term.Try ? "}catch(ArithmeticException e#){}" : "}while(false);", local);
+    emitCode(
+        term instanceof Term.Try ? "}catch(ArithmeticException e#){}" : "}while(false);", local);
     return local;
   }
 
@@ -79,28 +81,28 @@ final class CodeGenerator {
       case Term.Input input -> generateInput(input, local);
       case Term.Literal literal -> generateLiteral(literal, local);
       case Term.Call call -> generateCall(call, local);
-      case Term.NullTest test -> emitValue(term, "n" + generate(test.operand()), local);
-      case Term.Try attempt -> emitCopy(term, generate(attempt.operand()), local);
+      case Term.NullTest test -> emitValue(term, "n" + generateTerm(test.operand()), local);
+      case Term.Try attempt -> emitCopy(term, generateTerm(attempt.operand()), local);
       case Term.Logical logical -> {
         emitValue(term, String.valueOf(!logical.isOr()), local);
         for (Term operand : logical.operands()) {
-          int test = generate(operand);
-          emit(
+          int test = generateTerm(operand);
+          emitCode(
               "if(n" + test + ")n#=true;else if(v" + test + "!=v#){n#=false;v#=!v#;break;}", local);
         }
       }
       case Term.Case cases -> {
         for (int i = 0; i < cases.conditions().size(); i++) {
-          emit("if(!n#&&v#){", generate(cases.conditions().get(i)));
-          emitCopy(term, generate(cases.results().get(i)), local);
-          emit("break;}", local);
+          emitCode("if(!n#&&v#){", generateTerm(cases.conditions().get(i)));
+          emitCopy(term, generateTerm(cases.results().get(i)), local);
+          emitCode("break;}", local);
         }
-        emitCopy(term, generate(cases.results().getLast()), local);
+        emitCopy(term, generateTerm(cases.results().getLast()), local);
       }
       case Term.Coalesce coalesce -> {
         for (Term operand : coalesce.operands()) {
-          emitCopy(term, generate(operand), local);
-          emit("if(!n#)break;", local);
+          emitCopy(term, generateTerm(operand), local);
+          emitCode("if(!n#)break;", local);
         }
       }
       case Term.Let _, Term.Reference _ ->
@@ -110,9 +112,9 @@ final class CodeGenerator {
 
   private void generateInput(Term.Input input, int local) {
     String index = "(" + input.index() + ")";
-    emit("if(input.isNull" + index + ")break;", local);
+    emitCode("if(input.isNull" + index + ")break;", local);
     if (input.type() == FieldType.STRING) {
-      emit(
+      emitCode(
           "n#=false;v#=input.getStringArray"
               + index
               + ";s#=input.getStringStart"
@@ -150,12 +152,12 @@ final class CodeGenerator {
         constant == null ? call.template() : call.template().replace("$c", addConstant(constant));
     List<Integer> arguments = new ArrayList<>();
     for (Term argument : call.arguments()) {
-      int argumentLocal = generate(argument);
+      int argumentLocal = generateTerm(argument);
       code = code.replace("$" + arguments.size(), formatArgument(argument, argumentLocal));
       arguments.add(argumentLocal);
     }
     if (!arguments.isEmpty()) {
-      emit(
+      emitCode(
           arguments.stream()
               .map(argument -> "n" + argument)
               .collect(Collectors.joining("||", "if(", ")break;")),
@@ -165,7 +167,7 @@ final class CodeGenerator {
   }
 
   private void emitValue(Term term, String code, int local) {
-    emit(
+    emitCode(
         "v#=" + code + ";n#=false;" + (term.type() == FieldType.STRING ? "l#=v#.length;" : ""),
         local);
   }
@@ -173,12 +175,12 @@ final class CodeGenerator {
   private void emitCopy(Term term, int from, int local) {
     for (String prefix :
         term.type() == FieldType.STRING ? List.of("n", "v", "s", "l") : List.of("n", "v")) {
-      emit(prefix + "#=" + prefix + from + ";", local);
+      emitCode(prefix + "#=" + prefix + from + ";", local);
     }
   }
 
   /** Appends {@code code}, with {@code local} in place of each {@code #}. */
-  private void emit(String code, int local) {
+  private void emitCode(String code, int local) {
     source.append(code.replace("#", Integer.toString(local))).append('\n');
     if (source.length() > MAX_SOURCE_LENGTH) {
       throw new ExpressionException(

@@ -29,7 +29,7 @@ public final class ExpressionCompiler {
   public static Analysis analyze(String sql, Scope scope) {
     CompiledExpression compiled = COMPILED.getIfPresent(new Source(sql, scope));
     return compiled == null
-        ? translate(sql, scope).analysis()
+        ? translateSql(sql, scope).analysis()
         : new Analysis(compiled.getType(), compiled.getPlainInputIndex());
   }
 
@@ -39,7 +39,7 @@ public final class ExpressionCompiler {
   }
 
   private static CompiledExpression generateClass(String sql, Scope scope) {
-    Translation translation = translate(sql, scope);
+    Translation translation = translateSql(sql, scope);
     ClassBodyEvaluator compiler = new ClassBodyEvaluator();
     compiler.setParentClassLoader(ExpressionCompiler.class.getClassLoader());
     compiler.setImplementedInterfaces(new Class<?>[] {CompiledExpression.Evaluator.class});
@@ -58,11 +58,11 @@ public final class ExpressionCompiler {
     }
   }
 
-  private static Translation translate(String sql, Scope scope) {
+  private static Translation translateSql(String sql, Scope scope) {
     SqlSyntax syntax = new SqlSyntax(sql);
     Binder binder = new Binder(syntax, scope);
     try {
-      Term root = binder.bind(syntax.parse());
+      Term root = binder.bindExpression(syntax.parse());
       int plainInputIndex = root instanceof Term.Input input ? input.index() : -1;
       return new Translation(
           new Analysis(root.type(), plainInputIndex), binder, new CodeGenerator(root));

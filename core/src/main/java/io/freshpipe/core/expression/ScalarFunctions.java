@@ -1,6 +1,6 @@
 package io.freshpipe.core.expression;
 
-import static io.freshpipe.core.expression.Terms.coerce;
+import static io.freshpipe.core.expression.Terms.coerceTerm;
 import static io.freshpipe.core.expression.Terms.createCall;
 import static io.freshpipe.core.expression.Terms.createCase;
 import static io.freshpipe.core.expression.Terms.createComparison;
@@ -32,22 +32,24 @@ final class ScalarFunctions {
     this.terms = terms;
     defineNumericFunctions();
     defineStringFunctions();
-    define("coalesce", 1, MAX_ARGUMENTS, Terms::createCoalesce);
-    define("ifnull", 2, 2, Terms::createCoalesce);
-    define("if", 3, 3, arguments -> createCase(arguments.subList(0, 1), arguments.subList(1, 3)));
-    define(
+    defineFunction("coalesce", 1, MAX_ARGUMENTS, Terms::createCoalesce);
+    defineFunction("ifnull", 2, 2, Terms::createCoalesce);
+    defineFunction(
+        "if", 3, 3, arguments -> createCase(arguments.subList(0, 1), arguments.subList(1, 3)));
+    defineFunction(
         "nullif",
         2,
         2,
         arguments ->
-            terms.share(
+            terms.shareValue(
                 arguments.getFirst(),
                 value ->
                     createCase(
                         List.of(createComparison("==", value, arguments.get(1))),
                         List.of(Terms.NULL, value))));
-    define("least", 1, MAX_ARGUMENTS, arguments -> createExtreme("least", "<=", arguments));
-    define("greatest", 1, MAX_ARGUMENTS, arguments -> createExtreme("greatest", ">=", arguments));
+    defineFunction("least", 1, MAX_ARGUMENTS, arguments -> createExtreme("least", "<=", arguments));
+    defineFunction(
+        "greatest", 1, MAX_ARGUMENTS, arguments -> createExtreme("greatest", ">=", arguments));
   }
 
   Term createFunctionCall(String name, List<Term> arguments) {
@@ -83,26 +85,26 @@ final class ScalarFunctions {
     for (String name : List.of("power", "pow")) {
       defineTyped(name, DOUBLE, "SqlNumbers.computePower($0, $1)", DOUBLE, DOUBLE);
     }
-    define(
+    defineFunction(
         "abs",
         1,
         1,
         arguments ->
             Terms.createNumeric("abs", "Math.absExact($0)", "Math.abs($0)", arguments.getFirst()));
-    define(
+    defineFunction(
         "round",
         1,
         2,
         arguments -> {
           FieldType type = arguments.getFirst().type() == LONG ? LONG : DOUBLE;
-          Term value = coerce("round", arguments.getFirst(), type);
+          Term value = coerceTerm("round", arguments.getFirst(), type);
           return arguments.size() == 1
               ? createCall(type, type == LONG ? "$0" : "SqlNumbers.roundHalfAway($0)", value)
               : createCall(
                   type,
                   type == LONG ? "SqlNumbers.roundLong($0, $1)" : "SqlNumbers.roundDouble($0, $1)",
                   value,
-                  coerce("round", arguments.get(1), LONG));
+                  coerceTerm("round", arguments.get(1), LONG));
         });
   }
 
@@ -113,7 +115,7 @@ final class ScalarFunctions {
     defineTyped("starts_with", BOOLEAN, "SqlStrings.startsWith($0, $1)", STRING, STRING);
     defineTyped("ends_with", BOOLEAN, "SqlStrings.endsWith($0, $1)", STRING, STRING);
     for (String name : List.of("substring", "substr")) {
-      define(
+      defineFunction(
           name,
           2,
           3,
@@ -130,7 +132,7 @@ final class ScalarFunctions {
     }
     for (String name : List.of("trim", "ltrim", "rtrim")) {
       String sides = !name.equals("rtrim") + ", " + !name.equals("ltrim");
-      define(
+      defineFunction(
           name,
           1,
           2,
@@ -147,7 +149,7 @@ final class ScalarFunctions {
                   STRING,
                   STRING));
     }
-    define(
+    defineFunction(
         "concat",
         1,
         MAX_ARGUMENTS,
@@ -163,13 +165,13 @@ final class ScalarFunctions {
 
   /** Returns {@code least} or {@code greatest}, which skip null arguments. */
   private Term createExtreme(String name, String operator, List<Term> arguments) {
-    return Terms.unify(name, arguments).stream()
+    return Terms.unifyTypes(name, arguments).stream()
         .reduce(
             (left, right) ->
-                terms.share(
+                terms.shareValue(
                     left,
                     x ->
-                        terms.share(
+                        terms.shareValue(
                             right,
                             y ->
                                 createCase(
@@ -179,14 +181,14 @@ final class ScalarFunctions {
         .orElseThrow();
   }
 
-  private void define(
+  private void defineFunction(
       String name, int minArguments, int maxArguments, Function<List<Term>, Term> builder) {
     definitions.put(name, new Definition(minArguments, maxArguments, builder));
   }
 
   private void defineTyped(
       String name, FieldType type, String template, FieldType... parameterTypes) {
-    define(
+    defineFunction(
         name,
         parameterTypes.length,
         parameterTypes.length,
@@ -203,7 +205,7 @@ final class ScalarFunctions {
         type,
         template,
         IntStream.range(0, arguments.size())
-            .mapToObj(i -> coerce(name, arguments.get(i), parameterTypes[i]))
+            .mapToObj(i -> coerceTerm(name, arguments.get(i), parameterTypes[i]))
             .toList(),
         null);
   }

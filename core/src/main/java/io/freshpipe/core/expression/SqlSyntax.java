@@ -84,7 +84,7 @@ final class SqlSyntax {
   }
 
   Expression parse() {
-    normalize();
+    normalizeTokens();
     // Complex parsing backtracks, in time that is exponential in the nesting.
     CCJSqlParser parser =
         CCJSqlParserUtil.newParser(normalized.toString()).withAllowComplexParsing(false);
@@ -106,7 +106,7 @@ final class SqlSyntax {
         : token;
   }
 
-  private void normalize() {
+  private void normalizeTokens() {
     requireAtMost(sql.length(), MAX_LENGTH, "characters");
     Matcher matcher = TOKEN.matcher(sql);
     for (int offset = 0; offset < sql.length(); offset = matcher.end()) {
@@ -139,10 +139,10 @@ final class SqlSyntax {
     }
     String prefix = followsCase ? "( " : "";
     if (matcher.group("string") != null) {
-      return prefix + "'" + addPlaceholder(unquote(text, "'")) + "'";
+      return prefix + "'" + addPlaceholder(removeQuotes(text, "'")) + "'";
     }
     if (matcher.group("quoted") != null) {
-      return prefix + "x" + addPlaceholder(unquote(text, "\""));
+      return prefix + "x" + addPlaceholder(removeQuotes(text, "\""));
     }
     if (matcher.group("number") != null) {
       return prefix + addPlaceholder(text);
@@ -177,7 +177,7 @@ final class SqlSyntax {
     return placeholderTexts.size() - 1;
   }
 
-  private static String unquote(String text, String quote) {
+  private static String removeQuotes(String text, String quote) {
     return text.substring(1, text.length() - 1).replace(quote + quote, quote);
   }
 

@@ -21,7 +21,7 @@ final class Terms {
   private int slotCount;
 
   /** Returns a term that evaluates {@code value} once, however often {@code body} uses it. */
-  Term share(Term value, UnaryOperator<Term> body) {
+  Term shareValue(Term value, UnaryOperator<Term> body) {
     if (value instanceof Term.Literal || value instanceof Term.Reference) {
       return body.apply(value);
     }
@@ -43,7 +43,7 @@ final class Terms {
   }
 
   /** Applies the implicit conversions: long to double, and NULL to any type. */
-  static Term coerce(String operation, Term term, FieldType type) {
+  static Term coerceTerm(String operation, Term term, FieldType type) {
     if (isNullLiteral(term)) {
       return new Term.Literal(type, null);
     }
@@ -63,7 +63,7 @@ final class Terms {
   }
 
   /** Coerces {@code terms} to their common type. */
-  static List<Term> unify(String operation, List<Term> terms) {
+  static List<Term> unifyTypes(String operation, List<Term> terms) {
     List<FieldType> types =
         terms.stream().filter(term -> !isNullLiteral(term)).map(Term::type).distinct().toList();
     if (types.size() > 1 && !List.of(LONG, DOUBLE).containsAll(types)) {
@@ -75,7 +75,7 @@ final class Terms {
     }
     FieldType type =
         types.size() > 1 ? DOUBLE : types.isEmpty() ? terms.getFirst().type() : types.getFirst();
-    return terms.stream().map(term -> coerce(operation, term, type)).toList();
+    return terms.stream().map(term -> coerceTerm(operation, term, type)).toList();
   }
 
   /** Returns an operation on longs if all operands are longs, and otherwise on doubles. */
@@ -85,13 +85,13 @@ final class Terms {
     return new Term.Call(
         type,
         type == LONG ? longTemplate : doubleTemplate,
-        Arrays.stream(operands).map(term -> coerce(operation, term, type)).toList(),
+        Arrays.stream(operands).map(term -> coerceTerm(operation, term, type)).toList(),
         null);
   }
 
   /** Returns a comparison with one of Java's relational operators. */
   static Term createComparison(String operator, Term left, Term right) {
-    List<Term> operands = unify("a comparison", List.of(left, right));
+    List<Term> operands = unifyTypes("a comparison", List.of(left, right));
     String template =
         switch (operands.getFirst().type()) {
           case LONG -> "$0 " + operator + " $1";
@@ -103,7 +103,7 @@ final class Terms {
   }
 
   static Term negateIf(boolean isNegated, Term term) {
-    return isNegated ? createCall(BOOLEAN, "!$0", coerce("NOT", term, BOOLEAN)) : term;
+    return isNegated ? createCall(BOOLEAN, "!$0", coerceTerm("NOT", term, BOOLEAN)) : term;
   }
 
   static Term createNullTest(Term operand) {
@@ -112,32 +112,32 @@ final class Terms {
 
   static Term createAnd(List<Term> operands) {
     return new Term.Logical(
-        BOOLEAN, false, operands.stream().map(term -> coerce("AND", term, BOOLEAN)).toList());
+        BOOLEAN, false, operands.stream().map(term -> coerceTerm("AND", term, BOOLEAN)).toList());
   }
 
   static Term createOr(List<Term> operands) {
     return new Term.Logical(
-        BOOLEAN, true, operands.stream().map(term -> coerce("OR", term, BOOLEAN)).toList());
+        BOOLEAN, true, operands.stream().map(term -> coerceTerm("OR", term, BOOLEAN)).toList());
   }
 
   static Term createCase(List<Term> conditions, List<Term> results) {
-    List<Term> unified = unify("CASE", results);
+    List<Term> unified = unifyTypes("CASE", results);
     return new Term.Case(
         unified.getFirst().type(),
-        conditions.stream().map(term -> coerce("WHEN", term, BOOLEAN)).toList(),
+        conditions.stream().map(term -> coerceTerm("WHEN", term, BOOLEAN)).toList(),
         unified);
   }
 
   static Term createCoalesce(List<Term> operands) {
-    List<Term> unified = unify("coalesce", operands);
+    List<Term> unified = unifyTypes("coalesce", operands);
     return new Term.Coalesce(unified.getFirst().type(), unified);
   }
 
   Term createNotDistinct(Term left, Term right) {
-    return share(
+    return shareValue(
         left,
         x ->
-            share(
+            shareValue(
                 right,
                 y ->
                     createCoalesce(
@@ -148,8 +148,9 @@ final class Terms {
 
   /** Returns IN. String or long literals become one sorted array, so that the list can be long. */
   Term createIn(Term left, List<Term> candidates) {
-    List<Term> unified = unify("IN", Stream.concat(Stream.of(left), candidates.stream()).toList());
-    return share(
+    List<Term> unified =
+        unifyTypes("IN", Stream.concat(Stream.of(left), candidates.stream()).toList());
+    return shareValue(
         unified.getFirst(),
         probe -> {
           List<Object> constants = new ArrayList<>();

@@ -143,7 +143,7 @@ public final class IndexCopy implements ReadSource {
       if (!viewIds.contains(view.getViewId())) {
         view.release(index);
         views.remove(view.getViewId());
-        subscribe();
+        renewSubscription();
       }
     }
     for (int viewId : viewIds) {
@@ -167,7 +167,7 @@ public final class IndexCopy implements ReadSource {
     if (feeder.selectFeeder(index.isQueueEmpty() && canAcceptBatch() ? listenedNanos : 0)
         || !isSubscribed
         || (hasUnlistedJoiner && index.isQueueEmpty())) {
-      subscribe();
+      renewSubscription();
     }
     for (ViewLoad view : views.values()) {
       view.requestCheckpoint(feeder.getFeederId(), nowNanos);
@@ -192,7 +192,7 @@ public final class IndexCopy implements ReadSource {
         if (delivery.sequence() == ++receivedSequence && canAcceptBatch()) {
           applyPayload(delivery.payload());
         } else {
-          subscribe();
+          renewSubscription();
         }
       }
     }
@@ -208,7 +208,7 @@ public final class IndexCopy implements ReadSource {
         if (catchUp.isJoined() && index.isQueueEmpty()) {
           view.attachRows(index);
         } else if (catchUp.isJoined()) {
-          subscribe();
+          renewSubscription();
         }
       }
       case FeedMessage.ViewBehind behind ->
@@ -225,7 +225,7 @@ public final class IndexCopy implements ReadSource {
         position = restart.position();
         logWatermark = position.mark().watermark();
         index.skipTo(position.mark());
-        subscribe();
+        renewSubscription();
       }
     }
   }
@@ -261,7 +261,7 @@ public final class IndexCopy implements ReadSource {
   }
 
   /** Ends the current subscription, and starts another unless the index can take no batch. */
-  private void subscribe() {
+  private void renewSubscription() {
     isSubscribed = canAcceptBatch();
     if (!isSubscribed) {
       return;

@@ -2,6 +2,7 @@ package io.freshpipe.protocol.message;
 
 import java.util.BitSet;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** A node's answer to the {@link Request} with the same id. */
@@ -49,7 +50,15 @@ public sealed interface Response {
       Stage slowestStage,
       @Nullable String limitingSource,
       byte[] features)
-      implements Response {}
+      implements Response {
+    /**
+     * Returns whether the limiting source has no watermark, so that it ages from the Unix epoch.
+     */
+    public boolean lacksSourceWatermark() {
+      return limitingSource != null
+          && TimeUnit.NANOSECONDS.toMillis(boundNanos) > evaluatedAt - TimeUnit.DAYS.toMillis(1);
+    }
+  }
 
   /**
    * A replica's view of its partition.

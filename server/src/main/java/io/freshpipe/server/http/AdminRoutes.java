@@ -75,15 +75,17 @@ final class AdminRoutes {
                 switch (result.status()) {
                   case OK -> encodeResult(result);
                   case BAD_REQUEST ->
-                      ApiResponse.error(HttpResponseStatus.BAD_REQUEST, result.message());
-                  case CONFLICT -> ApiResponse.error(HttpResponseStatus.CONFLICT, result.message());
+                      ApiResponse.createError(HttpResponseStatus.BAD_REQUEST, result.message());
+                  case CONFLICT ->
+                      ApiResponse.createError(HttpResponseStatus.CONFLICT, result.message());
                   case UNAVAILABLE ->
-                      ApiResponse.error(HttpResponseStatus.SERVICE_UNAVAILABLE, result.message());
+                      ApiResponse.createError(
+                          HttpResponseStatus.SERVICE_UNAVAILABLE, result.message());
                 });
   }
 
   private static ApiResponse encodeResult(AdminResult result) {
-    return ApiResponse.json(
+    return ApiResponse.createJson(
         json -> {
           json.writeStringProperty("message", result.message());
           json.writePOJOProperty("changes", result.changes());
@@ -115,7 +117,7 @@ final class AdminRoutes {
         .thenApply(
             groupIds -> {
               if (groupIds.isEmpty()) {
-                return ApiResponse.error(
+                return ApiResponse.createError(
                     HttpResponseStatus.CONFLICT,
                     "this node has no blocked replica of " + selection);
               }
@@ -127,7 +129,7 @@ final class AdminRoutes {
                                   ? "the metadata group"
                                   : "partition " + groupId)
                       .toList();
-              return ApiResponse.json(
+              return ApiResponse.createJson(
                   json ->
                       json.writeStringProperty(
                           "message",

@@ -26,6 +26,7 @@ final class ApiException extends RuntimeException {
   }
 
   ApiResponse toResponse() {
-    return ApiResponse.error(HttpResponseStatus.valueOf(statusCode), String.valueOf(getMessage()));
+    return ApiResponse.createError(
+        HttpResponseStatus.valueOf(statusCode), String.valueOf(getMessage()));
   }
 }

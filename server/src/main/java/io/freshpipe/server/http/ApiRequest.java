@@ -30,7 +30,7 @@ record ApiRequest(Map<String, String> parameters, byte[] body, Executor executor
     String text = getString(name);
     String message =
         "parameter '%s' must be an integer from %d to %d, but is '%s'"
-            .formatted(name, minimum, maximum, Json.abbreviate(text));
+            .formatted(name, minimum, maximum, Json.abbreviateText(text));
     long value;
     try {
       value = Long.parseLong(text);

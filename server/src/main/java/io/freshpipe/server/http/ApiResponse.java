@@ -20,7 +20,8 @@ record ApiResponse(
   static final String TEXT_TYPE = "text/plain; charset=utf-8";
 
   /** Returns a JSON object whose properties {@code writeProperties} writes. */
-  static ApiResponse json(HttpResponseStatus status, Consumer<JsonGenerator> writeProperties) {
+  static ApiResponse createJson(
+      HttpResponseStatus status, Consumer<JsonGenerator> writeProperties) {
     ByteArrayOutputStream body = new ByteArrayOutputStream(512);
     try (JsonGenerator json = Json.MAPPER.createGenerator(body)) {
       json.writeStartObject();
@@ -31,11 +32,11 @@ record ApiResponse(
     return new ApiResponse(status, JSON_TYPE, body.toByteArray(), Map.of());
   }
 
-  static ApiResponse json(Consumer<JsonGenerator> writeProperties) {
-    return json(HttpResponseStatus.OK, writeProperties);
+  static ApiResponse createJson(Consumer<JsonGenerator> writeProperties) {
+    return createJson(HttpResponseStatus.OK, writeProperties);
   }
 
-  static ApiResponse text(HttpResponseStatus status, String text) {
+  static ApiResponse createText(HttpResponseStatus status, String text) {
     return new ApiResponse(status, TEXT_TYPE, text.getBytes(StandardCharsets.UTF_8), Map.of());
   }
 
@@ -49,8 +50,8 @@ record ApiResponse(
     }
   }
 
-  static ApiResponse error(HttpResponseStatus status, String message) {
-    return json(status, json -> json.writeStringProperty("error", message));
+  static ApiResponse createError(HttpResponseStatus status, String message) {
+    return createJson(status, json -> json.writeStringProperty("error", message));
   }
 
   ApiResponse withHeader(String name, String value) {

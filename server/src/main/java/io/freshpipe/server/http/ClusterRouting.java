@@ -57,13 +57,13 @@ final class ClusterRouting {
     StreamSchema schema = catalog.findStream(name);
     if (schema == null) {
       return "unknown stream '"
-          + Json.abbreviate(name)
+          + Json.abbreviateText(name)
           + "'; the streams are "
           + catalog.streams().stream().map(StreamSchema::name).toList();
     }
     return source == null || schema.sources().contains(source)
         ? null
-        : schema.describeUndeclaredSource(Json.abbreviate(source));
+        : schema.describeUndeclaredSource(Json.abbreviateText(source));
   }
 
   /** Returns null before the client has its first table. */

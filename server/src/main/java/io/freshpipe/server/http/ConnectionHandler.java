@@ -299,7 +299,7 @@ final class ConnectionHandler extends ChannelInboundHandlerAdapter {
       default ->
           ApiException.badRequest(
               "the request is not valid HTTP/1.1: "
-                  + Json.abbreviate(String.valueOf(cause.getMessage())));
+                  + Json.abbreviateText(String.valueOf(cause.getMessage())));
     };
   }
 
@@ -309,7 +309,7 @@ final class ConnectionHandler extends ChannelInboundHandlerAdapter {
       return refusal.toResponse();
     }
     LOGGER.error("An HTTP handler failed", cause);
-    return ApiResponse.error(
+    return ApiResponse.createError(
         HttpResponseStatus.INTERNAL_SERVER_ERROR, "internal error; see the node's log");
   }
 }

@@ -124,7 +124,7 @@ final class ContextRoutes {
       }
     }
     ReadStatus status = context.getStatus();
-    return ApiResponse.json(
+    return ApiResponse.createJson(
         status == ReadStatus.REFUSED
             ? HttpResponseStatus.SERVICE_UNAVAILABLE
             : HttpResponseStatus.OK,

@@ -36,7 +36,7 @@ final class DashboardRoutes {
   private ApiResponse getFile(String name) {
     ApiResponse file = files.get(name);
     if (file == null) {
-      throw ApiException.notFound("the dashboard has no file '" + Json.abbreviate(name) + "'");
+      throw ApiException.notFound("the dashboard has no file '" + Json.abbreviateText(name) + "'");
     }
     return file;
   }

@@ -69,7 +69,7 @@ public final class EventParser {
       Object value = readValue(parser, type == null ? FieldType.STRING : type);
       parser.skipChildren();
       if (error == null && properties.containsKey(name)) {
-        error = "property '" + Json.abbreviate(name) + "' appears more than once";
+        error = "property '" + Json.abbreviateText(name) + "' appears more than once";
       } else if (error == null && type != null && value instanceof ParsedEvent.Invalid invalid) {
         error = "field '" + name + "' " + invalid.error();
       }
@@ -142,6 +142,7 @@ public final class EventParser {
   }
 
   private static ParsedEvent.Invalid describeNumber(JsonParser parser, String problem) {
-    return new ParsedEvent.Invalid("is " + Json.abbreviate(parser.getString()) + ", " + problem);
+    return new ParsedEvent.Invalid(
+        "is " + Json.abbreviateText(parser.getString()) + ", " + problem);
   }
 }

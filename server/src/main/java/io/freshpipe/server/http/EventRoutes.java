@@ -114,7 +114,7 @@ final class EventRoutes {
       List<@Nullable String> parseErrors,
       Iterator<WriteResult> sentResults,
       Session session) {
-    return ApiResponse.json(
+    return ApiResponse.createJson(
         json -> {
           json.writeArrayPropertyStart("results");
           for (String parseError : parseErrors) {

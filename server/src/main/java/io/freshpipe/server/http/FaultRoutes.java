@@ -61,7 +61,7 @@ final class FaultRoutes {
                         + partition
                         + "; GET /v1/status lists its nodes");
               }
-              return ApiResponse.json(
+              return ApiResponse.createJson(
                   json ->
                       json.writeStringProperty(
                           "message", "the fault is active for " + durationMillis + " ms"));

@@ -46,7 +46,7 @@ final class Json {
   }
 
   /** Shortens a caller's text for use in an error message. */
-  static String abbreviate(String text) {
+  static String abbreviateText(String text) {
     return text.codePointCount(0, text.length()) <= MAX_QUOTED_LENGTH
         ? text
         : text.substring(0, text.offsetByCodePoints(0, MAX_QUOTED_LENGTH)) + "...";

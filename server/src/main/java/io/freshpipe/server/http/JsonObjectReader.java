@@ -37,7 +37,7 @@ final class JsonObjectReader {
         throw ApiException.badRequest(
             "unknown property '"
                 + pathPrefix
-                + Json.abbreviate(name)
+                + Json.abbreviateText(name)
                 + "'; expected one of "
                 + properties);
       }
@@ -151,6 +151,6 @@ final class JsonObjectReader {
   private ApiException describeMismatch(String name, String expected, JsonNode actual) {
     return ApiException.badRequest(
         "property '%s%s' must be %s, but is %s"
-            .formatted(pathPrefix, name, expected, Json.abbreviate(actual.toString())));
+            .formatted(pathPrefix, name, expected, Json.abbreviateText(actual.toString())));
   }
 }

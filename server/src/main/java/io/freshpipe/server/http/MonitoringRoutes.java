@@ -44,7 +44,8 @@ final class MonitoringRoutes {
         _ ->
             node.getClusterStatus(true)
                 .thenApplyAsync(
-                    status -> ApiResponse.json(json -> StatusEncoder.writeStatus(json, status)),
+                    status ->
+                        ApiResponse.createJson(json -> StatusEncoder.writeStatus(json, status)),
                     workers));
     router.addRoute(
         HttpMethod.GET,
@@ -52,14 +53,15 @@ final class MonitoringRoutes {
         _ ->
             node.getClusterStatus(false)
                 .thenApplyAsync(
-                    status -> ApiResponse.json(json -> StatusEncoder.writeViews(json, status)),
+                    status ->
+                        ApiResponse.createJson(json -> StatusEncoder.writeViews(json, status)),
                     workers));
     router.addRoute(
         HttpMethod.GET,
         "/healthz",
         _ ->
             node.getUnreadyReason()
-                .thenApply(_ -> ApiResponse.text(HttpResponseStatus.OK, "ok\n")));
+                .thenApply(_ -> ApiResponse.createText(HttpResponseStatus.OK, "ok\n")));
     router.addRoute(
         HttpMethod.GET,
         "/readyz",
@@ -75,8 +77,8 @@ final class MonitoringRoutes {
 
   private static ApiResponse encodeReadiness(Optional<String> unreadyReason) {
     return unreadyReason
-        .map(reason -> ApiResponse.error(HttpResponseStatus.SERVICE_UNAVAILABLE, reason))
-        .orElseGet(() -> ApiResponse.text(HttpResponseStatus.OK, "ready\n"));
+        .map(reason -> ApiResponse.createError(HttpResponseStatus.SERVICE_UNAVAILABLE, reason))
+        .orElseGet(() -> ApiResponse.createText(HttpResponseStatus.OK, "ready\n"));
   }
 
   private ApiResponse encodeMetrics(NodeMetrics sample) {

@@ -30,7 +30,7 @@ final class OriginGuard {
       throw new ApiException(
           HttpResponseStatus.FORBIDDEN,
           "Host '"
-              + Json.abbreviate(host)
+              + Json.abbreviateText(host)
               + "' is not allowed: this node listens on loopback; use localhost or 127.0.0.1");
     }
     String origin = headers.get(HttpHeaderNames.ORIGIN);
@@ -40,7 +40,7 @@ final class OriginGuard {
       throw new ApiException(
           HttpResponseStatus.FORBIDDEN,
           "Origin '"
-              + Json.abbreviate(origin)
+              + Json.abbreviateText(origin)
               + "' is not allowed: cross-origin requests are refused");
     }
     // A browser sends no Origin with a GET for an image, a script or a frame, but it sends this.
@@ -50,7 +50,7 @@ final class OriginGuard {
       throw new ApiException(
           HttpResponseStatus.FORBIDDEN,
           "Sec-Fetch-Site '"
-              + Json.abbreviate(site)
+              + Json.abbreviateText(site)
               + "' is not allowed: cross-origin requests are refused");
     }
   }

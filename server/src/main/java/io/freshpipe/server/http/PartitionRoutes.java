@@ -40,7 +40,7 @@ final class PartitionRoutes {
   }
 
   private static ApiResponse encodeAddresses(RoutingTable table) {
-    return ApiResponse.text(
+    return ApiResponse.createText(
         HttpResponseStatus.OK,
         table.nodes().stream()
             .map(node -> node.clientAddress() + "\n")
@@ -58,7 +58,7 @@ final class PartitionRoutes {
               if (entityId == null) {
                 throw ApiException.notFound(
                     "unknown entity '"
-                        + Json.abbreviate(entity)
+                        + Json.abbreviateText(entity)
                         + "'; the entities are "
                         + entityIds.keySet());
               }
@@ -67,7 +67,7 @@ final class PartitionRoutes {
                   .inspectPartition(partition)
                   .thenApply(
                       replicas ->
-                          ApiResponse.json(
+                          ApiResponse.createJson(
                               json -> {
                                 writePartition(json, partition, replicas);
                                 json.writePOJOProperty("replicas", table.replicas().get(partition));
@@ -86,7 +86,7 @@ final class PartitionRoutes {
                   .inspectPartition(partition)
                   .thenApply(
                       replicas ->
-                          ApiResponse.json(
+                          ApiResponse.createJson(
                               json -> {
                                 writePartition(json, partition, replicas);
                                 json.writeArrayPropertyStart("replicas");

@@ -38,7 +38,7 @@ final class RequestBody {
       throw new ApiException(
           HttpResponseStatus.UNSUPPORTED_MEDIA_TYPE,
           "Content-Encoding '"
-              + Json.abbreviate(encoding)
+              + Json.abbreviateText(encoding)
               + "' is not supported; use gzip or none");
     }
     checkLength(HttpUtil.getContentLength(request, 0L));

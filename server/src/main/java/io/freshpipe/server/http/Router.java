@@ -74,7 +74,7 @@ final class Router {
       }
       allowedMethods.add(route.method().name());
     }
-    String path = Json.abbreviate(uri.rawPath());
+    String path = Json.abbreviateText(uri.rawPath());
     if (allowedMethods.isEmpty()) {
       return refuseRequest(
           UNMATCHED,
@@ -85,10 +85,10 @@ final class Router {
     String allowed = String.join(", ", allowedMethods);
     String message =
         "method %s is not allowed for %s; use %s"
-            .formatted(Json.abbreviate(method.name()), path, allowed);
+            .formatted(Json.abbreviateText(method.name()), path, allowed);
     return refuseRequest(
         UNMATCHED,
-        ApiResponse.error(HttpResponseStatus.METHOD_NOT_ALLOWED, message)
+        ApiResponse.createError(HttpResponseStatus.METHOD_NOT_ALLOWED, message)
             .withHeader("allow", allowed));
   }
 
@@ -101,7 +101,7 @@ final class Router {
         problem =
             "unknown query parameter '%s'; %s accepts %s"
                 .formatted(
-                    Json.abbreviate(name),
+                    Json.abbreviateText(name),
                     route.template(),
                     route.queryParameters().isEmpty() ? "none" : route.queryParameters());
       } else if (entry.getValue().size() > 1) {

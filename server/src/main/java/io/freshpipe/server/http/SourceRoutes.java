@@ -36,21 +36,21 @@ final class SourceRoutes {
 
   private static ApiResponse encodeReport(Response response) {
     if (response instanceof Response.Failure failure) {
-      return ApiResponse.error(
+      return ApiResponse.createError(
           failure.code() == ErrorCode.INVALID_REQUEST
               ? HttpResponseStatus.BAD_REQUEST
               : HttpResponseStatus.SERVICE_UNAVAILABLE,
           failure.message());
     }
     long eventTime = ((Response.SourceWatermark) response).eventTime();
-    return ApiResponse.json(json -> json.writeNumberProperty("event_time", eventTime));
+    return ApiResponse.createJson(json -> json.writeNumberProperty("event_time", eventTime));
   }
 
   private CompletableFuture<ApiResponse> listSources() {
     return node.listSources()
         .thenApply(
             sources ->
-                ApiResponse.json(
+                ApiResponse.createJson(
                     json -> {
                       json.writeArrayPropertyStart("sources");
                       for (SourceWatermarks.Status source : sources) {

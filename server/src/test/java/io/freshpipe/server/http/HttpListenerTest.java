@@ -62,14 +62,14 @@ final class HttpListenerTest {
 
   @Test
   void pipelinedResponsesKeepRequestOrder() throws Exception {
-    try (RawConnection connection = connect()) {
+    try (RawConnection connection = openConnection()) {
       connection.sendRequest("POST /held", new byte[0]);
       for (int index = 0; index < 200; index++) {
         connection.sendRequest("GET /names/n" + index, new byte[0]);
       }
       connection.shutdownOutput();
       heldRequestArrived.await();
-      heldResponse.complete(ApiResponse.text(HttpResponseStatus.OK, "first"));
+      heldResponse.complete(ApiResponse.createText(HttpResponseStatus.OK, "first"));
 
       assertThat(connection.readReply().body()).isEqualTo("first");
       for (int index = 0; index < 200; index++) {
@@ -92,7 +92,7 @@ final class HttpListenerTest {
       """)
   void routingErrorsAreJsonAndKeepTheConnection(String request, int status, String error)
       throws IOException {
-    try (RawConnection connection = connect()) {
+    try (RawConnection connection = openConnection()) {
       connection.sendRequest(request, new byte[0]);
       Reply reply = connection.readReply();
       assertThat(reply.status()).isEqualTo(status);
@@ -105,7 +105,7 @@ final class HttpListenerTest {
 
   @Test
   void headResponseHasNoBody() throws IOException {
-    try (RawConnection connection = connect()) {
+    try (RawConnection connection = openConnection()) {
       connection.sendRequest("HEAD /names/a", new byte[0]);
       connection.sendRequest("GET /names/b", new byte[0]);
       assertThat(connection.readHead().headers()).containsEntry("content-length", "6");
@@ -115,7 +115,7 @@ final class HttpListenerTest {
 
   @Test
   void chunkedBodyFollowsContinueResponse() throws IOException {
-    try (RawConnection connection = connect()) {
+    try (RawConnection connection = openConnection()) {
       connection.sendText(
           "POST /echo HTTP/1.1\r\nHost: localhost\r\nExpect: 100-continue\r\nTransfer-Encoding: chunked\r\n\r\n");
       assertThat(connection.readHead().status()).isEqualTo(100);
@@ -126,14 +126,15 @@ final class HttpListenerTest {
 
   @Test
   void bodyLimitIsExact() throws IOException {
-    assertThat(call("POST /echo", "x".repeat(MAX_BODY_BYTES)).body()).hasSize(MAX_BODY_BYTES);
-    assertThat(call("POST /echo", "x".repeat(MAX_BODY_BYTES + 1)).status()).isEqualTo(413);
-    assertThat(call("POST /echo", "x".repeat(8 << 20)).getError()).contains("100000 bytes");
+    assertThat(sendRequest("POST /echo", "x".repeat(MAX_BODY_BYTES)).body())
+        .hasSize(MAX_BODY_BYTES);
+    assertThat(sendRequest("POST /echo", "x".repeat(MAX_BODY_BYTES + 1)).status()).isEqualTo(413);
+    assertThat(sendRequest("POST /echo", "x".repeat(8 << 20)).getError()).contains("100000 bytes");
   }
 
   @Test
   void bodyLimitAppliesAfterDecompression() throws IOException {
-    try (RawConnection connection = connect()) {
+    try (RawConnection connection = openConnection()) {
       byte[] valid = compressText("x".repeat(MAX_BODY_BYTES));
       connection.sendRequest("POST /echo", valid, "Content-Encoding: gzip");
       assertThat(connection.readReply().body()).isEqualTo("x".repeat(MAX_BODY_BYTES));
@@ -144,21 +145,21 @@ final class HttpListenerTest {
           "POST /echo", Arrays.copyOf(valid, valid.length - 4), "Content-Encoding: gzip");
       assertThat(connection.readReply().getError()).contains("not a complete gzip stream");
     }
-    assertThat(call("POST /echo", "x", "Content-Encoding: br").status()).isEqualTo(415);
+    assertThat(sendRequest("POST /echo", "x", "Content-Encoding: br").status()).isEqualTo(415);
   }
 
   @Test
   void bufferLimitRefusesOnlyLargeBodiesUntilBytesAreReleased() throws Exception {
     String largeBody = "x".repeat(MAX_BODY_BYTES);
-    try (RawConnection holder = connect()) {
+    try (RawConnection holder = openConnection()) {
       holder.sendRequest("POST /held", largeBody.getBytes(StandardCharsets.UTF_8));
       heldRequestArrived.await();
-      assertThat(call("POST /echo", largeBody).status()).isEqualTo(503);
-      assertThat(call("POST /echo", "small").status()).isEqualTo(200);
+      assertThat(sendRequest("POST /echo", largeBody).status()).isEqualTo(503);
+      assertThat(sendRequest("POST /echo", "small").status()).isEqualTo(200);
 
-      heldResponse.complete(ApiResponse.text(HttpResponseStatus.OK, ""));
+      heldResponse.complete(ApiResponse.createText(HttpResponseStatus.OK, ""));
       holder.readReply();
-      assertThat(call("POST /echo", largeBody).status()).isEqualTo(200);
+      assertThat(sendRequest("POST /echo", largeBody).status()).isEqualTo(200);
     }
   }
 
@@ -176,7 +177,7 @@ final class HttpListenerTest {
   void onlySameOriginRequestsReachLoopbackListener(String host, String origin, int status)
       throws IOException {
     Reply reply =
-        call(
+        sendRequest(
             "POST /echo",
             "x",
             "Host: " + host,
@@ -186,9 +187,10 @@ final class HttpListenerTest {
 
   @Test
   void malformedHttpGetsJsonError() throws IOException {
-    assertThat(call("GET /names/" + "x".repeat(20_000), "").status()).isEqualTo(414);
-    assertThat(call("GET /names/a", "", "Cookie: " + "x".repeat(20_000)).status()).isEqualTo(431);
-    try (RawConnection connection = connect()) {
+    assertThat(sendRequest("GET /names/" + "x".repeat(20_000), "").status()).isEqualTo(414);
+    assertThat(sendRequest("GET /names/a", "", "Cookie: " + "x".repeat(20_000)).status())
+        .isEqualTo(431);
+    try (RawConnection connection = openConnection()) {
       connection.sendText("not http\r\n\r\n");
       assertThat(connection.readReply().getError()).contains("not valid HTTP");
       assertThat(connection.isAtEnd()).isTrue();
@@ -248,16 +250,17 @@ final class HttpListenerTest {
         new RequestMetrics());
   }
 
-  private RawConnection connect() throws IOException {
+  private RawConnection openConnection() throws IOException {
     return new RawConnection(listener.getPort());
   }
 
-  private Reply call(String methodAndPath, String body, String... headers) throws IOException {
+  private Reply sendRequest(String methodAndPath, String body, String... headers)
+      throws IOException {
     return RawConnection.callOnce(listener.getPort(), methodAndPath, body, headers);
   }
 
   private static CompletableFuture<ApiResponse> answerWith(String text) {
-    return CompletableFuture.completedFuture(ApiResponse.text(HttpResponseStatus.OK, text));
+    return CompletableFuture.completedFuture(ApiResponse.createText(HttpResponseStatus.OK, text));
   }
 
   private static byte[] compressText(String text) throws IOException {

@@ -57,7 +57,8 @@ final class HttpServerTest {
 
   @Test
   void openApiListsExactlyTheRoutesAndTheirQueryParameters() throws IOException {
-    JsonNode document = YAMLMapper.shared().readTree(call("GET /v1/openapi.yaml", "").body());
+    JsonNode document =
+        YAMLMapper.shared().readTree(sendRequest("GET /v1/openapi.yaml", "").body());
     Map<String, List<String>> documented = new TreeMap<>();
     document
         .path("paths")
@@ -88,12 +89,12 @@ final class HttpServerTest {
 
   @Test
   void adminRoutesSubmitTheirCommands() throws IOException {
-    call("POST /v1/pipeline?max_rate=500", "\uFEFFviews: {}");
+    sendRequest("POST /v1/pipeline?max_rate=500", "\uFEFFviews: {}");
     for (String action : List.of("pause", "resume", "cancel", "promote")) {
-      call("POST /v1/views/cards/versions/2/" + action, "");
+      sendRequest("POST /v1/views/cards/versions/2/" + action, "");
     }
-    call("DELETE /v1/views/cards/versions/1", "");
-    call("POST /v1/nodes/4/drain", "");
+    sendRequest("DELETE /v1/views/cards/versions/1", "");
+    sendRequest("POST /v1/nodes/4/drain", "");
 
     assertThat(node.received)
         .containsExactly(
@@ -111,7 +112,7 @@ final class HttpServerTest {
   void failedCommandKeepsItsMessage(AdminResult.Status status, int expectedCode)
       throws IOException {
     node.adminResult = AdminResult.of(status, "the \"reason\"");
-    Reply reply = call("POST /v1/nodes/4/drain", "");
+    Reply reply = sendRequest("POST /v1/nodes/4/drain", "");
     assertThat(reply.status()).isEqualTo(expectedCode);
     assertThat(reply.getError()).isEqualTo("the \"reason\"");
   }
@@ -141,7 +142,7 @@ final class HttpServerTest {
       /v1/faults | {"stage":"network","peers":[2],"partition":1,"duration_ms":1} | 'partition' does not apply
       """)
   void badRequestNamesItsCause(String path, String body, String expectedError) throws IOException {
-    Reply reply = call("POST " + path, body);
+    Reply reply = sendRequest("POST " + path, body);
     assertThat(reply.status()).isEqualTo(400);
     assertThat(reply.getError()).contains(expectedError).doesNotContain("`");
     assertThat(node.received).isEmpty();
@@ -150,7 +151,7 @@ final class HttpServerTest {
   @Test
   void readWithoutClusterIsRefused() throws IOException {
     Reply reply =
-        call(
+        sendRequest(
             "POST /v1/context",
             "{\"reads\":[{\"view\":\"v\",\"key\":\"k\"}],\"timeout_ms\":50,\"on_stale\":\"mark\"}");
     assertThat(reply.status()).isEqualTo(503);
@@ -165,7 +166,8 @@ final class HttpServerTest {
     String reads = String.join(",", Collections.nCopies(1000, "{\"view\":\"v\",\"key\":\"k\"}"));
     Callable<String> read =
         () ->
-            call("POST /v1/context", "{\"reads\":[" + reads + "],\"timeout_ms\":3000}").getError();
+            sendRequest("POST /v1/context", "{\"reads\":[" + reads + "],\"timeout_ms\":3000}")
+                .getError();
     List<String> errors = new ArrayList<>();
     try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
       for (Future<String> error : executor.invokeAll(Collections.nCopies(40, read))) {
@@ -174,7 +176,9 @@ final class HttpServerTest {
     }
 
     assertThat(errors).anyMatch(error -> error.contains("keys in pending reads"));
-    assertThat(call("POST /v1/context", "{\"reads\":[" + reads + "],\"timeout_ms\":1}").getError())
+    assertThat(
+            sendRequest("POST /v1/context", "{\"reads\":[" + reads + "],\"timeout_ms\":1}")
+                .getError())
         .doesNotContain("keys in pending reads");
   }
 
@@ -187,8 +191,8 @@ final class HttpServerTest {
               RawConnection.callOnce(production.getPort(), "POST /v1/faults", slowIndex).status())
           .isEqualTo(404);
     }
-    call("POST /v1/faults", slowIndex);
-    call("POST /v1/faults", "{\"stage\":\"network\",\"peers\":[2,3],\"duration_ms\":5}");
+    sendRequest("POST /v1/faults", slowIndex);
+    sendRequest("POST /v1/faults", "{\"stage\":\"network\",\"peers\":[2,3],\"duration_ms\":5}");
 
     assertThat(node.received)
         .containsExactly(
@@ -198,30 +202,34 @@ final class HttpServerTest {
 
   @Test
   void recoverTrustsOnlyTheSelectedGroups() throws IOException {
-    assertThat(call("POST /v1/partitions/7/recover", "").body())
+    assertThat(sendRequest("POST /v1/partitions/7/recover", "").body())
         .contains("partition 7")
         .doesNotContain("metadata");
-    assertThat(call("POST /v1/partitions/metadata/recover", "").body())
+    assertThat(sendRequest("POST /v1/partitions/metadata/recover", "").body())
         .contains("metadata")
         .doesNotContain("partition 7");
-    assertThat(call("POST /v1/partitions/blocked/recover", "").body())
+    assertThat(sendRequest("POST /v1/partitions/blocked/recover", "").body())
         .contains("metadata", "partition 7");
-    assertThat(call("POST /v1/partitions/8/recover", "").status()).isEqualTo(409);
+    assertThat(sendRequest("POST /v1/partitions/8/recover", "").status()).isEqualTo(409);
   }
 
   @Test
   void unreadyNodeIsHealthyAndSaysWhy() throws IOException {
-    assertThat(call("GET /healthz", "").status()).isEqualTo(200);
-    Reply readiness = call("GET /readyz", "");
+    assertThat(sendRequest("GET /healthz", "").status()).isEqualTo(200);
+    Reply readiness = sendRequest("GET /readyz", "");
     assertThat(readiness.status()).isEqualTo(503);
     assertThat(readiness.getError()).isEqualTo("partition 7 is starting");
   }
 
   @Test
   void metricsStayBoundedWithManyPartitionsAndPaths() throws IOException {
-    call("GET /private-path", "");
+    sendRequest("GET /private-path", "");
     List<String> samples =
-        call("GET /metrics", "").body().lines().filter(line -> !line.startsWith("#")).toList();
+        sendRequest("GET /metrics", "")
+            .body()
+            .lines()
+            .filter(line -> !line.startsWith("#"))
+            .toList();
 
     assertThat(samples)
         .hasSizeLessThan(100)
@@ -237,12 +245,12 @@ final class HttpServerTest {
 
   @Test
   void handlerBugIsInternalErrorWithoutDetails() throws IOException {
-    Reply reply = call("GET /v1/status", "");
+    Reply reply = sendRequest("GET /v1/status", "");
     assertThat(reply.status()).isEqualTo(500);
     assertThat(reply.getError()).doesNotContain("private detail");
   }
 
-  private Reply call(String methodAndPath, String body) throws IOException {
+  private Reply sendRequest(String methodAndPath, String body) throws IOException {
     return RawConnection.callOnce(server.getPort(), methodAndPath, body);
   }
 }

@@ -29,7 +29,7 @@ function renderVerdict(status, sources, staleCount) {
   if (staleCount > 0) {
     showVerdict(`${formatCount(staleCount)} of ${formatCount(status.partitions.length)} partitions have a stale replica`, "bad", status.warning);
   } else if (staleSource) {
-    showVerdict(`Source ${staleSource.stream}/${staleSource.source} is behind`, "bad", status.warning);
+    showVerdict(`Source ${staleSource.stream}/${staleSource.source} ${staleSource.age_ms == null ? "has not reported" : "is behind"}`, "bad", status.warning);
   } else {
     showVerdict("Within budget", "good", status.warning);
   }
