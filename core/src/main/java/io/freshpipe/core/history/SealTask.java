@@ -4,14 +4,13 @@ import io.freshpipe.core.runtime.SlicedTask;
 import io.freshpipe.protocol.record.RecordBatch;
 import io.freshpipe.protocol.record.RecordCursor;
 import java.io.IOException;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
-/** Sorts contiguous batches into one segment, as short runs that are then merged. */
+/** Sorts contiguous batches into one segment. */
 final class SealTask implements SlicedTask<Segment> {
   private static final int RECORDS_PER_SLICE = 4096;
 
@@ -19,7 +18,7 @@ final class SealTask implements SlicedTask<Segment> {
   private final SegmentName name;
   private final List<RecordBatch> batches;
   private final RecordCursor cursor = new RecordCursor();
-  private final NavigableMap<Long, List<SortedRun>> runsBySection = new TreeMap<>();
+  private final NavigableMap<Long, SortedRun> runsBySection = new TreeMap<>();
   private final long maxPrecedingTime;
   private int batchIndex;
   private long nextOffset;
@@ -44,11 +43,12 @@ final class SealTask implements SlicedTask<Segment> {
     } else if (writer == null) {
       writer = new SegmentWriter(directory, name);
     } else if (!writer.runStep()) {
-      Map.Entry<Long, List<SortedRun>> section = runsBySection.pollFirstEntry();
+      Map.Entry<Long, SortedRun> section = runsBySection.pollFirstEntry();
       if (section == null) {
         return writer.publishSegment(maxSourceTime, maxLiveSourceTime, maxPrecedingTime);
       }
-      writer.startSection(section.getKey(), RetentionRule.KEEP_ALL, section.getValue(), _ -> true);
+      writer.startSection(
+          section.getKey(), RetentionRule.KEEP_ALL, List.of(section.getValue()), _ -> true);
     }
     return null;
   }
@@ -61,17 +61,18 @@ final class SealTask implements SlicedTask<Segment> {
   }
 
   private void collectRecords() {
+    SortedRun run = null;
+    long runSectionId = 0;
     for (int i = 0; i < RECORDS_PER_SLICE && batchIndex < batches.size(); i++) {
-      RecordBatch batch = batches.get(batchIndex);
       if (cursor.next()) {
         long sectionId = SegmentFormat.computeSectionId(cursor.getStreamId(), cursor.getEntityId());
-        List<SortedRun> runs = runsBySection.computeIfAbsent(sectionId, _ -> new ArrayList<>());
-        if (runs.isEmpty() || runs.getLast().isFull()) {
-          runs.add(new SortedRun());
+        if (run == null || sectionId != runSectionId) {
+          run = runsBySection.computeIfAbsent(sectionId, _ -> new SortedRun(batches));
+          runSectionId = sectionId;
         }
-        runs.getLast().addRecord(batch, cursor, nextOffset++);
+        run.addRecord(batchIndex, cursor, nextOffset++);
       } else {
-        requireNextOffset(batch.getLastOffset() + 1);
+        requireNextOffset(batches.get(batchIndex).getLastOffset() + 1);
         if (++batchIndex < batches.size()) {
           startBatch();
         }

@@ -1,54 +1,135 @@
 package io.freshpipe.core.history;
 
+import io.freshpipe.protocol.ByteWriter;
 import io.freshpipe.protocol.record.RecordBatch;
 import io.freshpipe.protocol.record.RecordCursor;
-import java.util.ArrayList;
+import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.List;
 
-/** A few records of one section from in-memory batches, which are sorted in one slice. */
+/**
+ * One section's records from in-memory batches. They are sorted as an array of longs, four key
+ * bytes at a time, so that no comparison reads a record. See journal/live-path.md.
+ */
 final class SortedRun implements SortedRecords {
-  private static final int MAX_RECORD_COUNT = 512;
+  // A sort key is 4 key bytes, the number of key bytes left (at most 5) and the record's index.
+  private static final int INDEX_BITS = 29;
+  private static final int INDEX_MASK = (1 << INDEX_BITS) - 1;
+  private static final int LENGTH_MASK = 7;
+  private static final int PREFETCH_RECORD_COUNT = 32;
 
-  private final List<Entry> entries = new ArrayList<>();
+  private final List<RecordBatch> batches;
+  private final ByteWriter keys = new ByteWriter();
   private final RecordCursor cursor = new RecordCursor();
+  private int[] keyStarts = new int[64];
+  // For each record: its batch's index, its start, its length, and its index in the batch.
+  private int[] positions = new int[4 * keyStarts.length];
+  private long[] sortKeys = new long[0];
+  private int recordCount;
   private int nextIndex;
   private long offset;
   private boolean backfill;
 
-  private record Entry(
-      RecordBatch batch, int start, int length, int keyStart, int keyEnd, long offset) {}
+  // Keeps the compiler from removing the loads of prefetchRecords.
+  @SuppressWarnings("UnusedVariable")
+  private int prefetchChecksum;
 
-  /** Adds the record at which {@code record} is positioned in {@code batch}, in offset order. */
-  void addRecord(RecordBatch batch, RecordCursor record, long recordOffset) {
-    entries.add(
-        new Entry(
-            batch,
-            record.getRecordStart(),
-            record.getRecordLength(),
-            record.getKeyStart(),
-            record.getKeyStart() + record.getKeyLength(),
-            recordOffset));
+  /** The sort keys of records whose keys start with the same {@code equalByteCount} bytes. */
+  private record Range(int start, int end, int equalByteCount) {}
+
+  SortedRun(List<RecordBatch> batches) {
+    this.batches = batches;
   }
 
-  boolean isFull() {
-    return entries.size() == MAX_RECORD_COUNT;
+  /** Adds the record at which {@code record} is positioned in a batch, in offset order. */
+  void addRecord(int batchIndex, RecordCursor record, long recordOffset) {
+    if (recordCount + 1 == keyStarts.length) {
+      keyStarts = Arrays.copyOf(keyStarts, 2 * keyStarts.length);
+      positions = Arrays.copyOf(positions, 4 * keyStarts.length);
+    }
+    int position = 4 * recordCount;
+    positions[position] = batchIndex;
+    positions[position + 1] = record.getRecordStart();
+    positions[position + 2] = record.getRecordLength();
+    positions[position + 3] = (int) (recordOffset - batches.get(batchIndex).firstOffset());
+    keys.writeRaw(record.getArray(), record.getKeyStart(), record.getKeyLength());
+    keyStarts[++recordCount] = keys.getSize();
   }
 
-  /** The first call sorts the run. The sort is stable, so equal keys stay in offset order. */
+  /** The first call sorts the run. Equal keys stay in offset order. */
   @Override
   public boolean next() {
     if (nextIndex == 0) {
-      entries.sort(SortedRun::compareKeys);
+      sortRecords();
     }
-    if (nextIndex == entries.size()) {
+    if (nextIndex == recordCount) {
       return false;
     }
-    Entry entry = entries.get(nextIndex++);
-    offset = entry.offset();
-    backfill = entry.batch().backfill();
-    cursor.reset(entry.batch().payload(), entry.start(), entry.length());
+    if (nextIndex % PREFETCH_RECORD_COUNT == 0) {
+      prefetchRecords();
+    }
+    int position = 4 * getRecordIndex(nextIndex++);
+    RecordBatch batch = batches.get(positions[position]);
+    offset = batch.firstOffset() + positions[position + 3];
+    backfill = batch.backfill();
+    cursor.reset(batch.payload(), positions[position + 1], positions[position + 2]);
     return cursor.next();
+  }
+
+  private void sortRecords() {
+    sortKeys = new long[recordCount];
+    Arrays.setAll(sortKeys, index -> index);
+    ArrayDeque<Range> unsortedRanges = new ArrayDeque<>(List.of(new Range(0, recordCount, 0)));
+    while (!unsortedRanges.isEmpty()) {
+      sortRange(unsortedRanges.removeLast(), unsortedRanges);
+    }
+  }
+
+  /** Sorts by the next 4 key bytes, and adds the ranges that later bytes must decide. */
+  private void sortRange(Range range, ArrayDeque<Range> unsortedRanges) {
+    for (int i = range.start; i < range.end; i++) {
+      sortKeys[i] = createSortKey(getRecordIndex(i), range.equalByteCount);
+    }
+    Arrays.sort(sortKeys, range.start, range.end);
+    for (int start = range.start, end = start; start < range.end; start = end) {
+      long prefix = sortKeys[start] >> INDEX_BITS;
+      while (end < range.end && sortKeys[end] >> INDEX_BITS == prefix) {
+        end++;
+      }
+      if (end - start > 1 && (prefix & LENGTH_MASK) > Integer.BYTES) {
+        unsortedRanges.addLast(new Range(start, end, range.equalByteCount + Integer.BYTES));
+      }
+    }
+  }
+
+  private long createSortKey(int recordIndex, int skippedByteCount) {
+    int start = keyStarts[recordIndex] + skippedByteCount;
+    int length = Math.min(keyStarts[recordIndex + 1] - start, Integer.BYTES + 1);
+    byte[] array = keys.getArray();
+    int bytes = 0;
+    for (int i = 0; i < Integer.BYTES; i++) {
+      bytes = bytes << Byte.SIZE | (i < length ? array[start + i] & 0xFF : 0);
+    }
+    // Inverting the sign bit makes the signed order that of unsigned bytes.
+    return (long) (bytes ^ Integer.MIN_VALUE) << Integer.SIZE
+        | (long) length << INDEX_BITS
+        | recordIndex;
+  }
+
+  /** Loads both ends of the next records in a short loop, whose cache misses overlap. */
+  private void prefetchRecords() {
+    int checksum = 0;
+    for (int i = nextIndex; i < Math.min(recordCount, nextIndex + PREFETCH_RECORD_COUNT); i++) {
+      int position = 4 * getRecordIndex(i);
+      byte[] payload = batches.get(positions[position]).payload();
+      int start = positions[position + 1];
+      checksum += payload[start] + payload[start + positions[position + 2] - 1];
+    }
+    prefetchChecksum = checksum;
+  }
+
+  private int getRecordIndex(int sortIndex) {
+    return (int) sortKeys[sortIndex] & INDEX_MASK;
   }
 
   @Override
@@ -139,15 +220,5 @@ final class SortedRun implements SortedRecords {
   @Override
   public int getStringLength(int fieldIndex) {
     return cursor.getStringLength(fieldIndex);
-  }
-
-  private static int compareKeys(Entry left, Entry right) {
-    return Arrays.compareUnsigned(
-        left.batch().payload(),
-        left.keyStart(),
-        left.keyEnd(),
-        right.batch().payload(),
-        right.keyStart(),
-        right.keyEnd());
   }
 }
