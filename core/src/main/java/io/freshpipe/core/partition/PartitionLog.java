@@ -205,6 +205,9 @@ public final class PartitionLog implements RaftListener {
     if (wasSealed && idTable != null) {
       idTable.setEvictionLimit(writes.computeEvictionLimit());
     }
+    if (!batch.backfill()) {
+      host.getLimits().getIdPacer().addIds(batch.recordCount(), host.getNowNanos());
+    }
     // A leader has added the ids while it searched for duplicates.
     if (!group.isLeader()) {
       recentIds.addBatch(batch);
@@ -317,13 +320,11 @@ public final class PartitionLog implements RaftListener {
   }
 
   RecentIds.EvictionLimit getEvictionLimit() {
-    // The table rounds source times up, so the last sealed second needs a limit beyond it.
+    // The table's times can be after the source times, so an idle log needs a limit beyond those.
     long sealedTime = getSealedMark().getSourceTime();
-    boolean isIdle =
-        lastOffset == getSealedMark().getOffset()
-            && logTime > sealedTime + RecentIds.RESEND_WINDOW_MILLIS;
-    return new RecentIds.EvictionLimit(
-        isIdle ? sealedTime + RecentIds.TIME_RESOLUTION_MILLIS : sealedTime, logTime);
+    long expiredTime = logTime - RecentIds.RESEND_WINDOW_MILLIS;
+    boolean isIdle = lastOffset == getSealedMark().getOffset() && expiredTime > sealedTime;
+    return new RecentIds.EvictionLimit(isIdle ? expiredTime : sealedTime, logTime);
   }
 
   long getLastOffset() {

@@ -12,43 +12,94 @@ import java.util.Arrays;
  *
  * <p>A record stays until it is sealed and, if live, until both its source time and its event time
  * are older than the resend window. The horizon rises before a record becomes evictable, so an
- * absent record's event time is at or below it. An identity is a 96-bit hash of stream, entity, key
- * and event id. The table is sharded so that no rebuild pauses the event loop for long.
+ * absent record's event time is at or below it. An identity is a 76-bit hash of stream, entity, key
+ * and event id. The table is sharded so that no rebuild pauses the event loop for long. See
+ * journal/live-path.md.
  */
 final class RecentIds {
   /** The promised 2 minutes, and a margin for rounding and for clock error between leaders. */
   static final long RESEND_WINDOW_MILLIS = 125_000;
 
-  static final long TIME_RESOLUTION_MILLIS = 1000;
+  /** A slot of 16 bytes at a load of one half. A steady stream's mean load is higher. */
+  static final long BYTES_PER_ID = 32;
 
   private static final Hasher128 HASHER = Hashing.xxh3_128();
   private static final int SHARD_COUNT = 32;
   private static final int MIN_SLOT_COUNT = 16;
+  private static final int PREFETCH_COUNT = 32;
   private static final long[] NO_SLOTS = new long[0];
 
-  // A slot is three longs: 64 hash bits (0 if free); 32 hash bits, the live flag and the source
-  // time in seconds since SOURCE_EPOCH_SECONDS; and the event time (DISCARDED for a tombstone).
-  private static final int SLOT_LONGS = 3;
-  private static final long HASH_MASK = 0xFFFF_FFFF_0000_0000L;
-  private static final long LIVE_FLAG = 1L << 31;
-  private static final long SOURCE_EPOCH_SECONDS = 1_600_000_000;
-  private static final long DISCARDED = Long.MIN_VALUE;
+  // A shard evicts at FULL_LOAD, and is resized if the rest is outside MIN_LOAD to MAX_LOAD.
+  private static final double FULL_LOAD = 0.85;
+  private static final double MIN_LOAD = 0.48;
+  private static final double MAX_LOAD = 0.72;
+  // Each shard has its own load after a resize, or a steady stream would resize all at once.
+  private static final double MIN_RESIZED_LOAD = 0.5;
+  private static final double RESIZED_LOAD_STEP = 0.15 / SHARD_COUNT;
+
+  // A slot is two longs. The first has 64 hash bits, or 0 if the slot is free. The second has the
+  // event time's fingerprint (32 bits), 7 hash bits, the live flag, and the low 24 bits of the
+  // record's time in seconds. The shard's index is 5 more hash bits.
+  private static final int SLOT_LONGS = 2;
+  private static final long FINGERPRINT_MASK = -1L << Integer.SIZE;
+  private static final long HASH_MASK = 0xFE00_0000L;
+  private static final long LIVE_FLAG = 1L << 24;
+  private static final long SECONDS_MASK = LIVE_FLAG - 1;
 
   private final long[][] shards = new long[SHARD_COUNT][];
   private final int[] usedSlotCounts = new int[SHARD_COUNT];
   private final ByteWriter identity = new ByteWriter();
   private long hashHigh;
   private long hashLow;
+  private long newestSeconds;
   private long horizonMillis = Long.MIN_VALUE;
   private EvictionLimit evictionLimit = new EvictionLimit(0, 0);
   private long memoryBytes;
   private int nextSweptShard;
 
+  // Keeps the compiler from removing the loads of prefetchSlots.
+  @SuppressWarnings("UnusedVariable")
+  private long prefetchChecksum;
+
   /** Records with a source time before {@code sealedBeforeMillis} are in history. */
   record EvictionLimit(long sealedBeforeMillis, long logTimeMillis) {}
 
+  /** The hashes and event times of consecutive records. */
+  static final class Identities {
+    private final long[] values;
+
+    private Identities(int recordCount) {
+      values = new long[3 * recordCount];
+    }
+
+    long getEventTime(int recordIndex) {
+      return values[3 * recordIndex + 2];
+    }
+  }
+
   RecentIds() {
     Arrays.fill(shards, NO_SLOTS);
+  }
+
+  /** Hashes the next {@code recordCount} records of {@code cursor}. */
+  Identities hashRecords(RecordCursor cursor, int recordCount) {
+    Identities identities = new Identities(recordCount);
+    for (int i = 0; i < identities.values.length && cursor.next(); i += 3) {
+      selectIdentity(cursor);
+      identities.values[i] = hashHigh;
+      identities.values[i + 1] = hashLow;
+      identities.values[i + 2] = cursor.getTimeMillis();
+    }
+    return identities;
+  }
+
+  /** Selects a hashed record. Selecting them in order overlaps their cache misses. */
+  void selectIdentity(Identities identities, int recordIndex) {
+    if (recordIndex % PREFETCH_COUNT == 0) {
+      prefetchSlots(identities.values, 3 * recordIndex);
+    }
+    hashHigh = identities.values[3 * recordIndex];
+    hashLow = identities.values[3 * recordIndex + 1];
   }
 
   /** Selects the identity that the next calls refer to. */
@@ -80,7 +131,7 @@ final class RecentIds {
     identity.writeRaw(idArray, idStart, idLength);
     HashValue128 hash = HASHER.hashBytesTo128Bits(identity.getArray(), 0, identity.getSize());
     hashHigh = hash.getMostSignificantBits() == 0 ? 1 : hash.getMostSignificantBits();
-    hashLow = hash.getLeastSignificantBits() & HASH_MASK;
+    hashLow = hash.getLeastSignificantBits();
   }
 
   /**
@@ -88,7 +139,7 @@ final class RecentIds {
    * nowMillis}.
    */
   boolean containsCopy(long eventTime, boolean isLive, long nowMillis) {
-    long[] slots = shards[getShardIndex(hashHigh)];
+    long[] slots = shards[getShardIndex(hashLow)];
     if (slots.length == 0) {
       return false;
     }
@@ -96,9 +147,10 @@ final class RecentIds {
         slots[slot] != 0;
         slot = getNextSlot(slot, slots)) {
       if (matchesIdentity(slots, slot)) {
+        long fields = slots[slot + 1];
         boolean isRecentLive =
-            isLive(slots, slot) && nowMillis - getSourceMillis(slots, slot) <= RESEND_WINDOW_MILLIS;
-        if (slots[slot + 2] == eventTime || (isLive && isRecentLive)) {
+            isLive(fields) && nowMillis - getTimeMillis(fields) <= RESEND_WINDOW_MILLIS;
+        if (hasEventTime(fields, eventTime) || (isLive && isRecentLive)) {
           return true;
         }
       }
@@ -107,16 +159,23 @@ final class RecentIds {
   }
 
   void addRecord(long eventTime, boolean isLive, long sourceTime) {
-    int shardIndex = getShardIndex(hashHigh);
-    if (usedSlotCounts[shardIndex] * 5L * SLOT_LONGS >= shards[shardIndex].length * 4L) {
+    if (sourceTime < evictionLimit.sealedBeforeMillis()) {
+      // The limit was an idle log's, and this record is not sealed.
+      evictionLimit = new EvictionLimit(sourceTime, evictionLimit.logTimeMillis());
+    }
+    int shardIndex = getShardIndex(hashLow);
+    if (usedSlotCounts[shardIndex] + 1 > shards[shardIndex].length * (FULL_LOAD / SLOT_LONGS)) {
       rebuildShard(shardIndex, Integer.MAX_VALUE);
     }
-    long sourceSeconds = Math.clamp(sourceTime / 1000 - SOURCE_EPOCH_SECONDS, 0, LIVE_FLAG - 1);
+    long seconds = (isLive ? Math.max(sourceTime, eventTime) : sourceTime) / 1000;
+    newestSeconds = Math.max(newestSeconds, seconds);
     insertSlot(
         shards[shardIndex],
         hashHigh,
-        hashLow | (isLive ? LIVE_FLAG : 0) | sourceSeconds,
-        eventTime);
+        computeFingerprint(eventTime)
+            | (hashLow & HASH_MASK)
+            | (isLive ? LIVE_FLAG : 0)
+            | (seconds & SECONDS_MASK));
     usedSlotCounts[shardIndex]++;
     if (!isLive) {
       raiseHorizon(eventTime);
@@ -125,15 +184,20 @@ final class RecentIds {
 
   /** Removes the selected record, whose entry has left the log. */
   void discardRecord(long eventTime) {
-    long[] slots = shards[getShardIndex(hashHigh)];
+    int shardIndex = getShardIndex(hashLow);
+    long[] slots = shards[shardIndex];
     if (slots.length == 0) {
       return;
     }
     for (int slot = getHomeSlot(hashHigh, slots);
         slots[slot] != 0;
         slot = getNextSlot(slot, slots)) {
-      if (matchesIdentity(slots, slot) && slots[slot + 2] == eventTime) {
-        slots[slot + 2] = DISCARDED;
+      if (matchesIdentity(slots, slot) && hasEventTime(slots[slot + 1], eventTime)) {
+        slots[slot] = 0;
+        usedSlotCounts[shardIndex]--;
+        for (slot = getNextSlot(slot, slots); slots[slot] != 0; slot = getNextSlot(slot, slots)) {
+          reinsertSlot(slots, slot, slots);
+        }
         return;
       }
     }
@@ -157,7 +221,7 @@ final class RecentIds {
    * Evicts from one shard, so that the table shrinks after its traffic has stopped. It never grows.
    */
   void sweepNextShard() {
-    if (usedSlotCounts[nextSweptShard] > 0) {
+    if (shards[nextSweptShard].length > 0) {
       rebuildShard(nextSweptShard, shards[nextSweptShard].length / SLOT_LONGS);
     }
     nextSweptShard = (nextSweptShard + 1) % SHARD_COUNT;
@@ -167,64 +231,105 @@ final class RecentIds {
     return memoryBytes;
   }
 
+  private void prefetchSlots(long[] identities, int start) {
+    long checksum = 0;
+    for (int i = start; i < Math.min(identities.length, start + 3 * PREFETCH_COUNT); i += 3) {
+      long[] slots = shards[getShardIndex(identities[i + 1])];
+      if (slots.length > 0) {
+        int slot = getHomeSlot(identities[i], slots);
+        // A probe sequence often reaches the next cache line.
+        checksum += slots[slot] + slots[Math.min(slot + 4 * SLOT_LONGS, slots.length - 1)];
+      }
+    }
+    prefetchChecksum = checksum;
+  }
+
+  /** Evicts from a shard. A steady stream's shards keep their arrays, and make no garbage. */
   private void rebuildShard(int shardIndex, int maxSlotCount) {
     long[] oldSlots = shards[shardIndex];
-    int keptCount = 0;
-    for (int slot = 0; slot < oldSlots.length; slot += SLOT_LONGS) {
-      if (oldSlots[slot] != 0 && isEvictable(oldSlots, slot)) {
-        oldSlots[slot] = 0;
-      }
-      keptCount += oldSlots[slot] == 0 ? 0 : 1;
+    int freeSlot = 0;
+    while (freeSlot < oldSlots.length && oldSlots[freeSlot] != 0) {
+      freeSlot += SLOT_LONGS;
     }
-    long[] slots = new long[Math.clamp(keptCount * 2L, MIN_SLOT_COUNT, maxSlotCount) * SLOT_LONGS];
-    for (int slot = 0; slot < oldSlots.length; slot += SLOT_LONGS) {
+    int keptCount = clearEvictableSlots(oldSlots);
+    int slotCount = oldSlots.length / SLOT_LONGS;
+    if (keptCount <= slotCount * MIN_LOAD || keptCount > slotCount * MAX_LOAD) {
+      double load = MIN_RESIZED_LOAD + RESIZED_LOAD_STEP * shardIndex;
+      slotCount = Math.clamp((long) (keptCount / load), MIN_SLOT_COUNT, maxSlotCount);
+    }
+    int length = slotCount * SLOT_LONGS;
+    if (length == oldSlots.length && keptCount == usedSlotCounts[shardIndex]) {
+      return;
+    }
+    long[] slots = length == oldSlots.length ? oldSlots : new long[length];
+    // No probe sequence crosses freeSlot, so from there each entry moves only into visited slots.
+    for (int i = 0, slot = freeSlot; i < oldSlots.length; i += SLOT_LONGS) {
       if (oldSlots[slot] != 0) {
-        insertSlot(slots, oldSlots[slot], oldSlots[slot + 1], oldSlots[slot + 2]);
+        reinsertSlot(oldSlots, slot, slots);
       }
+      slot = getNextSlot(slot, oldSlots);
     }
     memoryBytes += (long) (slots.length - oldSlots.length) * Long.BYTES;
     shards[shardIndex] = slots;
     usedSlotCounts[shardIndex] = keptCount;
   }
 
-  private boolean isEvictable(long[] slots, int slot) {
-    long eventTime = slots[slot + 2];
-    long sourceMillis = getSourceMillis(slots, slot);
-    boolean isExpired =
-        !isLive(slots, slot)
-            || Math.max(sourceMillis, eventTime)
-                < evictionLimit.logTimeMillis() - RESEND_WINDOW_MILLIS;
-    return eventTime == DISCARDED
-        || (isExpired && sourceMillis < evictionLimit.sealedBeforeMillis());
+  /** Returns the number of entries that remain. Their probe sequences are left broken. */
+  private int clearEvictableSlots(long[] slots) {
+    long sealedLimit = evictionLimit.sealedBeforeMillis();
+    long liveLimit = Math.min(sealedLimit, evictionLimit.logTimeMillis() - RESEND_WINDOW_MILLIS);
+    int keptCount = 0;
+    for (int slot = 0; slot < slots.length; slot += SLOT_LONGS) {
+      long fields = slots[slot + 1];
+      slots[slot] =
+          getTimeMillis(fields) < (isLive(fields) ? liveLimit : sealedLimit) ? 0 : slots[slot];
+      keptCount += slots[slot] == 0 ? 0 : 1;
+    }
+    return keptCount;
   }
 
   private boolean matchesIdentity(long[] slots, int slot) {
-    return slots[slot] == hashHigh
-        && (slots[slot + 1] & HASH_MASK) == hashLow
-        && slots[slot + 2] != DISCARDED;
+    return slots[slot] == hashHigh && ((slots[slot + 1] ^ hashLow) & HASH_MASK) == 0;
   }
 
-  private static void insertSlot(long[] slots, long first, long second, long eventTime) {
-    int slot = getHomeSlot(first, slots);
+  /**
+   * Returns the source time, or a live record's event time if that is later, rounded up to the last
+   * millisecond of its second. An age above 194 days wraps, which can only delay the eviction.
+   */
+  private long getTimeMillis(long fields) {
+    return (newestSeconds - ((newestSeconds - fields) & SECONDS_MASK)) * 1000 + 999;
+  }
+
+  private static void reinsertSlot(long[] source, int slot, long[] target) {
+    long hash = source[slot];
+    source[slot] = 0;
+    insertSlot(target, hash, source[slot + 1]);
+  }
+
+  private static void insertSlot(long[] slots, long hash, long fields) {
+    int slot = getHomeSlot(hash, slots);
     while (slots[slot] != 0) {
       slot = getNextSlot(slot, slots);
     }
-    slots[slot] = first;
-    slots[slot + 1] = second;
-    slots[slot + 2] = eventTime;
+    slots[slot] = hash;
+    slots[slot + 1] = fields;
   }
 
-  private static boolean isLive(long[] slots, int slot) {
-    return (slots[slot + 1] & LIVE_FLAG) != 0;
+  /** Fibonacci hashing: two times that are less than 34 days apart never share a fingerprint. */
+  private static long computeFingerprint(long eventTime) {
+    return eventTime * 0x9E37_79B9_7F4A_7C15L & FINGERPRINT_MASK;
   }
 
-  /** Returns the source time, rounded up to the last millisecond of its second. */
-  private static long getSourceMillis(long[] slots, int slot) {
-    return ((slots[slot + 1] & (LIVE_FLAG - 1)) + SOURCE_EPOCH_SECONDS) * 1000 + 999;
+  private static boolean hasEventTime(long fields, long eventTime) {
+    return (fields & FINGERPRINT_MASK) == computeFingerprint(eventTime);
   }
 
-  private static int getShardIndex(long hash) {
-    return (int) hash & (SHARD_COUNT - 1);
+  private static boolean isLive(long fields) {
+    return (fields & LIVE_FLAG) != 0;
+  }
+
+  private static int getShardIndex(long lowHash) {
+    return (int) lowHash & (SHARD_COUNT - 1);
   }
 
   private static int getHomeSlot(long hash, long[] slots) {

@@ -137,9 +137,10 @@ final class RecentIdsMaintainer {
 
   private void addIds(RecordBatch batch, RecentIds ids) {
     batch.resetCursor(cursor);
-    while (cursor.next()) {
-      ids.selectIdentity(cursor);
-      ids.addRecord(cursor.getTimeMillis(), !batch.backfill(), batch.sourceTime());
+    RecentIds.Identities identities = ids.hashRecords(cursor, batch.recordCount());
+    for (int i = 0; i < batch.recordCount(); i++) {
+      ids.selectIdentity(identities, i);
+      ids.addRecord(identities.getEventTime(i), !batch.backfill(), batch.sourceTime());
     }
   }
 }

@@ -6,7 +6,6 @@ import io.freshpipe.protocol.catalog.Catalog;
 import io.freshpipe.protocol.catalog.StreamSchema;
 import io.freshpipe.protocol.record.RecordCursor;
 import io.freshpipe.protocol.record.ValueTag;
-import java.util.Arrays;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -32,10 +31,9 @@ final class RecordValidator {
       if (problem == null
           && Partitioner.computePartition(
                   record.getEntityId(),
-                  Arrays.copyOfRange(
-                      record.getArray(),
-                      record.getKeyStart(),
-                      record.getKeyStart() + record.getKeyLength()),
+                  record.getArray(),
+                  record.getKeyStart(),
+                  record.getKeyLength(),
                   partitionCount)
               != partition) {
         problem = "the key does not belong to partition " + partition;

@@ -26,6 +26,7 @@ public final class ResourceLimits {
   private final long rowLimitBytes;
   private final long tailLimitBytes;
   private final long recentIdLimitBytes;
+  private final RecentIdPacer idPacer;
   private final RowMemory rowMemory;
   private final SharedWal wal;
   private final FileStore files;
@@ -47,6 +48,9 @@ public final class ResourceLimits {
     long sharedHeapBytes = Math.max(heapBytes / 4, heapBytes - FIXED_HEAP_BYTES);
     this.tailLimitBytes = Math.min(MAX_TAIL_BYTES, sharedHeapBytes / 5);
     this.recentIdLimitBytes = sharedHeapBytes * 2 / 5;
+    idPacer =
+        new RecentIdPacer(
+            (long) (recentIdLimitBytes * LIVE_STOP_FRACTION / RecentIds.BYTES_PER_ID));
     this.tuning = tuning;
     this.rowMemory = rowMemory;
     this.wal = wal;
@@ -75,6 +79,10 @@ public final class ResourceLimits {
 
   public void setHasSlack(boolean hasSlack) {
     this.hasSlack = hasSlack;
+  }
+
+  RecentIdPacer getIdPacer() {
+    return idPacer;
   }
 
   void addUsage(long tailDeltaBytes, long recentIdDeltaBytes) {

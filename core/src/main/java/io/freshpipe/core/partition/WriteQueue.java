@@ -78,6 +78,13 @@ final class WriteQueue {
     if (!checkWritable(write)) {
       return;
     }
+    if (!request.backfill() && !host.getLimits().getIdPacer().allowsWrite(write.arrivalNanos)) {
+      fail(
+          write,
+          ErrorCode.OVERLOADED,
+          "the event rate is above what the memory for recent event ids can sustain");
+      return;
+    }
     try {
       resetCursor(write);
       write.recordCount =
@@ -250,8 +257,10 @@ final class WriteQueue {
     ByteWriter records = new ByteWriter(Math.min(write.request.records().length, 1 << 16));
     int recordCount = 0;
     resetCursor(write);
+    RecentIds.Identities identities = recentIds.hashRecords(cursor, write.recordCount);
+    resetCursor(write);
     for (int i = 0; cursor.next(); i++) {
-      recentIds.selectIdentity(cursor);
+      recentIds.selectIdentity(identities, i);
       if (write.duplicates.get(i)
           || recentIds.containsCopy(cursor.getTimeMillis(), isLive, sourceTime)) {
         write.duplicates.set(i);

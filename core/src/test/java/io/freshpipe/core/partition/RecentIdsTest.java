@@ -1,6 +1,7 @@
 package io.freshpipe.core.partition;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.fail;
 
 import java.nio.charset.StandardCharsets;
 import java.util.SplittableRandom;
@@ -80,6 +81,52 @@ class RecentIdsTest {
       }
     }
     assertThat(evictedCount).isGreaterThan(recordCount / 2);
+  }
+
+  @Test
+  void discardingKeepsEveryOtherRecord() {
+    int recordCount = 5000;
+    for (int i = 0; i < recordCount; i++) {
+      selectIdentity("c-1", "p-" + i);
+      ids.addRecord(NOW, true, NOW);
+    }
+    for (int i = 0; i < recordCount; i += 3) {
+      selectIdentity("c-1", "p-" + i);
+      ids.discardRecord(NOW);
+    }
+
+    for (int i = 0; i < recordCount; i++) {
+      selectIdentity("c-1", "p-" + i);
+      assertThat(ids.containsCopy(NOW, true, NOW)).isEqualTo(i % 3 != 0);
+    }
+  }
+
+  @Test
+  void steadyStreamKeepsEveryIdOfTheWindowWithinItsMemoryEstimate() {
+    int windowCount = (int) RecentIds.RESEND_WINDOW_MILLIS;
+    for (int i = 0; i < 4 * windowCount; i++) {
+      ids.setEvictionLimit(new RecentIds.EvictionLimit(NOW + i, NOW + i));
+      selectIdentity("c-1", "p-" + i);
+      ids.addRecord(NOW + i, true, NOW + i);
+      selectIdentity("c-1", "p-" + Math.max(0, i - windowCount));
+      if (!ids.containsCopy(0, true, NOW + i)) {
+        fail("the id from " + windowCount + " ms before record " + i + " is missing");
+      }
+    }
+
+    assertThat(ids.getMemoryBytes()).isLessThan(windowCount * RecentIds.BYTES_PER_ID);
+  }
+
+  @Test
+  void idleLimitDoesNotEvictLaterRecords() {
+    ids.setEvictionLimit(new RecentIds.EvictionLimit(NOW + 500_000, NOW + 625_000));
+    for (int i = 0; i < 5000; i++) {
+      selectIdentity("c-1", "p-" + i);
+      ids.addRecord(NOW, false, NOW);
+    }
+
+    selectIdentity("c-1", "p-0");
+    assertThat(ids.containsCopy(NOW, false, NOW)).isTrue();
   }
 
   @Test

@@ -55,9 +55,30 @@ class OverloadTest {
   }
 
   @Test
+  void rateAboveTheIdCapacityIsSlowedAndNeverStopped() {
+    startCluster(1L << 30, HEAP_BYTES, SimulatedPipeline.createFile("card", 1));
+    long startMillis = timeline.getWallMillis();
+    int batchCount = 0;
+    long longestWaitMillis = 0;
+    while (timeline.getWallMillis() < startMillis + 300_000) {
+      long sentMillis = timeline.getWallMillis();
+      assertThat(writeBatch(batchCount++, sentMillis).status()).isEqualTo(WriteStatus.ACCEPTED);
+      longestWaitMillis = Math.max(longestWaitMillis, timeline.getWallMillis() - sentMillis);
+    }
+
+    // The tables hold about 12,500 ids, and the guaranteed rate is one batch a second.
+    assertThat(longestWaitMillis).isBetween(500L, 2500L);
+    assertThat(batchCount * BATCH_EVENT_COUNT).isBetween(25_000, 37_500);
+    assertThat(writeBatch(batchCount - 50, timeline.getWallMillis()).status())
+        .isEqualTo(WriteStatus.DUPLICATE);
+    assertThat(writeBatch(0, startMillis).status()).isEqualTo(WriteStatus.DUPLICATE);
+  }
+
+  /** Ids with future event times outlast the window that the pacing allows for. */
+  @Test
   void fullIdTableRefusesWritesKeepsReadsFreshAndEmptiesByItself() {
     startCluster(1L << 30, HEAP_BYTES, SimulatedPipeline.createFile("card", 1));
-    long eventTime = timeline.getWallMillis();
+    long eventTime = timeline.getWallMillis() + 290_000;
     int batchCount = 0;
     WriteResult result = writeBatch(batchCount, eventTime);
     while (result.isAcknowledged() && batchCount < 1000) {
@@ -79,6 +100,7 @@ class OverloadTest {
                             .getFirst()
                             .blockedReason())
                     .contains("recent event ids"));
+    timeline.runFor(Math.max(0, eventTime - timeline.getWallMillis()) * MILLISECOND);
     ReadResult read = readCard();
     assertThat(read.status()).isEqualTo(ReadStatus.FRESH);
     assertThat(read.features().getValues())

@@ -1,0 +1,59 @@
+package io.freshpipe.core.partition;
+
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Slows a node's live writes before their ids fill its tables. An id cannot be evicted within the
+ * resend window, so tables that a burst had filled would refuse every write until the window ended.
+ *
+ * <p>The ids of the last {@code t} seconds may take half of the capacity, and of the other half the
+ * share that {@code t} is of the window. So any steady rate that fits passes, and at least half of
+ * the highest such rate passes at all times.
+ */
+final class RecentIdPacer {
+  private static final long SECOND = TimeUnit.SECONDS.toNanos(1);
+  private static final long UPDATE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+  private static final int WINDOW_SECONDS = (int) (RecentIds.RESEND_WINDOW_MILLIS / 1000) + 1;
+
+  private final long capacity;
+  private final long[] countsBySecond = new long[WINDOW_SECONDS];
+  private long currentSecond = Long.MIN_VALUE;
+  private long updateDeadlineNanos = Long.MIN_VALUE;
+  private double allowedCount;
+
+  /** {@code capacity} is the number of ids that the node's tables can hold. */
+  RecentIdPacer(long capacity) {
+    this.capacity = capacity;
+  }
+
+  /** Counts ids of live records that the node has stored, as a leader or as a follower. */
+  void addIds(int idCount, long nowNanos) {
+    advanceTime(nowNanos);
+    countsBySecond[Math.floorMod(currentSecond, WINDOW_SECONDS)] += idCount;
+    allowedCount -= idCount;
+  }
+
+  boolean allowsWrite(long nowNanos) {
+    advanceTime(nowNanos);
+    return allowedCount > 0;
+  }
+
+  private void advanceTime(long nowNanos) {
+    if (nowNanos < updateDeadlineNanos) {
+      return;
+    }
+    updateDeadlineNanos = nowNanos + UPDATE_INTERVAL_NANOS;
+    long second = Math.floorDiv(nowNanos, SECOND);
+    currentSecond = Math.max(currentSecond, second - WINDOW_SECONDS);
+    while (currentSecond < second) {
+      countsBySecond[Math.floorMod(++currentSecond, WINDOW_SECONDS)] = 0;
+    }
+    allowedCount = capacity;
+    long idCount = 0;
+    for (long start = second; start > second - WINDOW_SECONDS; start--) {
+      idCount += countsBySecond[Math.floorMod(start, WINDOW_SECONDS)];
+      double windowShare = (double) (nowNanos - start * SECOND) / SECOND / WINDOW_SECONDS;
+      allowedCount = Math.min(allowedCount, capacity * (1 + windowShare) / 2 - idCount);
+    }
+  }
+}
