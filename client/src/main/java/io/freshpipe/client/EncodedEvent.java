@@ -1,6 +1,5 @@
 package io.freshpipe.client;
 
-import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
@@ -50,7 +49,7 @@ public final class EncodedEvent {
   }
 
   static EncodedEvent createValid(List<KeyRecord> records, long eventTime) {
-    return new EncodedEvent(Collections.unmodifiableList(records), eventTime, null, 0, null);
+    return new EncodedEvent(List.copyOf(records), eventTime, null, 0, null);
   }
 
   EncodedEvent withInput(Input newInput, int newUnknownFieldCount) {

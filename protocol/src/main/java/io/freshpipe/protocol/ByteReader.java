@@ -66,6 +66,11 @@ public final class ByteReader {
 
   /** Reads a varint that must be between 0 and {@link Integer#MAX_VALUE}. */
   public int readVarInt() {
+    // Most are one byte, and this part is small enough to be inlined everywhere.
+    return position < limit && array[position] >= 0 ? array[position++] : readMultiByteVarInt();
+  }
+
+  private int readMultiByteVarInt() {
     long value = readVarLong();
     if (value < 0 || value > Integer.MAX_VALUE) {
       throw new MalformedDataException("varint " + value + " is outside the int range");

@@ -11,7 +11,14 @@ public final class Partitioner {
 
   /** Returns a partition id from 0 to {@code partitionCount - 1} for a UTF-8 key. */
   public static int computePartition(int entityId, byte[] key, int partitionCount) {
-    long hash = HASHER.hashLongLongToLong(HASHER.hashBytesToLong(key), entityId);
+    return computePartition(entityId, key, 0, key.length, partitionCount);
+  }
+
+  /** Returns the partition id of the key that is {@code keyLength} bytes of {@code array}. */
+  public static int computePartition(
+      int entityId, byte[] array, int keyStart, int keyLength, int partitionCount) {
+    long keyHash = HASHER.hashBytesToLong(array, keyStart, keyLength);
+    long hash = HASHER.hashLongLongToLong(keyHash, entityId);
     return (int) Long.remainderUnsigned(hash, partitionCount);
   }
 }

@@ -3,9 +3,9 @@ package io.freshpipe.client.routing;
 import static io.freshpipe.client.routing.Scheduler.MILLISECOND;
 
 import io.freshpipe.client.routing.WriteOperation.PendingRecord;
-import io.freshpipe.protocol.ByteWriter;
 import io.freshpipe.protocol.message.Request;
 import io.freshpipe.protocol.message.Response;
+import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -123,15 +123,17 @@ final class PartitionWriter {
 
   private Batch formBatch() {
     List<PendingRecord> records = new ArrayList<>();
-    ByteWriter bytes = new ByteWriter();
-    while (!queuedRecords.isEmpty() && bytes.getSize() < profile.targetBatchBytes()) {
+    int byteCount = 0;
+    while (!queuedRecords.isEmpty() && byteCount < profile.targetBatchBytes()) {
       PendingRecord record = queuedRecords.remove();
       if (!record.isAbandoned()) {
         records.add(record);
-        bytes.writeRaw(record.getBytes(), 0, record.getBytes().length);
+        byteCount += record.getBytes().length;
       }
     }
-    return new Batch(records, bytes.toByteArray());
+    ByteBuffer bytes = ByteBuffer.allocate(byteCount);
+    records.forEach(record -> bytes.put(record.getBytes()));
+    return new Batch(records, bytes.array());
   }
 
   /** Keeps the queue's head awaited, so that a batch is never empty. */

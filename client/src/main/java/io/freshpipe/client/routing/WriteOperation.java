@@ -186,6 +186,14 @@ final class WriteOperation {
   }
 
   private static WriteResult combineOutcomes(List<PendingRecord> eventRecords) {
+    PendingRecord first = eventRecords.get(0);
+    if (eventRecords.size() == 1 && first.error == null) {
+      return new WriteResult(
+          first.isDuplicate ? WriteStatus.DUPLICATE : WriteStatus.ACCEPTED,
+          first.sourceTime,
+          Collections.singletonMap(first.record.entity(), first.offset),
+          null);
+    }
     Map<String, Long> offsets = new LinkedHashMap<>();
     long sourceTime = 0;
     boolean isDuplicate = false;
