@@ -21,6 +21,10 @@ final class DecisionDriver {
   /** A marked answer has features, so the checker sees stale answers too. */
   static final ReadOptions READ_OPTIONS = ReadOptions.DEFAULT.withOnStale(OnStale.MARK);
 
+  /** Above this rate of one client, a wakeup for each decision would limit the generator. */
+  private static final double MAX_UNBATCHED_RATE = 4000;
+
+  private static final long BATCH_TICK_NANOS = 1_000_000;
   private static final int MAX_PENDING_COUNT = 50_000;
   private static final List<Measurements.KeyResult> UNSENT =
       List.of(new Measurements.KeyResult(-1, -1, "unsent"));
@@ -30,6 +34,7 @@ final class DecisionDriver {
   private final FreshpipeClient client;
   private final int index;
   private final Pacer pacer;
+  private final long tickNanos;
   private final EventGenerator generator;
   private final PendingRequests pending = new PendingRequests();
 
@@ -50,13 +55,15 @@ final class DecisionDriver {
             context.options().burst(),
             index,
             context.options().decisionClientCount());
+    double rate = context.workload().getDecisionRate() / context.options().decisionClientCount();
+    tickNanos = rate > MAX_UNBATCHED_RATE ? BATCH_TICK_NANOS : 1;
     generator = new EventGenerator(context.workload(), "decision client " + index);
   }
 
   void sendDecisions() throws InterruptedException {
     while (pacer.hasNext()) {
       long dueNanos = pacer.takeDueNanos();
-      context.clock().sleepUntil(dueNanos);
+      context.clock().sleepUntil(Math.ceilDiv(dueNanos, tickNanos) * tickNanos);
       long sentNanos = context.clock().getNanos();
       if (sentNanos - dueNanos > Pacer.MAX_LATENESS_NANOS
           || pending.getCount() >= MAX_PENDING_COUNT) {
