@@ -76,8 +76,9 @@ of three would not show, since a power loss was not combined with a lost disk.
      It was set to within 4 ms for run 4, with the same seeds and tolerance.
    - Cluster time is a median of samples that are old by their transit, so it lags by up to 500 ms when all clocks are right.
      The simulator's check judged by cluster time and could not see that. By true time, seed 24 failed with a lag of 101 ms.
-     The age now uses the node's own clock if that is up to 1 s later, and all 30 seeds pass by true time. A node whose own
-     clock is slow or wrong still has the lag.
+     The age now uses the node's own clock if that is up to 1 s later, and all 30 seeds pass by true time. That left the lag on a node
+     whose own clock is slow. The age now uses the median of upper limits: a peer read its clock after the reading that it echoes.
+     This overstates the age by about one network delay, and `ClusterClockTest` covers slow and fast local clocks.
 3. **Some writes took over 1 s with one faulty node (open).** See below.
 4. **Replays nearly stop while a node recovers (allowed).** In runs 2 and 5, the slowest view averaged 0.85 and 0.86 times the
    live rate, not 5.

@@ -7,6 +7,7 @@ import java.util.Iterator;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
+import java.util.function.ToLongFunction;
 
 /**
  * The median of this node's wall clock and its peers', so that one wrong clock changes no answer
@@ -23,14 +24,22 @@ public final class ClusterClock {
   private final NodeClock clock;
   private final Map<Integer, Sample> samples = new TreeMap<>();
   private long offsetMillis;
+  private long upperOffsetMillis;
   private long ownErrorMillis;
   private boolean isTrusted;
 
-  private record Sample(long offsetMillis, long receivedNanos) {}
+  /**
+   * A peer's clock, as limits on its offset.
+   *
+   * @param upperOffsetMillis the lowest upper limit since {@code upperSinceNanos}
+   */
+  private record Sample(
+      long offsetMillis, long receivedNanos, long upperOffsetMillis, long upperSinceNanos) {}
 
   ClusterClock(NodeClock clock) {
     this.clock = clock;
     offsetMillis = clock.getWallMillis() - getMonotonicMillis();
+    upperOffsetMillis = offsetMillis;
   }
 
   public long getTimeMillis() {
@@ -39,12 +48,11 @@ public final class ClusterClock {
 
   /**
    * Returns the time to use for an age that must not be understated. Peers' samples are old by
-   * their transit time, so the median lags even if all clocks are right. The local clock has no
-   * such lag, and counts unless it is further ahead than transit can explain.
+   * their transit time, so {@link #getTimeMillis} lags even if all clocks are right. This is the
+   * median of upper limits instead, which is not behind unless two clocks are.
    */
   public long getUpperTimeMillis() {
-    boolean isOwnClockAhead = ownErrorMillis > 0 && ownErrorMillis < AGREEMENT_MILLIS;
-    return getTimeMillis() + (isOwnClockAhead ? ownErrorMillis : 0);
+    return getMonotonicMillis() + upperOffsetMillis;
   }
 
   /** Returns whether enough clocks are known that one wrong clock cannot set the time. */
@@ -68,16 +76,23 @@ public final class ClusterClock {
   }
 
   void addSample(FrameStamp stamp, long peerWallMillis) {
-    boolean isFirst = !samples.containsKey(stamp.senderId());
+    Sample previous = samples.get(stamp.senderId());
     // The frame was built after the echoed reading, which bounds how long it was in transit.
-    if (isFirst || stamp.receivedNanos() - stamp.echoNanos() < MAX_SAMPLE_DELAY_NANOS) {
+    if (previous == null || stamp.receivedNanos() - stamp.echoNanos() < MAX_SAMPLE_DELAY_NANOS) {
+      long lowerMillis = peerWallMillis - TimeUnit.NANOSECONDS.toMillis(stamp.receivedNanos());
+      long upperMillis = peerWallMillis - TimeUnit.NANOSECONDS.toMillis(stamp.echoNanos());
+      long upperSinceNanos = stamp.receivedNanos();
+      if (previous != null
+          && previous.upperOffsetMillis() < upperMillis
+          && stamp.receivedNanos() - previous.upperSinceNanos() < SAMPLE_REFRESH_NANOS) {
+        upperMillis = Math.max(lowerMillis, previous.upperOffsetMillis());
+        upperSinceNanos = previous.upperSinceNanos();
+      }
       samples.put(
           stamp.senderId(),
-          new Sample(
-              peerWallMillis - TimeUnit.NANOSECONDS.toMillis(stamp.receivedNanos()),
-              stamp.receivedNanos()));
+          new Sample(lowerMillis, stamp.receivedNanos(), upperMillis, upperSinceNanos));
     }
-    if (isFirst && !isTrusted) {
+    if (previous == null && !isTrusted) {
       updateMedian();
     }
   }
@@ -91,19 +106,26 @@ public final class ClusterClock {
       }
     }
     long ownOffsetMillis = clock.getWallMillis() - getMonotonicMillis();
+    long[] offsets = sortOffsets(ownOffsetMillis, Sample::offsetMillis);
+    if (samples.size() >= MIN_PEER_COUNT
+        || (samples.size() == 1 && offsets[1] - offsets[0] < AGREEMENT_MILLIS)) {
+      offsetMillis = offsets[offsets.length / 2];
+      upperOffsetMillis =
+          sortOffsets(ownOffsetMillis, Sample::upperOffsetMillis)[offsets.length / 2];
+      isTrusted = true;
+    }
+    ownErrorMillis = ownOffsetMillis - offsetMillis;
+  }
+
+  private long[] sortOffsets(long ownOffsetMillis, ToLongFunction<Sample> offsetGetter) {
     long[] offsets = new long[samples.size() + 1];
     int offsetCount = 0;
     offsets[offsetCount++] = ownOffsetMillis;
     for (Sample sample : samples.values()) {
-      offsets[offsetCount++] = sample.offsetMillis();
+      offsets[offsetCount++] = offsetGetter.applyAsLong(sample);
     }
     Arrays.sort(offsets);
-    if (samples.size() >= MIN_PEER_COUNT
-        || (samples.size() == 1 && offsets[1] - offsets[0] < AGREEMENT_MILLIS)) {
-      offsetMillis = offsets[offsets.length / 2];
-      isTrusted = true;
-    }
-    ownErrorMillis = ownOffsetMillis - offsetMillis;
+    return offsets;
   }
 
   private long getMonotonicMillis() {

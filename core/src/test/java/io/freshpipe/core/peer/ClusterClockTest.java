@@ -6,6 +6,8 @@ import io.freshpipe.core.log.FrameStamp;
 import io.freshpipe.core.runtime.ManualClock;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ClusterClockTest {
   private static final long YEAR_MILLIS = TimeUnit.DAYS.toMillis(365);
@@ -41,12 +43,17 @@ class ClusterClockTest {
     assertThat(clusterClock.getTimeMillis()).isEqualTo(trueMillis + 3_600_000);
   }
 
-  @Test
-  void upperTimeDoesNotLagByThePeersTransitTime() {
+  @ParameterizedTest
+  @ValueSource(longs = {0, -300, -3_600_000, 3_600_000})
+  void upperTimeDoesNotLagByThePeersTransitTime(long ownErrorMillis) {
+    clock.stepWallClock(ownErrorMillis);
     ClusterClock clusterClock = new ClusterClock(clock);
+    long echoNanos = clock.getMonotonicNanos();
     clock.advanceMillis(400);
-    addSample(clusterClock, 2, trueMillis);
-    addSample(clusterClock, 3, trueMillis);
+    for (int peerId = 2; peerId <= 3; peerId++) {
+      clusterClock.addSample(
+          new FrameStamp(peerId, 1, echoNanos, clock.getMonotonicNanos()), trueMillis);
+    }
     clusterClock.updateMedian();
 
     assertThat(clusterClock.getTimeMillis()).isEqualTo(trueMillis);
