@@ -4,10 +4,11 @@ import io.freshpipe.core.runtime.SlicedTask;
 import java.util.function.BooleanSupplier;
 
 /**
- * The log that a replica has recovered. Files beyond its end may stem from records that the group
- * has lost, whose offsets it will assign again, so a history removes them before it is loaded.
+ * The committed log that a replica has recovered. Files beyond its end may stem from records that
+ * the group has lost, whose offsets it will assign again, so a history removes them before it is
+ * loaded.
  *
- * @param lastOffset the offset of the log's last record
+ * @param lastOffset the offset of the last record that is known to be committed
  * @param checkpointDeletion a repeatable task that deletes the checkpoints beyond {@code
  *     lastOffset}
  * @param mayDeleteSegments false until the replica has rejoined its group, since an operator may

@@ -1,31 +1,49 @@
 package io.freshpipe.core.log;
 
+import io.freshpipe.protocol.message.NodeAddress;
 import java.util.List;
 
 /**
- * A group's persistent state: term, vote and log. Every change goes to the shared WAL from here.
- * Changes are visible at once, and durable later.
+ * A group's persistent state: term, vote, log and a lower bound of the commit index. Every change
+ * goes to the shared WAL from here. Changes are visible at once, and durable later.
  */
 public final class GroupStorage {
   private final int groupId;
   private final SharedWal wal;
   private final RaftLog log;
   private long term;
-  private int votedFor;
+  private int votedFor = NodeAddress.NO_NODE;
+  private long storedCommitIndex;
+  private long durableCommitIndex;
   private long durableIndex;
   private long syncRequestedIndex;
   // Counts truncations, each of which voids the pending durability callbacks.
   private long truncationCount;
   private boolean isDeleted;
 
-  GroupStorage(int groupId, SharedWal wal, long term, int votedFor, RaftLog log) {
+  GroupStorage(int groupId, SharedWal wal, LogBase base) {
     this.groupId = groupId;
     this.wal = wal;
-    this.term = term;
-    this.votedFor = votedFor;
-    this.log = log;
+    term = base.term();
+    log = new RaftLog(base);
+    storedCommitIndex = base.index();
+    markRecovered();
+  }
+
+  void recoverVote(long recoveredTerm, int recoveredVotedFor) {
+    term = recoveredTerm;
+    votedFor = recoveredVotedFor;
+  }
+
+  void recoverCommitIndex(long commitIndex) {
+    storedCommitIndex = Math.max(storedCommitIndex, commitIndex);
+  }
+
+  /** Counts the present state as durable. */
+  void markRecovered() {
     durableIndex = log.getLastIndex();
     syncRequestedIndex = durableIndex;
+    durableCommitIndex = storedCommitIndex;
   }
 
   public int getGroupId() {
@@ -46,6 +64,22 @@ public final class GroupStorage {
 
   long getDurableIndex() {
     return durableIndex;
+  }
+
+  long getStoredCommitIndex() {
+    return storedCommitIndex;
+  }
+
+  long getDurableCommitIndex() {
+    return durableCommitIndex;
+  }
+
+  void storeCommitIndex(long commitIndex) {
+    if (commitIndex > storedCommitIndex) {
+      storedCommitIndex = commitIndex;
+      wal.writeCommit(this);
+      wal.runWhenDurable(() -> durableCommitIndex = commitIndex);
+    }
   }
 
   void setVote(long newTerm, int newVotedFor) {

@@ -113,8 +113,12 @@ public final class RaftGroup {
     return log.getLastIndex();
   }
 
-  public long getDurableIndex() {
-    return storage.getDurableIndex();
+  /**
+   * Returns the commit index that a restart would recover. A later entry may have been replaced in
+   * a part of the WAL that is then lost.
+   */
+  public long getDurableCommitIndex() {
+    return storage.getDurableCommitIndex();
   }
 
   public LogBase getBase() {
@@ -260,6 +264,7 @@ public final class RaftGroup {
 
   /** Runs the timers, and sends heartbeats. */
   public void onTick(long nowNanos) {
+    storage.storeCommitIndex(commitIndex);
     recovery.onTick(hostPeerIds, followership != null, nowNanos);
     if (leadership != null) {
       tickLeader(leadership, nowNanos);
@@ -379,7 +384,7 @@ public final class RaftGroup {
     if (follower == null) {
       return;
     }
-    follower.storeEntries(append, commitIndex);
+    follower.storeEntries(append, Math.max(commitIndex, storage.getStoredCommitIndex()));
     proofs.addClaim(
         append.echoNanos() == RaftMessage.FRAME_ECHO ? stamp.echoNanos() : append.echoNanos(),
         append.lastIndex());

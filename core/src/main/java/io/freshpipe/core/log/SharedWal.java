@@ -5,7 +5,6 @@ import io.freshpipe.core.runtime.WalDevice;
 import io.freshpipe.protocol.ByteReader;
 import io.freshpipe.protocol.ByteWriter;
 import io.freshpipe.protocol.MalformedDataException;
-import io.freshpipe.protocol.message.NodeAddress;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -23,11 +22,14 @@ import java.util.TreeMap;
  * group that holds an old file back is simply written again.
  */
 public final class SharedWal {
-  private static final int FORMAT_VERSION = 1;
+  private static final int FORMAT_VERSION = 2;
+  // Version 1 has no COMMIT records.
+  private static final int MIN_FORMAT_VERSION = 1;
   private static final int GROUP = 1;
   private static final int VOTE = 2;
   private static final int ENTRY = 3;
   private static final int REMOVAL = 4;
+  private static final int COMMIT = 5;
   private static final int TARGET_BATCH_BYTES = 4 << 20;
   private static final long MIN_REWRITE_DISTANCE_BYTES = 64L << 20;
   private static final long MAX_REWRITE_DISTANCE_BYTES = 1L << 30;
@@ -47,7 +49,7 @@ public final class SharedWal {
 
   /** The oldest file that a group needs. */
   private static final class Pin {
-    GroupStorage storage;
+    final GroupStorage storage;
     long fileNumber;
     long rewrittenAtBytes;
 
@@ -69,11 +71,13 @@ public final class SharedWal {
         (fileNumber, bytes) -> {
           ByteReader reader = new ByteReader(bytes);
           int version = reader.readByte();
-          if (version != FORMAT_VERSION) {
+          if (version < MIN_FORMAT_VERSION || version > FORMAT_VERSION) {
             throw new MalformedDataException(
                 "WAL batch has format version "
                     + version
                     + ", but this release reads "
+                    + MIN_FORMAT_VERSION
+                    + " to "
                     + FORMAT_VERSION);
           }
           while (reader.hasRemaining()) {
@@ -82,17 +86,13 @@ public final class SharedWal {
           submittedBytes += bytes.length;
         });
     durableBytes = submittedBytes;
-    for (Pin pin : pins.values()) {
-      // A new instance counts the recovered entries as durable.
-      pin.storage = copyWithVote(pin.storage, pin.storage.getTerm(), pin.storage.getVotedFor());
-    }
+    pins.values().forEach(pin -> pin.storage.markRecovered());
     return pins.values().stream().map(pin -> pin.storage).toList();
   }
 
   /** Starts a group that this node did not hold. */
   public GroupStorage createGroup(int groupId, LogBase base) {
-    GroupStorage storage =
-        new GroupStorage(groupId, this, base.term(), NodeAddress.NO_NODE, new RaftLog(base));
+    GroupStorage storage = new GroupStorage(groupId, this, base);
     pins.put(groupId, new Pin(storage, releasedBeforeFile, submittedBytes));
     rewriteGroup(storage);
     return storage;
@@ -186,6 +186,11 @@ public final class SharedWal {
     batch.writeVarLong(storage.getVotedFor());
   }
 
+  void writeCommit(GroupStorage storage) {
+    beginRecord(COMMIT, storage.getGroupId());
+    batch.writeVarLong(storage.getStoredCommitIndex());
+  }
+
   void writeEntry(int groupId, LogEntry entry) {
     flushIfFull();
     beginRecord(ENTRY, groupId);
@@ -201,6 +206,7 @@ public final class SharedWal {
       beginRecord(ENTRY, storage.getGroupId());
       entry.writeTo(batch);
     }
+    writeCommit(storage);
     Pin pin = Objects.requireNonNull(pins.get(storage.getGroupId()));
     pin.rewrittenAtBytes = submittedBytes;
     batchPins.add(pin);
@@ -231,19 +237,20 @@ public final class SharedWal {
     Pin pin = pins.get(groupId);
     switch (type) {
       case GROUP -> {
-        RaftLog log = new RaftLog(LogBase.readFrom(reader));
-        pins.put(
-            groupId,
-            new Pin(
-                new GroupStorage(groupId, this, 0, NodeAddress.NO_NODE, log),
-                fileNumber,
-                submittedBytes));
+        GroupStorage storage = new GroupStorage(groupId, this, LogBase.readFrom(reader));
+        pins.put(groupId, new Pin(storage, fileNumber, submittedBytes));
       }
       case VOTE -> {
         long term = reader.readVarLong();
         int votedFor = reader.readVarInt();
         if (pin != null) {
-          pin.storage = copyWithVote(pin.storage, term, votedFor);
+          pin.storage.recoverVote(term, votedFor);
+        }
+      }
+      case COMMIT -> {
+        long commitIndex = reader.readVarLong();
+        if (pin != null) {
+          pin.storage.recoverCommitIndex(commitIndex);
         }
       }
       case ENTRY -> {
@@ -259,9 +266,5 @@ public final class SharedWal {
       case REMOVAL -> pins.remove(groupId);
       default -> throw new MalformedDataException("unknown WAL record type " + type);
     }
-  }
-
-  private GroupStorage copyWithVote(GroupStorage storage, long term, int votedFor) {
-    return new GroupStorage(storage.getGroupId(), this, term, votedFor, storage.getLog());
   }
 }

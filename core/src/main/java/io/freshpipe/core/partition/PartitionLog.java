@@ -86,14 +86,18 @@ public final class PartitionLog implements RaftListener {
     lastOffset = mark.getOffset();
     lastSourceTime = mark.getSourceTime();
     collectBatches(lastOffset, group.getLastIndex()).forEach(this::trackLastBatch);
+    List<RecordBatch> committedBatches =
+        collectBatches(mark.getOffset(), group.getDurableCommitIndex());
+    long committedOffset =
+        committedBatches.isEmpty() ? mark.getOffset() : committedBatches.getLast().getLastOffset();
     history =
         new PartitionHistory(
             storage.getGroupId(),
             host.getRuntime(),
             host.getHistoryResources(),
             new RecoveredLog(
-                lastOffset,
-                downstream.createCheckpointDeletion(lastOffset),
+                committedOffset,
+                downstream.createCheckpointDeletion(committedOffset),
                 () -> group.getBlockedReason() == null));
   }
 
@@ -309,8 +313,9 @@ public final class PartitionLog implements RaftListener {
 
   @Override
   public long getArchivedOffset() {
-    // A restart discards the segments beyond the durable log, so no peer may count on them.
-    return isHistoryComplete && getSealedMark().index() <= group.getDurableIndex()
+    // A restart discards the segments beyond the durable commit index, so no peer may count on
+    // them.
+    return isHistoryComplete && getSealedMark().index() <= group.getDurableCommitIndex()
         ? getSealedMark().getOffset()
         : 0;
   }

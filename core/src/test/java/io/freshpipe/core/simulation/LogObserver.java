@@ -109,10 +109,15 @@ final class LogObserver {
     GroupTruth truth = getTruth(partition);
     long commitIndex = getCommitIndex(partition);
     int recordCount = truth.records.size();
+    Set<Long> terms = Set.copyOf(truth.leaderByTerm.keySet());
+    Map<Long, Long> proofByOffset = Map.copyOf(truth.proofByOffset);
     return () -> {
+      truth.leaderByTerm.keySet().retainAll(terms);
+      truth.acceptedNanos.keySet().removeIf(position -> !terms.contains(position.term()));
       truth.committedEntries.keySet().removeIf(index -> index > commitIndex);
       truth.records.subList(recordCount, truth.records.size()).clear();
-      truth.proofByOffset.keySet().removeIf(offset -> offset > recordCount);
+      truth.proofByOffset.clear();
+      truth.proofByOffset.putAll(proofByOffset);
     };
   }
 

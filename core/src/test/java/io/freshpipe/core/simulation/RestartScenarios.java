@@ -2,9 +2,11 @@ package io.freshpipe.core.simulation;
 
 import static io.freshpipe.core.simulation.Timeline.SECOND;
 
+import io.freshpipe.core.control.ClusterMetadata;
 import io.freshpipe.core.runtime.MemoryFileStore;
 import io.freshpipe.core.simulation.ScenarioContext.Roles;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * Counterexamples to durability, each of which one part of the restart or repair rules prevents.
@@ -102,19 +104,37 @@ final class RestartScenarios {
 
   /**
    * All WALs lose their ends, which is beyond the promise. The segments and checkpoints of the lost
-   * records must not stand in for the new records at those offsets.
+   * records must not stand in for the new records at those offsets. In half of the runs, one WAL
+   * then ends in uncommitted entries, which the lost records had replaced.
    */
   static void damageAllWals(ScenarioContext context) {
     context.workload.setPaused(true);
     context.requireProgress("pending writes end", () -> !context.workload.hasPendingWrites());
     context.runBetween(1000, 1500);
+    Roles roles = context.waitForRoles();
+    boolean hasUncommittedTail = context.random.nextBoolean();
+    if (hasUncommittedTail) {
+      context.cutFromNodes(roles.leader());
+      context.workload.writeUncheckedPayments(1, 100);
+      context.runBetween(50, 100);
+      context.cutFromNodes(context.clientIds.get(1));
+    }
     List<SimulatedMachine> machines = context.cluster.getMachines();
     List<SimulatedDisk> backups =
         machines.stream().map(machine -> machine.getDisk().copy()).toList();
     long metadataVersion = context.cluster.getNewestMetadata().version();
-    Runnable rollback = context.cluster.getObserver().prepareRollback(0);
+    List<Runnable> rollbacks =
+        Stream.of(0, ClusterMetadata.METADATA_GROUP)
+            .map(context.cluster.getObserver()::prepareRollback)
+            .toList();
+    if (hasUncommittedTail) {
+      context.runUntil(
+          1000, () -> context.isLeader(roles.first()) || context.isLeader(roles.second()));
+      context.restoreLinks(roles.leader(), roles.first());
+      context.restoreLinks(roles.leader(), roles.second());
+    }
     for (int batch = 0; batch < 12; batch++) {
-      context.workload.writeUncheckedPayments(10);
+      context.workload.writeUncheckedPayments(0, 10);
       context.runBetween(100, 300);
     }
     // The observer cannot forget metadata.
@@ -123,7 +143,7 @@ final class RestartScenarios {
         machines.get(i).killProcess();
         machines.get(i).getDisk().restoreWal(backups.get(i));
       }
-      rollback.run();
+      rollbacks.forEach(Runnable::run);
     }
     context.endAllFaults();
     context.workload.setPaused(false);

@@ -87,8 +87,8 @@ final class Workload {
   }
 
   /** Writes payments whose acknowledgments are not checked, since the scenario loses them. */
-  void writeUncheckedPayments(int paymentCount) {
-    SimulatedClient client = clients.getFirst();
+  void writeUncheckedPayments(int clientIndex, int paymentCount) {
+    SimulatedClient client = clients.get(clientIndex);
     List<EncodedEvent> events =
         Stream.generate(() -> createEvent(timeline.getWallMillis()))
             .limit(paymentCount)
