@@ -29,6 +29,7 @@ import io.freshpipe.server.network.SocketRemoteFiles;
 import io.freshpipe.server.network.Sockets;
 import io.freshpipe.server.process.FatalErrors;
 import io.freshpipe.server.process.HeapSizer;
+import io.freshpipe.server.process.NativeLibraries;
 import io.freshpipe.server.process.StallMonitor;
 import io.freshpipe.server.process.SystemClock;
 import io.freshpipe.server.process.ThreadPriority;
@@ -83,6 +84,7 @@ public final class NodeServer {
   /** Recovers the node from its data directory, and starts to serve. */
   public NodeServer(NodeConfig config) throws IOException {
     this.config = config;
+    NativeLibraries.loadLibraries();
     EventLoopGroup fileLoops = Sockets.createEventLoops("files", 1);
     SecurityFiles securityFiles = config.security();
     tokens = securityFiles == null ? null : new TokenStore(securityFiles.tokensFile());
