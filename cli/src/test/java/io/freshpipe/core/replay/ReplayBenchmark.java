@@ -202,7 +202,9 @@ final class ReplayBenchmark {
             END_MILLIS,
             0,
             Long.MAX_VALUE,
-            writesCheckpoint);
+            writesCheckpoint
+                ? BuildTask.FinalCheckpoint.ALWAYS
+                : BuildTask.FinalCheckpoint.FOR_RESTART);
     sliceStartNanos = System.nanoTime();
     BuildTask task = new BuildTask(history.runtime, job, build, plan);
     return BenchmarkHistory.runTask(task, this::recordSlice).build();

@@ -20,6 +20,7 @@ import io.freshpipe.core.log.RaftMessage;
 import io.freshpipe.core.log.RaftMessageCodec;
 import io.freshpipe.core.peer.PeerChannel;
 import io.freshpipe.core.peer.PeerNetwork;
+import io.freshpipe.core.replay.BuildStatus;
 import io.freshpipe.core.replay.ViewManager;
 import io.freshpipe.core.runtime.NodeRuntime;
 import io.freshpipe.core.serving.FeedMessage;
@@ -77,7 +78,7 @@ public final class Node {
         new LiveScheduler(
             runtime.clock(),
             settings.admissionPolicy() == AdmissionPolicy.NONE ? context.getScheduler() : null);
-    views = new ViewManager(context, settings.workerCount());
+    views = new ViewManager(context, this::sendBuildStatus, settings.workerCount());
     feeds = new FeedService(context, settings.workerCount());
     indexes = new IndexService(context, source -> new ReadQueue(context, source));
     role = settings.self().role();
@@ -272,6 +273,14 @@ public final class Node {
     return replicaSet;
   }
 
+  ViewManager getViews() {
+    return views;
+  }
+
+  private void sendBuildStatus(int peerId, BuildStatus status) {
+    status.writeTo(context.getNetwork().beginMessage(peerId, PeerChannel.BUILD));
+  }
+
   private void runTick(long nowNanos) {
     List<Replica> replicas = replicaSet.getReplicas();
     CyclePacer.Tick tick = pacer.startTick(replicas.size(), nowNanos);
@@ -311,7 +320,7 @@ public final class Node {
           .getNetwork()
           .updateClusterClock(metadata == null ? List.of() : metadata.metadataPlacement().hosts());
       context.getWal().releaseOldFiles();
-      views.runHousekeeping();
+      views.runHousekeeping(admission.getAllowedWorkers() > 0);
       feeds.runHousekeeping(nowNanos);
       indexes.runHousekeeping();
     }
@@ -419,6 +428,10 @@ public final class Node {
                   stamp -> feeds.onMessage(message, stamp, admission.getHoldReason());
               case FeedMessage.Downstream message -> stamp -> indexes.onMessage(message, stamp);
             };
+        case BUILD -> {
+          BuildStatus status = BuildStatus.readFrom(reader);
+          yield stamp -> views.onBuildStatus(stamp.senderId(), status);
+        }
         case SOURCE -> {
           SourceWatermarks.Claim claim = SourceWatermarks.Claim.readFrom(reader);
           yield _ -> sources.addClaim(claim);

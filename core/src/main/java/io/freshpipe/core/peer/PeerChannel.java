@@ -9,5 +9,7 @@ public enum PeerChannel {
   /** A declared source's claim. */
   SOURCE,
   /** A {@code FeedMessage}, between a replica and an index node. */
-  FEED
+  FEED,
+  /** A {@code BuildStatus}, between the replicas of a partition. */
+  BUILD
 }

@@ -1,6 +1,5 @@
 package io.freshpipe.core.replay;
 
-import io.freshpipe.core.feature.ViewRows;
 import io.freshpipe.core.history.HistorySnapshot;
 import io.freshpipe.core.history.SegmentRange;
 import io.freshpipe.core.runtime.NodeRuntime;
@@ -25,20 +24,18 @@ final class BuildTask implements SlicedTask<BuildTask.Result> {
   private static final Logger LOGGER = LoggerFactory.getLogger(BuildTask.class);
   private static final long PROGRESS_CHECKPOINT_NANOS = TimeUnit.SECONDS.toNanos(30);
 
-  /** Folding a record takes about as long as loading this many bytes of rows, times four. */
-  static final long ROW_BYTES_PER_RECORD = 25;
-
   private final NodeRuntime runtime;
   private final ReplayJob job;
   private final ViewBuild build;
   private final Plan plan;
   private final ArrayDeque<SegmentRange> ranges;
-  private final ArrayDeque<RecordBatch> batches;
+  private int nextBatchIndex;
   private boolean needsLoading;
   private CheckpointFile.@Nullable Reader reader;
   private CheckpointFile.@Nullable Writer writer;
   private @Nullable MergedFold fold;
   private long checkpointOffset;
+  private long checkpointFoldedCount;
   private long checkpointNanos;
   private boolean isFinalCheckpointConsidered;
   private boolean isHandedOver;
@@ -50,7 +47,6 @@ final class BuildTask implements SlicedTask<BuildTask.Result> {
    * @param history pinned segments, which the task releases
    * @param cappedThroughOffset later records arrived during the replay, and do not count against
    *     its rate cap, so that a replay slower than live traffic still ends
-   * @param forcesCheckpoint whether to write a checkpoint at the end, however little was folded
    */
   record Plan(
       int partition,
@@ -61,7 +57,16 @@ final class BuildTask implements SlicedTask<BuildTask.Result> {
       long evictionTime,
       long cappedThroughOffset,
       long minCheckpointRecords,
-      boolean forcesCheckpoint) {}
+      FinalCheckpoint finalCheckpoint) {}
+
+  /** When a task writes a checkpoint at its end. */
+  enum FinalCheckpoint {
+    /** If that would shorten a restart. */
+    FOR_RESTART,
+    /** Also if loading it would cost the other replicas less than folding. */
+    FOR_PEERS,
+    ALWAYS
+  }
 
   /** The advanced build, and the offset of its newest checkpoint. */
   record Result(ViewBuild build, long checkpointOffset) {}
@@ -73,19 +78,9 @@ final class BuildTask implements SlicedTask<BuildTask.Result> {
     this.build = build;
     this.plan = plan;
     ranges = new ArrayDeque<>(plan.ranges());
-    batches = new ArrayDeque<>(plan.batches());
     checkpointOffset = plan.checkpointOffset();
     needsLoading = build.getOffset() < checkpointOffset;
     checkpointNanos = runtime.clock().getMonotonicNanos();
-  }
-
-  /**
-   * Returns whether folding {@code recordCount} records again would cost more than a checkpoint.
-   */
-  static boolean isCheckpointWorthwhile(
-      long recordCount, ViewRows rows, long minCheckpointRecords) {
-    return recordCount >= minCheckpointRecords
-        && recordCount >= rows.getMemoryBytes() / ROW_BYTES_PER_RECORD;
   }
 
   @Override
@@ -96,13 +91,11 @@ final class BuildTask implements SlicedTask<BuildTask.Result> {
       writeCheckpointBlock(writer);
     } else if (fold != null || !ranges.isEmpty()) {
       foldHistorySlice();
-    } else if (!batches.isEmpty()) {
+    } else if (hasBatches()) {
       foldBatchSlice();
     } else if (!isFinalCheckpointConsidered) {
       isFinalCheckpointConsidered = true;
-      if (plan.forcesCheckpoint()
-          || isCheckpointWorthwhile(
-              build.getOffset() - checkpointOffset, build.getRows(), plan.minCheckpointRecords())) {
+      if (isFinalCheckpointDue()) {
         startCheckpoint();
       }
     } else {
@@ -129,6 +122,18 @@ final class BuildTask implements SlicedTask<BuildTask.Result> {
     result.build().close();
   }
 
+  private boolean isFinalCheckpointDue() {
+    long rowBytes = build.getRows().getMemoryBytes();
+    return plan.finalCheckpoint() == FinalCheckpoint.ALWAYS
+        || CheckpointCosts.isWorthWriting(
+            build.getOffset() - checkpointOffset, rowBytes, plan.minCheckpointRecords())
+        || (plan.finalCheckpoint() == FinalCheckpoint.FOR_PEERS
+            && CheckpointCosts.isWorthShipping(
+                build.getFoldedCount() - checkpointFoldedCount,
+                rowBytes,
+                plan.minCheckpointRecords()));
+  }
+
   private void loadCheckpointBlock() throws IOException {
     CheckpointFile checkpoint = getCheckpoint(checkpointOffset);
     if (reader == null) {
@@ -144,13 +149,15 @@ final class BuildTask implements SlicedTask<BuildTask.Result> {
     if (!needsLoading) {
       build.setOffset(checkpointOffset);
       build.addFoldedCount(reader.getFoldedCount());
+      recordCheckpoint();
     }
   }
 
   private void foldHistorySlice() throws IOException {
     if (fold == null) {
       // A checkpoint can be written only between folds, so a capped replay takes fewer ranges.
-      long maxRecordCount = job.computeMaxRecordCount(PROGRESS_CHECKPOINT_NANOS);
+      long maxRecordCount =
+          job.computeMaxRecordCount(PROGRESS_CHECKPOINT_NANOS) / build.getCapWeight();
       fold = new MergedFold(build, ranges, maxRecordCount, plan.evictionTime());
     }
     long recordCount =
@@ -168,20 +175,25 @@ final class BuildTask implements SlicedTask<BuildTask.Result> {
     }
   }
 
+  private boolean hasBatches() {
+    return nextBatchIndex < plan.batches().size();
+  }
+
   private void foldBatchSlice() {
     // Records in arrival order cost several times as much as records sorted by key.
     int remainingCount = job.getSliceRecordCount() / 2;
     do {
-      RecordBatch batch = batches.removeFirst();
+      RecordBatch batch = plan.batches().get(nextBatchIndex++);
       chargeRecords(build.projectBatch(batch, plan.evictionTime()));
       remainingCount -= batch.recordCount();
-    } while (remainingCount > 0 && !batches.isEmpty());
+    } while (remainingCount > 0 && hasBatches());
     build.applyUpdates(plan.evictionTime());
   }
 
   private void chargeRecords(long recordCount) {
+    job.addFoldedCount(recordCount);
     if (build.getOffset() <= plan.cappedThroughOffset()) {
-      job.chargeRecords(recordCount);
+      job.chargeRecords(recordCount * build.getCapWeight());
     }
   }
 
@@ -206,13 +218,15 @@ final class BuildTask implements SlicedTask<BuildTask.Result> {
       return;
     }
     endCheckpoint();
-    checkpointOffset = build.getOffset();
-    long newestOffset = checkpointOffset;
-    new DeleteCheckpointsTask(
-            runtime.files(),
-            plan.partition(),
-            file -> file.viewId() == job.getViewId() && file.offset() < newestOffset)
+    recordCheckpoint();
+    DeleteCheckpointsTask.createForOlder(runtime.files(), getCheckpoint(checkpointOffset))
         .runSlice();
+  }
+
+  private void recordCheckpoint() {
+    checkpointOffset = build.getOffset();
+    checkpointFoldedCount = build.getFoldedCount();
+    build.recordCheckpoint();
   }
 
   /** A checkpoint only saves time, so a full disk does not fail the build. */

@@ -32,9 +32,6 @@ final class CheckpointExport {
   private static final long RETRY_NANOS = TimeUnit.SECONDS.toNanos(1);
   private static final long REFRESH_RETRY_NANOS = TimeUnit.SECONDS.toNanos(30);
 
-  /** Peers are asked for their checkpoint if that could save this many minimal checkpoints. */
-  private static final int PEER_COPY_FACTOR = 4;
-
   private final PartitionHost host;
   private final int partition;
   private final PartitionLog log;
@@ -133,8 +130,8 @@ final class CheckpointExport {
         && job.getState() == ViewState.READY
         && host.getNowNanos() >= refreshRetryNanos
         && !host.getLimits().isRowMemoryShort()
-        && recordCount >= getMinCheckpointRecords()
-        && recordCount >= checkpointRowBytes / BuildTask.ROW_BYTES_PER_RECORD) {
+        && CheckpointCosts.isWorthWriting(
+            recordCount, checkpointRowBytes, getMinCheckpointRecords())) {
       startNextTask(WorkClass.MAINTENANCE);
     }
     return task != null;
@@ -198,7 +195,8 @@ final class CheckpointExport {
       locateCheckpoint(workClass, List.of());
     } else if (build == null
         && !hasAskedPeers
-        && sealedOffset - resumeOffset > PEER_COPY_FACTOR * getMinCheckpointRecords()) {
+        && CheckpointCosts.isWorthAskingPeers(
+            sealedOffset - resumeOffset, getMinCheckpointRecords())) {
       hasAskedPeers = true;
       locateCheckpoint(workClass, log.getGroup().getHostPeerIds());
     } else if (resumeOffset <= log.getMark().getOffset()
@@ -243,7 +241,7 @@ final class CheckpointExport {
             mark.getSourceTime(),
             cappedThroughOffset,
             getMinCheckpointRecords(),
-            true);
+            BuildTask.FinalCheckpoint.ALWAYS);
     submitTask(
         workClass,
         new BuildTask(host.getRuntime(), job, build, plan),

@@ -120,6 +120,9 @@ record CheckpointFile(int partition, int viewId, long offset) {
     private long filePosition;
     private long foldedCount = -1;
 
+    /** A verified block, whose compressed data is at {@code start} in the buffer. */
+    private record Block(int start, int compressedSize, int plainSize, boolean hasRows) {}
+
     Reader(FileStore.Reader file, CheckpointFile checkpoint) {
       this.file = file;
       this.checkpoint = checkpoint;
@@ -132,24 +135,21 @@ record CheckpointFile(int partition, int viewId, long offset) {
 
     /** Returns false at the end of the file. */
     boolean readNextBlock(ViewRows rows) throws IOException {
-      ByteReader block = readBlock();
-      if (foldedCount < 0) {
-        boolean isExpected =
-            block.readVarInt() == FORMAT_VERSION
-                && block.readVarInt() == ViewRows.ROW_FORMAT_VERSION
-                && checkpoint.equals(
-                    new CheckpointFile(
-                        block.readVarInt(), block.readVarInt(), block.readVarLong()));
-        if (!isExpected) {
-          throw createDamageError("has another format version or identity");
-        }
-        foldedCount = block.readVarLong();
-      } else if (block.hasRemaining()) {
-        rows.readCheckpointChunk(block);
-      } else {
-        return false;
+      Block block = readBlock();
+      if (block.hasRows()) {
+        rows.readCheckpointChunk(decompressBlock(block));
       }
-      return true;
+      return block.plainSize() > 0;
+    }
+
+    /** Verifies a block and writes it unchanged. Returns false at the end of the file. */
+    boolean copyNextBlock(FileStore.Writer destination) throws IOException {
+      Block block = readBlock();
+      destination.write(
+          buffer.array(),
+          block.start() - BLOCK_HEADER_BYTES,
+          BLOCK_HEADER_BYTES + block.compressedSize());
+      return block.plainSize() > 0;
     }
 
     @Override
@@ -157,24 +157,45 @@ record CheckpointFile(int partition, int viewId, long offset) {
       file.close();
     }
 
-    private ByteReader readBlock() throws IOException {
+    private Block readBlock() throws IOException {
       fillBuffer(BLOCK_HEADER_BYTES);
-      int compressedSize = buffer.getInt();
-      int plainSize = buffer.getInt();
-      int checksum = buffer.getInt();
-      fillBuffer(compressedSize);
-      if (checksum
-          != computeChecksum(buffer.array(), buffer.position(), compressedSize, plainSize)) {
+      int compressedSize = buffer.getInt(buffer.position());
+      fillBuffer(compressedSize < 0 ? compressedSize : BLOCK_HEADER_BYTES + compressedSize);
+      int plainSize = buffer.getInt(buffer.position() + Integer.BYTES);
+      int checksum = buffer.getInt(buffer.position() + 2 * Integer.BYTES);
+      int start = buffer.position() + BLOCK_HEADER_BYTES;
+      if (checksum != computeChecksum(buffer.array(), start, compressedSize, plainSize)) {
         throw createDamageError("fails its checksum");
       }
-      byte[] plain = new byte[plainSize];
+      buffer.position(start + compressedSize);
+      Block block = new Block(start, compressedSize, plainSize, foldedCount >= 0 && plainSize > 0);
+      if (foldedCount < 0) {
+        readHeader(decompressBlock(block));
+      }
+      return block;
+    }
+
+    private void readHeader(ByteReader header) {
+      boolean isExpected =
+          header.readVarInt() == FORMAT_VERSION
+              && header.readVarInt() == ViewRows.ROW_FORMAT_VERSION
+              && checkpoint.equals(
+                  new CheckpointFile(
+                      header.readVarInt(), header.readVarInt(), header.readVarLong()));
+      if (!isExpected) {
+        throw createDamageError("has another format version or identity");
+      }
+      foldedCount = header.readVarLong();
+    }
+
+    private ByteReader decompressBlock(Block block) {
+      byte[] plain = new byte[block.plainSize()];
       try {
         Zstd.decompressByteArray(
-            plain, 0, plainSize, buffer.array(), buffer.position(), compressedSize);
+            plain, 0, plain.length, buffer.array(), block.start(), block.compressedSize());
       } catch (ZstdException e) {
         throw createDamageError("does not decompress: " + e.getMessage());
       }
-      buffer.position(buffer.position() + compressedSize);
       return new ByteReader(plain);
     }
 

@@ -9,7 +9,7 @@ import io.freshpipe.protocol.record.RecordCursor;
 
 /**
  * One view version's rows in one partition while they are off the live path: the fold of the log up
- * to an offset. One task at a time owns it; the event loop may read the folded count.
+ * to an offset. One task at a time owns it; the event loop may use the volatile fields.
  */
 final class ViewBuild implements AutoCloseable {
   private final ViewProgram program;
@@ -19,6 +19,11 @@ final class ViewBuild implements AutoCloseable {
   private final RecordCursor cursor = new RecordCursor();
   private long offset;
   private volatile long foldedCount;
+  private volatile Checkpoint checkpoint = new Checkpoint(0, 0);
+  private volatile int capWeight = 1;
+
+  /** A checkpoint on disk, and the memory that its rows take. */
+  record Checkpoint(long offset, long rowBytes) {}
 
   ViewBuild(ViewProgram program, ViewRows rows, long offset, long foldedCount) {
     this.program = program;
@@ -57,6 +62,25 @@ final class ViewBuild implements AutoCloseable {
   @SuppressWarnings("NonAtomicVolatileUpdate") // Only the owner writes.
   void addFoldedCount(long recordCount) {
     foldedCount += recordCount;
+  }
+
+  /** Returns the newest checkpoint that the rows were loaded from or written to. */
+  Checkpoint getCheckpoint() {
+    return checkpoint;
+  }
+
+  /** Records that the rows equal a checkpoint on disk. */
+  void recordCheckpoint() {
+    checkpoint = new Checkpoint(offset, rows.getMemoryBytes());
+  }
+
+  /** Returns how many times each folded record counts against the rate cap. */
+  int getCapWeight() {
+    return capWeight;
+  }
+
+  void setCapWeight(int capWeight) {
+    this.capWeight = capWeight;
   }
 
   /** Folds the batch that follows the offset, and returns the number of inputs in it. */

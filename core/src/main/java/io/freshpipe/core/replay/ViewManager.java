@@ -8,6 +8,9 @@ import io.freshpipe.core.runtime.WorkClass;
 import io.freshpipe.protocol.catalog.Catalog;
 import io.freshpipe.protocol.catalog.ViewEntry;
 import io.freshpipe.protocol.catalog.ViewState;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -20,8 +23,11 @@ import org.slf4j.LoggerFactory;
 /** Keeps every view version of the catalog built on every replica of a node. */
 public final class ViewManager {
   private static final Logger LOGGER = LoggerFactory.getLogger(ViewManager.class);
+  private static final Comparator<Candidate> START_ORDER =
+      Comparator.comparing(Candidate::priority).thenComparingLong(Candidate::getSizeRank);
 
   private final PartitionHost host;
+  private final BuildStatus.Sender sender;
   private final int maxBuildCount;
   private final Map<Integer, PartitionStages> partitions = new LinkedHashMap<>();
   private final Map<Integer, LocalView> views = new TreeMap<>();
@@ -29,8 +35,22 @@ public final class ViewManager {
   /** A view version with its replicas, by partition. */
   private record LocalView(ReplayJob job, Map<Integer, ViewReplica> replicas) {}
 
-  public ViewManager(PartitionHost host, int workerCount) {
+  /** A replica that waits to start a build. */
+  private record Candidate(ViewReplica replica, BuildPriority priority) {
+    /**
+     * A node starts with its largest partitions, so that none is left to run alone at the end. It
+     * takes a peer's smallest, which that peer would start last.
+     */
+    long getSizeRank() {
+      return priority == BuildPriority.UNCLAIMED
+          ? replica.getInputCount()
+          : -replica.getInputCount();
+    }
+  }
+
+  public ViewManager(PartitionHost host, BuildStatus.Sender sender, int workerCount) {
     this.host = host;
+    this.sender = sender;
     // One more than the workers, so that none idles during a hand-over.
     this.maxBuildCount = workerCount + 1;
   }
@@ -82,11 +102,15 @@ public final class ViewManager {
   }
 
   /** Starts the builds and the checkpoint that are due. Called every 100 to 500 ms. */
-  public void runHousekeeping() {
+  public void runHousekeeping(boolean hasSlack) {
     if (host.getLimits().isRowMemoryCritical()) {
       releaseNewestReplay();
     }
-    views.values().forEach(this::continueBuilds);
+    for (LocalView view : views.values()) {
+      view.job().setHasSlack(hasSlack);
+      view.replicas().values().forEach(ViewReplica::measurePeers);
+      continueBuilds(view);
+    }
     for (LocalView view : views.values()) {
       if (view.replicas().values().stream().anyMatch(ViewReplica::isCheckpointing)) {
         return;
@@ -98,6 +122,18 @@ public final class ViewManager {
           return;
         }
       }
+    }
+  }
+
+  public void onBuildStatus(int peerId, BuildStatus status) {
+    LocalView view = views.get(status.viewId());
+    ViewReplica replica = view == null ? null : view.replicas().get(status.partition());
+    if (view != null
+        && replica != null
+        && view.job().isShared()
+        && replica.receiveStatus(peerId, status)
+        && status.phase() != BuildStatus.Phase.WAITING) {
+      continueBuilds(view);
     }
   }
 
@@ -114,6 +150,12 @@ public final class ViewManager {
       }
     }
     return true;
+  }
+
+  /** Returns how many input records of a version this node has folded in the background. */
+  public long getFoldedCount(int viewId) {
+    LocalView view = views.get(viewId);
+    return view == null ? 0 : view.job().getFoldedCount();
   }
 
   /** Returns the offset after which a partition needs history before it can serve. */
@@ -144,13 +186,14 @@ public final class ViewManager {
               return new NodeReport.View(
                   view.job().getViewId(),
                   reports,
-                  isBuilt ? null : findHoldReason(view.job(), admissionHoldReason),
+                  isBuilt ? null : findHoldReason(view, admissionHoldReason),
                   view.job().getFailure());
             })
         .toList();
   }
 
-  private @Nullable String findHoldReason(ReplayJob job, @Nullable String admissionHoldReason) {
+  private @Nullable String findHoldReason(LocalView view, @Nullable String admissionHoldReason) {
+    ReplayJob job = view.job();
     if (job.getState() != ViewState.REPLAYING) {
       return null;
     }
@@ -160,10 +203,16 @@ public final class ViewManager {
     if (admissionHoldReason != null) {
       return admissionHoldReason;
     }
-    if (job.getActiveBuildCount() == 0) {
-      return "waiting for a quorum or for history from other replicas";
+    if (job.getActiveBuildCount() > 0) {
+      return job.isCapped() ? "the rate cap" : null;
     }
-    return job.isCapped() ? "the rate cap" : null;
+    if (job.hasCopies()) {
+      return "copying checkpoints from other replicas";
+    }
+    // The peer that folds gives the reason, if there is one.
+    return view.replicas().values().stream().anyMatch(ViewReplica::isWaitingForPeer)
+        ? null
+        : "waiting for a quorum or for history from other replicas";
   }
 
   private LocalView createView(ViewEntry entry, Catalog catalog) {
@@ -189,17 +238,31 @@ public final class ViewManager {
     view.replicas()
         .put(
             stages.partition(),
-            new ViewReplica(host, stages, view.job(), () -> continueBuilds(view)));
+            new ViewReplica(host, stages, view.job(), sender, () -> continueBuilds(view)));
   }
 
   private void continueBuilds(LocalView view) {
-    if (view.job().isCompiled()
-        && view.job().getFailure() == null
-        && views.containsKey(view.job().getViewId())) {
-      for (ViewReplica replica : view.replicas().values()) {
-        replica.continueBuild(maxBuildCount);
-      }
+    ReplayJob job = view.job();
+    if (!job.isCompiled() || job.getFailure() != null || !views.containsKey(job.getViewId())) {
+      return;
     }
+    List<Candidate> candidates = new ArrayList<>();
+    boolean isLocating = false;
+    for (ViewReplica replica : view.replicas().values()) {
+      BuildPriority priority = replica.continueBuild();
+      if (priority != null) {
+        candidates.add(new Candidate(replica, priority));
+      }
+      isLocating |= replica.isLocating();
+    }
+    // The replicas divide a replay evenly only if each node chooses among all of its partitions.
+    boolean canChoose = !(isLocating && job.isShared());
+    while (canChoose && !candidates.isEmpty() && job.getActiveBuildCount() < maxBuildCount) {
+      Candidate first = Collections.min(candidates, START_ORDER);
+      candidates.remove(first);
+      first.replica().startBuild(first.priority());
+    }
+    view.replicas().values().forEach(ViewReplica::sendStatusIfDue);
   }
 
   private void releaseNewestReplay() {
@@ -207,9 +270,7 @@ public final class ViewManager {
       if (view.job().getState() != ViewState.READY && view.job().getFailure() == null) {
         view.job()
             .setFailure(
-                "node "
-                    + host.getRaftHost().getNodeId()
-                    + " needs the replay's memory for live traffic; raise memory_limit, add nodes or drop a version");
+                "the node needs the replay's memory for live traffic; raise memory_limit, add nodes or drop a version");
         LOGGER.warn("view {}: {}", view.job().getViewId(), view.job().getFailure());
         view.replicas().values().forEach(ViewReplica::release);
         return;
@@ -220,23 +281,12 @@ public final class ViewManager {
   static void deleteObsoleteCheckpoints(PartitionHost host, int partition) {
     Catalog catalog = host.getCatalog();
     // A view id beyond the catalog's belongs to metadata that this node has yet to learn again.
-    DeleteCheckpointsTask task =
-        new DeleteCheckpointsTask(
+    new DeleteCheckpointsTask(
             host.getRuntime().files(),
             partition,
             file ->
-                file.viewId() < catalog.nextViewId() && !isBuilt(catalog.findView(file.viewId())));
-    host.getScheduler()
-        .submitTask(
-            WorkClass.MAINTENANCE,
-            0,
-            task,
-            _ -> {},
-            failure ->
-                LOGGER.warn(
-                    "partition {}: deleting checkpoints failed: {}",
-                    partition,
-                    failure.toString()));
+                file.viewId() < catalog.nextViewId() && !isBuilt(catalog.findView(file.viewId())))
+        .submitTo(host);
   }
 
   static boolean isBuilt(@Nullable ViewEntry entry) {

@@ -8,9 +8,12 @@ import io.freshpipe.core.history.HistorySnapshot;
 import io.freshpipe.core.history.SegmentRange;
 import io.freshpipe.core.partition.PartitionHost;
 import io.freshpipe.core.partition.PartitionLog;
+import io.freshpipe.core.replay.BuildStatus.Phase;
+import io.freshpipe.core.replay.BuildTask.FinalCheckpoint;
 import io.freshpipe.core.runtime.SlicedTask;
 import io.freshpipe.core.runtime.TaskExecutor;
 import io.freshpipe.core.runtime.WorkClass;
+import io.freshpipe.protocol.MalformedDataException;
 import io.freshpipe.protocol.catalog.ViewState;
 import io.freshpipe.protocol.record.RecordBatch;
 import java.util.List;
@@ -26,7 +29,7 @@ import org.slf4j.LoggerFactory;
  * <p>It locates a checkpoint, then runs {@link BuildTask}s until only a few records separate the
  * rows from the index. It folds those on the event loop, and attaches the rows at exactly the
  * index's offset. The rows are the version's own until then, so a replay cannot overwrite a live
- * value.
+ * value. During a replay, {@link SharedBuild} may supply the checkpoint from another replica.
  */
 final class ViewReplica {
   private static final Logger LOGGER = LoggerFactory.getLogger(ViewReplica.class);
@@ -35,17 +38,24 @@ final class ViewReplica {
   private static final long RETRY_NANOS = TimeUnit.SECONDS.toNanos(1);
   private static final long CHECKPOINT_RETRY_NANOS = TimeUnit.SECONDS.toNanos(30);
 
+  /** Records that a peer has folded count this much as progress, until they are loaded here. */
+  private static final double SUPPLIED_PROGRESS_SHARE = 0.98;
+
   private final PartitionHost host;
   private final PartitionStages stages;
   private final PartitionLog log;
   private final ReplayJob job;
   private final Runnable onTaskEnded;
+  private final SharedBuild sharing;
   private long checkpointOffset = UNKNOWN_OFFSET;
+  private long checkpointRowBytes;
   private boolean hasAskedPeers;
   // The rows while they are off the live path. While a task runs, that task owns them.
   private @Nullable ViewBuild build;
   private TaskExecutor.@Nullable Handle task;
   private @Nullable WorkClass taskClass;
+  // Why the running task folds into new rows; null for any other task.
+  private @Nullable BuildPriority firstPassPriority;
   private boolean isAttached;
   private boolean isActive;
   private long retryNanos;
@@ -53,12 +63,18 @@ final class ViewReplica {
   private long joinedCount;
   private long estimatedCount = UNKNOWN_OFFSET;
 
-  ViewReplica(PartitionHost host, PartitionStages stages, ReplayJob job, Runnable onTaskEnded) {
+  ViewReplica(
+      PartitionHost host,
+      PartitionStages stages,
+      ReplayJob job,
+      BuildStatus.Sender sender,
+      Runnable onTaskEnded) {
     this.host = host;
     this.stages = stages;
     this.log = stages.log();
     this.job = job;
     this.onTaskEnded = onTaskEnded;
+    sharing = new SharedBuild(host, log, job, sender, this::adoptCheckpoint);
   }
 
   boolean isAttached() {
@@ -79,61 +95,124 @@ final class ViewReplica {
         : getResumeOffset();
   }
 
-  NodeReport.ViewPartition createReport() {
-    long foldedCount = build == null || isAttached ? joinedCount : build.getFoldedCount();
-    if (estimatedCount == UNKNOWN_OFFSET
-        && job.isCompiled()
-        && log.getHistory().isLoaded()
-        && log.getMark().watermark().hasProof()) {
-      estimatedCount = estimateInputCount(log, job.getProgram());
-    }
-    return new NodeReport.ViewPartition(
-        stages.partition(),
-        isAttached,
-        foldedCount,
-        isAttached ? foldedCount : Math.max(foldedCount, estimatedCount));
+  /** Returns whether the search for a local checkpoint is running. */
+  boolean isLocating() {
+    return task != null && checkpointOffset == UNKNOWN_OFFSET;
   }
 
-  /** Takes the next step toward the live path. At most {@code maxBuildCount} of a job's run. */
-  void continueBuild(int maxBuildCount) {
+  /** Returns the estimated number of the view's input records, or 0 before it is known. */
+  long getInputCount() {
+    if (estimatedCount == UNKNOWN_OFFSET && job.isCompiled() && isLogUsable()) {
+      estimatedCount = estimateInputCount(log, job.getProgram());
+    }
+    return Math.max(0, estimatedCount);
+  }
+
+  NodeReport.ViewPartition createReport() {
+    long foldedCount = getFoldedCount();
+    if (isAttached) {
+      return new NodeReport.ViewPartition(stages.partition(), true, foldedCount, foldedCount);
+    }
+    long suppliedCount = sharing.getSuppliedCount();
+    return new NodeReport.ViewPartition(
+        stages.partition(),
+        false,
+        Math.max(foldedCount, (long) (suppliedCount * SUPPLIED_PROGRESS_SHARE)),
+        Math.max(Math.max(foldedCount, suppliedCount), getInputCount()));
+  }
+
+  /** Returns whether a peer is folding the partition for this replica. */
+  boolean isWaitingForPeer() {
+    return getPhase() == Phase.WAITING && sharing.hasFoldingPeer();
+  }
+
+  /** Returns whether the status may change what this node does next. */
+  boolean receiveStatus(int peerId, BuildStatus status) {
+    return sharing.receiveStatus(peerId, status) && !isAttached;
+  }
+
+  /** Reviews the peers' builds. Called every 100 to 500 ms. */
+  void measurePeers() {
+    if (job.isShared()) {
+      sharing.measurePeers(getInputCount(), estimateRemainingCount());
+    } else {
+      sharing.reset();
+    }
+  }
+
+  void sendStatusIfDue() {
+    if (build != null && build.getCheckpoint().offset() > 0) {
+      checkpointRowBytes = build.getCheckpoint().rowBytes();
+    }
+    if (job.isShared() && sharing.isStatusDue(getPhase())) {
+      sharing.sendStatus(
+          new BuildStatus(
+              job.getViewId(),
+              stages.partition(),
+              getPhase(),
+              job.hasSharedFolds(),
+              getFoldedCount(),
+              Math.max(checkpointOffset, build == null ? 0 : build.getCheckpoint().offset()),
+              checkpointRowBytes));
+    }
+  }
+
+  /**
+   * Takes the next step toward the live path, unless that is a new build. Then it returns the
+   * priority with which to call {@link #startBuild}.
+   */
+  @Nullable BuildPriority continueBuild() {
     if (task != null && taskClass == WorkClass.REPLAY && job.getWorkClass() != WorkClass.REPLAY) {
       discardBuild();
     }
-    if (isAttached
-        || task != null
-        || host.getNowNanos() < retryNanos
-        || !log.getHistory().isLoaded()
-        || !log.getMark().watermark().hasProof()) {
-      return;
+    if (isAttached || host.getNowNanos() < retryNanos || !isLogUsable() || job.isPaused()) {
+      return null;
     }
-    if (job.getState() == ViewState.PAUSED
-        || (!isActive && job.getActiveBuildCount() >= maxBuildCount)) {
-      return;
+    if (job.isShared() && checkpointOffset != UNKNOWN_OFFSET) {
+      continueSharing();
     }
-    if (log.getSealedMark().getOffset() == 0
-        && checkpointOffset == UNKNOWN_OFFSET
-        && stages.index().getMark().getOffset() == 0) {
-      checkpointOffset = 0;
+    return task == null ? startNextStep() : null;
+  }
+
+  /** Starts the build that {@link #continueBuild} has asked for. */
+  void startBuild(BuildPriority priority) {
+    setActive(true);
+    LogMark indexMark = stages.index().getMark();
+    if (cappedThroughOffset == UNKNOWN_OFFSET) {
+      cappedThroughOffset = indexMark.getOffset();
     }
     long resumeOffset = getResumeOffset();
-    long indexOffset = stages.index().getMark().getOffset();
-    if (checkpointOffset == UNKNOWN_OFFSET) {
-      locateCheckpoint(List.of());
-    } else if (resumeOffset < log.getBaseMark().getOffset()
-        && !log.getHistory().covers(resumeOffset, log.getSealedMark().getOffset())) {
-      setActive(false);
-      if (build == null && !hasAskedPeers) {
-        locateCheckpoint(log.getGroup().getHostPeerIds());
-      }
-    } else if (resumeOffset > indexOffset
-        || stages.index().getMark().index() < log.getGroup().getBase().index()) {
-      // The index has yet to reach the checkpoint, or to leave entries that are compacted.
-      setActive(false);
-    } else if (indexOffset == 0 || canJoinFrom(resumeOffset, indexOffset)) {
-      joinLivePath();
-    } else if (!host.getLimits().isRowMemoryFull()) {
-      startBuild();
-    }
+    long historyEndOffset =
+        resumeOffset < log.getBaseMark().getOffset()
+            ? log.getSealedMark().getOffset()
+            : resumeOffset;
+    setFirstPassPriority(build == null ? priority : null);
+    FinalCheckpoint finalCheckpoint = selectFinalCheckpoint();
+    ViewBuild taskBuild = build == null ? createEmptyBuild() : build;
+    build = taskBuild;
+    taskBuild.setCapWeight(isFoldingForPeers() ? sharing.computeCapWeight() : 1);
+    long startNanos = host.getNowNanos();
+    long remainingCount = estimateRemainingCount();
+    submitTask(
+        job.getWorkClass(),
+        createTask(
+            taskBuild,
+            resumeOffset,
+            historyEndOffset,
+            log.collectBatches(historyEndOffset, indexMark.index()),
+            finalCheckpoint),
+        result -> {
+          if (isFoldingForPeers()) {
+            job.recordSharedFold(
+                remainingCount,
+                host.getNowNanos() - startNanos,
+                result.checkpointOffset() > checkpointOffset);
+          }
+          setFirstPassPriority(null);
+          sharing.cancelCopy();
+          checkpointOffset = result.checkpointOffset();
+          sendStatusIfDue();
+        });
   }
 
   /** Writes a new checkpoint from the old one and history if that is worthwhile now. */
@@ -144,17 +223,16 @@ final class ViewReplica {
         || task != null
         || host.getNowNanos() < retryNanos
         || !host.getLimits().hasRoomForRows(rows.getMemoryBytes())
-        || !BuildTask.isCheckpointWorthwhile(
-            sealedOffset - checkpointOffset,
-            rows,
-            host.getLimits().getTuning().minCheckpointRecords())
+        || !CheckpointCosts.isWorthWriting(
+            sealedOffset - checkpointOffset, rows.getMemoryBytes(), getMinCheckpointRecords())
         || !log.getHistory().covers(checkpointOffset, sealedOffset)) {
       return false;
     }
     retryNanos = host.getNowNanos() + CHECKPOINT_RETRY_NANOS;
     submitTask(
         WorkClass.MAINTENANCE,
-        createTask(createEmptyBuild(), checkpointOffset, sealedOffset, List.of(), true),
+        createTask(
+            createEmptyBuild(), checkpointOffset, sealedOffset, List.of(), FinalCheckpoint.ALWAYS),
         result -> {
           retryNanos = result.checkpointOffset() > checkpointOffset ? 0 : retryNanos;
           checkpointOffset = result.checkpointOffset();
@@ -182,6 +260,124 @@ final class ViewReplica {
   void release() {
     leaveLivePath();
     discardBuild();
+    sharing.reset();
+  }
+
+  private @Nullable BuildPriority startNextStep() {
+    long sealedOffset = log.getSealedMark().getOffset();
+    long indexOffset = stages.index().getMark().getOffset();
+    if (sealedOffset == 0 && checkpointOffset == UNKNOWN_OFFSET && indexOffset == 0) {
+      checkpointOffset = 0;
+    }
+    long resumeOffset = getResumeOffset();
+    boolean canAskPeers = build == null && !hasAskedPeers;
+    if (checkpointOffset == UNKNOWN_OFFSET) {
+      locateCheckpoint(List.of());
+    } else if (resumeOffset < log.getBaseMark().getOffset()
+        && !log.getHistory().covers(resumeOffset, sealedOffset)) {
+      setActive(false);
+      if (canAskPeers && !job.isShared()) {
+        locateCheckpoint(log.getGroup().getHostPeerIds());
+      }
+    } else if (canAskPeers
+        && !job.isShared()
+        && CheckpointCosts.isWorthAskingPeers(
+            sealedOffset - resumeOffset, getMinCheckpointRecords())) {
+      locateCheckpoint(log.getGroup().getHostPeerIds());
+    } else if (resumeOffset > indexOffset
+        || stages.index().getMark().index() < log.getGroup().getBase().index()) {
+      // The index has yet to reach the checkpoint, or to leave entries that are compacted.
+      setActive(false);
+    } else if (indexOffset == 0 || canJoinFrom(resumeOffset, indexOffset)) {
+      joinLivePath();
+    } else if (host.getLimits().isRowMemoryFull()) {
+      return null;
+    } else if (isActive) {
+      startBuild(BuildPriority.LOCAL);
+    } else {
+      return selectPriority();
+    }
+    return null;
+  }
+
+  private @Nullable BuildPriority selectPriority() {
+    return build == null
+            && job.isShared()
+            && CheckpointCosts.isWorthShipping(
+                estimateRemainingCount(), 0, getMinCheckpointRecords())
+        ? sharing.selectPriority(checkpointOffset)
+        : BuildPriority.LOCAL;
+  }
+
+  /** Gives up a fold that a peer has overtaken, and starts a copy that is due. */
+  private void continueSharing() {
+    if (build != null && isFoldingForPeers()) {
+      if (firstPassPriority != BuildPriority.TAKEOVER
+          && sharing.isOvertaken(build.getFoldedCount())) {
+        discardBuild();
+        return;
+      }
+      build.setCapWeight(sharing.computeCapWeight());
+    }
+    if (getPhase() != Phase.BUILT) {
+      sharing.startCopyIfWorthwhile(
+          checkpointOffset, stages.index().getMark().getOffset(), getInputCount(), build);
+    }
+  }
+
+  /** Continues from a checkpoint that was copied from a peer, unless {@code offset} is 0. */
+  private void adoptCheckpoint(long offset) {
+    if (offset > 0) {
+      discardBuild();
+      checkpointOffset = offset;
+      CheckpointFile newest = new CheckpointFile(stages.partition(), job.getViewId(), offset);
+      DeleteCheckpointsTask.createForOlder(host.getRuntime().files(), newest).submitTo(host);
+    }
+    onTaskEnded.run();
+  }
+
+  /** Work under a rate cap is always saved, since repeating it would take as long again. */
+  private FinalCheckpoint selectFinalCheckpoint() {
+    if (job.isCapped() && (isFoldingForPeers() || (build == null && checkpointOffset == 0))) {
+      return FinalCheckpoint.ALWAYS;
+    }
+    return isFoldingForPeers() ? FinalCheckpoint.FOR_PEERS : FinalCheckpoint.FOR_RESTART;
+  }
+
+  private Phase getPhase() {
+    if (firstPassPriority != null) {
+      return Phase.FOLDING;
+    }
+    return isAttached || build != null ? Phase.BUILT : Phase.WAITING;
+  }
+
+  private boolean isFoldingForPeers() {
+    return firstPassPriority != null && firstPassPriority != BuildPriority.LOCAL;
+  }
+
+  private void setFirstPassPriority(@Nullable BuildPriority priority) {
+    job.addSharedFolds(isFoldingForPeers() ? -1 : 0);
+    firstPassPriority = priority;
+    job.addSharedFolds(isFoldingForPeers() ? 1 : 0);
+  }
+
+  private long getFoldedCount() {
+    return build == null || isAttached ? joinedCount : build.getFoldedCount();
+  }
+
+  /** Returns about how many of the view's input records follow the local checkpoint. */
+  private long estimateRemainingCount() {
+    double savedShare =
+        (double) Math.max(0, checkpointOffset) / Math.max(1, log.getMark().getOffset());
+    return (long) (getInputCount() * Math.max(0, 1 - savedShare));
+  }
+
+  private boolean isLogUsable() {
+    return log.getHistory().isLoaded() && log.getMark().watermark().hasProof();
+  }
+
+  private long getMinCheckpointRecords() {
+    return host.getLimits().getTuning().minCheckpointRecords();
   }
 
   private long getResumeOffset() {
@@ -202,37 +398,12 @@ final class ViewReplica {
         offset -> checkpointOffset = offset);
   }
 
-  private void startBuild() {
-    setActive(true);
-    LogMark indexMark = stages.index().getMark();
-    boolean isFirstPass = build == null;
-    if (cappedThroughOffset == UNKNOWN_OFFSET) {
-      cappedThroughOffset = indexMark.getOffset();
-    }
-    long resumeOffset = getResumeOffset();
-    long historyEndOffset =
-        resumeOffset < log.getBaseMark().getOffset()
-            ? log.getSealedMark().getOffset()
-            : resumeOffset;
-    ViewBuild taskBuild = build == null ? createEmptyBuild() : build;
-    build = taskBuild;
-    BuildTask buildTask =
-        createTask(
-            taskBuild,
-            resumeOffset,
-            historyEndOffset,
-            log.collectBatches(historyEndOffset, indexMark.index()),
-            isFirstPass && job.isCapped());
-    submitTask(
-        job.getWorkClass(), buildTask, result -> checkpointOffset = result.checkpointOffset());
-  }
-
   private BuildTask createTask(
       ViewBuild taskBuild,
       long afterOffset,
       long throughOffset,
       List<RecordBatch> batches,
-      boolean forcesCheckpoint) {
+      FinalCheckpoint finalCheckpoint) {
     HistorySnapshot history = log.getHistory().pinSnapshot();
     List<SegmentRange> ranges =
         afterOffset < throughOffset ? history.getRanges(afterOffset, throughOffset) : List.of();
@@ -248,8 +419,8 @@ final class ViewReplica {
             batches,
             stages.index().getMark().getSourceTime(),
             cappedThroughOffset,
-            host.getLimits().getTuning().minCheckpointRecords(),
-            forcesCheckpoint));
+            getMinCheckpointRecords(),
+            finalCheckpoint));
   }
 
   private void joinLivePath() {
@@ -276,6 +447,7 @@ final class ViewReplica {
     joinedCount = joiningBuild.getFoldedCount();
     build = null;
     isAttached = true;
+    sharing.cancelCopy();
     setActive(false);
   }
 
@@ -299,6 +471,9 @@ final class ViewReplica {
                       job.getViewId(),
                       failure.toString());
                   task = null;
+                  if (failure instanceof MalformedDataException) {
+                    sharing.rejectCheckpoint(checkpointOffset);
+                  }
                   forgetBuild();
                   retryNanos = host.getNowNanos() + RETRY_NANOS;
                 });
@@ -317,6 +492,7 @@ final class ViewReplica {
     build = null;
     checkpointOffset = isAttached ? 0 : UNKNOWN_OFFSET;
     hasAskedPeers = false;
+    setFirstPassPriority(null);
     setActive(false);
   }
 

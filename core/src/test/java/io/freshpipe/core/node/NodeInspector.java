@@ -65,6 +65,10 @@ public final class NodeInspector {
     return node.getReplicaSet().findGroup(groupId);
   }
 
+  public static long getLocallyFoldedCount(Node node, int viewId) {
+    return node.getViews().getFoldedCount(viewId);
+  }
+
   public static RowMemory getRowMemory(Node node) {
     return node.getContext().getLimits().getRowMemory();
   }

@@ -26,6 +26,7 @@ final class SimulatedProcess implements PeerTransport, RemoteFiles {
   private PeerTraffic traffic = new PeerTraffic();
   private boolean isAlive = true;
   private boolean isPaused;
+  private boolean isReplayStalled;
   private long timerDueNanos = Long.MAX_VALUE;
   private long workerDueNanos = Long.MAX_VALUE;
   private long lastSyncNanos;
@@ -92,6 +93,12 @@ final class SimulatedProcess implements PeerTransport, RemoteFiles {
 
   void pause() {
     isPaused = true;
+  }
+
+  /** Keeps the replay workers from running, while the rest of the process goes on. */
+  void setReplayStalled(boolean stalled) {
+    isReplayStalled = stalled;
+    scheduleWorker(0);
   }
 
   void resume() {
@@ -213,7 +220,9 @@ final class SimulatedProcess implements PeerTransport, RemoteFiles {
                   () -> {
                     workerDueNanos = Long.MAX_VALUE;
                     for (WorkClass workClass : WorkClass.values()) {
-                      scheduleWorker(node.getScheduler().runNextSlice(workClass));
+                      if (workClass != WorkClass.REPLAY || !isReplayStalled) {
+                        scheduleWorker(node.getScheduler().runNextSlice(workClass));
+                      }
                     }
                   });
             }

@@ -1,0 +1,348 @@
+package io.freshpipe.core.simulation;
+
+import static io.freshpipe.core.simulation.Timeline.MILLISECOND;
+import static io.freshpipe.core.simulation.Timeline.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.freshpipe.client.Consistency;
+import io.freshpipe.client.DecisionContext;
+import io.freshpipe.client.EncodedEvent;
+import io.freshpipe.client.KeyRead;
+import io.freshpipe.client.ReadOptions;
+import io.freshpipe.client.WriteOptions;
+import io.freshpipe.client.WriteResult;
+import io.freshpipe.core.control.AdminCommand;
+import io.freshpipe.core.control.AdminResult;
+import io.freshpipe.core.control.ClusterStatus;
+import io.freshpipe.core.node.Node;
+import io.freshpipe.core.node.NodeInspector;
+import io.freshpipe.core.partition.LogTuning;
+import io.freshpipe.core.runtime.FileStore;
+import io.freshpipe.core.runtime.MemoryFileStore;
+import io.freshpipe.core.simulation.SimulatedNetwork.Link;
+import io.freshpipe.protocol.Partitioner;
+import io.freshpipe.protocol.catalog.ViewEntry;
+import io.freshpipe.protocol.catalog.ViewState;
+import io.freshpipe.protocol.message.Request;
+import io.freshpipe.protocol.message.Response;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.SplittableRandom;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** Three nodes replay version 2 of a view, whose answers must equal those of the live version 1. */
+class SharedReplayTest {
+  private static final int EVENT_COUNT = 6000;
+  private static final int BATCH_EVENT_COUNT = 100;
+  private static final int CHECKED_CARD_COUNT = 30;
+  private static final List<Integer> NODE_IDS = List.of(1, 2, 3);
+
+  private SimulatedCluster cluster;
+  private Timeline timeline;
+  private SimulatedClient client;
+
+  enum BuilderFault {
+    KILLED,
+    PAUSED,
+    CUT_OFF
+  }
+
+  @AfterEach
+  void closeCluster() {
+    cluster.close();
+  }
+
+  @Test
+  void eachPartitionIsFoldedOnceAndTheNodesShareTheWork() {
+    startCluster(12, 60);
+    startReplay(0);
+    waitUntilReady(10);
+
+    assertThat(sumFoldedCounts()).isBetween((long) EVENT_COUNT, EVENT_COUNT * 5L / 4);
+    NODE_IDS.forEach(id -> assertThat(getFoldedCount(id)).isGreaterThan(EVENT_COUNT / 6));
+    assertThat(getStatus().replayedEventCount()).isEqualTo(EVENT_COUNT);
+    requireEqualAnswers(NODE_IDS);
+  }
+
+  @Test
+  void everyReplicaFoldsRowsThatAreAsLargeAsTheHistory() {
+    startCluster(3, EVENT_COUNT);
+    startReplay(0);
+    waitUntilReady(10);
+
+    assertThat(sumFoldedCounts()).isEqualTo(3L * EVENT_COUNT);
+    NODE_IDS.forEach(id -> assertThat(listCheckpoints(id)).isEmpty());
+    requireEqualAnswers(NODE_IDS);
+  }
+
+  @Test
+  void rateCapAndProgressCountEachEventOnce() {
+    startCluster(12, 60);
+    startReplay(500);
+    timeline.runFor(6 * SECOND);
+
+    ClusterStatus.View status = getStatus();
+    assertThat(status.replayedEventCount()).isBetween(2400L, 3200L);
+    assertThat(status.eventsPerSecond()).isBetween(400L, 600L);
+    assertThat(status.totalEventCount()).isEqualTo(EVENT_COUNT);
+    assertThat(status.holdReason()).endsWith("the rate cap");
+    timeline.runFor(5 * SECOND);
+    assertThat(getViewState(2)).isEqualTo(ViewState.REPLAYING);
+    waitUntilReady(3);
+    requireEqualAnswers(NODE_IDS);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void anotherReplicaContinuesFromTheCheckpointOfALostBuilder(BuilderFault fault) {
+    startCluster(1, 10);
+    startReplay(100);
+    int builderId = waitForBuilder();
+    List<Integer> otherIds = NODE_IDS.stream().filter(id -> id != builderId).toList();
+    waitUntil(() -> otherIds.stream().noneMatch(id -> listCheckpoints(id).isEmpty()), 60);
+    otherIds.forEach(id -> assertThat(getFoldedCount(id)).isZero());
+
+    switch (fault) {
+      case KILLED -> getMachine(builderId).killProcess();
+      case PAUSED -> cluster.findProcess(builderId).pause();
+      case CUT_OFF ->
+          otherIds.forEach(
+              id -> {
+                cluster.getNetwork().cutLink(new Link(id, builderId));
+                cluster.getNetwork().cutLink(new Link(builderId, id));
+              });
+    }
+    waitUntilReady(60);
+
+    assertThat(otherIds.stream().mapToLong(this::getFoldedCount).sum())
+        .isBetween(1L, EVENT_COUNT * 2L / 3);
+    requireEqualAnswers(otherIds);
+  }
+
+  @Test
+  void slowBuilderDoesNotHoldBackTheOtherReplicas() {
+    startCluster(1, 10);
+    int builderId = getNode(1).collectMetrics().report().replicas().getFirst().leaderId();
+    startReplay(2000);
+    assertThat(waitForBuilder()).isEqualTo(builderId);
+    cluster.findProcess(builderId).setReplayStalled(true);
+    List<Integer> otherIds = NODE_IDS.stream().filter(id -> id != builderId).toList();
+
+    waitUntil(() -> otherIds.stream().allMatch(this::isServingReplay), 15);
+    assertThat(getViewState(2)).isEqualTo(ViewState.REPLAYING);
+    assertThat(getStatus().replayedEventCount()).isLessThan(EVENT_COUNT);
+
+    cluster.findProcess(builderId).setReplayStalled(false);
+    waitUntilReady(2);
+    assertThat(getFoldedCount(builderId)).isLessThan(EVENT_COUNT / 2);
+    requireEqualAnswers(NODE_IDS);
+  }
+
+  @Test
+  void replicaThatCannotCopyFoldsByItself() {
+    startCluster(3, 30);
+    getMachine(2).setFileTransferBlocked(true);
+    startReplay(0);
+    waitUntilReady(10);
+
+    assertThat(getFoldedCount(2)).isEqualTo(EVENT_COUNT);
+    requireEqualAnswers(NODE_IDS);
+  }
+
+  @Test
+  void damagedCheckpointIsNotCopied() {
+    startCluster(1, 10);
+    startReplay(2000);
+    int builderId = waitForBuilder();
+    assertThat(timeline.runUntil(() -> !listCheckpoints(builderId).isEmpty(), 10 * SECOND, 50_000))
+        .isTrue();
+    FileStore.FileInfo checkpoint = listCheckpoints(builderId).getFirst();
+    getFiles(builderId).corruptByte(checkpoint.name(), checkpoint.sizeBytes() / 2);
+    waitUntilReady(20);
+
+    assertThat(sumFoldedCounts()).isGreaterThanOrEqualTo(2L * EVENT_COUNT);
+    requireEqualAnswers(NODE_IDS);
+  }
+
+  @Test
+  void replicaThatMissedTheReplayCopiesTheCheckpoint() {
+    startCluster(1, 10);
+    getMachine(3).killProcess();
+    startReplay(0);
+    waitUntilReady(20);
+    getMachine(3).startProcess();
+    waitUntil(() -> getNode(3).getMetadata().catalog().findView("card", 2) != null, 10);
+    waitUntil(() -> isServingReplay(3), 10);
+
+    assertThat(getFoldedCount(3)).isZero();
+    requireEqualAnswers(NODE_IDS);
+  }
+
+  private void startCluster(int partitionCount, int cardCount) {
+    cluster =
+        new SimulatedCluster(
+            new SplittableRandom(1),
+            new SimulatedCluster.Shape(
+                3,
+                0,
+                partitionCount,
+                MILLISECOND / 4,
+                1L << 30,
+                1L << 30,
+                3_600_000,
+                new LogTuning(10_000, SECOND, 500)));
+    timeline = cluster.getTimeline();
+    client = new SimulatedClient(cluster, 101);
+    applyVersion(1, 0);
+    waitUntil(() -> getViewState(1) == ViewState.READY, 20);
+    ReadOptions options = ReadOptions.DEFAULT.withConsistency(Consistency.LATEST);
+    DecisionContext _ =
+        waitForResult(
+            reply ->
+                client.runOnLoop(
+                    () ->
+                        client.getCore().read(List.of(new KeyRead("card", "c")), options, reply)));
+    for (int first = 0; first < EVENT_COUNT; first += BATCH_EVENT_COUNT) {
+      List<EncodedEvent> events =
+          IntStream.range(first, first + BATCH_EVENT_COUNT)
+              .mapToObj(index -> encodePayment(index, "c" + index % cardCount))
+              .toList();
+      List<WriteResult> results =
+          waitForResult(
+              reply ->
+                  client.runOnLoop(
+                      () -> client.getCore().write(events, WriteOptions.DEFAULT, reply)));
+      assertThat(results).allMatch(WriteResult::isAcknowledged);
+      timeline.runFor(50 * MILLISECOND);
+    }
+    timeline.runFor(3 * SECOND);
+  }
+
+  private EncodedEvent encodePayment(int index, String card) {
+    long eventTime = timeline.getWallMillis() - 60_000;
+    return client
+        .getCore()
+        .getEncoder()
+        .encode(
+            SimulatedPipeline.PAYMENTS,
+            Map.of("event_id", "e" + index, "event_time", eventTime, "card", card, "amount", index),
+            OptionalLong.empty());
+  }
+
+  private void startReplay(long maxRate) {
+    applyVersion(2, maxRate);
+  }
+
+  private void applyVersion(int version, long maxRate) {
+    timeline.runFor(2 * SECOND);
+    AdminCommand command =
+        new AdminCommand.Apply(SimulatedPipeline.createFile("card", version), maxRate);
+    AdminResult _ = waitForResult(reply -> cluster.sendAdminCommand(getMachine(1), command, reply));
+  }
+
+  private int waitForBuilder() {
+    waitUntil(() -> sumFoldedCounts() > EVENT_COUNT / 10, 20);
+    return NODE_IDS.stream()
+        .filter(id -> getFoldedCount(id) > EVENT_COUNT / 20)
+        .findFirst()
+        .orElseThrow();
+  }
+
+  private void requireEqualAnswers(List<Integer> nodeIds) {
+    timeline.runFor(SECOND);
+    for (int nodeId : nodeIds) {
+      for (int card = 0; card < CHECKED_CARD_COUNT; card++) {
+        assertThat(readFeatures(nodeId, 2, "c" + card))
+            .isEqualTo(readFeatures(nodeId, 1, "c" + card));
+      }
+      assertThat(readFeatures(nodeId, 2, "c0")).isNotEqualTo(readFeatures(nodeId, 2, "unknown"));
+    }
+  }
+
+  private byte[] readFeatures(int nodeId, int version, String card) {
+    byte[] key = card.getBytes(StandardCharsets.UTF_8);
+    int entityId = findView(1).definition().entityId();
+    int partition =
+        Partitioner.computePartition(entityId, key, cluster.getShape().partitionCount());
+    Request read = new Request.Read(1, partition, "card", version, key, 0, false, 0);
+    List<Response> responses = new ArrayList<>();
+    cluster
+        .findProcess(nodeId)
+        .runOnLoop(() -> getNode(nodeId).onClientRequest(read, responses::add));
+    assertThat(responses).singleElement().isInstanceOf(Response.Context.class);
+    return ((Response.Context) responses.getFirst()).features();
+  }
+
+  private boolean isServingReplay(int nodeId) {
+    return getNode(nodeId).collectMetrics().report().views().stream()
+        .filter(view -> view.viewId() == findView(2).definition().id())
+        .anyMatch(view -> view.partitions().getFirst().serving());
+  }
+
+  private long getFoldedCount(int nodeId) {
+    return NodeInspector.getLocallyFoldedCount(getNode(nodeId), findView(2).definition().id());
+  }
+
+  private long sumFoldedCounts() {
+    return NODE_IDS.stream().mapToLong(this::getFoldedCount).sum();
+  }
+
+  private List<FileStore.FileInfo> listCheckpoints(int nodeId) {
+    String pattern = ".*/" + findView(2).definition().id() + "-\\d+\\.checkpoint";
+    return getFiles(nodeId).listAllFiles().stream()
+        .filter(file -> file.name().matches(pattern))
+        .toList();
+  }
+
+  private ClusterStatus.View getStatus() {
+    ClusterStatus status =
+        waitForResult(
+            reply ->
+                cluster.findProcess(1).runOnLoop(() -> getNode(1).getClusterStatus(false, reply)));
+    return status.views().getLast();
+  }
+
+  private MemoryFileStore getFiles(int nodeId) {
+    return getMachine(nodeId).getDisk().getFiles();
+  }
+
+  private SimulatedMachine getMachine(int nodeId) {
+    return cluster.getMachines().get(nodeId - 1);
+  }
+
+  private Node getNode(int nodeId) {
+    return cluster.findProcess(nodeId).getNode();
+  }
+
+  private ViewEntry findView(int version) {
+    return cluster.getNewestMetadata().catalog().findView("card", version);
+  }
+
+  private ViewState getViewState(int version) {
+    return findView(version) == null ? null : findView(version).state();
+  }
+
+  private void waitUntilReady(int timeoutSeconds) {
+    waitUntil(() -> getViewState(2) == ViewState.READY, timeoutSeconds);
+  }
+
+  private void waitUntil(BooleanSupplier condition, int timeoutSeconds) {
+    assertThat(timeline.runUntil(condition, timeoutSeconds * SECOND)).isTrue();
+  }
+
+  private <T> T waitForResult(Consumer<Consumer<T>> operation) {
+    List<T> results = new ArrayList<>();
+    operation.accept(results::add);
+    waitUntil(() -> !results.isEmpty(), 20);
+    return results.getFirst();
+  }
+}
