@@ -19,7 +19,6 @@ import io.freshpipe.bench.workload.WorkloadFile;
 import io.freshpipe.client.FreshpipeClient;
 import io.freshpipe.protocol.catalog.Catalog;
 import java.io.IOException;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -143,7 +142,8 @@ public final class BenchRun {
         "history_density_percent",
         100
             * options.historyEventCount()
-            / (workload.getClusterEventRate() * Duration.ofDays(30).toSeconds()));
+            / (workload.getClusterEventRate()
+                * workload.getFile().load().computeHistoryLength().toSeconds()));
     facts.put("seed", workload.getScale().seed());
   }
 
@@ -151,7 +151,7 @@ public final class BenchRun {
     long eventCount =
         Math.round(
             options.historyEventCount() * workload.getEventRate() / workload.getClusterEventRate());
-    context.listener().onMessage("loading 30 days of history: %,d events".formatted(eventCount));
+    context.listener().onMessage("loading history: %,d events".formatted(eventCount));
     long startNanos = context.clock().getNanos();
     new HistoryLoader(context, client, "history").loadHistory(eventCount);
     result.maxima().put("history_load_s", (context.clock().getNanos() - startNanos) / 1e9);

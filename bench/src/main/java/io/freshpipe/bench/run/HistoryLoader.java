@@ -4,12 +4,14 @@ import io.freshpipe.bench.check.TrackedWrite;
 import io.freshpipe.bench.check.WriteOutcome;
 import io.freshpipe.bench.report.Schedule;
 import io.freshpipe.bench.workload.EventGenerator;
+import io.freshpipe.bench.workload.WorkloadFile;
 import io.freshpipe.client.Backfill;
 import io.freshpipe.client.FreshpipeClient;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.LongUnaryOperator;
@@ -24,7 +26,9 @@ final class HistoryLoader {
    */
   private static final Duration EXPIRY_MARGIN = Duration.ofHours(2);
 
-  private static final Duration HISTORY_LENGTH = Duration.ofDays(30);
+  /** With {@code expiry_window}, a stream begins a new import this often, to stay in retention. */
+  private static final long IMPORT_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(10);
+
   private static final int BATCH_SIZE = 2000;
   private static final int MAX_PENDING_BATCH_COUNT = 32;
 
@@ -32,26 +36,33 @@ final class HistoryLoader {
   private static final int MAX_STREAM_BATCH_SIZE = 200;
 
   private final RunContext context;
-  private final Backfill backfill;
-  private final EventEncoder encoder;
+  private final FreshpipeClient client;
+  private final boolean expiresEvents;
   private final EventGenerator generator;
   private final long spanMillis;
   private final Semaphore permits = new Semaphore(MAX_PENDING_BATCH_COUNT);
   private final AtomicLong acknowledgedCount = new AtomicLong();
   private final AtomicReference<@Nullable String> failure = new AtomicReference<>();
+  private Backfill backfill;
+  private EventEncoder encoder;
   private long sequence;
 
   HistoryLoader(RunContext context, FreshpipeClient client, String purpose) {
     this.context = context;
+    this.client = client;
+    beginImport();
+    generator = new EventGenerator(context.workload(), purpose);
+    WorkloadFile.Load load = context.workload().getFile().load();
+    expiresEvents = load.expiryWindow() != null;
+    Duration margin =
+        EXPIRY_MARGIN.plus(context.options().warmUp()).plus(context.options().duration());
+    spanMillis =
+        load.computeHistoryLength().minus(expiresEvents ? Duration.ZERO : margin).toMillis();
+  }
+
+  private void beginImport() {
     backfill = client.beginBackfill();
     encoder = new EventEncoder(context.workload(), backfill::newEventBuilder);
-    generator = new EventGenerator(context.workload(), purpose);
-    spanMillis =
-        HISTORY_LENGTH
-            .minus(EXPIRY_MARGIN)
-            .minus(context.options().warmUp())
-            .minus(context.options().duration())
-            .toMillis();
   }
 
   /** Loads {@code eventCount} events in time order, evenly spread over the history. */
@@ -77,8 +88,13 @@ final class HistoryLoader {
     int size = Math.clamp((long) (eventRate / 100), 1, MAX_STREAM_BATCH_SIZE);
     long countAtStart = 0;
     long dueNanos = schedule.warmUpStartNanos();
+    long importStartNanos = dueNanos;
     while (Math.max(dueNanos, clock.getNanos()) < schedule.endNanos()) {
       clock.sleepUntil(dueNanos);
+      if (expiresEvents && clock.getNanos() - importStartNanos >= IMPORT_INTERVAL_NANOS) {
+        importStartNanos = clock.getNanos();
+        beginImport();
+      }
       countAtStart =
           clock.getNanos() < schedule.startNanos() ? acknowledgedCount.get() : countAtStart;
       sendBatch(size, _ -> generator.getRandom().nextLong(spanMillis));

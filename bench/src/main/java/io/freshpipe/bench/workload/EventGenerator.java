@@ -24,6 +24,7 @@ public final class EventGenerator {
   private final @Nullable ValueSampler[] burstSamplers;
   private final WorkloadFile.Bursts bursts;
   private final int concurrentBurstCount;
+  private final double maxLatenessMillis;
   private final double hotKeyShare;
   private final int hotKeySpaceId;
   private final int[] keys;
@@ -46,6 +47,8 @@ public final class EventGenerator {
       cumulativeRates[stream.id()] = rate;
       samplers.add(createSamplers(stream, Map.of()));
     }
+    maxLatenessMillis =
+        Math.min(MAX_LATENESS_MILLIS, file.load().computeHistoryLength().toMillis() / 4.0);
     WorkloadFile.HotKey hotKey = file.hotKey();
     hotKeyShare = workload.getHotKeyRate() / cumulativeRates[0];
     hotKeySpaceId = hotKey == null ? -1 : workload.getKeySpace(hotKey.entity()).getId();
@@ -79,7 +82,7 @@ public final class EventGenerator {
     long eventTime = nowMillis;
     if (random.nextDouble() < workload.getFile().load().lateShare()) {
       eventTime -=
-          (long) ValueSampler.sampleLogUniform(MIN_LATENESS_MILLIS, MAX_LATENESS_MILLIS, random);
+          (long) ValueSampler.sampleLogUniform(MIN_LATENESS_MILLIS, maxLatenessMillis, random);
     }
     return createEvent(eventTime, elapsedMillis, false);
   }

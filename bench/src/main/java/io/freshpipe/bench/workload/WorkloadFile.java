@@ -4,6 +4,7 @@ import com.fasterxml.jackson.annotation.JsonInclude;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.charset.StandardCharsets;
+import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -73,7 +74,11 @@ public record WorkloadFile(
     return new WorkloadFile(load, divided, traffic, hotKey, bursts, sources, pipeline);
   }
 
-  /** Rates and sizes for one node. */
+  /**
+   * Rates and sizes for one node.
+   *
+   * @param expiryWindow if set, replaces the 30 days of history, and events expire during the run
+   */
   public record Load(
       double eventsPerSecondPerNode,
       double decisionsPerSecondPerNode,
@@ -81,7 +86,15 @@ public record WorkloadFile(
       int partitionsPerNode,
       long historyEventsPerNode,
       double lateShare,
-      double resentShare) {}
+      double resentShare,
+      @Nullable String expiryWindow) {
+    private static final Duration DEFAULT_HISTORY_LENGTH = Duration.ofDays(30);
+
+    /** Returns the span of event time that history covers, and the window of the read-back. */
+    public Duration computeHistoryLength() {
+      return expiryWindow == null ? DEFAULT_HISTORY_LENGTH : Durations.parse(expiryWindow);
+    }
+  }
 
   /** A key distribution. */
   public record Entity(int keysPerNode, double zipfExponent, double affinity) {}
