@@ -50,10 +50,7 @@ final class BenchmarkHistory implements NodeClock, TaskExecutor {
 
   BenchmarkHistory(WorkloadFile file, Path directory, int partitionCount) throws IOException {
     workload = new Workload(file, new Scale(CLUSTER_SIZE, 1, 0, 1, "", 1, 1));
-    Map<String, WorkloadFile.ViewSpec> views = new LinkedHashMap<>(file.pipeline().views());
-    views.replaceAll((_, view) -> view.withVersion(1));
-    String yaml = new WorkloadFile.Pipeline(file.pipeline().streams(), views).toYaml();
-    catalog = PipelineCompiler.apply(Catalog.EMPTY, yaml, 0).catalog();
+    catalog = compileCatalog(file);
     DiskFileStore files = new DiskFileStore(DataDirectory.openDirectory(directory, "bench", 1), 0);
     runtime =
         new NodeRuntime(
@@ -63,6 +60,13 @@ final class BenchmarkHistory implements NodeClock, TaskExecutor {
             .mapToObj(partition -> new PartitionHistory(partition, runtime, this))
             .toList();
     runTasks();
+  }
+
+  static Catalog compileCatalog(WorkloadFile file) {
+    Map<String, WorkloadFile.ViewSpec> views = new LinkedHashMap<>(file.pipeline().views());
+    views.replaceAll((_, view) -> view.withVersion(1));
+    String yaml = new WorkloadFile.Pipeline(file.pipeline().streams(), views).toYaml();
+    return PipelineCompiler.apply(Catalog.EMPTY, yaml, 0).catalog();
   }
 
   /** Writes {@code segmentCount} segments for each partition, unless an earlier run has. */

@@ -30,6 +30,7 @@ final class BucketLayout {
   private Group[] groups = {};
   private int stride = 1;
   private boolean hasStrings;
+  private boolean hasOnlyIntegers = true;
 
   /** Returns the group of {@code input}, and adds it if it is new. */
   Group addGroup(Input input) {
@@ -51,6 +52,7 @@ final class BucketLayout {
       accumulator = createAccumulator(group, stored, resolutionMillis);
       stride += accumulator.getCellCount();
       hasStrings |= group.input.type() == FieldType.STRING;
+      hasOnlyIntegers &= group.input.type() == FieldType.LONG;
       group.accumulatorsByFunction.put(stored, accumulator);
       group.accumulators = appendElement(group.accumulators, accumulator);
     }
@@ -59,6 +61,10 @@ final class BucketLayout {
 
   int getStride() {
     return stride;
+  }
+
+  boolean hasOnlyIntegers() {
+    return hasOnlyIntegers;
   }
 
   BucketPage createPage() {

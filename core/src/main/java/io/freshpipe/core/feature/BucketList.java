@@ -7,7 +7,10 @@ import java.util.List;
 
 /** Non-empty buckets in ascending order. Pages bound the cost of an insertion in the middle. */
 final class BucketList {
-  private static final int MAX_PAGE_BUCKET_COUNT = 256;
+  static final int MAX_PAGE_BUCKET_COUNT = 256;
+
+  /** With fewer buckets, the headers of {@link BucketColumns} take more than it saves. */
+  private static final int MIN_COLUMNAR_BUCKET_COUNT = 12;
 
   private final BucketLayout layout;
   private final int stride;
@@ -97,10 +100,17 @@ final class BucketList {
     }
   }
 
-  void writeTo(ByteWriter output) {
+  /** Writes the bucket count, then the buckets: one by one as varints, or by page and column. */
+  void writeTo(ByteWriter output, SectionScratch scratch) {
+    output.writeVarLong(bucketCount);
     long previousBucket = 0;
     for (int i = 0; i < pages.size(); i++) {
       BucketPage page = pages.get(i);
+      if (isColumnar(bucketCount)) {
+        output.writeVarLong(page.limit / stride);
+        BucketColumns.writePage(page, stride, scratch.column, output);
+        continue;
+      }
       for (int base = 0; base < page.limit; base += stride) {
         output.writeVarLong(page.cells[base] - previousBucket);
         previousBucket = page.cells[base];
@@ -109,14 +119,33 @@ final class BucketList {
     }
   }
 
-  /** Reads buckets until {@code input} ends or there are {@code maxCount}. */
-  void readFrom(ByteReader input, int maxCount) {
+  /** Loads an empty list. */
+  void readFrom(ByteReader input) {
+    int count = input.readVarInt();
     long bucket = 0;
-    while (bucketCount < maxCount && input.hasRemaining()) {
-      bucket += input.readVarLong();
-      BucketPage page = openBucket(bucket);
-      layout.readBucket(page, openedBase, input);
+    while (bucketCount < count) {
+      if (isColumnar(count)) {
+        readColumns(input);
+      } else {
+        bucket += input.readVarLong();
+        BucketPage page = openBucket(bucket);
+        layout.readBucket(page, openedBase, input);
+      }
     }
+  }
+
+  private boolean isColumnar(int count) {
+    return count >= MIN_COLUMNAR_BUCKET_COUNT && layout.hasOnlyIntegers();
+  }
+
+  private void readColumns(ByteReader input) {
+    if (bucketCount > 0) {
+      lastPage = layout.createPage();
+      pages.add(lastPage);
+    }
+    int count = input.readVarInt();
+    BucketColumns.readPage(lastPage, stride, count, input);
+    bucketCount += count;
   }
 
   int getBucketCount() {

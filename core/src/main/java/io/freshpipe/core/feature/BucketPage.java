@@ -70,7 +70,7 @@ final class BucketPage {
     return (long) cells.length * Long.BYTES + (long) strings.length * ESTIMATED_STRING_BYTES;
   }
 
-  private void ensureCapacity(int cellCount) {
+  void ensureCapacity(int cellCount) {
     if (cellCount > cells.length) {
       cells = Arrays.copyOf(cells, Math.max(cellCount, 2 * cells.length));
       if (strings.length > 0) {

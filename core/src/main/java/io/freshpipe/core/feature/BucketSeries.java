@@ -45,15 +45,15 @@ final class BucketSeries extends RowSection {
     if (newEvictionTime != evictionTime) {
       evictionTime = newEvictionTime;
       firstBucket = window.computeFirstBucket(newEvictionTime);
-      removeExpired();
+      removeExpiredBuckets();
     }
   }
 
   @Override
-  void addUpdates(Updates updates, int start, int end, BucketTargets targets) {
-    addToLevel(buckets, 0, updates, start, end, targets);
+  void addUpdates(Updates updates, int start, int end, SectionScratch scratch) {
+    addToLevel(buckets, 0, updates, start, end, scratch.targets);
     if (rollups != null) {
-      addToLevel(rollups, rollupShift, updates, start, end, targets);
+      addToLevel(rollups, rollupShift, updates, start, end, scratch.targets);
     }
   }
 
@@ -117,29 +117,34 @@ final class BucketSeries extends RowSection {
   }
 
   @Override
-  long removeExpired() {
+  long removeExpired(SectionScratch scratch) {
+    removeExpiredBuckets();
+    return 2L * buckets.getBucketCount();
+  }
+
+  private void removeExpiredBuckets() {
     buckets.removeBefore(firstBucket);
     if (rollups != null) {
       rollups.removeBefore(Math.ceilDiv(firstBucket, 1L << rollupShift));
     }
-    return 2L * buckets.getBucketCount();
   }
 
   @Override
-  void writeTo(ByteWriter output) {
-    if (rollups != null && buckets.getBucketCount() > 0) {
-      output.writeVarLong(rollups.getBucketCount());
-      rollups.writeTo(output);
+  void writeTo(ByteWriter output, SectionScratch scratch) {
+    if (buckets.getBucketCount() > 0) {
+      buckets.writeTo(output, scratch);
+      if (rollups != null) {
+        rollups.writeTo(output, scratch);
+      }
     }
-    buckets.writeTo(output);
   }
 
   @Override
   void readFrom(ByteReader input) {
+    buckets.readFrom(input);
     if (rollups != null) {
-      rollups.readFrom(input, input.readVarInt());
+      rollups.readFrom(input);
     }
-    buckets.readFrom(input, Integer.MAX_VALUE);
   }
 
   @Override

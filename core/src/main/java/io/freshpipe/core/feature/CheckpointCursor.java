@@ -27,6 +27,7 @@ public final class CheckpointCursor {
   private final HeapRows heapRows;
   private final long modificationCount;
   private final ByteWriter heapRowState = new ByteWriter();
+  private final SectionScratch scratch = new SectionScratch();
   private int writtenStateBytes;
   private byte[] buffer = new byte[0];
   private int location;
@@ -83,7 +84,7 @@ public final class CheckpointCursor {
   private void writeHeapRowFragment(int id, int maxLength, ByteWriter output) {
     if (writtenStateBytes == 0) {
       heapRowState.truncate(0);
-      heapRows.getRow(id).writeTo(heapRowState, new ByteWriter());
+      heapRows.getRow(id).writeTo(heapRowState, new ByteWriter(), scratch);
     }
     int length = Math.min(maxLength, heapRowState.getSize() - writtenStateBytes);
     output.writeByte(HEAP_ROW_FRAGMENT);

@@ -1,10 +1,8 @@
 package io.freshpipe.core.feature;
 
-import com.dynatrace.hash4j.hashing.Hasher64;
-import com.dynatrace.hash4j.hashing.Hashing;
 import io.freshpipe.protocol.ByteReader;
 import io.freshpipe.protocol.ByteWriter;
-import io.freshpipe.protocol.catalog.FieldType;
+import java.util.Arrays;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -19,11 +17,9 @@ import org.jspecify.annotations.Nullable;
 final class DistinctCounter extends RowSection {
   static final int MAX_EXACT_COUNT = 512;
 
-  private static final Hasher64 HASHER = Hashing.komihash5_0();
-
   private final Input input;
   private final Window window;
-  private final FingerprintMap recent = new FingerprintMap();
+  private final BucketMap recent = new BucketMap();
   private @Nullable DistinctSketch sketch;
   // More than MAX_EXACT_COUNT entries are in this bucket or a newer one.
   private long saturatedBucket = Long.MIN_VALUE;
@@ -53,7 +49,7 @@ final class DistinctCounter extends RowSection {
   }
 
   @Override
-  void addUpdates(Updates updates, int start, int end, BucketTargets targets) {
+  void addUpdates(Updates updates, int start, int end, SectionScratch scratch) {
     byte[] presence = updates.presence[input.index()];
     long[] values = updates.values[input.valueIndex()];
     byte[] strings = updates.stringArrays[input.valueIndex()];
@@ -68,25 +64,42 @@ final class DistinctCounter extends RowSection {
           && (values[i] != previousValue || eventTime > previousTime)) {
         previousValue = values[i];
         previousTime = eventTime;
-        addOccurrence(computeFingerprint(values[i], strings), window.computeBucket(eventTime));
+        long fingerprint = Fingerprints.computeFingerprint(input.type(), values[i], strings);
+        addOccurrence(fingerprint, window.computeBucket(eventTime), scratch);
       }
     }
   }
 
-  private void addOccurrence(long fingerprint, long bucket) {
+  private void addOccurrence(long fingerprint, long bucket, SectionScratch scratch) {
     if (bucket > saturatedBucket) {
-      recent.addOccurrence(fingerprint, bucket);
+      recent.raiseBucket(fingerprint, bucket);
     }
     if (sketch != null) {
-      sketch.addOccurrence(fingerprint, bucket);
-      if (recent.getSize() >= 2 * MAX_EXACT_COUNT) {
-        saturatedBucket = recent.retainNewest(MAX_EXACT_COUNT + 1);
-      }
+      sketch.addOccurrence(fingerprint, bucket, scratch);
     } else if (recent.getSize() > MAX_EXACT_COUNT) {
-      sketch = new DistinctSketch(window, evictionTime);
-      for (int i = 0; i < recent.getSize(); i++) {
-        sketch.addOccurrence(recent.getFingerprint(i), recent.getBucket(i));
-      }
+      startSketch(scratch);
+    }
+    if (recent.isRepackDue()) {
+      repackRecent(scratch);
+    }
+  }
+
+  private void startSketch(SectionScratch scratch) {
+    recent.listEntries(scratch.entries);
+    long[] fingerprints = Arrays.copyOf(scratch.entries.keys, scratch.entries.size);
+    long[] buckets = Arrays.copyOf(scratch.entries.buckets, scratch.entries.size);
+    sketch = new DistinctSketch(window, evictionTime);
+    for (int i = 0; i < fingerprints.length; i++) {
+      sketch.addOccurrence(fingerprints[i], buckets[i], scratch);
+    }
+  }
+
+  private void repackRecent(SectionScratch scratch) {
+    recent.repack(firstBucket, MAX_EXACT_COUNT + 1, scratch.entries);
+    if (recent.getSize() > MAX_EXACT_COUNT) {
+      saturatedBucket = recent.getMinBucket();
+    } else {
+      sketch = null;
     }
   }
 
@@ -98,21 +111,20 @@ final class DistinctCounter extends RowSection {
   }
 
   @Override
-  long removeExpired() {
-    recent.removeBefore(firstBucket);
-    if (recent.getSize() <= MAX_EXACT_COUNT) {
-      sketch = null;
-    }
-    return 2L * recent.getSize() + (sketch == null ? 0 : 3L * sketch.getEntryCount());
+  long removeExpired(SectionScratch scratch) {
+    repackRecent(scratch);
+    recent.releaseChanges();
+    return recent.getPackedBytes() + (sketch == null ? 0 : sketch.removeExpired(scratch));
   }
 
   @Override
-  void writeTo(ByteWriter output) {
+  void writeTo(ByteWriter output, SectionScratch scratch) {
+    repackRecent(scratch);
     if (recent.getSize() > 0) {
       recent.writeTo(output);
     }
-    if (recent.getSize() > MAX_EXACT_COUNT) {
-      Objects.requireNonNull(sketch).writeTo(output);
+    if (sketch != null) {
+      sketch.writeTo(output, scratch);
     }
   }
 
@@ -120,6 +132,7 @@ final class DistinctCounter extends RowSection {
   void readFrom(ByteReader source) {
     recent.readFrom(source);
     if (recent.getSize() > MAX_EXACT_COUNT) {
+      saturatedBucket = recent.getMinBucket();
       sketch = new DistinctSketch(window, evictionTime);
       sketch.readFrom(source);
     }
@@ -128,26 +141,5 @@ final class DistinctCounter extends RowSection {
   @Override
   long estimateHeapBytes() {
     return recent.estimateHeapBytes() + (sketch == null ? 0 : sketch.estimateHeapBytes());
-  }
-
-  /** Returns the value itself if it fits in 64 bits, and otherwise a 64-bit hash. */
-  private long computeFingerprint(long value, byte[] array) {
-    if (input.type() == FieldType.DOUBLE) {
-      // Adding zero turns -0.0 into 0.0, which SQL treats as the same value.
-      return Double.doubleToLongBits(Double.longBitsToDouble(value) + 0.0);
-    }
-    if (input.type() != FieldType.STRING) {
-      return value;
-    }
-    int start = Updates.extractStringStart(value);
-    int length = Updates.extractStringLength(value);
-    if (length >= Long.BYTES) {
-      return HASHER.hashBytesToLong(array, start, length);
-    }
-    long fingerprint = 1;
-    for (int i = start; i < start + length; i++) {
-      fingerprint = fingerprint << Byte.SIZE | (array[i] & 0xFF);
-    }
-    return fingerprint;
   }
 }

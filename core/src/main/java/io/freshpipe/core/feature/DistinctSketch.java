@@ -17,7 +17,12 @@ import java.util.List;
  * standard error is at most 0.39%, so 3% is more than 7 standard errors.
  */
 final class DistinctSketch {
+  private static final int REGISTER_COUNT = 1 << 15;
   private static final int LEVEL_COUNT = 32;
+
+  /** Bounds the time of {@link #removeExpired}, at about 5 ns an entry. */
+  private static final int MAX_SWEPT_ENTRY_COUNT = 2 * REGISTER_COUNT;
+
   private static final int MAX_NEWTON_ITERATIONS = 64;
   private static final Hasher64 HASHER = Hashing.komihash5_0();
   private static final BucketLayout COUNT_LAYOUT = new BucketLayout();
@@ -25,7 +30,7 @@ final class DistinctSketch {
       COUNT_LAYOUT.addGroup(new Input(0, Input.NONE, Input.NONE, FieldType.LONG, 0)).countColumn;
 
   private final Window window;
-  private final List<CouponTable> levels = new ArrayList<>();
+  private final List<BucketMap> levels = new ArrayList<>();
   private final BucketSeries couponCounts;
   private final BucketPage total = COUNT_LAYOUT.createPage();
   private long firstBucket;
@@ -41,15 +46,22 @@ final class DistinctSketch {
     couponCounts.setEvictionTime(evictionTime);
   }
 
-  void addOccurrence(long fingerprint, long bucket) {
+  void addOccurrence(long fingerprint, long bucket, SectionScratch scratch) {
     long hash = HASHER.hashLongLongToLong(fingerprint, 0);
-    int level = Math.min(Long.numberOfLeadingZeros(hash), LEVEL_COUNT - 1);
-    addCoupon(level, (int) hash & (CouponTable.REGISTER_COUNT - 1), bucket);
+    BucketMap level = getLevel(Math.min(Long.numberOfLeadingZeros(hash), LEVEL_COUNT - 1));
+    long previousBucket = level.raiseBucket(hash & (REGISTER_COUNT - 1), bucket);
+    if (bucket > previousBucket) {
+      couponCounts.addToCount(previousBucket, COUNT_COLUMN, -1);
+      couponCounts.addToCount(bucket, COUNT_COLUMN, 1);
+    }
+    if (level.isRepackDue()) {
+      level.repack(firstBucket, REGISTER_COUNT, scratch.entries);
+    }
   }
 
   long estimateCount(long fromBucket) {
     couponCounts.computeTotal(fromBucket, total);
-    double observed = (double) total.cells[COUNT_COLUMN] / CouponTable.REGISTER_COUNT;
+    double observed = (double) total.cells[COUNT_COLUMN] / REGISTER_COUNT;
     // The expectation is concave in the values per register, so Newton's method rises to the root.
     double load = observed;
     for (int iteration = 0; iteration < MAX_NEWTON_ITERATIONS; iteration++) {
@@ -69,57 +81,55 @@ final class DistinctSketch {
         break;
       }
     }
-    return Math.round(load * CouponTable.REGISTER_COUNT);
+    return Math.round(load * REGISTER_COUNT);
   }
 
-  void writeTo(ByteWriter output) {
-    output.writeSignedVarLong(firstBucket);
-    output.writeVarLong(levels.size());
-    for (CouponTable table : levels) {
-      table.writeTo(firstBucket, output);
-    }
-  }
-
-  void readFrom(ByteReader input) {
-    long baseBucket = input.readSignedVarLong();
-    int levelCount = input.readVarInt();
-    for (int level = 0; level < levelCount; level++) {
-      int couponCount = input.readVarInt();
-      getLevel(level).reserveCapacity(couponCount, firstBucket);
-      for (int i = 0; i < couponCount; i++) {
-        int register = input.readByte() | input.readByte() << Byte.SIZE;
-        addCoupon(level, register, baseBucket + input.readVarLong());
+  /** Repacks the sparsest levels, which is all of them in most sketches, and returns the size. */
+  long removeExpired(SectionScratch scratch) {
+    long byteCount = 0;
+    int entryCount = 0;
+    for (BucketMap level : levels.reversed()) {
+      entryCount += level.getSize();
+      if (entryCount <= MAX_SWEPT_ENTRY_COUNT) {
+        level.repack(firstBucket, REGISTER_COUNT, scratch.entries);
+        level.releaseChanges();
       }
-    }
-  }
-
-  int getEntryCount() {
-    int count = 0;
-    for (CouponTable table : levels) {
-      count += table.getSize();
-    }
-    return count;
-  }
-
-  long estimateHeapBytes() {
-    long byteCount = couponCounts.estimateHeapBytes();
-    for (CouponTable table : levels) {
-      byteCount += table.estimateHeapBytes();
+      byteCount += level.getPackedBytes();
     }
     return byteCount;
   }
 
-  private void addCoupon(int level, int register, long bucket) {
-    long previousBucket = getLevel(level).raiseBucket(register, bucket, firstBucket);
-    if (bucket > previousBucket) {
-      couponCounts.addToCount(previousBucket, COUNT_COLUMN, -1);
-      couponCounts.addToCount(bucket, COUNT_COLUMN, 1);
+  void writeTo(ByteWriter output, SectionScratch scratch) {
+    output.writeVarLong(levels.size());
+    for (BucketMap level : levels) {
+      level.repack(firstBucket, REGISTER_COUNT, scratch.entries);
+      level.writeTo(output);
+    }
+    couponCounts.writeTo(output, scratch);
+  }
+
+  /** Loads all of {@code input} into a new sketch. */
+  void readFrom(ByteReader input) {
+    int levelCount = input.readVarInt();
+    for (int level = 0; level < levelCount; level++) {
+      getLevel(level).readFrom(input);
+    }
+    if (input.hasRemaining()) {
+      couponCounts.readFrom(input);
     }
   }
 
-  private CouponTable getLevel(int level) {
+  long estimateHeapBytes() {
+    long byteCount = couponCounts.estimateHeapBytes();
+    for (BucketMap level : levels) {
+      byteCount += level.estimateHeapBytes();
+    }
+    return byteCount;
+  }
+
+  private BucketMap getLevel(int level) {
     while (levels.size() <= level) {
-      levels.add(new CouponTable());
+      levels.add(new BucketMap());
     }
     return levels.get(level);
   }

@@ -45,7 +45,7 @@ final class RecentValues extends RowSection {
   }
 
   @Override
-  void addUpdates(Updates updates, int updateStart, int updateEnd, BucketTargets targets) {
+  void addUpdates(Updates updates, int updateStart, int updateEnd, SectionScratch scratch) {
     byte[] presence = updates.presence[input.index()];
     int newest = -1;
     long newestRank = Long.MIN_VALUE;
@@ -97,7 +97,7 @@ final class RecentValues extends RowSection {
   }
 
   @Override
-  long removeExpired() {
+  long removeExpired(SectionScratch scratch) {
     start = findFirstIndex(minEventTime);
     long byteCount = 2L * (end - start);
     for (int i = start; isString && i < end; i++) {
@@ -107,7 +107,7 @@ final class RecentValues extends RowSection {
   }
 
   @Override
-  void writeTo(ByteWriter output) {
+  void writeTo(ByteWriter output, SectionScratch scratch) {
     for (int i = start; i < end; i++) {
       output.writeVarLong(ranks[i] - (i == start ? 0 : ranks[i - 1]));
       if (isString) {

@@ -59,7 +59,7 @@ public final class RowBuilder {
   public void addRun(int sourceIndex, int start, int end) {
     Updates updates = sources.get(sourceIndex).updates;
     if (row != null || end - start > MAX_APPENDED_RECORD_COUNT) {
-      (row == null ? openRow() : row).addUpdates(updates, start, end, workspace.targets);
+      (row == null ? openRow() : row).addUpdates(updates, start, end, workspace.scratch);
       return;
     }
     for (int i = start; i < end; i++) {

@@ -16,15 +16,18 @@ abstract class RowSection {
 
   /**
    * Folds the updates from {@code start} to {@code end - 1}, each in amortized constant or
-   * logarithmic time. {@code targets} is empty before and after.
+   * logarithmic time.
    */
-  abstract void addUpdates(Updates updates, int start, int end, BucketTargets targets);
+  abstract void addUpdates(Updates updates, int start, int end, SectionScratch scratch);
 
-  /** Removes expired entries, and returns a lower bound of the size of the encoding. */
-  abstract long removeExpired();
+  /**
+   * Removes expired entries, and returns the cost of loading the encoding, in bytes. That can
+   * exceed its size, since a bucket that equals its neighbors takes no space.
+   */
+  abstract long removeExpired(SectionScratch scratch);
 
   /** Writes the encoding, which has no bytes if the section is empty. */
-  abstract void writeTo(ByteWriter output);
+  abstract void writeTo(ByteWriter output, SectionScratch scratch);
 
   /** Loads all of {@code input}, which {@link #writeTo} wrote, into an empty section. */
   abstract void readFrom(ByteReader input);

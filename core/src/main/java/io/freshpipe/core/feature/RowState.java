@@ -83,7 +83,7 @@ final class RowState {
   }
 
   /** See {@link RowSection#addUpdates}. Sections that all updates are too old for stay encoded. */
-  void addUpdates(Updates updates, int start, int end, BucketTargets targets) {
+  void addUpdates(Updates updates, int start, int end, SectionScratch scratch) {
     long maxRank = updates.ranks[start];
     for (int i = start + 1; i < end; i++) {
       maxRank = Math.max(maxRank, updates.ranks[i]);
@@ -93,21 +93,21 @@ final class RowState {
       if (minAge > maxAges[index]) {
         return;
       }
-      openSection(index).addUpdates(updates, start, end, targets);
+      openSection(index).addUpdates(updates, start, end, scratch);
     }
   }
 
-  /** Removes expired entries of decoded sections, and returns a lower bound of the encoded size. */
-  long removeExpired() {
+  /** Removes expired entries of decoded sections, and returns the cost of a load, in bytes. */
+  long removeExpired(SectionScratch scratch) {
     long byteCount = 0;
     for (int i = 0; i < sectionLimit; i++) {
-      byteCount += states[i] == ENCODED ? encodedLengths[i] : openSection(i).removeExpired();
+      byteCount += states[i] == ENCODED ? encodedLengths[i] : openSection(i).removeExpired(scratch);
     }
     return byteCount;
   }
 
-  /** Appends the encoding to {@code output}, and overwrites {@code scratch}. */
-  void writeTo(ByteWriter output, ByteWriter scratch) {
+  /** Appends the encoding to {@code output}, and overwrites {@code buffer}. */
+  void writeTo(ByteWriter output, ByteWriter buffer, SectionScratch scratch) {
     int end = output.getSize();
     for (int i = 0; i < sectionLimit; i++) {
       int length;
@@ -119,10 +119,10 @@ final class RowState {
           output.writeBytes(encoding, encodedStarts[i], length);
         }
       } else {
-        scratch.truncate(0);
-        sections[i].writeTo(scratch);
-        length = scratch.getSize();
-        output.writeBytes(scratch.getArray(), 0, length);
+        buffer.truncate(0);
+        sections[i].writeTo(buffer, scratch);
+        length = buffer.getSize();
+        output.writeBytes(buffer.getArray(), 0, length);
       }
       end = length > 0 ? output.getSize() : end;
     }

@@ -12,7 +12,7 @@ final class RowWorkspace {
   /** The key hashes of the runs whose rows are prefetched together. */
   final int[] keyHashes = new int[32];
 
-  final BucketTargets targets = new BucketTargets();
+  final SectionScratch scratch = new SectionScratch();
 
   private final ViewProgram program;
   // For each stream, decoded updates that are yet to be folded.
@@ -82,7 +82,7 @@ final class RowWorkspace {
 
   private void foldDecoded(RowState target, int streamIndex) {
     if (decodedCounts[streamIndex] > 0) {
-      target.addUpdates(decoded[streamIndex], 0, decodedCounts[streamIndex], targets);
+      target.addUpdates(decoded[streamIndex], 0, decodedCounts[streamIndex], scratch);
       decodedCounts[streamIndex] = 0;
     }
   }
@@ -90,7 +90,7 @@ final class RowWorkspace {
   /** Returns the encoding of {@code source}, which is valid until the next call. */
   ByteWriter encodeRow(RowState source) {
     encoding.truncate(0);
-    source.writeTo(encoding, sectionEncoding);
+    source.writeTo(encoding, sectionEncoding, scratch);
     return encoding;
   }
 }

@@ -7,12 +7,13 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Off-heap slots in four size classes for each power of two. The slots of a class have no gaps:
+ * Off-heap slots in eight size classes for each power of two. The slots of a class have no gaps:
  * freeing one moves the class's last slot into it. So memory does not fragment when rows grow or
  * expire. A location is a page id and a slot number, and is never {@link RowIndex#NO_LOCATION}.
  */
 final class SlotAllocator {
   private static final int MIN_SLOT_BYTES = 64;
+  private static final int CLASSES_PER_DOUBLING = 8;
   private static final int SLOT_NUMBER_BITS = 10;
   private static final int SLOT_NUMBER_MASK = (1 << SLOT_NUMBER_BITS) - 1;
   private static final int FULL_PAGE_BYTES = MIN_SLOT_BYTES << SLOT_NUMBER_BITS;
@@ -62,7 +63,7 @@ final class SlotAllocator {
   /** Returns the size of the smallest slot that holds {@code byteCount}. */
   static int computeSlotBytes(int byteCount) {
     int required = Math.max(byteCount, MIN_SLOT_BYTES);
-    int step = Integer.highestOneBit(required) / 4;
+    int step = Integer.highestOneBit(required) / CLASSES_PER_DOUBLING;
     return (required + step - 1) & -step;
   }
 
@@ -173,6 +174,7 @@ final class SlotAllocator {
   private static int computeSizeClass(int slotBytes) {
     int doublingCount =
         Integer.numberOfLeadingZeros(MIN_SLOT_BYTES) - Integer.numberOfLeadingZeros(slotBytes);
-    return 4 * doublingCount + 4 * (slotBytes >>> doublingCount) / MIN_SLOT_BYTES - 4;
+    return CLASSES_PER_DOUBLING * (doublingCount - 1)
+        + CLASSES_PER_DOUBLING * (slotBytes >>> doublingCount) / MIN_SLOT_BYTES;
   }
 }

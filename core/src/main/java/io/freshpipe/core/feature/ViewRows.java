@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ViewRows implements AutoCloseable {
   /** Changes whenever the encoding of rows or the planning of a view does. */
-  public static final int ROW_FORMAT_VERSION = 2;
+  public static final int ROW_FORMAT_VERSION = 3;
 
   static final int MIN_PENDING_BYTES = 384;
   private static final int PENDING_SHARE_DIVISOR = 3;
@@ -250,7 +250,8 @@ public final class ViewRows implements AutoCloseable {
     }
     int maxPendingBytes = Math.max(MIN_PENDING_BYTES, stateLength / PENDING_SHARE_DIVISOR);
     if (table.getDataLength(location) - stateLength + length <= maxPendingBytes) {
-      table.appendData(location, array, start, length, APPEND_SPARE_BYTES);
+      int spareBytes = stateLength < MIN_PENDING_BYTES ? APPEND_SPARE_BYTES : 0;
+      table.appendData(location, array, start, length, spareBytes);
     } else {
       RowState row = openRow(location, workspace);
       workspace.addUpdates(row, array, start, length);
@@ -278,7 +279,8 @@ public final class ViewRows implements AutoCloseable {
     int limitBytes = maxPackedBytes << memory.getHeapPressure();
     // The lower limit keeps a row near the limit from alternating between the two forms.
     int maxBytes = location != NO_LOCATION && isOnHeap(location) ? limitBytes / 2 : limitBytes;
-    ByteWriter state = row.removeExpired() <= maxBytes ? workspace.encodeRow(row) : null;
+    ByteWriter state =
+        row.removeExpired(workspace.scratch) <= maxBytes ? workspace.encodeRow(row) : null;
     return state != null && state.getSize() <= maxBytes ? state : null;
   }
 
@@ -336,6 +338,7 @@ public final class ViewRows implements AutoCloseable {
     RowWorkspace workspace = program.acquireWorkspace();
     RowState row = openRow(location, workspace);
     row.load(state.getArray(), state.getSize(), evictionTime);
+    row.decodeAllSections();
     storeRow(location, row, 0, workspace);
     program.releaseWorkspace(workspace);
   }

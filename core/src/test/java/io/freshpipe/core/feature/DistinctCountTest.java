@@ -68,9 +68,9 @@ class DistinctCountTest {
         assertThat((Long) view.readFeatures("k", NOW).getFirst())
             .isCloseTo(count, within(count * 15L / 1000));
       }
-      assertThat(view.rows.getMemoryBytes()).isLessThan(3 << 20);
+      assertThat(view.rows.getMemoryBytes()).isLessThan(3 << 19);
       List<Object> expected = view.readFeatures("k", NOW + HOUR + 9 * MINUTE);
-      assertThat(view.restoreFromCheckpoint()).hasSizeGreaterThan(3).allMatch(n -> n < 140_000);
+      assertThat(view.restoreFromCheckpoint()).hasSizeGreaterThan(1).allMatch(n -> n < 140_000);
       assertThat(view.readFeatures("k", NOW + HOUR + 9 * MINUTE)).isEqualTo(expected);
     }
   }

@@ -108,13 +108,14 @@ class ViewRowsTest {
   @Test
   void manyLargeRowsStayWithinTheHeapLimit() {
     Feature distinct = createFeature(FeatureFunction.COUNT_DISTINCT, "amount", HOUR);
-    ViewProgram program = TestView.compileView(List.of(distinct), List.of());
+    Feature count = new Feature("count", 1, FeatureFunction.COUNT, null, null, MINUTE, 1, 0);
+    ViewProgram program = TestView.compileView(List.of(distinct, count), List.of());
     try (TestView limited = new TestView(program, 1 << 20);
         TestView unlimited = new TestView(program)) {
       for (int key = 0; key < 100; key++) {
         String name = "merchant-" + key;
         List<TestEvent> events =
-            IntStream.range(0, 3000 + key).mapToObj(i -> createLive(name, NOW, i)).toList();
+            IntStream.range(0, 4200 + key).mapToObj(i -> createLive(name, NOW + i, i)).toList();
         limited.applyEvents(NOW, events);
         unlimited.applyEvents(NOW, events);
       }

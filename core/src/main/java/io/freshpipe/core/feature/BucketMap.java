@@ -1,0 +1,109 @@
+package io.freshpipe.core.feature;
+
+import io.freshpipe.protocol.ByteReader;
+import io.freshpipe.protocol.ByteWriter;
+
+/**
+ * Maps each key to the newest bucket in which it occurred. Most entries are packed, in two or three
+ * bytes if the keys are dense. Changes collect in a hash table until the owner repacks the map.
+ */
+final class BucketMap {
+  static final long NO_BUCKET = Long.MIN_VALUE;
+
+  private static final int MIN_CHANGES_PER_REPACK = 512;
+  private static final int MAX_ENTRIES_PER_CHANGE = 8;
+  private static final int OBJECT_OVERHEAD_BYTES = 200;
+
+  private final PackedBucketMap packed = new PackedBucketMap();
+  private final BucketChanges changes = new BucketChanges();
+  private int newKeyCount;
+
+  void clear() {
+    packed.clear();
+    changes.clear();
+    newKeyCount = 0;
+  }
+
+  /** Returns the number of entries, including expired ones that have not been removed. */
+  int getSize() {
+    return packed.getSize() + newKeyCount;
+  }
+
+  /**
+   * Raises a key's bucket to {@code bucket}, and returns the previous one or {@link #NO_BUCKET}.
+   */
+  long raiseBucket(long key, long bucket) {
+    int index = changes.findIndex(key);
+    if (index < 0) {
+      long packedBucket = packed.findBucket(key);
+      newKeyCount += packedBucket == NO_BUCKET ? 1 : 0;
+      index = changes.addEntry(key, packedBucket);
+    }
+    long previousBucket = changes.buckets[index];
+    changes.buckets[index] = Math.max(previousBucket, bucket);
+    return previousBucket;
+  }
+
+  int countFrom(long firstBucket) {
+    int count = packed.countFrom(firstBucket);
+    for (int i = 0; i < changes.size; i++) {
+      count += changes.buckets[i] >= firstBucket && changes.packedBuckets[i] < firstBucket ? 1 : 0;
+    }
+    return count;
+  }
+
+  /** Returns whether the changes are so many that a repack costs a constant time for each. */
+  boolean isRepackDue() {
+    return changes.size >= MIN_CHANGES_PER_REPACK
+        && changes.size * MAX_ENTRIES_PER_CHANGE >= packed.getSize();
+  }
+
+  /** Copies all entries to {@code entries}. */
+  void listEntries(BucketEntries entries) {
+    entries.reset(getSize());
+    packed.decodeEntries(entries);
+    entries.mergeChanges(changes, newKeyCount);
+  }
+
+  /**
+   * Packs the newest {@code maxCount} entries from {@code firstBucket} on, and removes the rest.
+   */
+  void repack(long firstBucket, int maxCount, BucketEntries scratch) {
+    if (changes.size > 0 || packed.hasBucketBefore(firstBucket)) {
+      listEntries(scratch);
+      scratch.retainNewest(firstBucket, maxCount);
+      clear();
+      packed.encodeEntries(scratch);
+    }
+  }
+
+  /** Frees the table of changes, after {@link #repack}. */
+  void releaseChanges() {
+    changes.releaseArrays();
+  }
+
+  /** Returns a lower bound of the buckets, after {@link #repack} has left some entries. */
+  long getMinBucket() {
+    return packed.getMinBucket();
+  }
+
+  /** Returns the size of the encoding as of the last {@link #repack}. */
+  int getPackedBytes() {
+    return packed.getByteCount();
+  }
+
+  /** Writes the entries as of the last {@link #repack}. */
+  void writeTo(ByteWriter output) {
+    packed.writeTo(output);
+  }
+
+  /** Loads an empty map. */
+  void readFrom(ByteReader input) {
+    int length = input.readVarInt();
+    packed.load(input.getArray(), input.skipBytes(length), length);
+  }
+
+  long estimateHeapBytes() {
+    return OBJECT_OVERHEAD_BYTES + packed.estimateHeapBytes() + changes.estimateHeapBytes();
+  }
+}

@@ -1,0 +1,206 @@
+package io.freshpipe.core.feature;
+
+import static io.freshpipe.core.feature.BucketMap.NO_BUCKET;
+
+import io.freshpipe.protocol.BitPacking;
+import io.freshpipe.protocol.ByteReader;
+import io.freshpipe.protocol.ByteWriter;
+import java.util.Arrays;
+
+/**
+ * A sorted map from key to bucket that is searched in its encoded form. An empty one has no bytes.
+ *
+ * <pre>
+ * varint  entry count
+ * varint  lowest bucket, signed
+ * byte    width, then each entry's bucket minus the lowest
+ * block*  up to 32 keys: the first minus the previous block's first, as a signed varint;
+ *         a width; and for each further key, the number of absent keys before it
+ * </pre>
+ */
+final class PackedBucketMap {
+  private static final int BLOCK_SIZE = 32;
+  private static final byte[] NO_BYTES = new byte[0];
+  private static final int MAX_SPARE_BYTES = 512;
+
+  private final ByteReader reader = new ByteReader(NO_BYTES);
+  private byte[] array = NO_BYTES;
+  private int length;
+  private int size;
+  private long minBucket;
+  private int bucketWidth;
+  private int bucketsStart;
+  // Each block's first key and the position of its width. Built at the first search.
+  private long[] blockKeys = new long[0];
+  private int[] blockPositions = new int[0];
+  private int blockCount;
+
+  void clear() {
+    length = 0;
+    size = 0;
+    blockCount = 0;
+  }
+
+  /** Replaces the content with a copy of an encoding. */
+  void load(byte[] source, int start, int sourceLength) {
+    clear();
+    int capacity = sourceLength + Long.BYTES;
+    if (array.length < capacity || array.length > capacity + MAX_SPARE_BYTES + capacity / 4) {
+      array = new byte[capacity + capacity / 16];
+    }
+    length = sourceLength;
+    System.arraycopy(source, start, array, 0, length);
+    if (length > 0) {
+      reader.reset(array, 0, length);
+      size = reader.readVarInt();
+      minBucket = reader.readSignedVarLong();
+      bucketWidth = reader.readByte();
+      bucketsStart = reader.getPosition();
+    }
+  }
+
+  /** Replaces the content with {@code entries}, whose keys it overwrites. */
+  void encodeEntries(BucketEntries entries) {
+    ByteWriter output = entries.encoding;
+    output.truncate(0);
+    if (entries.size > 0) {
+      writeBuckets(entries.buckets, entries.size, output);
+      long previousFirstKey = 0;
+      for (int start = 0; start < entries.size; start += BLOCK_SIZE) {
+        output.writeSignedVarLong(entries.keys[start] - previousFirstKey);
+        previousFirstKey = entries.keys[start];
+        writeGaps(entries.keys, start, Math.min(BLOCK_SIZE, entries.size - start) - 1, output);
+      }
+    }
+    load(output.getArray(), 0, output.getSize());
+  }
+
+  /** Fills {@code entries}, which must be empty and have the capacity. */
+  void decodeEntries(BucketEntries entries) {
+    indexBlocks();
+    long[] keys = entries.keys;
+    for (int block = 0; block < blockCount; block++) {
+      int start = block * BLOCK_SIZE;
+      int gapCount = Math.min(BLOCK_SIZE, size - start) - 1;
+      int position = blockPositions[block];
+      int width = array[position];
+      long key = blockKeys[block];
+      keys[start] = key;
+      for (int i = 0; i < gapCount; i++) {
+        key += BitPacking.readValue(array, position + 1, i, width) + 1;
+        keys[start + i + 1] = key;
+      }
+    }
+    for (int i = 0; i < size; i++) {
+      entries.buckets[i] = getBucket(i);
+    }
+    entries.size = size;
+  }
+
+  /** Returns the bucket of {@code key}, or {@link BucketMap#NO_BUCKET}. */
+  long findBucket(long key) {
+    indexBlocks();
+    int searchResult = Arrays.binarySearch(blockKeys, 0, blockCount, key);
+    int block = searchResult < 0 ? ~searchResult - 1 : searchResult;
+    if (block < 0) {
+      return NO_BUCKET;
+    }
+    int start = block * BLOCK_SIZE;
+    int gapCount = Math.min(BLOCK_SIZE, size - start) - 1;
+    int position = blockPositions[block];
+    int width = array[position];
+    long current = blockKeys[block];
+    int index = 0;
+    for (; index < gapCount && current < key; index++) {
+      current += BitPacking.readValue(array, position + 1, index, width) + 1;
+    }
+    return current == key ? getBucket(start + index) : NO_BUCKET;
+  }
+
+  int countFrom(long firstBucket) {
+    if (!hasBucketBefore(firstBucket)) {
+      return size;
+    }
+    int count = 0;
+    for (int i = 0; i < size; i++) {
+      count += getBucket(i) >= firstBucket ? 1 : 0;
+    }
+    return count;
+  }
+
+  boolean hasBucketBefore(long bucket) {
+    return size > 0 && minBucket < bucket;
+  }
+
+  /** Returns the lowest bucket of a map that is not empty. */
+  long getMinBucket() {
+    return minBucket;
+  }
+
+  int getSize() {
+    return size;
+  }
+
+  int getByteCount() {
+    return length;
+  }
+
+  /** Writes the encoding with its length. */
+  void writeTo(ByteWriter output) {
+    output.writeBytes(array, 0, length);
+  }
+
+  long estimateHeapBytes() {
+    return array.length + (long) blockKeys.length * (Long.BYTES + Integer.BYTES);
+  }
+
+  private long getBucket(int index) {
+    return minBucket + BitPacking.readValue(array, bucketsStart, index, bucketWidth);
+  }
+
+  private void indexBlocks() {
+    if (blockCount > 0 || size == 0) {
+      return;
+    }
+    blockCount = Math.ceilDiv(size, BLOCK_SIZE);
+    if (blockKeys.length < blockCount) {
+      blockKeys = new long[blockCount + blockCount / 8];
+      blockPositions = new int[blockKeys.length];
+    }
+    reader.reset(array, bucketsStart, length - bucketsStart);
+    reader.skipBytes(BitPacking.computeByteCount(size, bucketWidth));
+    long key = 0;
+    for (int block = 0; block < blockCount; block++) {
+      key += reader.readSignedVarLong();
+      blockKeys[block] = key;
+      blockPositions[block] = reader.getPosition();
+      int gapCount = Math.min(BLOCK_SIZE, size - block * BLOCK_SIZE) - 1;
+      reader.skipBytes(BitPacking.computeByteCount(gapCount, reader.readByte()));
+    }
+  }
+
+  private static void writeBuckets(long[] buckets, int count, ByteWriter output) {
+    long min = buckets[0];
+    long max = min;
+    for (int i = 1; i < count; i++) {
+      min = Math.min(min, buckets[i]);
+      max = Math.max(max, buckets[i]);
+    }
+    int width = BitPacking.computeWidth(max - min);
+    output.writeVarLong(count);
+    output.writeSignedVarLong(min);
+    output.writeByte(width);
+    BitPacking.writeValues(buckets, 0, count, min, width, output);
+  }
+
+  private static void writeGaps(long[] keys, int start, int gapCount, ByteWriter output) {
+    long combinedBits = 0;
+    for (int i = start; i < start + gapCount; i++) {
+      keys[i] = keys[i + 1] - keys[i] - 1;
+      combinedBits |= keys[i];
+    }
+    int width = BitPacking.computeWidth(combinedBits);
+    output.writeByte(width);
+    BitPacking.writeValues(keys, start, gapCount, 0, width, output);
+  }
+}
