@@ -19,8 +19,6 @@ final class BlockBuilder {
   private long maxTime;
   private long minOffset;
   private long maxOffset;
-  private long previousTime;
-  private long previousPosition;
   private byte[] firstKey = new byte[0];
   private byte[] lastKey = new byte[0];
   private long keyHash;
@@ -50,10 +48,8 @@ final class BlockBuilder {
     minOffset = Math.min(minOffset, offset);
     maxOffset = Math.max(maxOffset, offset);
     long position = offset << 1 | (record.isBackfill() ? 1 : 0);
-    columns.get(SegmentFormat.OFFSET_COLUMN).addValue(ValueTag.LONG, position - previousPosition);
-    columns.get(SegmentFormat.TIME_COLUMN).addValue(ValueTag.LONG, time - previousTime);
-    previousPosition = position;
-    previousTime = time;
+    columns.get(SegmentFormat.OFFSET_COLUMN).addValue(ValueTag.LONG, position);
+    columns.get(SegmentFormat.TIME_COLUMN).addValue(ValueTag.LONG, time);
     byte[] idArray = record.getEventIdArray();
     int idStart = record.getEventIdStart();
     int idLength = record.getEventIdLength();
@@ -79,7 +75,7 @@ final class BlockBuilder {
     return Arrays.copyOf(eventHashes, recordCount);
   }
 
-  /** Ends the block. Each of {@link #getColumns} must be flushed before the next record. */
+  /** Ends the block. Each of {@link #getColumns} must be cleared before the next record. */
   BlockSummary finishBlock() {
     endRun();
     BlockSummary summary =
@@ -89,8 +85,6 @@ final class BlockBuilder {
     }
     recordCount = 0;
     rawBytes = 0;
-    previousTime = 0;
-    previousPosition = 0;
     return summary;
   }
 

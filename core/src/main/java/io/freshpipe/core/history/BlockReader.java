@@ -25,7 +25,8 @@ final class BlockReader {
   private int lastBufferedBlock = -1;
 
   /**
-   * {@code columns} receives the values, and is parallel to the ascending {@code columnIndexes}.
+   * {@code columns} receives the values, and is parallel to the ascending {@code columnIndexes},
+   * which start with the columns up to the offset column.
    */
   BlockReader(
       SegmentFile file,
@@ -54,9 +55,14 @@ final class BlockReader {
         continue;
       }
       int start = (int) (block.pagePositions()[column] - bufferOrigins[i]);
-      file.decodeColumn(buffer, start, block.pageLengths()[column], columns[i]);
+      file.decodeColumn(
+          buffer,
+          start,
+          block.pageLengths()[column],
+          columns[i],
+          columns[SegmentFormat.OFFSET_COLUMN].numbers);
       if (column == SegmentFormat.OFFSET_COLUMN || column == SegmentFormat.TIME_COLUMN) {
-        columns[i].accumulateDeltas(block.summary().recordCount());
+        columns[i].resolveDeltas(block.summary().recordCount());
       }
     }
     return block.summary();

@@ -7,7 +7,7 @@ import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 import java.util.Arrays;
 
-/** One column of the current block, as {@link ColumnBuilder} encoded it. It starts all null. */
+/** One column of the current block, as {@link ColumnEncoder} encoded it. It starts all null. */
 final class DecodedColumn {
   private static final VarHandle BIG_ENDIAN_LONG_VIEW =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
@@ -15,10 +15,16 @@ final class DecodedColumn {
   final byte[] tags;
   final long[] numbers;
   final int[] stringStarts;
+
+  /** The array that holds the strings: {@link #page} or {@link #text}. */
   byte[] contents = new byte[0];
 
   /** Whether any value has {@link SegmentFormat#KEY_TAG}. */
   boolean hasKeyTags;
+
+  private byte[] page = contents;
+  private byte[] text = contents;
+  private ColumnEncoding encoding = ColumnEncoding.NUMBERS;
 
   DecodedColumn() {
     this(SegmentFormat.MAX_BLOCK_RECORDS);
@@ -35,43 +41,62 @@ final class DecodedColumn {
     Arrays.fill(numbers, 0);
   }
 
-  void decodePage(PageDecoder decoder, byte[] source, int start, int length) {
-    contents = decoder.decodePage(source, start, length, contents);
-    ByteReader reader = new ByteReader(contents);
+  /** {@code positions} are the block's decoded positions, which only the time column needs. */
+  void decodePage(PageDecoder decoder, byte[] source, int start, int length, long[] positions) {
+    page = decoder.decodePage(source, start, length, page);
+    contents = page;
+    ByteReader reader = new ByteReader(page);
     int valueCount = reader.readVarInt();
     int commonTag = reader.readByte();
-    boolean hasDictionary = reader.readBoolean();
-    Arrays.fill(numbers, 0, valueCount, 0);
-    int planeCount = reader.readByte();
-    for (int plane = 0; plane < planeCount; plane++) {
-      addPlane(reader.skipBytes(valueCount), valueCount, plane * Byte.SIZE);
+    encoding = reader.readEnum(ColumnEncoding.CONSTANTS);
+    if (hasPlanes()) {
+      decodePlanes(reader, valueCount, commonTag);
+      return;
     }
-    for (int i = 0; i < valueCount; i++) {
-      numbers[i] = (numbers[i] >>> 1) ^ -(numbers[i] & 1);
+    int storedCount = readTags(reader, valueCount, commonTag);
+    switch (encoding) {
+      case POSITIONS -> PositionCodec.readPositions(reader, numbers, storedCount);
+      case TIMES -> PositionCodec.readTimes(reader, numbers, positions, storedCount);
+      case SORTED_STRINGS -> SortedStrings.readStrings(reader, storedCount, this);
+      case NUMBERED_STRINGS -> NumberedStrings.readStrings(reader, storedCount, this);
+      case HEX_STRINGS -> HexStrings.readStrings(reader, storedCount, this);
+      default -> PackedNumbers.readNumbers(reader, numbers, storedCount);
     }
-    hasKeyTags = commonTag == SegmentFormat.KEY_TAG;
-    if (commonTag == SegmentFormat.MIXED_TAGS) {
-      System.arraycopy(contents, reader.skipBytes(valueCount), tags, 0, valueCount);
-      for (int i = 0; i < valueCount; i++) {
-        hasKeyTags |= tags[i] == SegmentFormat.KEY_TAG;
-      }
-    } else {
-      Arrays.fill(tags, 0, valueCount, (byte) commonTag);
+    if (encoding == ColumnEncoding.DICTIONARY) {
+      StringDictionary.resolveIndexes(reader, storedCount, this);
     }
-    if (hasDictionary) {
-      resolveDictionary(reader, valueCount);
-    } else if (commonTag == ValueTag.STRING || commonTag == SegmentFormat.MIXED_TAGS) {
-      locateStrings(reader.getPosition(), valueCount);
+    if (storedCount == 0) {
+      Arrays.fill(numbers, 0, valueCount, 0);
+    } else if (storedCount < valueCount) {
+      spreadValues(storedCount, valueCount);
     }
   }
 
-  /** Replaces each number with the sum of it and all before it. */
-  void accumulateDeltas(int valueCount) {
-    long sum = 0;
-    for (int i = 0; i < valueCount; i++) {
-      sum += numbers[i];
-      numbers[i] = sum;
+  /** Sums the differences that version 1 has in its offset and time columns. */
+  void resolveDeltas(int valueCount) {
+    for (int i = 1; hasPlanes() && i < valueCount; i++) {
+      numbers[i] += numbers[i - 1];
     }
+  }
+
+  /** Makes {@link #contents} an array with 8 bytes more than {@code length}, and returns it. */
+  byte[] allocateText(int length) {
+    if (text.length < length + Long.BYTES) {
+      text = new byte[length + length / 8 + Long.BYTES];
+    }
+    contents = text;
+    return text;
+  }
+
+  /** Copies bytes, and may read and overwrite up to 8 more. A call of arraycopy costs more. */
+  static void copyShortBytes(
+      byte[] source, int sourceStart, byte[] target, int targetStart, int length) {
+    int copiedCount = 0;
+    do {
+      long word = (long) BIG_ENDIAN_LONG_VIEW.get(source, sourceStart + copiedCount);
+      BIG_ENDIAN_LONG_VIEW.set(target, targetStart + copiedCount, word);
+      copiedCount += Long.BYTES;
+    } while (copiedCount < length);
   }
 
   /** Returns a string's first 8 bytes, padded with zeros. Unsigned order agrees with theirs. */
@@ -95,32 +120,65 @@ final class DecodedColumn {
         contents, ownStart, ownStart + (int) numbers[index], other, start, start + length);
   }
 
-  private void addPlane(int planeStart, int valueCount, int shift) {
+  private boolean hasPlanes() {
+    return encoding == ColumnEncoding.PLANES || encoding == ColumnEncoding.PLANES_WITH_DICTIONARY;
+  }
+
+  /** Sets the tags, and returns how many of them are {@link SegmentFormat#isStored}. */
+  private int readTags(ByteReader reader, int valueCount, int commonTag) {
+    hasKeyTags = commonTag == SegmentFormat.KEY_TAG;
+    if (commonTag != SegmentFormat.MIXED_TAGS) {
+      Arrays.fill(tags, 0, valueCount, (byte) commonTag);
+      return SegmentFormat.isStored(commonTag) ? valueCount : 0;
+    }
+    byte[] distinctTags = reader.readBytes();
+    int storedMask = 0;
+    for (int index = 0; index < distinctTags.length; index++) {
+      hasKeyTags |= distinctTags[index] == SegmentFormat.KEY_TAG;
+      storedMask |= (SegmentFormat.isStored(distinctTags[index]) ? 1 : 0) << index;
+    }
+    PackedNumbers.readNumbers(reader, numbers, valueCount);
+    int storedCount = 0;
     for (int i = 0; i < valueCount; i++) {
-      numbers[i] |= (contents[planeStart + i] & 0xFFL) << shift;
+      tags[i] = distinctTags[(int) numbers[i]];
+      storedCount += (storedMask >> (int) numbers[i]) & 1;
+    }
+    return storedCount;
+  }
+
+  /** Moves the stored values from the start of the arrays to their tags' indexes. */
+  private void spreadValues(int storedCount, int valueCount) {
+    int source = storedCount - 1;
+    for (int i = valueCount - 1; i >= 0; i--) {
+      boolean isRepeat = tags[i] == SegmentFormat.REPEAT_TAG;
+      boolean isStored = SegmentFormat.isStored(tags[i]);
+      numbers[i] = isRepeat || isStored ? numbers[source] : 0;
+      stringStarts[i] = isRepeat || isStored ? stringStarts[source] : 0;
+      tags[i] = isRepeat ? (byte) ValueTag.STRING : tags[i];
+      source -= isStored ? 1 : 0;
     }
   }
 
-  private void resolveDictionary(ByteReader reader, int valueCount) {
-    int[] lengths = new int[reader.readVarInt()];
-    int[] starts = new int[lengths.length];
-    for (int entry = 0; entry < lengths.length; entry++) {
-      lengths[entry] = reader.readVarInt();
-      starts[entry] = reader.skipBytes(lengths[entry]);
-    }
-    for (int i = 0; i < valueCount; i++) {
-      if (tags[i] == ValueTag.STRING) {
-        stringStarts[i] = starts[(int) numbers[i]];
-        numbers[i] = lengths[(int) numbers[i]];
+  private void decodePlanes(ByteReader reader, int valueCount, int commonTag) {
+    BytePlanes.readNumbers(reader, numbers, valueCount);
+    hasKeyTags = commonTag == SegmentFormat.KEY_TAG;
+    if (commonTag == SegmentFormat.MIXED_TAGS) {
+      System.arraycopy(contents, reader.skipBytes(valueCount), tags, 0, valueCount);
+      for (int i = 0; i < valueCount; i++) {
+        hasKeyTags |= tags[i] == SegmentFormat.KEY_TAG;
       }
+    } else {
+      Arrays.fill(tags, 0, valueCount, (byte) commonTag);
     }
-  }
-
-  private void locateStrings(int firstStart, int valueCount) {
-    int position = firstStart;
-    for (int i = 0; i < valueCount; i++) {
-      stringStarts[i] = position;
-      position += tags[i] == ValueTag.STRING ? (int) numbers[i] : 0;
+    if (encoding == ColumnEncoding.PLANES_WITH_DICTIONARY) {
+      // The other values are nulls and keys, whose numbers are 0 and are not used.
+      StringDictionary.resolveIndexes(reader, valueCount, this);
+    } else if (commonTag == ValueTag.STRING || commonTag == SegmentFormat.MIXED_TAGS) {
+      int position = reader.getPosition();
+      for (int i = 0; i < valueCount; i++) {
+        stringStarts[i] = position;
+        position += tags[i] == ValueTag.STRING ? (int) numbers[i] : 0;
+      }
     }
   }
 }

@@ -9,13 +9,19 @@ import org.jspecify.annotations.Nullable;
 final class PageDecoder implements Closeable {
   private @Nullable ZstdDecompressCtx decompressor;
 
-  /** Returns an array that starts with the page's contents: {@code buffer}, if they fit in it. */
+  /**
+   * Returns an array that starts with the page's contents: {@code buffer}, if they fit in it with 8
+   * bytes to spare.
+   */
   byte[] decodePage(byte[] source, int start, int length, byte[] buffer) {
     SegmentFormat.verifyChecksum(source, start, length);
     ByteReader header = new ByteReader(source, start, length);
     int rawLength = header.readVarInt();
     int plainLength = header.readVarInt();
-    byte[] contents = buffer.length >= rawLength ? buffer : new byte[rawLength + rawLength / 8];
+    byte[] contents =
+        buffer.length >= rawLength + Long.BYTES
+            ? buffer
+            : new byte[rawLength + rawLength / 8 + Long.BYTES];
     System.arraycopy(source, header.skipBytes(plainLength), contents, 0, plainLength);
     if (plainLength == rawLength) {
       return contents;

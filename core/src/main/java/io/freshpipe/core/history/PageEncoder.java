@@ -27,8 +27,10 @@ final class PageEncoder implements Closeable {
     }
     int restLength = raw.getSize() - plainLength;
     int compressedLength =
-        compressor.compressByteArray(
-            compressed, 0, maxLength, raw.getArray(), plainLength, restLength);
+        restLength == 0
+            ? 0
+            : compressor.compressByteArray(
+                compressed, 0, maxLength, raw.getArray(), plainLength, restLength);
     boolean isSmaller = compressedLength < restLength;
     output.writeVarLong(raw.getSize());
     output.writeBytes(raw.getArray(), 0, isSmaller ? plainLength : raw.getSize());

@@ -18,7 +18,7 @@ final class SectionEncoder {
   private final SegmentOutput output;
   private final long dataPosition;
   private final BlockBuilder block = new BlockBuilder();
-  private final ByteWriter scratch = new ByteWriter();
+  private final ColumnEncoder columnEncoder;
   private final List<ByteWriter> stripeColumns = new ArrayList<>();
   private final ByteWriter stripeIndex = new ByteWriter();
   private final ByteWriter index = new ByteWriter();
@@ -43,6 +43,7 @@ final class SectionEncoder {
     this.retention = retention;
     this.pageEncoder = pageEncoder;
     this.output = output;
+    columnEncoder = new ColumnEncoder(pageEncoder);
     dataPosition = output.getPosition();
   }
 
@@ -80,12 +81,11 @@ final class SectionEncoder {
       if (i == stripeColumns.size()) {
         stripeColumns.add(new ByteWriter());
       }
-      scratch.truncate(0);
-      int plainLength = columns.get(i).flushTo(scratch);
-      int pageLength = pageEncoder.writePage(scratch, plainLength, stripeColumns.get(i));
+      int pageLength = columnEncoder.writePage(columns, i, stripeColumns.get(i));
       stripeIndex.writeVarLong(pageLength);
       stripeBytes += pageLength;
     }
+    columns.forEach(ColumnBuilder::clear);
     if (++stripeBlockCount == MAX_STRIPE_BLOCKS || stripeBytes >= MAX_STRIPE_BYTES) {
       flushStripe();
     }

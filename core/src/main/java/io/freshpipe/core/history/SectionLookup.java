@@ -18,6 +18,7 @@ final class SectionLookup implements Closeable {
   private static final int[] COLUMN_INDEXES = {
     SegmentFormat.KEY_COLUMN,
     SegmentFormat.RUN_LENGTH_COLUMN,
+    SegmentFormat.OFFSET_COLUMN,
     SegmentFormat.TIME_COLUMN,
     SegmentFormat.EVENT_ID_COLUMN
   };
@@ -147,7 +148,7 @@ final class SectionLookup implements Closeable {
     BlockMatcher() throws IOException {
       BitSet selectedBlocks = new BitSet();
       probesByBlock.keySet().forEach(selectedBlocks::set);
-      DecodedColumn[] columns = {keys, runLengths, times, eventIds};
+      DecodedColumn[] columns = {keys, runLengths, new DecodedColumn(), times, eventIds};
       reader = new BlockReader(file, loadIndex(), selectedBlocks, COLUMN_INDEXES, columns);
     }
 

@@ -63,9 +63,10 @@ final class SegmentFile implements Closeable {
     return pages;
   }
 
-  void decodeColumn(byte[] source, int start, int length, DecodedColumn column) throws IOException {
+  void decodeColumn(byte[] source, int start, int length, DecodedColumn column, long[] positions)
+      throws IOException {
     try {
-      column.decodePage(decoder, source, start, length);
+      column.decodePage(decoder, source, start, length, positions);
     } catch (MalformedDataException e) {
       throw reportDamage(e);
     }

@@ -21,7 +21,7 @@ record SegmentFooter(SegmentSummary summary, long fileChecksum) {
     long summaryLength = trailer.readLong();
     long fileChecksum = trailer.readLong();
     long magic = trailer.readLong();
-    if (magic != SegmentFormat.MAGIC) {
+    if (magic != SegmentFormat.MAGIC && magic != SegmentFormat.VERSION_1_MAGIC) {
       throw new MalformedDataException(
           "unknown magic number or version " + Long.toHexString(magic));
     }

@@ -1,6 +1,7 @@
 package io.freshpipe.core.history;
 
 import io.freshpipe.protocol.MalformedDataException;
+import io.freshpipe.protocol.record.ValueTag;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
@@ -9,7 +10,10 @@ import java.util.zip.CRC32C;
 /** The constants and checksums of the segment format, which docs/formats.md describes. */
 final class SegmentFormat {
   /** The last 8 bytes of a file: "FPHIST", a zero byte and the format version. */
-  static final long MAGIC = 0x01_00_54_53_49_48_50_46L;
+  static final long MAGIC = 0x02_00_54_53_49_48_50_46L;
+
+  /** Version 1 has a subset of the {@link ColumnEncoding}s, and is otherwise the same. */
+  static final long VERSION_1_MAGIC = 0x01_00_54_53_49_48_50_46L;
 
   /** The summary's length, the checksum of all bytes before the trailer, and {@link #MAGIC}. */
   static final int TRAILER_BYTES = 3 * Long.BYTES;
@@ -28,6 +32,9 @@ final class SegmentFormat {
   /** A value tag for a string that equals the record's key, and is therefore not stored. */
   static final int KEY_TAG = 64;
 
+  /** A value tag, only inside a page, for a string that equals the column's previous string. */
+  static final int REPEAT_TAG = 65;
+
   /** Replaces a column's common tag when each value has its own. */
   static final int MIXED_TAGS = 255;
 
@@ -35,6 +42,11 @@ final class SegmentFormat {
       MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.LITTLE_ENDIAN);
 
   private SegmentFormat() {}
+
+  /** Returns whether a value with {@code tag} has a number or a string. */
+  static boolean isStored(int tag) {
+    return tag >= ValueTag.LONG && tag <= ValueTag.STRING;
+  }
 
   /** Returns a value that identifies a section, and orders the sections of a file. */
   static long computeSectionId(int streamId, int entityId) {

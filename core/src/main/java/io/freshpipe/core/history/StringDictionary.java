@@ -1,68 +1,71 @@
 package io.freshpipe.core.history;
 
+import io.freshpipe.protocol.ByteReader;
 import io.freshpipe.protocol.ByteWriter;
-import io.freshpipe.protocol.record.ValueTag;
 import java.util.Arrays;
 
-/** Encodes the strings of one column of a block as indexes, if only a few are distinct. */
+/** Encodes strings as indexes into a list of entries, if only a few are distinct. */
 final class StringDictionary {
   private static final int MAX_ENTRY_COUNT = 64;
   private static final int MIN_VALUES_PER_ENTRY = 8;
 
-  private final long[] hashes = new long[MAX_ENTRY_COUNT];
-  private final int[] starts = new int[MAX_ENTRY_COUNT];
-  private final int[] lengths = new int[MAX_ENTRY_COUNT];
-  private final byte[] entryIndexes = new byte[SegmentFormat.MAX_BLOCK_RECORDS];
-  private int entryCount;
+  private StringDictionary() {}
 
-  /**
-   * Replaces each string's length in {@code numbers} with its entry's index. Returns false, and
-   * changes nothing, if there are too many distinct strings.
-   */
-  boolean replaceLengths(byte[] tags, long[] numbers, int valueCount, byte[] strings) {
-    int maxEntryCount = Math.min(MAX_ENTRY_COUNT, valueCount / MIN_VALUES_PER_ENTRY);
-    entryCount = 0;
-    int start = 0;
-    for (int i = 0; i < valueCount; i++) {
-      if (tags[i] == ValueTag.STRING) {
-        int length = (int) numbers[i];
-        long hash = EventFilter.hashBytes(strings, start, length);
-        int entry = findEntry(hash, strings, start, length);
-        if (entry == maxEntryCount) {
-          return false;
-        }
-        if (entry == entryCount) {
-          hashes[entry] = hash;
-          starts[entry] = start;
-          lengths[entry] = length;
-          entryCount++;
-        }
-        entryIndexes[i] = (byte) entry;
-        start += length;
+  /** Writes the indexes and the entries, or nothing and returns false if there are too many. */
+  static boolean writeStrings(StringList strings, long[] indexes, ByteWriter output) {
+    int maxEntryCount = Math.min(MAX_ENTRY_COUNT, strings.getSize() / MIN_VALUES_PER_ENTRY);
+    byte[] array = strings.getArray();
+    long[] hashes = new long[maxEntryCount];
+    int[] firstUses = new int[maxEntryCount];
+    int entryCount = 0;
+    for (int i = 0; i < strings.getSize(); i++) {
+      long hash = EventFilter.hashBytes(array, strings.getStart(i), strings.getLength(i));
+      int entry = 0;
+      while (entry < entryCount
+          && (hashes[entry] != hash || !isEqual(strings, firstUses[entry], i))) {
+        entry++;
       }
+      if (entry == maxEntryCount) {
+        return false;
+      }
+      if (entry == entryCount) {
+        hashes[entry] = hash;
+        firstUses[entryCount++] = i;
+      }
+      indexes[i] = entry;
     }
-    for (int i = 0; i < valueCount; i++) {
-      numbers[i] = tags[i] == ValueTag.STRING ? entryIndexes[i] : numbers[i];
+    PackedNumbers.writeNumbers(indexes, strings.getSize(), output);
+    output.writeVarLong(entryCount);
+    for (int entry = 0; entry < entryCount; entry++) {
+      output.writeBytes(
+          array, strings.getStart(firstUses[entry]), strings.getLength(firstUses[entry]));
     }
     return true;
   }
 
-  void writeEntries(byte[] strings, ByteWriter output) {
-    output.writeVarLong(entryCount);
-    for (int entry = 0; entry < entryCount; entry++) {
-      output.writeBytes(strings, starts[entry], lengths[entry]);
+  /** Reads the entries, and replaces the index of each of the first {@code count} values by one. */
+  static void resolveIndexes(ByteReader input, int count, DecodedColumn column) {
+    int[] lengths = new int[input.readVarInt()];
+    int[] starts = new int[lengths.length];
+    for (int entry = 0; entry < lengths.length; entry++) {
+      lengths[entry] = input.readVarInt();
+      starts[entry] = input.skipBytes(lengths[entry]);
+    }
+    for (int i = 0; i < count; i++) {
+      int entry = (int) column.numbers[i];
+      column.stringStarts[i] = starts[entry];
+      column.numbers[i] = lengths[entry];
     }
   }
 
-  /** Returns a string's entry, or {@code entryCount} if it has none. */
-  private int findEntry(long hash, byte[] strings, int start, int length) {
-    for (int i = 0; i < entryCount; i++) {
-      if (hashes[i] == hash
-          && Arrays.equals(
-              strings, starts[i], starts[i] + lengths[i], strings, start, start + length)) {
-        return i;
-      }
-    }
-    return entryCount;
+  private static boolean isEqual(StringList strings, int left, int right) {
+    byte[] array = strings.getArray();
+    return Arrays.equals(
+        array,
+        strings.getStart(left),
+        strings.getEnd(left),
+        array,
+        strings.getStart(right),
+        strings.getEnd(right));
   }
 }

@@ -1,0 +1,141 @@
+package io.freshpipe.core.history;
+
+import io.freshpipe.protocol.BitPacking;
+import io.freshpipe.protocol.ByteReader;
+import io.freshpipe.protocol.ByteWriter;
+import java.util.Arrays;
+
+/**
+ * Encodes numbers as their differences from the lowest, each in one of 1, 2 or 4 widths that are
+ * chosen for the sequence. That is within about a bit of their entropy, and needs no decompression.
+ *
+ * <pre>
+ * varint  the lowest number, signed
+ * byte    selector width: 0, 1 or 2 bits
+ * byte*   the width that each selector stands for
+ * bits    each number's selector
+ * bits    each number's difference
+ * </pre>
+ */
+final class PackedNumbers {
+  private static final int MAX_SELECTOR_WIDTH = 2;
+  private static final int MAX_WIDTH_COUNT = 1 << MAX_SELECTOR_WIDTH;
+
+  private PackedNumbers() {}
+
+  static void writeNumbers(long[] numbers, int count, ByteWriter output) {
+    long base = count == 0 ? 0 : numbers[0];
+    for (int i = 1; i < count; i++) {
+      base = Math.min(base, numbers[i]);
+    }
+    int[] histogram = new int[Long.SIZE + 1];
+    for (int i = 0; i < count; i++) {
+      histogram[BitPacking.computeWidth(numbers[i] - base)]++;
+    }
+    byte[] widths = selectWidths(histogram, count);
+    int selectorWidth = Integer.numberOfTrailingZeros(widths.length);
+    output.writeSignedVarLong(base);
+    output.writeByte(selectorWidth);
+    output.writeRaw(widths, 0, widths.length);
+    if (selectorWidth == 0) {
+      BitPacking.writeValues(numbers, 0, count, base, widths[0], output);
+      return;
+    }
+    byte[] selectors = new byte[Long.SIZE + 1];
+    for (int selector = widths.length - 1; selector >= 0; selector--) {
+      Arrays.fill(selectors, 0, widths[selector] + 1, (byte) selector);
+    }
+    BitPacking.Writer selectorWriter = new BitPacking.Writer(output);
+    for (int i = 0; i < count; i++) {
+      selectorWriter.writeBits(
+          selectors[BitPacking.computeWidth(numbers[i] - base)], selectorWidth);
+    }
+    selectorWriter.finish();
+    BitPacking.Writer writer = new BitPacking.Writer(output);
+    for (int i = 0; i < count; i++) {
+      long difference = numbers[i] - base;
+      writer.writeBits(difference, widths[selectors[BitPacking.computeWidth(difference)]]);
+    }
+    writer.finish();
+  }
+
+  static void readNumbers(ByteReader input, long[] numbers, int count) {
+    long base = input.readSignedVarLong();
+    int selectorWidth = input.readByte();
+    byte[] array = input.getArray();
+    int widths =
+        (int) BitPacking.readValue(array, input.skipBytes(1 << selectorWidth), 0, Integer.SIZE);
+    if (selectorWidth == 0) {
+      int width = widths & 0xFF;
+      int start = input.skipBytes(BitPacking.computeByteCount(count, width));
+      if (width == 0) {
+        Arrays.fill(numbers, 0, count, base);
+        return;
+      }
+      for (int i = 0; i < count; i++) {
+        numbers[i] = base + BitPacking.readValue(array, start, i, width);
+      }
+      return;
+    }
+    int selectorsStart = input.skipBytes(BitPacking.computeByteCount(count, selectorWidth));
+    int start = input.getPosition();
+    int selectorMask = (1 << selectorWidth) - 1;
+    int bitIndex = 0;
+    for (int i = 0; i < count; i++) {
+      int selectorBit = i * selectorWidth;
+      int selector =
+          (array[selectorsStart + (selectorBit >>> 3)] >> (selectorBit & 7)) & selectorMask;
+      int width = (widths >>> (selector * Byte.SIZE)) & 0xFF;
+      numbers[i] = base + BitPacking.readBits(array, start, bitIndex, width);
+      bitIndex += width;
+    }
+    input.skipBytes(BitPacking.computeByteCount(1, bitIndex));
+  }
+
+  /** Returns the 1, 2 or 4 ascending widths that take the fewest bits, selectors included. */
+  private static byte[] selectWidths(int[] histogram, int count) {
+    // The widths that occur, and how many numbers have a lower one.
+    byte[] candidates = new byte[histogram.length];
+    int[] lowerCounts = new int[histogram.length + 1];
+    int candidateCount = 0;
+    for (int width = 0; width < histogram.length; width++) {
+      if (histogram[width] > 0) {
+        candidates[candidateCount] = (byte) width;
+        lowerCounts[candidateCount + 1] = lowerCounts[candidateCount] + histogram[width];
+        candidateCount++;
+      }
+    }
+    // With k widths, the numbers of the first n candidates take costs[k][n] bits, and the last
+    // width serves the candidates from splits[k][n] on.
+    int[][] costs = new int[MAX_WIDTH_COUNT + 1][candidateCount + 1];
+    int[][] splits = new int[MAX_WIDTH_COUNT + 1][candidateCount + 1];
+    for (int k = 1; k <= MAX_WIDTH_COUNT; k++) {
+      for (int n = 1; n <= candidateCount; n++) {
+        costs[k][n] = lowerCounts[n] * candidates[n - 1];
+        for (int split = 1; k > 1 && split < n; split++) {
+          int cost =
+              costs[k - 1][split] + (lowerCounts[n] - lowerCounts[split]) * candidates[n - 1];
+          if (cost < costs[k][n]) {
+            costs[k][n] = cost;
+            splits[k][n] = split;
+          }
+        }
+      }
+    }
+    int widthCount = 1;
+    int bestCost = costs[1][candidateCount];
+    for (int selectorWidth = 1; selectorWidth <= MAX_SELECTOR_WIDTH; selectorWidth++) {
+      int k = 1 << selectorWidth;
+      int cost = costs[k][candidateCount] + count * selectorWidth + k * Byte.SIZE;
+      if (cost < bestCost) {
+        bestCost = cost;
+        widthCount = k;
+      }
+    }
+    byte[] widths = new byte[widthCount];
+    for (int k = widthCount, n = candidateCount; n > 0; n = splits[k--][n]) {
+      widths[k - 1] = candidates[n - 1];
+    }
+    return widths;
+  }
+}
