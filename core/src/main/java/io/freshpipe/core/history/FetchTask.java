@@ -23,30 +23,50 @@ final class FetchTask implements SlicedTask<FetchTask.Result> {
   private final long sequence;
   private final Deque<Integer> remainingPeerIds;
   private final Deque<SegmentName> candidates = new ArrayDeque<>();
+  private @Nullable Listing knownListing;
   private int peerId;
   private String lastFailure = "none lists such a segment";
   private @Nullable SegmentName localName;
   private @Nullable FileVerifier source;
   private FileStore.@Nullable Writer destination;
 
-  record Result(Segment segment, int peerId) {}
+  /** A peer's segments that were not yet copied. The peer may have replaced them since. */
+  record Listing(int peerId, List<SegmentName> names) {}
 
-  /** {@code gaps} is in offset order, and {@code peerIds} in order of preference. */
+  record Result(Segment segment, Listing remainingListing) {}
+
+  /**
+   * Creates a task that tries {@code knownListing} before it lists any peer's files.
+   *
+   * @param gaps in offset order
+   * @param peerIds in order of preference
+   */
   FetchTask(
       SegmentDirectory directory,
       RemoteFiles remoteFiles,
       List<OffsetRange> gaps,
       List<Integer> peerIds,
+      Listing knownListing,
       long sequence) {
     this.directory = directory;
     this.remoteFiles = remoteFiles;
     this.gaps = gaps;
     this.sequence = sequence;
     remainingPeerIds = new ArrayDeque<>(peerIds);
+    this.knownListing = knownListing;
   }
 
   @Override
   public @Nullable Result runSlice() throws IOException {
+    if (knownListing != null) {
+      selectCandidates(knownListing);
+      knownListing = null;
+      // The listing may predate the peer's newest segments, which must come first.
+      if (!candidates.isEmpty()
+          && findNewestMissingOffset(candidates.getFirst()) < gaps.getLast().throughOffset()) {
+        candidates.clear();
+      }
+    }
     if (source == null && candidates.isEmpty() && remainingPeerIds.isEmpty()) {
       throw new IOException("no peer supplies " + gaps.getLast() + ": " + lastFailure);
     }
@@ -85,7 +105,9 @@ final class FetchTask implements SlicedTask<FetchTask.Result> {
     }
     SegmentSummary summary = source.verifyFile();
     directory.publishFile(destination);
-    return new Result(new Segment(directory, localName, source.getSizeBytes(), summary), peerId);
+    return new Result(
+        new Segment(directory, localName, source.getSizeBytes(), summary),
+        new Listing(peerId, List.copyOf(candidates)));
   }
 
   private void listNextPeer() throws IOException {
@@ -93,10 +115,17 @@ final class FetchTask implements SlicedTask<FetchTask.Result> {
     List<SegmentName> names = new ArrayList<>();
     for (FileStore.FileInfo file : remoteFiles.listFiles(peerId, directory.getPath())) {
       SegmentName name = SegmentName.parse(file.name());
-      if (name != null && findNewestMissingOffset(name) > 0) {
+      if (name != null) {
         names.add(name);
       }
     }
+    selectCandidates(new Listing(peerId, names));
+  }
+
+  private void selectCandidates(Listing listing) {
+    peerId = listing.peerId();
+    List<SegmentName> names = new ArrayList<>(listing.names());
+    names.removeIf(name -> findNewestMissingOffset(name) == 0);
     names.sort(
         Comparator.comparingLong(this::findNewestMissingOffset)
             .thenComparingLong(SegmentName::sequence)

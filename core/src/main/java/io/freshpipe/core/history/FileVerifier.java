@@ -15,6 +15,7 @@ final class FileVerifier implements Closeable {
   private final byte[] chunk;
   private final CRC32C checksum = new CRC32C();
   private long position;
+  private long chunkPosition;
 
   FileVerifier(FileStore.Reader file, SegmentName name) {
     this.file = file;
@@ -32,6 +33,7 @@ final class FileVerifier implements Closeable {
     int length = (int) Math.min(chunk.length, remainingBytes);
     file.readFully(position, chunk, 0, length);
     checksum.update(chunk, 0, Math.clamp(remainingBytes - SegmentFormat.TRAILER_BYTES, 0, length));
+    chunkPosition = position;
     position += length;
     return length;
   }
@@ -46,7 +48,7 @@ final class FileVerifier implements Closeable {
 
   /** Returns the summary after the last chunk, or throws if the file is damaged. */
   SegmentSummary verifyFile() throws IOException {
-    SegmentFooter footer = SegmentFooter.read(file, name);
+    SegmentFooter footer = SegmentFooter.read(new TailReader(), name);
     if (footer.fileChecksum() != checksum.getValue()) {
       throw new MalformedDataException(name.formatFileName() + " fails its file checksum");
     }
@@ -56,5 +58,26 @@ final class FileVerifier implements Closeable {
   @Override
   public void close() throws IOException {
     file.close();
+  }
+
+  /** Serves the footer from the last chunk if that holds it, which saves a round trip. */
+  private final class TailReader implements FileStore.Reader {
+    @Override
+    public long getSizeBytes() {
+      return file.getSizeBytes();
+    }
+
+    @Override
+    public void readFully(long readPosition, byte[] destination, int start, int length)
+        throws IOException {
+      if (readPosition >= chunkPosition) {
+        System.arraycopy(chunk, (int) (readPosition - chunkPosition), destination, start, length);
+      } else {
+        file.readFully(readPosition, destination, start, length);
+      }
+    }
+
+    @Override
+    public void close() {}
   }
 }

@@ -15,6 +15,7 @@ final class GapFetcher {
   private static final Logger LOGGER = LoggerFactory.getLogger(GapFetcher.class);
   private static final long MIN_BACKOFF_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
   private static final long MAX_BACKOFF_NANOS = TimeUnit.SECONDS.toNanos(3);
+  private static final FetchTask.Listing NO_LISTING = new FetchTask.Listing(-1, List.of());
   private static final int FAILURES_PER_WARNING = 20;
 
   private final SegmentSet segments;
@@ -24,7 +25,8 @@ final class GapFetcher {
   private final WorkClass workClass;
   private OffsetRange requiredOffsets = new OffsetRange(0, 0);
   private List<Integer> peerIds = List.of();
-  private int preferredPeerId = -1;
+  // Of the peer that supplied the previous file.
+  private FetchTask.Listing listing = NO_LISTING;
   private boolean running;
   private int failureCount;
   private long backoffNanos = MIN_BACKOFF_NANOS;
@@ -59,11 +61,19 @@ final class GapFetcher {
       return;
     }
     List<OffsetRange> gaps = segments.refreshCoverage().findGaps(requiredOffsets);
+    if (gaps.isEmpty() || !peerIds.contains(listing.peerId())) {
+      listing = NO_LISTING;
+    }
     if (gaps.isEmpty()) {
       return;
     }
+    // A random first source spreads a node's partitions over their peers.
+    int firstIndex =
+        listing.equals(NO_LISTING)
+            ? runtime.random().nextInt(peerIds.size())
+            : peerIds.indexOf(listing.peerId());
     List<Integer> orderedPeerIds = new ArrayList<>(peerIds);
-    Collections.rotate(orderedPeerIds, -Math.max(0, peerIds.indexOf(preferredPeerId)));
+    Collections.rotate(orderedPeerIds, -firstIndex);
     running = true;
     FetchTask task =
         new FetchTask(
@@ -71,6 +81,7 @@ final class GapFetcher {
             runtime.remoteFiles(),
             gaps,
             orderedPeerIds,
+            listing,
             segments.allocateSequence());
     tasks.submitTask(executor, workClass, task, this::onFetched, this::onFailure);
   }
@@ -79,13 +90,14 @@ final class GapFetcher {
     running = false;
     failureCount = 0;
     backoffNanos = MIN_BACKOFF_NANOS;
-    preferredPeerId = result.peerId();
+    listing = result.remainingListing();
     segments.addSegments(List.of(result.segment()));
     startFetch();
   }
 
   private void onFailure(Exception cause) {
     running = false;
+    listing = NO_LISTING;
     retryNanos = runtime.clock().getMonotonicNanos() + backoffNanos;
     backoffNanos = Math.min(backoffNanos * 2, MAX_BACKOFF_NANOS);
     if (++failureCount % FAILURES_PER_WARNING == 0) {

@@ -34,7 +34,7 @@ public final class HistoryResources {
     this.minFreeBytes = minFreeBytes;
     rewriteExecutor = new LimitedExecutor(executor, 2);
     urgentFetchExecutor = new LimitedExecutor(executor, 8);
-    backgroundFetchExecutor = new LimitedExecutor(executor, 4);
+    backgroundFetchExecutor = new LimitedExecutor(executor, 8);
     scrubExecutor = new LimitedExecutor(executor, 1);
     cache = new LookupCache(cacheBytes);
   }

@@ -17,10 +17,12 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /** A {@link FileStore} on a local file system, which keeps its files out of the page cache. */
 public final class DiskFileStore implements FileStore {
   private static final int CHUNK_BYTES = FileOperations.SYNC_INTERVAL_BYTES;
+  private static final int MIN_DIRECT_WRITE_BYTES = 128 << 10;
   private static final long READ_EVICTION_INTERVAL_BYTES = 8 << 20;
   private static final int MAX_NAME_LENGTH = 1024;
   private static final Pattern NAME_COMPONENT = Pattern.compile("(?!\\.\\.?$)[\\w.@=+,-]+");
@@ -29,6 +31,7 @@ public final class DiskFileStore implements FileStore {
   private final Path temporaryDirectory;
   private final long reserveBytes;
   private final java.nio.file.FileStore volume;
+  private final DirectIo directIo;
   private final AtomicLong nextTemporaryId = new AtomicLong();
   private final Object directoryCreationLock = new Object();
   private volatile long freeBytes;
@@ -48,6 +51,7 @@ public final class DiskFileStore implements FileStore {
       FileOperations.deleteRecursively(file);
     }
     this.volume = Files.getFileStore(root);
+    this.directIo = DirectIo.probeDirectory(temporaryDirectory);
     sampleFreeBytes();
   }
 
@@ -88,6 +92,11 @@ public final class DiskFileStore implements FileStore {
   @Override
   public Reader openFile(String name) throws IOException {
     return new DiskReader(resolveName(name));
+  }
+
+  /** Opens a file for large reads. It stays readable even if it is deleted or replaced. */
+  public BulkReader openBulkReader(String name) throws IOException {
+    return new BulkReader(resolveName(name), directIo);
   }
 
   @Override
@@ -171,7 +180,9 @@ public final class DiskFileStore implements FileStore {
     private final Path file;
     private final Path temporaryFile;
     private final FileChannel channel;
+    private @Nullable FileChannel directChannel;
     private long sizeBytes;
+    private boolean hasCachedPages;
     private boolean failed;
 
     DiskWriter(Path file) throws IOException {
@@ -196,9 +207,11 @@ public final class DiskFileStore implements FileStore {
                   + reserveBytes
                   + " bytes");
         }
-        int chunkBytes = Math.min(CHUNK_BYTES - unsyncedBytes, length - copiedBytes);
-        FileOperations.writeFully(
-            channel, ByteBuffer.wrap(source, start + copiedBytes, chunkBytes), sizeBytes);
+        int chunkBytes =
+            writeChunk(
+                source,
+                start + copiedBytes,
+                Math.min(CHUNK_BYTES - unsyncedBytes, length - copiedBytes));
         copiedBytes += chunkBytes;
         sizeBytes += chunkBytes;
         if (sizeBytes % CHUNK_BYTES == 0) {
@@ -213,7 +226,7 @@ public final class DiskFileStore implements FileStore {
       requireIntact();
       failed = true;
       syncContents();
-      channel.close();
+      closeChannels();
       Path directory = Objects.requireNonNull(file.getParent());
       // Without the lock, a second writer could use a directory whose entry is not yet durable.
       synchronized (directoryCreationLock) {
@@ -225,8 +238,31 @@ public final class DiskFileStore implements FileStore {
 
     @Override
     public void close() throws IOException {
-      channel.close();
+      closeChannels();
       Files.deleteIfExists(temporaryFile);
+    }
+
+    /** Writes a prefix and returns its length. Large runs of whole blocks bypass the page cache. */
+    private int writeChunk(byte[] source, int start, int length) throws IOException {
+      if (!directIo.isSupported()
+          || length < MIN_DIRECT_WRITE_BYTES
+          || sizeBytes % directIo.blockBytes() != 0) {
+        hasCachedPages = true;
+        FileOperations.writeFully(channel, ByteBuffer.wrap(source, start, length), sizeBytes);
+        return length;
+      }
+      if (directChannel == null) {
+        directChannel = directIo.openChannel(temporaryFile, /* isWriting= */ true);
+      }
+      int alignedLength = length - length % directIo.blockBytes();
+      directIo.writeBlocks(directChannel, sizeBytes, source, start, alignedLength);
+      return alignedLength;
+    }
+
+    private void closeChannels() throws IOException {
+      try (FileChannel _ = directChannel) {
+        channel.close();
+      }
     }
 
     /** A repeated fsync can succeed although the first lost the data, so a failure is final. */
@@ -238,7 +274,10 @@ public final class DiskFileStore implements FileStore {
 
     private void syncContents() throws IOException {
       channel.force(false);
-      PageCache.evictFile(temporaryFile);
+      if (hasCachedPages) {
+        hasCachedPages = false;
+        PageCache.evictFile(temporaryFile);
+      }
     }
   }
 }

@@ -8,11 +8,14 @@ final class FileProtocol {
   /** Takes a directory; returns a list of (name, size). */
   static final int LIST = 1;
 
-  /** Takes a name; returns the size. The file stays open until the connection closes. */
+  /** Takes a name; returns the size. The file stays open until {@link #CLOSE}. */
   static final int OPEN = 2;
 
   /** Takes a position and a length; returns the bytes. */
   static final int READ = 3;
+
+  /** Closes the open file, if there is one. It has no response. */
+  static final int CLOSE = 4;
 
   static final int SUCCESS = 0;
   static final int NOT_FOUND = 1;

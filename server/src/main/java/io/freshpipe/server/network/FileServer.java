@@ -1,9 +1,11 @@
 package io.freshpipe.server.network;
 
-import io.freshpipe.core.runtime.FileStore;
 import io.freshpipe.protocol.ByteReader;
 import io.freshpipe.protocol.ByteWriter;
 import io.freshpipe.protocol.MalformedDataException;
+import io.freshpipe.server.disk.BulkReader;
+import io.freshpipe.server.disk.DiskFileStore;
+import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
@@ -18,15 +20,16 @@ import org.jspecify.annotations.Nullable;
 /** Serves the file store to peers, on threads that may block on the disk. */
 public final class FileServer {
   private static final int MAX_CONNECTION_COUNT = 2048;
+  private static final int HEADER_BYTES = Integer.BYTES + 1;
   // A throttled task can hold a file open for a long time between two reads.
   private static final int IDLE_TIMEOUT_SECONDS = 600;
 
-  private final FileStore files;
+  private final DiskFileStore files;
   private final EventLoopGroup eventLoops;
   private final IntPredicate isPeerBlocked;
   private final Semaphore connectionPermits = new Semaphore(MAX_CONNECTION_COUNT);
 
-  public FileServer(FileStore files, EventLoopGroup eventLoops, IntPredicate isPeerBlocked) {
+  public FileServer(DiskFileStore files, EventLoopGroup eventLoops, IntPredicate isPeerBlocked) {
     this.files = files;
     this.eventLoops = eventLoops;
     this.isPeerBlocked = isPeerBlocked;
@@ -50,16 +53,16 @@ public final class FileServer {
   }
 
   private void startServing(Channel channel, int peerId) {
-    FileConnection connection = new FileConnection(channel, peerId);
+    ServedConnection connection = new ServedConnection(channel, peerId);
     channel.pipeline().addLast(new ReadTimeoutHandler(IDLE_TIMEOUT_SECONDS), connection);
     connection.sendFrame(PeerHello.encodeReply(""));
   }
 
-  private final class FileConnection extends FrameHandler {
+  private final class ServedConnection extends FrameHandler {
     private final int peerId;
-    private FileStore.@Nullable Reader openFile;
+    private @Nullable BulkReader openFile;
 
-    FileConnection(Channel channel, int peerId) {
+    ServedConnection(Channel channel, int peerId) {
       super(channel);
       this.peerId = peerId;
     }
@@ -76,31 +79,29 @@ public final class FileServer {
         closeConnection();
         return;
       }
-      ByteWriter response = new ByteWriter();
       try {
-        response.writeByte(FileProtocol.SUCCESS);
-        serveRequest(new ByteReader(payload), response);
+        serveRequest(new ByteReader(payload));
       } catch (IOException exception) {
-        response.truncate(0);
+        ByteWriter response = new ByteWriter();
         response.writeByte(
             exception instanceof NoSuchFileException
                 ? FileProtocol.NOT_FOUND
                 : FileProtocol.FAILURE);
         response.writeString(String.valueOf(exception.getMessage()));
+        sendFrame(response);
       }
-      sendFrame(response);
     }
 
     @Override
     public void channelInactive(ChannelHandlerContext context) throws Exception {
       super.channelInactive(context);
-      if (openFile != null) {
-        openFile.close();
-      }
+      closeFile();
     }
 
-    private void serveRequest(ByteReader request, ByteWriter response) throws IOException {
+    private void serveRequest(ByteReader request) throws IOException {
       int code = request.readByte();
+      ByteWriter response = new ByteWriter();
+      response.writeByte(FileProtocol.SUCCESS);
       if (code == FileProtocol.LIST) {
         response.writeList(
             files.listFiles(request.readString()),
@@ -108,21 +109,44 @@ public final class FileServer {
               response.writeString(file.name());
               response.writeVarLong(file.sizeBytes());
             });
+        sendFrame(response);
       } else if (code == FileProtocol.OPEN && openFile == null) {
-        openFile = files.openFile(request.readString());
+        openFile = files.openBulkReader(request.readString());
         response.writeVarLong(openFile.getSizeBytes());
+        sendFrame(response);
       } else if (code == FileProtocol.READ && openFile != null) {
-        long position = request.readVarLong();
-        int length = request.readVarInt();
-        if (length > FileProtocol.MAX_READ_BYTES) {
-          throw new IOException(
-              "a read of " + length + " bytes exceeds the limit of " + FileProtocol.MAX_READ_BYTES);
-        }
-        byte[] bytes = new byte[length];
-        openFile.readFully(position, bytes, 0, length);
-        response.writeRaw(bytes, 0, length);
+        sendContents(openFile, request.readVarLong(), request.readVarInt());
+      } else if (code == FileProtocol.CLOSE) {
+        closeFile();
       } else {
         throw new MalformedDataException("unexpected file request code " + code);
+      }
+    }
+
+    /** The disk fills the buffer that the socket sends, with the frame's header in front. */
+    private void sendContents(BulkReader file, long position, int length) throws IOException {
+      if (length > FileProtocol.MAX_READ_BYTES) {
+        throw new IOException(
+            "a read of " + length + " bytes exceeds the limit of " + FileProtocol.MAX_READ_BYTES);
+      }
+      int bufferBytes = file.computeBufferBytes(length);
+      ByteBuf frame = channel.alloc().directBuffer(HEADER_BYTES + bufferBytes);
+      try {
+        int frameStart =
+            file.readFully(position, length, frame.nioBuffer(HEADER_BYTES, bufferBytes));
+        frame.setIndex(frameStart, frameStart).writeInt(1 + length).writeByte(FileProtocol.SUCCESS);
+        sendBuffer(frame.writerIndex(frame.writerIndex() + length).retain());
+      } finally {
+        frame.release();
+      }
+    }
+
+    /** A failure has no response to travel in, so it closes the connection. */
+    private void closeFile() {
+      try (BulkReader _ = openFile) {
+        openFile = null;
+      } catch (IOException _) {
+        closeConnection();
       }
     }
   }

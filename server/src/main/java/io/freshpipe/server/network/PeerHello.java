@@ -22,7 +22,7 @@ record PeerHello(
     boolean fileTransfer,
     int connectMillis) {
   private static final long MAGIC = 0x5245455050524646L;
-  private static final int VERSION = 1;
+  private static final int VERSION = 2;
 
   static PeerHello decodeHello(byte[] payload) {
     ByteReader reader = new ByteReader(payload);

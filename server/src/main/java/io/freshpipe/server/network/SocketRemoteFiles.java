@@ -4,31 +4,43 @@ import io.freshpipe.core.runtime.FileStore;
 import io.freshpipe.core.runtime.RemoteFiles;
 import io.freshpipe.protocol.ByteReader;
 import io.freshpipe.protocol.ByteWriter;
-import java.io.BufferedInputStream;
-import java.io.DataInputStream;
+import io.freshpipe.server.network.FileConnection.RemoteFailure;
+import java.io.Closeable;
 import java.io.IOException;
-import java.net.InetSocketAddress;
 import java.net.Proxy;
 import java.net.Socket;
 import java.net.SocketTimeoutException;
-import java.nio.ByteBuffer;
 import java.nio.file.NoSuchFileException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
 
-/** {@link RemoteFiles} over blocking sockets, with one connection for each listing or open file. */
+/**
+ * {@link RemoteFiles} over blocking sockets. A listing or an open file has a connection to itself,
+ * and then leaves it to the next one, which saves three round trips and a TLS handshake.
+ */
 public final class SocketRemoteFiles implements RemoteFiles {
-  private static final int CONNECT_TIMEOUT_MILLIS = 2000;
-  private static final int READ_TIMEOUT_MILLIS = 5000;
   // A silent peer would otherwise block every worker for a timeout on each of its partitions.
   private static final long SUSPENSION_NANOS = TimeUnit.SECONDS.toNanos(5);
+  // Shorter than a node's restart, so an idle connection is rarely to an earlier process.
+  private static final long MAX_IDLE_NANOS = TimeUnit.SECONDS.toNanos(1);
+  private static final int MAX_IDLE_COUNT = 32;
 
   private final PeerDirectory directory;
   private final IntPredicate isPeerBlocked;
   private final Map<Integer, Long> timeoutNanosByNode = new ConcurrentHashMap<>();
+  // Oldest first. Guarded by this.
+  private final List<IdleConnection> idleConnections = new ArrayList<>();
+
+  private record IdleConnection(int nodeId, FileConnection connection, long sinceNanos) {}
+
+  private interface ResultReceiver<T> {
+    T receiveResult(FileConnection connection) throws IOException, RemoteFailure;
+  }
 
   public SocketRemoteFiles(PeerDirectory directory, IntPredicate isPeerBlocked) {
     this.directory = directory;
@@ -37,8 +49,8 @@ public final class SocketRemoteFiles implements RemoteFiles {
 
   @Override
   public List<FileStore.FileInfo> listFiles(int nodeId, String directoryName) throws IOException {
-    try (Connection connection = new Connection(nodeId)) {
-      ByteReader response = connection.sendFirstRequest(FileProtocol.LIST, directoryName);
+    try (Session session = new Session(nodeId)) {
+      ByteReader response = session.sendNameRequest(FileProtocol.LIST, directoryName);
       return response.readList(
           () -> new FileStore.FileInfo(response.readString(), response.readVarLong()));
     }
@@ -46,28 +58,132 @@ public final class SocketRemoteFiles implements RemoteFiles {
 
   @Override
   public FileStore.Reader openFile(int nodeId, String name) throws IOException {
-    Connection connection = new Connection(nodeId);
+    Session session = new Session(nodeId);
     try {
-      connection.sizeBytes = connection.sendFirstRequest(FileProtocol.OPEN, name).readVarLong();
-      return connection;
+      return new RemoteReader(
+          session, session.sendNameRequest(FileProtocol.OPEN, name).readVarLong());
     } catch (IOException | RuntimeException exception) {
-      connection.close();
+      session.close();
       throw exception;
     }
   }
 
-  private final class Connection implements FileStore.Reader {
+  private synchronized @Nullable FileConnection takeIdleConnection(int nodeId) throws IOException {
+    closeSurplusConnections();
+    for (int index = idleConnections.size() - 1; index >= 0; index--) {
+      if (idleConnections.get(index).nodeId() == nodeId) {
+        return idleConnections.remove(index).connection();
+      }
+    }
+    return null;
+  }
+
+  private synchronized void addIdleConnection(int nodeId, FileConnection connection)
+      throws IOException {
+    idleConnections.add(new IdleConnection(nodeId, connection, System.nanoTime()));
+    closeSurplusConnections();
+  }
+
+  private void closeSurplusConnections() throws IOException {
+    while (idleConnections.size() > MAX_IDLE_COUNT
+        || (!idleConnections.isEmpty()
+            && System.nanoTime() - idleConnections.getFirst().sinceNanos() > MAX_IDLE_NANOS)) {
+      idleConnections.removeFirst().connection().close();
+    }
+  }
+
+  private FileConnection openConnection(int nodeId) throws IOException {
+    Socket socket = new Socket(Proxy.NO_PROXY);
+    try {
+      return new FileConnection(socket, directory, nodeId);
+    } catch (IOException exception) {
+      socket.close();
+      throw recordFailure(nodeId, exception);
+    } catch (RuntimeException exception) {
+      socket.close();
+      throw exception;
+    }
+  }
+
+  private IOException recordFailure(int nodeId, IOException failure) {
+    if (failure instanceof SocketTimeoutException) {
+      timeoutNanosByNode.put(nodeId, System.nanoTime());
+    }
+    return new IOException("file transfer from node " + nodeId + " failed: " + failure, failure);
+  }
+
+  private void requireReachable(int nodeId) throws IOException {
+    if (isPeerBlocked.test(nodeId)) {
+      throw new IOException("node " + nodeId + " is blocked by an injected network fault");
+    }
+    Long timeoutNanos = timeoutNanosByNode.get(nodeId);
+    if (timeoutNanos != null && System.nanoTime() - timeoutNanos < SUSPENSION_NANOS) {
+      throw new IOException("a recent file transfer from node " + nodeId + " timed out");
+    }
+  }
+
+  /** The exclusive use of one connection. */
+  private final class Session implements Closeable {
     private final int nodeId;
+    // Null after a failure, and once another session may have it.
+    private @Nullable FileConnection connection;
 
-    private final Socket socket = new Socket(Proxy.NO_PROXY);
-    // The socket, or its TLS layer. Closing that layer could block, so only the socket is closed.
-    private Socket stream = socket;
-    private long sizeBytes;
-
-    Connection(int nodeId) {
+    Session(int nodeId) throws IOException {
       this.nodeId = nodeId;
+      requireReachable(nodeId);
+      FileConnection idleConnection = takeIdleConnection(nodeId);
+      connection = idleConnection == null ? openConnection(nodeId) : idleConnection;
     }
 
+    ByteReader sendNameRequest(int code, String name) throws IOException {
+      ByteWriter request = new ByteWriter();
+      request.writeByte(code);
+      request.writeString(name);
+      return sendRequest(request, FileConnection::receiveResult);
+    }
+
+    <T> T sendRequest(ByteWriter request, ResultReceiver<T> receiver) throws IOException {
+      requireReachable(nodeId);
+      FileConnection current = connection;
+      if (current == null) {
+        throw new IOException("the file transfer from node " + nodeId + " has ended");
+      }
+      try {
+        current.sendRequest(request);
+        return receiver.receiveResult(current);
+      } catch (RemoteFailure failure) {
+        throw failure.status == FileProtocol.NOT_FOUND
+            ? new NoSuchFileException(failure.getMessage(), null, "not found on node " + nodeId)
+            : new IOException("node " + nodeId + ": " + failure.getMessage(), failure);
+      } catch (IOException exception) {
+        // A late response would otherwise answer the next request.
+        connection = null;
+        current.close();
+        throw recordFailure(nodeId, exception);
+      }
+    }
+
+    @Override
+    public void close() throws IOException {
+      FileConnection current = connection;
+      connection = null;
+      if (current == null) {
+        return;
+      }
+      ByteWriter request = new ByteWriter();
+      request.writeByte(FileProtocol.CLOSE);
+      try {
+        current.sendRequest(request);
+      } catch (IOException _) {
+        // The peer has gone, which closed its file too.
+        current.close();
+        return;
+      }
+      addIdleConnection(nodeId, current);
+    }
+  }
+
+  private record RemoteReader(Session session, long sizeBytes) implements FileStore.Reader {
     @Override
     public long getSizeBytes() {
       return sizeBytes;
@@ -77,99 +193,25 @@ public final class SocketRemoteFiles implements RemoteFiles {
     public void readFully(long position, byte[] destination, int start, int length)
         throws IOException {
       for (int copiedBytes = 0; copiedBytes < length; ) {
+        int chunkStart = start + copiedBytes;
         int chunkBytes = Math.min(FileProtocol.MAX_READ_BYTES, length - copiedBytes);
         ByteWriter request = new ByteWriter();
         request.writeByte(FileProtocol.READ);
         request.writeVarLong(position + copiedBytes);
         request.writeVarLong(chunkBytes);
-        ByteReader response = sendRequest(request);
-        System.arraycopy(
-            response.getArray(),
-            response.skipBytes(chunkBytes),
-            destination,
-            start + copiedBytes,
-            chunkBytes);
-        copiedBytes += chunkBytes;
+        copiedBytes +=
+            session.sendRequest(
+                request,
+                connection -> {
+                  connection.receiveResult(destination, chunkStart, chunkBytes);
+                  return chunkBytes;
+                });
       }
     }
 
     @Override
     public void close() throws IOException {
-      socket.close();
-    }
-
-    ByteReader sendFirstRequest(int code, String name) throws IOException {
-      requireReachable();
-      try {
-        InetSocketAddress address = directory.resolveAddress(nodeId, /* prefersSeed= */ false);
-        socket.connect(address, CONNECT_TIMEOUT_MILLIS);
-        stream = directory.getSecurity().wrapPeerSocket(socket, address);
-      } catch (IOException exception) {
-        throw recordFailure(exception);
-      }
-      socket.setTcpNoDelay(true);
-      socket.setSoTimeout(CONNECT_TIMEOUT_MILLIS);
-      String refusalReason =
-          PeerHello.decodeReply(
-              exchangeFrames(directory.createHello(nodeId, true, 0).encodeHello()));
-      if (!refusalReason.isEmpty()) {
-        throw new IOException("node " + nodeId + " refused the connection: " + refusalReason);
-      }
-      socket.setSoTimeout(READ_TIMEOUT_MILLIS);
-      ByteWriter request = new ByteWriter();
-      request.writeByte(code);
-      request.writeString(name);
-      return sendRequest(request);
-    }
-
-    private ByteReader sendRequest(ByteWriter request) throws IOException {
-      requireReachable();
-      ByteReader response = new ByteReader(exchangeFrames(request));
-      return switch (response.readByte()) {
-        case FileProtocol.SUCCESS -> response;
-        case FileProtocol.NOT_FOUND ->
-            throw new NoSuchFileException(
-                response.readString(), null, "not found on node " + nodeId);
-        default -> throw new IOException("node " + nodeId + ": " + response.readString());
-      };
-    }
-
-    private byte[] exchangeFrames(ByteWriter payload) throws IOException {
-      ByteBuffer frame = ByteBuffer.allocate(Integer.BYTES + payload.getSize());
-      frame.putInt(payload.getSize()).put(payload.getArray(), 0, payload.getSize());
-      try {
-        stream.getOutputStream().write(frame.array());
-        DataInputStream input =
-            new DataInputStream(new BufferedInputStream(stream.getInputStream()));
-        int responseBytes = input.readInt();
-        if (responseBytes < 0 || responseBytes > FileProtocol.MAX_RESPONSE_BYTES) {
-          throw new IOException("invalid response length " + responseBytes);
-        }
-        byte[] response = new byte[responseBytes];
-        input.readFully(response);
-        return response;
-      } catch (IOException exception) {
-        throw recordFailure(exception);
-      }
-    }
-
-    /** Closes the socket, since a late response would otherwise answer the next request. */
-    private IOException recordFailure(IOException failure) throws IOException {
-      socket.close();
-      if (failure instanceof SocketTimeoutException) {
-        timeoutNanosByNode.put(nodeId, System.nanoTime());
-      }
-      return new IOException("file transfer from node " + nodeId + " failed: " + failure, failure);
-    }
-
-    private void requireReachable() throws IOException {
-      if (isPeerBlocked.test(nodeId)) {
-        throw new IOException("node " + nodeId + " is blocked by an injected network fault");
-      }
-      Long timeoutNanos = timeoutNanosByNode.get(nodeId);
-      if (timeoutNanos != null && System.nanoTime() - timeoutNanos < SUSPENSION_NANOS) {
-        throw new IOException("a recent file transfer from node " + nodeId + " timed out");
-      }
+      session.close();
     }
   }
 }

@@ -15,7 +15,7 @@ import java.util.function.ToLongFunction;
  * raise its priority again without a privilege.
  */
 public final class WorkerPool {
-  private static final int REPAIR_THREAD_COUNT = 4;
+  private static final int REPAIR_THREAD_COUNT = 8;
 
   /** Recovery has this many extra threads, for its slices that wait for a peer. */
   private static final int PEER_READ_THREAD_COUNT = 2;

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatIOException;
 import io.freshpipe.core.runtime.FileStore;
 import io.freshpipe.core.runtime.FileStore.FileInfo;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
@@ -53,6 +54,35 @@ class DiskFileStoreTest {
       reader.readFully(0, copy, 0, copy.length);
       assertThat(Arrays.mismatch(copy, contents)).isEqualTo(-1);
       assertThatIOException().isThrownBy(() -> reader.readFully(contents.length - 1, copy, 0, 2));
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {4096, 200_001, 1 << 20, (3 << 20) + 4095})
+  void bulkReadsReturnWhatWritesOfAnyAlignmentStored(int writeBytes) throws IOException {
+    SplittableRandom random = new SplittableRandom(writeBytes);
+    byte[] contents = new byte[(3 << 20) + 300_001];
+    random.nextBytes(contents);
+    try (FileStore.Writer writer = store.createFile("a")) {
+      for (int start = 0; start < contents.length; start += writeBytes) {
+        writer.write(contents, start, Math.min(writeBytes, contents.length - start));
+      }
+      writer.publish();
+    }
+
+    try (BulkReader reader = store.openBulkReader("a")) {
+      assertThat(reader.getSizeBytes()).isEqualTo(contents.length);
+      for (int position = 0; position < contents.length; ) {
+        int length = Math.min(random.nextInt(1, 400_000), contents.length - position);
+        int bufferBytes = reader.computeBufferBytes(length);
+        ByteBuffer buffer =
+            ByteBuffer.allocateDirect(bufferBytes + 4096).slice(random.nextInt(4096), bufferBytes);
+        assertThat(buffer.slice(reader.readFully(position, length, buffer), length))
+            .isEqualTo(ByteBuffer.wrap(contents, position, length));
+        position += length;
+      }
+      ByteBuffer buffer = ByteBuffer.allocateDirect(reader.computeBufferBytes(2));
+      assertThatIOException().isThrownBy(() -> reader.readFully(contents.length - 1, 2, buffer));
     }
   }
 

@@ -143,6 +143,24 @@ class PeerNetworkingTest {
   }
 
   @Test
+  void closedReaderCannotUseTheConnectionThatItsSuccessorReuses() throws IOException {
+    publishRemoteFile(new byte[] {1});
+    FileStore.Reader closedReader = first.remoteFiles.openFile(2, "a/b");
+    closedReader.close();
+    publishRemoteFile(new byte[] {2});
+
+    try (FileStore.Reader reader = first.remoteFiles.openFile(2, "a/b")) {
+      byte[] copy = new byte[1];
+      closedReader.close();
+      assertThatIOException().isThrownBy(() -> closedReader.readFully(0, copy, 0, 1));
+      assertThatIOException().isThrownBy(() -> reader.readFully(1, copy, 0, 1));
+      assertThat(first.remoteFiles.listFiles(2, "a")).hasSize(1);
+      reader.readFully(0, copy, 0, 1);
+      assertThat(copy).containsExactly(2);
+    }
+  }
+
+  @Test
   void networkFaultAtEitherEndBlocksFileTransfer() throws IOException {
     publishRemoteFile(new byte[1]);
     try (FileStore.Reader reader = first.remoteFiles.openFile(2, "a/b")) {
