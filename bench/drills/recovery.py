@@ -1,5 +1,6 @@
 """Drills that stop nodes or damage their disks."""
 
+import mmap
 import os
 import shutil
 import signal
@@ -110,19 +111,18 @@ def run_corruption(drill: Drill) -> None:
         load.collect_result()
 
 
-def measure_write_speed(directory: Path) -> float:
-    """Returns the MiB/s of a sequential write of 512 MiB with one fsync."""
+def measure_write_speed(directory: Path, open_flags: int) -> float:
+    """Returns the MiB/s of a sequential write of 1 GiB with one fsync."""
     file = directory / "write-speed"
-    block = os.urandom(MIB)
-    start = time.monotonic()
-    with file.open("wb") as stream:
-        for _ in range(512):
-            stream.write(block)
-        stream.flush()
+    # Direct I/O needs a page-aligned buffer.
+    with mmap.mmap(-1, MIB) as block, open(os.open(file, os.O_WRONLY | os.O_CREAT | open_flags), "wb", 0) as stream:
+        block.write(os.urandom(MIB))
+        start = time.monotonic()
+        written_bytes = sum(stream.write(block) for _ in range(1024))
         os.fsync(stream.fileno())
-    seconds = time.monotonic() - start
+        seconds = time.monotonic() - start
     file.unlink()
-    return 512 / seconds
+    return written_bytes / MIB / seconds
 
 
 def run_restart_times(drill: Drill) -> None:
@@ -167,7 +167,7 @@ def run_restart_times(drill: Drill) -> None:
         copy_speed = history_bytes / MIB / max(0.1, times["copy_end"] - times["copy_start"])
         drill.record_figure("copy_mib_per_s", copy_speed)
         load.collect_result()
-        write_speed = measure_write_speed(drill.directory)
+        write_speed = max(measure_write_speed(drill.directory, flags) for flags in (0, os.O_DIRECT))
         drill.record_figure("disk_write_mib_per_s", write_speed)
         drill.check_condition(times["ready"] <= 60, "an emptied node serves within 60 s")
         drill.check_condition(copy_speed >= write_speed / 2, "history is copied at half the disk's write speed")

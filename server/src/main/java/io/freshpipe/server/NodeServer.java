@@ -62,6 +62,7 @@ import org.slf4j.LoggerFactory;
 public final class NodeServer {
   private static final Logger LOGGER = LoggerFactory.getLogger(NodeServer.class);
   private static final int MIN_WORKER_COUNT = 2;
+  private static final int TRANSFER_THREAD_COUNT = 4;
   private static final long MAX_CLIENT_BUFFER_BYTES = 256L << 20;
   private static final long TOKEN_RELOAD_SECONDS = 2;
   private static final long FREE_SPACE_SAMPLE_MILLIS = 500;
@@ -138,7 +139,7 @@ public final class NodeServer {
     transport.bindListener(
         getListenAddress(endpoint.getPeerPort()),
         node::decodePeerFrame,
-        new FileServer(files, fileLoops, isPeerBlocked));
+        new FileServer(files, createTransferLoops(usesPriorities), isPeerBlocked));
     ClientListener.bindListener(
         loop, getListenAddress(endpoint.getClientPort()), security, node::onClientRequest);
     FreshpipeClient client = createClient(isPeerBlocked);
@@ -191,6 +192,18 @@ public final class NodeServer {
             token -> security.authenticator().findRefusal(token, Role.WRITE),
             security.transport()::acceptPublicConnection,
             KafkaLimits.DEFAULT);
+  }
+
+  /**
+   * Creates the threads that serve files to peers. They block on the disk, and yield to live work.
+   */
+  private static EventLoopGroup createTransferLoops(boolean usesPriorities) {
+    EventLoopGroup loops = Sockets.createEventLoops("transfer", TRANSFER_THREAD_COUNT);
+    if (usesPriorities) {
+      loops.forEach(
+          transferLoop -> transferLoop.execute(ThreadPriority.BATCH::applyToCurrentThread));
+    }
+    return loops;
   }
 
   private NodeSecurity loadSecurity(EventLoopGroup fileLoops) throws IOException {
