@@ -6,6 +6,8 @@
     </encoder>
   </appender>
   <logger name="io.netty" level="WARN"/>
+  <!-- It warns on a machine with only a loopback interface. The address only seeds channel ids. -->
+  <logger name="io.netty.util.internal.MacAddressUtil" level="ERROR"/>
   <root level="${freshpipe.log.level:-WARN}">
     <appender-ref ref="stderr"/>
   </root>

@@ -148,7 +148,7 @@ public final class NodeServer {
             getListenAddress(endpoint.getHttpPort()),
             security,
             config.faultInjection(),
-            new EventLoopGateway(node, loop),
+            new EventLoopGateway(config.getNodeId(), node, loop),
             client);
     startKafkaServer(client, httpServer.getMetrics());
     LOGGER.info(

@@ -30,7 +30,7 @@ public final class ApiClient implements AutoCloseable {
   private final Credentials credentials;
   private final HttpClient http;
 
-  ApiClient(String url, Credentials credentials) {
+  public ApiClient(String url, Credentials credentials) {
     this.baseUrl = normalizeUrl(url);
     this.credentials = isTls() ? credentials : credentials.withCaFile(null);
     HttpClient.Builder builder =
@@ -59,6 +59,16 @@ public final class ApiClient implements AutoCloseable {
       throw describeFailure(response);
     }
     return response.body().lines().toList();
+  }
+
+  /** Returns the nodes that are {@code DRAINING} or {@code REMOVED}. They never become ready. */
+  public List<Integer> findLeavingNodeIds() {
+    return getJson("/v1/status")
+        .path("nodes")
+        .valueStream()
+        .filter(node -> List.of("DRAINING", "REMOVED").contains(node.path("state").asString()))
+        .map(node -> node.path("id").asInt())
+        .toList();
   }
 
   JsonNode getJson(String path) {

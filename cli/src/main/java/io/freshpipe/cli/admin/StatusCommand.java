@@ -149,10 +149,13 @@ public final class StatusCommand implements Runnable {
     return "\n" + TextFormats.formatTable(rows);
   }
 
-  private static boolean isHealthy(JsonNode partition) {
+  static boolean isHealthy(JsonNode partition) {
+    // With index nodes, their copies serve the reads, and the replicas do not.
+    JsonNode servingNodes =
+        partition.path(partition.path("index_nodes").isEmpty() ? "replicas" : "index_nodes");
     return partition.hasNonNull("leader")
         && !partition.hasNonNull("blocked_reason")
-        && partition.path("serving_replica_count").asInt() >= partition.path("replicas").size()
+        && partition.path("serving_replica_count").asInt() >= servingNodes.size()
         && partition.path("watermark_age_ms").asLong(0) <= BUDGET_MILLIS;
   }
 }

@@ -1,6 +1,7 @@
 package io.freshpipe.cli.cluster;
 
 import io.freshpipe.cli.CommandException;
+import io.freshpipe.cli.admin.ApiClient;
 import io.freshpipe.cli.cluster.ClusterDirectory.Manifest;
 import io.freshpipe.cli.deploy.ClusterSecrets;
 import io.freshpipe.client.Credentials;
@@ -16,9 +17,11 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.UUID;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import javax.net.ssl.SSLContext;
 
@@ -153,8 +156,8 @@ public final class LocalCluster {
   }
 
   /**
-   * Starts the nodes that are not running, and returns when all are ready. On failure, it kills the
-   * nodes that it started.
+   * Starts the nodes that are not running, and returns when all but the drained ones are ready. On
+   * failure, it kills the nodes that it started.
    */
   public void startAllNodes() throws IOException {
     List<LocalNode> nodes = getNodes();
@@ -171,7 +174,15 @@ public final class LocalCluster {
         }
         processes.put(node.id(), process);
       }
-      waitForEndpoint(processes, "/readyz", START_TIMEOUT);
+      // A drained node reports that it is not ready, and only its peers may know that it is
+      // drained.
+      int readyNodeId = waitForEndpoint(processes, processes.keySet(), "/readyz", START_TIMEOUT);
+      try (ApiClient api = new ApiClient(getNode(readyNodeId).httpUrl(), readAdminCredentials())) {
+        api.findLeavingNodeIds().forEach(processes::remove);
+      }
+      for (int nodeId : processes.keySet()) {
+        waitForEndpoint(processes, Set.of(nodeId), "/readyz", START_TIMEOUT);
+      }
     } catch (IOException | RuntimeException exception) {
       killProcesses(spawnedProcesses);
       throw exception;
@@ -186,7 +197,7 @@ public final class LocalCluster {
     if (findProcess(nodeId).isPresent()) {
       throw new CommandException("node " + nodeId + " is already running");
     }
-    waitForEndpoint(Map.of(nodeId, spawnNode(nodeId)), "/healthz", START_TIMEOUT);
+    waitForEndpoint(Map.of(nodeId, spawnNode(nodeId)), Set.of(nodeId), "/healthz", START_TIMEOUT);
   }
 
   /** Stops a node if it is running, then starts it as {@link #startNode} does. */
@@ -217,7 +228,7 @@ public final class LocalCluster {
   }
 
   public void waitUntilReady(int nodeId, Duration timeout) throws IOException {
-    waitForEndpoint(Map.of(nodeId, requireProcess(nodeId)), "/readyz", timeout);
+    waitForEndpoint(Map.of(nodeId, requireProcess(nodeId)), Set.of(nodeId), "/readyz", timeout);
   }
 
   /** Sends SIGKILL to a node if it is running, and waits for its exit. */
@@ -279,40 +290,50 @@ public final class LocalCluster {
     return process.toHandle();
   }
 
-  /** Waits until every node answers {@code path} with status 200. Fails as soon as one exits. */
-  private void waitForEndpoint(Map<Integer, ProcessHandle> processes, String path, Duration timeout)
+  /**
+   * Waits until one of {@code nodeIds} answers {@code path} with status 200, and returns its id.
+   * Fails as soon as one of {@code processes} exits.
+   */
+  private int waitForEndpoint(
+      Map<Integer, ProcessHandle> processes, Set<Integer> nodeIds, String path, Duration timeout)
       throws IOException {
     SSLContext tlsContext =
         getOptions().tls()
             ? Credentials.NONE.withCaFile(getSecrets().getCaFile()).createHttpsContext()
             : null;
-    long startNanos = System.nanoTime();
-    for (int nodeId : processes.keySet()) {
-      String url = getNode(nodeId).httpUrl() + path;
-      boolean finished =
-          NodeProcesses.waitUntil(
-              () ->
-                  NodeProbes.findHttpFailure(url, tlsContext).isEmpty()
-                      || processes.values().stream().anyMatch(NodeProcesses::hasExited),
-              timeout.minusNanos(System.nanoTime() - startNanos));
-      for (Map.Entry<Integer, ProcessHandle> entry : processes.entrySet()) {
-        if (NodeProcesses.hasExited(entry.getValue())) {
-          Path logFile = directory.getLogFile(entry.getKey());
-          throw new CommandException(
-              "node %d exited. The end of %s:%n%s"
-                  .formatted(entry.getKey(), logFile, NodeProbes.readLogTail(logFile)));
-        }
-      }
-      if (!finished) {
+    List<LocalNode> nodes =
+        getNodes().stream().filter(node -> nodeIds.contains(node.id())).toList();
+    AtomicInteger answeringId = new AtomicInteger();
+    NodeProcesses.waitUntil(
+        () -> {
+          nodes.stream()
+              .filter(
+                  node -> NodeProbes.findHttpFailure(node.httpUrl() + path, tlsContext).isEmpty())
+              .findFirst()
+              .ifPresent(node -> answeringId.set(node.id()));
+          return answeringId.get() != 0
+              || processes.values().stream().anyMatch(NodeProcesses::hasExited);
+        },
+        timeout);
+    for (Map.Entry<Integer, ProcessHandle> entry : processes.entrySet()) {
+      if (NodeProcesses.hasExited(entry.getValue())) {
+        Path logFile = directory.getLogFile(entry.getKey());
         throw new CommandException(
-            "%s did not succeed within %d s: %s; see %s"
-                .formatted(
-                    url,
-                    timeout.toSeconds(),
-                    NodeProbes.findHttpFailure(url, tlsContext).orElse("it succeeds now"),
-                    directory.getLogFile(nodeId)));
+            "node %d exited. The end of %s:%n%s"
+                .formatted(entry.getKey(), logFile, NodeProbes.readLogTail(logFile)));
       }
     }
+    if (answeringId.get() == 0) {
+      String url = nodes.getFirst().httpUrl() + path;
+      throw new CommandException(
+          "%s did not succeed within %d s: %s; see %s"
+              .formatted(
+                  url,
+                  timeout.toSeconds(),
+                  NodeProbes.findHttpFailure(url, tlsContext).orElse("it succeeds now"),
+                  nodes.getFirst().logFile()));
+    }
+    return answeringId.get();
   }
 
   private static void requireFreePorts(NodeEndpoint endpoint, Duration timeout) {

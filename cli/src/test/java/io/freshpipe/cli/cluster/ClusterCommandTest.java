@@ -1,6 +1,8 @@
 package io.freshpipe.cli.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
 import io.freshpipe.cli.Main;
 import java.io.IOException;
@@ -10,6 +12,7 @@ import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
@@ -61,6 +64,26 @@ class ClusterCommandTest {
     assertSuccess("add-node", "--wait");
     assertThat(cluster.getNodes()).hasSize(4);
     assertAllReady(cluster);
+  }
+
+  @Test
+  void aDrainedNodeIsRefusedAndDoesNotBlockARestart() throws IOException {
+    assertSuccess("up", "--nodes", "4", "--partitions", "2", "--tls", "--base-port", basePort);
+    LocalCluster cluster = LocalCluster.openCluster(root);
+    List<String> drainCommand = new ArrayList<>(List.of("drain", "4", "--wait"));
+    drainCommand.addAll(List.of("--url", cluster.getNode(1).httpUrl()));
+    drainCommand.addAll(List.of("--ca-file", root.resolve("ca.pem").toString()));
+    drainCommand.addAll(List.of("--token-file", root.resolve("admin.token").toString()));
+    assertThat(runCommand(drainCommand).exitCode()).isZero();
+    assertThatThrownBy(() -> cluster.waitUntilReady(4, Duration.ZERO))
+        .hasMessageContaining("takes no new clients");
+    assertSuccess("down");
+    assertSuccess("up");
+    Path logFile = Path.of(cluster.getNode(4).logFile());
+    await()
+        .atMost(Duration.ofSeconds(30))
+        .untilAsserted(
+            () -> assertThat(logFile).content().contains("node 4 was removed from the cluster"));
   }
 
   @Test

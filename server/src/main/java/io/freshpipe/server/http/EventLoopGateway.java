@@ -2,7 +2,10 @@ package io.freshpipe.server.http;
 
 import io.freshpipe.core.control.AdminCommand;
 import io.freshpipe.core.control.AdminResult;
+import io.freshpipe.core.control.ClusterMetadata;
 import io.freshpipe.core.control.ClusterStatus;
+import io.freshpipe.core.control.NodeEntry;
+import io.freshpipe.core.control.NodeState;
 import io.freshpipe.core.freshness.SourceWatermarks;
 import io.freshpipe.core.node.Fault;
 import io.freshpipe.core.node.Node;
@@ -16,6 +19,7 @@ import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
 
 /** Calls a node on the event loop that owns it. */
 public final class EventLoopGateway implements NodeGateway {
@@ -24,10 +28,12 @@ public final class EventLoopGateway implements NodeGateway {
   /** Longer than the control plane's own timeouts, whose answers say more. */
   private static final long CLUSTER_TIMEOUT_SECONDS = 25;
 
+  private final int nodeId;
   private final Node node;
   private final Executor eventLoop;
 
-  public EventLoopGateway(Node node, Executor eventLoop) {
+  public EventLoopGateway(int nodeId, Node node, Executor eventLoop) {
+    this.nodeId = nodeId;
     this.node = node;
     this.eventLoop = eventLoop;
   }
@@ -46,8 +52,17 @@ public final class EventLoopGateway implements NodeGateway {
   @Override
   public CompletableFuture<Optional<String>> getUnreadyReason() {
     return callNode(
-        LOCAL_TIMEOUT_SECONDS,
-        reply -> reply.accept(Optional.ofNullable(node.findUnreadyReason())));
+        LOCAL_TIMEOUT_SECONDS, reply -> reply.accept(Optional.ofNullable(findUnreadyReason())));
+  }
+
+  /** A load balancer must leave a node before its removal, when its peers start to refuse it. */
+  private @Nullable String findUnreadyReason() {
+    ClusterMetadata metadata = node.getMetadata();
+    NodeEntry entry = metadata == null ? null : metadata.findNode(nodeId);
+    return entry != null
+            && (entry.state() == NodeState.DRAINING || entry.state() == NodeState.REMOVED)
+        ? "the node is " + entry.state() + ", and takes no new clients"
+        : node.findUnreadyReason();
   }
 
   @Override
