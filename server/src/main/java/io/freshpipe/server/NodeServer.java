@@ -130,7 +130,7 @@ public final class NodeServer {
     faults.set(node.getFaults()::isPeerBlocked);
 
     loop.startNode(this::runDutyCycle);
-    workers.startWorkers(settings.workerCount(), node.getScheduler()::runNextSlice);
+    workers.startWorkers(settings.workerCount(), node.getScheduler());
     Future<?> _ =
         fileLoops.scheduleWithFixedDelay(
             () -> sampleFreeSpace(files), 0, FREE_SPACE_SAMPLE_MILLIS, TimeUnit.MILLISECONDS);

@@ -20,9 +20,6 @@ public final class AdmissionController {
   private static final double MIN_BYTES_PER_SECOND = 4e6;
   private static final double MAX_BYTES_PER_SECOND = 4e9;
 
-  /** A mean event loop delay above this shows that the CPUs are oversubscribed, by whatever. */
-  private static final double MAX_LOOP_DELAY_NANOS = 2.5e6;
-
   /** One sample of the age or backlog this many margins high takes both limits to their minimum. */
   private static final double CUTOFF_PRESSURE = 3;
 
@@ -139,9 +136,8 @@ public final class AdmissionController {
       return;
     }
     double agePressure = Math.max(watermarkAge.getPressure(), backlog.getPressure());
-    double loopPressure =
-        Math.max(loopDelay.getPressure(), loopDelay.getSmoothedNanos() / MAX_LOOP_DELAY_NANOS);
-    workerLimit.applyPressure(weight * Math.max(agePressure, loopPressure), elapsedSeconds);
+    workerLimit.applyPressure(
+        weight * Math.max(agePressure, loopDelay.getPressure()), elapsedSeconds);
     byteLimit.applyPressure(
         weight * Math.max(agePressure, syncDelay.getPressure()), elapsedSeconds);
   }

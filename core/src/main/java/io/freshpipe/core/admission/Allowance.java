@@ -3,7 +3,7 @@ package io.freshpipe.core.admission;
 /**
  * The rates at which a class of background work may use resources.
  *
- * @param workers the mean number of busy workers
+ * @param workers CPU seconds of workers for each second
  * @param bytesPerSecond bytes read or written, on the disk and from peers
  */
 public record Allowance(double workers, double bytesPerSecond) {

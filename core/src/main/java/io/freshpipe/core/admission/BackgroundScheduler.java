@@ -77,7 +77,15 @@ public final class BackgroundScheduler implements TaskExecutor {
    * @return 0 if a slice ran, else how long the worker may sleep unless it is woken
    */
   public long runNextSlice(WorkClass workClass) {
-    return getQueue(workClass).runNextSlice();
+    return getQueue(workClass).runNextSlice(false);
+  }
+
+  /**
+   * Like {@link #runNextSlice}, but runs a slice only if all workers together have given {@code
+   * workClass} less than its guaranteed share: 0.1 CPU, or its minimum if that is higher.
+   */
+  public long runGuaranteedSlice(WorkClass workClass) {
+    return getQueue(workClass).runNextSlice(true);
   }
 
   /** Takes a permit for backfill work that runs on the event loop, if one is free. */
@@ -97,7 +105,7 @@ public final class BackgroundScheduler implements TaskExecutor {
     getQueue(WorkClass.REPLAY).setThrottle(jobId, throttle);
   }
 
-  /** Returns the worker time that a class has used since the start. */
+  /** Returns the CPU time that a class has used since the start. */
   public long getUsedNanos(WorkClass workClass) {
     return getQueue(workClass).getUsedNanos();
   }
@@ -123,7 +131,7 @@ public final class BackgroundScheduler implements TaskExecutor {
     getQueue(WorkClass.MAINTENANCE).setAllowance(allowance.scale(MAINTENANCE_SHARE));
   }
 
-  /** Returns the worker time that the allowance has paid for since the start. */
+  /** Returns the CPU time that the allowance has paid for since the start. */
   long getMeteredNanos() {
     return getUsedNanos(WorkClass.REPLAY) + getUsedNanos(WorkClass.MAINTENANCE);
   }

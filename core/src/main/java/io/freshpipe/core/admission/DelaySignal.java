@@ -70,8 +70,4 @@ final class DelaySignal {
     double marginNanos = Math.clamp(JITTER_FACTOR * jitterNanos, minMarginNanos, maxMarginNanos);
     return Math.max(0, delayNanos - baselineNanos) / marginNanos;
   }
-
-  double getSmoothedNanos() {
-    return smoothedNanos;
-  }
 }

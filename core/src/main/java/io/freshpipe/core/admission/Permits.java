@@ -5,7 +5,7 @@ import java.util.concurrent.TimeUnit;
 /** Enforces an {@link Allowance}. Work pays after it has run. Not thread-safe. */
 final class Permits {
   private static final long BURST_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
-  // A slice that was descheduled or blocked for long must not stop its class for longer.
+  // One long slice must not stop its class for longer.
   private static final double MAX_DEBT_NANOS = 20e6;
   private static final double MAX_DEBT_BYTES = 4 << 20;
 

@@ -15,16 +15,20 @@ import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The tasks of one {@link WorkClass}. Its jobs get equal worker time, within the class's allowance.
+ * The tasks of one {@link WorkClass}. Its jobs get equal CPU time, within the class's allowance.
  *
- * <p>Only the class's own workers take its lock, and they have one priority. The event loop submits
- * and cancels through a lock-free queue, so it never waits for a descheduled worker.
+ * <p>Only the class's own workers take its lock. The event loop submits and cancels through a
+ * lock-free queue, so it never waits for a descheduled worker.
  */
 final class WorkQueue {
   /** The age of its oldest task at which a class's minimum has grown by {@link #OVERDUE_FACTOR}. */
   static final long DEADLINE_NANOS = TimeUnit.SECONDS.toNanos(60);
 
   static final double OVERDUE_FACTOR = 10;
+
+  /** What a class gets, within its allowance, even when no CPU is idle. */
+  private static final Allowance GUARANTEE =
+      new Allowance(0.1, Allowance.UNLIMITED.bytesPerSecond());
 
   private static final long IDLE_WAIT_NANOS = TimeUnit.SECONDS.toNanos(1);
   private static final long MIN_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
@@ -44,6 +48,8 @@ final class WorkQueue {
   private final Map<Integer, Job> jobs = new LinkedHashMap<>();
   private final ArrayDeque<ScheduledTask<?>> cancelledTasks = new ArrayDeque<>();
   private final Permits permits = new Permits();
+  // Every slice is charged to these too, so they run out while other workers supply the guarantee.
+  private final Permits guaranteedPermits = new Permits();
   // The used time of the job that ran last, at which a new job starts.
   private long virtualNanos;
   private long waitNanos;
@@ -98,24 +104,32 @@ final class WorkQueue {
     usedBytes.addAndGet(byteCount);
   }
 
-  /** Runs one slice and returns 0, or returns how long the worker may sleep unless it is woken. */
-  long runNextSlice() {
-    long startNanos = clock.getMonotonicNanos();
+  /**
+   * Runs one slice and returns 0, or returns how long the worker may sleep unless it is woken.
+   *
+   * @param isGuaranteeOnly whether to run a slice only if the class is below its guaranteed share
+   */
+  long runNextSlice(boolean isGuaranteeOnly) {
     ScheduledTask<?> task;
     synchronized (this) {
       waitNanos = IDLE_WAIT_NANOS;
-      task = selectTask(startNanos);
+      task = selectTask(isGuaranteeOnly, clock.getMonotonicNanos());
       if (task == null) {
         return waitNanos;
       }
       task.isRunning = true;
     }
+    long startCpuNanos = clock.getThreadCpuNanos();
     long startBytes = IoMeter.getByteCount();
     // Closing a cancelled task needs no permit, so it is not charged to the remaining jobs either.
     boolean isMetered = !task.isCancelled;
     Runnable callback = task.runSlice();
     if (isMetered) {
-      chargeSlice(task, startNanos, IoMeter.getByteCount() - startBytes);
+      // Time in the run queue is not charged, or busy CPUs would cut the allowance twice.
+      chargeSlice(
+          task,
+          Math.max(1, clock.getThreadCpuNanos() - startCpuNanos),
+          IoMeter.getByteCount() - startBytes);
     }
     finishSlice(task, callback != null);
     if (callback != null) {
@@ -133,7 +147,7 @@ final class WorkQueue {
         .anyMatch(task -> task.sequence <= sequence && !isThrottled(task.jobId, nowNanos));
   }
 
-  private @Nullable ScheduledTask<?> selectTask(long nowNanos) {
+  private @Nullable ScheduledTask<?> selectTask(boolean isGuaranteeOnly, long nowNanos) {
     applyChanges();
     if (!cancelledTasks.isEmpty()) {
       // Closing a task frees memory, so it needs no permit.
@@ -156,8 +170,14 @@ final class WorkQueue {
       return null;
     }
     double urgency = Math.min(1, (double) (nowNanos - oldestNanos) / DEADLINE_NANOS);
-    Allowance current = allowance.raiseTo(minimum.scale(Math.pow(OVERDUE_FACTOR, urgency)));
-    return isDue(permits.computeWaitNanos(current, nowNanos)) ? selected : null;
+    Allowance currentMinimum = minimum.scale(Math.pow(OVERDUE_FACTOR, urgency));
+    long remainingNanos = permits.computeWaitNanos(allowance.raiseTo(currentMinimum), nowNanos);
+    if (isGuaranteeOnly) {
+      Allowance guarantee = GUARANTEE.raiseTo(currentMinimum);
+      remainingNanos =
+          Math.max(remainingNanos, guaranteedPermits.computeWaitNanos(guarantee, nowNanos));
+    }
+    return isDue(remainingNanos) ? selected : null;
   }
 
   private void applyChanges() {
@@ -179,15 +199,15 @@ final class WorkQueue {
     return remainingNanos == 0;
   }
 
-  private synchronized void chargeSlice(ScheduledTask<?> task, long startNanos, long byteCount) {
+  private synchronized void chargeSlice(ScheduledTask<?> task, long cpuNanos, long byteCount) {
     long nowNanos = clock.getMonotonicNanos();
-    long elapsedNanos = Math.max(1, nowNanos - startNanos);
-    addUsage(elapsedNanos, byteCount);
-    permits.chargeUsage(elapsedNanos, byteCount, nowNanos);
+    addUsage(cpuNanos, byteCount);
+    permits.chargeUsage(cpuNanos, byteCount, nowNanos);
+    guaranteedPermits.chargeUsage(cpuNanos, byteCount, nowNanos);
     Job job = jobs.get(task.jobId);
     if (job != null) {
       virtualNanos = Math.max(virtualNanos, job.virtualNanos);
-      job.virtualNanos += elapsedNanos;
+      job.virtualNanos += cpuNanos;
     }
   }
 

@@ -7,4 +7,9 @@ public interface NodeClock {
 
   /** Returns the local wall clock, which may be wrong and may jump. */
   long getWallMillis();
+
+  /** Returns the calling thread's CPU time. Only differences on one thread have a meaning. */
+  default long getThreadCpuNanos() {
+    return getMonotonicNanos();
+  }
 }

@@ -76,6 +76,14 @@ class AdmissionControllerTest {
   }
 
   @Test
+  void returnsIfTheEventLoopIsLateWithoutReplayToo() {
+    warmUp(15);
+    runLoop(3000, _ -> createSample(15, 4, 1));
+
+    assertThat(runLoop(10_000, _ -> createSample(15, 4, 1)).getMin()).isEqualTo(1);
+  }
+
+  @Test
   void settlesWithoutOscillationOrDriftOnSlowNetwork() {
     // At its full rate, replay would add 100 ms to the age. The margin is 25 ms.
     DoubleFunction<Sample> network = rate -> createSample(110 + 100 * rate, 0, 1);

@@ -103,6 +103,40 @@ class BackgroundSchedulerTest {
   }
 
   @Test
+  void guaranteedWorkerSuppliesOnlyWhatTheOthersLeaveOfTheGuarantee() {
+    scheduler.setAllowance(Allowance.UNLIMITED);
+    EndlessTask task = workers.startTask(WorkClass.REPLAY, 1, SLICE_NANOS, 0);
+    workers.runForMillis(100);
+    assertThat(scheduler.runGuaranteedSlice(WorkClass.REPLAY)).isPositive();
+
+    workers.isGuaranteeOnly = true;
+    assertThat(workers.measureRate(() -> task.usedNanos, 5000))
+        .isCloseTo(0.1e9, withinPercentage(5));
+
+    scheduler.setAllowance(Allowance.NONE);
+    assertThat(workers.measureRate(() -> task.usedNanos, 1000)).isZero();
+  }
+
+  @Test
+  void overdueMaintenanceGetsItsRisenMinimumFromTheGuaranteedWorker() {
+    workers.isGuaranteeOnly = true;
+    EndlessTask task = workers.startTask(WorkClass.MAINTENANCE, 0, SLICE_NANOS, 0);
+    workers.runForMillis(60_000);
+
+    assertThat(workers.measureRate(() -> task.usedNanos, 1000)).isCloseTo(1e9, withinPercentage(5));
+  }
+
+  @Test
+  void timeInTheRunQueueIsNotCharged() {
+    scheduler.setAllowance(new Allowance(0.05, 1e9));
+    workers.runQueueNanosPerSlice = 4 * SLICE_NANOS;
+    EndlessTask task = workers.startTask(WorkClass.REPLAY, 1, SLICE_NANOS, 0);
+
+    assertThat(workers.measureRate(() -> task.usedNanos, 5000))
+        .isCloseTo(0.05e9, withinPercentage(5));
+  }
+
+  @Test
   void repairThatWaitsForPeersIsNotChargedForTheTime() {
     scheduler.setAllowance(new Allowance(0.05, 1e9));
     EndlessTask task = workers.startTask(WorkClass.REPAIR, 0, 50 * MILLISECOND, 1 << 20);

@@ -18,12 +18,20 @@ final class VirtualWorkers {
   private final ManualClock clock = new ManualClock();
   // A slice advances the clock only for its own worker, as if each had a core.
   private long sliceNanos;
+  private long cpuNanos;
+  long runQueueNanosPerSlice;
+  boolean isGuaranteeOnly;
   final BackgroundScheduler scheduler =
       new BackgroundScheduler(
           new NodeClock() {
             @Override
             public long getMonotonicNanos() {
               return getNowNanos() + sliceNanos;
+            }
+
+            @Override
+            public long getThreadCpuNanos() {
+              return cpuNanos;
             }
 
             @Override
@@ -49,7 +57,8 @@ final class VirtualWorkers {
 
     @Override
     public @Nullable Boolean runSlice() {
-      sliceNanos = costNanos;
+      sliceNanos = costNanos + runQueueNanosPerSlice;
+      cpuNanos += costNanos;
       IoMeter.addBytes(costBytes);
       usedNanos += costNanos;
       usedBytes += costBytes;
@@ -76,7 +85,10 @@ final class VirtualWorkers {
     for (long step = 0; step < millis * MILLISECOND / SLICE_NANOS; step++) {
       for (WorkClass workClass : WorkClass.values()) {
         if (dueNanos.getOrDefault(workClass, 0L) <= getNowNanos()) {
-          long waitNanos = scheduler.runNextSlice(workClass);
+          long waitNanos =
+              isGuaranteeOnly
+                  ? scheduler.runGuaranteedSlice(workClass)
+                  : scheduler.runNextSlice(workClass);
           dueNanos.put(workClass, getNowNanos() + waitNanos + sliceNanos);
           sliceNanos = 0;
         }

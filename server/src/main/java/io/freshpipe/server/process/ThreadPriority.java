@@ -12,19 +12,26 @@ import org.slf4j.LoggerFactory;
 
 /**
  * A thread's Linux scheduling attributes. None needs a privilege, and new threads inherit them.
- *
- * <p>None is {@code SCHED_IDLE}: beside a busy process, such a thread can stay descheduled for over
- * a second while a safepoint waits for it (journal/admission-control-law.md).
+ * journal/admission-control-law.md has the measurements.
  */
 public enum ThreadPriority {
   /**
    * From Linux 6.12, a time slice below the default lets a thread pre-empt others when it wakes.
    */
-  LIVE(false, 0, 1_000_000),
+  LIVE(Policy.OTHER, 1_000_000),
   /** A normal share of the CPU, but it pre-empts no other thread when it wakes. */
-  BATCH(true, 0, 0),
-  /** The same with a third of the weight. */
-  LOW(true, 5, 0);
+  BATCH(Policy.BATCH, 0),
+  /**
+   * Only CPU time that no other thread uses. The kernel counts its CPU as idle when it places a
+   * waking thread, which no nice value achieves.
+   */
+  IDLE(Policy.IDLE, 0);
+
+  private static final class Policy {
+    static final int OTHER = 0;
+    static final int BATCH = 3;
+    static final int IDLE = 5;
+  }
 
   private static final Logger LOGGER = LoggerFactory.getLogger(ThreadPriority.class);
 
@@ -32,23 +39,17 @@ public enum ThreadPriority {
   private static final Map<String, Long> SET_ATTRIBUTES_NUMBERS =
       Map.of("Linux amd64", 314L, "Linux aarch64", 274L);
 
-  private static final int SCHED_BATCH = 3;
-  private static final int MAX_NICE = 19;
-
   // The layout of struct sched_attr, version 0.
   private static final int ATTRIBUTES_BYTES = 48;
   private static final int POLICY_OFFSET = 4;
-  private static final int NICE_OFFSET = 16;
   private static final int RUNTIME_OFFSET = 24;
 
-  private final boolean isBatch;
-  private final int niceIncrement;
+  private final int policy;
   // 0 selects the kernel's default.
   private final long sliceNanos;
 
-  ThreadPriority(boolean isBatch, int niceIncrement, long sliceNanos) {
-    this.isBatch = isBatch;
-    this.niceIncrement = niceIncrement;
+  ThreadPriority(int policy, long sliceNanos) {
+    this.policy = policy;
     this.sliceNanos = sliceNanos;
   }
 
@@ -71,11 +72,10 @@ public enum ThreadPriority {
       if (callKernel(setNumber + 1, attributes, ATTRIBUTES_BYTES) != 0) {
         return false;
       }
-      if (isBatch) {
-        attributes.set(ValueLayout.JAVA_INT, POLICY_OFFSET, SCHED_BATCH);
+      // A live thread keeps the policy that the operator gave the process.
+      if (policy != Policy.OTHER) {
+        attributes.set(ValueLayout.JAVA_INT, POLICY_OFFSET, policy);
       }
-      int nice = attributes.get(ValueLayout.JAVA_INT, NICE_OFFSET);
-      attributes.set(ValueLayout.JAVA_INT, NICE_OFFSET, Math.min(MAX_NICE, nice + niceIncrement));
       attributes.set(ValueLayout.JAVA_LONG, RUNTIME_OFFSET, sliceNanos);
       return callKernel(setNumber, attributes, 0) == 0;
     }

@@ -1,5 +1,6 @@
 package io.freshpipe.server.process;
 
+import io.freshpipe.core.admission.BackgroundScheduler;
 import io.freshpipe.core.runtime.WorkClass;
 import java.util.EnumMap;
 import java.util.List;
@@ -7,18 +8,25 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
-import java.util.function.ToLongFunction;
+import java.util.function.LongSupplier;
 
 /**
  * The threads that run background slices. Each class of work has its own, since a thread cannot
  * raise its priority again without a privilege.
+ *
+ * <p>Replay and maintenance run at {@link ThreadPriority#IDLE}, which busy CPUs starve. So each has
+ * one more thread with a normal share, which runs only its guaranteed slices.
  */
 public final class WorkerPool {
   private static final int REPAIR_THREAD_COUNT = 8;
 
   /** Recovery has this many extra threads, for its slices that wait for a peer. */
   private static final int PEER_READ_THREAD_COUNT = 2;
+
+  /** A longer yield shows that the CPU has no idle time. */
+  private static final long MAX_IDLE_YIELD_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
   private final Map<WorkClass, List<Thread>> threads = new EnumMap<>(WorkClass.class);
   private final boolean usesPriorities;
@@ -30,12 +38,8 @@ public final class WorkerPool {
     }
   }
 
-  /**
-   * Starts the threads.
-   *
-   * @param runSlice runs one slice and returns 0, or returns how many nanoseconds to park
-   */
-  public void startWorkers(int workerCount, ToLongFunction<WorkClass> runSlice) {
+  /** Starts the threads that run the slices of {@code scheduler}. */
+  public void startWorkers(int workerCount, BackgroundScheduler scheduler) {
     for (WorkClass workClass : WorkClass.values()) {
       int threadCount =
           switch (workClass) {
@@ -44,11 +48,13 @@ public final class WorkerPool {
             case REPAIR -> REPAIR_THREAD_COUNT;
             case SEALING, MAINTENANCE, REPLAY -> workerCount;
           };
+      ThreadPriority priority = selectPriority(workClass);
       for (int index = 0; index < threadCount; index++) {
-        FatalErrors.startThread(
-            workClass.name().toLowerCase(Locale.ROOT) + "-" + index,
-            FatalErrors::haltProcess,
-            () -> runWorker(workClass, runSlice));
+        startWorker(workClass, "-" + index, priority, () -> scheduler.runNextSlice(workClass));
+      }
+      if (priority == ThreadPriority.IDLE) {
+        startWorker(
+            workClass, "-min", ThreadPriority.BATCH, () -> scheduler.runGuaranteedSlice(workClass));
       }
     }
   }
@@ -58,21 +64,56 @@ public final class WorkerPool {
     getThreads(workClass).forEach(LockSupport::unpark);
   }
 
-  private void runWorker(WorkClass workClass, ToLongFunction<WorkClass> runSlice) {
-    getThreads(workClass).add(Thread.currentThread());
-    boolean isLowered = usesPriorities && workClass != WorkClass.LIVE;
-    if (isLowered) {
-      (workClass == WorkClass.REPLAY ? ThreadPriority.LOW : ThreadPriority.BATCH)
-          .applyToCurrentThread();
+  private ThreadPriority selectPriority(WorkClass workClass) {
+    return !usesPriorities
+        ? ThreadPriority.LIVE
+        : switch (workClass) {
+          case LIVE -> ThreadPriority.LIVE;
+          case RECOVERY, SEALING, REPAIR -> ThreadPriority.BATCH;
+          case MAINTENANCE, REPLAY -> ThreadPriority.IDLE;
+        };
+  }
+
+  /** {@code runSlice} runs one slice and returns 0, or returns how many nanoseconds to park. */
+  private void startWorker(
+      WorkClass workClass, String nameSuffix, ThreadPriority priority, LongSupplier runSlice) {
+    FatalErrors.startThread(
+        workClass.name().toLowerCase(Locale.ROOT) + nameSuffix,
+        FatalErrors::haltProcess,
+        () -> {
+          getThreads(workClass).add(Thread.currentThread());
+          runWorker(priority, runSlice);
+        });
+  }
+
+  private static void runWorker(ThreadPriority priority, LongSupplier runSlice) {
+    // A live worker keeps the attributes that it inherited.
+    if (priority != ThreadPriority.LIVE) {
+      priority.applyToCurrentThread();
     }
     while (true) {
-      long waitNanos = runSlice.applyAsLong(workClass);
+      long waitNanos = runSlice.getAsLong();
       if (waitNanos > 0) {
         LockSupport.parkNanos(waitNanos);
-      } else if (isLowered) {
+      }
+      if (priority == ThreadPriority.IDLE) {
+        waitForIdleProcessor();
+      } else if (priority == ThreadPriority.BATCH && waitNanos == 0) {
         yieldProcessor();
       }
     }
+  }
+
+  /**
+   * On a busy CPU, an idle thread that is pre-empted inside a slice can stay descheduled for a
+   * second, while a safepoint or a lock waits for it. So it starts no slice there.
+   */
+  private static void waitForIdleProcessor() {
+    long startNanos;
+    do {
+      startNanos = System.nanoTime();
+      yieldProcessor();
+    } while (System.nanoTime() - startNanos > MAX_IDLE_YIELD_NANOS);
   }
 
   /** Between two slices a worker holds no lock, and a safepoint does not wait for it. */
