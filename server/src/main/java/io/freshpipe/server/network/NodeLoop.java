@@ -109,14 +109,20 @@ public final class NodeLoop implements Executor {
     cycleRequested = false;
     try {
       inDutyCycle = true;
+      // The answers to this poll's reads do not wait for the duty cycle.
+      runFlushActions();
       long deadlineNanos = dutyCycle == null ? Long.MAX_VALUE : dutyCycle.getAsLong();
-      for (Runnable action = flushActions.poll(); action != null; action = flushActions.poll()) {
-        action.run();
-      }
+      runFlushActions();
       inDutyCycle = false;
       scheduleTimer(deadlineNanos);
     } catch (Throwable failure) {
       onFailure.accept(failure);
+    }
+  }
+
+  private void runFlushActions() {
+    for (Runnable action = flushActions.poll(); action != null; action = flushActions.poll()) {
+      action.run();
     }
   }
 
