@@ -60,7 +60,13 @@ final class Recorder {
     var _ = tasks.startTask("measurements", measurementQueue::processTasks);
 
     for (CheckerThread shard : shards) {
-      var _ = tasks.startTask("checker", shard.queue::processTasks);
+      var _ =
+          tasks.startTask(
+              "checker",
+              () -> {
+                listener.onCheckerThreadStarted();
+                shard.queue.processTasks();
+              });
     }
   }
 

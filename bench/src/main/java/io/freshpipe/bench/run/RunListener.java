@@ -15,4 +15,7 @@ public interface RunListener {
   void onProgress(Measurements.Snapshot snapshot, List<ViewStatus> views);
 
   void onViolation(Violation violation);
+
+  /** Called first on each checker thread, so that the host can lower that thread's priority. */
+  void onCheckerThreadStarted();
 }

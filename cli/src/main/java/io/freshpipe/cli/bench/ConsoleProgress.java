@@ -4,6 +4,7 @@ import io.freshpipe.bench.check.Violation;
 import io.freshpipe.bench.cluster.ViewStatus;
 import io.freshpipe.bench.report.Measurements;
 import io.freshpipe.bench.run.RunListener;
+import io.freshpipe.server.process.ThreadPriority;
 import java.io.PrintWriter;
 import java.util.ArrayList;
 import java.util.List;
@@ -34,6 +35,12 @@ final class ConsoleProgress implements RunListener {
     replaceBlock(List.of());
     output.println(message);
     replaceBlock(current);
+  }
+
+  /** At the normal priority, a check would delay the requests that the run is timing. */
+  @Override
+  public void onCheckerThreadStarted() {
+    ThreadPriority.IDLE.applyToCurrentThread();
   }
 
   @Override
