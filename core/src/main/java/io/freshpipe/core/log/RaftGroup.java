@@ -130,6 +130,13 @@ public final class RaftGroup {
     return log.getEntry(index);
   }
 
+  /** Returns the entries from the base to {@code throughIndex}. Any thread may read the list. */
+  public List<LogEntry> getEntriesThrough(long throughIndex) {
+    long baseIndex = log.getBase().index();
+    return log.getEntriesAfter(baseIndex)
+        .subList(0, Math.toIntExact(Math.max(0, throughIndex - baseIndex)));
+  }
+
   /** Returns the memory of the entries that the log holds in {@code (afterIndex, throughIndex]}. */
   public long getBytesBetween(long afterIndex, long throughIndex) {
     return log.getBytesBetween(afterIndex, throughIndex);

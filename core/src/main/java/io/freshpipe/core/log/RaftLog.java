@@ -1,15 +1,19 @@
 package io.freshpipe.core.log;
 
 import io.freshpipe.protocol.ByteReader;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 
 /** A group's base and the entries after it, in memory. */
 final class RaftLog {
-  private final List<LogEntry> entries = new ArrayList<>();
+  private static final int MIN_CAPACITY = 16;
+
+  // An element is written once, and a removal replaces the array, so views of it never change.
+  private LogEntry[] entries = new LogEntry[MIN_CAPACITY];
+  private int entryCount;
   // cumulativeBytes[i] is the memory of the first i entries.
-  private long[] cumulativeBytes = new long[16];
+  private long[] cumulativeBytes = new long[MIN_CAPACITY + 1];
   private LogBase base;
   private Membership membership;
   private long membershipIndex;
@@ -25,7 +29,7 @@ final class RaftLog {
   }
 
   long getLastIndex() {
-    return base.index() + entries.size();
+    return base.index() + entryCount;
   }
 
   LogPosition getLastPosition() {
@@ -43,12 +47,12 @@ final class RaftLog {
   }
 
   LogEntry getEntry(long index) {
-    return entries.get(countEntriesThrough(index) - 1);
+    return entries[Objects.checkIndex(countEntriesThrough(index) - 1, entryCount)];
   }
 
-  /** Returns a view, valid until the next change, of the entries after {@code afterIndex}. */
+  /** Returns the entries after {@code afterIndex} in constant time. Any thread may read them. */
   List<LogEntry> getEntriesAfter(long afterIndex) {
-    return entries.subList(countEntriesThrough(afterIndex), entries.size());
+    return Arrays.asList(entries).subList(countEntriesThrough(afterIndex), entryCount);
   }
 
   /** Returns the memory of the entries that the log holds in {@code (afterIndex, throughIndex]}. */
@@ -71,12 +75,12 @@ final class RaftLog {
       throw new IllegalStateException(
           "entry index " + entry.index() + " does not follow last index " + getLastIndex());
     }
-    int entryCount = entries.size();
-    if (entryCount + 1 == cumulativeBytes.length) {
-      cumulativeBytes = Arrays.copyOf(cumulativeBytes, cumulativeBytes.length * 2);
+    if (entryCount == entries.length) {
+      entries = Arrays.copyOf(entries, 2 * entryCount);
+      cumulativeBytes = Arrays.copyOf(cumulativeBytes, entries.length + 1);
     }
     cumulativeBytes[entryCount + 1] = cumulativeBytes[entryCount] + entry.getMemoryBytes();
-    entries.add(entry);
+    entries[entryCount++] = entry;
     if (entry.kind() == LogEntry.Kind.MEMBERSHIP) {
       membership = Membership.readFrom(new ByteReader(entry.payload()));
       membershipIndex = entry.index();
@@ -85,13 +89,16 @@ final class RaftLog {
 
   /** Removes the entries after {@code lastIndex}. */
   void truncateAfter(long lastIndex) {
-    replaceContents(base, List.copyOf(entries.subList(0, countEntriesThrough(lastIndex))));
+    replaceContents(base, getEntriesAfter(base.index()).subList(0, countEntriesThrough(lastIndex)));
   }
 
   /** Replaces the entries up to {@code index} by a base. */
   void compactThrough(long index, byte[] state) {
-    List<LogEntry> remainingEntries = List.copyOf(getEntriesAfter(index));
-    truncateAfter(index);
+    List<LogEntry> remainingEntries = getEntriesAfter(index);
+    if (membershipIndex > index) {
+      // The base needs the membership at index.
+      truncateAfter(index);
+    }
     replaceContents(new LogBase(index, getTerm(index), membership, state), remainingEntries);
   }
 
@@ -99,7 +106,8 @@ final class RaftLog {
     base = newBase;
     membership = newBase.membership();
     membershipIndex = newBase.index();
-    entries.clear();
+    entries = new LogEntry[entries.length];
+    entryCount = 0;
     newEntries.forEach(this::appendEntry);
   }
 

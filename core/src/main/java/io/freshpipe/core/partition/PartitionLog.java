@@ -16,8 +16,6 @@ import io.freshpipe.protocol.ByteWriter;
 import io.freshpipe.protocol.message.Request;
 import io.freshpipe.protocol.message.Response;
 import io.freshpipe.protocol.record.RecordBatch;
-import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -133,25 +131,14 @@ public final class PartitionLog implements RaftListener {
 
   /** Returns the records of an entry after the base, or null if it has none. */
   public @Nullable RecordBatch getBatch(long index) {
-    return decodeBatch(group.getEntry(index));
+    return BatchSnapshot.decodeBatch(group.getEntry(index));
   }
 
   /**
    * Returns the batches in memory after {@code afterOffset}, up to the entry {@code throughIndex}.
    */
   public List<RecordBatch> collectBatches(long afterOffset, long throughIndex) {
-    List<RecordBatch> batches = new ArrayList<>();
-    for (long index = throughIndex; index > group.getBase().index(); index--) {
-      RecordBatch batch = getBatch(index);
-      if (batch != null) {
-        if (batch.getLastOffset() <= afterOffset) {
-          break;
-        }
-        batches.add(batch);
-      }
-    }
-    Collections.reverse(batches);
-    return batches;
+    return new BatchSnapshot(group.getEntriesThrough(throughIndex), afterOffset);
   }
 
   public void onTick(long nowNanos) {
@@ -188,7 +175,7 @@ public final class PartitionLog implements RaftListener {
 
   @Override
   public void onEntryAppended(LogEntry entry) {
-    RecordBatch batch = decodeBatch(entry);
+    RecordBatch batch = BatchSnapshot.decodeBatch(entry);
     if (batch == null) {
       return;
     }
@@ -220,7 +207,7 @@ public final class PartitionLog implements RaftListener {
 
   @Override
   public void onEntryDiscarded(LogEntry entry) {
-    RecordBatch batch = decodeBatch(entry);
+    RecordBatch batch = BatchSnapshot.decodeBatch(entry);
     if (batch == null) {
       return;
     }
@@ -397,9 +384,5 @@ public final class PartitionLog implements RaftListener {
     host.getLimits().addUsage(tailBytes - accountedTailBytes, idBytes - accountedIdBytes);
     accountedTailBytes = tailBytes;
     accountedIdBytes = idBytes;
-  }
-
-  private static @Nullable RecordBatch decodeBatch(LogEntry entry) {
-    return entry.kind() == LogEntry.Kind.DATA ? RecordBatch.decode(entry.payload()) : null;
   }
 }
