@@ -2,10 +2,14 @@
 """Runs kestrel.yaml under each admission policy and scenario, on one local cluster.
 
 Writes POLICY.SCENARIO.ROUND.json and .csv to the output directory. plot_results.py reads them.
+
+The slow-disk scenario is the steady load on a disk that the caller has capped. Run with an empty
+--rounds first, which only loads the history, then set the cap.
 """
 
 import argparse
 import contextlib
+import itertools
 import json
 import os
 import shutil
@@ -21,14 +25,12 @@ from pathlib import Path
 REPOSITORY_ROOT = Path(__file__).resolve().parents[2]
 FRESHPIPE = str(REPOSITORY_ROOT / "freshpipe")
 WORKLOAD = str(REPOSITORY_ROOT / "bench/workloads/kestrel.yaml")
-WARM_UP_SECONDS = 5
-DURATION_SECONDS = 14
-DISTURBANCE_START_SECONDS = 3
-DISTURBANCE_SECONDS = 7
+WARM_UP_SECONDS = 25
+DURATION_SECONDS = 30
+DISTURBANCE_START_SECONDS = 8
+DISTURBANCE_SECONDS = 14
 # The time from the bench's "sending" message to the start of its warm-up.
 START_DELAY_SECONDS = 0.55
-BULK_WRITE_BYTES = 64 << 20
-BULK_WRITE_PAUSE_SECONDS = 0.05
 FAILED_NODE_ID = 3
 BURST_OPTION = f"--burst=3@{DISTURBANCE_START_SECONDS}s+{DISTURBANCE_SECONDS}s"
 
@@ -38,12 +40,6 @@ class Cluster:
     data_directory: Path
     base_port: int
     cpus: range
-    session_nice: int
-
-    def set_session_weight(self, pid: int) -> None:
-        """Linux shares CPUs among sessions. Every session of the experiment gets one weight."""
-        if self.session_nice != 0:
-            Path(f"/proc/{pid}/autogroup").write_text(str(self.session_nice))
 
     def run_command(self, *arguments: str) -> None:
         command = [FRESHPIPE, "cluster", *arguments, f"--data-dir={self.data_directory}"]
@@ -61,8 +57,6 @@ class Cluster:
                 f"--cpus={self.cpus[0]}-{self.cpus[-1]}",
                 "--enable-fault-injection",
             )
-            for node_id in (1, 2, 3):
-                self.set_session_weight(int(self.get_node(node_id)["pid"]))
             yield
         finally:
             self.run_command("down")
@@ -76,19 +70,6 @@ class Cluster:
         return [FRESHPIPE, "bench", f"--workload={WORKLOAD}", f"--url={url}", "--json", *arguments]
 
 
-def write_bulk_data(cluster: Cluster) -> None:
-    """Slows the disk: overwrites a file on the nodes' file system, with an fsync each time."""
-    path = cluster.data_directory.with_name("bulk-writer")
-    block = os.urandom(1 << 20) * (BULK_WRITE_BYTES >> 20)
-    deadline = time.monotonic() + DISTURBANCE_SECONDS
-    with path.open("wb", buffering=0) as file:
-        while time.monotonic() < deadline:
-            os.pwrite(file.fileno(), block, 0)
-            os.fsync(file.fileno())
-            time.sleep(BULK_WRITE_PAUSE_SECONDS)
-    path.unlink()
-
-
 def run_busy_loops(cluster: Cluster, loop_count: int) -> None:
     """Runs busy loops on the nodes' CPUs, each in a session of its own like a node."""
     loop = ["timeout", str(DISTURBANCE_SECONDS), "sh", "-c", "while :; do :; done"]
@@ -97,18 +78,15 @@ def run_busy_loops(cluster: Cluster, loop_count: int) -> None:
         for cpu in cluster.cpus[:loop_count]
     ]
     for process in processes:
-        cluster.set_session_weight(process.pid)
-    for process in processes:
         process.wait()
 
 
 def restart_node(cluster: Cluster) -> None:
-    """Kills a node 1 s into the burst, and starts it again 2 s later."""
+    """Kills a node 1 s into the burst, and starts it again 4 s later."""
     time.sleep(1)
     os.kill(int(cluster.get_node(FAILED_NODE_ID)["pid"]), signal.SIGKILL)
-    time.sleep(2)
+    time.sleep(4)
     cluster.run_command("start-node", f"--node={FAILED_NODE_ID}")
-    cluster.set_session_weight(int(cluster.get_node(FAILED_NODE_ID)["pid"]))
 
 
 @dataclass(frozen=True)
@@ -120,11 +98,12 @@ class Scenario:
 SCENARIOS = {
     "steady": Scenario(),
     "burst": Scenario(bench_options=(BURST_OPTION,)),
-    "slow-disk": Scenario(write_bulk_data),
+    "slow-disk": Scenario(),
     "busy-neighbor": Scenario(lambda cluster: run_busy_loops(cluster, 3)),
     "cpu-overload": Scenario(lambda cluster: run_busy_loops(cluster, 6)),
     "node-failure": Scenario(restart_node, (BURST_OPTION,)),
 }
+DEFAULT_SCENARIOS = [name for name in SCENARIOS if name != "slow-disk"]
 
 
 def run_scenario(cluster: Cluster, scenario: Scenario, replay_rate: str, output_stem: Path) -> None:
@@ -146,7 +125,6 @@ def run_scenario(cluster: Cluster, scenario: Scenario, replay_rate: str, output_
         ) as bench,
     ):
         assert bench.stderr is not None
-        cluster.set_session_weight(bench.pid)
         for line in bench.stderr:
             log.write(line)
             if "sending " in line:
@@ -173,16 +151,11 @@ def restore_file(source: str, destination: str) -> None:
         os.fsync(file.fileno())
 
 
-def run_variant(cluster: Cluster, variant: str, scenarios: list[str], output_pattern: str) -> None:
+def run_variant(cluster: Cluster, variant: str, scenario: str, output_stem: Path) -> None:
     policy, _, replay_rate = variant.partition("@")
     with cluster.run_nodes(policy):
-        # Lets the nodes compile the live path and the fold before the first measurement.
-        options = ["--history-events=0", "--replay-rate=max", "--warm-up=1s", "--duration=10s"]
-        subprocess.run(cluster.create_bench_command(*options), check=True, capture_output=True)
-        for name in scenarios:
-            output_stem = Path(output_pattern.format(variant=variant, scenario=name))
-            run_scenario(cluster, SCENARIOS[name], replay_rate or "max", output_stem)
-            print(f"wrote {output_stem}.json", file=sys.stderr)
+        run_scenario(cluster, SCENARIOS[scenario], replay_rate or "max", output_stem)
+    print(f"wrote {output_stem}.json", file=sys.stderr)
 
 
 def parse_arguments() -> argparse.Namespace:
@@ -194,14 +167,11 @@ def parse_arguments() -> argparse.Namespace:
         default=["slack@0", "none", "static-rate@40", "priority", "slack"],
         help="POLICY, with uncapped replays, or POLICY@REPLAY_RATE",
     )
-    parser.add_argument("--scenarios", nargs="+", choices=SCENARIOS, default=list(SCENARIOS))
-    parser.add_argument("--rounds", nargs="+", default=["1", "2", "3"], help="a name for each")
-    parser.add_argument("--history-events", type=int, default=12_000_000)
+    parser.add_argument("--scenarios", nargs="+", choices=SCENARIOS, default=DEFAULT_SCENARIOS)
+    parser.add_argument("--rounds", nargs="*", default=["1", "2", "3"], help="a name for each")
+    parser.add_argument("--history-events", type=int, default=6_000_000)
     parser.add_argument("--first-server-cpu", type=int, default=0, help="the first of six")
     parser.add_argument("--base-port", type=int, default=7001)
-    parser.add_argument(
-        "--session-nice", type=int, default=0, help="below 0, outweighs other jobs; needs root"
-    )
     return parser.parse_args()
 
 
@@ -212,16 +182,16 @@ def main() -> None:
     cpus = range(arguments.first_server_cpu, arguments.first_server_cpu + 6)
     os.sched_setaffinity(0, os.sched_getaffinity(0) - set(cpus))
     cluster_directory = output_directory / "cluster"
-    cluster = Cluster(cluster_directory, arguments.base_port, cpus, arguments.session_nice)
+    cluster = Cluster(cluster_directory, arguments.base_port, cpus)
     snapshot_directory = output_directory / "cluster-snapshot"
     if not snapshot_directory.exists():
         load_history(cluster, arguments.history_events, snapshot_directory)
-    for round_name in arguments.rounds:
-        for variant in arguments.variants:
-            shutil.rmtree(cluster.data_directory)
-            shutil.copytree(snapshot_directory, cluster.data_directory, copy_function=restore_file)
-            pattern = f"{output_directory}/{{variant}}.{{scenario}}.{round_name}"
-            run_variant(cluster, variant, arguments.scenarios, pattern)
+    runs = itertools.product(arguments.rounds, arguments.scenarios, arguments.variants)
+    for round_name, scenario, variant in runs:
+        shutil.rmtree(cluster.data_directory)
+        shutil.copytree(snapshot_directory, cluster.data_directory, copy_function=restore_file)
+        output_stem = output_directory / f"{variant}.{scenario}.{round_name}"
+        run_variant(cluster, variant, scenario, output_stem)
 
 
 if __name__ == "__main__":
