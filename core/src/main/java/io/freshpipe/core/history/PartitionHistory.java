@@ -84,21 +84,20 @@ public final class PartitionHistory {
 
   /**
    * Stores contiguous committed batches, with at least one record, which may overlap existing
-   * segments. They are durable before {@code onSealed} runs.
+   * segments. They are durable before {@code onSealed} runs. The task takes over the list.
    */
   public void sealBatches(
       List<RecordBatch> batches, Runnable onSealed, Consumer<Exception> onFailure) {
     if (batches.isEmpty() || batches.getLast().getLastOffset() < batches.getFirst().firstOffset()) {
       throw new IllegalArgumentException("batches has no records");
     }
-    List<RecordBatch> copy = List.copyOf(batches);
     runAfterLoad(
         () ->
             submitTask(
                 WorkClass.SEALING,
                 new SealTask(
                     segments.getDirectory(),
-                    copy,
+                    batches,
                     segments.allocateSequence(),
                     segments.getCoverage()),
                 segment -> {

@@ -20,7 +20,7 @@ final class SealTask implements SlicedTask<Segment> {
   private final RecordCursor cursor = new RecordCursor();
   private final NavigableMap<Long, SortedRun> runsBySection = new TreeMap<>();
   private final long maxPrecedingTime;
-  private int batchIndex;
+  private int batchIndex = -1;
   private long nextOffset;
   private long maxSourceTime = Long.MIN_VALUE;
   private long maxLiveSourceTime = Long.MIN_VALUE;
@@ -33,12 +33,14 @@ final class SealTask implements SlicedTask<Segment> {
     nextOffset = batches.getFirst().firstOffset();
     name = new SegmentName(nextOffset, batches.getLast().getLastOffset(), sequence);
     maxPrecedingTime = coverage.computeMaxPrecedingTime(batches.getFirst());
-    startBatch();
   }
 
   @Override
   public @Nullable Segment runSlice() throws IOException {
-    if (batchIndex < batches.size()) {
+    if (batchIndex < 0) {
+      batchIndex = 0;
+      startBatch();
+    } else if (batchIndex < batches.size()) {
       collectRecords();
     } else if (writer == null) {
       writer = new SegmentWriter(directory, name);

@@ -5,27 +5,43 @@ import io.freshpipe.protocol.record.RecordBatch;
 import java.util.AbstractList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.RandomAccess;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The batches of a range of log entries. The first access decodes them, so that a worker, and not
- * the event loop, takes the cache misses of a long tail. Used by one thread at a time.
+ * The batches of a range of log entries. The first call of {@link #get} or {@link #size} decodes
+ * them all, so the event loop leaves both to a worker: a long tail takes milliseconds of cache
+ * misses. Used by one thread at a time.
  */
 final class BatchSnapshot extends AbstractList<RecordBatch> implements RandomAccess {
   private final List<LogEntry> entries;
-  private final long afterOffset;
   private @Nullable List<RecordBatch> batches;
 
   /** Takes the batches that end after {@code afterOffset}. {@code entries} must not change. */
   BatchSnapshot(List<LogEntry> entries, long afterOffset) {
-    this.entries = entries;
-    this.afterOffset = afterOffset;
+    this.entries = entries.subList(findStart(entries, afterOffset), entries.size());
   }
 
   /** Returns the records of {@code entry}, or null if it has none. */
   static @Nullable RecordBatch decodeBatch(LogEntry entry) {
     return entry.kind() == LogEntry.Kind.DATA ? RecordBatch.decode(entry.payload()) : null;
+  }
+
+  @Override
+  public boolean isEmpty() {
+    return decodeBatches(entries).findFirst().isEmpty();
+  }
+
+  @Override
+  public RecordBatch getFirst() {
+    return decodeBatches(entries).findFirst().orElseThrow();
+  }
+
+  @Override
+  public RecordBatch getLast() {
+    return decodeBatches(entries.reversed()).findFirst().orElseThrow();
   }
 
   @Override
@@ -40,14 +56,28 @@ final class BatchSnapshot extends AbstractList<RecordBatch> implements RandomAcc
 
   private List<RecordBatch> getBatches() {
     if (batches == null) {
-      batches =
-          entries.reversed().stream()
-              .map(BatchSnapshot::decodeBatch)
-              .filter(Objects::nonNull)
-              .takeWhile(batch -> batch.getLastOffset() > afterOffset)
-              .toList()
-              .reversed();
+      batches = decodeBatches(entries).toList();
     }
     return batches;
+  }
+
+  private static Stream<RecordBatch> decodeBatches(List<LogEntry> entries) {
+    return entries.stream().map(BatchSnapshot::decodeBatch).filter(Objects::nonNull);
+  }
+
+  /** Returns the position after the last batch that ends at or before {@code afterOffset}. */
+  private static int findStart(List<LogEntry> entries, long afterOffset) {
+    int low = 0;
+    int high = entries.size();
+    while (low < high) {
+      int middle = (low + high) >>> 1;
+      Optional<RecordBatch> next = decodeBatches(entries.subList(middle, high)).findFirst();
+      if (next.isPresent() && next.get().getLastOffset() <= afterOffset) {
+        low = middle + 1;
+      } else {
+        high = middle;
+      }
+    }
+    return low;
   }
 }

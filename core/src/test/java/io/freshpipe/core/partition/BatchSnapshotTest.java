@@ -39,6 +39,11 @@ class BatchSnapshotTest {
 
       List<RecordBatch> snapshot = new BatchSnapshot(entries, afterOffset);
 
+      assertThat(snapshot.isEmpty()).isEqualTo(expectedLastOffsets.isEmpty());
+      if (!expectedLastOffsets.isEmpty()) {
+        assertThat(snapshot.getFirst().getLastOffset()).isEqualTo(expectedLastOffsets.getFirst());
+        assertThat(snapshot.getLast().getLastOffset()).isEqualTo(expectedLastOffsets.getLast());
+      }
       assertThat(snapshot).extracting(RecordBatch::getLastOffset).isEqualTo(expectedLastOffsets);
     }
   }
