@@ -100,12 +100,14 @@ final class ViewReplica {
     return task != null && checkpointOffset == UNKNOWN_OFFSET;
   }
 
-  /** Returns the estimated number of the view's input records, or 0 before it is known. */
+  /**
+   * Returns the estimated number of the view's input records: 0 before the log is usable, and an upper bound while history is missing.
+   */
   long getInputCount() {
     if (estimatedCount == UNKNOWN_OFFSET && job.isCompiled() && isLogUsable()) {
       estimatedCount = estimateInputCount(log, job.getProgram());
     }
-    return Math.max(0, estimatedCount);
+    return estimatedCount == UNKNOWN_OFFSET && job.isCompiled() && isLogUsable() ? log.getMark().getOffset() : Math.max(0, estimatedCount);
   }
 
   NodeReport.ViewPartition createReport() {
@@ -114,11 +116,13 @@ final class ViewReplica {
       return new NodeReport.ViewPartition(stages.partition(), true, foldedCount, foldedCount);
     }
     long suppliedCount = sharing.getSuppliedCount();
+    // The status shows the highest total of any replica, so an upper bound would distort it.
+    long totalCount = Math.min(getInputCount(), estimatedCount);
     return new NodeReport.ViewPartition(
         stages.partition(),
         false,
         Math.max(foldedCount, (long) (suppliedCount * SUPPLIED_PROGRESS_SHARE)),
-        Math.max(Math.max(foldedCount, suppliedCount), getInputCount()));
+        Math.max(Math.max(foldedCount, suppliedCount), totalCount));
   }
 
   /** Returns whether a peer is folding the partition for this replica. */
@@ -519,12 +523,15 @@ final class ViewReplica {
         job.getProgram(), new ViewRows(job.getProgram(), host.getLimits().getRowMemory()), 0, 0);
   }
 
-  /** Counts the view's inputs in history, and assumes the same share of the log's tail. */
+  /** Counts the view's inputs in history, and assumes the same share of the log's tail. Returns -1 while history is missing. */
   static long estimateInputCount(PartitionLog log, ViewProgram program) {
     long sealedOffset = log.getSealedMark().getOffset();
     long tailCount = log.getMark().getOffset() - sealedOffset;
-    if (sealedOffset == 0 || !log.getHistory().covers(0, sealedOffset)) {
-      return log.getMark().getOffset();
+    if (sealedOffset == 0) {
+      return tailCount;
+    }
+    if (!log.getHistory().covers(0, sealedOffset)) {
+      return UNKNOWN_OFFSET;
     }
     long inputCount = 0;
     try (HistorySnapshot history = log.getHistory().pinSnapshot()) {

@@ -37,6 +37,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /** Three nodes replay version 2 of a view, whose answers must equal those of the live version 1. */
@@ -126,6 +127,31 @@ class SharedReplayTest {
     assertThat(otherIds.stream().mapToLong(this::getFoldedCount).sum())
         .isBetween(1L, EVENT_COUNT * 2L / 3);
     requireEqualAnswers(otherIds);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, 60", "true, 60", "false, 6000", "true, 6000"})
+  void progressContinuesWhileANodeRecovers(boolean isDiskEmptied, int cardCount) {
+    startCluster(12, cardCount);
+    startReplay(100);
+    timeline.runFor(30 * SECOND);
+    getMachine(2).killProcess();
+    if (isDiskEmptied) {
+      getMachine(2).replaceDisk(new SimulatedDisk());
+    }
+    timeline.runFor(8 * SECOND);
+    getMachine(2).setFileTransferBlocked(true);
+    getMachine(2).startProcess();
+    for (int step = 0; step < 3; step++) {
+      long previousCount = getStatus().replayedEventCount();
+      timeline.runFor(5 * SECOND);
+      getMachine(2).setFileTransferBlocked(false);
+
+      assertThat(getStatus().replayedEventCount() - previousCount).isGreaterThan(250);
+      assertThat(getStatus().totalEventCount()).isEqualTo(EVENT_COUNT);
+    }
+    waitUntilReady(60);
+    requireEqualAnswers(NODE_IDS);
   }
 
   @Test
@@ -234,7 +260,7 @@ class SharedReplayTest {
         .getEncoder()
         .encode(
             SimulatedPipeline.PAYMENTS,
-            Map.of("event_id", "e" + index, "event_time", eventTime, "card", card, "amount", index),
+            Map.of("event_id", "e" + index, "event_time", eventTime, "card", card, "merchant", card, "amount", index),
             OptionalLong.empty());
   }
 
