@@ -233,9 +233,11 @@ final class WriteQueue {
               write.request.records(),
               candidates,
               duplicates -> {
-                if (lookups.remove(write) != null) {
+                if (lookups.containsKey(write)) {
                   write.duplicates.or(duplicates);
+                  // The lookup's eviction limit must hold until the last record is checked.
                   appendRecords(write);
+                  lookups.remove(write);
                 }
               },
               failure -> {

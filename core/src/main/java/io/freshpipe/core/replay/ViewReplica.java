@@ -101,13 +101,16 @@ final class ViewReplica {
   }
 
   /**
-   * Returns the estimated number of the view's input records: 0 before the log is usable, and an upper bound while history is missing.
+   * Returns the estimated number of the view's input records: 0 before the log is usable, and an
+   * upper bound while history is missing.
    */
   long getInputCount() {
     if (estimatedCount == UNKNOWN_OFFSET && job.isCompiled() && isLogUsable()) {
       estimatedCount = estimateInputCount(log, job.getProgram());
     }
-    return estimatedCount == UNKNOWN_OFFSET && job.isCompiled() && isLogUsable() ? log.getMark().getOffset() : Math.max(0, estimatedCount);
+    return estimatedCount == UNKNOWN_OFFSET && job.isCompiled() && isLogUsable()
+        ? log.getMark().getOffset()
+        : Math.max(0, estimatedCount);
   }
 
   NodeReport.ViewPartition createReport() {
@@ -523,7 +526,10 @@ final class ViewReplica {
         job.getProgram(), new ViewRows(job.getProgram(), host.getLimits().getRowMemory()), 0, 0);
   }
 
-  /** Counts the view's inputs in history, and assumes the same share of the log's tail. Returns -1 while history is missing. */
+  /**
+   * Counts the view's inputs in history, and assumes the same share of the log's tail. Returns -1
+   * while history is missing.
+   */
   static long estimateInputCount(PartitionLog log, ViewProgram program) {
     long sealedOffset = log.getSealedMark().getOffset();
     long tailCount = log.getMark().getOffset() - sealedOffset;

@@ -260,7 +260,17 @@ class SharedReplayTest {
         .getEncoder()
         .encode(
             SimulatedPipeline.PAYMENTS,
-            Map.of("event_id", "e" + index, "event_time", eventTime, "card", card, "merchant", card, "amount", index),
+            Map.of(
+                "event_id",
+                "e" + index,
+                "event_time",
+                eventTime,
+                "card",
+                card,
+                "merchant",
+                card,
+                "amount",
+                index),
             OptionalLong.empty());
   }
 
