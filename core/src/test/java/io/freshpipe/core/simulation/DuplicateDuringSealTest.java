@@ -97,7 +97,8 @@ class DuplicateDuringSealTest {
   /** Returns the status of the last event. */
   private WriteStatus backfillEvents(List<EncodedEvent> events) {
     List<WriteResult> results = new ArrayList<>();
-    client.runOnLoop(() -> client.getCore().write(events, WriteOptions.DEFAULT, results::addAll));
+    client.runOnLoop(
+        () -> client.getCore().writeBackfill(events, WriteOptions.DEFAULT, results::addAll));
     assertThat(timeline.runUntil(() -> !results.isEmpty(), 60 * SECOND, MILLISECOND)).isTrue();
     return results.getLast().status();
   }
