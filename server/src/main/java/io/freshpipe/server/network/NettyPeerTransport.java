@@ -41,6 +41,7 @@ public final class NettyPeerTransport implements PeerTransport {
             .option(ChannelOption.TCP_NODELAY, true)
             .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS)
             .handler(Sockets.createInitializer(_ -> {}));
+    RetransmissionOptions.getSupportedOptions().forEach(bootstrap::option);
   }
 
   /**

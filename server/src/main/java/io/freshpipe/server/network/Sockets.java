@@ -36,7 +36,7 @@ public final class Sockets {
   public static Channel bindListener(
       EventLoopGroup eventLoops, InetSocketAddress address, Consumer<Channel> initializer)
       throws IOException {
-    ChannelFuture binding =
+    ServerBootstrap bootstrap =
         new ServerBootstrap()
             .group(eventLoops)
             .channel(
@@ -44,9 +44,9 @@ public final class Sockets {
             .option(ChannelOption.SO_REUSEADDR, true)
             .childOption(ChannelOption.TCP_NODELAY, true)
             .childOption(ChannelOption.SO_KEEPALIVE, true)
-            .childHandler(createInitializer(initializer))
-            .bind(address)
-            .awaitUninterruptibly();
+            .childHandler(createInitializer(initializer));
+    RetransmissionOptions.getSupportedOptions().forEach(bootstrap::childOption);
+    ChannelFuture binding = bootstrap.bind(address).awaitUninterruptibly();
     if (!binding.isSuccess()) {
       throw new IOException(
           "cannot listen on "
