@@ -31,6 +31,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.Future;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
@@ -212,13 +213,16 @@ final class NettyDriver implements ClientTransport {
                     @Override
                     protected void initChannel(Channel newChannel) {
                       if (sslContext != null) {
+                        // The handshake's signatures run off the event loop, which serves the other
+                        // nodes.
                         newChannel
                             .pipeline()
                             .addLast(
                                 sslContext.newHandler(
                                     newChannel.alloc(),
                                     socketAddress.getHostString(),
-                                    socketAddress.getPort()));
+                                    socketAddress.getPort(),
+                                    ForkJoinPool.commonPool()));
                       }
                       int headerBytes = WireCodec.FRAME_HEADER_BYTES;
                       newChannel

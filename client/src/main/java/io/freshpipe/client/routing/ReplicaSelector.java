@@ -21,6 +21,7 @@ final class ReplicaSelector {
 
   private static final long MIN_HEDGE_DELAY = 3 * MILLISECOND;
   private static final long MAX_HEDGE_MARGIN = 15 * MILLISECOND;
+  private static final long FLOOR_STEP = MILLISECOND / 100;
   private static final long LATENCY_LIFETIME = SECOND;
   private static final long NODE_LAG_LIFETIME = 250 * MILLISECOND;
   private static final long REPLICA_LAG_LIFETIME = 2 * SECOND;
@@ -31,8 +32,8 @@ final class ReplicaSelector {
   private final int preferredNodeId;
   private final Map<Integer, NodeHealth> nodes = new HashMap<>();
   private final HedgeBudget hedgeBudget = new HedgeBudget();
-  private final RoundTrip sessionRoundTrip = new RoundTrip(MILLISECOND);
-  private final RoundTrip latestRoundTrip = new RoundTrip(10 * MILLISECOND);
+  private final RoundTrip sessionRoundTrip = new RoundTrip(MILLISECOND, 8 * MILLISECOND);
+  private final RoundTrip latestRoundTrip = new RoundTrip(10 * MILLISECOND, 50 * MILLISECOND);
 
   private record Observation(long nanos, long expiresAt) {
     static final Observation NONE = new Observation(0, 0);
@@ -56,12 +57,18 @@ final class ReplicaSelector {
     }
   }
 
-  /** The smoothed round trip and its deviation, with TCP's gains. */
+  /**
+   * The smoothed round trip and its deviation, with TCP's gains. A slow node raises both just when
+   * hedges are needed, so the hedge delay is also limited by the fastest recent round trips.
+   */
   private static final class RoundTrip {
+    final long maxDelayAboveFloor;
     long mean;
     long deviation;
+    long floor = SECOND;
 
-    RoundTrip(long initialMean) {
+    RoundTrip(long initialMean, long maxDelayAboveFloor) {
+      this.maxDelayAboveFloor = maxDelayAboveFloor;
       mean = initialMean;
     }
 
@@ -70,10 +77,12 @@ final class ReplicaSelector {
       long error = Math.min(nanos, 2 * getHedgeDelay()) - mean;
       mean += error / 8;
       deviation += (Math.abs(error) - deviation) / 4;
+      floor = Math.min(nanos, floor + floor / 256 + FLOOR_STEP);
     }
 
     long getHedgeDelay() {
-      return Math.max(MIN_HEDGE_DELAY, mean + Math.min(MAX_HEDGE_MARGIN, mean / 2 + 4 * deviation));
+      long delay = mean + Math.min(MAX_HEDGE_MARGIN, mean / 2 + 4 * deviation);
+      return Math.max(MIN_HEDGE_DELAY, Math.min(delay, floor + maxDelayAboveFloor));
     }
   }
 

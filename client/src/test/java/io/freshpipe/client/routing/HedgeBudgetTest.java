@@ -61,6 +61,19 @@ class HedgeBudgetTest {
     assertThat(decisions).hasSize(100).allMatch(each -> each.getStatus() == ReadStatus.FRESH);
   }
 
+  @Test
+  void slowAnswersDoNotPostponeTheHedgesOfAFailure() {
+    sendDecisions(100, 0, 0);
+    for (int i = 0; i < 30; i++) {
+      cluster.nodes.forEach(node -> node.delay = 25 * MILLISECOND);
+      readDecision(50);
+    }
+    cluster.nodes.forEach(node -> node.delay = 0);
+    cluster.runFor(1100);
+    cluster.getNode(1).isPaused = true;
+    assertThat(readDecision(20).getStatus()).isEqualTo(ReadStatus.FRESH);
+  }
+
   /** Sends one decision each millisecond, while every node delays its answers at random. */
   private List<DecisionContext> sendDecisions(int count, int minDelayMillis, int maxDelayMillis) {
     List<DecisionContext> decisions = new ArrayList<>();

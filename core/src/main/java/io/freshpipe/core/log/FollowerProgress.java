@@ -17,6 +17,14 @@ final class FollowerProgress {
 
   int probeId;
 
+  /**
+   * Whether one entry at most is in flight, since the follower has stored none since it rejected.
+   */
+  boolean isProbing;
+
+  /** The log's last index when entries were last selected for the follower. */
+  long offeredIndex;
+
   /** The highest index that the follower has been told is committed, or durable on the leader. */
   long announcedIndex;
 
@@ -42,6 +50,7 @@ final class FollowerProgress {
     this.nodeId = nodeId;
     this.nextIndex = nextIndex;
     this.windowStartIndex = nextIndex - 1;
+    this.offeredIndex = nextIndex - 1;
     this.probeId = probeId;
   }
 
@@ -53,6 +62,7 @@ final class FollowerProgress {
     repliedNanos = stamp.receivedNanos();
     echoedNanos = Math.max(echoedNanos, stamp.echoNanos());
     matchIndex = Math.max(matchIndex, newReply.matchIndex());
+    isProbing &= matchIndex <= windowStartIndex;
     windowStartIndex = Math.max(windowStartIndex, matchIndex);
     nextIndex = Math.max(nextIndex, matchIndex + 1);
     isHeartbeatDue |= newReply.requestsProof();
@@ -69,6 +79,7 @@ final class FollowerProgress {
     nextIndex = index + 1;
     windowStartIndex = index;
     probeId++;
+    isProbing = true;
   }
 
   boolean isResponsive(long nowNanos) {

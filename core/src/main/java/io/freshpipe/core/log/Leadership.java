@@ -189,7 +189,7 @@ final class Leadership {
         sendAppend(follower, List.of(), commitIndex);
         continue;
       }
-      List<LogEntry> entries = selectEntries(follower);
+      List<LogEntry> entries = selectEntries(follower, commitIndex);
       if (follower.isHeartbeatDue
           || !entries.isEmpty()
           || follower.announcedIndex < Math.max(commitIndex, getPairDurableIndex(follower))) {
@@ -198,21 +198,57 @@ final class Leadership {
     }
   }
 
-  private List<LogEntry> selectEntries(FollowerProgress follower) {
+  private List<LogEntry> selectEntries(FollowerProgress follower, long commitIndex) {
     long previousIndex = follower.nextIndex - 1;
+    long offeredIndex = Math.max(previousIndex, follower.offeredIndex);
+    follower.offeredIndex = log.getLastIndex();
     if (previousIndex == log.getLastIndex() || !host.canSendEntries(follower.nodeId)) {
       return List.of();
     }
     long allowedBytes =
         Math.min(
             host.getMaxAppendBytes(),
-            MAX_IN_FLIGHT_BYTES - log.getBytesBetween(follower.windowStartIndex, previousIndex));
+            (follower.isProbing ? 1 : MAX_IN_FLIGHT_BYTES)
+                - log.getBytesBetween(follower.windowStartIndex, previousIndex));
+    if (previousIndex >= commitIndex || isNeededForQuorum(follower)) {
+      return takeEntries(previousIndex, allowedBytes);
+    }
+    // As many bytes as the log has grown are free, so that the follower gains at any write rate.
+    long freeBytes = log.getBytesBetween(offeredIndex, log.getLastIndex());
+    CatchUpBudget budget = host.getCatchUpBudget();
+    List<LogEntry> entries =
+        takeEntries(
+            previousIndex,
+            Math.min(allowedBytes, freeBytes + budget.computeAllowedBytes(host.getNowNanos())));
+    budget.chargeBytes(
+        Math.max(
+            0, log.getBytesBetween(previousIndex, previousIndex + entries.size()) - freeBytes));
+    return entries;
+  }
+
+  /**
+   * Returns the entries after {@code previousIndex}, up to the first that reaches {@code
+   * targetBytes}.
+   */
+  private List<LogEntry> takeEntries(long previousIndex, long targetBytes) {
     List<LogEntry> entries = log.getEntriesAfter(previousIndex);
     int entryCount = 0;
-    while (entryCount < entries.size() && allowedBytes > 0) {
-      allowedBytes -= entries.get(entryCount++).getMemoryBytes();
+    for (long bytes = 0; entryCount < entries.size() && bytes < targetBytes; entryCount++) {
+      bytes += entries.get(entryCount).getMemoryBytes();
     }
     return entries.subList(0, entryCount);
+  }
+
+  private boolean isNeededForQuorum(FollowerProgress follower) {
+    int healthyCount = 1;
+    for (FollowerProgress other : followers) {
+      if (other.nodeId != follower.nodeId
+          && membership.isVoter(other.nodeId)
+          && other.getFitness(host.getNowNanos()) != Fitness.STALLED) {
+        healthyCount++;
+      }
+    }
+    return membership.isVoter(follower.nodeId) && healthyCount < membership.getQuorumSize();
   }
 
   private void sendAppend(FollowerProgress follower, List<LogEntry> entries, long commitIndex) {

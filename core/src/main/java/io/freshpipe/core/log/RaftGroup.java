@@ -30,7 +30,7 @@ public final class RaftGroup {
 
   private static final long MILLISECOND = 1_000_000;
   private static final long LEADER_LEASE_NANOS = 250 * MILLISECOND;
-  private static final long CHECK_QUORUM_NANOS = 800 * MILLISECOND;
+  private static final long CHECK_QUORUM_NANOS = 500 * MILLISECOND;
   private static final long RECONFIGURATION_INTERVAL_NANOS = 50 * MILLISECOND;
   private static final int UNFIT_RANK_PENALTY = 2;
 

@@ -12,6 +12,8 @@ public interface RaftHost {
 
   SharedWal getWal();
 
+  CatchUpBudget getCatchUpBudget();
+
   /** Adds a message to the next frame for a peer. */
   void sendMessage(int peerId, int groupId, RaftMessage message);
 

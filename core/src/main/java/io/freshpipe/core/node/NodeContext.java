@@ -7,6 +7,7 @@ import io.freshpipe.core.feature.RowMemory;
 import io.freshpipe.core.freshness.SourceWatermarks;
 import io.freshpipe.core.history.HistoryResources;
 import io.freshpipe.core.index.UpdateBatchPool;
+import io.freshpipe.core.log.CatchUpBudget;
 import io.freshpipe.core.log.RaftGroup;
 import io.freshpipe.core.log.RaftHost;
 import io.freshpipe.core.log.RaftMessage;
@@ -41,6 +42,7 @@ final class NodeContext implements RaftHost, ServingHost {
   private final int nodeId;
   private final NodeRuntime runtime;
   private final SharedWal wal;
+  private final CatchUpBudget catchUpBudget;
   private final NetworkFaults faults;
   private final PeerNetwork network;
   private final BackgroundScheduler scheduler;
@@ -61,6 +63,7 @@ final class NodeContext implements RaftHost, ServingHost {
     this.nodeId = settings.self().id();
     this.runtime = IoMeter.meterRuntime(runtime);
     wal = new SharedWal(runtime.wal(), runtime.clock());
+    catchUpBudget = new CatchUpBudget(runtime.clock().getMonotonicNanos());
     faults = new NetworkFaults(runtime.clock());
     network = new PeerNetwork(nodeId, runtime, faults::isPeerBlocked);
     scheduler =
@@ -93,6 +96,11 @@ final class NodeContext implements RaftHost, ServingHost {
   @Override
   public RandomGenerator getRandom() {
     return runtime.random();
+  }
+
+  @Override
+  public CatchUpBudget getCatchUpBudget() {
+    return catchUpBudget;
   }
 
   @Override

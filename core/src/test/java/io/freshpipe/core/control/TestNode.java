@@ -3,6 +3,7 @@ package io.freshpipe.core.control;
 import static io.freshpipe.core.control.ClusterMetadata.METADATA_GROUP;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.freshpipe.core.log.CatchUpBudget;
 import io.freshpipe.core.log.FrameStamp;
 import io.freshpipe.core.log.GroupStorage;
 import io.freshpipe.core.log.LogBase;
@@ -60,6 +61,7 @@ final class TestNode implements ControlHost, RaftHost, NodeClock, PeerTransport,
   long receivedBytes;
 
   private final TestCluster cluster;
+  private final CatchUpBudget catchUpBudget = new CatchUpBudget(0);
   private final SharedWal wal;
   private final ManualTaskExecutor executor = new ManualTaskExecutor();
   private final Queue<Runnable> callbacks = new ArrayDeque<>();
@@ -262,6 +264,11 @@ final class TestNode implements ControlHost, RaftHost, NodeClock, PeerTransport,
   @Override
   public RandomGenerator getRandom() {
     return cluster.random;
+  }
+
+  @Override
+  public CatchUpBudget getCatchUpBudget() {
+    return catchUpBudget;
   }
 
   @Override

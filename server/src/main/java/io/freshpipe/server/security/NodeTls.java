@@ -27,6 +27,8 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ForkJoinPool;
 import java.util.function.IntPredicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -47,6 +49,12 @@ public final class NodeTls implements TransportSecurity {
   // A connection to a silent peer must close promptly, with or without its close_notify.
   private static final long CLOSE_TIMEOUT_MILLIS = 100;
   private static final Duration EXPIRY_WARNING_TIME = Duration.ofDays(30);
+
+  /**
+   * A handshake's signatures take up to 100 ms in cold code, which the node's event loop cannot
+   * spare.
+   */
+  private static final Executor HANDSHAKE_EXECUTOR = ForkJoinPool.commonPool();
 
   private final Pattern nodeSubjectPattern;
   private final IntPredicate isNodeRevoked;
@@ -114,13 +122,15 @@ public final class NodeTls implements TransportSecurity {
 
   @Override
   public void acceptClientConnection(ChannelPipeline pipeline) {
-    addHandler(pipeline, clientListenerContext.newHandler(pipeline.channel().alloc()));
+    addHandler(
+        pipeline, clientListenerContext.newHandler(pipeline.channel().alloc(), HANDSHAKE_EXECUTOR));
     trackNodeConnection(pipeline, /* isDialer= */ false);
   }
 
   @Override
   public void acceptPeerConnection(ChannelPipeline pipeline) {
-    addHandler(pipeline, peerListenerContext.newHandler(pipeline.channel().alloc()));
+    addHandler(
+        pipeline, peerListenerContext.newHandler(pipeline.channel().alloc(), HANDSHAKE_EXECUTOR));
     trackNodeConnection(pipeline, /* isDialer= */ false);
   }
 
@@ -129,7 +139,10 @@ public final class NodeTls implements TransportSecurity {
     addHandler(
         pipeline,
         dialerContext.newHandler(
-            pipeline.channel().alloc(), address.getHostString(), address.getPort()));
+            pipeline.channel().alloc(),
+            address.getHostString(),
+            address.getPort(),
+            HANDSHAKE_EXECUTOR));
     trackNodeConnection(pipeline, /* isDialer= */ true);
   }
 

@@ -1,0 +1,196 @@
+package io.freshpipe.core.simulation;
+
+import static io.freshpipe.core.simulation.Timeline.MILLISECOND;
+import static io.freshpipe.core.simulation.Timeline.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.freshpipe.client.EncodedEvent;
+import io.freshpipe.client.WriteOptions;
+import io.freshpipe.client.WriteResult;
+import io.freshpipe.core.control.AdminCommand;
+import io.freshpipe.core.log.RaftGroup;
+import io.freshpipe.core.node.NodeInspector;
+import io.freshpipe.core.partition.LogTuning;
+import io.freshpipe.core.simulation.SimulatedNetwork.Link;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.SplittableRandom;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+/** What one node's failure and return cost the other two, in virtual time and bytes. */
+class FailoverTest {
+  private static final int MIB = 1 << 20;
+  private static final int BATCH_EVENT_COUNT = 64;
+  private static final int BATCHES_PER_MIB = 16;
+  // An event has two records, with three copies of the key: about 1 KiB.
+  private static final String KEY = "c".repeat(320);
+
+  private SimulatedCluster cluster;
+  private Timeline timeline;
+  private SimulatedClient client;
+  private int leaderId;
+  private int laggingId;
+  private int healthyId;
+  private int eventCount;
+
+  @AfterEach
+  void closeCluster() {
+    cluster.close();
+  }
+
+  @Test
+  void backlogOfAReturningFollowerIsPaced() {
+    createBacklog(64 * MIB, 8);
+    restoreLinks(laggingId);
+
+    long maxIntervalBytes = 0;
+    for (int interval = 0; interval < 50; interval++) {
+      maxIntervalBytes = Math.max(maxIntervalBytes, measureLeaderBytes(20 * MILLISECOND));
+    }
+
+    assertThat(maxIntervalBytes).isLessThan(MIB / 2);
+    assertThat(getGroup(laggingId).getLastIndex()).isEqualTo(getGroup(leaderId).getLastIndex());
+  }
+
+  @Test
+  void followerCatchesUpWithWritesAboveThePacedRate() {
+    createBacklog(64 * MIB, 4);
+    restoreLinks(laggingId);
+
+    // 25 MiB/s for 800 ms.
+    for (int step = 0; step < 80; step++) {
+      sendEvents(4 * BATCH_EVENT_COUNT);
+      timeline.runFor(10 * MILLISECOND);
+    }
+
+    RaftGroup leader = getGroup(leaderId);
+    assertThat(leader.getBytesBetween(getGroup(laggingId).getLastIndex(), leader.getLastIndex()))
+        .isLessThan(MIB);
+  }
+
+  @Test
+  void followerThatTheQuorumNeedsIsNotPaced() {
+    createBacklog(64 * MIB, 16);
+    restoreLinks(laggingId);
+    timeline.runFor(50 * MILLISECOND);
+
+    cutLinks(healthyId);
+
+    assertThat(measureWriteMillis()).isLessThan(500);
+  }
+
+  @Test
+  void followerThatRefusesEntriesGetsOneAtATime() {
+    createBacklog(4 * MIB, 7);
+    assertThat(getGroup(leaderId).getBase().index())
+        .isGreaterThan(getGroup(laggingId).getLastIndex());
+    // With one other copy of the history in reach, it must fetch that before it takes the base.
+    cluster.getMachines().get(laggingId - 1).setFileTransferBlocked(true);
+    cutLinks(healthyId);
+    restoreLinks(laggingId);
+    timeline.runFor(300 * MILLISECOND);
+    long lastIndex = getGroup(laggingId).getLastIndex();
+
+    long byteCount = measureLeaderBytes(200 * MILLISECOND);
+
+    assertThat(getGroup(laggingId).getLastIndex()).isEqualTo(lastIndex);
+    assertThat(byteCount).isLessThan(8 * MIB);
+  }
+
+  @Test
+  void leaderThatReceivesNothingIsReplacedWithin700Millis() {
+    createBacklog(64 * MIB, 0);
+    restoreLinks(laggingId);
+    timeline.runFor(SECOND);
+
+    cluster.getNetwork().cutLink(new Link(laggingId, leaderId));
+    cluster.getNetwork().cutLink(new Link(healthyId, leaderId));
+
+    assertThat(measureWriteMillis()).isLessThan(700);
+  }
+
+  /** Starts a cluster, cuts one follower off, and writes {@code backlogMib} MiB of records. */
+  private void createBacklog(long sealBytes, int backlogMib) {
+    LogTuning tuning = new LogTuning(sealBytes, 60 * SECOND, 1_000_000);
+    cluster =
+        new SimulatedCluster(
+            new SplittableRandom(1),
+            new SimulatedCluster.Shape(3, 0, 1, MILLISECOND, 1L << 30, 1L << 32, 60_000, tuning));
+    timeline = cluster.getTimeline();
+    cluster.sendAdminCommand(
+        cluster.pickMachine(),
+        new AdminCommand.Apply(SimulatedPipeline.createFile("card", 1), 0),
+        _ -> {});
+    timeline.runFor(5 * SECOND);
+    client = new SimulatedClient(cluster, 101);
+    client.runOnLoop(() -> {});
+    timeline.runFor(SECOND);
+    leaderId = getGroup(1).getLeaderId();
+    laggingId = leaderId % 3 + 1;
+    healthyId = laggingId % 3 + 1;
+    cutLinks(laggingId);
+    timeline.runFor(300 * MILLISECOND);
+    for (int batch = 0; batch < backlogMib * BATCHES_PER_MIB; batch++) {
+      measureWriteMillis();
+    }
+  }
+
+  private void cutLinks(int nodeId) {
+    listLinks(nodeId).forEach(cluster.getNetwork()::cutLink);
+  }
+
+  private void restoreLinks(int nodeId) {
+    listLinks(nodeId).forEach(cluster.getNetwork()::restoreLink);
+  }
+
+  private List<Link> listLinks(int followerId) {
+    return List.of(new Link(leaderId, followerId), new Link(followerId, leaderId));
+  }
+
+  private RaftGroup getGroup(int nodeId) {
+    return NodeInspector.findGroup(cluster.findProcess(nodeId).getNode(), 0);
+  }
+
+  private long measureLeaderBytes(long durationNanos) {
+    cluster.findProcess(leaderId).takeTraffic();
+    timeline.runFor(durationNanos);
+    return cluster.findProcess(leaderId).takeTraffic().getByteCount();
+  }
+
+  private long measureWriteMillis() {
+    long startNanos = timeline.getNowNanos();
+    List<WriteResult> results = sendEvents(BATCH_EVENT_COUNT);
+    timeline.runUntil(() -> !results.isEmpty(), 5 * SECOND, MILLISECOND);
+    assertThat(results).hasSize(BATCH_EVENT_COUNT).allMatch(WriteResult::isAcknowledged);
+    return (timeline.getNowNanos() - startNanos) / MILLISECOND;
+  }
+
+  /** Returns the list that will receive the results. */
+  private List<WriteResult> sendEvents(int count) {
+    List<EncodedEvent> events = Stream.generate(this::createEvent).limit(count).toList();
+    List<WriteResult> results = new ArrayList<>();
+    client.runOnLoop(() -> client.getCore().write(events, WriteOptions.DEFAULT, results::addAll));
+    return results;
+  }
+
+  private EncodedEvent createEvent() {
+    Map<String, Object> event =
+        Map.of(
+            "event_id",
+            ++eventCount,
+            "event_time",
+            timeline.getWallMillis(),
+            "merchant",
+            "m",
+            "card",
+            KEY);
+    return client
+        .getCore()
+        .getEncoder()
+        .encode(SimulatedPipeline.PAYMENTS, event, OptionalLong.empty());
+  }
+}
