@@ -106,6 +106,7 @@ final class Election {
     if (!isLogRecent || !isVoteFree) {
       sendMessage(candidateId, new VoteReply(term, request.preVote(), false));
     } else if (request.preVote()) {
+      yieldToCandidate(request, candidateId);
       sendMessage(candidateId, new VoteReply(request.term(), true, true));
     } else {
       storage.setVote(term, candidateId);
@@ -141,6 +142,19 @@ final class Election {
     } else {
       onLeaderFound();
       roles.becomeLeader();
+    }
+  }
+
+  /**
+   * Holds back the replica's own campaign after it grants a pre-vote, which would split the vote.
+   * Of two simultaneous pre-votes with equal logs, that of the lower node id continues.
+   */
+  private void yieldToCandidate(VoteRequest request, int candidateId) {
+    if (campaign == null) {
+      timer.postponeOnce();
+    } else if (campaign.preVote()
+        && (candidateId < nodeId || !request.position().equals(log.getLastPosition()))) {
+      cancelCampaign();
     }
   }
 

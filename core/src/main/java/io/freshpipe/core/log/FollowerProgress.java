@@ -8,6 +8,9 @@ import org.jspecify.annotations.Nullable;
 final class FollowerProgress {
   private static final long RESPONSIVE_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
+  /** A cold JVM or a lossy link shows in longer gaps between replies. */
+  private static final long MAX_STABLE_GAP_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
   final int nodeId;
   long nextIndex;
   long matchIndex;
@@ -55,7 +58,8 @@ final class FollowerProgress {
   }
 
   void recordReply(AppendReply newReply, FrameStamp stamp) {
-    if (getFitness(stamp.receivedNanos()) != newReply.fitness()) {
+    if (getFitness(stamp.receivedNanos()) != newReply.fitness()
+        || stamp.receivedNanos() - repliedNanos > MAX_STABLE_GAP_NANOS) {
       stableSinceNanos = stamp.receivedNanos();
     }
     reply = newReply;

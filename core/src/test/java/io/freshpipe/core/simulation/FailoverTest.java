@@ -20,6 +20,8 @@ import java.util.SplittableRandom;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What one node's failure and return cost the other two, in virtual time and bytes. */
 class FailoverTest {
@@ -92,13 +94,14 @@ class FailoverTest {
     cluster.getMachines().get(laggingId - 1).setFileTransferBlocked(true);
     cutLinks(healthyId);
     restoreLinks(laggingId);
+    cluster.getNetwork().delayLink(new Link(laggingId, leaderId), 30 * MILLISECOND, 10 * SECOND);
     timeline.runFor(300 * MILLISECOND);
     long lastIndex = getGroup(laggingId).getLastIndex();
 
     long byteCount = measureLeaderBytes(200 * MILLISECOND);
 
     assertThat(getGroup(laggingId).getLastIndex()).isEqualTo(lastIndex);
-    assertThat(byteCount).isLessThan(8 * MIB);
+    assertThat(byteCount).isLessThan(MIB);
   }
 
   @Test
@@ -111,6 +114,21 @@ class FailoverTest {
     cluster.getNetwork().cutLink(new Link(healthyId, leaderId));
 
     assertThat(measureWriteMillis()).isLessThan(700);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {40, 60, 80})
+  void slowSyncOfTheFirstCandidateCausesNoSplitVote(int syncMillis) {
+    createBacklog(64 * MIB, 0);
+    restoreLinks(laggingId);
+    timeline.runFor(SECOND);
+    long term = getGroup(leaderId).getTerm();
+    cluster.getMachines().forEach(machine -> machine.setExtraDiskNanos(syncMillis * MILLISECOND));
+
+    cluster.getMachines().get(leaderId - 1).killProcess();
+    measureWriteMillis();
+
+    assertThat(getGroup(healthyId).getTerm()).isEqualTo(term + 1);
   }
 
   /** Starts a cluster, cuts one follower off, and writes {@code backlogMib} MiB of records. */
