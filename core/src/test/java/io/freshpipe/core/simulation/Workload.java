@@ -241,7 +241,9 @@ final class Workload {
 
   private void backfillEvents() {
     List<Map<String, Object>> events = new ArrayList<>();
-    for (int count = random.nextInt(1, 30); count > 0; count--) {
+    // A large write becomes several log entries.
+    int maxCount = random.nextInt(12) == 0 ? 500 : 30;
+    for (int count = random.nextInt(1, maxCount); count > 0; count--) {
       events.add(
           pickPayment(
               timeline.getWallMillis() - random.nextLong(random.nextBoolean() ? 5000 : 4_000_000)));
