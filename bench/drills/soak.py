@@ -31,8 +31,8 @@ SETTLING_SECONDS = 15 * 60
 # A series is flat if its trend over the settled part is within this share of its mean, or within MIN_GROWTH_MIB.
 MAX_GROWTH_SHARE = 0.05
 MIN_GROWTH_MIB = 8
-# The checker holds about 2 GiB. With a smaller heap, its collector takes a third of the generator's two cores.
-GENERATOR_JAVA_OPTIONS = "-Xms10g -Xmx10g -XX:+AlwaysPreTouch"
+# The checker holds over 1 GiB. A large, touched heap keeps its collector from delaying the generator's requests.
+GENERATOR_JAVA_OPTIONS = "-Xms8g -Xmx8g -XX:+AlwaysPreTouch"
 SHORT_DURATIONS = {"5m": "10s", "1h": "30s", "24h": "2m", "30d": "5m", "35d": "7m"}
 METRICS = {
     "heap_mib": "heap_used_bytes", "row_mib": "row_memory_bytes", "id_table_mib": "recent_id_bytes",

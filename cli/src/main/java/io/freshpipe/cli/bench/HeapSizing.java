@@ -1,10 +1,12 @@
 package io.freshpipe.cli.bench;
 
-import com.sun.management.HotSpotDiagnosticMXBean;
 import io.freshpipe.bench.run.RunOptions;
 import io.freshpipe.bench.workload.KeySpace;
 import io.freshpipe.bench.workload.Workload;
-import java.lang.management.ManagementFactory;
+import io.freshpipe.server.process.HeapSizer;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
 
 /**
  * Sizes the generator's heap for its workload. Without a soft limit, ZGC keeps committing new
@@ -29,9 +31,11 @@ final class HeapSizing {
         BASE_BYTES
             + keyCount * (BYTES_PER_KEY + BYTES_PER_KEY_AND_CLIENT * options.decisionClientCount())
             + (long) (workload.getEventRate() * BYTES_PER_EVENT_A_SECOND);
-    ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class)
-        .setVMOption(
-            "SoftMaxHeapSize",
-            Long.toString(Math.min(byteCount, Runtime.getRuntime().maxMemory() * 3 / 4)));
+    // The checker's state grows during a long run, and the limit with it.
+    HeapSizer sizer = new HeapSizer(Math.min(byteCount, Runtime.getRuntime().maxMemory() * 3 / 4));
+    Future<?> _ =
+        Executors.newSingleThreadScheduledExecutor(
+                Thread.ofPlatform().name("heap-sizer").daemon().factory())
+            .scheduleWithFixedDelay(sizer, 0, 250, TimeUnit.MILLISECONDS);
   }
 }

@@ -18,12 +18,35 @@ import java.util.Objects;
 public final class HeapSizer implements Runnable {
   private static final double HEAP_PER_LIVE_BYTE = 2;
 
+  /**
+   * What a collection leaves varies by a third under a steady load. A limit that followed each peak
+   * would keep adding resident memory, which is never returned (journal/soak-test.md).
+   */
+  private static final double MIN_HEAP_PER_LIVE_BYTE = 1.5;
+
   private final HotSpotDiagnosticMXBean options =
       ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class);
   private final List<GarbageCollectorMXBean> collectors =
       ManagementFactory.getPlatformMXBeans(GarbageCollectorMXBean.class);
-  private final long initialBytes =
-      Long.parseLong(options.getVMOption("InitialHeapSize").getValue());
+  private long limitBytes;
+
+  /** Starts with the initial heap size. */
+  public HeapSizer() {
+    this(0);
+  }
+
+  /** Starts with the larger of {@code minLimitBytes} and the initial heap size. */
+  public HeapSizer(long minLimitBytes) {
+    limitBytes =
+        Math.max(minLimitBytes, Long.parseLong(options.getVMOption("InitialHeapSize").getValue()));
+  }
+
+  /** Returns the limit after a collection that left {@code liveBytes}. It never falls. */
+  static long computeLimit(long limitBytes, long liveBytes) {
+    return liveBytes * MIN_HEAP_PER_LIVE_BYTE <= limitBytes
+        ? limitBytes
+        : (long) (liveBytes * HEAP_PER_LIVE_BYTE);
+  }
 
   /** Sets the soft limit from what the latest collection left. */
   @Override
@@ -41,11 +64,7 @@ public final class HeapSizer implements Runnable {
                         .mapToLong(MemoryUsage::getUsed)
                         .sum())
             .orElse(0L);
-    long limitBytes =
-        Math.clamp(
-            (long) (liveBytes * HEAP_PER_LIVE_BYTE),
-            initialBytes,
-            Runtime.getRuntime().maxMemory());
+    limitBytes = Math.min(computeLimit(limitBytes, liveBytes), Runtime.getRuntime().maxMemory());
     options.setVMOption("SoftMaxHeapSize", Long.toString(limitBytes));
   }
 }
