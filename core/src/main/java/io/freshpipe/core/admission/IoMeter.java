@@ -46,6 +46,11 @@ public final class IoMeter {
     }
 
     @Override
+    public Reader openFileForRandomReads(String name) throws IOException {
+      return new MeteredReader(files.openFileForRandomReads(name));
+    }
+
+    @Override
     public Writer createFile(String name) throws IOException {
       return new MeteredWriter(files.createFile(name));
     }

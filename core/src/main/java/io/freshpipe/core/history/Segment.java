@@ -71,6 +71,10 @@ final class Segment {
     return directory.getFiles().openFile(getPath());
   }
 
+  FileStore.Reader openFileForRandomReads() throws IOException {
+    return directory.getFiles().openFileForRandomReads(getPath());
+  }
+
   /** Withdraws the segment from coverage, so that its offsets are fetched from a peer. */
   synchronized void markDamaged(Exception cause) {
     if (health == Health.INTACT) {

@@ -28,7 +28,7 @@ final class SegmentFile implements Closeable {
   void readFully(long position, byte[] destination, int start, int length) throws IOException {
     try {
       if (reader == null) {
-        reader = segment.openFile();
+        reader = segment.openFileForRandomReads();
       }
       reader.readFully(position, destination, start, length);
     } catch (IOException e) {

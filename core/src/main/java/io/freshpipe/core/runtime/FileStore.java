@@ -16,6 +16,11 @@ public interface FileStore {
   /** Opens a file. It stays readable until it is closed, even if it is deleted or replaced. */
   Reader openFile(String name) throws IOException;
 
+  /** Like {@link #openFile}, for a reader of scattered parts, which readahead would only slow. */
+  default Reader openFileForRandomReads(String name) throws IOException {
+    return openFile(name);
+  }
+
   /** Starts a file that is invisible until it is published. Parent directories are created. */
   Writer createFile(String name) throws IOException;
 

@@ -94,6 +94,11 @@ public final class DiskFileStore implements FileStore {
     return new DiskReader(resolveName(name));
   }
 
+  @Override
+  public Reader openFileForRandomReads(String name) throws IOException {
+    return new RandomReader(openBulkReader(name));
+  }
+
   /** Opens a file for large reads. It stays readable even if it is deleted or replaced. */
   public BulkReader openBulkReader(String name) throws IOException {
     return new BulkReader(resolveName(name), directIo);

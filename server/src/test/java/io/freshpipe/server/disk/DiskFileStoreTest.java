@@ -37,6 +37,31 @@ class DiskFileStoreTest {
   }
 
   @Test
+  void randomReadsReturnAnyUnalignedRangeOfADeletedFile() throws IOException {
+    SplittableRandom random = new SplittableRandom(1);
+    byte[] contents = new byte[(2 << 20) + 17];
+    random.nextBytes(contents);
+    try (FileStore.Writer writer = store.createFile("a.segment")) {
+      writer.write(contents, 0, contents.length);
+      writer.publish();
+    }
+    try (FileStore.Reader reader = store.openFileForRandomReads("a.segment")) {
+      store.deletePath("a.segment");
+      for (int i = 0; i < 40; i++) {
+        int length = random.nextInt(1 << random.nextInt(22));
+        int position =
+            i % 2 == 0 ? contents.length - length : random.nextInt(contents.length - length);
+        byte[] copy = new byte[3 + length];
+        reader.readFully(position, copy, 3, length);
+        assertThat(Arrays.mismatch(copy, 3, copy.length, contents, position, position + length))
+            .isEqualTo(-1);
+      }
+      assertThatIOException()
+          .isThrownBy(() -> reader.readFully(contents.length - 1, new byte[2], 0, 2));
+    }
+  }
+
+  @Test
   void fileIsVisibleOnlyAfterPublishing() throws IOException {
     byte[] contents = new byte[(9 << 20) + 17];
     new SplittableRandom(1).nextBytes(contents);
