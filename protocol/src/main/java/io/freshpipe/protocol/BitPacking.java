@@ -67,6 +67,47 @@ public final class BitPacking {
     }
   }
 
+  /**
+   * Reads {@code count} values of one width at {@code start}, and stores each plus {@code base} in
+   * every {@code stride}th element of {@code values} from {@code firstIndex}.
+   */
+  public static void readValues(
+      byte[] array,
+      int start,
+      int count,
+      long base,
+      int width,
+      long[] values,
+      int firstIndex,
+      int stride) {
+    int index = firstIndex;
+    if (width == 0) {
+      for (int i = 0; i < count; i++, index += stride) {
+        values[index] = base;
+      }
+    } else if (isSingleLoad(array, start, count, width)) {
+      long mask = (1L << width) - 1;
+      for (int i = 0, bitIndex = 0; i < count; i++, index += stride, bitIndex += width) {
+        values[index] = base + (loadBits(array, start, bitIndex) & mask);
+      }
+    } else {
+      for (int i = 0; i < count; i++, index += stride) {
+        values[index] = base + readValue(array, start, i, width);
+      }
+    }
+  }
+
+  /** Returns whether {@link #loadBits} can read all of a sequence with that maximum width. */
+  public static boolean isSingleLoad(byte[] array, int start, int count, int maxWidth) {
+    return maxWidth <= MAX_SINGLE_LOAD_WIDTH
+        && start + computeByteCount(count, maxWidth) <= array.length - Long.BYTES;
+  }
+
+  /** Returns at least 57 bits from {@code bitIndex}; see {@link #isSingleLoad}. */
+  public static long loadBits(byte[] array, int start, int bitIndex) {
+    return (long) LONG_VIEW.get(array, start + (bitIndex >>> 3)) >>> (bitIndex & (Byte.SIZE - 1));
+  }
+
   /** Returns value number {@code index} of a sequence of one width at {@code start}. */
   public static long readValue(byte[] array, int start, int index, int width) {
     return readBits(array, start, index * width, width);

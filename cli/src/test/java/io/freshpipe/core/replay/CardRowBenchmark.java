@@ -32,7 +32,7 @@ import org.jspecify.annotations.Nullable;
  * uuid} to replace the ids of merchants and devices by UUIDs.
  */
 final class CardRowBenchmark implements FieldValues {
-  private static final int NODE_COUNT = 100;
+  private static final int CLUSTER_SIZE = 100;
   private static final int POOL_SIZE = 2_000_000;
   private static final int READ_COUNT = 100_000;
   private static final long DAY_MILLIS = Duration.ofDays(1).toMillis();
@@ -59,7 +59,7 @@ final class CardRowBenchmark implements FieldValues {
   private CardRowBenchmark(int cardCount, boolean usesUuids, RowMemory memory) throws IOException {
     this.usesUuids = usesUuids;
     file = WorkloadFile.loadBundled("kestrel.yaml");
-    Workload workload = new Workload(file, new Scale(NODE_COUNT, 1, 0, 1, "", 1, 1));
+    Workload workload = new Workload(file, new Scale(CLUSTER_SIZE, 1, 0, 1, "", 1, 1));
     Catalog catalog = BenchmarkHistory.compileCatalog(file);
     ViewProgram program = ViewProgram.compile(catalog.views().getFirst().definition(), catalog);
     projector = program.createProjector();
@@ -140,7 +140,7 @@ final class CardRowBenchmark implements FieldValues {
                   : encodeString(
                       "d-"
                           + random.nextInt(
-                              file.entities().get("device").keysPerNode() * NODE_COUNT));
+                              file.entities().get("device").keysPerNode() * CLUSTER_SIZE));
         }
         byte[] key = cardKeys[card];
         projector.projectEvent(

@@ -104,6 +104,7 @@ final class ReplayBenchmark {
   private List<ViewBuild> measureReplay() {
     List<ViewBuild> builds = new ArrayList<>();
     long startNanos = getCpuNanos();
+    long wallStartNanos = System.nanoTime();
     for (int partition = 0; partition < history.partitions.size(); partition++) {
       builds.add(runBuild(partition, createEmptyBuild(), 0, false));
     }
@@ -111,10 +112,10 @@ final class ReplayBenchmark {
     long recordCount = countFoldedRecords(builds);
     long rowCount = builds.stream().mapToLong(build -> build.getRows().getRowCount()).sum();
     System.out.printf(
-        "%s: replay %d ns (%d ms, %.1f/row), slice p50 %d p99 %d us, %d B/row",
+        "%s: replay %d ns (%d elapsed, %.1f/row), slice p50 %d p99 %d us, %d B/row",
         program.getDefinition().name(),
         nanos / recordCount,
-        nanos / 1_000_000,
+        (System.nanoTime() - wallStartNanos) / recordCount,
         (double) recordCount / rowCount,
         sliceNanos.getValueAtPercentile(50) / 1000,
         sliceNanos.getValueAtPercentile(99) / 1000,

@@ -7,6 +7,12 @@ import io.freshpipe.protocol.catalog.FeatureFunction;
 
 /** A mergeable aggregate of one input, in cells from {@code column} of each bucket. Stateless. */
 abstract class Accumulator {
+  /** Adds one update's value to the cells from {@code index}. */
+  interface ValueAdder {
+    /** {@code target} is the update's index among the present ones of the {@link BucketTargets}. */
+    void addValue(long[] cells, int index, long value, int target);
+  }
+
   final Input input;
   final int column;
 
@@ -20,9 +26,12 @@ abstract class Accumulator {
   /** Adds the updates of {@code targets} in which the input is present, in order. */
   abstract void addUpdates(BucketPage page, Updates updates, BucketTargets targets);
 
-  /** Merges a bucket with {@code count} values into {@code total}, which has older values only. */
-  abstract void mergeBucket(
-      BucketPage total, long totalCount, BucketPage page, int base, long count);
+  /**
+   * Merges the buckets of {@code page} with bases from {@code start} to below {@code end} into
+   * {@code total}, which has older values only. The input's count is in {@code countColumn}.
+   */
+  abstract void mergeBuckets(
+      BucketPage total, BucketPage page, int start, int end, int countColumn);
 
   abstract void writeCells(BucketPage page, int base, long count, ByteWriter output);
 
@@ -30,4 +39,16 @@ abstract class Accumulator {
 
   /** Evaluates {@code function} over the {@code count} values in {@code total}. */
   abstract void evaluateTotal(FeatureFunction function, BucketPage total, long count, Value result);
+
+  /**
+   * The loop of {@link #addUpdates}. Each subclass calls it with its own lambda, which the compiler
+   * inlines; an abstract method for each value would be a virtual call.
+   */
+  final void addValues(BucketPage page, Updates updates, BucketTargets targets, ValueAdder adder) {
+    long[] cells = page.cells;
+    long[] values = updates.values[input.valueIndex()];
+    for (int i = 0; i < targets.presentCount; i++) {
+      adder.addValue(cells, targets.presentBases[i] + column, values[targets.presentIndexes[i]], i);
+    }
+  }
 }

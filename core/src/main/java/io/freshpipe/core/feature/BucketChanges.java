@@ -5,7 +5,6 @@ import java.util.Arrays;
 /** The entries of a {@link BucketMap} that have been used since it was last packed. */
 final class BucketChanges {
   private static final int MAX_LINEAR_SEARCH_SIZE = 12;
-  private static final int MAX_RETAINED_CAPACITY = 16;
   private static final long GOLDEN_RATIO_MULTIPLIER = 0x9E3779B97F4A7C15L;
   private static final long[] NO_VALUES = new long[0];
   private static final char[] NO_SLOTS = new char[0];
@@ -28,9 +27,9 @@ final class BucketChanges {
     indexedCount = 0;
   }
 
-  /** Frees the arrays of an empty instance, unless they are small. */
+  /** Frees the arrays if they are unused. */
   void releaseArrays() {
-    if (keys.length > MAX_RETAINED_CAPACITY) {
+    if (size == 0) {
       keys = NO_VALUES;
       buckets = NO_VALUES;
       packedBuckets = NO_VALUES;

@@ -49,10 +49,7 @@ final class BucketColumns {
       int width = prefix & ~HAS_BASE;
       long base = prefix == width ? 0 : input.readSignedVarLong();
       int start = input.skipBytes(BitPacking.computeByteCount(count, width));
-      for (int i = 0; i < count; i++) {
-        cells[i * stride + column] =
-            width == 0 ? base : base + BitPacking.readValue(array, start, i, width);
-      }
+      BitPacking.readValues(array, start, count, base, width, cells, column, stride);
     }
     for (int i = 0; i < count; i++) {
       cells[i * stride] += i;

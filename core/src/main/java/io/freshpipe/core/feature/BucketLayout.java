@@ -105,17 +105,17 @@ final class BucketLayout {
     targets.size = 0;
   }
 
-  /** Merges a bucket of {@code page} into the first bucket of {@code total}. */
-  void mergeBucket(BucketPage total, BucketPage page, int base) {
+  /** Merges the buckets with bases from {@code start} to below {@code end} into {@code total}. */
+  void mergeBuckets(BucketPage total, BucketPage page, int start, int end) {
     for (Group group : groups) {
-      long count = page.cells[base + group.countColumn];
-      if (count != 0) {
-        long totalCount = total.cells[group.countColumn];
-        for (Accumulator accumulator : group.accumulators) {
-          accumulator.mergeBucket(total, totalCount, page, base, count);
-        }
-        total.cells[group.countColumn] = totalCount + count;
+      for (Accumulator accumulator : group.accumulators) {
+        accumulator.mergeBuckets(total, page, start, end, group.countColumn);
       }
+      long count = 0;
+      for (int base = start; base < end; base += stride) {
+        count += page.cells[base + group.countColumn];
+      }
+      total.cells[group.countColumn] += count;
     }
   }
 

@@ -89,13 +89,12 @@ final class BucketList {
 
   /** Merges the buckets from {@code firstBucket} to {@code endBucket - 1} into {@code total}. */
   void mergeRange(long firstBucket, long endBucket, BucketPage total) {
-    for (int i = findPageIndex(firstBucket); i < pages.size(); i++) {
+    for (int i = findPageIndex(firstBucket); bucketCount > 0 && i < pages.size(); i++) {
       BucketPage page = pages.get(i);
-      for (int base = page.findBase(firstBucket); base < page.limit; base += stride) {
-        if (page.cells[base] >= endBucket) {
-          return;
-        }
-        layout.mergeBucket(total, page, base);
+      int end = page.findBase(endBucket);
+      layout.mergeBuckets(total, page, page.findBase(firstBucket), end);
+      if (end < page.limit) {
+        return;
       }
     }
   }

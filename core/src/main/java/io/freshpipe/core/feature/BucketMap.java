@@ -10,7 +10,7 @@ import io.freshpipe.protocol.ByteWriter;
 final class BucketMap {
   static final long NO_BUCKET = Long.MIN_VALUE;
 
-  private static final int MIN_CHANGES_PER_REPACK = 512;
+  private static final int MIN_CHANGES_PER_REPACK = 128;
   private static final int MAX_ENTRIES_PER_CHANGE = 8;
   private static final int OBJECT_OVERHEAD_BYTES = 200;
 
@@ -77,8 +77,9 @@ final class BucketMap {
     }
   }
 
-  /** Frees the table of changes, after {@link #repack}. */
-  void releaseChanges() {
+  /** Frees the table of changes if it is empty, and unused capacity. */
+  void releaseSpareMemory() {
+    packed.trimArrays();
     changes.releaseArrays();
   }
 

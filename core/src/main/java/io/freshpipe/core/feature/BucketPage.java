@@ -18,7 +18,7 @@ final class BucketPage {
   /** The number of cells in use. */
   int limit;
 
-  private final int stride;
+  final int stride;
 
   BucketPage(int stride, boolean hasStrings) {
     this.stride = stride;
@@ -28,6 +28,12 @@ final class BucketPage {
 
   /** Returns the base of the first bucket at or after {@code bucket}, or {@link #limit}. */
   int findBase(long bucket) {
+    if (limit == 0 || cells[0] >= bucket) {
+      return 0;
+    }
+    if (cells[limit - stride] < bucket) {
+      return limit;
+    }
     int low = 0;
     int high = limit / stride;
     while (low < high) {
@@ -72,7 +78,7 @@ final class BucketPage {
 
   void ensureCapacity(int cellCount) {
     if (cellCount > cells.length) {
-      cells = Arrays.copyOf(cells, Math.max(cellCount, 2 * cells.length));
+      cells = Arrays.copyOf(cells, Math.max(cellCount, cells.length + cells.length / 4));
       if (strings.length > 0) {
         strings = Arrays.copyOf(strings, cells.length);
       }

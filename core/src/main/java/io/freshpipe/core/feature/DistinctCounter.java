@@ -21,6 +21,8 @@ final class DistinctCounter extends RowSection {
   private final Window window;
   private final BucketMap recent = new BucketMap();
   private @Nullable DistinctSketch sketch;
+  // The previous row's sketch, in a scratch row that is loaded again and again.
+  private @Nullable DistinctSketch spareSketch;
   // More than MAX_EXACT_COUNT entries are in this bucket or a newer one.
   private long saturatedBucket = Long.MIN_VALUE;
   private long evictionTime;
@@ -34,6 +36,7 @@ final class DistinctCounter extends RowSection {
   @Override
   void reset(long newEvictionTime) {
     recent.clear();
+    spareSketch = sketch == null ? spareSketch : sketch;
     sketch = null;
     saturatedBucket = Long.MIN_VALUE;
     setEvictionTime(newEvictionTime);
@@ -88,10 +91,17 @@ final class DistinctCounter extends RowSection {
     recent.listEntries(scratch.entries);
     long[] fingerprints = Arrays.copyOf(scratch.entries.keys, scratch.entries.size);
     long[] buckets = Arrays.copyOf(scratch.entries.buckets, scratch.entries.size);
-    sketch = new DistinctSketch(window, evictionTime);
+    sketch = createSketch();
     for (int i = 0; i < fingerprints.length; i++) {
       sketch.addOccurrence(fingerprints[i], buckets[i], scratch);
     }
+  }
+
+  private DistinctSketch createSketch() {
+    DistinctSketch created = spareSketch == null ? new DistinctSketch(window) : spareSketch;
+    spareSketch = null;
+    created.reset(evictionTime);
+    return created;
   }
 
   private void repackRecent(SectionScratch scratch) {
@@ -113,7 +123,6 @@ final class DistinctCounter extends RowSection {
   @Override
   long removeExpired(SectionScratch scratch) {
     repackRecent(scratch);
-    recent.releaseChanges();
     return recent.getPackedBytes() + (sketch == null ? 0 : sketch.removeExpired(scratch));
   }
 
@@ -133,8 +142,17 @@ final class DistinctCounter extends RowSection {
     recent.readFrom(source);
     if (recent.getSize() > MAX_EXACT_COUNT) {
       saturatedBucket = recent.getMinBucket();
-      sketch = new DistinctSketch(window, evictionTime);
+      sketch = createSketch();
       sketch.readFrom(source);
+    }
+  }
+
+  @Override
+  void releaseSpareMemory() {
+    spareSketch = null;
+    recent.releaseSpareMemory();
+    if (sketch != null) {
+      sketch.releaseSpareMemory();
     }
   }
 

@@ -35,10 +35,23 @@ final class DistinctSketch {
   private final BucketPage total = COUNT_LAYOUT.createPage();
   private long firstBucket;
 
-  DistinctSketch(Window window, long evictionTime) {
+  DistinctSketch(Window window) {
     this.window = window;
     couponCounts = new BucketSeries(COUNT_LAYOUT, window);
+  }
+
+  /** Empties the sketch. */
+  void reset(long evictionTime) {
+    levels.forEach(BucketMap::clear);
+    couponCounts.reset(evictionTime);
     setEvictionTime(evictionTime);
+  }
+
+  void releaseSpareMemory() {
+    while (!levels.isEmpty() && levels.getLast().getSize() == 0) {
+      levels.removeLast();
+    }
+    levels.forEach(BucketMap::releaseSpareMemory);
   }
 
   void setEvictionTime(long evictionTime) {
@@ -92,7 +105,6 @@ final class DistinctSketch {
       entryCount += level.getSize();
       if (entryCount <= MAX_SWEPT_ENTRY_COUNT) {
         level.repack(firstBucket, REGISTER_COUNT, scratch.entries);
-        level.releaseChanges();
       }
       byteCount += level.getPackedBytes();
     }
@@ -100,15 +112,17 @@ final class DistinctSketch {
   }
 
   void writeTo(ByteWriter output, SectionScratch scratch) {
-    output.writeVarLong(levels.size());
-    for (BucketMap level : levels) {
-      level.repack(firstBucket, REGISTER_COUNT, scratch.entries);
-      level.writeTo(output);
+    int levelCount = 0;
+    for (int level = 0; level < levels.size(); level++) {
+      levels.get(level).repack(firstBucket, REGISTER_COUNT, scratch.entries);
+      levelCount = levels.get(level).getSize() > 0 ? level + 1 : levelCount;
     }
+    output.writeVarLong(levelCount);
+    levels.subList(0, levelCount).forEach(level -> level.writeTo(output));
     couponCounts.writeTo(output, scratch);
   }
 
-  /** Loads all of {@code input} into a new sketch. */
+  /** Loads all of {@code input} into an empty sketch. */
   void readFrom(ByteReader input) {
     int levelCount = input.readVarInt();
     for (int level = 0; level < levelCount; level++) {

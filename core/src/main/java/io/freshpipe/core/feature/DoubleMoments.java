@@ -28,21 +28,27 @@ final class DoubleMoments extends Accumulator {
 
   @Override
   void addUpdates(BucketPage page, Updates updates, BucketTargets targets) {
-    long[] cells = page.cells;
-    long[] values = updates.values[input.valueIndex()];
-    for (int i = 0; i < targets.presentCount; i++) {
-      int index = targets.presentBases[i] + column;
-      long value = values[targets.presentIndexes[i]];
-      mergeMoments(cells, index, targets.previousCounts[i], value, 0, 0, 1);
-    }
+    addValues(
+        page,
+        updates,
+        targets,
+        (cells, index, value, target) ->
+            mergeMoments(cells, index, targets.previousCounts[target], value, 0, 0, 1));
   }
 
   @Override
-  void mergeBucket(BucketPage total, long totalCount, BucketPage page, int base, long count) {
-    int index = base + column;
-    double mean = longBitsToDouble(page.cells[index + MEAN]);
-    double squares = longBitsToDouble(page.cells[index + SQUARED_DEVIATIONS]);
-    mergeMoments(total.cells, column, totalCount, page.cells[index], mean, squares, count);
+  void mergeBuckets(BucketPage total, BucketPage page, int start, int end, int countColumn) {
+    long totalCount = total.cells[countColumn];
+    for (int base = start; base < end; base += page.stride) {
+      long count = page.cells[base + countColumn];
+      if (count != 0) {
+        int index = base + column;
+        double mean = longBitsToDouble(page.cells[index + MEAN]);
+        double squares = longBitsToDouble(page.cells[index + SQUARED_DEVIATIONS]);
+        mergeMoments(total.cells, column, totalCount, page.cells[index], mean, squares, count);
+        totalCount += count;
+      }
+    }
   }
 
   @Override

@@ -21,19 +21,19 @@ final class DoubleSum extends Accumulator {
 
   @Override
   void addUpdates(BucketPage page, Updates updates, BucketTargets targets) {
-    long[] cells = page.cells;
-    long[] values = updates.values[input.valueIndex()];
-    for (int i = 0; i < targets.presentCount; i++) {
-      int index = targets.presentBases[i] + column;
-      long value = values[targets.presentIndexes[i]];
-      addTerm(cells, index, longBitsToDouble(value), 0);
-    }
+    addValues(
+        page,
+        updates,
+        targets,
+        (cells, index, value, _) -> addTerm(cells, index, longBitsToDouble(value), 0));
   }
 
   @Override
-  void mergeBucket(BucketPage total, long totalCount, BucketPage page, int base, long count) {
-    double term = longBitsToDouble(page.cells[base + column]);
-    addTerm(total.cells, column, term, longBitsToDouble(page.cells[base + column + 1]));
+  void mergeBuckets(BucketPage total, BucketPage page, int start, int end, int countColumn) {
+    for (int base = start; base < end; base += page.stride) {
+      double term = longBitsToDouble(page.cells[base + column]);
+      addTerm(total.cells, column, term, longBitsToDouble(page.cells[base + column + 1]));
+    }
   }
 
   @Override

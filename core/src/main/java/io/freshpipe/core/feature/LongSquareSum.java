@@ -31,19 +31,15 @@ final class LongSquareSum extends Accumulator {
 
   @Override
   void addUpdates(BucketPage page, Updates updates, BucketTargets targets) {
-    long[] cells = page.cells;
-    long[] values = updates.values[input.valueIndex()];
-    for (int i = 0; i < targets.presentCount; i++) {
-      int index = targets.presentBases[i] + column;
-      long value = values[targets.presentIndexes[i]];
-      addSquare(cells, index, value);
-    }
+    addValues(page, updates, targets, (cells, index, value, _) -> addSquare(cells, index, value));
   }
 
   @Override
-  void mergeBucket(BucketPage total, long totalCount, BucketPage page, int base, long count) {
-    for (int i = 0; i < WORD_COUNT; i++) {
-      addWord(total.cells, column, i, page.cells[base + column + i]);
+  void mergeBuckets(BucketPage total, BucketPage page, int start, int end, int countColumn) {
+    for (int base = start; base < end; base += page.stride) {
+      for (int i = 0; i < WORD_COUNT; i++) {
+        addWord(total.cells, column, i, page.cells[base + column + i]);
+      }
     }
   }
 

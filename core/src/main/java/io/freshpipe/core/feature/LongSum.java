@@ -22,19 +22,15 @@ final class LongSum extends Accumulator {
 
   @Override
   void addUpdates(BucketPage page, Updates updates, BucketTargets targets) {
-    long[] cells = page.cells;
-    long[] values = updates.values[input.valueIndex()];
-    for (int i = 0; i < targets.presentCount; i++) {
-      int index = targets.presentBases[i] + column;
-      long value = values[targets.presentIndexes[i]];
-      addTerm(cells, index, value);
-    }
+    addValues(page, updates, targets, (cells, index, value, _) -> addTerm(cells, index, value));
   }
 
   @Override
-  void mergeBucket(BucketPage total, long totalCount, BucketPage page, int base, long count) {
-    addTerm(total.cells, column, page.cells[base + column]);
-    total.cells[column + 1] += page.cells[base + column + 1];
+  void mergeBuckets(BucketPage total, BucketPage page, int start, int end, int countColumn) {
+    for (int base = start; base < end; base += page.stride) {
+      addTerm(total.cells, column, page.cells[base + column]);
+      total.cells[column + 1] += page.cells[base + column + 1];
+    }
   }
 
   @Override

@@ -21,7 +21,6 @@ import java.util.Arrays;
 final class PackedBucketMap {
   private static final int BLOCK_SIZE = 32;
   private static final byte[] NO_BYTES = new byte[0];
-  private static final int MAX_SPARE_BYTES = 512;
 
   private final ByteReader reader = new ByteReader(NO_BYTES);
   private byte[] array = NO_BYTES;
@@ -45,7 +44,7 @@ final class PackedBucketMap {
   void load(byte[] source, int start, int sourceLength) {
     clear();
     int capacity = sourceLength + Long.BYTES;
-    if (array.length < capacity || array.length > capacity + MAX_SPARE_BYTES + capacity / 4) {
+    if (array.length < capacity) {
       array = new byte[capacity + capacity / 16];
     }
     length = sourceLength;
@@ -84,16 +83,15 @@ final class PackedBucketMap {
       int gapCount = Math.min(BLOCK_SIZE, size - start) - 1;
       int position = blockPositions[block];
       int width = array[position];
+      BitPacking.readValues(array, position + 1, gapCount, 1, width, keys, start + 1, 1);
       long key = blockKeys[block];
       keys[start] = key;
-      for (int i = 0; i < gapCount; i++) {
-        key += BitPacking.readValue(array, position + 1, i, width) + 1;
-        keys[start + i + 1] = key;
+      for (int i = start + 1; i <= start + gapCount; i++) {
+        key += keys[i];
+        keys[i] = key;
       }
     }
-    for (int i = 0; i < size; i++) {
-      entries.buckets[i] = getBucket(i);
-    }
+    BitPacking.readValues(array, bucketsStart, size, minBucket, bucketWidth, entries.buckets, 0, 1);
     entries.size = size;
   }
 
@@ -148,6 +146,17 @@ final class PackedBucketMap {
   /** Writes the encoding with its length. */
   void writeTo(ByteWriter output) {
     output.writeBytes(array, 0, length);
+  }
+
+  /** Frees the capacity that larger contents have left. */
+  void trimArrays() {
+    int capacity = length + Long.BYTES;
+    if (array.length > capacity + capacity / 8) {
+      array = Arrays.copyOf(array, capacity);
+      reader.reset(array, 0, 0);
+      blockKeys = Arrays.copyOf(blockKeys, blockCount);
+      blockPositions = Arrays.copyOf(blockPositions, blockCount);
+    }
   }
 
   long estimateHeapBytes() {

@@ -32,5 +32,8 @@ abstract class RowSection {
   /** Loads all of {@code input}, which {@link #writeTo} wrote, into an empty section. */
   abstract void readFrom(ByteReader input);
 
+  /** Frees what only later updates or loads would use, in a row that stays decoded. */
+  void releaseSpareMemory() {}
+
   abstract long estimateHeapBytes();
 }

@@ -129,6 +129,12 @@ final class RowState {
     output.truncate(end);
   }
 
+  void releaseSpareMemory() {
+    for (RowSection section : sections) {
+      section.releaseSpareMemory();
+    }
+  }
+
   long estimateHeapBytes() {
     long byteCount = 0;
     for (RowSection section : sections) {

@@ -32,37 +32,46 @@ final class Selection extends Accumulator {
 
   @Override
   void addUpdates(BucketPage page, Updates updates, BucketTargets targets) {
-    long[] cells = page.cells;
-    long[] values = updates.values[input.valueIndex()];
-    for (int i = 0; i < targets.presentCount; i++) {
-      int index = targets.presentBases[i] + column;
-      long value = values[targets.presentIndexes[i]];
-      int update = targets.presentIndexes[i];
-      if (targets.previousCounts[i] == 0
-          || direction * compareUpdate(updates, update, value, page, index) > 0) {
-        if (isString) {
-          page.strings[index] = updates.copyString(input, update, null);
-        } else {
-          cells[index] = value;
-        }
-        if (isFirst) {
-          cells[index + 1] = updates.ranks[update];
-        }
+    addValues(
+        page,
+        updates,
+        targets,
+        (cells, index, value, target) -> {
+          int update = targets.presentIndexes[target];
+          if (targets.previousCounts[target] == 0
+              || direction * compareUpdate(updates, update, value, page, index) > 0) {
+            if (isString) {
+              page.strings[index] = updates.copyString(input, update, null);
+            } else {
+              cells[index] = value;
+            }
+            if (isFirst) {
+              cells[index + 1] = updates.ranks[update];
+            }
+          }
+        });
+  }
+
+  @Override
+  void mergeBuckets(BucketPage total, BucketPage page, int start, int end, int countColumn) {
+    boolean isEmpty = total.cells[countColumn] == 0;
+    for (int base = start; base < end; base += page.stride) {
+      if (page.cells[base + countColumn] != 0) {
+        mergeValue(total, isEmpty, page, base + column);
+        isEmpty = false;
       }
     }
   }
 
-  @Override
-  void mergeBucket(BucketPage total, long totalCount, BucketPage page, int base, long count) {
-    int index = base + column;
+  private void mergeValue(BucketPage total, boolean isEmpty, BucketPage page, int index) {
     if (isString) {
       byte[] candidate = page.strings[index];
-      if (totalCount == 0
+      if (isEmpty
           || (!isFirst
               && direction * Arrays.compareUnsigned(candidate, total.strings[column]) > 0)) {
         total.strings[column] = candidate;
       }
-    } else if (totalCount == 0
+    } else if (isEmpty
         || (!isFirst && direction * compareBits(page.cells[index], total.cells[column]) > 0)) {
       total.cells[column] = page.cells[index];
     }

@@ -21,6 +21,9 @@ final class PackedNumbers {
   private static final int MAX_SELECTOR_WIDTH = 2;
   private static final int MAX_WIDTH_COUNT = 1 << MAX_SELECTOR_WIDTH;
 
+  /** The selectors of this many numbers fit in a long. */
+  private static final int GROUP_SIZE = Long.SIZE / MAX_SELECTOR_WIDTH;
+
   private PackedNumbers() {}
 
   static void writeNumbers(long[] numbers, int count, ByteWriter output) {
@@ -63,31 +66,35 @@ final class PackedNumbers {
     long base = input.readSignedVarLong();
     int selectorWidth = input.readByte();
     byte[] array = input.getArray();
+    int widthCount = 1 << selectorWidth;
     int widths =
-        (int) BitPacking.readValue(array, input.skipBytes(1 << selectorWidth), 0, Integer.SIZE);
+        (int) BitPacking.readBits(array, input.skipBytes(widthCount), 0, widthCount * Byte.SIZE);
+    int maxWidth = widths >>> ((widthCount - 1) * Byte.SIZE);
     if (selectorWidth == 0) {
-      int width = widths & 0xFF;
-      int start = input.skipBytes(BitPacking.computeByteCount(count, width));
-      if (width == 0) {
-        Arrays.fill(numbers, 0, count, base);
-        return;
-      }
-      for (int i = 0; i < count; i++) {
-        numbers[i] = base + BitPacking.readValue(array, start, i, width);
-      }
+      int start = input.skipBytes(BitPacking.computeByteCount(count, maxWidth));
+      BitPacking.readValues(array, start, count, base, maxWidth, numbers, 0, 1);
       return;
     }
     int selectorsStart = input.skipBytes(BitPacking.computeByteCount(count, selectorWidth));
     int start = input.getPosition();
-    int selectorMask = (1 << selectorWidth) - 1;
     int bitIndex = 0;
-    for (int i = 0; i < count; i++) {
-      int selectorBit = i * selectorWidth;
-      int selector =
-          (array[selectorsStart + (selectorBit >>> 3)] >> (selectorBit & 7)) & selectorMask;
-      int width = (widths >>> (selector * Byte.SIZE)) & 0xFF;
-      numbers[i] = base + BitPacking.readBits(array, start, bitIndex, width);
-      bitIndex += width;
+    for (int first = 0; first < count; first += GROUP_SIZE) {
+      int end = Math.min(count, first + GROUP_SIZE);
+      long selectors =
+          BitPacking.readBits(
+              array, selectorsStart, first * selectorWidth, GROUP_SIZE * selectorWidth);
+      boolean isSingleLoad =
+          BitPacking.isSingleLoad(array, start + (bitIndex >>> 3) + 1, GROUP_SIZE, maxWidth);
+      for (int i = first; i < end; i++) {
+        int width = (widths >>> (((int) selectors & (widthCount - 1)) * Byte.SIZE)) & 0xFF;
+        selectors >>>= selectorWidth;
+        numbers[i] =
+            base
+                + (isSingleLoad
+                    ? BitPacking.loadBits(array, start, bitIndex) & ((1L << width) - 1)
+                    : BitPacking.readBits(array, start, bitIndex, width));
+        bitIndex += width;
+      }
     }
     input.skipBytes(BitPacking.computeByteCount(1, bitIndex));
   }
