@@ -48,7 +48,6 @@ and overridden signatures.
   | Compare `evaluated_at` with the client's wall clock. | A wrong client clock would make all reads stale. Bounds now depend on no wall clock. |
   | Read `CLOCK_BOOTTIME` on the node. | It counts a suspension by the operating system, but not a pause that the hypervisor hides. It adds a native call to every clock reading, which was not measured. It is the next step if nodes run on machines that sleep. |
 
-- **`ClusterOptions`** repeats its nine components in each `with` method. A builder would be no shorter.
 - **Off-by-default switches** are `fault_injection`, the three comparison values of `admission_policy`, index nodes and
   `--tls` for a loopback cluster. Each is off for a stated reason. The other caveats in the manual are assumptions or
   need an explicit command, such as `recover --trust-disk`.

@@ -171,3 +171,21 @@ tests:
         exp_alerts:
           - exp_labels: {severity: warning, instance: a}
             exp_annotations: {summary: "The clock of a is over 500 ms from cluster time."}
+
+  - interval: 1m
+    input_series:
+      - {series: 'freshpipe_certificate_remaining_seconds{instance="a"}', values: 2000000x30}
+      - {series: 'freshpipe_certificate_remaining_seconds{instance="b"}', values: 3000000x30}
+      - {series: 'freshpipe_tokens_reload_failed{instance="a"}', values: 1x30}
+      - {series: 'freshpipe_tokens_reload_failed{instance="b"}', values: 0x30}
+    alert_rule_test:
+      - eval_time: 25m
+        alertname: FreshpipeCertificateExpiring
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: a}
+            exp_annotations: {summary: "The certificate of a expires within 30 days."}
+      - eval_time: 25m
+        alertname: FreshpipeTokensNotReloaded
+        exp_alerts:
+          - exp_labels: {severity: critical, instance: a}
+            exp_annotations: {summary: "a cannot load its tokens file, and ignores new revocations."}

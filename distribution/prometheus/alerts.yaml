@@ -103,3 +103,17 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "The clock of {{ $labels.instance }} is over 500 ms from cluster time."
+
+      - alert: FreshpipeCertificateExpiring
+        expr: freshpipe_certificate_remaining_seconds < 30 * 86400
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "The certificate of {{ $labels.instance }} expires within 30 days."
+
+      - alert: FreshpipeTokensNotReloaded
+        expr: freshpipe_tokens_reload_failed > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} cannot load its tokens file, and ignores new revocations."

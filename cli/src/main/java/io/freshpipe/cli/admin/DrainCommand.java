@@ -6,6 +6,7 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.MissingNode;
 import tools.jackson.databind.node.ObjectNode;
 
 /** Moves all replicas off a node. */
@@ -63,6 +64,6 @@ public final class DrainCommand implements Callable<Integer> {
         .valueStream()
         .filter(node -> node.path("id").asInt() == nodeId)
         .findAny()
-        .orElseGet(tools.jackson.databind.node.MissingNode::getInstance);
+        .orElseGet(MissingNode::getInstance);
   }
 }

@@ -28,7 +28,7 @@ public record ClusterOptions(
   public static final int MIN_NODE_COUNT = 3;
   public static final int MAX_NODE_COUNT = 1000;
   public static final int PARTITIONS_PER_NODE = 20;
-  static final int PORT_STRIDE = 10;
+  public static final int PORT_STRIDE = 10;
 
   public ClusterOptions {
     indexNodeIds = List.copyOf(Objects.requireNonNullElse(indexNodeIds, List.of()));

@@ -1,6 +1,7 @@
 package io.freshpipe.cli.deploy;
 
 import io.freshpipe.cli.CommandException;
+import io.freshpipe.cli.cluster.ClusterOptions;
 import io.freshpipe.core.control.NodeRole;
 import io.freshpipe.server.config.NodeConfig;
 import io.freshpipe.server.config.NodeConfigFile;
@@ -23,8 +24,6 @@ import tools.jackson.dataformat.yaml.YAMLWriteFeature;
 
 /** The node configurations in a directory of {@code init}. */
 final class Deployment {
-  static final int PORT_STRIDE = 10;
-
   private static final YAMLMapper YAML =
       YAMLMapper.builder()
           .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
@@ -94,7 +93,7 @@ final class Deployment {
             .toList();
     int nextPort =
         neighbors.stream()
-            .mapToInt(node -> node.basePort() + PORT_STRIDE)
+            .mapToInt(node -> node.basePort() + ClusterOptions.PORT_STRIDE)
             .max()
             .orElse(first.endpoint().basePort());
     if (zone == null

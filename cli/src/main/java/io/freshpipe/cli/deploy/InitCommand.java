@@ -176,7 +176,7 @@ public final class InitCommand implements Callable<Integer> {
             Deployment.createEndpoint(
                 nodes.size() + 1,
                 hosts.get(hostIndex),
-                basePort + index * Deployment.PORT_STRIDE,
+                basePort + index * ClusterOptions.PORT_STRIDE,
                 zone,
                 indexHosts.contains(hosts.get(hostIndex)) ? NodeRole.INDEX : NodeRole.REPLICA));
       }

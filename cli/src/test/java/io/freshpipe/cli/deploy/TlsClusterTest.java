@@ -75,7 +75,8 @@ class TlsClusterTest {
   static void stopClusterAndCheckLogs() throws Exception {
     try {
       assertThat(sendRequest("/metrics", null))
-          .contains("freshpipe_")
+          .containsPattern("freshpipe_certificate_remaining_seconds 7\\.08\\d*E7")
+          .contains("freshpipe_tokens_reload_failed 0.0")
           .doesNotContain(PRIVATE_PREFIX);
     } finally {
       cluster.killAllNodes();

@@ -109,7 +109,7 @@ final class Endpoint {
       return;
     }
     if (pool.isBlocked(address)) {
-      disconnect("blocked by a network fault drill");
+      disconnect("the node is revoked, or blocked by a network fault drill");
     } else if (isConnected) {
       sealFrame();
       unsentFrames.forEach(frame -> pool.sendFrame(connectionId, frame));
@@ -132,7 +132,7 @@ final class Endpoint {
 
   void onFrame(byte[] payload) {
     if (pool.isBlocked(address)) {
-      disconnect("blocked by a network fault drill");
+      disconnect("the node is revoked, or blocked by a network fault drill");
       return;
     }
     silentSince = scheduler.getNow();

@@ -42,6 +42,7 @@ public final class HttpServer implements AutoCloseable {
         Executors.newFixedThreadPool(
             workerCount, new DefaultThreadFactory("freshpipe-http-worker", true));
 
+    SecurityMetrics.registerGauges(security, metrics.getRegistry());
     Router router = createRouter(isFaultInjectionEnabled, node, client, metrics, workers);
     this.listener =
         new HttpListener(address, security, HttpLimits.DEFAULT, router, workers, metrics);

@@ -116,6 +116,10 @@ public final class RequestMetrics {
     bounds.observe((double) boundMillis / MILLIS_PER_SECOND);
   }
 
+  PrometheusRegistry getRegistry() {
+    return registry;
+  }
+
   List<MetricSnapshot> collectSnapshots() {
     return registry.scrape().stream().toList();
   }

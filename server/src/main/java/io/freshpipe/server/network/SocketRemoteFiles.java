@@ -114,7 +114,8 @@ public final class SocketRemoteFiles implements RemoteFiles {
 
   private void requireReachable(int nodeId) throws IOException {
     if (isPeerBlocked.test(nodeId)) {
-      throw new IOException("node " + nodeId + " is blocked by an injected network fault");
+      throw new IOException(
+          "node " + nodeId + " is revoked, or blocked by an injected network fault");
     }
     Long timeoutNanos = timeoutNanosByNode.get(nodeId);
     if (timeoutNanos != null && System.nanoTime() - timeoutNanos < SUSPENSION_NANOS) {

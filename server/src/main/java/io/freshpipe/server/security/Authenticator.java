@@ -18,6 +18,11 @@ public interface Authenticator {
     return 0;
   }
 
+  /** Returns whether the tokens in force are older than their file, which cannot be loaded. */
+  default boolean hasReloadFailed() {
+    return false;
+  }
+
   /** Returns why the holder of {@code token} may not act in {@code role}, or null if it may. */
   default @Nullable String findRefusal(@Nullable String token, Role role) {
     Principal principal = findPrincipal(token);

@@ -58,6 +58,7 @@ public final class NodeTls implements TransportSecurity {
 
   private final Pattern nodeSubjectPattern;
   private final IntPredicate isNodeRevoked;
+  private final Instant certificateExpiry;
   // The open connections whose other end has a node certificate, with its node id.
   private final Map<Channel, Integer> nodeConnections = new ConcurrentHashMap<>();
   private final SslContext publicContext;
@@ -76,7 +77,7 @@ public final class NodeTls implements TransportSecurity {
     this.nodeSubjectPattern =
         Pattern.compile("CN=node-([1-9]\\d{0,6}),O=" + Pattern.quote(clusterId));
     this.isNodeRevoked = isNodeRevoked;
-    checkCertificate(files, createSubject(clusterId, nodeId));
+    certificateExpiry = checkCertificate(files, createSubject(clusterId, nodeId));
     if (Files.getPosixFilePermissions(files.keyFile()).contains(PosixFilePermission.OTHERS_READ)) {
       LOGGER.warn("Every user can read {}; set its mode to 0600", files.keyFile());
     }
@@ -178,6 +179,11 @@ public final class NodeTls implements TransportSecurity {
   }
 
   @Override
+  public Instant getCertificateExpiry() {
+    return certificateExpiry;
+  }
+
+  @Override
   public SslContext getClientContext() {
     return dialerContext;
   }
@@ -240,7 +246,8 @@ public final class NodeTls implements TransportSecurity {
     pipeline.addFirst(handler);
   }
 
-  private static void checkCertificate(SecurityFiles files, X500Principal expectedSubject)
+  /** Checks the subject of the node's certificate, and returns its expiry. */
+  private static Instant checkCertificate(SecurityFiles files, X500Principal expectedSubject)
       throws IOException {
     X509Certificate certificate = readCertificate(files.certificateFile());
     if (!certificate.getSubjectX500Principal().getName().equals(expectedSubject.getName())) {
@@ -258,5 +265,6 @@ public final class NodeTls implements TransportSecurity {
           files.certificateFile(),
           expiry);
     }
+    return expiry;
   }
 }

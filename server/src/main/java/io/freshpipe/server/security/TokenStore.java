@@ -20,7 +20,7 @@ public final class TokenStore implements Authenticator {
   private final AtomicInteger version = new AtomicInteger();
   private volatile List<Grant> grants;
   private volatile TokenFile contents;
-  private @Nullable String lastFailure;
+  private volatile @Nullable String lastFailure;
 
   @SuppressWarnings("ArrayRecordComponent") // The hash is compared only by findPrincipal.
   private record Grant(byte[] hash, Principal principal) {}
@@ -50,6 +50,11 @@ public final class TokenStore implements Authenticator {
   @Override
   public int getVersion() {
     return version.get();
+  }
+
+  @Override
+  public boolean hasReloadFailed() {
+    return lastFailure != null;
   }
 
   public boolean isNodeRevoked(int nodeId) {

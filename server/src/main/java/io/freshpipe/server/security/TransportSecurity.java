@@ -6,6 +6,7 @@ import io.netty.handler.ssl.SslContext;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.Socket;
+import java.time.Instant;
 import org.jspecify.annotations.Nullable;
 
 /** Secures a node's connections. The defaults, which do nothing, are for loopback only. */
@@ -39,6 +40,11 @@ public interface TransportSecurity {
 
   /** Returns why the other end may not act as node {@code nodeId}, or null if it may. */
   default @Nullable String findPeerRefusal(Channel channel, int nodeId) {
+    return null;
+  }
+
+  /** Returns when the node's certificate expires, or null for plaintext. */
+  default @Nullable Instant getCertificateExpiry() {
     return null;
   }
 

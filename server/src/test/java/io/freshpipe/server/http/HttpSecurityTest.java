@@ -2,7 +2,6 @@ package io.freshpipe.server.http;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.freshpipe.client.FreshpipeClient;
 import io.freshpipe.server.security.Authenticator;
 import io.freshpipe.server.security.ByteMutator;
 import io.freshpipe.server.security.NodeSecurity;
@@ -12,7 +11,6 @@ import io.freshpipe.server.security.TransportSecurity;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
-import java.net.ServerSocket;
 import java.net.Socket;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
@@ -31,18 +29,13 @@ final class HttpSecurityTest {
       "{\"stage\":\"index\",\"partition\":7,\"delay_ms\":3,\"duration_ms\":10}";
 
   private final FakeGateway node = new FakeGateway();
-  private ServerSocket silentNode;
-  private FreshpipeClient client;
+  private UnreachableCluster cluster;
   private HttpServer server;
 
   @BeforeEach
   void startServer() throws IOException {
-    silentNode = new ServerSocket(0, 0, InetAddress.getLoopbackAddress());
-    client =
-        FreshpipeClient.builder()
-            .bootstrap("localhost:" + silentNode.getLocalPort())
-            .connectTimeout(Duration.ofMillis(1))
-            .build();
+    cluster =
+        UnreachableCluster.createCluster(builder -> builder.connectTimeout(Duration.ofMillis(1)));
     Authenticator authenticator =
         token ->
             Stream.of(Role.values())
@@ -56,20 +49,19 @@ final class HttpSecurityTest {
             new NodeSecurity(TransportSecurity.PLAINTEXT, authenticator),
             true,
             node,
-            client);
+            cluster.client());
   }
 
   @AfterEach
   void closeServer() throws IOException {
     server.close();
-    client.close();
-    silentNode.close();
+    cluster.close();
   }
 
   @Test
   void everyApiRouteNeedsATokenAndOnlyAdminChangesTheCluster() throws IOException {
     List<Router.Route> routes =
-        HttpServer.createRouter(true, node, client, new RequestMetrics(), Runnable::run)
+        HttpServer.createRouter(true, node, cluster.client(), new RequestMetrics(), Runnable::run)
             .getRoutes()
             .stream()
             .filter(route -> route.template().matches("/metrics|/v1/(?!openapi).*"))

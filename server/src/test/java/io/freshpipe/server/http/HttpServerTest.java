@@ -2,7 +2,6 @@ package io.freshpipe.server.http;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.freshpipe.client.FreshpipeClient;
 import io.freshpipe.core.control.AdminCommand;
 import io.freshpipe.core.control.AdminResult;
 import io.freshpipe.core.node.Fault;
@@ -12,7 +11,6 @@ import io.freshpipe.server.security.NodeSecurity;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
-import java.net.ServerSocket;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -37,22 +35,19 @@ final class HttpServerTest {
       new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
 
   private final FakeGateway node = new FakeGateway();
-  private ServerSocket silentNode;
-  private FreshpipeClient client;
+  private UnreachableCluster cluster;
   private HttpServer server;
 
   @BeforeEach
   void startServer() throws IOException {
-    silentNode = new ServerSocket(0, 0, InetAddress.getLoopbackAddress());
-    client = FreshpipeClient.builder().bootstrap("localhost:" + silentNode.getLocalPort()).build();
-    server = new HttpServer(ANY_PORT, NodeSecurity.NONE, true, node, client);
+    cluster = UnreachableCluster.createCluster(builder -> builder);
+    server = new HttpServer(ANY_PORT, NodeSecurity.NONE, true, node, cluster.client());
   }
 
   @AfterEach
   void closeServer() throws IOException {
     server.close();
-    client.close();
-    silentNode.close();
+    cluster.close();
   }
 
   @Test
@@ -76,7 +71,7 @@ final class HttpServerTest {
                                 .map(parameter -> parameter.path("name").asString())
                                 .toList())));
     Map<String, List<String>> served = new TreeMap<>();
-    HttpServer.createRouter(true, node, client, new RequestMetrics(), Runnable::run)
+    HttpServer.createRouter(true, node, cluster.client(), new RequestMetrics(), Runnable::run)
         .getRoutes()
         .forEach(
             route -> served.put(route.method() + " " + route.template(), route.queryParameters()));
@@ -186,7 +181,8 @@ final class HttpServerTest {
   void faultsExistOnlyWhenEnabled() throws IOException {
     String slowIndex =
         "{\"stage\":\"index\",\"partition\":7,\"delay_ms\":3000,\"duration_ms\":10000}";
-    try (HttpServer production = new HttpServer(ANY_PORT, NodeSecurity.NONE, false, node, client)) {
+    try (HttpServer production =
+        new HttpServer(ANY_PORT, NodeSecurity.NONE, false, node, cluster.client())) {
       assertThat(
               RawConnection.callOnce(production.getPort(), "POST /v1/faults", slowIndex).status())
           .isEqualTo(404);

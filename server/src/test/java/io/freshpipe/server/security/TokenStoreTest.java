@@ -28,6 +28,12 @@ class TokenStoreTest {
     store.reloadTokens();
     assertThat(store.isNodeRevoked(4)).isTrue();
     assertThat(store.isNodeRevoked(3)).isFalse();
+    assertThat(store.hasReloadFailed()).isFalse();
+
+    Files.writeString(file, "");
+    store.reloadTokens();
+    assertThat(store.isNodeRevoked(4)).isTrue();
+    assertThat(store.hasReloadFailed()).isTrue();
   }
 
   @Test

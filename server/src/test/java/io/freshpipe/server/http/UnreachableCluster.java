@@ -1,0 +1,28 @@
+package io.freshpipe.server.http;
+
+import io.freshpipe.client.FreshpipeClient;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.util.function.UnaryOperator;
+
+/** A client whose only bootstrap address accepts connections and never answers. */
+record UnreachableCluster(ServerSocket silentNode, FreshpipeClient client)
+    implements AutoCloseable {
+  static UnreachableCluster createCluster(UnaryOperator<FreshpipeClient.Builder> settings)
+      throws IOException {
+    ServerSocket socket = new ServerSocket(0, 0, InetAddress.getLoopbackAddress());
+    return new UnreachableCluster(
+        socket,
+        settings
+            .apply(FreshpipeClient.builder())
+            .bootstrap("localhost:" + socket.getLocalPort())
+            .build());
+  }
+
+  @Override
+  public void close() throws IOException {
+    client.close();
+    silentNode.close();
+  }
+}
