@@ -99,6 +99,37 @@ For the refused versions, the options were:
    `READY` only after such a round, so at other times the refusal is immediate. The cost: in those 2 s, a read of
    another version that is built on this partition but not everywhere is refused only at the read's timeout.
 
+## A node with one clock peer
+
+Seed 43277 on fb65eb3 ended with one node never ready. It had no replica, so it exchanged frames only with the metadata
+leader. Its own clock was 17 days ahead, and two clocks that disagree decide nothing. Normally a node's first
+registrations reach all metadata voters, whose answers are clock samples; here cut links had lost them.
+
+The same cause has a worse form, which no seed had shown. Such a node kept its first samples forever. If one came from a
+clock that was later corrected, one further wrong clock made two of three, and set the node's time.
+
+| option | result |
+| --- | --- |
+| Keep registering with all voters until the clock is trusted | Fixes the stall, but not the old samples. Not built. |
+| Trust the metadata leader's cluster time | One node's word would set another's time. Not built. |
+| Request an answer from each metadata voter while fewer than two peers have a sample under 2 s old (chosen) | It reuses the header's flag that asks for an answer. A node with two live peers never sends one. |
+
+`ClusterTimeTest` has both cases, and both fail without the change.
+
+## A resend that counted twice
+
+Seed 1103 on aa9b0b5 broke a promise. The bug had come with 48e6ba3, and had survived two runs of 100,000 seeds.
+
+A resend looks for its first copy in a snapshot of history, and then in the id table. While the lookup runs, it holds
+the table's eviction limit, so a copy that is sealed meanwhile stays in the table. The lookup was released *before* its
+write was appended. A write of over 256 records becomes several entries, and the first entry after a fully sealed log
+sets the limit anew. The write's later records then rebuilt a shard, which dropped the first copy before the resend was
+checked. The lookup now ends after the append.
+
+The workload had no write of that size, except as a backlog after an outage. One backfill in 12 now has up to 500
+events. `DuplicateDuringSealTest` directs the case. Its first version passed without the fix, because it sent live
+events, whose ids stay for 2 minutes.
+
 ## Limits
 
 - A client detects a suspended node's lost time only if that incarnation has answered it before, and only to within a
@@ -118,4 +149,4 @@ Seeds 1 to 100,100, on 88 cores, in about four minutes each:
 | --- | --- |
 | f32c2b1 | No broken promise. About 50 seeds failed a progress check; the causes are above. |
 | a04b746 | All passed, with 112 million acknowledgments and 45 million answers checked. |
-| 399a940 | No broken promise. Seed 43277 fails a progress check, and is not fixed. |
+| 399a940 | No broken promise. Seed 43277 failed a progress check; see above. |

@@ -46,6 +46,35 @@ class HistoryRepairTest {
   }
 
   @Test
+  void listsAPeerOnceForAllItsFiles() throws IOException {
+    TestReplica empty = new TestReplica();
+    empty.peers.put(1, peer.files);
+
+    empty.runTicks(1, 600, START_MILLIS);
+
+    empty.assertMatches(log);
+    assertThat(empty.listingCount).isEqualTo(1);
+  }
+
+  @Test
+  void listsAgainWhenThePeerHasReplacedTheListedFiles() throws IOException {
+    TestReplica empty = new TestReplica();
+    empty.peers.put(1, peer.files);
+    empty.startTick(600, START_MILLIS);
+    while (empty.history.getMissingOffsetCount() == 600) {
+      assertThat(empty.executor.runSlice()).isTrue();
+    }
+    TestReplica mergedPeer = new TestReplica();
+    mergedPeer.sealBatches(log.batches);
+    empty.peers.put(1, mergedPeer.files);
+
+    empty.executor.runUntilIdle();
+
+    empty.assertMatches(log);
+    assertThat(empty.listingCount).isEqualTo(2);
+  }
+
+  @Test
   void combinesIntactFilesOfDamagedPeers() throws IOException {
     TestReplica empty = new TestReplica();
     for (int peerId = 0; peerId < 2; peerId++) {

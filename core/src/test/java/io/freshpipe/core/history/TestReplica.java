@@ -39,6 +39,7 @@ final class TestReplica implements NodeClock, RemoteFiles {
 
   Catalog catalog = Catalog.EMPTY;
   long urgentAfterOffset;
+  int listingCount;
   private long nanos = 1;
 
   TestReplica() {
@@ -174,6 +175,7 @@ final class TestReplica implements NodeClock, RemoteFiles {
 
   @Override
   public List<FileStore.FileInfo> listFiles(int nodeId, String directory) throws IOException {
+    listingCount++;
     if (peers.get(nodeId) == null) {
       throw new IOException("node " + nodeId + " is unreachable");
     }
