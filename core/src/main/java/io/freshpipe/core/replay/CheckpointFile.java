@@ -1,5 +1,7 @@
 package io.freshpipe.core.replay;
 
+import com.github.luben.zstd.ZstdCompressCtx;
+import com.github.luben.zstd.ZstdDecompressCtx;
 import com.github.luben.zstd.Zstd;
 import com.github.luben.zstd.ZstdException;
 import io.freshpipe.core.feature.CheckpointCursor;
@@ -59,6 +61,8 @@ record CheckpointFile(int partition, int viewId, long offset) {
     private final FileStore.Writer file;
     private final CheckpointCursor rows;
     private final ByteWriter block = new ByteWriter();
+    private final ZstdCompressCtx compressor;
+    private byte[] output = new byte[0];
 
     Writer(FileStore files, CheckpointFile checkpoint, ViewBuild build) throws IOException {
       rows = build.getRows().createCheckpointCursor();
@@ -69,6 +73,7 @@ record CheckpointFile(int partition, int viewId, long offset) {
       block.writeVarLong(checkpoint.offset());
       block.writeVarLong(build.getFoldedCount());
       file = files.createFile(checkpoint.getName());
+      compressor = new ZstdCompressCtx().setLevel(COMPRESSION_LEVEL);
     }
 
     /** Returns false once the file is published. */
@@ -87,21 +92,18 @@ record CheckpointFile(int partition, int viewId, long offset) {
 
     @Override
     public void close() throws IOException {
+      compressor.close();
       file.close();
     }
 
     private void flushBlock() throws IOException {
-      byte[] output = new byte[BLOCK_HEADER_BYTES + (int) Zstd.compressBound(block.getSize())];
+      int maxSize = (int) Zstd.compressBound(block.getSize());
+      if (output.length < BLOCK_HEADER_BYTES + maxSize) {
+        output = new byte[BLOCK_HEADER_BYTES + maxSize + maxSize / 8];
+      }
       int compressedSize =
-          (int)
-              Zstd.compressByteArray(
-                  output,
-                  BLOCK_HEADER_BYTES,
-                  output.length - BLOCK_HEADER_BYTES,
-                  block.getArray(),
-                  0,
-                  block.getSize(),
-                  COMPRESSION_LEVEL);
+          compressor.compressByteArray(
+              output, BLOCK_HEADER_BYTES, maxSize, block.getArray(), 0, block.getSize());
       ByteBuffer.wrap(output)
           .order(ByteOrder.LITTLE_ENDIAN)
           .putInt(compressedSize)
@@ -116,7 +118,9 @@ record CheckpointFile(int partition, int viewId, long offset) {
   static final class Reader implements Closeable {
     private final FileStore.Reader file;
     private final CheckpointFile checkpoint;
+    private final ZstdDecompressCtx decompressor = new ZstdDecompressCtx();
     private ByteBuffer buffer = ByteBuffer.allocate(0);
+    private byte[] plain = new byte[0];
     private long filePosition;
     private long foldedCount = -1;
 
@@ -154,6 +158,7 @@ record CheckpointFile(int partition, int viewId, long offset) {
 
     @Override
     public void close() throws IOException {
+      decompressor.close();
       file.close();
     }
 
@@ -189,14 +194,16 @@ record CheckpointFile(int partition, int viewId, long offset) {
     }
 
     private ByteReader decompressBlock(Block block) {
-      byte[] plain = new byte[block.plainSize()];
+      if (plain.length < block.plainSize()) {
+        plain = new byte[block.plainSize() + block.plainSize() / 8];
+      }
       try {
-        Zstd.decompressByteArray(
-            plain, 0, plain.length, buffer.array(), block.start(), block.compressedSize());
+        decompressor.decompressByteArray(
+            plain, 0, block.plainSize(), buffer.array(), block.start(), block.compressedSize());
       } catch (ZstdException e) {
         throw createDamageError("does not decompress: " + e.getMessage());
       }
-      return new ByteReader(plain);
+      return new ByteReader(plain, 0, block.plainSize());
     }
 
     private void fillBuffer(int neededBytes) throws IOException {
@@ -208,13 +215,14 @@ record CheckpointFile(int partition, int viewId, long offset) {
         return;
       }
       int readBytes = (int) Math.min(unreadBytes, Math.max(READ_AHEAD_BYTES, neededBytes));
+      int size = buffer.remaining() + readBytes;
       ByteBuffer filled =
-          ByteBuffer.allocate(buffer.remaining() + readBytes)
-              .order(ByteOrder.LITTLE_ENDIAN)
-              .put(buffer);
+          size <= buffer.capacity()
+              ? buffer.compact()
+              : ByteBuffer.allocate(size + size / 4).order(ByteOrder.LITTLE_ENDIAN).put(buffer);
       file.readFully(filePosition, filled.array(), filled.position(), readBytes);
       filePosition += readBytes;
-      buffer = filled.rewind();
+      buffer = filled.limit(size).rewind();
     }
 
     private MalformedDataException createDamageError(String problem) {
