@@ -40,8 +40,8 @@ final class CheckpointCosts {
         && recordCount >= rowBytes / STANDBY_BYTES_PER_RECORD;
   }
 
-  /** Returns whether to look for a peer's checkpoint before folding {@code offsetCount} offsets. */
-  static boolean isWorthAskingPeers(long offsetCount, long minCheckpointRecords) {
-    return offsetCount / PEER_COPY_FACTOR > minCheckpointRecords;
+  /** Returns by how many offsets a peer's checkpoint must lead, if it is searched for. */
+  static long computeMinPeerGain(long minCheckpointRecords) {
+    return PEER_COPY_FACTOR * minCheckpointRecords;
   }
 }

@@ -1,15 +1,12 @@
 package io.freshpipe.core.replay;
 
-import io.freshpipe.core.feature.ViewRows;
 import io.freshpipe.core.freshness.LogMark;
-import io.freshpipe.core.history.HistorySnapshot;
 import io.freshpipe.core.partition.PartitionHost;
 import io.freshpipe.core.partition.PartitionLog;
 import io.freshpipe.core.runtime.SlicedTask;
 import io.freshpipe.core.runtime.TaskExecutor;
 import io.freshpipe.core.runtime.WorkClass;
 import io.freshpipe.protocol.catalog.ViewState;
-import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -36,12 +33,11 @@ final class CheckpointExport {
   private final int partition;
   private final PartitionLog log;
   private final ReplayJob job;
+  private final BuildInput input;
   private final Runnable onTaskEnded;
   private long checkpointOffset = UNKNOWN;
   private long checkpointRowBytes;
   private long foldedCount;
-  private long estimatedCount = UNKNOWN;
-  private long cappedThroughOffset = UNKNOWN;
   private long pinnedIndex = NO_PIN;
   private long requestedNanos;
   private long retryNanos;
@@ -61,6 +57,7 @@ final class CheckpointExport {
     this.log = log;
     this.job = job;
     this.onTaskEnded = onTaskEnded;
+    input = new BuildInput(host, log, job);
   }
 
   boolean isRunningTask() {
@@ -91,11 +88,8 @@ final class CheckpointExport {
     pinnedIndex = isRequested() ? pinnedIndex : NO_PIN;
     requestedNanos = host.getNowNanos();
     needsVerification |= hasLoadFailed && task == null;
-    if (!job.isCompiled() || !isLogUsable()) {
+    if (!input.isUsable()) {
       return CheckpointOffer.NONE;
-    }
-    if (estimatedCount == UNKNOWN) {
-      estimatedCount = ViewReplica.estimateInputCount(log, job.getProgram());
     }
     if (checkpointOffset == UNKNOWN && task == null && log.getMark().getOffset() == 0) {
       checkpointOffset = 0;
@@ -106,7 +100,7 @@ final class CheckpointExport {
     }
     long count = build == null ? 0 : build.getFoldedCount();
     return new CheckpointOffer(
-        CheckpointOffer.NOT_READY, count, Math.max(count, estimatedCount), holdReason);
+        CheckpointOffer.NOT_READY, count, Math.max(count, input.estimateKnownCount()), holdReason);
   }
 
   /** Takes the next step toward an offer. At most {@code maxTaskCount} of a job's tasks run. */
@@ -131,7 +125,7 @@ final class CheckpointExport {
         && host.getNowNanos() >= refreshRetryNanos
         && !host.getLimits().isRowMemoryShort()
         && CheckpointCosts.isWorthWriting(
-            recordCount, checkpointRowBytes, getMinCheckpointRecords())) {
+            recordCount, checkpointRowBytes, input.getMinCheckpointRecords())) {
       startNextTask(WorkClass.MAINTENANCE);
     }
     return task != null;
@@ -163,10 +157,6 @@ final class CheckpointExport {
     return wasEverRequested() && host.getNowNanos() - requestedNanos < nanos;
   }
 
-  private boolean isLogUsable() {
-    return log.getHistory().isLoaded() && log.getMark().watermark().hasProof();
-  }
-
   private boolean isOffered() {
     return task == null
         && build == null
@@ -180,36 +170,27 @@ final class CheckpointExport {
     return build == null ? checkpointOffset : build.getOffset();
   }
 
-  private long getMinCheckpointRecords() {
-    return host.getLimits().getTuning().minCheckpointRecords();
-  }
-
   private void startNextTask(WorkClass workClass) {
-    if (task != null || !job.isCompiled() || !isLogUsable() || host.getNowNanos() < retryNanos) {
+    if (task != null || !input.isUsable() || host.getNowNanos() < retryNanos) {
       return;
     }
     long resumeOffset = getResumeOffset();
-    long sealedOffset = log.getSealedMark().getOffset();
-    boolean needsHistory = resumeOffset < log.getBaseMark().getOffset();
     if (checkpointOffset == UNKNOWN) {
-      locateCheckpoint(workClass, List.of());
-    } else if (build == null
-        && !hasAskedPeers
-        && CheckpointCosts.isWorthAskingPeers(
-            sealedOffset - resumeOffset, getMinCheckpointRecords())) {
+      locateCheckpoint(workClass, input.createLocalSearch());
+    } else if (build == null && !hasAskedPeers && input.isWorthAskingPeers(resumeOffset)) {
       hasAskedPeers = true;
-      locateCheckpoint(workClass, log.getGroup().getHostPeerIds());
+      locateCheckpoint(workClass, input.createPeerSearch(resumeOffset));
     } else if (resumeOffset <= log.getMark().getOffset()
-        && (!needsHistory || log.getHistory().covers(resumeOffset, sealedOffset))
+        && input.isCompleteAfter(resumeOffset)
         && !host.getLimits().isRowMemoryFull()) {
-      startBuild(workClass, resumeOffset, needsHistory ? sealedOffset : resumeOffset);
+      startBuild(workClass);
     }
   }
 
-  private void locateCheckpoint(WorkClass workClass, List<Integer> peerIds) {
+  private void locateCheckpoint(WorkClass workClass, LocateCheckpointTask search) {
     submitTask(
         workClass,
-        new LocateCheckpointTask(host.getRuntime(), partition, job.getViewId(), peerIds),
+        search,
         offset -> {
           checkpointOffset = offset;
           // Only a build knows how many records a checkpoint holds, which a replay must report.
@@ -217,34 +198,14 @@ final class CheckpointExport {
         });
   }
 
-  private void startBuild(WorkClass workClass, long resumeOffset, long historyEndOffset) {
+  private void startBuild(WorkClass workClass) {
     LogMark mark = log.getMark();
     // The first pass may take days, and a pin holds backfill back. A later pass is short.
     pinnedIndex = build == null ? NO_PIN : mark.index();
-    if (build == null) {
-      ViewRows rows = new ViewRows(job.getProgram(), host.getLimits().getRowMemory());
-      build = new ViewBuild(job.getProgram(), rows, 0, 0);
-    }
-    if (cappedThroughOffset == UNKNOWN) {
-      cappedThroughOffset = mark.getOffset();
-    }
-    HistorySnapshot history = log.getHistory().pinSnapshot();
-    BuildTask.Plan plan =
-        new BuildTask.Plan(
-            partition,
-            checkpointOffset,
-            history,
-            resumeOffset < historyEndOffset
-                ? history.getRanges(resumeOffset, historyEndOffset)
-                : List.of(),
-            log.collectBatches(historyEndOffset, mark.index()),
-            mark.getSourceTime(),
-            cappedThroughOffset,
-            getMinCheckpointRecords(),
-            BuildTask.FinalCheckpoint.ALWAYS);
+    build = build == null ? input.createEmptyBuild() : build;
     submitTask(
         workClass,
-        new BuildTask(host.getRuntime(), job, build, plan),
+        input.createBuildTask(build, checkpointOffset, mark, BuildTask.FinalCheckpoint.ALWAYS),
         result -> finishPass(result, mark.index()));
   }
 

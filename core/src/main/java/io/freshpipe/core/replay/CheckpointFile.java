@@ -1,8 +1,8 @@
 package io.freshpipe.core.replay;
 
+import com.github.luben.zstd.Zstd;
 import com.github.luben.zstd.ZstdCompressCtx;
 import com.github.luben.zstd.ZstdDecompressCtx;
-import com.github.luben.zstd.Zstd;
 import com.github.luben.zstd.ZstdException;
 import io.freshpipe.core.feature.CheckpointCursor;
 import io.freshpipe.core.feature.ViewRows;

@@ -13,7 +13,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Finds a view's newest checkpoint in a partition, and returns its offset; 0 if there is none. If
- * peers are given and one has a newer checkpoint, that one is copied first.
+ * peers are given and one has a checkpoint more than {@code minPeerGain} offsets newer, that one is
+ * copied first.
  */
 final class LocateCheckpointTask implements SlicedTask<Long> {
   private static final Logger LOGGER = LoggerFactory.getLogger(LocateCheckpointTask.class);
@@ -21,11 +22,14 @@ final class LocateCheckpointTask implements SlicedTask<Long> {
   private final NodeRuntime runtime;
   private final int partition;
   private final int viewId;
+  private final long minPeerGain;
   private final ArrayDeque<Integer> unaskedPeerIds;
   private long localOffset = -1;
   private @Nullable CopyCheckpointTask copy;
 
-  LocateCheckpointTask(NodeRuntime runtime, int partition, int viewId, List<Integer> peerIds) {
+  LocateCheckpointTask(
+      NodeRuntime runtime, int partition, int viewId, List<Integer> peerIds, long minPeerGain) {
+    this.minPeerGain = minPeerGain;
     this.runtime = runtime;
     this.partition = partition;
     this.viewId = viewId;
@@ -69,7 +73,7 @@ final class LocateCheckpointTask implements SlicedTask<Long> {
     long offset =
         findNewestOffset(
             runtime.remoteFiles().listFiles(peerId, CheckpointFile.getDirectory(partition)));
-    if (offset > localOffset) {
+    if (offset - localOffset > minPeerGain) {
       copy = new CopyCheckpointTask(runtime, peerId, new CheckpointFile(partition, viewId, offset));
     }
   }

@@ -1,11 +1,8 @@
 package io.freshpipe.core.replay;
 
 import io.freshpipe.core.control.NodeReport;
-import io.freshpipe.core.feature.ViewProgram;
 import io.freshpipe.core.feature.ViewRows;
 import io.freshpipe.core.freshness.LogMark;
-import io.freshpipe.core.history.HistorySnapshot;
-import io.freshpipe.core.history.SegmentRange;
 import io.freshpipe.core.partition.PartitionHost;
 import io.freshpipe.core.partition.PartitionLog;
 import io.freshpipe.core.replay.BuildStatus.Phase;
@@ -15,8 +12,6 @@ import io.freshpipe.core.runtime.TaskExecutor;
 import io.freshpipe.core.runtime.WorkClass;
 import io.freshpipe.protocol.MalformedDataException;
 import io.freshpipe.protocol.catalog.ViewState;
-import io.freshpipe.protocol.record.RecordBatch;
-import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -46,6 +41,7 @@ final class ViewReplica {
   private final PartitionLog log;
   private final ReplayJob job;
   private final Runnable onTaskEnded;
+  private final BuildInput input;
   private final SharedBuild sharing;
   private long checkpointOffset = UNKNOWN_OFFSET;
   private long checkpointRowBytes;
@@ -59,9 +55,7 @@ final class ViewReplica {
   private boolean isAttached;
   private boolean isActive;
   private long retryNanos;
-  private long cappedThroughOffset = UNKNOWN_OFFSET;
   private long joinedCount;
-  private long estimatedCount = UNKNOWN_OFFSET;
 
   ViewReplica(
       PartitionHost host,
@@ -74,6 +68,7 @@ final class ViewReplica {
     this.log = stages.log();
     this.job = job;
     this.onTaskEnded = onTaskEnded;
+    input = new BuildInput(host, log, job);
     sharing = new SharedBuild(host, log, job, sender, this::adoptCheckpoint);
   }
 
@@ -100,17 +95,8 @@ final class ViewReplica {
     return task != null && checkpointOffset == UNKNOWN_OFFSET;
   }
 
-  /**
-   * Returns the estimated number of the view's input records: 0 before the log is usable, and an
-   * upper bound while history is missing.
-   */
   long getInputCount() {
-    if (estimatedCount == UNKNOWN_OFFSET && job.isCompiled() && isLogUsable()) {
-      estimatedCount = estimateInputCount(log, job.getProgram());
-    }
-    return estimatedCount == UNKNOWN_OFFSET && job.isCompiled() && isLogUsable()
-        ? log.getMark().getOffset()
-        : Math.max(0, estimatedCount);
+    return input.estimateCount();
   }
 
   NodeReport.ViewPartition createReport() {
@@ -120,7 +106,7 @@ final class ViewReplica {
     }
     long suppliedCount = sharing.getSuppliedCount();
     // The status shows the highest total of any replica, so an upper bound would distort it.
-    long totalCount = Math.min(getInputCount(), estimatedCount);
+    long totalCount = input.estimateKnownCount();
     return new NodeReport.ViewPartition(
         stages.partition(),
         false,
@@ -141,7 +127,7 @@ final class ViewReplica {
   /** Reviews the peers' builds. Called every 100 to 500 ms. */
   void measurePeers() {
     if (job.isShared()) {
-      sharing.measurePeers(getInputCount(), estimateRemainingCount());
+      sharing.measurePeers(getInputCount(), input.estimateCountAfter(checkpointOffset));
     } else {
       sharing.reset();
     }
@@ -172,7 +158,7 @@ final class ViewReplica {
     if (task != null && taskClass == WorkClass.REPLAY && job.getWorkClass() != WorkClass.REPLAY) {
       discardBuild();
     }
-    if (isAttached || host.getNowNanos() < retryNanos || !isLogUsable() || job.isPaused()) {
+    if (isAttached || host.getNowNanos() < retryNanos || !input.isUsable() || job.isPaused()) {
       return null;
     }
     if (job.isShared() && checkpointOffset != UNKNOWN_OFFSET) {
@@ -184,30 +170,17 @@ final class ViewReplica {
   /** Starts the build that {@link #continueBuild} has asked for. */
   void startBuild(BuildPriority priority) {
     setActive(true);
-    LogMark indexMark = stages.index().getMark();
-    if (cappedThroughOffset == UNKNOWN_OFFSET) {
-      cappedThroughOffset = indexMark.getOffset();
-    }
-    long resumeOffset = getResumeOffset();
-    long historyEndOffset =
-        resumeOffset < log.getBaseMark().getOffset()
-            ? log.getSealedMark().getOffset()
-            : resumeOffset;
     setFirstPassPriority(build == null ? priority : null);
     FinalCheckpoint finalCheckpoint = selectFinalCheckpoint();
-    ViewBuild taskBuild = build == null ? createEmptyBuild() : build;
+    ViewBuild taskBuild = build == null ? input.createEmptyBuild() : build;
     build = taskBuild;
     taskBuild.setCapWeight(isFoldingForPeers() ? sharing.computeCapWeight() : 1);
     long startNanos = host.getNowNanos();
-    long remainingCount = estimateRemainingCount();
+    long remainingCount = input.estimateCountAfter(checkpointOffset);
     submitTask(
         job.getWorkClass(),
-        createTask(
-            taskBuild,
-            resumeOffset,
-            historyEndOffset,
-            log.collectBatches(historyEndOffset, indexMark.index()),
-            finalCheckpoint),
+        input.createBuildTask(
+            taskBuild, checkpointOffset, stages.index().getMark(), finalCheckpoint),
         result -> {
           if (isFoldingForPeers()) {
             job.recordSharedFold(
@@ -231,15 +204,14 @@ final class ViewReplica {
         || host.getNowNanos() < retryNanos
         || !host.getLimits().hasRoomForRows(rows.getMemoryBytes())
         || !CheckpointCosts.isWorthWriting(
-            sealedOffset - checkpointOffset, rows.getMemoryBytes(), getMinCheckpointRecords())
+            sealedOffset - checkpointOffset, rows.getMemoryBytes(), input.getMinCheckpointRecords())
         || !log.getHistory().covers(checkpointOffset, sealedOffset)) {
       return false;
     }
     retryNanos = host.getNowNanos() + CHECKPOINT_RETRY_NANOS;
     submitTask(
         WorkClass.MAINTENANCE,
-        createTask(
-            createEmptyBuild(), checkpointOffset, sealedOffset, List.of(), FinalCheckpoint.ALWAYS),
+        input.createRefreshTask(checkpointOffset, stages.index().getMark().getSourceTime()),
         result -> {
           retryNanos = result.checkpointOffset() > checkpointOffset ? 0 : retryNanos;
           checkpointOffset = result.checkpointOffset();
@@ -277,20 +249,16 @@ final class ViewReplica {
       checkpointOffset = 0;
     }
     long resumeOffset = getResumeOffset();
-    boolean canAskPeers = build == null && !hasAskedPeers;
     if (checkpointOffset == UNKNOWN_OFFSET) {
-      locateCheckpoint(List.of());
-    } else if (resumeOffset < log.getBaseMark().getOffset()
-        && !log.getHistory().covers(resumeOffset, sealedOffset)) {
-      setActive(false);
-      if (canAskPeers && !job.isShared()) {
-        locateCheckpoint(log.getGroup().getHostPeerIds());
-      }
-    } else if (canAskPeers
+      locateCheckpoint(input.createLocalSearch());
+    } else if (build == null
+        && !hasAskedPeers
         && !job.isShared()
-        && CheckpointCosts.isWorthAskingPeers(
-            sealedOffset - resumeOffset, getMinCheckpointRecords())) {
-      locateCheckpoint(log.getGroup().getHostPeerIds());
+        && (!input.isCompleteAfter(resumeOffset) || input.isWorthAskingPeers(resumeOffset))) {
+      hasAskedPeers = true;
+      locateCheckpoint(input.createPeerSearch(resumeOffset));
+    } else if (!input.isCompleteAfter(resumeOffset)) {
+      setActive(false);
     } else if (resumeOffset > indexOffset
         || stages.index().getMark().index() < log.getGroup().getBase().index()) {
       // The index has yet to reach the checkpoint, or to leave entries that are compacted.
@@ -311,7 +279,7 @@ final class ViewReplica {
     return build == null
             && job.isShared()
             && CheckpointCosts.isWorthShipping(
-                estimateRemainingCount(), 0, getMinCheckpointRecords())
+                input.estimateCountAfter(checkpointOffset), 0, input.getMinCheckpointRecords())
         ? sharing.selectPriority(checkpointOffset)
         : BuildPriority.LOCAL;
   }
@@ -372,21 +340,6 @@ final class ViewReplica {
     return build == null || isAttached ? joinedCount : build.getFoldedCount();
   }
 
-  /** Returns about how many of the view's input records follow the local checkpoint. */
-  private long estimateRemainingCount() {
-    double savedShare =
-        (double) Math.max(0, checkpointOffset) / Math.max(1, log.getMark().getOffset());
-    return (long) (getInputCount() * Math.max(0, 1 - savedShare));
-  }
-
-  private boolean isLogUsable() {
-    return log.getHistory().isLoaded() && log.getMark().watermark().hasProof();
-  }
-
-  private long getMinCheckpointRecords() {
-    return host.getLimits().getTuning().minCheckpointRecords();
-  }
-
   private long getResumeOffset() {
     return build == null ? checkpointOffset : build.getOffset();
   }
@@ -397,37 +350,8 @@ final class ViewReplica {
         && indexOffset - resumeOffset <= MAX_JOIN_RECORDS;
   }
 
-  private void locateCheckpoint(List<Integer> peerIds) {
-    hasAskedPeers = !peerIds.isEmpty();
-    submitTask(
-        job.getWorkClass(),
-        new LocateCheckpointTask(host.getRuntime(), stages.partition(), job.getViewId(), peerIds),
-        offset -> checkpointOffset = offset);
-  }
-
-  private BuildTask createTask(
-      ViewBuild taskBuild,
-      long afterOffset,
-      long throughOffset,
-      List<RecordBatch> batches,
-      FinalCheckpoint finalCheckpoint) {
-    HistorySnapshot history = log.getHistory().pinSnapshot();
-    List<SegmentRange> ranges =
-        afterOffset < throughOffset ? history.getRanges(afterOffset, throughOffset) : List.of();
-    return new BuildTask(
-        host.getRuntime(),
-        job,
-        taskBuild,
-        new BuildTask.Plan(
-            stages.partition(),
-            checkpointOffset,
-            history,
-            ranges,
-            batches,
-            stages.index().getMark().getSourceTime(),
-            cappedThroughOffset,
-            getMinCheckpointRecords(),
-            finalCheckpoint));
+  private void locateCheckpoint(LocateCheckpointTask search) {
+    submitTask(job.getWorkClass(), search, offset -> checkpointOffset = offset);
   }
 
   private void joinLivePath() {
@@ -435,7 +359,7 @@ final class ViewReplica {
       return;
     }
     LogMark indexMark = stages.index().getMark();
-    ViewBuild joiningBuild = build == null ? createEmptyBuild() : build;
+    ViewBuild joiningBuild = build == null ? input.createEmptyBuild() : build;
     log.collectBatches(joiningBuild.getOffset(), indexMark.index())
         .forEach(batch -> joiningBuild.foldBatch(batch, indexMark.getSourceTime()));
     if (joiningBuild.getOffset() != indexMark.getOffset()) {
@@ -519,36 +443,5 @@ final class ViewReplica {
       isActive = active;
       job.addActiveBuilds(active ? 1 : -1);
     }
-  }
-
-  private ViewBuild createEmptyBuild() {
-    return new ViewBuild(
-        job.getProgram(), new ViewRows(job.getProgram(), host.getLimits().getRowMemory()), 0, 0);
-  }
-
-  /**
-   * Counts the view's inputs in history, and assumes the same share of the log's tail. Returns -1
-   * while history is missing.
-   */
-  static long estimateInputCount(PartitionLog log, ViewProgram program) {
-    long sealedOffset = log.getSealedMark().getOffset();
-    long tailCount = log.getMark().getOffset() - sealedOffset;
-    if (sealedOffset == 0) {
-      return tailCount;
-    }
-    if (!log.getHistory().covers(0, sealedOffset)) {
-      return UNKNOWN_OFFSET;
-    }
-    long inputCount = 0;
-    try (HistorySnapshot history = log.getHistory().pinSnapshot()) {
-      for (SegmentRange range : history.getRanges(0, sealedOffset)) {
-        for (int streamId : program.getStreamIds()) {
-          inputCount += range.getRecordCount(streamId, program.getDefinition().entityId());
-        }
-      }
-    }
-    return inputCount
-        + (long)
-            (tailCount * ((double) inputCount / Math.max(1, log.getHistory().getRecordCount())));
   }
 }
