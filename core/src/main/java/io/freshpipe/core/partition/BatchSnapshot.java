@@ -3,6 +3,7 @@ package io.freshpipe.core.partition;
 import io.freshpipe.core.log.LogEntry;
 import io.freshpipe.protocol.record.RecordBatch;
 import java.util.AbstractList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -42,6 +43,12 @@ final class BatchSnapshot extends AbstractList<RecordBatch> implements RandomAcc
   @Override
   public RecordBatch getLast() {
     return decodeBatches(entries.reversed()).findFirst().orElseThrow();
+  }
+
+  /** Decodes each batch only when it is reached. */
+  @Override
+  public Iterator<RecordBatch> iterator() {
+    return decodeBatches(entries).iterator();
   }
 
   @Override

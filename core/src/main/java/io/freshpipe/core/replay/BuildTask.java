@@ -9,6 +9,8 @@ import io.freshpipe.protocol.record.RecordBatch;
 import java.io.Closeable;
 import java.io.IOException;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -29,7 +31,7 @@ final class BuildTask implements SlicedTask<BuildTask.Result> {
   private final ViewBuild build;
   private final Plan plan;
   private final ArrayDeque<SegmentRange> ranges;
-  private int nextBatchIndex;
+  private final Iterator<RecordBatch> batches;
   private boolean needsLoading;
   private CheckpointFile.@Nullable Reader reader;
   private CheckpointFile.@Nullable Writer writer;
@@ -78,6 +80,7 @@ final class BuildTask implements SlicedTask<BuildTask.Result> {
     this.build = build;
     this.plan = plan;
     ranges = new ArrayDeque<>(plan.ranges());
+    batches = plan.batches().iterator();
     checkpointOffset = plan.checkpointOffset();
     needsLoading = build.getOffset() < checkpointOffset;
     checkpointNanos = runtime.clock().getMonotonicNanos();
@@ -91,7 +94,7 @@ final class BuildTask implements SlicedTask<BuildTask.Result> {
       writeCheckpointBlock(writer);
     } else if (fold != null || !ranges.isEmpty()) {
       foldHistorySlice();
-    } else if (hasBatches()) {
+    } else if (batches.hasNext()) {
       foldBatchSlice();
     } else if (!isFinalCheckpointConsidered) {
       isFinalCheckpointConsidered = true;
@@ -175,18 +178,18 @@ final class BuildTask implements SlicedTask<BuildTask.Result> {
     }
   }
 
-  private boolean hasBatches() {
-    return nextBatchIndex < plan.batches().size();
-  }
-
   private void foldBatchSlice() {
     // Records in arrival order cost several times as much as records sorted by key.
     int remainingCount = job.getSliceRecordCount() / 2;
+    // Live batches are tiny. A loop that only decodes their headers overlaps the cache misses.
+    List<RecordBatch> sliceBatches = new ArrayList<>();
     do {
-      RecordBatch batch = plan.batches().get(nextBatchIndex++);
+      sliceBatches.add(batches.next());
+      remainingCount -= sliceBatches.getLast().recordCount();
+    } while (remainingCount > 0 && batches.hasNext());
+    for (RecordBatch batch : sliceBatches) {
       chargeRecords(build.projectBatch(batch, plan.evictionTime()));
-      remainingCount -= batch.recordCount();
-    } while (remainingCount > 0 && hasBatches());
+    }
     build.applyUpdates(plan.evictionTime());
   }
 

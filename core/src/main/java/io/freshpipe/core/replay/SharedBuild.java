@@ -23,12 +23,16 @@ final class SharedBuild {
   private static final Logger LOGGER = LoggerFactory.getLogger(SharedBuild.class);
   private static final long STATUS_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(190);
 
+  /** How long a new version waits for the first status of a partition's leader. */
+  private static final long LEADER_START_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
   private final PartitionHost host;
   private final PartitionLog log;
   private final ReplayJob job;
   private final BuildStatus.Sender sender;
   private final LongConsumer onCopyEnded;
   private final Map<Integer, PeerBuild> peers = new TreeMap<>();
+  private final long createdNanos;
   private Phase sentPhase = Phase.WAITING;
   private long statusDeadlineNanos;
   private long rejectedOffset;
@@ -48,6 +52,7 @@ final class SharedBuild {
     this.job = job;
     this.sender = sender;
     this.onCopyEnded = onCopyEnded;
+    createdNanos = host.getNowNanos();
   }
 
   /** Records a peer's status, and returns whether its phase is new. */
@@ -100,7 +105,13 @@ final class SharedBuild {
             .or(peer -> peer.isInPhase(Phase.FOLDING))
             .or(peer -> copy != null && copy.peerId() == peer.getPeerId());
     if (!hasPeer(isSupplier)) {
-      return log.getGroup().isLeader() ? BuildPriority.LEADING : BuildPriority.UNCLAIMED;
+      if (log.getGroup().isLeader()) {
+        return BuildPriority.LEADING;
+      }
+      boolean isLeaderStarting =
+          !peers.containsKey(log.getGroup().getLeaderId())
+              && host.getNowNanos() - createdNanos < LEADER_START_TIMEOUT_NANOS;
+      return isLeaderStarting ? null : BuildPriority.UNCLAIMED;
     }
     return hasPeer(isSupplier.and(peer -> !peer.isSlow())) ? null : BuildPriority.TAKEOVER;
   }

@@ -132,7 +132,9 @@ public final class ViewManager {
         && replica != null
         && view.job().isShared()
         && replica.receiveStatus(peerId, status)
-        && status.phase() != BuildStatus.Phase.WAITING) {
+        && (status.phase() == BuildStatus.Phase.BUILT
+            || !replica.isWaiting()
+            || view.job().getActiveBuildCount() < maxBuildCount)) {
       continueBuilds(view);
     }
   }
@@ -246,23 +248,33 @@ public final class ViewManager {
     if (!job.isCompiled() || job.getFailure() != null || !views.containsKey(job.getViewId())) {
       return;
     }
+    // The replicas divide a replay evenly only if each node chooses among all of its partitions.
+    boolean isLocating = isLocating(view);
+    boolean canStartBuild = !isLocating && job.getActiveBuildCount() < maxBuildCount;
     List<Candidate> candidates = new ArrayList<>();
-    boolean isLocating = false;
     for (ViewReplica replica : view.replicas().values()) {
-      BuildPriority priority = replica.continueBuild();
+      BuildPriority priority = replica.continueBuild(canStartBuild);
       if (priority != null) {
         candidates.add(new Candidate(replica, priority));
       }
-      isLocating |= replica.isLocating();
     }
-    // The replicas divide a replay evenly only if each node chooses among all of its partitions.
-    boolean canChoose = !(isLocating && job.isShared());
-    while (canChoose && !candidates.isEmpty() && job.getActiveBuildCount() < maxBuildCount) {
+    isLocating = isLocating || isLocating(view);
+    while (!isLocating && !candidates.isEmpty() && job.getActiveBuildCount() < maxBuildCount) {
       Candidate first = Collections.min(candidates, START_ORDER);
       candidates.remove(first);
       first.replica().startBuild(first.priority());
     }
-    view.replicas().values().forEach(ViewReplica::sendStatusIfDue);
+    for (ViewReplica replica : view.replicas().values()) {
+      // A leader that reports a partition as waiting leaves it to its peers.
+      if (!(isLocating && replica.isWaiting())) {
+        replica.sendStatusIfDue();
+      }
+    }
+  }
+
+  private static boolean isLocating(LocalView view) {
+    return view.job().isShared()
+        && view.replicas().values().stream().anyMatch(ViewReplica::isLocating);
   }
 
   private void releaseNewestReplay() {

@@ -116,7 +116,7 @@ final class ViewReplica {
 
   /** Returns whether a peer is folding the partition for this replica. */
   boolean isWaitingForPeer() {
-    return getPhase() == Phase.WAITING && sharing.hasFoldingPeer();
+    return isWaiting() && sharing.hasFoldingPeer();
   }
 
   /** Returns whether the status may change what this node does next. */
@@ -131,6 +131,11 @@ final class ViewReplica {
     } else {
       sharing.reset();
     }
+  }
+
+  /** Returns whether the replica has no rows yet, and no task that builds them. */
+  boolean isWaiting() {
+    return getPhase() == Phase.WAITING;
   }
 
   void sendStatusIfDue() {
@@ -153,8 +158,10 @@ final class ViewReplica {
   /**
    * Takes the next step toward the live path, unless that is a new build. Then it returns the
    * priority with which to call {@link #startBuild}.
+   *
+   * @param canStartBuild false if no new build could start now, which makes the call cheap
    */
-  @Nullable BuildPriority continueBuild() {
+  @Nullable BuildPriority continueBuild(boolean canStartBuild) {
     if (task != null && taskClass == WorkClass.REPLAY && job.getWorkClass() != WorkClass.REPLAY) {
       discardBuild();
     }
@@ -164,7 +171,8 @@ final class ViewReplica {
     if (job.isShared() && checkpointOffset != UNKNOWN_OFFSET) {
       continueSharing();
     }
-    return task == null ? startNextStep() : null;
+    boolean needsBuild = build == null && checkpointOffset != UNKNOWN_OFFSET;
+    return task == null && (canStartBuild || !needsBuild) ? startNextStep() : null;
   }
 
   /** Starts the build that {@link #continueBuild} has asked for. */
