@@ -28,6 +28,11 @@ final class WriteRouter {
   // Holds a busy client near 1,000 frames a second, until the linger reaches its limit.
   private static final long LINGER_PER_NODE = MILLISECOND;
 
+  // A partition with a batch in flight misses a frame, and then waits for the next. So where frames
+  // are rare, one also waits for the first answer to its predecessor, up to this many lingers.
+  private static final long MIN_SELF_CLOCKED_LINGER = 10 * MILLISECOND;
+  private static final int UNANSWERED_LINGER_FACTOR = 3;
+
   private final CoreContext context;
   private final Profile profile;
   private final EventEncoder encoder;
@@ -73,6 +78,7 @@ final class WriteRouter {
     private final Scheduler.Timer flushTimer = context.scheduler().createTimer(this::flush);
     private long lastFlushedAt = Scheduler.DISTANT_PAST;
     private long inFlightBytes;
+    private boolean isFrameUnanswered;
 
     private NodeQueue(int nodeId) {
       this.nodeId = nodeId;
@@ -89,6 +95,7 @@ final class WriteRouter {
 
     void releaseBytes(int byteCount) {
       inFlightBytes -= byteCount;
+      isFrameUnanswered = false;
       scheduleFlush();
     }
 
@@ -96,7 +103,9 @@ final class WriteRouter {
       if (!readyWriters.isEmpty() && inFlightBytes < profile.targetNodeBytes()) {
         long linger =
             Math.min(maxLingerNanos, LINGER_PER_NODE * context.routing().getTable().nodes().size());
-        flushTimer.scheduleNoLaterThan(lastFlushedAt + linger);
+        boolean awaitsAnswer = isFrameUnanswered && linger >= MIN_SELF_CLOCKED_LINGER;
+        flushTimer.scheduleNoLaterThan(
+            lastFlushedAt + (awaitsAnswer ? UNANSWERED_LINGER_FACTOR * linger : linger));
       }
     }
 
@@ -107,6 +116,7 @@ final class WriteRouter {
         PartitionWriter writer = iterator.next();
         iterator.remove();
         inFlightBytes += writer.sendBatch(nodeId);
+        isFrameUnanswered = true;
       }
     }
   }

@@ -14,6 +14,7 @@ import io.freshpipe.protocol.Partitioner;
 import io.freshpipe.protocol.message.ErrorCode;
 import io.freshpipe.protocol.message.NodeAddress;
 import io.freshpipe.protocol.message.Request;
+import io.freshpipe.protocol.message.RoutingTable;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -72,6 +73,30 @@ class WritePathTest {
         .extracting(result -> result.offsets().get("card"))
         .containsExactly(1L, 2L, null, 2L);
     assertThat(session.getOffset(CARD_PARTITION)).hasValue(2);
+  }
+
+  @Test
+  void inALargeClusterTheNextFrameLeavesWithALateAnswer() {
+    List<NodeAddress> nodes =
+        IntStream.rangeClosed(1, 20)
+            .mapToObj(id -> new NodeAddress(id, "", "host-" + id + ":1", "", ""))
+            .toList();
+    cluster.table = new RoutingTable(2, nodes, cluster.table.replicas(), cluster.table.catalog());
+    write(50, encode("first", "unknown_field_that_refreshes_the_table", 1));
+    cluster.runFor(100);
+    cluster.getNode(1).delay = 24 * MILLISECOND;
+    cluster.core.write(List.of(encode("in-flight")), WriteOptions.DEFAULT, results -> {});
+    cluster.runFor(1);
+    long startNanos = cluster.now;
+    EncodedEvent[] events =
+        IntStream.range(0, 100)
+            .mapToObj(i -> encode("e" + i, "device_id", i))
+            .toArray(EncodedEvent[]::new);
+
+    write(100, WriteOptions.DEFAULT, events);
+
+    // Two round trips. A frame at the 20 ms linger would defer the busy partition until 40 ms.
+    assertThat(cluster.now - startNanos).isEqualTo(49 * MILLISECOND);
   }
 
   @Test
