@@ -280,13 +280,20 @@ public final class RaftGroup {
     }
   }
 
+  /** Lets the WAL's next batch report the new entries as durable. */
+  public void requestSync() {
+    if (!storage.isDeleted()) {
+      storage.requestSync(this::onEntriesDurable);
+    }
+  }
+
   /** Creates the appends or the reply for the frames that the host is about to send. */
   public void flush() {
     isFlushScheduled = false;
     if (storage.isDeleted()) {
       return;
     }
-    storage.requestSync(this::onEntriesDurable);
+    requestSync();
     if (leadership != null) {
       leadership.sendAppends(commitIndex);
     } else if (followership != null) {

@@ -168,6 +168,10 @@ public final class SharedWal {
     return submittedBytes - durableBytes + batch.getSize();
   }
 
+  public int getPendingBatchCount() {
+    return pendingBatchNanos.size();
+  }
+
   /** Returns how long the oldest batch that is not yet durable has waited, or 0. */
   public long getPendingNanos(long nowNanos) {
     return pendingBatchNanos.isEmpty() ? 0 : nowNanos - pendingBatchNanos.getFirst();

@@ -1,23 +1,28 @@
 package io.freshpipe.core.node;
 
-/** Sets the deadlines of the event loop's ticks and flushes. */
+/**
+ * Sets the deadlines of the event loop's ticks and flushes.
+ *
+ * <p>A flush writes one WAL batch, waits briefly for its sync, and then sends one frame to each
+ * peer. A frame thus reports as durable the entries that it carries or answers, and a commit takes
+ * one flush on the leader and one on a follower (journal/hundred-machines.md).
+ */
 final class CyclePacer {
   private static final long MILLISECOND = 1_000_000;
   private static final long MIN_TICK_NANOS = 10 * MILLISECOND;
   private static final long MAX_TICK_NANOS = 50 * MILLISECOND;
   private static final long TICK_NANOS_PER_REPLICA = 20_000;
-  // A message costs far more than an event, so the pause after a flush is proportional to its
+
+  // A message costs far more than an event, so the interval after a flush is proportional to its
   // frames.
-  private static final long FLUSH_PAUSE_NANOS_PER_FRAME = 1_250_000;
-  private static final long MAX_FLUSH_PAUSE_NANOS = 5 * MILLISECOND;
-  private static final long PAUSE_NANOS_PER_LATE_NANO = 5;
-  // Timers on a virtual machine are up to this late with idle CPUs too.
-  private static final long TIMER_LATENESS_NANOS = MILLISECOND;
-  private static final long LATENESS_TICK_COUNT = 32;
+  private static final long FLUSH_INTERVAL_NANOS_PER_FRAME = 1_250_000;
+  private static final long MAX_FLUSH_INTERVAL_NANOS = 10 * MILLISECOND;
+  private static final long MAX_SYNC_WAIT_NANOS = 4 * MILLISECOND;
 
   private long tickDeadlineNanos;
   private long flushAllowedNanos;
-  private long meanLatenessNanos;
+  private long flushStartNanos;
+  private boolean isFlushing;
 
   /** A started tick: the time until the next, and how long after its deadline it started. */
   record Tick(long intervalNanos, long latenessNanos) {}
@@ -30,33 +35,45 @@ final class CyclePacer {
     return nowNanos >= tickDeadlineNanos;
   }
 
-  boolean isFlushAllowed(long nowNanos) {
-    return nowNanos >= flushAllowedNanos;
+  boolean canStartFlush(long nowNanos) {
+    return !isFlushing && nowNanos >= flushAllowedNanos;
+  }
+
+  /**
+   * Returns whether a started flush must send its frames now.
+   *
+   * @param pendingBatchCount the WAL batches that are not durable. More than one show a slow disk,
+   *     for which the frames do not wait
+   */
+  boolean isSendDue(int pendingBatchCount, long nowNanos) {
+    return isFlushing
+        && (pendingBatchCount != 1 || nowNanos - flushStartNanos >= MAX_SYNC_WAIT_NANOS);
   }
 
   long getNextDeadlineNanos(boolean hasUnflushedWork) {
+    if (isFlushing) {
+      return Math.min(flushStartNanos + MAX_SYNC_WAIT_NANOS, tickDeadlineNanos);
+    }
     return hasUnflushedWork ? Math.min(flushAllowedNanos, tickDeadlineNanos) : tickDeadlineNanos;
   }
 
   Tick startTick(int replicaCount, long nowNanos) {
     long latenessNanos = nowNanos - tickDeadlineNanos;
-    meanLatenessNanos +=
-        (Math.min(latenessNanos, MIN_TICK_NANOS) - meanLatenessNanos) / LATENESS_TICK_COUNT;
     long intervalNanos =
         Math.clamp(replicaCount * TICK_NANOS_PER_REPLICA, MIN_TICK_NANOS, MAX_TICK_NANOS);
     tickDeadlineNanos = nowNanos + intervalNanos;
     return new Tick(intervalNanos, latenessNanos);
   }
 
-  /** A late event loop is short of CPU, so it batches more: fewer frames then lower the latency. */
-  void recordFlush(int frameCount, long nowNanos) {
-    long pauseNanos = Math.min(MAX_FLUSH_PAUSE_NANOS, frameCount * FLUSH_PAUSE_NANOS_PER_FRAME);
+  void startFlush(long nowNanos) {
+    isFlushing = true;
+    flushStartNanos = nowNanos;
+  }
+
+  void finishFlush(int frameCount) {
+    isFlushing = false;
     flushAllowedNanos =
-        nowNanos
-            + pauseNanos
-            + Math.clamp(
-                (meanLatenessNanos - TIMER_LATENESS_NANOS) * PAUSE_NANOS_PER_LATE_NANO,
-                0,
-                pauseNanos);
+        flushStartNanos
+            + Math.min(MAX_FLUSH_INTERVAL_NANOS, frameCount * FLUSH_INTERVAL_NANOS_PER_FRAME);
   }
 }

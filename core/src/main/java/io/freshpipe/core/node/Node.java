@@ -168,8 +168,12 @@ public final class Node {
     if (pacer.isTickDue(nowNanos)) {
       runTick(nowNanos);
     }
-    if (pacer.isFlushAllowed(nowNanos) && context.hasUnflushedWork()) {
-      pacer.recordFlush(context.flush(), nowNanos);
+    if (pacer.canStartFlush(nowNanos) && context.hasUnflushedWork()) {
+      pacer.startFlush(nowNanos);
+      context.writeWalBatch();
+    }
+    if (pacer.isSendDue(context.getWal().getPendingBatchCount(), nowNanos)) {
+      pacer.finishFlush(context.sendFrames());
     }
     if (liveScheduler.runCycle()) {
       return nowNanos;

@@ -26,8 +26,10 @@ import io.freshpipe.protocol.message.ErrorCode;
 import io.freshpipe.protocol.message.NodeAddress;
 import io.freshpipe.protocol.message.Request;
 import io.freshpipe.protocol.message.Response;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Queue;
 import java.util.concurrent.TimeUnit;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -54,6 +56,7 @@ final class NodeContext implements RaftHost, ServingHost {
   private final ViewUsage viewUsage = new ViewUsage();
   private final ByteWriter scratchBuffer = new ByteWriter();
   private final List<RaftGroup> unflushedGroups = new ArrayList<>();
+  private final Queue<Runnable> stagedAppends = new ArrayDeque<>();
   private @Nullable ClusterMetadata metadata;
   private boolean isShuttingDown;
   private boolean isDiskStalled;
@@ -128,6 +131,11 @@ final class NodeContext implements RaftHost, ServingHost {
   @Override
   public void scheduleFlush(RaftGroup group) {
     unflushedGroups.add(group);
+  }
+
+  @Override
+  public void scheduleAppend(Runnable append) {
+    stagedAppends.add(append);
   }
 
   @Override
@@ -258,14 +266,25 @@ final class NodeContext implements RaftHost, ServingHost {
   }
 
   boolean hasUnflushedWork() {
-    return !unflushedGroups.isEmpty() || wal.hasUnflushedWork() || network.hasScheduledFrames();
+    return !stagedAppends.isEmpty()
+        || !unflushedGroups.isEmpty()
+        || wal.hasUnflushedWork()
+        || network.hasScheduledFrames();
   }
 
-  /** Writes one WAL batch and sends one frame to each peer, and returns the number of frames. */
-  int flush() {
+  /** Appends the staged writes, and hands all new entries to the WAL as one batch. */
+  void writeWalBatch() {
+    for (Runnable append = stagedAppends.poll(); append != null; append = stagedAppends.poll()) {
+      append.run();
+    }
+    unflushedGroups.forEach(RaftGroup::requestSync);
+    wal.flush();
+  }
+
+  /** Sends one frame to each peer that has messages, and returns the number of frames. */
+  int sendFrames() {
     unflushedGroups.forEach(RaftGroup::flush);
     unflushedGroups.clear();
-    wal.flush();
     return network.sendFrames(getMetadataVersion());
   }
 }

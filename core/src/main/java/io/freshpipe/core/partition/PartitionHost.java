@@ -11,6 +11,9 @@ import io.freshpipe.protocol.catalog.Catalog;
 public interface PartitionHost {
   RaftHost getRaftHost();
 
+  /** Runs {@code append} at the start of the next flush, whose WAL batch takes its entries. */
+  void scheduleAppend(Runnable append);
+
   NodeRuntime getRuntime();
 
   BackgroundScheduler getScheduler();

@@ -8,6 +8,7 @@ import io.freshpipe.protocol.message.Request.Write;
 import io.freshpipe.protocol.message.Response;
 import io.freshpipe.protocol.record.RecordCursor;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.LinkedHashMap;
@@ -24,6 +25,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A write is appended whole and in order. A client has one write in flight for each partition,
  * so a write that waits for a history lookup holds back the later events of its keys.
+ *
+ * <p>Live writes are staged until the node's next flush, and share one entry. With many producers a
+ * write has about one record, and each entry costs every replica time and heap until it is sealed.
  */
 final class WriteQueue {
   private static final int MAX_ENTRY_RECORDS = 256;
@@ -48,7 +52,59 @@ final class WriteQueue {
   private final Map<PendingWrite, RecentIds.EvictionLimit> lookups = new LinkedHashMap<>();
   private final ArrayDeque<PendingWrite> commitQueue = new ArrayDeque<>();
 
+  private final ArrayDeque<PendingWrite> stagedWrites = new ArrayDeque<>();
+  private final Runnable appendTask = this::appendStagedWrites;
+  private long stagedBytes;
   private long slowLookupExpiryNanos;
+
+  /**
+   * The records of an entry that is not yet in the log. It lasts for one step of the event loop.
+   */
+  private final class OpenEntry {
+    final boolean isBackfill;
+    final long sourceTime =
+        Math.max(log.getLastSourceTime(), host.getClusterClock().getTimeMillis());
+    final List<PendingWrite> writes = new ArrayList<>();
+    final ByteWriter records;
+    int recordCount;
+
+    OpenEntry(boolean isBackfill, long expectedBytes) {
+      this.isBackfill = isBackfill;
+      records = new ByteWriter((int) Math.min(expectedBytes, 1 << 16));
+    }
+
+    void addRecord() {
+      records.writeRaw(cursor.getArray(), cursor.getRecordStart(), cursor.getRecordLength());
+      if (++recordCount == MAX_ENTRY_RECORDS) {
+        appendToLog();
+      }
+    }
+
+    /** Adds a write whose records have all been added, or found to be duplicates. */
+    void addWrite(PendingWrite write) {
+      write.lastOffset = log.getLastOffset() + recordCount;
+      writes.add(write);
+    }
+
+    void close() {
+      if (recordCount > 0) {
+        appendToLog();
+      }
+      // A duplicate's first copy is at or below the log's end, so a write waits for that to commit.
+      for (PendingWrite write : writes) {
+        write.index = log.getGroup().getLastIndex();
+        write.sourceTime = log.getLastSourceTime();
+        commitQueue.addLast(write);
+      }
+      log.onProgress();
+    }
+
+    private void appendToLog() {
+      log.appendBatch(recordCount, sourceTime, isBackfill, records);
+      records.truncate(0);
+      recordCount = 0;
+    }
+  }
 
   private static final class PendingWrite {
     final Write request;
@@ -107,8 +163,24 @@ final class WriteQueue {
       admissionQueue.addLast(write);
       admitBackfill();
     } else {
-      lookUpHistory(write);
+      if (stagedWrites.isEmpty()) {
+        host.scheduleAppend(appendTask);
+      }
+      stagedWrites.addLast(write);
+      stagedBytes += request.records().length;
     }
+  }
+
+  private void appendStagedWrites() {
+    OpenEntry entry = new OpenEntry(false, stagedBytes);
+    while (!stagedWrites.isEmpty()) {
+      PendingWrite write = stagedWrites.removeFirst();
+      stagedBytes -= write.request.records().length;
+      if (checkWritable(write) && !tryStartLookup(write)) {
+        addRecords(write, entry);
+      }
+    }
+    entry.close();
   }
 
   /**
@@ -119,7 +191,9 @@ final class WriteQueue {
       PendingWrite write = admissionQueue.getFirst();
       String shortage = findBackfillShortage(write);
       if (shortage == null) {
-        lookUpHistory(admissionQueue.removeFirst());
+        if (!tryStartLookup(admissionQueue.removeFirst())) {
+          appendWrite(write);
+        }
       } else if (host.getNowNanos() - write.arrivalNanos > BACKFILL_WAIT_NANOS) {
         fail(admissionQueue.removeFirst(), ErrorCode.THROTTLED, shortage);
       } else {
@@ -151,10 +225,12 @@ final class WriteQueue {
   }
 
   void failAll() {
-    for (Collection<PendingWrite> writes : List.of(admissionQueue, lookups.keySet(), commitQueue)) {
+    for (Collection<PendingWrite> writes :
+        List.of(admissionQueue, stagedWrites, lookups.keySet(), commitQueue)) {
       writes.forEach(write -> fail(write, ErrorCode.NOT_LEADER, "the leadership changed"));
       writes.clear();
     }
+    stagedBytes = 0;
   }
 
   /** Returns how far recent ids may be evicted without hiding a copy from a pending lookup. */
@@ -165,8 +241,9 @@ final class WriteQueue {
   /** Returns whether the write may go on; otherwise fails it. */
   private boolean checkWritable(PendingWrite write) {
     String shortage =
-        getUncommittedBytes() > MAX_UNCOMMITTED_BYTES
-                || admissionQueue.size() + lookups.size() + commitQueue.size() >= MAX_WAITING_WRITES
+        getUncommittedBytes() + stagedBytes > MAX_UNCOMMITTED_BYTES
+                || admissionQueue.size() + stagedWrites.size() + lookups.size() + commitQueue.size()
+                    >= MAX_WAITING_WRITES
             ? "too many writes wait for a quorum"
             : findMemoryShortage();
     if (!log.getGroup().canPropose()) {
@@ -209,7 +286,8 @@ final class WriteQueue {
         : "waiting for a permit";
   }
 
-  private void lookUpHistory(PendingWrite write) {
+  /** Returns false if the recent ids cover all of the write's records. */
+  private boolean tryStartLookup(PendingWrite write) {
     RecentIds recentIds = log.getRecentIds();
     RecentIds.EvictionLimit evictionLimit = log.getEvictionLimit();
     if (recentIds != null) {
@@ -224,40 +302,42 @@ final class WriteQueue {
       }
     }
     if (candidates.isEmpty()) {
-      appendRecords(write);
+      return false;
+    }
+    lookups.put(write, evictionLimit);
+    log.getHistory()
+        .findDuplicates(
+            write.request.records(),
+            candidates,
+            duplicates -> {
+              if (lookups.containsKey(write)) {
+                write.duplicates.or(duplicates);
+                // The lookup's eviction limit must hold until the last record is checked.
+                appendWrite(write);
+                lookups.remove(write);
+              }
+            },
+            failure -> {
+              if (lookups.remove(write) != null) {
+                fail(write, ErrorCode.UNAVAILABLE, "the history lookup failed: " + failure);
+              }
+            },
+            write.request.backfill() ? WorkClass.REPLAY : WorkClass.LIVE);
+    return true;
+  }
 
-    } else {
-      lookups.put(write, evictionLimit);
-      log.getHistory()
-          .findDuplicates(
-              write.request.records(),
-              candidates,
-              duplicates -> {
-                if (lookups.containsKey(write)) {
-                  write.duplicates.or(duplicates);
-                  // The lookup's eviction limit must hold until the last record is checked.
-                  appendRecords(write);
-                  lookups.remove(write);
-                }
-              },
-              failure -> {
-                if (lookups.remove(write) != null) {
-                  fail(write, ErrorCode.UNAVAILABLE, "the history lookup failed: " + failure);
-                }
-              },
-              write.request.backfill() ? WorkClass.REPLAY : WorkClass.LIVE);
+  private void appendWrite(PendingWrite write) {
+    if (checkWritable(write)) {
+      OpenEntry entry = new OpenEntry(write.request.backfill(), write.request.records().length);
+      addRecords(write, entry);
+      entry.close();
     }
   }
 
-  private void appendRecords(PendingWrite write) {
-    if (!checkWritable(write)) {
-      return;
-    }
+  private void addRecords(PendingWrite write, OpenEntry entry) {
     RecentIds recentIds = Objects.requireNonNull(log.getRecentIds());
     boolean isLive = !write.request.backfill();
-    long sourceTime = Math.max(log.getLastSourceTime(), host.getClusterClock().getTimeMillis());
-    ByteWriter records = new ByteWriter(Math.min(write.request.records().length, 1 << 16));
-    int recordCount = 0;
+    long sourceTime = entry.sourceTime;
     resetCursor(write);
     RecentIds.Identities identities = recentIds.hashRecords(cursor, write.recordCount);
     resetCursor(write);
@@ -272,22 +352,9 @@ final class WriteQueue {
       if (isLive) {
         host.getIngestStatistics().addRecord(write.request.partition(), cursor, sourceTime);
       }
-      records.writeRaw(cursor.getArray(), cursor.getRecordStart(), cursor.getRecordLength());
-      if (++recordCount == MAX_ENTRY_RECORDS) {
-        log.appendBatch(recordCount, sourceTime, !isLive, records);
-        records.truncate(0);
-        recordCount = 0;
-      }
+      entry.addRecord();
     }
-    if (recordCount > 0) {
-      log.appendBatch(recordCount, sourceTime, !isLive, records);
-    }
-    // A duplicate's first copy is at or below the log's end, so the write waits for that to commit.
-    write.index = log.getGroup().getLastIndex();
-    write.lastOffset = log.getLastOffset();
-    write.sourceTime = log.getLastSourceTime();
-    commitQueue.addLast(write);
-    log.onProgress();
+    entry.addWrite(write);
   }
 
   private long getUncommittedBytes() {
