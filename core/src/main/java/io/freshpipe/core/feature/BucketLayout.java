@@ -7,6 +7,7 @@ import io.freshpipe.protocol.catalog.FieldType;
 import java.util.Arrays;
 import java.util.EnumMap;
 import java.util.Map;
+import java.util.Objects;
 
 /**
  * The cells of a bucket: its number, then for each input an event count and the accumulators that
@@ -29,6 +30,7 @@ final class BucketLayout {
 
   private Group[] groups = {};
   private int stride = 1;
+  private int[] similarColumns = new int[1];
   private boolean hasStrings;
   private boolean hasOnlyIntegers = true;
 
@@ -41,6 +43,7 @@ final class BucketLayout {
     }
     Group group = new Group(input, stride++);
     groups = appendElement(groups, group);
+    setSimilarColumn(group.countColumn, groups[0].countColumn);
     return group;
   }
 
@@ -55,12 +58,21 @@ final class BucketLayout {
       hasOnlyIntegers &= group.input.type() == FieldType.LONG;
       group.accumulatorsByFunction.put(stored, accumulator);
       group.accumulators = appendElement(group.accumulators, accumulator);
+      setSimilarColumn(accumulator.column, findFirstColumn(stored, group.input.valueIndex()));
     }
     return accumulator;
   }
 
   int getStride() {
     return stride;
+  }
+
+  /**
+   * Returns an earlier column that differs only in its condition, and so may have similar values,
+   * or 0 if there is none.
+   */
+  int getSimilarColumn(int column) {
+    return similarColumns[column];
   }
 
   boolean hasOnlyIntegers() {
@@ -141,6 +153,21 @@ final class BucketLayout {
         }
       }
     }
+  }
+
+  private void setSimilarColumn(int column, int firstColumn) {
+    similarColumns = Arrays.copyOf(similarColumns, stride);
+    similarColumns[column] = firstColumn < column ? firstColumn : 0;
+  }
+
+  private int findFirstColumn(FeatureFunction function, int valueIndex) {
+    return Arrays.stream(groups)
+        .filter(group -> group.input.valueIndex() == valueIndex)
+        .map(group -> group.accumulatorsByFunction.get(function))
+        .filter(Objects::nonNull)
+        .mapToInt(accumulator -> accumulator.column)
+        .min()
+        .orElseThrow();
   }
 
   private Accumulator createAccumulator(

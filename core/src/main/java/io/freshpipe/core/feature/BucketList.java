@@ -107,7 +107,7 @@ final class BucketList {
       BucketPage page = pages.get(i);
       if (isColumnar(bucketCount)) {
         output.writeVarLong(page.limit / stride);
-        BucketColumns.writePage(page, stride, scratch.column, output);
+        BucketColumns.writePage(page, layout, scratch.column, output);
         continue;
       }
       for (int base = 0; base < page.limit; base += stride) {
@@ -143,7 +143,7 @@ final class BucketList {
       pages.add(lastPage);
     }
     int count = input.readVarInt();
-    BucketColumns.readPage(lastPage, stride, count, input);
+    BucketColumns.readPage(lastPage, layout, count, input);
     bucketCount += count;
   }
 

@@ -27,21 +27,21 @@ final class Fingerprints {
   }
 
   /**
-   * Returns the number at the string's end plus a hash of what precedes it, leading zeros included.
-   * Ids with one prefix thus never collide, and have the small differences that pack well.
+   * Returns the number at the string's end plus a hash of what precedes it. Ids with one prefix
+   * thus never collide, and have the small differences that pack well. Digits count as 1 to 10,
+   * which keeps {@code 7} and {@code 07} apart.
    */
   private static long hashString(byte[] array, int start, int length) {
     int end = start + length;
+    int minPrefixEnd = Math.max(start, end - MAX_DIGIT_COUNT);
     int prefixEnd = end;
     long number = 0;
-    long scale = 1;
-    for (int i = end - 1; i >= Math.max(start, end - MAX_DIGIT_COUNT); i--, scale *= 10) {
-      int digit = array[i] - '0';
+    for (long scale = 1; prefixEnd > minPrefixEnd; prefixEnd--, scale *= 10) {
+      int digit = array[prefixEnd - 1] - '0';
       if (digit < 0 || digit > 9) {
         break;
       }
-      number += digit * scale;
-      prefixEnd = digit == 0 ? prefixEnd : i;
+      number += (digit + 1) * scale;
     }
     if (number != 0 || length >= Long.BYTES) {
       return HASHER.hashBytesToLong(array, start, prefixEnd - start) + number;

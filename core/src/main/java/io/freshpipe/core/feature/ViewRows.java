@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ViewRows implements AutoCloseable {
   /** Changes whenever the encoding of rows or the planning of a view does. */
-  public static final int ROW_FORMAT_VERSION = 3;
+  public static final int ROW_FORMAT_VERSION = 4;
 
   static final int MIN_PENDING_BYTES = 384;
   private static final int PENDING_SHARE_DIVISOR = 5;
@@ -53,7 +53,7 @@ public final class ViewRows implements AutoCloseable {
     this.memory = memory;
     table = new RowTable(memory);
     maxPackedBytes =
-        Math.max(MIN_PACKED_LIMIT_BYTES, PACKED_LIMIT_BYTES_PER_FEATURE * program.features.size());
+        MIN_PACKED_LIMIT_BYTES + PACKED_LIMIT_BYTES_PER_FEATURE * program.features.size();
   }
 
   /** Applies {@code batch}, and may discard what no answer from {@code newEvictionTime} needs. */

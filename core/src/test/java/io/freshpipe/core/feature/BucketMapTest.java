@@ -62,13 +62,15 @@ class BucketMapTest {
         .containsExactly(25, 25, 20);
   }
 
-  @Test
-  void numberedIdsTakeUnderThreeBytesEach() {
+  @ParameterizedTest
+  @ValueSource(strings = {"m-%d", "merchant-%09d"})
+  void numberedIdsTakeUnderThreeBytesEach(String format) {
     SplittableRandom random = new SplittableRandom(1);
     BucketMap map = new BucketMap();
     for (int i = 0; i < 200; i++) {
       map.raiseBucket(
-          computeFingerprint("merchant-" + random.nextInt(1_000_000)), random.nextInt(31));
+          computeFingerprint(format.formatted(i == 0 ? 0 : random.nextInt(1_000_000))),
+          random.nextInt(31));
     }
     map.repack(0, 200, scratch);
 
