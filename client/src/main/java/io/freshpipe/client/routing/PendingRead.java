@@ -218,6 +218,9 @@ final class PendingRead {
     long now = context.scheduler().getNow();
     sentAtByPendingNode.remove(nodeId);
     respondedNodes.add(nodeId);
+    if (!isLatest && bestAnswer != null && bestAnswer.sentAt() >= sentAt) {
+      selector.recordSlowNode(nodeId, now - sentAt, now);
+    }
     if (triedNodes.contains(nodeId)) {
       nextAttemptAt = now;
     }
@@ -257,7 +260,7 @@ final class PendingRead {
       if (isLimitedByReplica
           && nodeBound > ReplicaSelector.LAG_THRESHOLD
           && hasFresherReplica(nodeBound, now)
-          && selector.getHedgeBudget().tryAcquire(true)) {
+          && selector.getHedgeBudget().tryAcquire(false)) {
         secondAnswerDeadline = now + selector.getHedgeDelay(isLatest);
       }
     }

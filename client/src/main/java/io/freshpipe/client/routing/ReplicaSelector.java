@@ -22,6 +22,8 @@ final class ReplicaSelector {
   private static final long MIN_HEDGE_DELAY = 3 * MILLISECOND;
   private static final long MAX_HEDGE_MARGIN = 15 * MILLISECOND;
   private static final long FLOOR_STEP = MILLISECOND / 100;
+  private static final long LATE_MARGIN = 40 * MILLISECOND;
+  private static final long LATE_PENALTY = 2 * SECOND;
   private static final long LATENCY_LIFETIME = SECOND;
   private static final long NODE_LAG_LIFETIME = 250 * MILLISECOND;
   private static final long REPLICA_LAG_LIFETIME = 2 * SECOND;
@@ -143,7 +145,12 @@ final class ReplicaSelector {
 
   /** Records that a node took at least {@code nanos}, and that another node was faster. */
   void recordSlowNode(int nodeId, long nanos, long now) {
-    getHealth(nodeId).latency = new Observation(nanos, now + LATENCY_LIFETIME);
+    NodeHealth health = getHealth(nodeId);
+    // A lagging answer is fresh, while a late one may miss the caller's deadline.
+    long penalty = nanos > sessionRoundTrip.floor + LATE_MARGIN ? LATE_PENALTY + nanos : nanos;
+    if (penalty >= health.latency.getNanosAt(now)) {
+      health.latency = new Observation(penalty, now + LATENCY_LIFETIME);
+    }
   }
 
   void recordBound(int nodeId, int partition, long boundNanos, long now) {

@@ -74,6 +74,18 @@ class HedgeBudgetTest {
     assertThat(readDecision(20).getStatus()).isEqualTo(ReadStatus.FRESH);
   }
 
+  @Test
+  void laggingReplicasArePreferredToALateOneAndSpareTheBudget() {
+    sendDecisions(100, 0, 0);
+    cluster.getNode(1).delay = 130 * MILLISECOND;
+    cluster.getNode(2).bound = 300 * MILLISECOND;
+    cluster.getNode(3).bound = 300 * MILLISECOND;
+    for (int i = 0; i < 3000; i++) {
+      assertThat(readDecision(30).getStatus()).isEqualTo(ReadStatus.FRESH);
+    }
+    assertThat(getHedgeCount()).isLessThan(3000 * KEY_COUNT / 20);
+  }
+
   /** Sends one decision each millisecond, while every node delays its answers at random. */
   private List<DecisionContext> sendDecisions(int count, int minDelayMillis, int maxDelayMillis) {
     List<DecisionContext> decisions = new ArrayList<>();

@@ -146,13 +146,12 @@ final class Election {
   }
 
   /**
-   * Holds back the replica's own campaign after it grants a pre-vote, which would split the vote.
-   * Of two simultaneous pre-votes with equal logs, that of the lower node id continues.
+   * Of two simultaneous pre-votes, only that with the newer log, or else the lower node id, goes
+   * on. Both would split the vote.
    */
   private void yieldToCandidate(VoteRequest request, int candidateId) {
-    if (campaign == null) {
-      timer.postponeOnce();
-    } else if (campaign.preVote()
+    if (campaign != null
+        && campaign.preVote()
         && (candidateId < nodeId || !request.position().equals(log.getLastPosition()))) {
       cancelCampaign();
     }

@@ -7,13 +7,11 @@ final class ElectionTimer {
   private static final long ELECTION_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(300);
   private static final long STAGGER_NANOS = TimeUnit.MILLISECONDS.toNanos(60);
   private static final long CAMPAIGN_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
-  private static final long POSTPONEMENT_NANOS = TimeUnit.MILLISECONDS.toNanos(150);
   private static final int MAX_BACKOFF_SHIFT = 5;
 
   private final RaftHost host;
   private long deadlineNanos;
   private int failedElectionCount;
-  private boolean isPostponed;
 
   ElectionTimer(RaftHost host) {
     this.host = host;
@@ -25,22 +23,11 @@ final class ElectionTimer {
 
   /** Staggering avoids split votes, and lets the preferred and fit replicas win. */
   void startElectionTimeout(int staggerCount) {
-    isPostponed = false;
     deadlineNanos =
         host.getNowNanos()
             + ELECTION_TIMEOUT_NANOS
             + staggerCount * STAGGER_NANOS
             + host.getRandom().nextLong(STAGGER_NANOS / 2);
-  }
-
-  /**
-   * Leaves time for another replica's election. A candidate that cannot win must not renew this.
-   */
-  void postponeOnce() {
-    if (!isPostponed) {
-      isPostponed = true;
-      deadlineNanos = Math.max(deadlineNanos, host.getNowNanos() + POSTPONEMENT_NANOS);
-    }
   }
 
   void startCampaignTimeout() {

@@ -41,6 +41,9 @@ final class FollowerProgress {
   /** Since when the follower has replied without a gap, and with the same fitness. */
   long stableSinceNanos;
 
+  /** Whether the leader's round trips to its peers are far longer than the follower's. */
+  boolean hasFasterLink;
+
   /** The latest reading of the leader's clock that the follower echoed in this term. */
   long echoedNanos;
 
@@ -57,8 +60,12 @@ final class FollowerProgress {
     this.probeId = probeId;
   }
 
-  void recordReply(AppendReply newReply, FrameStamp stamp) {
-    if (getFitness(stamp.receivedNanos()) != newReply.fitness()
+  void recordReply(AppendReply newReply, FrameStamp stamp, int leaderRoundTripMillis) {
+    hasFasterLink = RoundTripMonitor.isFarSlower(leaderRoundTripMillis, newReply.roundTripMillis());
+    boolean hasSlowerLink =
+        RoundTripMonitor.isFarSlower(newReply.roundTripMillis(), leaderRoundTripMillis);
+    if (hasSlowerLink
+        || getFitness(stamp.receivedNanos()) != newReply.fitness()
         || stamp.receivedNanos() - repliedNanos > MAX_STABLE_GAP_NANOS) {
       stableSinceNanos = stamp.receivedNanos();
     }

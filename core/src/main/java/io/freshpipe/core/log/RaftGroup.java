@@ -243,6 +243,7 @@ public final class RaftGroup {
 
   public void onMessage(RaftMessage message, FrameStamp stamp) {
     int peerId = stamp.senderId();
+    host.getRoundTrips().addSample(stamp);
     if (!recovery.isParticipating()
         && !(message instanceof ReportRequest || message instanceof Report)) {
       return;
@@ -299,7 +300,9 @@ public final class RaftGroup {
     } else if (followership != null) {
       AppendReply reply =
           followership.takeReply(
-              commitIndex, recovery.isComplete() ? listener.getFitness() : Fitness.STALLED);
+              commitIndex,
+              recovery.isComplete() ? listener.getFitness() : Fitness.STALLED,
+              host.getRoundTrips().getMinMillis());
       if (reply != null) {
         sendMessage(followership.getLeaderId(), reply);
       }
@@ -444,7 +447,7 @@ public final class RaftGroup {
     if (leader == null || follower == null) {
       return;
     }
-    follower.recordReply(reply, stamp);
+    follower.recordReply(reply, stamp, host.getRoundTrips().getMinMillis());
     long confirmedNanos = leader.computeConfirmedNanos();
     proofs.addClaim(confirmedNanos, leader.findLastIndexBefore(confirmedNanos));
     if (follower.isHeartbeatDue || follower.nextIndex <= log.getLastIndex()) {

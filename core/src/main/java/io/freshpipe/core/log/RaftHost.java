@@ -14,6 +14,8 @@ public interface RaftHost {
 
   CatchUpBudget getCatchUpBudget();
 
+  RoundTripMonitor getRoundTrips();
+
   /** Adds a message to the next frame for a peer. */
   void sendMessage(int peerId, int groupId, RaftMessage message);
 

@@ -40,6 +40,7 @@ public sealed interface RaftMessage {
    * @param rejectedAfterIndex the index after which the leader should resend, or {@link
    *     #NOT_REJECTED}
    * @param archivedOffset the offset up to which the follower has all history sealed
+   * @param roundTripMillis the shortest recent round trip of the follower's node to any peer
    */
   record AppendReply(
       long term,
@@ -49,6 +50,7 @@ public sealed interface RaftMessage {
       int probeId,
       long archivedOffset,
       Fitness fitness,
+      int roundTripMillis,
       boolean acceptsWrites,
       boolean acceptsBackfill,
       boolean requestsProof)

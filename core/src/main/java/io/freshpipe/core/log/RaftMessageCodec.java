@@ -91,6 +91,7 @@ public final class RaftMessageCodec {
               reader.readVarInt(),
               reader.readVarLong(),
               reader.readEnum(FITNESS_LEVELS),
+              reader.readVarInt(),
               reader.readBoolean(),
               reader.readBoolean(),
               reader.readBoolean());
@@ -139,6 +140,7 @@ public final class RaftMessageCodec {
     writer.writeVarLong(reply.probeId());
     writer.writeVarLong(reply.archivedOffset());
     writer.writeEnum(reply.fitness());
+    writer.writeVarLong(reply.roundTripMillis());
     writer.writeBoolean(reply.acceptsWrites());
     writer.writeBoolean(reply.acceptsBackfill());
     writer.writeBoolean(reply.requestsProof());

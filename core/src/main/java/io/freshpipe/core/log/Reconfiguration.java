@@ -68,11 +68,13 @@ record Reconfiguration(List<Integer> voters, long epoch) {
     for (FollowerProgress follower : leadership.getFollowers()) {
       Fitness fitness = follower.getFitness(nowNanos);
       boolean isPreferred =
+          getRank(follower.nodeId) < getRank(leaderId)
+              && nowNanos - follower.stableSinceNanos > PREFERRED_LEADER_STABLE_NANOS;
+      boolean winsTie =
           fitness == leaderFitness
               && fitness != Fitness.STALLED
-              && getRank(follower.nodeId) < getRank(leaderId)
-              && nowNanos - follower.stableSinceNanos > PREFERRED_LEADER_STABLE_NANOS;
-      if ((leaderFitness.isBelow(fitness) || isPreferred)
+              && (isPreferred || follower.hasFasterLink);
+      if ((leaderFitness.isBelow(fitness) || winsTie)
           && log.getMembership().isVoter(follower.nodeId)
           && isCaughtUp(follower, leadership, log)
           && (successor == null || getRank(follower.nodeId) < getRank(successor.nodeId))) {

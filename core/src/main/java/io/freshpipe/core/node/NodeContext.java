@@ -12,6 +12,7 @@ import io.freshpipe.core.log.RaftGroup;
 import io.freshpipe.core.log.RaftHost;
 import io.freshpipe.core.log.RaftMessage;
 import io.freshpipe.core.log.RaftMessageCodec;
+import io.freshpipe.core.log.RoundTripMonitor;
 import io.freshpipe.core.log.SharedWal;
 import io.freshpipe.core.partition.IngestStatistics;
 import io.freshpipe.core.partition.ResourceLimits;
@@ -44,6 +45,7 @@ final class NodeContext implements RaftHost, ServingHost {
   private final int nodeId;
   private final NodeRuntime runtime;
   private final SharedWal wal;
+  private final RoundTripMonitor roundTrips = new RoundTripMonitor();
   private final CatchUpBudget catchUpBudget;
   private final NetworkFaults faults;
   private final PeerNetwork network;
@@ -99,6 +101,11 @@ final class NodeContext implements RaftHost, ServingHost {
   @Override
   public RandomGenerator getRandom() {
     return runtime.random();
+  }
+
+  @Override
+  public RoundTripMonitor getRoundTrips() {
+    return roundTrips;
   }
 
   @Override

@@ -29,7 +29,7 @@ import java.util.Arrays;
  * incarnations that have adopted each other, in order, with losses.
  */
 final class PeerLink {
-  private static final int FORMAT_VERSION = 3;
+  private static final int FORMAT_VERSION = 4;
   static final long NO_INCARNATION = 0;
 
   private final int peerId;

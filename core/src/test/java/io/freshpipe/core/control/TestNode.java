@@ -11,6 +11,7 @@ import io.freshpipe.core.log.RaftGroup;
 import io.freshpipe.core.log.RaftHost;
 import io.freshpipe.core.log.RaftListener;
 import io.freshpipe.core.log.RaftMessage;
+import io.freshpipe.core.log.RoundTripMonitor;
 import io.freshpipe.core.log.SharedWal;
 import io.freshpipe.core.runtime.ManualTaskExecutor;
 import io.freshpipe.core.runtime.MemoryFileStore;
@@ -61,6 +62,7 @@ final class TestNode implements ControlHost, RaftHost, NodeClock, PeerTransport,
   long receivedBytes;
 
   private final TestCluster cluster;
+  private final RoundTripMonitor roundTrips = new RoundTripMonitor();
   private final CatchUpBudget catchUpBudget = new CatchUpBudget(0);
   private final SharedWal wal;
   private final ManualTaskExecutor executor = new ManualTaskExecutor();
@@ -264,6 +266,11 @@ final class TestNode implements ControlHost, RaftHost, NodeClock, PeerTransport,
   @Override
   public RandomGenerator getRandom() {
     return cluster.random;
+  }
+
+  @Override
+  public RoundTripMonitor getRoundTrips() {
+    return roundTrips;
   }
 
   @Override

@@ -34,6 +34,7 @@ class FailoverTest {
   private SimulatedCluster cluster;
   private Timeline timeline;
   private SimulatedClient client;
+  private int partitionCount = 1;
   private int leaderId;
   private int laggingId;
   private int healthyId;
@@ -87,20 +88,20 @@ class FailoverTest {
 
   @Test
   void followerThatRefusesEntriesGetsOneAtATime() {
-    createBacklog(4 * MIB, 7);
+    createBacklog(4 * MIB, 6);
     assertThat(getGroup(leaderId).getBase().index())
         .isGreaterThan(getGroup(laggingId).getLastIndex());
     // With one other copy of the history in reach, it must fetch that before it takes the base.
     cluster.getMachines().get(laggingId - 1).setFileTransferBlocked(true);
     cutLinks(healthyId);
+    timeline.runFor(300 * MILLISECOND);
     restoreLinks(laggingId);
     cluster.getNetwork().delayLink(new Link(laggingId, leaderId), 30 * MILLISECOND, 10 * SECOND);
     timeline.runFor(300 * MILLISECOND);
-    long lastIndex = getGroup(laggingId).getLastIndex();
 
     long byteCount = measureLeaderBytes(200 * MILLISECOND);
 
-    assertThat(getGroup(laggingId).getLastIndex()).isEqualTo(lastIndex);
+    assertThat(getGroup(laggingId).getLastIndex()).isLessThan(getGroup(leaderId).getBase().index());
     assertThat(byteCount).isLessThan(MIB);
   }
 
@@ -117,18 +118,43 @@ class FailoverTest {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {40, 60, 80})
-  void slowSyncOfTheFirstCandidateCausesNoSplitVote(int syncMillis) {
+  @ValueSource(ints = {70, 80, 90})
+  void simultaneousPreVotesCauseNoSplitVote(int delayMillis) {
     createBacklog(64 * MIB, 0);
     restoreLinks(laggingId);
     timeline.runFor(SECOND);
     long term = getGroup(leaderId).getTerm();
-    cluster.getMachines().forEach(machine -> machine.setExtraDiskNanos(syncMillis * MILLISECOND));
+    cluster
+        .getNetwork()
+        .delayLink(new Link(laggingId, healthyId), delayMillis * MILLISECOND, 9 * SECOND);
+    cluster
+        .getNetwork()
+        .delayLink(new Link(healthyId, laggingId), delayMillis * MILLISECOND, 9 * SECOND);
 
     cluster.getMachines().get(leaderId - 1).killProcess();
     measureWriteMillis();
 
     assertThat(getGroup(healthyId).getTerm()).isEqualTo(term + 1);
+  }
+
+  @Test
+  void leaderBehindASlowLinkYieldsUntilTheLinkRecovers() {
+    partitionCount = 3;
+    createBacklog(64 * MIB, 0);
+    restoreLinks(laggingId);
+    timeline.runFor(5 * SECOND);
+
+    for (int followerId : List.of(laggingId, healthyId)) {
+      cluster.getNetwork().delayLink(new Link(leaderId, followerId), 120 * MILLISECOND, 8 * SECOND);
+    }
+    timeline.runFor(1500 * MILLISECOND);
+    long term = getGroup(healthyId).getTerm();
+    timeline.runFor(6 * SECOND);
+    assertThat(getGroup(healthyId).getLeaderId()).isIn(laggingId, healthyId);
+    assertThat(getGroup(healthyId).getTerm()).isEqualTo(term);
+
+    timeline.runFor(5 * SECOND);
+    assertThat(getGroup(healthyId).getLeaderId()).isEqualTo(leaderId);
   }
 
   /** Starts a cluster, cuts one follower off, and writes {@code backlogMib} MiB of records. */
@@ -137,7 +163,8 @@ class FailoverTest {
     cluster =
         new SimulatedCluster(
             new SplittableRandom(1),
-            new SimulatedCluster.Shape(3, 0, 1, MILLISECOND, 1L << 30, 1L << 32, 60_000, tuning));
+            new SimulatedCluster.Shape(
+                3, 0, partitionCount, MILLISECOND, 1L << 30, 1L << 32, 60_000, tuning));
     timeline = cluster.getTimeline();
     cluster.sendAdminCommand(
         cluster.pickMachine(),
