@@ -101,12 +101,14 @@ final class Election {
             && recovery.isVoteFloorReachedBy(request.position());
     boolean isVoteFree =
         request.preVote()
-            ? request.term() > term
+            ? request.term() > term && !outranksCandidate(request, candidateId)
             : request.term() == term && storage.getVotedFor() == NodeAddress.NO_NODE;
     if (!isLogRecent || !isVoteFree) {
       sendMessage(candidateId, new VoteReply(term, request.preVote(), false));
     } else if (request.preVote()) {
-      yieldToCandidate(request, candidateId);
+      if (isPreVoting()) {
+        cancelCampaign();
+      }
       sendMessage(candidateId, new VoteReply(request.term(), true, true));
     } else {
       storage.setVote(term, candidateId);
@@ -145,16 +147,18 @@ final class Election {
     }
   }
 
+  private boolean isPreVoting() {
+    return campaign != null && campaign.preVote();
+  }
+
   /**
-   * Of two simultaneous pre-votes, only that with the newer log, or else the lower node id, goes
-   * on. Both would split the vote.
+   * Of two simultaneous pre-votes with equal logs, only the lower node id's may succeed, or they
+   * would split the vote.
    */
-  private void yieldToCandidate(VoteRequest request, int candidateId) {
-    if (campaign != null
-        && campaign.preVote()
-        && (candidateId < nodeId || !request.position().equals(log.getLastPosition()))) {
-      cancelCampaign();
-    }
+  private boolean outranksCandidate(VoteRequest request, int candidateId) {
+    return isPreVoting()
+        && nodeId < candidateId
+        && request.position().equals(log.getLastPosition());
   }
 
   private boolean canCampaign() {

@@ -38,11 +38,13 @@ final class FollowerProgress {
 
   long repliedNanos;
 
-  /** Since when the follower has replied without a gap, and with the same fitness. */
+  /**
+   * Since when the follower has replied promptly and with the same fitness, and rebuilt no replica.
+   */
   long stableSinceNanos;
 
-  /** Whether the leader's round trips to its peers are far longer than the follower's. */
-  boolean hasFasterLink;
+  // The last reply at which the leader's round trips were not far longer than the follower's.
+  private long comparableLinkNanos;
 
   /** The latest reading of the leader's clock that the follower echoed in this term. */
   long echoedNanos;
@@ -61,10 +63,14 @@ final class FollowerProgress {
   }
 
   void recordReply(AppendReply newReply, FrameStamp stamp, int leaderRoundTripMillis) {
-    hasFasterLink = RoundTripMonitor.isFarSlower(leaderRoundTripMillis, newReply.roundTripMillis());
+    if (reply == null
+        || !RoundTripMonitor.isFarSlower(leaderRoundTripMillis, newReply.roundTripMillis())) {
+      comparableLinkNanos = stamp.receivedNanos();
+    }
     boolean hasSlowerLink =
         RoundTripMonitor.isFarSlower(newReply.roundTripMillis(), leaderRoundTripMillis);
     if (hasSlowerLink
+        || newReply.isNodeRecovering()
         || getFitness(stamp.receivedNanos()) != newReply.fitness()
         || stamp.receivedNanos() - repliedNanos > MAX_STABLE_GAP_NANOS) {
       stableSinceNanos = stamp.receivedNanos();
@@ -91,6 +97,11 @@ final class FollowerProgress {
     windowStartIndex = index;
     probeId++;
     isProbing = true;
+  }
+
+  /** The two nodes' windows are not aligned, so only a difference that outlasts one counts. */
+  boolean hasFasterLink() {
+    return repliedNanos - comparableLinkNanos > RoundTripMonitor.WINDOW_NANOS;
   }
 
   boolean isResponsive(long nowNanos) {

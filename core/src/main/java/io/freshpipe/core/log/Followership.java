@@ -90,7 +90,7 @@ final class Followership {
   }
 
   /** Returns the reply to send now, or null if the leader already knows everything. */
-  @Nullable AppendReply takeReply(long commitIndex, Fitness fitness, int roundTripMillis) {
+  @Nullable AppendReply takeReply(long commitIndex, Fitness fitness, RaftHost host) {
     long matchIndex = Math.min(verifiedIndex, storage.getDurableIndex());
     if (!isReplyDue
         && !isProofDue
@@ -107,7 +107,8 @@ final class Followership {
             probeId,
             listener.getArchivedOffset(),
             fitness,
-            roundTripMillis,
+            host.getRoundTrips().getMinMillis(),
+            host.isRecovering(),
             listener.acceptsWrites(),
             listener.acceptsBackfill(),
             isProofDue);

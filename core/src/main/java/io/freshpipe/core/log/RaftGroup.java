@@ -300,9 +300,7 @@ public final class RaftGroup {
     } else if (followership != null) {
       AppendReply reply =
           followership.takeReply(
-              commitIndex,
-              recovery.isComplete() ? listener.getFitness() : Fitness.STALLED,
-              host.getRoundTrips().getMinMillis());
+              commitIndex, recovery.isComplete() ? listener.getFitness() : Fitness.STALLED, host);
       if (reply != null) {
         sendMessage(followership.getLeaderId(), reply);
       }

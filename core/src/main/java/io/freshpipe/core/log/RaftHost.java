@@ -16,6 +16,9 @@ public interface RaftHost {
 
   RoundTripMonitor getRoundTrips();
 
+  /** Returns whether workers are rebuilding replicas, which leaves little CPU for leading. */
+  boolean isRecovering();
+
   /** Adds a message to the next frame for a peer. */
   void sendMessage(int peerId, int groupId, RaftMessage message);
 

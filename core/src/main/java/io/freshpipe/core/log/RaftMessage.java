@@ -51,6 +51,7 @@ public sealed interface RaftMessage {
       long archivedOffset,
       Fitness fitness,
       int roundTripMillis,
+      boolean isNodeRecovering,
       boolean acceptsWrites,
       boolean acceptsBackfill,
       boolean requestsProof)

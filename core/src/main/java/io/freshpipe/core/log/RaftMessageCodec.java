@@ -94,6 +94,7 @@ public final class RaftMessageCodec {
               reader.readVarInt(),
               reader.readBoolean(),
               reader.readBoolean(),
+              reader.readBoolean(),
               reader.readBoolean());
       case INSTALL_BASE ->
           new InstallBase(reader.readVarLong(), LogBase.readFrom(reader), reader.readVarLong());
@@ -141,6 +142,7 @@ public final class RaftMessageCodec {
     writer.writeVarLong(reply.archivedOffset());
     writer.writeEnum(reply.fitness());
     writer.writeVarLong(reply.roundTripMillis());
+    writer.writeBoolean(reply.isNodeRecovering());
     writer.writeBoolean(reply.acceptsWrites());
     writer.writeBoolean(reply.acceptsBackfill());
     writer.writeBoolean(reply.requestsProof());

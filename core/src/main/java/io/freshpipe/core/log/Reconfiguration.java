@@ -73,7 +73,7 @@ record Reconfiguration(List<Integer> voters, long epoch) {
       boolean winsTie =
           fitness == leaderFitness
               && fitness != Fitness.STALLED
-              && (isPreferred || follower.hasFasterLink);
+              && (isPreferred || follower.hasFasterLink());
       if ((leaderFitness.isBelow(fitness) || winsTie)
           && log.getMembership().isVoter(follower.nodeId)
           && isCaughtUp(follower, leadership, log)

@@ -7,7 +7,7 @@ import java.util.concurrent.TimeUnit;
  * delay is on this node's own link, and the follower would lead better.
  */
 public final class RoundTripMonitor {
-  private static final long WINDOW_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+  static final long WINDOW_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
   private static final long SLOW_MILLIS = 40;
   private static final long SLOW_RATIO = 3;
 

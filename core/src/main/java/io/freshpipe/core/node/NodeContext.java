@@ -20,6 +20,7 @@ import io.freshpipe.core.peer.ClusterClock;
 import io.freshpipe.core.peer.PeerChannel;
 import io.freshpipe.core.peer.PeerNetwork;
 import io.freshpipe.core.runtime.NodeRuntime;
+import io.freshpipe.core.runtime.WorkClass;
 import io.freshpipe.core.serving.ServingHost;
 import io.freshpipe.protocol.ByteWriter;
 import io.freshpipe.protocol.catalog.Catalog;
@@ -46,7 +47,8 @@ final class NodeContext implements RaftHost, ServingHost {
   private final NodeRuntime runtime;
   private final SharedWal wal;
   private final RoundTripMonitor roundTrips = new RoundTripMonitor();
-  private final CatchUpBudget catchUpBudget;
+  private final RecoveryMonitor recoveryMonitor = new RecoveryMonitor();
+ private final CatchUpBudget catchUpBudget;
   private final NetworkFaults faults;
   private final PeerNetwork network;
   private final BackgroundScheduler scheduler;
@@ -106,6 +108,11 @@ final class NodeContext implements RaftHost, ServingHost {
   @Override
   public RoundTripMonitor getRoundTrips() {
     return roundTrips;
+  }
+
+  @Override
+  public boolean isRecovering() {
+return recoveryMonitor.checkRecovering(scheduler.getUsedNanos(WorkClass.RECOVERY), getNowNanos());
   }
 
   @Override

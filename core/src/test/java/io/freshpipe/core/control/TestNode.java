@@ -274,6 +274,11 @@ final class TestNode implements ControlHost, RaftHost, NodeClock, PeerTransport,
   }
 
   @Override
+  public boolean isRecovering() {
+    return false;
+  }
+
+  @Override
   public CatchUpBudget getCatchUpBudget() {
     return catchUpBudget;
   }

@@ -11,6 +11,8 @@ import io.freshpipe.core.control.AdminCommand;
 import io.freshpipe.core.log.RaftGroup;
 import io.freshpipe.core.node.NodeInspector;
 import io.freshpipe.core.partition.LogTuning;
+import io.freshpipe.core.runtime.SlicedTask;
+import io.freshpipe.core.runtime.WorkClass;
 import io.freshpipe.core.simulation.SimulatedNetwork.Link;
 import java.util.ArrayList;
 import java.util.List;
@@ -155,6 +157,30 @@ class FailoverTest {
 
     timeline.runFor(5 * SECOND);
     assertThat(getGroup(healthyId).getLeaderId()).isEqualTo(leaderId);
+  }
+
+  @Test
+  void leadershipReturnsOnlyAfterTheNodeHasRebuiltItsOtherReplicas() {
+    createBacklog(64 * MIB, 0);
+    restoreLinks(laggingId);
+    SimulatedMachine machine = cluster.getMachines().get(leaderId - 1);
+    machine.killProcess();
+    timeline.runFor(SECOND);
+    machine.startProcess();
+    long endNanos = timeline.getNowNanos() + 4 * SECOND;
+    SlicedTask<Boolean> rebuild = () -> timeline.getNowNanos() < endNanos ? null : true;
+    SimulatedProcess process = machine.getProcess();
+    process.runOnLoop(
+        () ->
+            process
+                .getNode()
+                .getScheduler()
+                .submitTask(WorkClass.RECOVERY, 0, rebuild, _ -> {}, _ -> {}));
+
+    timeline.runFor(4 * SECOND);
+    assertThat(getGroup(leaderId).isLeader()).isFalse();
+    timeline.runFor(3 * SECOND);
+    assertThat(getGroup(leaderId).isLeader()).isTrue();
   }
 
   /** Starts a cluster, cuts one follower off, and writes {@code backlogMib} MiB of records. */
