@@ -48,7 +48,7 @@ final class NodeContext implements RaftHost, ServingHost {
   private final SharedWal wal;
   private final RoundTripMonitor roundTrips = new RoundTripMonitor();
   private final RecoveryMonitor recoveryMonitor = new RecoveryMonitor();
- private final CatchUpBudget catchUpBudget;
+  private final CatchUpBudget catchUpBudget;
   private final NetworkFaults faults;
   private final PeerNetwork network;
   private final BackgroundScheduler scheduler;
@@ -112,7 +112,8 @@ final class NodeContext implements RaftHost, ServingHost {
 
   @Override
   public boolean isRecovering() {
-return recoveryMonitor.checkRecovering(scheduler.getUsedNanos(WorkClass.RECOVERY), getNowNanos());
+    return recoveryMonitor.checkRecovering(
+        scheduler.getUsedNanos(WorkClass.RECOVERY), getNowNanos());
   }
 
   @Override
