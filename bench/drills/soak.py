@@ -34,10 +34,7 @@ MIN_GROWTH_MIB = 8
 # The checker holds over 1 GiB. A large, touched heap keeps its collector from delaying the generator's requests.
 GENERATOR_JAVA_OPTIONS = "-Xms8g -Xmx8g -XX:+AlwaysPreTouch"
 SHORT_DURATIONS = {"5m": "10s", "1h": "30s", "24h": "2m", "30d": "5m", "35d": "7m"}
-METRICS = {
-    "heap_mib": "heap_used_bytes", "row_mib": "row_memory_bytes", "id_table_mib": "recent_id_bytes",
-    "log_tail_mib": "log_tail_bytes",
-}
+METRICS = {"row_mib": "row_memory_bytes", "id_table_mib": "recent_id_bytes", "log_tail_mib": "log_tail_bytes"}
 FILE_SUFFIXES = {"history_mib": ".segment", "checkpoint_mib": ".checkpoint", "wal_mib": ".wal", "disk_mib": ""}
 
 Sample = dict[str, float]
@@ -57,6 +54,9 @@ def sample_node(cluster: Cluster, node_id: int) -> Sample:
     metrics = dict(re.findall(r"^freshpipe_(\w+) (\S+)$", cluster.send_request(node_id, "/metrics")[1], re.M))
     sample = {name: float(metrics[metric]) / MIB for name, metric in METRICS.items()}
     sample["rss_mib"] = int(re.findall(r"VmRSS:\s+(\d+)", (process / "status").read_text())[0]) / 1024
+    # The heap in use is mostly garbage, so this is what the latest collection left.
+    jvm_log = (cluster.drill.directory / f"node-{process.name}-jvm.log").read_text()
+    sample["heap_mib"] = float(jvm_log.rpartition("%)->")[2].partition("M")[0])
     sample["history_records"] = float(metrics["history_records"])
     sample["open_files"] = len(list((process / "fd").iterdir()))
     sample.update(dict.fromkeys(FILE_SUFFIXES, 0.0))
@@ -89,7 +89,7 @@ def check_trends(drill: Drill, samples: list[Sample]) -> None:
     """Fits a line to each node's settled samples of each size, and records the node with the highest growth."""
     settled = [sample for sample in samples if sample["time_s"] >= SETTLING_SECONDS]
     nodes = [[sample for sample in settled if sample["node_id"] == node_id] for node_id in (1, 2, 3)]
-    for name in ("rss_mib", *METRICS, *FILE_SUFFIXES, "open_files"):
+    for name in ("rss_mib", "heap_mib", *METRICS, *FILE_SUFFIXES, "open_files"):
         trends = []
         for node in nodes:
             times, values = [sample["time_s"] for sample in node], [sample[name] for sample in node]

@@ -10,7 +10,7 @@ import io.freshpipe.protocol.ByteWriter;
 final class BucketMap {
   static final long NO_BUCKET = Long.MIN_VALUE;
 
-  private static final int MIN_CHANGES_PER_REPACK = 128;
+  private static final int MIN_CHANGES_PER_REPACK = 512;
   private static final int MAX_ENTRIES_PER_CHANGE = 8;
   private static final int OBJECT_OVERHEAD_BYTES = 200;
 
@@ -36,6 +36,10 @@ final class BucketMap {
     int index = changes.findIndex(key);
     if (index < 0) {
       long packedBucket = packed.findBucket(key);
+      // A small map keeps an unchanged entry too, where it is found faster the next time.
+      if (packedBucket >= bucket && packed.getSize() > MIN_CHANGES_PER_REPACK) {
+        return packedBucket;
+      }
       newKeyCount += packedBucket == NO_BUCKET ? 1 : 0;
       index = changes.addEntry(key, packedBucket);
     }

@@ -74,8 +74,8 @@ final class DistinctCounter extends RowSection {
   }
 
   private void addOccurrence(long fingerprint, long bucket, SectionScratch scratch) {
-    if (bucket > saturatedBucket) {
-      recent.raiseBucket(fingerprint, bucket);
+    if (bucket > saturatedBucket && recent.raiseBucket(fingerprint, bucket) >= bucket) {
+      return;
     }
     if (sketch != null) {
       sketch.addOccurrence(fingerprint, bucket, scratch);
