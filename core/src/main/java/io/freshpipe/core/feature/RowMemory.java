@@ -2,16 +2,18 @@ package io.freshpipe.core.feature;
 
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
-import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.Iterator;
 import java.util.List;
+import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 
 /**
- * A node's off-heap pages, and the account of its row memory. Thread-safe. A released page returns
- * to a pool, so the process stays at its peak size and releasing makes no system call. The one
- * arena closes with the node; an access after that throws instead of reading freed memory.
+ * A node's off-heap pages, and the account of its row memory. It takes no lock, since the event
+ * loop must not wait for a descheduled worker. A released page returns to a pool, so the process
+ * stays at its peak size and releasing makes no system call. The one arena closes with the node; an
+ * access after that throws instead of reading freed memory.
  */
 public final class RowMemory implements AutoCloseable {
   private static final int COLLECTED_PAGES_PER_ALLOCATION = 256;
@@ -21,10 +23,10 @@ public final class RowMemory implements AutoCloseable {
 
   private final Arena arena = Arena.ofShared();
   // Free pages by the logarithm of their size, which is a power of two.
-  private final List<ArrayDeque<MemorySegment>> freePages =
-      Stream.generate(() -> new ArrayDeque<MemorySegment>(0)).limit(Long.SIZE).toList();
+  private final List<ConcurrentLinkedDeque<MemorySegment>> freePages =
+      Stream.generate(ConcurrentLinkedDeque<MemorySegment>::new).limit(Long.SIZE).toList();
   // The pages of closed tables, which allocations move into freePages a few at a time.
-  private final ArrayDeque<Iterator<MemorySegment>> releasedTables = new ArrayDeque<>();
+  private final Deque<Iterator<MemorySegment>> releasedTables = new ConcurrentLinkedDeque<>();
   private final AtomicLong pageBytes = new AtomicLong();
   private final AtomicLong heapBytes = new AtomicLong();
   private final AtomicLong reservedBytes = new AtomicLong();
@@ -69,18 +71,15 @@ public final class RowMemory implements AutoCloseable {
   public synchronized void close() {
     if (arena.scope().isAlive()) {
       arena.close();
-      freePages.forEach(ArrayDeque::clear);
+      freePages.forEach(Deque::clear);
       releasedTables.clear();
     }
   }
 
   /** Returns a page with arbitrary content. {@code byteCount} must be a power of two. */
   MemorySegment allocatePage(long byteCount) {
-    MemorySegment page;
-    synchronized (this) {
-      collectReleasedPages();
-      page = getFreePages(byteCount).pollLast();
-    }
+    collectReleasedPages();
+    MemorySegment page = getFreePages(byteCount).pollLast();
     if (page == null) {
       page = arena.allocate(byteCount, Long.BYTES);
       reservedBytes.addAndGet(byteCount);
@@ -89,13 +88,13 @@ public final class RowMemory implements AutoCloseable {
     return page;
   }
 
-  synchronized void releasePage(MemorySegment page) {
+  void releasePage(MemorySegment page) {
     getFreePages(page.byteSize()).addLast(page);
     addPageBytes(-page.byteSize());
   }
 
   /** Releases pages of {@code byteCount} in all, in constant time. */
-  synchronized void releasePages(Iterator<MemorySegment> pages, long byteCount) {
+  void releasePages(Iterator<MemorySegment> pages, long byteCount) {
     releasedTables.addLast(pages);
     addPageBytes(-byteCount);
   }
@@ -113,17 +112,21 @@ public final class RowMemory implements AutoCloseable {
   }
 
   private void collectReleasedPages() {
-    for (int i = 0; i < COLLECTED_PAGES_PER_ALLOCATION && !releasedTables.isEmpty(); i++) {
-      if (releasedTables.getFirst().hasNext()) {
-        MemorySegment page = releasedTables.getFirst().next();
-        getFreePages(page.byteSize()).addLast(page);
-      } else {
-        releasedTables.removeFirst();
-      }
+    // A table leaves the queue while a thread advances its iterator.
+    Iterator<MemorySegment> pages = releasedTables.pollFirst();
+    if (pages == null) {
+      return;
+    }
+    for (int i = 0; i < COLLECTED_PAGES_PER_ALLOCATION && pages.hasNext(); i++) {
+      MemorySegment page = pages.next();
+      getFreePages(page.byteSize()).addLast(page);
+    }
+    if (pages.hasNext()) {
+      releasedTables.addFirst(pages);
     }
   }
 
-  private ArrayDeque<MemorySegment> getFreePages(long byteCount) {
+  private Deque<MemorySegment> getFreePages(long byteCount) {
     return freePages.get(Long.numberOfTrailingZeros(byteCount));
   }
 }

@@ -6,9 +6,10 @@ import io.freshpipe.protocol.catalog.Catalog;
 import io.freshpipe.protocol.catalog.FieldType;
 import io.freshpipe.protocol.catalog.ViewDefinition;
 import io.freshpipe.protocol.catalog.ViewDefinition.Feature;
-import java.util.ArrayDeque;
 import java.util.Arrays;
+import java.util.Deque;
 import java.util.List;
+import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -26,7 +27,8 @@ public final class ViewProgram {
 
   private final ViewDefinition definition;
   // Holds as many workspaces as threads have used the program at once.
-  private final ArrayDeque<RowWorkspace> idleWorkspaces = new ArrayDeque<>();
+  // It has no lock, since the event loop must not wait for a descheduled worker.
+  private final Deque<RowWorkspace> idleWorkspaces = new ConcurrentLinkedDeque<>();
 
   private ViewProgram(ViewDefinition definition, ViewPlanner planner) {
     this.definition = definition;
@@ -98,16 +100,11 @@ public final class ViewProgram {
   }
 
   RowWorkspace acquireWorkspace() {
-    RowWorkspace workspace;
-    synchronized (idleWorkspaces) {
-      workspace = idleWorkspaces.pollLast();
-    }
+    RowWorkspace workspace = idleWorkspaces.pollLast();
     return workspace == null ? new RowWorkspace(this) : workspace;
   }
 
   void releaseWorkspace(RowWorkspace workspace) {
-    synchronized (idleWorkspaces) {
-      idleWorkspaces.addLast(workspace);
-    }
+    idleWorkspaces.addLast(workspace);
   }
 }
