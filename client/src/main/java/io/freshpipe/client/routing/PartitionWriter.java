@@ -36,6 +36,7 @@ final class PartitionWriter {
   private final Set<Integer> probedNodes = new HashSet<>();
   private final Scheduler.Timer probeTimer;
   private final Scheduler.Timer backoffTimer;
+  private final BatchSizer sizer;
   private int leaderId;
   private boolean isActive;
   private @Nullable Batch batch;
@@ -44,6 +45,7 @@ final class PartitionWriter {
   private static final class Batch {
     final List<PendingRecord> records;
     final byte[] bytes;
+    final long formedAt;
     final Set<Integer> pendingNodes = new HashSet<>();
     int abandonedPrefixLength;
     int attemptCount;
@@ -53,9 +55,10 @@ final class PartitionWriter {
     long highestTerm;
     long backoff;
 
-    Batch(List<PendingRecord> records, byte[] bytes) {
+    Batch(List<PendingRecord> records, byte[] bytes, long formedAt) {
       this.records = records;
       this.bytes = bytes;
+      this.formedAt = formedAt;
     }
   }
 
@@ -65,6 +68,7 @@ final class PartitionWriter {
     this.router = router;
     this.profile = profile;
     this.partition = partition;
+    sizer = new BatchSizer(profile.minBatchBytes(), profile.maxBatchBytes());
     leaderId = context.routing().getReplicas(partition).get(0);
     probeTimer = context.scheduler().createTimer(this::probeReplicas);
     backoffTimer = context.scheduler().createTimer(() -> queueFor(leaderId));
@@ -124,7 +128,7 @@ final class PartitionWriter {
   private Batch formBatch() {
     List<PendingRecord> records = new ArrayList<>();
     int byteCount = 0;
-    while (!queuedRecords.isEmpty() && byteCount < profile.targetBatchBytes()) {
+    while (!queuedRecords.isEmpty() && byteCount < sizer.getTargetBytes()) {
       PendingRecord record = queuedRecords.remove();
       if (!record.isAbandoned()) {
         records.add(record);
@@ -133,7 +137,7 @@ final class PartitionWriter {
     }
     ByteBuffer bytes = ByteBuffer.allocate(byteCount);
     records.forEach(record -> bytes.put(record.getBytes()));
-    return new Batch(records, bytes.array());
+    return new Batch(records, bytes.array(), context.scheduler().getNow());
   }
 
   /** Keeps the queue's head awaited, so that a batch is never empty. */
@@ -199,6 +203,8 @@ final class PartitionWriter {
 
   private void acknowledgeBatch(Batch sentBatch, Response.Written written) {
     lastError = NO_RESPONSE;
+    sizer.recordAcknowledgment(
+        sentBatch.bytes.length, context.scheduler().getNow() - sentBatch.formedAt);
     if (profile.isBackfill()) {
       router.recordBackfillResponse();
     }

@@ -22,8 +22,9 @@ import java.util.function.Consumer;
  * frames to nodes.
  */
 final class WriteRouter {
-  static final Profile LIVE = new Profile(false, 256 << 10, 8 << 20, 50 * MILLISECOND);
-  static final Profile BACKFILL = new Profile(true, 512 << 10, 1 << 20, 250 * MILLISECOND);
+  static final Profile LIVE = new Profile(false, 256 << 10, 256 << 10, 8 << 20, 50 * MILLISECOND);
+  static final Profile BACKFILL =
+      new Profile(true, 32 << 10, 512 << 10, 1 << 20, 250 * MILLISECOND);
 
   // Holds a busy client near 1,000 frames a second, until the linger reaches its limit.
   private static final long LINGER_PER_NODE = MILLISECOND;
@@ -45,12 +46,16 @@ final class WriteRouter {
   /**
    * The limits of a class of writes.
    *
-   * @param targetBatchBytes the size at which a batch takes no more records
+   * @param minBatchBytes with {@code maxBatchBytes}, the range of a {@link BatchSizer}
    * @param targetNodeBytes the unanswered bytes at which a node is sent no more batches
    * @param probeInterval the interval between leader probes while a batch is unacknowledged
    */
   record Profile(
-      boolean isBackfill, int targetBatchBytes, int targetNodeBytes, long probeInterval) {}
+      boolean isBackfill,
+      int minBatchBytes,
+      int maxBatchBytes,
+      int targetNodeBytes,
+      long probeInterval) {}
 
   /** An operation that waits for a refresh, or behind one that does, which keeps per-key order. */
   private final class QueuedOperation implements Runnable {

@@ -36,8 +36,10 @@ final class WriteQueue {
   private static final long MAX_BACKFILL_UNCOMMITTED_BYTES = 256 << 10;
   private static final long BACKFILL_WAIT_NANOS = TimeUnit.SECONDS.toNanos(1);
 
-  /** The event loop time of one backfilled record on the leader and on each follower. */
-  private static final long BACKFILL_RECORD_COST_NANOS = 1500;
+  /**
+   * One replica's CPU time to store, fold and seal a record (journal/http-and-backfill-input.md).
+   */
+  private static final long BACKFILL_RECORD_COST_NANOS = 4000;
 
   private static final long SLOW_LOOKUP_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
@@ -279,9 +281,12 @@ final class WriteQueue {
     if (getUncommittedBytes() > MAX_BACKFILL_UNCOMMITTED_BYTES || !log.acceptsBackfill()) {
       return "the partition is still storing earlier records";
     }
+    // A node follows in proportion to what it leads, and takes no permit as a follower.
+    long replicaCount = log.getGroup().getMembership().voters().size();
     return host.getScheduler()
             .tryTakePermit(
-                write.recordCount * BACKFILL_RECORD_COST_NANOS, write.request.records().length)
+                replicaCount * write.recordCount * BACKFILL_RECORD_COST_NANOS,
+                replicaCount * write.request.records().length)
         ? null
         : "waiting for a permit";
   }

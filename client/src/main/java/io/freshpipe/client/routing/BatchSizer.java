@@ -1,0 +1,38 @@
+package io.freshpipe.client.routing;
+
+import static io.freshpipe.client.routing.Scheduler.MILLISECOND;
+
+/**
+ * Sizes one partition's batches between two limits. A node handles a batch in one step of its event
+ * loop, which delays reads, so a backfill's batches grow only while the round trip limits its rate.
+ * Once they queue at the node, larger ones gain nothing.
+ */
+final class BatchSizer {
+  private static final long MAX_QUEUE_DELAY = 20 * MILLISECOND;
+
+  private final int minBytes;
+  private final int maxBytes;
+  private int targetBytes;
+  private long minLatency = Long.MAX_VALUE;
+
+  BatchSizer(int minBytes, int maxBytes) {
+    this.minBytes = minBytes;
+    this.maxBytes = maxBytes;
+    targetBytes = minBytes;
+  }
+
+  /** Returns the size at which a batch takes no more records. */
+  int getTargetBytes() {
+    return targetBytes;
+  }
+
+  /** Records the time from the forming of a batch of {@code byteCount} to its acknowledgment. */
+  void recordAcknowledgment(int byteCount, long latency) {
+    minLatency = Math.min(minLatency, latency);
+    if (latency - minLatency > MAX_QUEUE_DELAY + minLatency / 2) {
+      targetBytes = Math.max(minBytes, targetBytes / 2);
+    } else if (byteCount >= targetBytes) {
+      targetBytes = Math.min(maxBytes, targetBytes + targetBytes / 4);
+    }
+  }
+}
