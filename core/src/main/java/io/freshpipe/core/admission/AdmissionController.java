@@ -9,8 +9,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Slack is the budget, minus the worst index watermark age on this node, minus the event loop's
  * delay, minus a reserve for an election. With no slack, or no watermark, the allowance is zero.
- * Otherwise four delays are each held within a margin of their baselines: the event loop's by the
- * worker limit, the WAL's by the byte limit, and the watermark age and the index backlog by both.
+ * Otherwise the watermark age and the index backlog are held within margins of their baselines by
+ * both limits, and the WAL's sync time by the byte limit. {@link CpuController} lowers the worker
+ * limit further, for the event loop's delays.
  */
 public final class AdmissionController {
   public static final long BUDGET_NANOS = TimeUnit.SECONDS.toNanos(2);
@@ -23,22 +24,19 @@ public final class AdmissionController {
   /** One sample of the age or backlog this many margins high takes both limits to their minimum. */
   private static final double CUTOFF_PRESSURE = 3;
 
-  /** One long pause, such as a compilation's, says little about the run queue. */
-  private static final double MAX_LOOP_SAMPLE_NANOS = 10e6;
-
   /** The weight of each pressure while there is no live request to protect. */
   private static final double NO_TRAFFIC_WEIGHT = 0.1;
 
   private static final long TRAFFIC_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
-  private static final double MAX_STEP_SECONDS = 0.05;
+  static final double MAX_STEP_SECONDS = 0.05;
 
   private final AdmissionPolicy policy;
   private final BackgroundScheduler scheduler;
   private final int workerCount;
   private final DelaySignal watermarkAge = new DelaySignal(25e6, 125e6, 0.05);
   private final DelaySignal backlog = new DelaySignal(20e6, 100e6, 0.05);
-  private final DelaySignal loopDelay = new DelaySignal(1e6, 1e6, 0.15);
   private final DelaySignal syncDelay = new DelaySignal(15e6, 75e6, 0.1);
+  private final CpuController cpuController;
   private final RateLimit workerLimit;
   private final RateLimit byteLimit =
       new RateLimit(MIN_BYTES_PER_SECOND, MAX_BYTES_PER_SECOND, 2 * MIN_BYTES_PER_SECOND);
@@ -64,6 +62,7 @@ public final class AdmissionController {
     this.policy = policy;
     this.scheduler = scheduler;
     this.workerCount = workerCount;
+    cpuController = new CpuController(scheduler.getClock(), workerCount);
     workerLimit = new RateLimit(MIN_WORKERS, workerCount, 2 * MIN_WORKERS);
   }
 
@@ -76,7 +75,11 @@ public final class AdmissionController {
   public void updateAllowance(Sample sample, long nowNanos) {
     double elapsedSeconds = Math.max(1, nowNanos - updatedNanos) / 1e9;
     updatedNanos = nowNanos;
-    workerLimit.recordUsage(scheduler.getMeteredNanos() / 1e9, elapsedSeconds);
+    double weight = nowNanos < trafficExpiryNanos ? 1 : NO_TRAFFIC_WEIGHT;
+    double usedSeconds = scheduler.getMeteredNanos() / 1e9;
+    double cpuLimit =
+        cpuController.updateLimit(sample.loopDelayNanos(), usedSeconds, weight, elapsedSeconds);
+    workerLimit.recordUsage(usedSeconds, elapsedSeconds);
     byteLimit.recordUsage((double) scheduler.getMeteredBytes(), elapsedSeconds);
     slackNanos =
         BUDGET_NANOS
@@ -89,8 +92,8 @@ public final class AdmissionController {
       resetLimits();
       allowance = Allowance.NONE;
     } else {
-      updateLimits(sample, Math.min(MAX_STEP_SECONDS, elapsedSeconds));
-      allowance = new Allowance(workerLimit.getRate(), byteLimit.getRate());
+      updateLimits(sample, weight, Math.min(MAX_STEP_SECONDS, elapsedSeconds));
+      allowance = new Allowance(Math.min(cpuLimit, workerLimit.getRate()), byteLimit.getRate());
     }
     scheduler.setAllowance(allowance);
   }
@@ -116,18 +119,13 @@ public final class AdmissionController {
         : null;
   }
 
-  private void updateLimits(Sample sample, double elapsedSeconds) {
+  private void updateLimits(Sample sample, double weight, double elapsedSeconds) {
     double ageNanos = (double) sample.worstAgeNanos();
     double backlogNanos = (double) sample.backlogNanos();
     boolean isIdle = workerLimit.isIdle() && byteLimit.isIdle();
     watermarkAge.addSample(ageNanos, elapsedSeconds, isIdle);
     backlog.addSample(backlogNanos, elapsedSeconds, isIdle);
-    loopDelay.addSample(
-        Math.min(MAX_LOOP_SAMPLE_NANOS, (double) sample.loopDelayNanos()),
-        elapsedSeconds,
-        workerLimit.isIdle());
     syncDelay.addSample((double) sample.syncNanos(), elapsedSeconds, byteLimit.isIdle());
-    double weight = updatedNanos < trafficExpiryNanos ? 1 : NO_TRAFFIC_WEIGHT;
     if (weight
             * Math.max(
                 watermarkAge.computePressure(ageNanos), backlog.computePressure(backlogNanos))
@@ -136,8 +134,7 @@ public final class AdmissionController {
       return;
     }
     double agePressure = Math.max(watermarkAge.getPressure(), backlog.getPressure());
-    workerLimit.applyPressure(
-        weight * Math.max(agePressure, loopDelay.getPressure()), elapsedSeconds);
+    workerLimit.applyPressure(weight * agePressure, elapsedSeconds);
     byteLimit.applyPressure(
         weight * Math.max(agePressure, syncDelay.getPressure()), elapsedSeconds);
   }

@@ -21,13 +21,13 @@ import org.jspecify.annotations.Nullable;
 public final class BackgroundScheduler implements TaskExecutor {
   static final Allowance MAINTENANCE_MINIMUM = new Allowance(0.1, 4e6);
 
-  /** A copy's time is mostly its wait for the peer and the disk, so only its bytes are limited. */
+  /** A copy uses little CPU time, so only its bytes are limited. */
   static final Allowance REPAIR_MINIMUM = new Allowance(Allowance.UNLIMITED.workers(), 8e6);
 
   private static final double MAINTENANCE_SHARE = 0.5;
   private static final long MAX_BACKFILL_DEBT_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
   private static final List<WorkClass> METERED_CLASSES =
-      List.of(WorkClass.REPAIR, WorkClass.MAINTENANCE, WorkClass.REPLAY);
+      List.of(WorkClass.REPAIR, WorkClass.MAINTENANCE, WorkClass.REPLAY_COPY, WorkClass.REPLAY);
 
   private final NodeClock clock;
   private final Consumer<WorkClass> workerWakeup;
@@ -46,7 +46,7 @@ public final class BackgroundScheduler implements TaskExecutor {
             case LIVE, RECOVERY, SEALING -> Allowance.UNLIMITED;
             case REPAIR -> REPAIR_MINIMUM;
             case MAINTENANCE -> MAINTENANCE_MINIMUM;
-            case REPLAY -> Allowance.NONE;
+            case REPLAY_COPY, REPLAY -> Allowance.NONE;
           };
       queues.put(workClass, new WorkQueue(clock, eventLoop, minimum));
     }
@@ -88,6 +88,14 @@ public final class BackgroundScheduler implements TaskExecutor {
     return getQueue(workClass).runNextSlice(true);
   }
 
+  /**
+   * Returns whether the allowance of {@code workClass} exceeds both that share and {@code
+   * workerCount} CPUs. Any thread may call this.
+   */
+  public boolean hasSurplus(WorkClass workClass, int workerCount) {
+    return getQueue(workClass).hasSurplus(workerCount);
+  }
+
   /** Takes a permit for backfill work that runs on the event loop, if one is free. */
   public boolean tryTakePermit(long costNanos, long byteCount) {
     long nowNanos = clock.getMonotonicNanos();
@@ -123,17 +131,24 @@ public final class BackgroundScheduler implements TaskExecutor {
     return getQueue(WorkClass.REPLAY).hasTaskThrough(sequence);
   }
 
+  NodeClock getClock() {
+    return clock;
+  }
+
   /** Each class has its own permits. The feedback acts on their sum. */
   void setAllowance(Allowance newAllowance) {
     allowance = newAllowance;
     getQueue(WorkClass.REPLAY).setAllowance(allowance);
+    getQueue(WorkClass.REPLAY_COPY).setAllowance(allowance);
     getQueue(WorkClass.REPAIR).setAllowance(allowance);
     getQueue(WorkClass.MAINTENANCE).setAllowance(allowance.scale(MAINTENANCE_SHARE));
   }
 
   /** Returns the CPU time that the allowance has paid for since the start. */
   long getMeteredNanos() {
-    return getUsedNanos(WorkClass.REPLAY) + getUsedNanos(WorkClass.MAINTENANCE);
+    return getUsedNanos(WorkClass.REPLAY)
+        + getUsedNanos(WorkClass.REPLAY_COPY)
+        + getUsedNanos(WorkClass.MAINTENANCE);
   }
 
   /** Returns the bytes that the allowance has paid for since the start. */

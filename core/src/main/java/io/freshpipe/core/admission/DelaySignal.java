@@ -3,9 +3,9 @@ package io.freshpipe.core.admission;
 /**
  * One delay of the live path, compared with its baseline: what it is without background work.
  *
- * <p>The baseline is measured while background work is negligible, and otherwise never exceeds that
- * measurement. So delay that replay causes never becomes the norm, and delay that remains after
- * replay has given way, as on a slow network, stops counting against it.
+ * <p>The baseline is measured while background work is negligible, and otherwise only falls, to the
+ * lowest mean since. So delay that replay causes never becomes the norm, and delay that remains
+ * after replay has given way, as on a slow network, stops counting against it.
  */
 final class DelaySignal {
   private static final double RISE_SECONDS = 0.5;
@@ -19,9 +19,9 @@ final class DelaySignal {
   private double baselineNanos;
   // The mean distance of a sample from the baseline, learned like the baseline.
   private double jitterNanos;
-  // Their values when background work was last negligible.
-  private double idleBaselineNanos;
-  private double idleJitterNanos;
+  // The recent means of the delay and of that distance.
+  private double meanNanos;
+  private double meanJitterNanos;
 
   /** Creates a signal whose margin follows the jitter, between the two limits. */
   DelaySignal(double minMarginNanos, double maxMarginNanos, double smoothingSeconds) {
@@ -39,24 +39,20 @@ final class DelaySignal {
     if (Double.isNaN(smoothedNanos)) {
       smoothedNanos = delayNanos;
       baselineNanos = delayNanos;
-      idleBaselineNanos = delayNanos;
+      meanNanos = delayNanos;
     }
     smoothedNanos = updateMean(smoothedNanos, delayNanos, elapsedSeconds, smoothingSeconds);
     double distanceNanos = Math.min(Math.abs(delayNanos - baselineNanos), maxMarginNanos);
     if (isBackgroundIdle) {
       baselineNanos = updateMean(baselineNanos, smoothedNanos, elapsedSeconds, RISE_SECONDS);
       jitterNanos = updateMean(jitterNanos, distanceNanos, elapsedSeconds, RISE_SECONDS);
-      idleBaselineNanos = baselineNanos;
-      idleJitterNanos = jitterNanos;
+      meanNanos = baselineNanos;
+      meanJitterNanos = jitterNanos;
     } else {
-      baselineNanos =
-          Math.min(
-              idleBaselineNanos,
-              updateMean(baselineNanos, smoothedNanos, elapsedSeconds, FALL_SECONDS));
-      jitterNanos =
-          Math.min(
-              idleJitterNanos,
-              updateMean(jitterNanos, distanceNanos, elapsedSeconds, FALL_SECONDS));
+      meanNanos = updateMean(meanNanos, smoothedNanos, elapsedSeconds, FALL_SECONDS);
+      meanJitterNanos = updateMean(meanJitterNanos, distanceNanos, elapsedSeconds, FALL_SECONDS);
+      baselineNanos = Math.min(baselineNanos, meanNanos);
+      jitterNanos = Math.min(jitterNanos, meanJitterNanos);
     }
   }
 

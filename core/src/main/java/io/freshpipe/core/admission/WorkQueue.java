@@ -27,8 +27,7 @@ final class WorkQueue {
   static final double OVERDUE_FACTOR = 10;
 
   /** What a class gets, within its allowance, even when no CPU is idle. */
-  private static final Allowance GUARANTEE =
-      new Allowance(0.1, Allowance.UNLIMITED.bytesPerSecond());
+  static final double GUARANTEED_WORKERS = 0.1;
 
   private static final long IDLE_WAIT_NANOS = TimeUnit.SECONDS.toNanos(1);
   private static final long MIN_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
@@ -104,11 +103,7 @@ final class WorkQueue {
     usedBytes.addAndGet(byteCount);
   }
 
-  /**
-   * Runs one slice and returns 0, or returns how long the worker may sleep unless it is woken.
-   *
-   * @param isGuaranteeOnly whether to run a slice only if the class is below its guaranteed share
-   */
+  /** Runs one slice and returns 0, or returns how long the worker may sleep unless it is woken. */
   long runNextSlice(boolean isGuaranteeOnly) {
     ScheduledTask<?> task;
     synchronized (this) {
@@ -136,6 +131,10 @@ final class WorkQueue {
       eventLoop.execute(callback);
     }
     return 0;
+  }
+
+  boolean hasSurplus(int workerCount) {
+    return allowance.workers() > Math.max(GUARANTEED_WORKERS, workerCount);
   }
 
   /** Returns whether a job that is not throttled has a task at or before {@code sequence}. */
@@ -173,7 +172,8 @@ final class WorkQueue {
     Allowance currentMinimum = minimum.scale(Math.pow(OVERDUE_FACTOR, urgency));
     long remainingNanos = permits.computeWaitNanos(allowance.raiseTo(currentMinimum), nowNanos);
     if (isGuaranteeOnly) {
-      Allowance guarantee = GUARANTEE.raiseTo(currentMinimum);
+      double guaranteedWorkers = Math.max(GUARANTEED_WORKERS, currentMinimum.workers());
+      Allowance guarantee = new Allowance(guaranteedWorkers, Allowance.UNLIMITED.bytesPerSecond());
       remainingNanos =
           Math.max(remainingNanos, guaranteedPermits.computeWaitNanos(guarantee, nowNanos));
     }

@@ -12,4 +12,9 @@ public interface NodeClock {
   default long getThreadCpuNanos() {
     return getMonotonicNanos();
   }
+
+  /** Returns how long the calling thread has waited for a CPU, or 0 if that is not known. */
+  default long getThreadRunQueueNanos() {
+    return 0;
+  }
 }

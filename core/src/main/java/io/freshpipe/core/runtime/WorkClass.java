@@ -12,6 +12,8 @@ public enum WorkClass {
   REPAIR,
   /** Merging, retention, scrubbing and checkpoints. It has a guaranteed minimum share. */
   MAINTENANCE,
+  /** Copying a replay's checkpoint from a peer. Its slices block, so it has its own workers. */
+  REPLAY_COPY,
   /** Replay and backfill, which run only on slack. */
   REPLAY
 }

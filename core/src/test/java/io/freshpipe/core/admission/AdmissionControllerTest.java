@@ -84,6 +84,29 @@ class AdmissionControllerTest {
   }
 
   @Test
+  void forgetsTheHighBaselineOfColdStart() {
+    runLoop(3000, _ -> createSample(15, 6, 1));
+    runLoop(15_000, _ -> createSample(15, 0, 1));
+
+    // From now on replay, at its full rate, would make the event loop 4 ms late.
+    runLoop(5000, rate -> createSample(15, 4 * rate, 1));
+    assertThat(runLoop(5000, rate -> createSample(15, 4 * rate, 1)).getAverage())
+        .isBetween(0.2, 0.4);
+  }
+
+  @Test
+  void usesIdleTimeOfBusyNodeButOnlyTheGuaranteeOfOversubscribedOne() {
+    runLoop(5000, _ -> createRunQueueSample(0.12));
+    assertThat(runLoop(5000, _ -> createRunQueueSample(0.12)).getMin()).isEqualTo(1);
+
+    runLoop(1000, _ -> createRunQueueSample(0.6));
+    assertThat(runLoop(20_000, _ -> createRunQueueSample(0.6)).getAverage()).isBetween(0.09, 0.11);
+
+    runLoop(2000, _ -> createRunQueueSample(0.05));
+    assertThat(runLoop(5000, _ -> createRunQueueSample(0.05)).getMin()).isEqualTo(1);
+  }
+
+  @Test
   void settlesWithoutOscillationOrDriftOnSlowNetwork() {
     // At its full rate, replay would add 100 ms to the age. The margin is 25 ms.
     DoubleFunction<Sample> network = rate -> createSample(110 + 100 * rate, 0, 1);
@@ -127,12 +150,18 @@ class AdmissionControllerTest {
     return recentRates.getLast();
   }
 
+  /** Makes the event loop wait for a CPU for {@code share} of a tick. */
+  private Sample createRunQueueSample(double share) {
+    workers.eventLoopRunQueueNanos += (long) (share * TICK_MILLIS * MILLISECOND);
+    return createSample(15, 0, 1);
+  }
+
   /** The age varies by up to a tick, as it does between two proofs. */
-  private Sample createSample(double ageMillis, long loopDelayMillis, long syncMillis) {
+  private Sample createSample(double ageMillis, double loopDelayMillis, long syncMillis) {
     return new Sample(
         (long) ((ageMillis + random.nextDouble(TICK_MILLIS)) * MILLISECOND),
         0,
-        loopDelayMillis * MILLISECOND,
+        (long) (loopDelayMillis * MILLISECOND),
         syncMillis * MILLISECOND);
   }
 

@@ -127,6 +127,16 @@ class BackgroundSchedulerTest {
   }
 
   @Test
+  void surplusIsWhatExceedsTheGuaranteeAndTheEarlierWorkers() {
+    scheduler.setAllowance(new Allowance(0.1, 1e9));
+    assertThat(scheduler.hasSurplus(WorkClass.REPLAY, 0)).isFalse();
+
+    scheduler.setAllowance(new Allowance(0.2, 1e9));
+    assertThat(scheduler.hasSurplus(WorkClass.REPLAY, 0)).isTrue();
+    assertThat(scheduler.hasSurplus(WorkClass.REPLAY, 1)).isFalse();
+  }
+
+  @Test
   void timeInTheRunQueueIsNotCharged() {
     scheduler.setAllowance(new Allowance(0.05, 1e9));
     workers.runQueueNanosPerSlice = 4 * SLICE_NANOS;

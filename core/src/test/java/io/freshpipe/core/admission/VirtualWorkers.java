@@ -20,6 +20,7 @@ final class VirtualWorkers {
   private long sliceNanos;
   private long cpuNanos;
   long runQueueNanosPerSlice;
+  long eventLoopRunQueueNanos;
   boolean isGuaranteeOnly;
   final BackgroundScheduler scheduler =
       new BackgroundScheduler(
@@ -32,6 +33,11 @@ final class VirtualWorkers {
             @Override
             public long getThreadCpuNanos() {
               return cpuNanos;
+            }
+
+            @Override
+            public long getThreadRunQueueNanos() {
+              return eventLoopRunQueueNanos;
             }
 
             @Override

@@ -27,4 +27,9 @@ public final class SystemClock implements NodeClock {
   public long getThreadCpuNanos() {
     return threads.getCurrentThreadCpuTime();
   }
+
+  @Override
+  public long getThreadRunQueueNanos() {
+    return RunQueueClock.readWaitNanos();
+  }
 }

@@ -8,33 +8,50 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
-import java.util.function.LongSupplier;
+import java.util.function.BooleanSupplier;
 
 /**
  * The threads that run background slices. Each class of work has its own, since a thread cannot
  * raise its priority again without a privilege.
  *
  * <p>Replay and maintenance run at {@link ThreadPriority#IDLE}, which busy CPUs starve. So each has
- * one more thread with a normal share, which runs only its guaranteed slices.
+ * one more thread with a normal share, which runs only its guaranteed slices. An idle worker that
+ * the allowance does not need is suspended, since even a short wake-up on a busy CPU can hold up a
+ * safepoint. The guaranteed worker resumes it.
  */
 public final class WorkerPool {
   private static final int REPAIR_THREAD_COUNT = 8;
+  private static final int REPLAY_COPY_THREAD_COUNT = 3;
 
   /** Recovery has this many extra threads, for its slices that wait for a peer. */
   private static final int PEER_READ_THREAD_COUNT = 2;
 
-  /** A longer yield shows that the CPU has no idle time. */
-  private static final long MAX_IDLE_YIELD_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
-
-  private final Map<WorkClass, List<Thread>> threads = new EnumMap<>(WorkClass.class);
+  private final Map<WorkClass, List<Worker>> workers = new EnumMap<>(WorkClass.class);
   private final boolean usesPriorities;
+
+  private static final class Worker {
+    final Thread thread = Thread.currentThread();
+    final BooleanSupplier isNeeded;
+    volatile boolean isSuspended;
+
+    Worker(BooleanSupplier isNeeded) {
+      this.isNeeded = isNeeded;
+    }
+
+    void waitUntilNeeded() {
+      while (!isNeeded.getAsBoolean()) {
+        isSuspended = true;
+        LockSupport.park();
+      }
+      isSuspended = false;
+    }
+  }
 
   public WorkerPool(boolean usesPriorities) {
     this.usesPriorities = usesPriorities;
     for (WorkClass workClass : WorkClass.values()) {
-      threads.put(workClass, new CopyOnWriteArrayList<>());
+      workers.put(workClass, new CopyOnWriteArrayList<>());
     }
   }
 
@@ -46,22 +63,37 @@ public final class WorkerPool {
             case LIVE -> 1;
             case RECOVERY -> workerCount + PEER_READ_THREAD_COUNT;
             case REPAIR -> REPAIR_THREAD_COUNT;
+            case REPLAY_COPY -> REPLAY_COPY_THREAD_COUNT;
             case SEALING, MAINTENANCE, REPLAY -> workerCount;
           };
       ThreadPriority priority = selectPriority(workClass);
+      String name = workClass.name().toLowerCase(Locale.ROOT);
       for (int index = 0; index < threadCount; index++) {
-        startWorker(workClass, "-" + index, priority, () -> scheduler.runNextSlice(workClass));
+        // Each earlier worker fills a CPU, unless it mostly waits for a peer.
+        int filledCpuCount = workClass == WorkClass.REPLAY_COPY ? 0 : index;
+        FatalErrors.startThread(
+            name + "-" + index,
+            FatalErrors::haltProcess,
+            priority == ThreadPriority.IDLE
+                ? () -> runIdleWorker(scheduler, workClass, filledCpuCount)
+                : () -> runWorker(scheduler, workClass, priority));
       }
       if (priority == ThreadPriority.IDLE) {
-        startWorker(
-            workClass, "-min", ThreadPriority.BATCH, () -> scheduler.runGuaranteedSlice(workClass));
+        FatalErrors.startThread(
+            name + "-min",
+            FatalErrors::haltProcess,
+            () -> runGuaranteedWorker(scheduler, workClass));
       }
     }
   }
 
-  /** Ends the current or next park of each worker of a class. Any thread may call this. */
+  /** Ends the current or next park of each needed worker of a class. Any thread may call this. */
   public void wakeWorkers(WorkClass workClass) {
-    getThreads(workClass).forEach(LockSupport::unpark);
+    for (Worker worker : getWorkers(workClass)) {
+      if (worker.isNeeded.getAsBoolean()) {
+        LockSupport.unpark(worker.thread);
+      }
+    }
   }
 
   private ThreadPriority selectPriority(WorkClass workClass) {
@@ -70,59 +102,64 @@ public final class WorkerPool {
         : switch (workClass) {
           case LIVE -> ThreadPriority.LIVE;
           case RECOVERY, SEALING, REPAIR -> ThreadPriority.BATCH;
-          case MAINTENANCE, REPLAY -> ThreadPriority.IDLE;
+          case MAINTENANCE, REPLAY_COPY, REPLAY -> ThreadPriority.IDLE;
         };
   }
 
-  /** {@code runSlice} runs one slice and returns 0, or returns how many nanoseconds to park. */
-  private void startWorker(
-      WorkClass workClass, String nameSuffix, ThreadPriority priority, LongSupplier runSlice) {
-    FatalErrors.startThread(
-        workClass.name().toLowerCase(Locale.ROOT) + nameSuffix,
-        FatalErrors::haltProcess,
-        () -> {
-          getThreads(workClass).add(Thread.currentThread());
-          runWorker(priority, runSlice);
-        });
-  }
-
-  private static void runWorker(ThreadPriority priority, LongSupplier runSlice) {
+  private void runWorker(
+      BackgroundScheduler scheduler, WorkClass workClass, ThreadPriority priority) {
+    getWorkers(workClass).add(new Worker(() -> true));
     // A live worker keeps the attributes that it inherited.
     if (priority != ThreadPriority.LIVE) {
       priority.applyToCurrentThread();
     }
     while (true) {
-      long waitNanos = runSlice.getAsLong();
-      if (waitNanos > 0) {
-        LockSupport.parkNanos(waitNanos);
-      }
-      if (priority == ThreadPriority.IDLE) {
-        waitForIdleProcessor();
-      } else if (priority == ThreadPriority.BATCH && waitNanos == 0) {
-        yieldProcessor();
+      long waitNanos = scheduler.runNextSlice(workClass);
+      if (waitNanos > 0 || priority != ThreadPriority.LIVE) {
+        releaseCpu(waitNanos);
       }
     }
   }
 
-  /**
-   * On a busy CPU, an idle thread that is pre-empted inside a slice can stay descheduled for a
-   * second, while a safepoint or a lock waits for it. So it starts no slice there.
-   */
-  private static void waitForIdleProcessor() {
-    long startNanos;
-    do {
-      startNanos = System.nanoTime();
-      yieldProcessor();
-    } while (System.nanoTime() - startNanos > MAX_IDLE_YIELD_NANOS);
+  private void runIdleWorker(
+      BackgroundScheduler scheduler, WorkClass workClass, int filledCpuCount) {
+    Worker worker = new Worker(() -> scheduler.hasSurplus(workClass, filledCpuCount));
+    getWorkers(workClass).add(worker);
+    IdleCpuGate gate =
+        new IdleCpuGate(new SystemClock(), () -> releaseCpu(0), LockSupport::parkNanos);
+    ThreadPriority.IDLE.applyToCurrentThread();
+    while (true) {
+      do {
+        worker.waitUntilNeeded();
+      } while (!gate.checkIdleCpu());
+      releaseCpu(scheduler.runNextSlice(workClass));
+    }
   }
 
-  /** Between two slices a worker holds no lock, and a safepoint does not wait for it. */
+  private void runGuaranteedWorker(BackgroundScheduler scheduler, WorkClass workClass) {
+    getWorkers(workClass).add(new Worker(() -> true));
+    ThreadPriority.BATCH.applyToCurrentThread();
+    while (true) {
+      for (Worker worker : getWorkers(workClass)) {
+        if (worker.isSuspended && worker.isNeeded.getAsBoolean()) {
+          LockSupport.unpark(worker.thread);
+        }
+      }
+      releaseCpu(scheduler.runGuaranteedSlice(workClass));
+    }
+  }
+
+  /** Parks, or else yields: between two slices a worker holds no lock and delays no safepoint. */
   @SuppressWarnings("ThreadPriorityCheck")
-  private static void yieldProcessor() {
-    Thread.yield();
+  private static void releaseCpu(long parkNanos) {
+    if (parkNanos > 0) {
+      LockSupport.parkNanos(parkNanos);
+    } else {
+      Thread.yield();
+    }
   }
 
-  private List<Thread> getThreads(WorkClass workClass) {
-    return Objects.requireNonNull(threads.get(workClass));
+  private List<Worker> getWorkers(WorkClass workClass) {
+    return Objects.requireNonNull(workers.get(workClass));
   }
 }
