@@ -62,12 +62,13 @@ been model-checked, so the rule stays.
 | bug | found by | fix |
 | --- | --- | --- |
 | After a group lost records, their segments and checkpoints stood in for new records at the same offsets. Answers were wrong, or a build failed. | `ALL_WALS_DAMAGED`, 12 of 12 seeds (18, 52, 86, ...; the scenario's seeds have since moved) | A replica truncates its files to its recovered log before it takes a record. |
+| A damaged WAL ended in uncommitted entries, and the group had lost the entries that replaced them. Files for those offsets were kept, and answers were wrong. | `ALL_WALS_DAMAGED` with an uncommitted tail, 24 of 42 seeds | The WAL stores the commit index, and files are truncated to it: 0 of 83 seeds. See [one-node-failure.md](one-node-failure.md#a-wal-that-ends-in-uncommitted-entries). |
 | A leader that could send but not receive stalled writes for up to 1.22 s: 800 ms of heartbeats, then an election timeout. | `SINGLE_FAULT`, 20 of 193 seeds (542, 544, 612, ...; likewise) | It sends `TimeoutNow` when it steps down: 0 of 217 seeds. |
 | Files of a partition that neither the WAL nor the placement names were never deleted. | Review. Every run now checks it, and `DEAD_NODE` provokes it. | They are deleted once the metadata is confirmed. |
 | A replica that returned to a group recovered without it acknowledged entries below its own base, and served the lost records. | Review; no test. | It stops when its commit index exceeds the leader's log, as it already did on a conflict. |
 
 Truncating is safe only if no peer counted on the truncated files, so a replica reports history as archived only when
-its log is durable that far. Segments are deleted only after the restart rule has passed, so a missing WAL directory
+its commit index is durable that far. Segments are deleted only after the restart rule has passed, so a missing WAL directory
 alone deletes no history. Deleting whole segments was rejected: a merged one can reach from old offsets to beyond the
 end of a healthy replica's log after a power loss. The cost is that a replica with a damaged WAL fetches again the
 history beyond the damage.
@@ -136,8 +137,6 @@ events, whose ids stay for 2 minutes.
   round trip and the drift since. `SUSPENDED_MACHINE` therefore reads through such a client, and allows 15 ms.
 - A failed fsync stops the node, so it is simulated as a power loss. The simulated WAL never runs out of space; it
   stalls. Torn and corrupt WAL batches end recovery, and their detection is tested in `server`.
-- If a damaged WAL ends in uncommitted entries, and the group then loses the entries that replaced them, files for
-  those few offsets are not truncated.
 - Rows expire by the log's time. A node whose rows are at their limit refuses writes, so they do not expire by
   themselves.
 
