@@ -40,6 +40,7 @@ final class BuildTask implements SlicedTask<BuildTask.Result> {
   private long checkpointFoldedCount;
   private long checkpointNanos;
   private boolean isFinalCheckpointConsidered;
+  private boolean isWrittenTransient;
   private boolean isHandedOver;
 
   /**
@@ -70,8 +71,11 @@ final class BuildTask implements SlicedTask<BuildTask.Result> {
     ALWAYS
   }
 
-  /** The advanced build, and the offset of its newest checkpoint. */
-  record Result(ViewBuild build, long checkpointOffset) {}
+  /**
+   * The advanced build, and the offset of its newest checkpoint, which the task may have written as
+   * a transient file.
+   */
+  record Result(ViewBuild build, long checkpointOffset, boolean isCheckpointTransient) {}
 
   /** Takes over {@code build}, and closes it unless the task succeeds. */
   BuildTask(NodeRuntime runtime, ReplayJob job, ViewBuild build, Plan plan) {
@@ -98,12 +102,11 @@ final class BuildTask implements SlicedTask<BuildTask.Result> {
       foldBatchSlice();
     } else if (!isFinalCheckpointConsidered) {
       isFinalCheckpointConsidered = true;
-      if (isFinalCheckpointDue()) {
-        startCheckpoint();
-      }
+      startFinalCheckpointIfDue();
     } else {
       isHandedOver = true;
-      return new Result(build, checkpointOffset);
+      return new Result(
+          build, checkpointOffset, isWrittenTransient && checkpointOffset == build.getOffset());
     }
     return null;
   }
@@ -125,16 +128,20 @@ final class BuildTask implements SlicedTask<BuildTask.Result> {
     result.build().close();
   }
 
-  private boolean isFinalCheckpointDue() {
+  private void startFinalCheckpointIfDue() throws IOException {
     long rowBytes = build.getRows().getMemoryBytes();
-    return plan.finalCheckpoint() == FinalCheckpoint.ALWAYS
+    if (plan.finalCheckpoint() == FinalCheckpoint.ALWAYS
         || CheckpointCosts.isWorthWriting(
-            build.getOffset() - checkpointOffset, rowBytes, plan.minCheckpointRecords())
-        || (plan.finalCheckpoint() == FinalCheckpoint.FOR_PEERS
-            && CheckpointCosts.isWorthShipping(
-                build.getFoldedCount() - checkpointFoldedCount,
-                rowBytes,
-                plan.minCheckpointRecords()));
+            build.getOffset() - checkpointOffset, rowBytes, plan.minCheckpointRecords())) {
+      startCheckpoint(/* isTransient= */ false);
+    } else if (plan.finalCheckpoint() == FinalCheckpoint.FOR_PEERS
+        && CheckpointCosts.isWorthShipping(
+            build.getFoldedCount() - checkpointFoldedCount,
+            rowBytes,
+            plan.minCheckpointRecords())) {
+      // A checkpoint that replaces another must be as durable.
+      startCheckpoint(/* isTransient= */ checkpointOffset == 0);
+    }
   }
 
   private void loadCheckpointBlock() throws IOException {
@@ -173,7 +180,7 @@ final class BuildTask implements SlicedTask<BuildTask.Result> {
       fold = null;
       if (runtime.clock().getMonotonicNanos() - checkpointNanos > PROGRESS_CHECKPOINT_NANOS
           && !ranges.isEmpty()) {
-        startCheckpoint();
+        startCheckpoint(/* isTransient= */ false);
       }
     }
   }
@@ -200,11 +207,13 @@ final class BuildTask implements SlicedTask<BuildTask.Result> {
     }
   }
 
-  private void startCheckpoint() throws IOException {
+  private void startCheckpoint(boolean isTransient) throws IOException {
     if (build.getOffset() > checkpointOffset) {
       try {
         writer =
-            new CheckpointFile.Writer(runtime.files(), getCheckpoint(build.getOffset()), build);
+            new CheckpointFile.Writer(
+                runtime.files(), getCheckpoint(build.getOffset()), build, isTransient);
+        isWrittenTransient = isTransient;
       } catch (IOException e) {
         abandonCheckpoint(e);
       }

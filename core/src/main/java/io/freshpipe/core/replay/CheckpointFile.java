@@ -56,6 +56,10 @@ record CheckpointFile(int partition, int viewId, long offset) {
     return getDirectory(partition) + "/" + viewId + "-" + offset + ".checkpoint";
   }
 
+  FileStore.Writer createFile(FileStore files, boolean isTransient) throws IOException {
+    return isTransient ? files.createTransientFile(getName()) : files.createFile(getName());
+  }
+
   /** Writes the file, one block for each call. */
   static final class Writer implements Closeable {
     private final FileStore.Writer file;
@@ -64,7 +68,8 @@ record CheckpointFile(int partition, int viewId, long offset) {
     private final ZstdCompressCtx compressor;
     private byte[] output = new byte[0];
 
-    Writer(FileStore files, CheckpointFile checkpoint, ViewBuild build) throws IOException {
+    Writer(FileStore files, CheckpointFile checkpoint, ViewBuild build, boolean isTransient)
+        throws IOException {
       rows = build.getRows().createCheckpointCursor();
       block.writeVarLong(FORMAT_VERSION);
       block.writeVarLong(ViewRows.ROW_FORMAT_VERSION);
@@ -72,7 +77,7 @@ record CheckpointFile(int partition, int viewId, long offset) {
       block.writeVarLong(checkpoint.viewId());
       block.writeVarLong(checkpoint.offset());
       block.writeVarLong(build.getFoldedCount());
-      file = files.createFile(checkpoint.getName());
+      file = checkpoint.createFile(files, isTransient);
       compressor = new ZstdCompressCtx().setLevel(COMPRESSION_LEVEL);
     }
 

@@ -15,10 +15,13 @@ final class CopyCheckpointTask implements SlicedTask<Long> {
   private final NodeRuntime runtime;
   private final int peerId;
   private final CheckpointFile checkpoint;
+  private final boolean isTransient;
   private CheckpointFile.@Nullable Reader source;
   private FileStore.@Nullable Writer destination;
 
-  CopyCheckpointTask(NodeRuntime runtime, int peerId, CheckpointFile checkpoint) {
+  CopyCheckpointTask(
+      NodeRuntime runtime, int peerId, CheckpointFile checkpoint, boolean isTransient) {
+    this.isTransient = isTransient;
     this.runtime = runtime;
     this.peerId = peerId;
     this.checkpoint = checkpoint;
@@ -30,7 +33,7 @@ final class CopyCheckpointTask implements SlicedTask<Long> {
       source =
           new CheckpointFile.Reader(
               runtime.remoteFiles().openFile(peerId, checkpoint.getName()), checkpoint);
-      destination = runtime.files().createFile(checkpoint.getName());
+      destination = checkpoint.createFile(runtime.files(), isTransient);
     }
     if (source.copyNextBlock(destination)) {
       return null;

@@ -74,7 +74,12 @@ final class LocateCheckpointTask implements SlicedTask<Long> {
         findNewestOffset(
             runtime.remoteFiles().listFiles(peerId, CheckpointFile.getDirectory(partition)));
     if (offset - localOffset > minPeerGain) {
-      copy = new CopyCheckpointTask(runtime, peerId, new CheckpointFile(partition, viewId, offset));
+      copy =
+          new CopyCheckpointTask(
+              runtime,
+              peerId,
+              new CheckpointFile(partition, viewId, offset),
+              /* isTransient= */ false);
     }
   }
 

@@ -8,7 +8,6 @@ import io.freshpipe.core.runtime.WorkClass;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
-import java.util.function.LongConsumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -30,7 +29,7 @@ final class SharedBuild {
   private final PartitionLog log;
   private final ReplayJob job;
   private final BuildStatus.Sender sender;
-  private final LongConsumer onCopyEnded;
+  private final CopyListener copyListener;
   private final Map<Integer, PeerBuild> peers = new TreeMap<>();
   private final long createdNanos;
   private Phase sentPhase = Phase.WAITING;
@@ -40,18 +39,23 @@ final class SharedBuild {
 
   private record Copy(int peerId, TaskExecutor.Handle task) {}
 
-  /** {@code onCopyEnded} receives the offset of the copied checkpoint, or 0 after a failure. */
+  @FunctionalInterface
+  interface CopyListener {
+    /** Receives the offset of the copied checkpoint, or 0 after a failure. */
+    void onCopyEnded(long offset, boolean isTransient);
+  }
+
   SharedBuild(
       PartitionHost host,
       PartitionLog log,
       ReplayJob job,
       BuildStatus.Sender sender,
-      LongConsumer onCopyEnded) {
+      CopyListener copyListener) {
     this.host = host;
     this.log = log;
     this.job = job;
     this.sender = sender;
-    this.onCopyEnded = onCopyEnded;
+    this.copyListener = copyListener;
     createdNanos = host.getNowNanos();
   }
 
@@ -184,7 +188,7 @@ final class SharedBuild {
           && job.canStartCopy(peer.getPeerId())
           && isWorthCopying(
               peer, (long) (offset * recordsPerOffset) - localCount, runningBuild != null)) {
-        startCopy(peer);
+        startCopy(peer, checkpointOffset == 0 && !isWorthKeeping(peer.getStatus()));
       }
     }
   }
@@ -220,7 +224,15 @@ final class SharedBuild {
     return !isFolding && CheckpointCosts.isWorthStandbyCopy(gainedCount, rowBytes, minRecords);
   }
 
-  private void startCopy(PeerBuild peer) {
+  private boolean isWorthKeeping(BuildStatus status) {
+    return job.isCapped()
+        || CheckpointCosts.isWorthWriting(
+            status.checkpointOffset(),
+            status.rowBytes(),
+            host.getLimits().getTuning().minCheckpointRecords());
+  }
+
+  private void startCopy(PeerBuild peer, boolean isTransient) {
     long offset = peer.getStatus().checkpointOffset();
     CheckpointFile file = new CheckpointFile(log.getGroup().getGroupId(), job.getViewId(), offset);
     if (!peer.isInPhase(Phase.FOLDING)) {
@@ -233,10 +245,10 @@ final class SharedBuild {
             .submitTask(
                 WorkClass.REPAIR,
                 job.getViewId(),
-                new CopyCheckpointTask(host.getRuntime(), peer.getPeerId(), file),
+                new CopyCheckpointTask(host.getRuntime(), peer.getPeerId(), file, isTransient),
                 _ -> {
                   endCopy();
-                  onCopyEnded.accept(offset);
+                  copyListener.onCopyEnded(offset, isTransient);
                 },
                 failure -> {
                   LOGGER.info(
@@ -246,7 +258,7 @@ final class SharedBuild {
                       failure.toString());
                   peer.recordCopyFailure(offset, host.getNowNanos());
                   endCopy();
-                  onCopyEnded.accept(0);
+                  copyListener.onCopyEnded(0, false);
                 });
     copy = new Copy(peer.getPeerId(), task);
   }

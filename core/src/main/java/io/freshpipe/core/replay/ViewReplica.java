@@ -45,6 +45,8 @@ final class ViewReplica {
   private final SharedBuild sharing;
   private long checkpointOffset = UNKNOWN_OFFSET;
   private long checkpointRowBytes;
+  // The offset of the last checkpoint that exists only to be shipped, or 0.
+  private long transientOffset;
   private boolean hasAskedPeers;
   // The rows while they are off the live path. While a task runs, that task owns them.
   private @Nullable ViewBuild build;
@@ -130,6 +132,7 @@ final class ViewReplica {
       sharing.measurePeers(getInputCount(), input.estimateCountAfter(checkpointOffset));
     } else {
       sharing.reset();
+      deleteTransientCheckpoint();
     }
   }
 
@@ -199,6 +202,7 @@ final class ViewReplica {
           setFirstPassPriority(null);
           sharing.cancelCopy();
           checkpointOffset = result.checkpointOffset();
+          transientOffset = result.isCheckpointTransient() ? checkpointOffset : transientOffset;
           sendStatusIfDue();
         });
   }
@@ -309,14 +313,27 @@ final class ViewReplica {
   }
 
   /** Continues from a checkpoint that was copied from a peer, unless {@code offset} is 0. */
-  private void adoptCheckpoint(long offset) {
+  private void adoptCheckpoint(long offset, boolean isTransient) {
     if (offset > 0) {
       discardBuild();
       checkpointOffset = offset;
+      transientOffset = isTransient ? offset : 0;
       CheckpointFile newest = new CheckpointFile(stages.partition(), job.getViewId(), offset);
       DeleteCheckpointsTask.createForOlder(host.getRuntime().files(), newest).submitTo(host);
     }
     onTaskEnded.run();
+  }
+
+  /** Frees the memory of a checkpoint that no peer waits for any more. */
+  private void deleteTransientCheckpoint() {
+    if (transientOffset > 0 && transientOffset == checkpointOffset && isAttached && task == null) {
+      CheckpointFile file =
+          new CheckpointFile(stages.partition(), job.getViewId(), checkpointOffset);
+      new DeleteCheckpointsTask(host.getRuntime().files(), stages.partition(), file::equals)
+          .submitTo(host);
+      checkpointOffset = 0;
+      transientOffset = 0;
+    }
   }
 
   /** Work under a rate cap is always saved, since repeating it would take as long again. */

@@ -75,6 +75,18 @@ class SharedReplayTest {
   }
 
   @Test
+  void checkpointsTooSmallForARestartAreDeletedOnceTheVersionIsReady() {
+    startCluster(3, 30, 5 * EVENT_COUNT / 2);
+    startReplay(0);
+    waitUntil(() -> !listCheckpoints(1).isEmpty(), 10);
+    waitUntilReady(10);
+    requireEqualAnswers(NODE_IDS);
+
+    assertThat(sumFoldedCounts()).isLessThan(2L * EVENT_COUNT);
+    NODE_IDS.forEach(id -> assertThat(listCheckpoints(id)).isEmpty());
+  }
+
+  @Test
   void everyReplicaFoldsRowsThatAreAsLargeAsTheHistory() {
     startCluster(3, EVENT_COUNT);
     startReplay(0);
@@ -214,6 +226,10 @@ class SharedReplayTest {
   }
 
   private void startCluster(int partitionCount, int cardCount) {
+    startCluster(partitionCount, cardCount, 500);
+  }
+
+  private void startCluster(int partitionCount, int cardCount, int minCheckpointRecords) {
     cluster =
         new SimulatedCluster(
             new SplittableRandom(1),
@@ -225,7 +241,7 @@ class SharedReplayTest {
                 1L << 30,
                 1L << 30,
                 3_600_000,
-                new LogTuning(10_000, SECOND, 500)));
+                new LogTuning(10_000, SECOND, minCheckpointRecords)));
     timeline = cluster.getTimeline();
     client = new SimulatedClient(cluster, 101);
     applyVersion(1, 0);

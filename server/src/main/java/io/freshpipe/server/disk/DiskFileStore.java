@@ -14,7 +14,9 @@ import java.nio.file.attribute.BasicFileAttributes;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -24,6 +26,7 @@ public final class DiskFileStore implements FileStore {
   private static final int CHUNK_BYTES = FileOperations.SYNC_INTERVAL_BYTES;
   private static final int MIN_DIRECT_WRITE_BYTES = 128 << 10;
   private static final long READ_EVICTION_INTERVAL_BYTES = 8 << 20;
+  private static final long MAX_TRANSIENT_BYTES = 64 << 20;
   private static final int MAX_NAME_LENGTH = 1024;
   private static final Pattern NAME_COMPONENT = Pattern.compile("(?!\\.\\.?$)[\\w.@=+,-]+");
 
@@ -32,6 +35,7 @@ public final class DiskFileStore implements FileStore {
   private final long reserveBytes;
   private final java.nio.file.FileStore volume;
   private final DirectIo directIo;
+  private final TransientFiles transientFiles;
   private final AtomicLong nextTemporaryId = new AtomicLong();
   private final Object directoryCreationLock = new Object();
   private volatile long freeBytes;
@@ -42,6 +46,15 @@ public final class DiskFileStore implements FileStore {
    * @param reserveBytes free space that writers leave to the WAL
    */
   public DiskFileStore(DataDirectory directory, long reserveBytes) throws IOException {
+    this(
+        directory,
+        reserveBytes,
+        Math.min(MAX_TRANSIENT_BYTES, Runtime.getRuntime().maxMemory() / 16));
+  }
+
+  DiskFileStore(DataDirectory directory, long reserveBytes, long transientCapacityBytes)
+      throws IOException {
+    this.transientFiles = new TransientFiles(transientCapacityBytes);
     this.root = directory.getFilesDirectory();
     this.temporaryDirectory = directory.getTemporaryDirectory();
     this.reserveBytes = reserveBytes;
@@ -69,6 +82,13 @@ public final class DiskFileStore implements FileStore {
 
   @Override
   public List<FileInfo> listFiles(String directory) throws IOException {
+    Map<String, FileInfo> filesByName = new TreeMap<>();
+    listDiskFiles(directory).forEach(file -> filesByName.put(file.name(), file));
+    transientFiles.listFiles(directory).forEach(file -> filesByName.put(file.name(), file));
+    return List.copyOf(filesByName.values());
+  }
+
+  private List<FileInfo> listDiskFiles(String directory) throws IOException {
     List<Path> entries;
     try {
       entries = FileOperations.listDirectory(directory.isEmpty() ? root : resolveName(directory));
@@ -91,15 +111,24 @@ public final class DiskFileStore implements FileStore {
 
   @Override
   public Reader openFile(String name) throws IOException {
-    return new DiskReader(resolveName(name));
+    Reader heapReader = findHeapReader(name);
+    return heapReader == null ? new DiskReader(resolveName(name)) : heapReader;
+  }
+
+  /** Opens a transient file that is on the heap, or returns null. */
+  public @Nullable Reader findHeapReader(String name) {
+    return transientFiles.findReader(name);
   }
 
   @Override
   public Reader openFileForRandomReads(String name) throws IOException {
-    return new RandomReader(openBulkReader(name));
+    Reader heapReader = findHeapReader(name);
+    return heapReader == null ? new RandomReader(openBulkReader(name)) : heapReader;
   }
 
-  /** Opens a file for large reads. It stays readable even if it is deleted or replaced. */
+  /**
+   * Opens a file on the disk for large reads. It stays readable even if it is deleted or replaced.
+   */
   public BulkReader openBulkReader(String name) throws IOException {
     return new BulkReader(resolveName(name), directIo);
   }
@@ -110,8 +139,15 @@ public final class DiskFileStore implements FileStore {
   }
 
   @Override
+  public Writer createTransientFile(String name) throws IOException {
+    Path _ = resolveName(name);
+    return transientFiles.createFile(name, this);
+  }
+
+  @Override
   public void deletePath(String name) throws IOException {
     Path path = resolveName(name);
+    transientFiles.deletePath(name);
     if (Files.exists(path)) {
       FileOperations.deleteRecursively(path);
       FileOperations.syncPath(Objects.requireNonNull(path.getParent()));
@@ -238,6 +274,7 @@ public final class DiskFileStore implements FileStore {
         FileOperations.createDirectoriesDurably(directory);
       }
       Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
+      transientFiles.deletePath(root.relativize(file).toString());
       FileOperations.syncPath(directory);
     }
 

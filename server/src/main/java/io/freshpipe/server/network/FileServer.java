@@ -1,5 +1,6 @@
 package io.freshpipe.server.network;
 
+import io.freshpipe.core.runtime.FileStore;
 import io.freshpipe.protocol.ByteReader;
 import io.freshpipe.protocol.ByteWriter;
 import io.freshpipe.protocol.MalformedDataException;
@@ -60,7 +61,9 @@ public final class FileServer {
 
   private final class ServedConnection extends FrameHandler {
     private final int peerId;
+    // At most one of the two is open.
     private @Nullable BulkReader openFile;
+    private FileStore.@Nullable Reader openHeapFile;
 
     ServedConnection(Channel channel, int peerId) {
       super(channel);
@@ -110,12 +113,17 @@ public final class FileServer {
               response.writeVarLong(file.sizeBytes());
             });
         sendFrame(response);
-      } else if (code == FileProtocol.OPEN && openFile == null) {
-        openFile = files.openBulkReader(request.readString());
-        response.writeVarLong(openFile.getSizeBytes());
+      } else if (code == FileProtocol.OPEN && openFile == null && openHeapFile == null) {
+        response.writeVarLong(openNamedFile(request.readString()));
         sendFrame(response);
       } else if (code == FileProtocol.READ && openFile != null) {
-        sendContents(openFile, request.readVarLong(), request.readVarInt());
+        sendContents(openFile, request.readVarLong(), parseReadLength(request));
+      } else if (code == FileProtocol.READ && openHeapFile != null) {
+        long position = request.readVarLong();
+        byte[] contents = new byte[parseReadLength(request)];
+        openHeapFile.readFully(position, contents, 0, contents.length);
+        response.writeRaw(contents, 0, contents.length);
+        sendFrame(response);
       } else if (code == FileProtocol.CLOSE) {
         closeFile();
       } else {
@@ -123,12 +131,27 @@ public final class FileServer {
       }
     }
 
-    /** The disk fills the buffer that the socket sends, with the frame's header in front. */
-    private void sendContents(BulkReader file, long position, int length) throws IOException {
+    /** Returns the file's size. */
+    private long openNamedFile(String name) throws IOException {
+      openHeapFile = files.findHeapReader(name);
+      if (openHeapFile != null) {
+        return openHeapFile.getSizeBytes();
+      }
+      openFile = files.openBulkReader(name);
+      return openFile.getSizeBytes();
+    }
+
+    private static int parseReadLength(ByteReader request) throws IOException {
+      int length = request.readVarInt();
       if (length > FileProtocol.MAX_READ_BYTES) {
         throw new IOException(
             "a read of " + length + " bytes exceeds the limit of " + FileProtocol.MAX_READ_BYTES);
       }
+      return length;
+    }
+
+    /** The disk fills the buffer that the socket sends, with the frame's header in front. */
+    private void sendContents(BulkReader file, long position, int length) throws IOException {
       int bufferBytes = file.computeBufferBytes(length);
       ByteBuf frame = channel.alloc().directBuffer(HEADER_BYTES + bufferBytes);
       try {
@@ -145,6 +168,7 @@ public final class FileServer {
     private void closeFile() {
       try (BulkReader _ = openFile) {
         openFile = null;
+        openHeapFile = null;
       } catch (IOException _) {
         closeConnection();
       }
