@@ -35,7 +35,8 @@ public final class Limits {
    */
   static int checkText(String name, String text, int maxBytes) {
     int byteCount = text.length();
-    for (int i = 0; i < text.length() && byteCount <= maxBytes; i++) {
+    boolean isAscii = byteCount <= maxBytes && isAscii(text);
+    for (int i = 0; !isAscii && i < text.length() && byteCount <= maxBytes; i++) {
       char character = text.charAt(i);
       if (character < 0x80) {
         continue;
@@ -52,5 +53,14 @@ public final class Limits {
       throw new IllegalArgumentException(name + " exceeds the limit of " + maxBytes + " bytes");
     }
     return byteCount;
+  }
+
+  /** A loop with no branch, which the compiler unrolls. */
+  private static boolean isAscii(String text) {
+    int combinedBits = 0;
+    for (int i = 0; i < text.length(); i++) {
+      combinedBits |= text.charAt(i);
+    }
+    return combinedBits < 0x80;
   }
 }

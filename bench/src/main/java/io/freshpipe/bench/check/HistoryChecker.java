@@ -16,10 +16,10 @@ import org.jspecify.annotations.Nullable;
 /**
  * Checks what clients send and get back against the promises, as the run proceeds.
  *
- * <p>An instance checks the keys of one shard, and one thread calls its methods. It gets every
- * write, and the answers for its own keys. Times are nanoseconds from the start of the run on one
- * clock. A send is recorded before it is made. Other observations may arrive in any order: a late
- * one weakens a check but never causes a false report.
+ * <p>An instance checks the keys of one shard, and one thread calls its methods. It gets the writes
+ * and the answers for its own keys. Times are nanoseconds from the start of the run on one clock. A
+ * send is recorded before it is made. Other observations may arrive in any order: a late one
+ * weakens a check but never causes a false report.
  */
 public final class HistoryChecker {
   private static final int MIN_RING_CAPACITY = 1 << 12;

@@ -52,6 +52,7 @@ final class DecisionDriver {
         new Pacer(
             schedule,
             context.workload().getDecisionRate(),
+            context.workload().getScale().loadFactor(),
             context.options().burst(),
             index,
             context.options().decisionClientCount());

@@ -10,12 +10,24 @@ final class Pacer {
 
   private final Schedule schedule;
   private final double intervalNanos;
+  private final double rampNanos;
   private final double phase;
   private final Burst burst;
   private long sequence;
 
-  /** Paces one of {@code threadCount} interleaved threads, which together reach {@code rate}. */
-  Pacer(Schedule schedule, double rate, Burst burst, int threadIndex, int threadCount) {
+  /**
+   * Paces one of {@code threadCount} interleaved threads, which together reach {@code rate}. With a
+   * {@code loadFactor} above 1, the rate rises from 0 over the first half of the warm-up, since
+   * JVMs that have yet to compile their code would build up a backlog.
+   */
+  Pacer(
+      Schedule schedule,
+      double rate,
+      double loadFactor,
+      Burst burst,
+      int threadIndex,
+      int threadCount) {
+    rampNanos = loadFactor > 1 ? (schedule.startNanos() - schedule.warmUpStartNanos()) / 2.0 : 0;
     this.burst = burst;
     this.schedule = schedule;
     intervalNanos = 1e9 * threadCount / rate;
@@ -27,8 +39,12 @@ final class Pacer {
   }
 
   long peekDueNanos() {
-    double steadyNanos =
-        schedule.warmUpStartNanos() - schedule.startNanos() + (sequence + phase) * intervalNanos;
+    double unrampedNanos = (sequence + phase) * intervalNanos;
+    double elapsedNanos =
+        unrampedNanos < rampNanos / 2
+            ? Math.sqrt(2 * rampNanos * unrampedNanos)
+            : unrampedNanos + rampNanos / 2;
+    double steadyNanos = schedule.warmUpStartNanos() - schedule.startNanos() + elapsedNanos;
     return schedule.startNanos() + (long) burst.convertDueNanos(steadyNanos);
   }
 

@@ -71,7 +71,12 @@ final class ProducerDriver {
     Workload workload = context.workload();
     pacer =
         new Pacer(
-            schedule, workload.getEventRate(), context.options().burst(), index, clients.size());
+            schedule,
+            workload.getEventRate(),
+            workload.getScale().loadFactor(),
+            context.options().burst(),
+            index,
+            clients.size());
     generator = new EventGenerator(workload, "producer " + index);
     originals = createSender(workload, clients.get(index));
     resends = createSender(workload, clients.get((index + 1) % clients.size()));

@@ -6,6 +6,7 @@ import io.freshpipe.bench.check.Shard;
 import io.freshpipe.bench.check.TrackedWrite;
 import io.freshpipe.bench.check.Violation;
 import io.freshpipe.bench.check.WriteOutcome;
+import io.freshpipe.bench.workload.GeneratedEvent;
 import io.freshpipe.bench.workload.Workload;
 import io.freshpipe.client.ReadResult;
 import io.freshpipe.client.ReadStatus;
@@ -22,6 +23,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Supplier;
 
 /** The threads that own the measurements and the checkers, so that client threads only enqueue. */
@@ -40,7 +42,7 @@ final class Recorder {
   Recorder(Workload workload, int clientCount, RunListener listener) {
     this.listener = listener;
     hasSources = workload.getFile().sources() != null;
-    int maxShardCount = Math.max(1, Runtime.getRuntime().availableProcessors() / 2);
+    int maxShardCount = Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, Long.SIZE);
     int shardCount =
         Math.min(maxShardCount, 2 + (int) (workload.getEventRate() / EVENT_RATE_PER_SHARD));
     for (int index = 0; index < shardCount; index++) {
@@ -81,14 +83,45 @@ final class Recorder {
   }
 
   void recordSends(List<TrackedWrite> writes) {
-    for (CheckerThread shard : shards) {
-      shard.queue.execute(() -> writes.forEach(shard.checker::recordSend));
-    }
+    submitByShard(
+        writes,
+        TrackedWrite::getEvent,
+        (checker, shardWrites) -> shardWrites.forEach(checker::recordSend));
   }
 
   void checkBatch(List<WriteOutcome> outcomes, long sentNanos, long receivedNanos) {
-    for (CheckerThread shard : shards) {
-      shard.queue.execute(() -> shard.checker.checkBatch(outcomes, sentNanos, receivedNanos));
+    submitByShard(
+        outcomes,
+        outcome -> outcome.write().getEvent(),
+        (checker, shardOutcomes) -> checker.checkBatch(shardOutcomes, sentNanos, receivedNanos));
+  }
+
+  /** Gives each checker, in order, the items whose events name any of its keys. */
+  private <T> void submitByShard(
+      List<T> items,
+      Function<T, GeneratedEvent> getEvent,
+      BiConsumer<HistoryChecker, List<T>> check) {
+    List<List<T>> itemsByShard = new ArrayList<>();
+    shards.forEach(_ -> itemsByShard.add(new ArrayList<>()));
+    for (T item : items) {
+      GeneratedEvent event = getEvent.apply(item);
+      long addedShardMask = 0;
+      for (int slot = 0; slot < event.keyIndexes().length; slot++) {
+        int shardIndex =
+            Shard.locateKey(
+                event.stream().keySpaces().get(slot), event.keyIndexes()[slot], shards.size());
+        if ((addedShardMask & 1L << shardIndex) == 0) {
+          addedShardMask |= 1L << shardIndex;
+          itemsByShard.get(shardIndex).add(item);
+        }
+      }
+    }
+    for (int shardIndex = 0; shardIndex < shards.size(); shardIndex++) {
+      CheckerThread shard = shards.get(shardIndex);
+      List<T> shardItems = itemsByShard.get(shardIndex);
+      if (!shardItems.isEmpty()) {
+        shard.queue.execute(() -> check.accept(shard.checker, shardItems));
+      }
     }
   }
 
