@@ -30,6 +30,7 @@ import io.freshpipe.server.network.Sockets;
 import io.freshpipe.server.process.FatalErrors;
 import io.freshpipe.server.process.HeapSizer;
 import io.freshpipe.server.process.NativeLibraries;
+import io.freshpipe.server.process.StageThreads;
 import io.freshpipe.server.process.StallMonitor;
 import io.freshpipe.server.process.SystemClock;
 import io.freshpipe.server.process.ThreadPriority;
@@ -62,6 +63,7 @@ import org.slf4j.LoggerFactory;
 public final class NodeServer {
   private static final Logger LOGGER = LoggerFactory.getLogger(NodeServer.class);
   private static final int MIN_WORKER_COUNT = 2;
+  private static final int MAX_STAGE_THREAD_COUNT = 3;
   private static final int TRANSFER_THREAD_COUNT = 4;
   private static final long MAX_CLIENT_BUFFER_BYTES = 256L << 20;
   private static final long TOKEN_RELOAD_SECONDS = 2;
@@ -126,7 +128,10 @@ public final class NodeServer {
                 new DiskWal(directory.getWalDirectory(), loop, FatalErrors::haltProcess),
                 files,
                 new SocketRemoteFiles(peers, isPeerBlocked),
-                workers::wakeWorkers));
+                workers::wakeWorkers,
+                new StageThreads(
+                    Math.min(settings.workerCount() - 1, MAX_STAGE_THREAD_COUNT),
+                    FatalErrors::haltProcess)));
     faults.set(node.getFaults()::isPeerBlocked);
 
     loop.startNode(this::runDutyCycle);

@@ -157,7 +157,7 @@ final class BenchmarkHistory implements NodeClock, TaskExecutor {
     return END_MILLIS;
   }
 
-  private void runTasks() {
+  void runTasks() {
     while (!tasks.isEmpty()) {
       tasks.removeFirst().run();
     }

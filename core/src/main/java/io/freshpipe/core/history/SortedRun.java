@@ -116,14 +116,15 @@ final class SortedRun implements SortedRecords {
         | recordIndex;
   }
 
-  /** Loads both ends of the next records in a short loop, whose cache misses overlap. */
+  /** Loads parts of the next records in a short loop, whose cache misses overlap. */
   private void prefetchRecords() {
     int checksum = 0;
     for (int i = nextIndex; i < Math.min(recordCount, nextIndex + PREFETCH_RECORD_COUNT); i++) {
       int position = 4 * getRecordIndex(i);
       byte[] payload = batches.get(positions[position]).payload();
       int start = positions[position + 1];
-      checksum += payload[start] + payload[start + positions[position + 2] - 1];
+      int length = positions[position + 2];
+      checksum += payload[start] + payload[start + length / 2] + payload[start + length - 1];
     }
     prefetchChecksum = checksum;
   }

@@ -3,17 +3,17 @@ package io.freshpipe.core.index;
 import io.freshpipe.core.feature.UpdateBatch;
 import java.util.ArrayDeque;
 
-/** Reuses update buffers between the processor and the index, on the event loop. */
+/** Reuses update buffers between the processor and the index. Thread-safe. */
 public final class UpdateBatchPool {
   private static final int MAX_FREE_COUNT = 64;
 
   private final ArrayDeque<UpdateBatch> freeBatches = new ArrayDeque<>();
 
-  public UpdateBatch takeBatch() {
+  public synchronized UpdateBatch takeBatch() {
     return freeBatches.isEmpty() ? new UpdateBatch() : freeBatches.removeLast();
   }
 
-  public void returnBatch(UpdateBatch batch) {
+  public synchronized void returnBatch(UpdateBatch batch) {
     if (freeBatches.size() < MAX_FREE_COUNT) {
       batch.clear();
       freeBatches.addLast(batch);

@@ -4,19 +4,34 @@ import io.freshpipe.core.admission.AdmissionController;
 import io.freshpipe.core.admission.BackgroundScheduler;
 import io.freshpipe.core.freshness.Watermark;
 import io.freshpipe.core.runtime.NodeClock;
+import io.freshpipe.core.runtime.ParallelRunner;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.List;
 import java.util.PriorityQueue;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Orders the processor and index work of a node's replicas, earliest deadline first. A replica's
  * deadline is its index watermark plus the budget. Replicas that have missed theirs take turns with
  * a capped share, or they would make the others late too.
+ *
+ * <p>A cycle also folds as many records as the logs have committed since the previous one. So an
+ * overloaded event loop accepts writes more slowly, instead of letting its indexes fall behind.
+ * With enough work, several replicas advance in parallel. See journal/live-path.md.
  */
 final class LiveScheduler {
   private static final int CYCLE_RECORDS = 1024;
   private static final int LATE_CYCLE_RECORDS = 256;
+
+  // These bound the records that new commits add to one cycle, and so the delay of reads.
+  private static final int MAX_COMMITTED_CYCLE_RECORDS = 16_384;
+  private static final int MAX_LATE_COMMITTED_CYCLE_RECORDS = 4096;
+
+  /** Less work, about 0.5 ms, does not pay for waking another thread. */
+  private static final int MIN_PARALLEL_RECORDS = 512;
 
   /** Every tick gives each replica work, so a fixed cycle would fall behind with many replicas. */
   private static final int RECORDS_PER_WAITING_REPLICA = 4;
@@ -24,15 +39,19 @@ final class LiveScheduler {
   private final PriorityQueue<Entry> onTimeReplicas =
       new PriorityQueue<>(Comparator.comparingLong(Entry::proofNanos));
   private final ArrayDeque<Replica> lateReplicas = new ArrayDeque<>();
+  private final List<Replica> round = new ArrayList<>();
   private final NodeClock clock;
+  private final ParallelRunner runner;
   private final @Nullable BackgroundScheduler sharedQueue;
   // The newest background task when the waiting live work arrived.
   private long arrivalSequence;
+  private long committedRecordCount;
 
   private record Entry(Replica replica, long proofNanos) {}
 
   /** Creates a scheduler. With {@code sharedQueue}, live work waits for earlier replay tasks. */
-  LiveScheduler(NodeClock clock, @Nullable BackgroundScheduler sharedQueue) {
+  LiveScheduler(NodeClock clock, ParallelRunner runner, @Nullable BackgroundScheduler sharedQueue) {
+    this.runner = runner;
     this.sharedQueue = sharedQueue;
     this.clock = clock;
   }
@@ -42,6 +61,10 @@ final class LiveScheduler {
       arrivalSequence = sharedQueue.getLastSequence();
     }
     enqueueReplica(replica);
+  }
+
+  void addCommittedRecords(long recordCount) {
+    committedRecordCount += recordCount;
   }
 
   private void enqueueReplica(Replica replica) {
@@ -59,13 +82,25 @@ final class LiveScheduler {
       return false;
     }
     long nowNanos = clock.getMonotonicNanos();
-    int remainingRecords = CYCLE_RECORDS + RECORDS_PER_WAITING_REPLICA * onTimeReplicas.size();
+    int extraRecords = (int) Math.min(committedRecordCount, MAX_COMMITTED_CYCLE_RECORDS);
+    committedRecordCount = 0;
+    int remainingRecords =
+        CYCLE_RECORDS + extraRecords + RECORDS_PER_WAITING_REPLICA * onTimeReplicas.size();
     while (remainingRecords > 0 && !onTimeReplicas.isEmpty()) {
-      remainingRecords -= runReplica(onTimeReplicas.remove().replica(), nowNanos);
+      remainingRecords -=
+          runRound(
+              onTimeReplicas.size(),
+              () -> onTimeReplicas.remove().replica(),
+              remainingRecords,
+              nowNanos);
     }
-    remainingRecords = LATE_CYCLE_RECORDS + RECORDS_PER_WAITING_REPLICA * lateReplicas.size();
+    remainingRecords =
+        LATE_CYCLE_RECORDS
+            + Math.clamp(remainingRecords - CYCLE_RECORDS, 0, MAX_LATE_COMMITTED_CYCLE_RECORDS)
+            + RECORDS_PER_WAITING_REPLICA * lateReplicas.size();
     while (remainingRecords > 0 && !lateReplicas.isEmpty()) {
-      remainingRecords -= runReplica(lateReplicas.removeFirst(), nowNanos);
+      remainingRecords -=
+          runRound(lateReplicas.size(), lateReplicas::removeFirst, remainingRecords, nowNanos);
     }
     return hasWork();
   }
@@ -74,11 +109,27 @@ final class LiveScheduler {
     return !onTimeReplicas.isEmpty() || !lateReplicas.isEmpty();
   }
 
-  private int runReplica(Replica replica, long nowNanos) {
-    int recordCount = replica.runStages(nowNanos);
-    if (recordCount > 0) {
-      enqueueReplica(replica);
+  /** Advances replicas of one queue by a batch each, and returns the work done, in records. */
+  private int runRound(int queueSize, Supplier<Replica> queue, int maxRecordCount, long nowNanos) {
+    int estimatedCount = 0;
+    while (round.size() < queueSize && estimatedCount + round.size() < maxRecordCount) {
+      Replica replica = queue.get();
+      replica.prepareStages();
+      estimatedCount += replica.estimateBatchRecordCount();
+      round.add(replica);
     }
-    return recordCount;
+    List<Runnable> tasks = new ArrayList<>(round.size());
+    round.forEach(replica -> tasks.add(() -> replica.advanceStages(nowNanos)));
+    (estimatedCount < MIN_PARALLEL_RECORDS ? ParallelRunner.SEQUENTIAL : runner).runTasks(tasks);
+    int totalCount = 0;
+    for (Replica replica : round) {
+      int recordCount = replica.finishStages(nowNanos);
+      if (recordCount > 0) {
+        enqueueReplica(replica);
+      }
+      totalCount += recordCount;
+    }
+    round.clear();
+    return totalCount;
   }
 }

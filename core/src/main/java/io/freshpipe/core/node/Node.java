@@ -77,6 +77,7 @@ public final class Node {
     liveScheduler =
         new LiveScheduler(
             runtime.clock(),
+            runtime.stageRunner(),
             settings.admissionPolicy() == AdmissionPolicy.NONE ? context.getScheduler() : null);
     views = new ViewManager(context, this::sendBuildStatus, settings.workerCount());
     feeds = new FeedService(context, settings.workerCount());

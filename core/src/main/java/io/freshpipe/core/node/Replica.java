@@ -31,7 +31,10 @@ final class Replica implements PartitionLog.Downstream {
   private final Index index;
   private final PartitionStages stages;
   private final ReadQueue reads;
+  private @Nullable IndexBatch processed;
+  private @Nullable IndexBatch committed;
   private boolean isScheduled;
+  private long scheduledOffset;
   private long caughtUpNanos;
 
   Replica(
@@ -48,6 +51,7 @@ final class Replica implements PartitionLog.Downstream {
     log = new PartitionLog(context, storage, this);
     processor = new Processor(log, context.getUpdatePool());
     index = new Index(log.getMark(), context.getUpdatePool());
+    scheduledOffset = log.getMark().getOffset();
     stages = new PartitionStages(partition, log, processor, index);
     reads = new ReadQueue(context, stages);
     views.addPartition(stages);
@@ -85,6 +89,9 @@ final class Replica implements PartitionLog.Downstream {
 
   @Override
   public void onLogAdvanced() {
+    long logOffset = log.getMark().getOffset();
+    liveScheduler.addCommittedRecords(Math.max(0, logOffset - scheduledOffset));
+    scheduledOffset = logOffset;
     if (!isScheduled) {
       isScheduled = true;
       liveScheduler.scheduleReplica(this);
@@ -111,25 +118,42 @@ final class Replica implements PartitionLog.Downstream {
     return Math.min(views.getUrgentAfterOffset(partition), feeds.getUrgentAfterOffset(partition));
   }
 
-  /**
-   * Moves one batch through the processor and one through the index.
-   *
-   * @return the work done, in records; 0 if there was none, which ends the replica's scheduling
-   */
-  int runStages(long nowNanos) {
-    if (!isScheduled) {
-      return 0;
-    }
-    if (processor.getMark().index() < getGroup().getBase().index()) {
+  /** Returns about how many records the next {@link #advanceStages} takes. */
+  int estimateBatchRecordCount() {
+    long recordCount = log.getMark().getOffset() - index.getMark().getOffset();
+    return Math.clamp(recordCount, 0, Processor.TARGET_BATCH_RECORDS);
+  }
+
+  /** Must precede {@link #advanceStages}. */
+  void prepareStages() {
+    if (isScheduled && processor.getMark().index() < getGroup().getBase().index()) {
       views.detachViews(partition);
       processor.skipTo(log.getBaseMark());
       index.skipTo(log.getBaseMark());
     }
-    IndexBatch processed = index.hasQueueSpace() ? processor.processNextBatch(nowNanos) : null;
+  }
+
+  /**
+   * Moves one batch through the processor and one through the index. It changes only those two, so
+   * another thread may run it while the event loop waits.
+   */
+  void advanceStages(long nowNanos) {
+    processed = isScheduled && index.hasQueueSpace() ? processor.processNextBatch(nowNanos) : null;
     if (processed != null) {
       index.enqueueBatch(processed);
     }
-    IndexBatch committed = index.commitNextBatch(nowNanos);
+    committed = isScheduled ? index.commitNextBatch(nowNanos) : null;
+  }
+
+  /**
+   * Passes the result of {@link #advanceStages} on to reads and index nodes.
+   *
+   * @return the work done, in records; 0 if there was none, which ends the replica's scheduling
+   */
+  int finishStages(long nowNanos) {
+    if (!isScheduled) {
+      return 0;
+    }
     if (committed != null) {
       if (index.getMark().equals(log.getMark())) {
         caughtUpNanos = nowNanos;

@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * expressions, and passes the row updates on with the watermark that they complete.
  */
 public final class Processor {
-  private static final int TARGET_BATCH_RECORDS = 256;
+  public static final int TARGET_BATCH_RECORDS = 256;
 
   private final PartitionLog log;
   private final Supplier<LogMark> upstream;

@@ -21,4 +21,27 @@ public record NodeRuntime(
     WalDevice wal,
     FileStore files,
     RemoteFiles remoteFiles,
-    Consumer<WorkClass> workerWakeup) {}
+    Consumer<WorkClass> workerWakeup,
+    ParallelRunner stageRunner) {
+  /** Creates a runtime whose event loop runs all stages by itself. */
+  public NodeRuntime(
+      NodeClock clock,
+      RandomGenerator random,
+      Executor eventLoop,
+      PeerTransport transport,
+      WalDevice wal,
+      FileStore files,
+      RemoteFiles remoteFiles,
+      Consumer<WorkClass> workerWakeup) {
+    this(
+        clock,
+        random,
+        eventLoop,
+        transport,
+        wal,
+        files,
+        remoteFiles,
+        workerWakeup,
+        ParallelRunner.SEQUENTIAL);
+  }
+}
