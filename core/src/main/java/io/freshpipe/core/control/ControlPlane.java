@@ -46,6 +46,7 @@ public final class ControlPlane {
   private static final Logger LOG = LoggerFactory.getLogger(ControlPlane.class);
   private static final long STATUS_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(1500);
   private static final long FETCH_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+  private static final int MISSED_REPORT_LIMIT = 6;
   private static final int MAX_PIPELINE_LENGTH = 1 << 20;
 
   private final NodeInfo self;
@@ -123,6 +124,11 @@ public final class ControlPlane {
     if (cached != null) {
       updateNodes(cached);
     }
+  }
+
+  /** Returns how long the metadata leader waits for a silent node before it counts it as down. */
+  public static long computeSilenceTimeoutNanos(@Nullable ClusterMetadata metadata) {
+    return MISSED_REPORT_LIMIT * NodeReporter.computeReportIntervalNanos(metadata);
   }
 
   /** Writes the metadata cache of a founding node, blocking. */

@@ -9,8 +9,6 @@ import java.util.function.Predicate;
 
 /** The metadata leader's knowledge of the nodes. It lasts for one term and is not replicated. */
 final class NodeTracker {
-  private static final int MISSED_REPORT_LIMIT = 6;
-
   private final Map<Integer, Contact> contacts = new HashMap<>();
   // Sorted by node id. Holds the latest report of each node that is running.
   private final Map<Integer, IndexedReport> reports = new TreeMap<>();
@@ -52,7 +50,7 @@ final class NodeTracker {
   }
 
   void removeExpiredReports(ClusterMetadata metadata, long nowNanos) {
-    silenceTimeoutNanos = MISSED_REPORT_LIMIT * NodeReporter.computeReportIntervalNanos(metadata);
+    silenceTimeoutNanos = ControlPlane.computeSilenceTimeoutNanos(metadata);
     reports.keySet().removeIf(nodeId -> getSilenceNanos(nodeId, nowNanos) > silenceTimeoutNanos);
   }
 

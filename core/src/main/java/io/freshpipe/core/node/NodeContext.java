@@ -3,6 +3,7 @@ package io.freshpipe.core.node;
 import io.freshpipe.core.admission.BackgroundScheduler;
 import io.freshpipe.core.admission.IoMeter;
 import io.freshpipe.core.control.ClusterMetadata;
+import io.freshpipe.core.control.ControlPlane;
 import io.freshpipe.core.feature.RowMemory;
 import io.freshpipe.core.freshness.SourceWatermarks;
 import io.freshpipe.core.history.HistoryResources;
@@ -264,7 +265,9 @@ final class NodeContext implements RaftHost, ServingHost {
   }
 
   void recordConfirmationRound() {
-    readyPropagationDeadlineNanos = getNowNanos() + READY_PROPAGATION_NANOS;
+    // The round ends only when every node has answered, or has been silent for the timeout.
+    readyPropagationDeadlineNanos =
+        getNowNanos() + ControlPlane.computeSilenceTimeoutNanos(metadata) + READY_PROPAGATION_NANOS;
   }
 
   /** Returns whether other nodes may already show as {@code READY} a version that is built here. */
