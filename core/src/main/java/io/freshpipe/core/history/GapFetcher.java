@@ -51,11 +51,6 @@ final class GapFetcher {
     startFetch();
   }
 
-  /** Returns true while it fetches, unless its last attempt failed. */
-  boolean isProgressing() {
-    return running && failureCount == 0;
-  }
-
   private void startFetch() {
     if (running || peerIds.isEmpty() || runtime.clock().getMonotonicNanos() < retryNanos) {
       return;

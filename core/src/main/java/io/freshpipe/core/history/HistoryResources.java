@@ -12,7 +12,7 @@ public final class HistoryResources {
 
   private final TaskExecutor executor;
   private final TaskExecutor rewriteExecutor;
-  private final TaskExecutor urgentFetchExecutor;
+  private final LimitedExecutor urgentFetchExecutor;
   private final TaskExecutor backgroundFetchExecutor;
   private final TaskExecutor scrubExecutor;
   private final LookupCache cache;
@@ -49,6 +49,11 @@ public final class HistoryResources {
 
   TaskExecutor getUrgentFetchExecutor() {
     return urgentFetchExecutor;
+  }
+
+  /** Returns whether any partition is fetching history that it needs in order to serve. */
+  boolean hasUrgentFetches() {
+    return urgentFetchExecutor.hasTasks();
   }
 
   TaskExecutor getBackgroundFetchExecutor() {

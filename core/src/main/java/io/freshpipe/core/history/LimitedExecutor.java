@@ -33,6 +33,10 @@ final class LimitedExecutor implements TaskExecutor {
     return submission;
   }
 
+  boolean hasTasks() {
+    return runningCount > 0;
+  }
+
   private void startWaitingTasks() {
     while (runningCount < maxRunningCount && !waiting.isEmpty()) {
       waiting.remove().start();

@@ -125,7 +125,7 @@ public final class PartitionHistory {
     long urgentAfterOffset = Math.clamp(context.urgentAfterOffset(), 0, sealedOffset);
     urgentFetcher.requireOffsets(
         new OffsetRange(urgentAfterOffset, sealedOffset), context.peerIds());
-    boolean defersBackground = urgentFetcher.isProgressing() || maintenance.isDiskShort();
+    boolean defersBackground = resources.hasUrgentFetches() || maintenance.isDiskShort();
     backgroundFetcher.requireOffsets(
         new OffsetRange(0, defersBackground ? 0 : urgentAfterOffset), context.peerIds());
     maintenance.onTick(context);

@@ -82,12 +82,16 @@ final class ViewReplica {
     return isAttached && task != null;
   }
 
-  /** Returns the offset after which history is needed for this view to serve. */
+  /**
+   * Returns the offset after which history is needed for this view to serve. None is until the
+   * peers have answered, since a copy of their checkpoint would compete with the history it
+   * replaces.
+   */
   long getUrgentAfterOffset() {
     return isAttached
             || job.getState() != ViewState.READY
             || checkpointOffset == UNKNOWN_OFFSET
-            || !(hasAskedPeers || build != null)
+            || (build == null && (!hasAskedPeers || task != null))
         ? Long.MAX_VALUE
         : getResumeOffset();
   }
