@@ -9,7 +9,7 @@ final class CheckpointCosts {
   private static final long RESTART_BYTES_PER_RECORD = 25;
 
   /** Up to this ratio, one write, two copies and two loads cost less than two more folds. */
-  private static final long SHIPPED_BYTES_PER_RECORD = 40;
+  private static final long SHIPPED_BYTES_PER_RECORD = 80;
 
   /** A copy that only guards against the builder's failure must cost a small share of the fold. */
   private static final long STANDBY_BYTES_PER_RECORD = 4;
