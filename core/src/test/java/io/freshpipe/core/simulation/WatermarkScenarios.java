@@ -35,7 +35,10 @@ final class WatermarkScenarios {
     context.runBetween(15, 30);
   }
 
-  /** A leader gets a follower's replies only after the next leader has accepted writes. */
+  /**
+   * A leader gets a follower's replies after the next leader has accepted writes, and just before
+   * it would step down.
+   */
   static void delayRepliesToDeposedLeader(ScenarioContext context) {
     Roles roles = context.waitForRoles();
     context.cutFromClients(roles.leader());
@@ -45,7 +48,7 @@ final class WatermarkScenarios {
         .getNetwork()
         .delayLink(
             new Link(roles.second(), roles.leader()),
-            context.random.nextLong(550, 750) * MILLISECOND,
+            context.random.nextLong(450, 530) * MILLISECOND,
             SECOND);
     context.runBetween(20, 40);
     context.cutFromNodes(roles.leader());
