@@ -21,8 +21,11 @@ public final class AdmissionController {
   private static final double MIN_BYTES_PER_SECOND = 4e6;
   private static final double MAX_BYTES_PER_SECOND = 4e9;
 
-  /** One sample of the age or backlog this many margins high takes both limits to their minimum. */
+  /** While the age or backlog is this many margins high, the allowance is at its minimum. */
   private static final double CUTOFF_PRESSURE = 3;
+
+  /** The cutoff already answers a higher one, so a short pause lowers the limits only a little. */
+  private static final double MAX_AGE_PRESSURE = 2;
 
   /** The weight of each pressure while there is no live request to protect. */
   private static final double NO_TRAFFIC_WEIGHT = 0.1;
@@ -33,9 +36,10 @@ public final class AdmissionController {
   private final AdmissionPolicy policy;
   private final BackgroundScheduler scheduler;
   private final int workerCount;
-  private final DelaySignal watermarkAge = new DelaySignal(25e6, 125e6, 0.05);
-  private final DelaySignal backlog = new DelaySignal(20e6, 100e6, 0.05);
-  private final DelaySignal syncDelay = new DelaySignal(15e6, 75e6, 0.1);
+  private final DelaySignal watermarkAge = new DelaySignal(25e6, 125e6, 0.05, 3);
+  // It is normally near 0, so its baseline can soon forget a stall.
+  private final DelaySignal backlog = new DelaySignal(15e6, 100e6, 0.05, 0.3);
+  private final DelaySignal syncDelay = new DelaySignal(15e6, 75e6, 0.1, 3);
   private final CpuController cpuController;
   private final RateLimit workerLimit;
   private final RateLimit byteLimit =
@@ -93,7 +97,10 @@ public final class AdmissionController {
       allowance = Allowance.NONE;
     } else {
       updateLimits(sample, weight, Math.min(MAX_STEP_SECONDS, elapsedSeconds));
-      allowance = new Allowance(Math.min(cpuLimit, workerLimit.getRate()), byteLimit.getRate());
+      allowance =
+          isCutoffDue(sample, weight)
+              ? new Allowance(MIN_WORKERS, MIN_BYTES_PER_SECOND)
+              : new Allowance(Math.min(cpuLimit, workerLimit.getRate()), byteLimit.getRate());
     }
     scheduler.setAllowance(allowance);
   }
@@ -126,17 +133,20 @@ public final class AdmissionController {
     watermarkAge.addSample(ageNanos, elapsedSeconds, isIdle);
     backlog.addSample(backlogNanos, elapsedSeconds, isIdle);
     syncDelay.addSample((double) sample.syncNanos(), elapsedSeconds, byteLimit.isIdle());
-    if (weight
-            * Math.max(
-                watermarkAge.computePressure(ageNanos), backlog.computePressure(backlogNanos))
-        > CUTOFF_PRESSURE) {
-      resetLimits();
-      return;
-    }
-    double agePressure = Math.max(watermarkAge.getPressure(), backlog.getPressure());
-    workerLimit.applyPressure(weight * agePressure, elapsedSeconds);
+    double agePressure =
+        Math.min(
+            MAX_AGE_PRESSURE, weight * Math.max(watermarkAge.getPressure(), backlog.getPressure()));
+    workerLimit.applyPressure(agePressure, elapsedSeconds);
     byteLimit.applyPressure(
-        weight * Math.max(agePressure, syncDelay.getPressure()), elapsedSeconds);
+        Math.max(agePressure, weight * syncDelay.getPressure()), elapsedSeconds);
+  }
+
+  private boolean isCutoffDue(Sample sample, double weight) {
+    double pressure =
+        Math.max(
+            watermarkAge.computePressure((double) sample.worstAgeNanos()),
+            backlog.computePressure((double) sample.backlogNanos()));
+    return weight * pressure > CUTOFF_PRESSURE;
   }
 
   private void resetLimits() {

@@ -26,7 +26,7 @@ final class CpuController {
   private final NodeClock clock;
   private final int workerCount;
   private final RateLimit limit;
-  private final DelaySignal lateness = new DelaySignal(1e6, 1e6, 0.15);
+  private final DelaySignal lateness = new DelaySignal(1e6, 1e6, 0.15, 3);
   private long previousRunQueueNanos = -1;
   private double runQueueShare;
 

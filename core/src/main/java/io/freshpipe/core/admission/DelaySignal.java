@@ -9,12 +9,12 @@ package io.freshpipe.core.admission;
  */
 final class DelaySignal {
   private static final double RISE_SECONDS = 0.5;
-  private static final double FALL_SECONDS = 3;
   private static final double JITTER_FACTOR = 2;
 
   private final double minMarginNanos;
   private final double maxMarginNanos;
   private final double smoothingSeconds;
+  private final double fallSeconds;
   private double smoothedNanos = Double.NaN;
   private double baselineNanos;
   // The mean distance of a sample from the baseline, learned like the baseline.
@@ -23,8 +23,14 @@ final class DelaySignal {
   private double meanNanos;
   private double meanJitterNanos;
 
-  /** Creates a signal whose margin follows the jitter, between the two limits. */
-  DelaySignal(double minMarginNanos, double maxMarginNanos, double smoothingSeconds) {
+  /**
+   * Creates a signal whose margin follows the jitter, between the two limits.
+   *
+   * @param fallSeconds the time constant of the means to which the baseline and the jitter fall
+   */
+  DelaySignal(
+      double minMarginNanos, double maxMarginNanos, double smoothingSeconds, double fallSeconds) {
+    this.fallSeconds = fallSeconds;
     this.maxMarginNanos = maxMarginNanos;
     this.minMarginNanos = minMarginNanos;
     this.smoothingSeconds = smoothingSeconds;
@@ -49,8 +55,8 @@ final class DelaySignal {
       meanNanos = baselineNanos;
       meanJitterNanos = jitterNanos;
     } else {
-      meanNanos = updateMean(meanNanos, smoothedNanos, elapsedSeconds, FALL_SECONDS);
-      meanJitterNanos = updateMean(meanJitterNanos, distanceNanos, elapsedSeconds, FALL_SECONDS);
+      meanNanos = updateMean(meanNanos, smoothedNanos, elapsedSeconds, fallSeconds);
+      meanJitterNanos = updateMean(meanJitterNanos, distanceNanos, elapsedSeconds, fallSeconds);
       baselineNanos = Math.min(baselineNanos, meanNanos);
       jitterNanos = Math.min(jitterNanos, meanJitterNanos);
     }

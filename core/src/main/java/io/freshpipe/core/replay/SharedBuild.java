@@ -243,7 +243,7 @@ final class SharedBuild {
     TaskExecutor.Handle task =
         host.getScheduler()
             .submitTask(
-                WorkClass.REPAIR,
+                WorkClass.REPLAY_COPY,
                 job.getViewId(),
                 new CopyCheckpointTask(host.getRuntime(), peer.getPeerId(), file, isTransient),
                 _ -> {
