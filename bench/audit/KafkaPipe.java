@@ -9,7 +9,8 @@ import org.apache.kafka.common.serialization.StringSerializer;
 
 /**
  * Produces each input line, "TOPIC\tID\tVALUE", and prints "ID\tOK" or "ID\tEXCEPTION". The
- * arguments are the bootstrap servers, the client id and acks. With acks=all it is idempotent.
+ * arguments are the bootstrap servers, the client id and acks. With acks=all it is idempotent. A
+ * fourth argument, linger.ms, keeps events in one record batch until an empty line flushes it.
  */
 final class KafkaPipe {
   public static void main(String[] arguments) throws IOException {
@@ -18,6 +19,7 @@ final class KafkaPipe {
     settings.put("client.id", arguments[1]);
     settings.put("acks", arguments[2]);
     settings.put("enable.idempotence", Boolean.toString(arguments[2].equals("all")));
+    settings.put("linger.ms", arguments[3]);
     settings.put("request.timeout.ms", "6000");
     settings.put("security.protocol", "SASL_SSL");
     settings.put("ssl.truststore.type", "PEM");
@@ -31,6 +33,10 @@ final class KafkaPipe {
     try (var producer =
         new KafkaProducer<>(settings, new StringSerializer(), new StringSerializer())) {
       for (String line = input.readLine(); line != null; line = input.readLine()) {
+        if (line.isEmpty()) {
+          producer.flush();
+          continue;
+        }
         String[] fields = line.split("\t");
         producer.send(
             new ProducerRecord<>(fields[0], fields[2]),

@@ -11,8 +11,9 @@ from collections.abc import Iterable
 from dataclasses import dataclass, field
 from pathlib import Path
 
-from model import (ACKNOWLEDGED, BUDGET_MS, NEWEST_COUNT, STREAM_ENTITIES, WINDOW_MS, Record, get_streams, get_view_name,
-                   read_records)
+from model import (ACKNOWLEDGED, BUDGET_MS, BULK_STREAM, NEWEST_COUNT, STREAM_ENTITIES, WINDOW_MS, Record, get_streams,
+                   get_view_name, read_records)
+from values import compute_features, is_value_correct
 
 UNKNOWN_DELAY_MS = 5000
 MAX_TOKEN_LENGTH = 2047
@@ -29,6 +30,7 @@ class Event:
     event_time: int
     valid: bool
     sent: float
+    body: Record = field(repr=False)
     acknowledged: float = math.inf
     first_seen: float = math.inf
     offset: int | None = None
@@ -54,6 +56,7 @@ class Key:
     entity: str
     events: list[Event] = field(default_factory=list)
     answers: list[Answer] = field(default_factory=list)
+    expected_by_mask: dict[int, Record] = field(default_factory=dict)
 
 
 class Checker:
@@ -62,6 +65,8 @@ class Checker:
         self.keys: dict[tuple[str, str], Key] = {}
         self.events: dict[str, dict[str, tuple[Key, Event]]] = {}
         self.nodes: set[int] = set()
+        self.bulk_features: dict[str, Record] = {}
+        self.load_start = math.inf
         self.counts: Counter[str] = Counter()
         self.violations: dict[str, list[str]] = defaultdict(list)
 
@@ -80,11 +85,12 @@ class Checker:
         for entity in STREAM_ENTITIES[record["stream"]]:
             key = self.get_key(entity, body[f"{entity}_id"])
             key.events.append(Event(body[f"{entity}_bit"], body["serial"], record["stream"], record["origin"],
-                                    body["event_time"], record["valid"], record["sent"]))
+                                    body["event_time"], record["valid"], record["sent"], body))
             copies[entity] = (key, key.events[-1])
 
     def acknowledge_event(self, event_id: str, received: float, session: str = "") -> None:
         for _, event in self.events[event_id].values():
+            self.require(event.valid, "INVALID_EVENT_ACKNOWLEDGED", event)
             if event.acknowledged == math.inf:
                 event.acknowledged, event.session = received, session
 
@@ -118,6 +124,8 @@ class Checker:
     def add_kafka_result(self, record: Record) -> None:
         self.counts[f"Kafka results {record['status']}"] += 1
         if record["status"] != "OK":
+            is_valid = all(event.valid for _, event in self.events[record["id"]].values())
+            self.require(not is_valid or record["status"] == "TimeoutException", "WRONG_REJECTION", record)
             return
         self.acknowledge_event(record["id"], record["received"])
         for key, event in self.events[record["id"]].values() if record["ordered"] else ():
@@ -127,13 +135,28 @@ class Checker:
 
     def add_backfill(self, record: Record) -> None:
         self.counts[f"backfills with exit code {record['exit_code']}"] += 1
-        self.require("REJECTED" not in record["error"], "WRONG_REJECTION", record["error"])
+        is_valid = all(event.valid for _, event in self.events[record["ids"][0]].values())
+        self.require("REJECTED" not in record["error"] or not is_valid, "WRONG_REJECTION", record["error"])
         for event_id in record["ids"] if record["exit_code"] == 0 else ():
             self.acknowledge_event(event_id, record["received"])
 
+    def add_role_probe(self, record: Record) -> None:
+        if record["http_status"]:
+            self.require(record["http_status"] == (401 if record["role"] == "unknown" else 403), "ROLE_NOT_ENFORCED", record)
+
+    def add_bulk_key(self, record: Record) -> None:
+        self.bulk_features[record["key"]] = record["expected"]
+
+    def add_read_back(self, record: Record) -> None:
+        self.nodes = set(record["nodes"])
+
+    def check_values(self, stream: str, expected: Record, result: Record) -> None:
+        wrong = {name: (value, result["features"][f"{stream}_{name}"]) for name, value in expected.items()
+                 if not is_value_correct(name, value, result["features"][f"{stream}_{name}"])}
+        self.require(not wrong, "WRONG_VALUE", "(expected, actual):", wrong, result)
+
     def add_read(self, record: Record) -> None:
         request, results = record["request"], record["response"].get("results")
-        self.nodes.add(record["node"])
         self.counts[f"read requests with HTTP status {record['http_status']}"] += 1
         if results is None:
             # A version that the request names may have been dropped.
@@ -156,9 +179,19 @@ class Checker:
                          "FALSELY_FRESH", request, result)
             self.require(all(result[name] == value for name, value in read.items())
                          and result["features"]["version_tag"] == result["version"], "WRONG_VERSION", read, result)
+            if read["key"] in self.bulk_features:
+                self.add_bulk_answer(record, result)
+                continue
             self.get_key(read["view"].removeprefix(get_view_name("")), read["key"]).answers.append(Answer(
                 result, record["sent"], record["received"], record["client"], record["node"], consistency == "latest",
                 request["session_token"]))
+
+    def add_bulk_answer(self, record: Record, result: Record) -> None:
+        """Checks a key whose events were all acknowledged before the first read, unless the bound reaches back that far."""
+        self.load_start = min(self.load_start, record["sent"])
+        if record["sent"] - result["staleness_bound_ms"] > self.load_start:
+            self.counts["answers for bulk keys"] += 1
+            self.check_values(BULK_STREAM, self.bulk_features[result["key"]], result)
 
     def check_contents(self, key: Key, answer: Answer) -> None:
         """Decodes the answer's set of events, and recomputes the features that do not depend on log order."""
@@ -172,6 +205,11 @@ class Checker:
             start = answer.result["evaluated_at"] - WINDOW_MS + 1
             self.require(features[f"{stream}_recent"] == sum(event.bit for event in events if event.event_time >= start),
                          "WRONG_WINDOW", answer)
+            if mask not in key.expected_by_mask:
+                key.expected_by_mask[mask] = compute_features(event.body for event in events)
+            labels = {event.serial: event.body["label"] for event in events}
+            newest_labels = [labels.get(serial) for serial in features[f"{stream}_newest"]]
+            self.check_values(stream, key.expected_by_mask[mask] | {"newest_labels": newest_labels}, answer.result)
             for event in events:
                 event.first_seen = min(event.first_seen, answer.received)
 
@@ -251,7 +289,8 @@ class Checker:
 
     def check_records(self, records: Iterable[Record]) -> None:
         handlers = {"event": self.add_event, "write": self.add_write, "kafka": self.add_kafka_result,
-                    "backfill": self.add_backfill, "read": self.add_read}
+                    "backfill": self.add_backfill, "read": self.add_read, "role_probe": self.add_role_probe,
+                    "bulk_key": self.add_bulk_key, "read_back": self.add_read_back}
         for record in records:
             if record["kind"] == "command":
                 self.counts[f"commands {record['path'].split('/')[-1].strip('0123456789') or 'drop'} {record['http_status']}"] += 1

@@ -8,10 +8,13 @@ from collections.abc import Iterator
 from pathlib import Path
 from typing import Any
 
+from values import FIELD_TYPES, VALUE_FEATURES
+
 Record = dict[str, Any]
 
 ENTITIES = ("account", "terminal")
 STREAM_ENTITIES = {"audit_transfers": ENTITIES, "audit_changes": ("account",)}
+BULK_STREAM = "audit_transfers"
 BITS_PER_KEY = 60
 NEWEST_COUNT = 4
 WINDOW_MS = 3000
@@ -32,7 +35,8 @@ def build_pipeline(version: int) -> Record:
     streams = {
         stream: {
             "retention": "35d",
-            "fields": {"serial": "long"} | {f"{e}_id": "string" for e in entities} | {f"{e}_bit": "long" for e in entities},
+            "fields": {"serial": "long"} | FIELD_TYPES | {f"{e}_id": "string" for e in entities}
+            | {f"{e}_bit": "long" for e in entities},
             "keys": {entity: f"{entity}_id" for entity in entities},
         }
         for stream, entities in STREAM_ENTITIES.items()
@@ -49,7 +53,9 @@ def build_pipeline(version: int) -> Record:
                 "first": {"function": "first", "value": "serial", "window": "30d"},
                 "last": {"function": "last", "value": "serial"},
                 "newest": {"function": "last_n", "value": "serial", "window": "30d", "n": NEWEST_COUNT},
-            }
+                "newest_labels": {"function": "last_n", "value": "label", "window": "30d", "n": NEWEST_COUNT},
+            } | {f"{function}_{name}": {"function": function, "value": name, "window": "30d"}
+                 for function, name in VALUE_FEATURES}
             features |= {f"{stream}_{name}": {"stream": stream} | body for name, body in definitions.items()}
         views[get_view_name(entity)] = {
             "version": version, "entity": entity, "features": features, "derived": {"version_tag": f"0 + {version}"}}

@@ -20,7 +20,7 @@ def find_answers(records: list[Record], client: str) -> Iterator[tuple[Record, R
     for record in records:
         if record["kind"] == "read" and record["client"].startswith(client):
             for result in record["response"].get("results", ()):
-                if result["status"] == "FRESH" and result["view"] == "audit_terminal":
+                if result["status"] == "FRESH" and result["view"] == "audit_terminal" and "bulk" not in result["key"]:
                     yield record, result
 
 
@@ -94,7 +94,45 @@ def remove_read_back(records: list[Record]) -> None:
     records.remove(next(r for r in records if r.get("client") == "read-back" and r["http_status"] == 200))
 
 
+def find_record(records: list[Record], kind: str, **fields: object) -> Record:
+    return next(record for record in records if record["kind"] == kind and fields.items() <= record.items())
+
+
+def change_bulk_distinct_count(lowest: int, highest: int, factor: float) -> Mutation:
+    """Scales the expected distinct count of each bulk key for which it is from `lowest` to `highest`."""
+
+    def mutate(records: list[Record]) -> None:
+        for record in records:
+            if record["kind"] == "bulk_key" and lowest <= record["expected"]["count_distinct_label"] <= highest:
+                record["expected"]["count_distinct_label"] = int(record["expected"]["count_distinct_label"] * factor)
+
+    return mutate
+
+
+def apply_refused_event(origin: str) -> Mutation:
+    """Adds an event that must never be applied to the read-back of its key."""
+
+    def mutate(records: list[Record]) -> None:
+        record = find_record(records, "event", origin=origin, valid=False)
+        for read in (r for r in records if r.get("client") == "read-back" and r["http_status"] == 200):
+            for result in read["response"]["results"]:
+                if result["key"] == record["event"]["account_id"]:
+                    result["features"][f"{record['stream']}_mask"] |= record["event"]["account_bit"]
+
+    return mutate
+
+
 MUTATIONS: list[tuple[str, Mutation]] = [
+    ("UNSENT_EVENT", apply_refused_event("kafka-batch")),
+    ("UNSENT_EVENT", apply_refused_event("kafka-forbidden")),
+    ("UNSENT_EVENT", apply_refused_event("forbidden")),
+    ("INVALID_EVENT_ACKNOWLEDGED", lambda records: find_record(records, "kafka", client="kafka-forbidden").update(status="OK")),
+    ("WRONG_REJECTION", lambda records: find_record(records, "kafka", status="OK").update(status="InvalidRecordException")),
+    ("ROLE_NOT_ENFORCED", lambda records: find_record(records, "role_probe").update(http_status=200)),
+    ("WRONG_VALUE", change_feature(f"{STREAM}_count_distinct_label", lambda count: count + 1)),
+    ("WRONG_VALUE", change_feature(f"{STREAM}_max_amount", lambda amount: amount - 1)),
+    ("WRONG_VALUE", change_bulk_distinct_count(256, 256, 255 / 256)),
+    ("WRONG_VALUE", change_bulk_distinct_count(900, 4000, 1.07)),
     ("LOST_WRITE", lose_event_everywhere("http")),
     ("LOST_WRITE", lose_event_everywhere("kafka-all")),
     ("LOST_WRITE", lose_event_everywhere("kafka-one")),

@@ -2,7 +2,7 @@
 """Sends HTTP, Kafka and backfill traffic to a running cluster, and records each request and response as JSON Lines.
 
 All `sent` and `received` times are milliseconds of this machine's monotonic clock. The cluster must not have the audit's
-views yet. The environment supplies FRESHPIPE_CA_FILE and an admin FRESHPIPE_TOKEN. SIGTERM ends the load early.
+views yet. Each request uses the token of the least role that permits it. SIGTERM ends the load early.
 """
 
 import argparse
@@ -18,16 +18,20 @@ import sys
 import tempfile
 import threading
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterable, Iterator
 from pathlib import Path
 from urllib.parse import urlsplit
 
-from model import (ACKNOWLEDGED, BITS_PER_KEY, BUDGET_MS, ENTITIES, STREAM_ENTITIES, Record, build_pipeline,
+from model import (ACKNOWLEDGED, BITS_PER_KEY, BUDGET_MS, BULK_STREAM, ENTITIES, STREAM_ENTITIES, Record, build_pipeline,
                    get_view_name)
+from values import compute_features, create_identifier, create_values
 
 OPEN_KEY_COUNT = 40
 HTTP_TIMEOUT_SECONDS = 7
 READ_BACK_TIMEOUT_SECONDS = 120
+BULK_EVENTS_PER_KEY = 4000
+BULK_CARDINALITIES = (1, 2, 64, 65, 236, 255, 256, 257, 300, 1000, 100_000)
+DAY_MS = 86_400_000
 
 
 def get_monotonic_ms() -> float:
@@ -41,16 +45,17 @@ def get_epoch_ms() -> int:
 class Connection:
     """One thread's keep-alive HTTPS connection to a node."""
 
-    def __init__(self, url: str) -> None:
-        context = ssl.create_default_context(cafile=os.environ["FRESHPIPE_CA_FILE"])
+    def __init__(self, url: str, ca_file: Path, tokens: dict[str, str]) -> None:
+        self.tokens = tokens
+        context = ssl.create_default_context(cafile=ca_file)
         self.connection = http.client.HTTPSConnection(urlsplit(url).netloc, timeout=HTTP_TIMEOUT_SECONDS, context=context)
 
-    def send_request(self, method: str, path: str, body: object = None) -> Record:
+    def send_request(self, role: str, method: str, path: str, body: object = None) -> Record:
         """Returns the times, the HTTP status and the response. The status is 0 after a transport error."""
         sent, sent_epoch = get_monotonic_ms(), get_epoch_ms()
         try:
             self.connection.request(method, path, None if body is None else json.dumps(body),
-                                    {"Authorization": "Bearer " + os.environ["FRESHPIPE_TOKEN"]})
+                                    {"Authorization": "Bearer " + self.tokens[role]})
             reply = self.connection.getresponse()
             status, response = reply.status, json.loads(reply.read() or "{}")
         except (OSError, http.client.HTTPException) as error:
@@ -63,6 +68,11 @@ class Connection:
 class Recorder:
     def __init__(self, arguments: argparse.Namespace) -> None:
         self.arguments = arguments
+        self.ca_file = arguments.credentials / "ca.pem"
+        self.tokens = {role: (arguments.credentials / f"{role}.token").read_text().strip()
+                       for role in ("read", "write", "admin")} | {"unknown": "not-a-token"}
+        self.bulk_keys = [f"bulk-{index}" for index in range(arguments.bulk_keys)]
+        self.bulk_sample: list[Record] = []
         self.output = arguments.output.open("w")
         self.lock = threading.Lock()
         self.stopped = threading.Event()
@@ -74,7 +84,10 @@ class Recorder:
         self.active_version = 1
 
     def connect_all(self) -> list[Connection]:
-        return [Connection(url) for url in self.arguments.urls]
+        return [Connection(url, self.ca_file, self.tokens) for url in self.arguments.urls]
+
+    def get_environment(self, role: str) -> dict[str, str]:
+        return os.environ | {"FRESHPIPE_CA_FILE": str(self.ca_file), "FRESHPIPE_TOKEN": self.tokens[role]}
 
     def write_record(self, kind: str, record: Record) -> None:
         line = json.dumps({"kind": kind} | record) + "\n"
@@ -85,7 +98,7 @@ class Recorder:
         """Returns a skewed choice of key, and its next unused bit. The caller holds the lock."""
         open_keys = self.open_keys[entity]
         if len(open_keys) < OPEN_KEY_COUNT:
-            open_keys.append(f"{entity}-{len(self.keys[entity])}")
+            open_keys.append(create_identifier(entity, len(self.keys[entity])))
             self.keys[entity].append(open_keys[-1])
         key = open_keys[int(random.random() ** 2 * len(open_keys))]
         bit = self.bit_counts.get(key, 0)
@@ -94,26 +107,28 @@ class Recorder:
             open_keys.remove(key)
         return key, 1 << bit
 
-    def create_event(self, stream: str, origin: str, is_valid: bool = True) -> Record:
+    def create_event(self, stream: str, origin: str, is_valid: bool = True, is_refused: bool = False) -> Record:
+        """Records and returns a new event. With `is_refused`, its request or batch must fail, so it is never applied."""
         # Times are multiples of 250 ms, so that events tie. Backfill rows overlap the live events' times.
-        age_ms = random.choice((0, 0, 0, 0, 0, -1500, random.randrange(4000), random.randrange(20 * 86_400_000)))
+        age_ms = random.choice((0, 0, 0, 0, 0, -1500, random.randrange(4000), random.randrange(20 * DAY_MS)))
         event_time = (get_epoch_ms() - (abs(age_ms) + 1000 if origin == "backfill" else age_ms)) // 250 * 250
         with self.lock:
             serial = next(self.serials)
-            event: Record = {"event_id": f"e-{serial}", "event_time": event_time, "serial": serial}
+            event: Record = {"event_id": create_identifier("e", serial), "event_time": event_time, "serial": serial}
+            event |= create_values(40, extreme_share=0.1)
             for entity in STREAM_ENTITIES[stream]:
                 event[f"{entity}_id"], event[f"{entity}_bit"] = self.allocate_bit(entity)
         if not is_valid:
-            event |= random.choice(({"serial": "text"}, {"event_time": event_time - 40 * 86_400_000},
-                                    {"event_time": get_epoch_ms() + 86_400_000}))
-        self.write_record("event", {"stream": stream, "origin": origin, "valid": is_valid, "event": event,
-                                    "sent": get_monotonic_ms()})
+            event |= random.choice(({"serial": "text"}, {"event_time": event_time - 40 * DAY_MS},
+                                    {"event_time": get_epoch_ms() + DAY_MS}))
+        self.write_record("event", {"stream": stream, "origin": origin, "valid": is_valid and not is_refused,
+                                    "event": event, "sent": get_monotonic_ms()})
         return event
 
     def choose_resends(self, stream: str, is_live: bool) -> list[Record]:
         """Returns altered copies of acknowledged events, which must change nothing because the stored copy wins."""
         resends = []
-        for depth in (50, len(self.acknowledged)) if self.acknowledged else ():
+        for depth in (50, 5000, len(self.acknowledged)) if self.acknowledged else ():
             created, event_stream, event = self.acknowledged[-1 - random.randrange(min(depth, len(self.acknowledged)))]
             if event_stream != stream or (not is_live and event["event_time"] > get_epoch_ms() - 1000):
                 continue
@@ -122,7 +137,7 @@ class Recorder:
         return resends
 
     def read_context(self, connections: list[Connection], node: int, client: str, request: Record) -> Record:
-        exchange = connections[node].send_request("POST", "/v1/context", request)
+        exchange = connections[node].send_request("read", "POST", "/v1/context", request)
         token = exchange["response"].pop("session_token", None)
         self.write_record("read", exchange | {"node": node, "client": client, "token_length": len(token or ""),
                                               "request": request | {"session_token": "session_token" in request}})
@@ -132,6 +147,7 @@ class Recorder:
         reads = []
         for entity in ENTITIES * 2:
             candidates = list(self.open_keys[entity]) if random.random() < 0.8 else self.keys[entity]
+            candidates = self.bulk_keys if random.random() < 0.05 else candidates
             read: Record = {"view": get_view_name(entity), "key": random.choice(candidates or ["unknown"])}
             if random.random() < 0.15:
                 read["version"] = max(1, self.active_version - random.randrange(2))
@@ -150,7 +166,7 @@ class Recorder:
             while pending and not self.stopped.is_set():
                 node = random.randrange(len(connections))
                 query = f"?session_token={token}" if token else ""
-                exchange = connections[node].send_request("POST", f"/v1/streams/{stream}/events{query}", pending)
+                exchange = connections[node].send_request("write", "POST", f"/v1/streams/{stream}/events{query}", pending)
                 token = exchange["response"].pop("session_token", token)
                 self.write_record("write", exchange | {"node": node, "client": client,
                                                        "ids": [event["event_id"] for event in pending]})
@@ -176,12 +192,14 @@ class Recorder:
             name = client if keeps_token or consistency == "latest" else ""
             token = self.read_context(connections, node, name, request)["token"] or token
 
-    def run_kafka_producer(self, client: str, acks: str) -> None:
+    def run_kafka_producer(self, client: str, acks: str, role: str, batch_size: int) -> None:
+        """With a `batch_size` above 1, sends record batches of that size, of which a third have one invalid event."""
         command = [self.arguments.java, "-cp", self.arguments.class_path, str(Path(__file__).with_name("KafkaPipe.java")),
-                   self.arguments.kafka_addresses, client, acks]
-        process = subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True, bufsize=1)
+                   self.arguments.kafka_addresses, client, acks, "5" if batch_size == 1 else "10000"]
+        process = subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, encoding="utf-8", bufsize=1,
+                                   stderr=subprocess.DEVNULL, env=self.get_environment(role))
         assert process.stdin and process.stdout
-        results, permits = process.stdout, threading.Semaphore(200)
+        results, permits = process.stdout, threading.Semaphore(200 if role == "write" else 1)
 
         def record_results() -> None:
             for line in results:
@@ -192,33 +210,70 @@ class Recorder:
 
         reader = threading.Thread(target=record_results)
         reader.start()
-        while not self.stopped.wait(0.02):
-            if permits.acquire(timeout=0.1):
-                stream = random.choice(list(STREAM_ENTITIES))
-                event = self.create_event(stream, client)
+        while not self.stopped.wait(0.02 * batch_size**2 if role == "write" else 2):
+            stream = random.choice(list(STREAM_ENTITIES))
+            invalid_index = random.randrange(3 * batch_size) if batch_size > 1 else batch_size
+            for index in range(batch_size):
+                permits.acquire()
+                event = self.create_event(stream, client, index != invalid_index, invalid_index < batch_size or role != "write")
                 process.stdin.write(f"{stream}\t{event['event_id']}\t{json.dumps(event)}\n")
+            if batch_size > 1:
+                process.stdin.write("\n")
         process.stdin.close()
         reader.join()
         if process.wait() != 0:
             raise RuntimeError(f"KafkaPipe exited with code {process.returncode}")
+
+    def import_rows(self, stream: str, rows: Iterable[Record], role: str = "write", url: str | None = None) -> Record:
+        url = url or random.choice(self.get_lasting_urls())
+        with tempfile.NamedTemporaryFile("w", suffix=".jsonl") as file:
+            file.writelines(json.dumps(row) + "\n" for row in rows)
+            file.flush()
+            command = [self.arguments.freshpipe, "backfill", stream, file.name, "--url", url]
+            result = subprocess.run(command, capture_output=True, text=True, check=False, env=self.get_environment(role))
+        return {"exit_code": result.returncode, "error": result.stderr[-300:], "received": get_monotonic_ms()}
+
+    def get_lasting_urls(self) -> list[str]:
+        return [url for url in self.arguments.urls if url not in self.arguments.transient_urls]
+
+    def create_bulk_rows(self) -> Iterator[Record]:
+        """Yields many events for few keys, so that replays ship checkpoints and distinct counts pass their exact limit."""
+        now = get_epoch_ms()
+        for index, key in enumerate(self.bulk_keys):
+            cardinality = BULK_CARDINALITIES[index % len(BULK_CARDINALITIES)]
+            rows = [{"event_id": create_identifier("b", index * BULK_EVENTS_PER_KEY + row),
+                     "event_time": now - 1000 - random.randrange(20 * DAY_MS)} | {f"{entity}_id": key for entity in ENTITIES}
+                    | create_values(cardinality, extreme_share=index % 2 / 50) for row in range(BULK_EVENTS_PER_KEY)]
+            self.write_record("bulk_key", {"key": key, "expected": compute_features(rows)})
+            self.bulk_sample += random.sample(rows, 50)
+            yield from rows
+
+    def run_role_probes(self) -> None:
+        """Sends requests whose token lacks the role. None may succeed, and no event of theirs may be applied."""
+        connections = self.connect_all()
+        while not self.stopped.wait(5):
+            event = self.create_event(BULK_STREAM, "forbidden", is_refused=True)
+            requests = {"write": (f"/v1/streams/{BULK_STREAM}/events", [event]), "admin": ("/v1/pipeline", build_pipeline(1)),
+                        "read": ("/v1/context", self.create_read_request())}
+            for role, (required_role, (path, body)) in itertools.product(("read", "write", "unknown"), requests.items()):
+                if role != required_role:
+                    exchange = random.choice(connections).send_request(role, "POST", path, body)
+                    self.write_record("role_probe", exchange | {"role": role, "path": path})
+            self.write_record("backfill", self.import_rows(BULK_STREAM, [event], "read") | {"ids": [event["event_id"]]})
 
     def run_backfill(self) -> None:
         while not self.stopped.wait(3):
             stream = random.choice(list(STREAM_ENTITIES))
             events = [self.create_event(stream, "backfill") for _ in range(150)]
             rows = events + [row for _ in range(20) for row in self.choose_resends(stream, False)]
-            with tempfile.NamedTemporaryFile("w", suffix=".jsonl") as file:
-                file.writelines(json.dumps(row) + "\n" for row in rows)
-                file.flush()
-                result = subprocess.run([self.arguments.freshpipe, "backfill", stream, file.name, "--url",
-                                         random.choice(self.arguments.urls)], capture_output=True, text=True, check=False)
-            self.write_record("backfill", {"ids": [event["event_id"] for event in events], "exit_code": result.returncode,
-                                           "error": result.stderr[-300:], "received": get_monotonic_ms()})
+            if stream == BULK_STREAM:
+                rows += [row | {"label": "resent"} for row in random.sample(self.bulk_sample, 50)]
+            self.write_record("backfill", self.import_rows(stream, rows) | {"ids": [event["event_id"] for event in events]})
 
     def send_command(self, connections: list[Connection], method: str, path: str, body: object = None) -> Record:
         """Sends a command to random nodes until one gives a definite answer."""
         while True:
-            exchange = random.choice(connections).send_request(method, path, body)
+            exchange = random.choice(connections).send_request("admin", method, path, body)
             if method != "GET":
                 self.write_record("command", exchange | {"method": method, "path": path})
             if 0 < exchange["http_status"] < 500 or self.stopped.wait(0.5):
@@ -243,11 +298,13 @@ class Recorder:
                 self.send_command(connections, "DELETE", f"/v1/views/{view}/versions/{version - 2}")
 
     def read_back(self) -> None:
-        """Reads every key through every node, with both consistencies."""
+        """Reads every key through every lasting node, with both consistencies."""
         connections, deadline = self.connect_all(), time.monotonic() + READ_BACK_TIMEOUT_SECONDS
-        reads = [{"view": get_view_name(entity), "key": key} for entity in ENTITIES for key in self.keys[entity]]
-        for node, consistency, start in itertools.product(range(len(connections)), ("latest", "session"),
-                                                          range(0, len(reads), 200)):
+        reads = [{"view": get_view_name(entity), "key": key} for entity in ENTITIES
+                 for key in self.keys[entity] + self.bulk_keys]
+        nodes = [self.arguments.urls.index(url) for url in self.get_lasting_urls()]
+        self.write_record("read_back", {"nodes": nodes})
+        for node, consistency, start in itertools.product(nodes, ("latest", "session"), range(0, len(reads), 200)):
             request = {"reads": reads[start:start + 200], "consistency": consistency}
             client = "read-back" if consistency == "latest" else ""
             while self.read_context(connections, node, client, request)["http_status"] != 200 and time.monotonic() < deadline:
@@ -256,9 +313,15 @@ class Recorder:
     def run_all(self) -> None:
         if not self.build_version(self.connect_all(), 1):
             raise RuntimeError("stopped before version 1 was READY")
+        if (result := self.import_rows(BULK_STREAM, self.create_bulk_rows(), url=self.arguments.urls[0]))["exit_code"] != 0:
+            raise RuntimeError(f"the bulk import failed: {result['error']}")
+        print("The bulk rows are imported, and the load starts.", flush=True)
         tasks: list[tuple[Callable[..., None], tuple[object, ...]]] = [
-            (self.run_backfill, ()), (self.run_replays, ()),
-            (self.run_kafka_producer, ("kafka-all", "all")), (self.run_kafka_producer, ("kafka-one", "1"))]
+            (self.run_backfill, ()), (self.run_replays, ()), (self.run_role_probes, ()),
+            (self.run_kafka_producer, ("kafka-all", "all", "write", 1)),
+            (self.run_kafka_producer, ("kafka-one", "1", "write", 1)),
+            (self.run_kafka_producer, ("kafka-batch", "all", "write", 4)),
+            (self.run_kafka_producer, ("kafka-forbidden", "1", "read", 1))]
         for node in range(len(self.arguments.urls)):
             tasks += [(self.run_http_writer, (f"writer-{node}",)),
                       (self.run_reader, (f"latest-{node}", "latest", node, False)),
@@ -277,7 +340,13 @@ class Recorder:
 
 def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--urls", required=True, type=lambda text: text.split(","), help="every node's https:// URL")
+    parser.add_argument("--urls", required=True, type=lambda text: text.split(","),
+                        help="every node's https:// URL; the first must be running at the start")
+    parser.add_argument("--transient-urls", default=[], type=lambda text: text.split(","),
+                        help="those of --urls whose nodes leave the cluster during the run")
+    parser.add_argument("--credentials", required=True, type=Path, help="the directory with ca.pem and each role's token")
+    parser.add_argument("--bulk-keys", type=int, default=22,
+                        help="keys with 4,000 events each; replays ship checkpoints from about 5 for each partition")
     parser.add_argument("--kafka-addresses", required=True, help="comma-separated host:port")
     parser.add_argument("--class-path", required=True, help="contains kafka-clients and slf4j-api")
     parser.add_argument("--java", default="java")
