@@ -7,6 +7,7 @@ import io.freshpipe.bench.check.TrackedWrite;
 import io.freshpipe.bench.check.Violation;
 import io.freshpipe.bench.check.WriteOutcome;
 import io.freshpipe.bench.workload.GeneratedEvent;
+import io.freshpipe.bench.workload.KeySpace;
 import io.freshpipe.bench.workload.Workload;
 import io.freshpipe.client.ReadResult;
 import io.freshpipe.client.ReadStatus;
@@ -131,7 +132,7 @@ final class Recorder {
       ReadResult result,
       long receivedNanos,
       BiConsumer<HistoryChecker, Answer> check) {
-    if (result.status() != ReadStatus.REFUSED) {
+    if (result.status() != ReadStatus.REFUSED && request.keyIndex() != KeySpace.FOREIGN_HOT_KEY) {
       CheckerThread shard =
           shards.get(Shard.locateKey(request.view().keySpace(), request.keyIndex(), shards.size()));
       shard.queue.execute(

@@ -95,7 +95,7 @@ public final class EventGenerator {
 
   /** Returns a key index for each key space, by id. The next call overwrites the array. */
   public int[] sampleDecisionKeys(long elapsedMillis) {
-    sampleKeys(true, elapsedMillis);
+    sampleKeys(true, workload.getHotKeyDecisionShare(), elapsedMillis);
     return keys;
   }
 
@@ -105,7 +105,7 @@ public final class EventGenerator {
 
   private GeneratedEvent createEvent(long eventTime, long elapsedMillis, boolean backfill) {
     StreamModel stream = streams.get(ValueSampler.sampleWeighted(cumulativeRates, random));
-    boolean inBurst = sampleKeys(stream.id() == 0, elapsedMillis);
+    boolean inBurst = sampleKeys(stream.id() == 0, hotKeyShare, elapsedMillis);
     @Nullable ValueSampler[] fieldSamplers = inBurst ? burstSamplers : samplers.get(stream.id());
     @Nullable Object[] values = new Object[fieldSamplers.length];
     for (int field = 0; field < values.length; field++) {
@@ -123,9 +123,9 @@ public final class EventGenerator {
   }
 
   /** Fills {@code keys}, and returns whether they belong to a burst. */
-  private boolean sampleKeys(boolean firstStream, long elapsedMillis) {
+  private boolean sampleKeys(boolean firstStream, double hotShare, long elapsedMillis) {
     double point = firstStream ? random.nextDouble() : 1;
-    if (point >= hotKeyShare && point < hotKeyShare + bursts.share()) {
+    if (point >= hotShare && point < hotShare + bursts.share()) {
       // A burst's keys depend only on the seed and the time, so decisions read them too.
       long period = Math.floorDiv(elapsedMillis, bursts.durationMillis());
       long burst =
@@ -140,8 +140,9 @@ public final class EventGenerator {
     for (int id = 1; id < keys.length; id++) {
       keys[id] = keySpaces.get(id).sampleRelatedKey(random, keys[0]);
     }
-    if (point < hotKeyShare) {
-      keys[hotKeySpaceId] = 0;
+    if (point < hotShare) {
+      keys[hotKeySpaceId] =
+          workload.getScale().generatorIndex() == 0 ? 0 : KeySpace.FOREIGN_HOT_KEY;
     }
     return false;
   }

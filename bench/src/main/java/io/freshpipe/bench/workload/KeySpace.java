@@ -5,6 +5,9 @@ import java.util.stream.IntStream;
 
 /** The keys of one entity that one generator owns. Lower indexes are more frequent. */
 public final class KeySpace {
+  /** The index of the hot key in the generators that read it but do not own it, or check it. */
+  public static final int FOREIGN_HOT_KEY = -1;
+
   /** The most frequent keys are always in the value sample. */
   private static final int HOT_SAMPLE_SIZE = 32;
 
@@ -60,7 +63,10 @@ public final class KeySpace {
   }
 
   public String formatKey(int index) {
-    return prefix + ((long) index * scale.generatorCount() + scale.generatorIndex());
+    return prefix
+        + (index == FOREIGN_HOT_KEY
+            ? 0
+            : (long) index * scale.generatorCount() + scale.generatorIndex());
   }
 
   /** Returns whether the checker compares this key's feature values with the oracle. */

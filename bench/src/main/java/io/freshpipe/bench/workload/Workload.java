@@ -102,14 +102,17 @@ public final class Workload {
     return getHotKeyRate() + getStreams().stream().mapToDouble(this::getZipfRate).sum();
   }
 
-  /** Returns this generator's decisions a second, which follow its share of the first stream. */
+  /** Returns this generator's decisions a second, which follow its share of the first entity. */
   public double getDecisionRate() {
-    StreamModel first = getStreams().getFirst();
     return file.load().decisionsPerSecondPerNode()
         * scale.nodeCount()
         * scale.loadFactor()
-        * (getHotKeyRate() + getZipfRate(first))
-        / getClusterRate(first);
+        * getKeySpaces().getFirst().getTrafficShare();
+  }
+
+  /** Returns the share of decisions that read the hot key. It is the same for every generator. */
+  double getHotKeyDecisionShare() {
+    return getClusterHotKeyRate() / getClusterRate(getStreams().getFirst());
   }
 
   /**

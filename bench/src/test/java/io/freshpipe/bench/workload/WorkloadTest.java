@@ -86,6 +86,21 @@ class WorkloadTest {
   }
 
   @Test
+  void everyGeneratorsDecisionsReadTheHotKey() throws IOException {
+    for (int index : List.of(0, 7)) {
+      Workload workload = loadKestrel(100, index, 20);
+      KeySpace merchants = workload.getKeySpace("merchant");
+      EventGenerator generator = new EventGenerator(workload, "decisions");
+      long hotCount =
+          IntStream.range(0, 50_000)
+              .map(millis -> generator.sampleDecisionKeys(millis)[merchants.getId()])
+              .filter(key -> merchants.formatKey(key).equals("m-0"))
+              .count();
+      assertThat(hotCount).isCloseTo(4000, withinPercentage(5));
+    }
+  }
+
+  @Test
   void zipfSliceMatchesTheExactDistribution() {
     ZipfSlice slice = new ZipfSlice(100_000, 2, 3, 0.9);
     SplittableRandom random = new SplittableRandom(1);
