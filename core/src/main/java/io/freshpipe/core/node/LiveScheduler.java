@@ -33,6 +33,11 @@ final class LiveScheduler {
   /** Less work, about 0.5 ms, does not pay for waking another thread. */
   private static final int MIN_PARALLEL_RECORDS = 512;
 
+  // Reads wait for a cycle, so one without a backlog is a short time slice.
+  private static final long SLICE_NANOS = 400_000;
+  private static final int SLICE_ROUND_RECORDS = 16;
+  private static final long MAX_YIELDING_AGE_NANOS = 100_000_000;
+
   /** Every tick gives each replica work, so a fixed cycle would fall behind with many replicas. */
   private static final int RECORDS_PER_WAITING_REPLICA = 4;
 
@@ -82,6 +87,10 @@ final class LiveScheduler {
       return false;
     }
     long nowNanos = clock.getMonotonicNanos();
+    if (canYieldToReads(nowNanos)) {
+      runSlice(nowNanos);
+      return hasWork();
+    }
     int extraRecords = (int) Math.min(committedRecordCount, MAX_COMMITTED_CYCLE_RECORDS);
     committedRecordCount = 0;
     int remainingRecords =
@@ -103,6 +112,32 @@ final class LiveScheduler {
           runRound(lateReplicas.size(), lateReplicas::removeFirst, remainingRecords, nowNanos);
     }
     return hasWork();
+  }
+
+  /** Returns whether the waiting work is too small to share, and no watermark is getting old. */
+  private boolean canYieldToReads(long nowNanos) {
+    Entry next = onTimeReplicas.peek();
+    return next != null
+        && nowNanos - next.proofNanos() < MAX_YIELDING_AGE_NANOS
+        && lateReplicas.isEmpty()
+        && committedRecordCount < MIN_PARALLEL_RECORDS;
+  }
+
+  private void runSlice(long startNanos) {
+    int maxRecordCount = CYCLE_RECORDS + RECORDS_PER_WAITING_REPLICA * onTimeReplicas.size();
+    int recordCount = 0;
+    do {
+      recordCount +=
+          runRound(
+              onTimeReplicas.size(),
+              () -> onTimeReplicas.remove().replica(),
+              SLICE_ROUND_RECORDS,
+              startNanos);
+    } while (hasWork()
+        && lateReplicas.isEmpty()
+        && recordCount < maxRecordCount
+        && clock.getMonotonicNanos() - startNanos < SLICE_NANOS);
+    committedRecordCount = hasWork() ? Math.max(0, committedRecordCount - recordCount) : 0;
   }
 
   private boolean hasWork() {
