@@ -44,8 +44,13 @@ sealed interface ControlMessage {
    * Announces the leader. A node answers a new term or round with a report at once.
    *
    * @param replayedEventCounts by view id, so that a later leader never shows a lower count
+   * @param totalEventCounts by view id, once every partition has reported; they divide a rate cap
    */
-  record Heartbeat(long term, long round, Map<Integer, Long> replayedEventCounts)
+  record Heartbeat(
+      long term,
+      long round,
+      Map<Integer, Long> replayedEventCounts,
+      Map<Integer, Long> totalEventCounts)
       implements ControlMessage {}
 
   /** Names the node that the sender believes to lead, or {@link NodeAddress#NO_NODE}. */

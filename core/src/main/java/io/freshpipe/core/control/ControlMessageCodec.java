@@ -23,7 +23,7 @@ import java.nio.ByteBuffer;
 
 /** The wire format: a version byte, the envelope's fields, a type code and the message's fields. */
 final class ControlMessageCodec {
-  private static final int FORMAT_VERSION = 2;
+  private static final int FORMAT_VERSION = 3;
 
   /** The ordinal is the wire code. */
   private enum MessageType {
@@ -101,6 +101,7 @@ final class ControlMessageCodec {
         output.writeVarLong(heartbeat.term());
         output.writeVarLong(heartbeat.round());
         WireFields.writeMap(output, heartbeat.replayedEventCounts(), output::writeVarLong);
+        WireFields.writeMap(output, heartbeat.totalEventCounts(), output::writeVarLong);
       }
       case LeaderHint hint -> {
         WireFields.writeEnum(output, MessageType.LEADER_HINT);
@@ -163,6 +164,7 @@ final class ControlMessageCodec {
           new Heartbeat(
               input.readVarLong(),
               input.readVarLong(),
+              WireFields.readMap(input, input::readVarLong),
               WireFields.readMap(input, input::readVarLong));
       case LEADER_HINT -> new LeaderHint(input.readVarInt());
       case ADMIN_REPLY -> new AdminReply(input.readLong(), MetadataCodec.readResult(input));

@@ -67,6 +67,7 @@ public final class ControlPlane {
   private @Nullable Controller controller;
   private @Nullable String clusterIdConflict;
   private List<NodeEntry> knownNodes = List.of();
+  private Map<Integer, Long> replayTotals = Map.of();
   private long publishedVersion;
   private long fetchDeadlineNanos;
   private boolean isSynchronized;
@@ -148,6 +149,11 @@ public final class ControlPlane {
    */
   public boolean isSynchronized() {
     return isSynchronized;
+  }
+
+  /** Returns, by view id, the event count of each replay whose size the leader has announced. */
+  public Map<Integer, Long> getReplayTotals() {
+    return replayTotals;
   }
 
   /** Applies committed metadata and runs the timers. Called every 10 ms. */
@@ -271,6 +277,7 @@ public final class ControlPlane {
       case Heartbeat heartbeat -> {
         isSynchronized |= store.getVersion() >= envelope.senderVersion();
         heartbeat.replayedEventCounts().forEach(progress::raiseCount);
+        replayTotals = heartbeat.totalEventCounts();
         reporter.onHeartbeat(senderId, heartbeat, store.getMetadata(), nowNanos);
       }
       case LeaderHint hint -> reporter.onLeaderHint(senderId, hint);

@@ -172,6 +172,6 @@ final class Controller {
   }
 
   private Heartbeat createHeartbeat() {
-    return new Heartbeat(term, round, progress.copyCounts());
+    return new Heartbeat(term, round, progress.copyCounts(), progress.collectCompleteTotals());
   }
 }

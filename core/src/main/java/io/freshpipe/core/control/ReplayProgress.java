@@ -27,6 +27,7 @@ final class ReplayProgress {
     final long[] partitionCounts;
     final ArrayDeque<Sample> samples = new ArrayDeque<>();
     long totalEventCount;
+    boolean coversAllPartitions;
 
     Measurement(int partitionCount) {
       partitionCounts = new long[partitionCount];
@@ -36,6 +37,18 @@ final class ReplayProgress {
   /** Returns a copy of the counts, by view id. */
   Map<Integer, Long> copyCounts() {
     return new TreeMap<>(replayedEventCounts);
+  }
+
+  /** Returns, by view id, the total event counts to which every partition has contributed. */
+  Map<Integer, Long> collectCompleteTotals() {
+    Map<Integer, Long> totals = new TreeMap<>();
+    measurements.forEach(
+        (viewId, measurement) -> {
+          if (measurement.coversAllPartitions) {
+            totals.put(viewId, measurement.totalEventCount);
+          }
+        });
+    return totals;
   }
 
   /** Raises a view's count to at least {@code eventCount}, and returns the result. */
@@ -108,6 +121,8 @@ final class ReplayProgress {
         measurements.computeIfAbsent(viewId, _ -> new Measurement(partitionCount));
     long[] counts = measurement.partitionCounts;
     long eventCount = 0;
+    measurement.coversAllPartitions =
+        Arrays.stream(slowestCounts).noneMatch(count -> count == Long.MAX_VALUE);
     measurement.totalEventCount = 0;
     for (int partition = 0; partition < partitionCount; partition++) {
       if (slowestCounts[partition] != Long.MAX_VALUE) {

@@ -325,6 +325,7 @@ public final class Node {
           .getNetwork()
           .updateClusterClock(metadata == null ? List.of() : metadata.metadataPlacement().hosts());
       context.getWal().releaseOldFiles();
+      views.divideRateCaps(control.getReplayTotals());
       views.runHousekeeping(admission.getAllowedWorkers() > 0);
       feeds.runHousekeeping(nowNanos);
       indexes.runHousekeeping();

@@ -31,6 +31,7 @@ final class ReplayJob implements JobThrottle {
   private volatile double maxRecordsPerSecond;
   // The rest belongs to the event loop.
   private final Map<Integer, Integer> copyCountsByPeer = new HashMap<>();
+  private double inputShare;
   private int activeBuildCount;
   private int sharedFoldCount;
   private long measuredRecordCount;
@@ -86,6 +87,15 @@ final class ReplayJob implements JobThrottle {
     state = newState;
     maxRecordsPerSecond = newMaxRecordsPerSecond;
     rateLimit.setRate(newMaxRecordsPerSecond, nowNanos);
+  }
+
+  /** Returns the fraction of the cluster's input that this node holds, or 0 if it is unknown. */
+  double getInputShare() {
+    return inputShare;
+  }
+
+  void setInputShare(double inputShare) {
+    this.inputShare = inputShare;
   }
 
   int getSliceRecordCount() {

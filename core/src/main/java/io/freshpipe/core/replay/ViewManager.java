@@ -87,18 +87,35 @@ public final class ViewManager {
       if (isBuilt(entry)) {
         LocalView view =
             views.computeIfAbsent(entry.definition().id(), _ -> createView(entry, catalog));
-        // Every replica folds its partition's events, and the cap counts each event once.
-        view.job()
-            .update(
-                entry.state(),
-                (double) entry.maxReplayRate() * partitions.size() / host.getPartitionCount(),
-                host.getNowNanos());
+        updateJob(view, entry);
         if (entry.state() == ViewState.READY) {
           view.job().setFailure(null);
         }
         continueBuilds(view);
       }
     }
+  }
+
+  /**
+   * Sets the node's share of each rate cap to its share of the replay's events. With equal shares,
+   * a node that holds a hot key would finish long after the others.
+   *
+   * @param totalEventCounts the cluster's input of each replay whose size is known, by view id
+   */
+  public void divideRateCaps(Map<Integer, Long> totalEventCounts) {
+    totalEventCounts.forEach(
+        (viewId, totalCount) -> {
+          LocalView view = views.get(viewId);
+          ViewEntry entry = host.getCatalog().findView(viewId);
+          if (view != null && entry != null && view.job().isCapped() && totalCount > 0) {
+            long localCount = 0;
+            for (ViewReplica replica : view.replicas().values()) {
+              localCount += replica.createReport().totalRecordCount();
+            }
+            view.job().setInputShare(Math.min(1, (double) localCount / totalCount));
+            updateJob(view, entry);
+          }
+        });
   }
 
   /** Starts the builds and the checkpoint that are due. Called every 100 to 500 ms. */
@@ -215,6 +232,16 @@ public final class ViewManager {
     return view.replicas().values().stream().anyMatch(ViewReplica::isWaitingForPeer)
         ? null
         : "waiting for a quorum or for history from other replicas";
+  }
+
+  /** Every replica may fold its partition's events, and the cap counts each event once. */
+  private void updateJob(LocalView view, ViewEntry entry) {
+    ReplayJob job = view.job();
+    double share =
+        job.getInputShare() > 0
+            ? job.getInputShare()
+            : (double) partitions.size() / host.getPartitionCount();
+    job.update(entry.state(), entry.maxReplayRate() * share, host.getNowNanos());
   }
 
   private LocalView createView(ViewEntry entry, Catalog catalog) {

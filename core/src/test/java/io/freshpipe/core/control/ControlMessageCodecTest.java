@@ -66,7 +66,7 @@ class ControlMessageCodecTest {
             new ControlMessage.StatusRequest(-3, true),
             new ControlMessage.RelayRequest(List.of(1, 2), new ControlMessage.VersionAck()),
             new ControlMessage.Relayed(3, 4, new ControlMessage.LeaderHint(2)),
-            new ControlMessage.Heartbeat(1, 2, Map.of(3, 4L)),
+            new ControlMessage.Heartbeat(1, 2, Map.of(3, 4L), Map.of(3, 5L)),
             new ControlMessage.LeaderHint(2),
             new ControlMessage.AdminReply(1, effect.result()),
             new ControlMessage.StatusReply(1, status, null),
@@ -94,6 +94,6 @@ class ControlMessageCodecTest {
   @Test
   void unknownFormatVersionIsRefused() {
     assertThatThrownBy(() -> ControlMessageCodec.decodeEnvelope(new byte[] {9}))
-        .hasMessage("control message format version is 9; expected 2");
+        .hasMessage("control message format version is 9; expected 3");
   }
 }

@@ -114,6 +114,17 @@ class SharedReplayTest {
     requireEqualAnswers(NODE_IDS);
   }
 
+  @Test
+  void rateCapIsDividedByTheNodesInput() {
+    // One card has all events. A share by partition count, one eighth, would take 48 s.
+    startCluster(24, 24, 1, 500);
+    startReplay(1000);
+
+    timeline.runFor(4 * SECOND);
+    assertThat(getViewState(2)).isEqualTo(ViewState.REPLAYING);
+    waitUntilReady(10);
+  }
+
   @ParameterizedTest
   @EnumSource
   void anotherReplicaContinuesFromTheCheckpointOfALostBuilder(BuilderFault fault) {
@@ -230,11 +241,16 @@ class SharedReplayTest {
   }
 
   private void startCluster(int partitionCount, int cardCount, int minCheckpointRecords) {
+    startCluster(3, partitionCount, cardCount, minCheckpointRecords);
+  }
+
+  private void startCluster(
+      int nodeCount, int partitionCount, int cardCount, int minCheckpointRecords) {
     cluster =
         new SimulatedCluster(
             new SplittableRandom(1),
             new SimulatedCluster.Shape(
-                3,
+                nodeCount,
                 0,
                 partitionCount,
                 MILLISECOND / 4,
