@@ -9,6 +9,8 @@ are 5 KB.
 
 ## Design
 
+The [third version](#the-third-version-bit-packing) changed the encodings and limits that this section describes.
+
 - **Packed rows, off the heap.** A row is its varint-encoded state, followed by pending updates. An update is appended.
   When the pending bytes exceed 384, or a third of the state, the row is decoded, folded and encoded again. A read folds
   into a scratch copy. Features of one stream and resolution share buckets, and empty buckets are not stored.
@@ -123,3 +125,92 @@ Without `merchant_count_24h` it is 1.9 KB. An exact distinct count needs about 9
 sees hundreds of merchants a day. The means are of only 402 rows, so they include partly filled pages; the compressed
 checkpoint has 2.2 KB a row, and 1.1 KB without that feature. A shorter fingerprint would save the most, but would make
 the count inexact more often.
+
+## The third version: bit packing
+
+### What a mean card is
+
+The dense scenario has 402 cards, so its mean is not Kestrel's. `CardRowBenchmark` (the cli module's test classes) takes
+cards at equal steps of rank from all 40 million, gives each its Zipf rate at 300,000 events a second, draws merchants
+from 1 million and devices from 20 million, applies 31 days of live events, and sweeps as a node does. The least active
+card has 39 payments a day, the median 72, and about 5% have over 512 distinct merchants a day. A sample of 20,000 cards, which
+is one partition, has 539 events a card a day; the rest of the mean of 648 belongs to the 2,000 busiest cards.
+
+The mean row took **6,972 bytes, 4,763 of them on the heap.** I had expected the exact sets to dominate. Instead the few
+cards with thousands of merchants did: their rows were decoded, and their coupons took 8-byte hash slots.
+
+The contract wants `count_distinct` exact up to 256 values, so each such value must be identified, with its newest bucket.
+
+### Design
+
+- **One map for exact values and for coupons** (`BucketMap`). Keys are sorted, and stored as bit-packed gaps in blocks of
+  32, with 5 bits for the bucket. It is searched in that form, so a decoded row is nearly as small as a packed one, and
+  loading is a copy. Changes collect in a hash table, which is merged in once it has an eighth of the entries. A sketch
+  has a map for each level, which bounds one merge to 32,768 entries.
+- **Fingerprints that keep numbered ids close:** the hash of the prefix plus the number. `m-17` then takes under 3 bytes
+  instead of 9, and two ids with one prefix cannot collide at all. Random ids still take 8 bytes.
+- **Buckets by column,** from 12 buckets on: each cell as its difference from the column's minimum, in the bits that
+  the column needs. A column that differs from an earlier one only in its condition can be stored relative to that.
+
+### Each change by itself
+
+Bytes a row with 2,000 cards, in the order of the changes. So few rows leave about 250 bytes a row more in partly filled
+pages than 20,000 do. Sizes are exact.
+
+| change | bytes a row | of which on the heap |
+| --- | --- | --- |
+| second version | 7,072 | 4,700 |
+| packed maps, numbered fingerprints, columns, 8 slot sizes a doubling, no spare bytes in large rows | 2,251 | 387 |
+| grow bucket pages by a quarter, and free a decoded row's spare arrays at each sweep | 2,200 | 332 |
+| give `m-0` and ids with leading zeros fingerprints near their neighbors' | 1,988 | 334 |
+| relative columns | 1,928 | 319 |
+| rows stay packed up to 8 KiB plus 400 bytes a feature, not the larger of the two | 1,874 | 176 |
+
+The first step's parts were not measured separately. Its 30-day buckets take 420 bytes; as varints I estimate 590.
+
+| 20,000 cards | second version | third version | target |
+| --- | --- | --- | --- |
+| ids as in `kestrel.yaml` | 6,972 | **1,616** | 1,536 |
+| UUIDs for merchants and devices | 7,140 | 2,473 | |
+
+**The target is missed by 5%.** Of the 1,616 bytes, the packed distinct sets take 533, the 30-day buckets 375, the 24-hour
+buckets 164, other features and section lengths 156, decoded rows and the index 202, header, key and pending updates 50,
+and unused slot and page space 136.
+
+### What it costs in time
+
+On a 4-core AMD EPYC virtual machine whose speed varied twofold within minutes. The versions ran at the same time, three
+times; those of the last four rows on one CPU, as replay-roofline.md describes. The hot key ran once, on a busy 32-core host.
+
+| | second version | third version |
+| --- | --- | --- |
+| `CardRowBenchmark`, update with its share of sweeps, µs | 5.2, 4.9, 4.1 | 3.1, 4.1, 3.2 |
+| `CardRowBenchmark`, read, µs | 9.1, 7.5, 10.4 | 6.0, 9.9, 6.6 |
+| sparse, live update, ns | 1,181, 1,193, 1,193 | 1,182, 1,462, 1,229 |
+| sparse, read, µs | 7.0, 8.5, 7.4 | 5.4, 5.8, 5.4 |
+| large files, live update, ns | 1,049, 1,167, 1,034 | 1,220, 1,345, 1,222 |
+| large files, read, µs | 12.1, 13.5, 13.9 | 11.3, 13.3, 12.6 |
+
+Two cases are slower. Cards with thousands of merchants a day, which dominate the dense scenarios, now stay packed, and an
+update takes 17% longer. And on one hot key whose events nearly all have new values, an update takes 813 ns instead of 499
+(1,903 instead of 857 at a resolution of 1 ms), since a search of a packed block replaces a hash lookup. That cost is
+constant, and is 1% of a core at 12,000 events a second. The hot row shrank from 4.8 to 1.8 MB.
+
+Merging a read's buckets by column, not by bucket, took 8 to 14% off a read. Reusing the scratch row's sketch took up to 9%
+off the dense read.
+
+### What failed
+
+- **The encoded size was no longer a measure of work.** 50,000 equal buckets took under 8 KiB, so their row came back from
+  a checkpoint packed, and each read decoded all of them. A test caught it. A bucket now counts as 2 bytes.
+- **One outlier widens a whole block.** The hot merchant `m-0` had a fingerprint far from the others, and its block took
+  63 bits a value: 180 bytes a row. Ids with several prefixes still have one such block for each prefix.
+- Blocks of 16: 13 bytes less in packed rows, and a larger index in decoded ones, for no net gain.
+- A packed limit of 4 KiB: reads took 4 µs instead of 7, but rows took 2,820 bytes instead of 2,241. A decoded row has about 25 KB
+  of fixed overhead.
+- Merging changes after 128, not 512: 15 bytes less together with the page growth above, but slower for hot keys.
+- In a simulation of the allocator, no choice of slot or page sizes saved more than 24 bytes a row.
+
+Not built: Rice codes for the gaps, and omitting the coupons that the exact set implies. I estimate 45 bytes for each,
+which together would just reach the target, at the cost of slower searches and loads. Fingerprints of 40 bits would
+help UUIDs, but would make one window of 256 values in 30 million wrong.

@@ -95,3 +95,31 @@ in each process took 0.5 to 0.8 s, probably zstd's first use.
   which is exact unless the preceding offsets were missing at the seal.
 - It merged a segment 3 minutes after its source time. In an idle partition, a restart counts back from the last record,
   and would have loaded a whole merged segment as recent ids. The 3 minutes now count back from the last sealed record.
+
+## Version 2: an encoding for each kind of column
+
+Clusters stored 35 to 37 bytes a record, not the 21 to 25 above. I suspected small unmerged segments. A breakdown by column
+showed the data instead: the benchmark's event ids are UUIDs with 16 random bytes, not 8, two fifths of its events have a
+random double, and its times spread over 30 days. zstd also coded several planes with one Huffman table.
+
+Bytes a record in the sparse scenario of replay-roofline.md (7.2 million records in 180 files). Columns are independent, so
+each row is that change's own gain.
+
+| column | change | version 1 | version 2 |
+| --- | --- | --- | --- |
+| event id | four bits for each hexadecimal digit that varies | 18.78 | 16.09 |
+| other entities' ids | a common prefix and a number; a tag for a repeated value | 4.01 | 2.62 |
+| event time | predicted from the offset, by the block's median slope | 3.86 | 2.80 |
+| offset | differences modulo the block's range; no bit for a common flag | 2.05 | 1.68 |
+| keys and run lengths | front coding | 1.27 | 0.78 |
+| other fields | bit packing in up to four widths, and no number for a null | 5.44 | 4.72 |
+| filter and index | unchanged | 2.00 | 2.00 |
+| total | | 37.41 | **30.69** |
+
+In the [soak test](soak-test.md), whose three nodes seal, merge and expire live and backfilled records, history went from
+36.5 to **30.2** bytes a record and replica. The random ids are 16 of those, so little is left to gain.
+
+Bit packing finds no repetitions, and would store four distinct 60-bit numbers in 7.5 bytes each. So a column that packs
+to more than 3 bytes a value is also encoded as before, and the smaller page is kept. The encoding is a byte of each page,
+so version 1 needs no separate reader. Most pages no longer pass through zstd, which also made replay 1 to 12% faster.
+A lookup now decodes the offsets too, since the times depend on them.

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class RowBuilder {
   /** Up to this many records cost less as pending updates than as a fold. */
-  private static final int MAX_APPENDED_RECORD_COUNT = 4;
+  private static final int MAX_APPENDED_RECORD_COUNT = 8;
 
   private final ViewProgram program;
   private final ViewRows rows;
