@@ -17,6 +17,10 @@ final class CyclePacer {
   // frames.
   private static final long FLUSH_INTERVAL_NANOS_PER_FRAME = 1_250_000;
   private static final long MAX_FLUSH_INTERVAL_NANOS = 10 * MILLISECOND;
+  // A busy node needs its CPU for records, and larger batches cost less for each. This makes the
+  // interval 5 ms at 100,000 live records a second (journal/live-path.md).
+  private static final long FLUSH_INTERVAL_NANOS_PER_RECORD_RATE = 50;
+  private static final long MAX_BUSY_FLUSH_INTERVAL_NANOS = 20 * MILLISECOND;
   private static final long MAX_SYNC_WAIT_NANOS = 4 * MILLISECOND;
 
   private long tickDeadlineNanos;
@@ -70,10 +74,14 @@ final class CyclePacer {
     flushStartNanos = nowNanos;
   }
 
-  void finishFlush(int frameCount) {
+  void finishFlush(int frameCount, long liveRecordsPerSecond) {
     isFlushing = false;
     flushAllowedNanos =
         flushStartNanos
-            + Math.min(MAX_FLUSH_INTERVAL_NANOS, frameCount * FLUSH_INTERVAL_NANOS_PER_FRAME);
+            + Math.max(
+                Math.min(MAX_FLUSH_INTERVAL_NANOS, frameCount * FLUSH_INTERVAL_NANOS_PER_FRAME),
+                Math.min(
+                    MAX_BUSY_FLUSH_INTERVAL_NANOS,
+                    liveRecordsPerSecond * FLUSH_INTERVAL_NANOS_PER_RECORD_RATE));
   }
 }

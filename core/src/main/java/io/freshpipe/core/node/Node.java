@@ -174,7 +174,7 @@ public final class Node {
       context.writeWalBatch();
     }
     if (pacer.isSendDue(context.getWal().getPendingBatchCount(), nowNanos)) {
-      pacer.finishFlush(context.sendFrames());
+      pacer.finishFlush(context.sendFrames(), context.getLimits().getLiveRecordRate(nowNanos));
     }
     if (liveScheduler.runCycle()) {
       return nowNanos;

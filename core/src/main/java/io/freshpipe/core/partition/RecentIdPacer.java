@@ -33,6 +33,12 @@ final class RecentIdPacer {
     allowedCount -= idCount;
   }
 
+  /** Returns the number of ids that were added in the last complete second. */
+  long getRate(long nowNanos) {
+    advanceTime(nowNanos);
+    return countsBySecond[Math.floorMod(currentSecond - 1, WINDOW_SECONDS)];
+  }
+
   boolean allowsWrite(long nowNanos) {
     advanceTime(nowNanos);
     return allowedCount > 0;

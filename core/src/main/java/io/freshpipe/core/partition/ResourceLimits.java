@@ -81,6 +81,11 @@ public final class ResourceLimits {
     this.hasSlack = hasSlack;
   }
 
+  /** Returns how many live records the node stored in the last complete second. */
+  public long getLiveRecordRate(long nowNanos) {
+    return idPacer.getRate(nowNanos);
+  }
+
   RecentIdPacer getIdPacer() {
     return idPacer;
   }

@@ -17,7 +17,7 @@ class CyclePacerTest {
     assertThat(pacer.isSendDue(1, MILLISECOND)).isFalse();
     assertThat(pacer.canStartFlush(MILLISECOND)).isFalse();
     assertThat(pacer.isSendDue(0, MILLISECOND)).isTrue();
-    pacer.finishFlush(2);
+    pacer.finishFlush(2, 0);
     assertThat(pacer.isSendDue(0, MILLISECOND)).isFalse();
   }
 
@@ -41,9 +41,22 @@ class CyclePacerTest {
     assertThat(measureFlushInterval(100)).isLessThanOrEqualTo(10 * MILLISECOND);
   }
 
+  @Test
+  void onlyAHighRecordRateLengthensTheFlushInterval() {
+    pacer.startTick(2500, 0);
+
+    assertThat(measureFlushInterval(2, 30_000)).isEqualTo(measureFlushInterval(2));
+    assertThat(measureFlushInterval(2, 200_000)).isEqualTo(10 * MILLISECOND);
+    assertThat(measureFlushInterval(2, 5_000_000)).isEqualTo(20 * MILLISECOND);
+  }
+
   private long measureFlushInterval(int frameCount) {
+    return measureFlushInterval(frameCount, 0);
+  }
+
+  private long measureFlushInterval(int frameCount, long liveRecordsPerSecond) {
     pacer.startFlush(0);
-    pacer.finishFlush(frameCount);
+    pacer.finishFlush(frameCount, liveRecordsPerSecond);
     return pacer.getNextDeadlineNanos(true);
   }
 }
