@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
 final class NodeProcesses {
   private static final long MIN_HEAP_BYTES = 384L << 20;
   private static final long SMALL_HEAP_BYTES = 256L << 20;
-  private static final long INITIAL_HEAP_BYTES = 1280L << 20;
+  private static final long INITIAL_HEAP_BYTES = 1536L << 20;
   private static final long MAX_HEAP_BYTES = 8L << 30;
   private static final Duration POLL_INTERVAL = Duration.ofMillis(20);
 

@@ -24,21 +24,27 @@ public final class HeapSizer implements Runnable {
    */
   private static final double MIN_HEAP_PER_LIVE_BYTE = 1.5;
 
+  /**
+   * A cycle starts near the limit, and allocation continues during it. Without touched memory to
+   * spare, the event loop would commit a 32 MiB page, which takes over 200 ms.
+   */
+  private static final double LIMIT_PER_INITIAL_BYTE = 0.8;
+
   private final HotSpotDiagnosticMXBean options =
       ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class);
   private final List<GarbageCollectorMXBean> collectors =
       ManagementFactory.getPlatformMXBeans(GarbageCollectorMXBean.class);
   private long limitBytes;
 
-  /** Starts with the initial heap size. */
+  /** Starts within the initial heap size. */
   public HeapSizer() {
     this(0);
   }
 
-  /** Starts with the larger of {@code minLimitBytes} and the initial heap size. */
+  /** Starts with the larger of {@code minLimitBytes} and most of the initial heap size. */
   public HeapSizer(long minLimitBytes) {
-    limitBytes =
-        Math.max(minLimitBytes, Long.parseLong(options.getVMOption("InitialHeapSize").getValue()));
+    long initialBytes = Long.parseLong(options.getVMOption("InitialHeapSize").getValue());
+    limitBytes = Math.max(minLimitBytes, (long) (initialBytes * LIMIT_PER_INITIAL_BYTE));
   }
 
   /** Returns the limit after a collection that left {@code liveBytes}. It never falls. */
