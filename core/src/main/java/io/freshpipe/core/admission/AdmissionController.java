@@ -10,8 +10,8 @@ import org.jspecify.annotations.Nullable;
  * <p>Slack is the budget, minus the worst index watermark age on this node, minus the event loop's
  * delay, minus a reserve for an election. With no slack, or no watermark, the allowance is zero.
  * Otherwise the watermark age and the index backlog are held within margins of their baselines by
- * both limits, and the WAL's sync time by the byte limit. {@link CpuController} lowers the worker
- * limit further, for the event loop's delays.
+ * both limits, and the wait for WAL syncs and duplicate lookups by the byte limit. {@link
+ * CpuController} lowers the worker limit further, for the event loop's delays.
  */
 public final class AdmissionController {
   public static final long BUDGET_NANOS = TimeUnit.SECONDS.toNanos(2);
@@ -39,7 +39,7 @@ public final class AdmissionController {
   private final DelaySignal watermarkAge = new DelaySignal(25e6, 125e6, 0.05, 3);
   // It is normally near 0, so its baseline can soon forget a stall.
   private final DelaySignal backlog = new DelaySignal(15e6, 100e6, 0.05, 0.3);
-  private final DelaySignal syncDelay = new DelaySignal(15e6, 75e6, 0.1, 3);
+  private final DelaySignal diskDelay = new DelaySignal(15e6, 75e6, 0.1, 3);
   private final CpuController cpuController;
   private final RateLimit workerLimit;
   private final RateLimit byteLimit =
@@ -90,13 +90,14 @@ public final class AdmissionController {
             - ELECTION_RESERVE_NANOS
             - Math.min(sample.worstAgeNanos(), BUDGET_NANOS)
             - sample.loopDelayNanos();
+    long diskNanos = Math.max(sample.syncNanos(), scheduler.computeLiveTaskAgeNanos(nowNanos));
     if (policy != AdmissionPolicy.SLACK) {
       allowance = new Allowance(workerCount, Allowance.UNLIMITED.bytesPerSecond());
     } else if (slackNanos <= 0) {
       resetLimits();
       allowance = Allowance.NONE;
     } else {
-      updateLimits(sample, weight, Math.min(MAX_STEP_SECONDS, elapsedSeconds));
+      updateLimits(sample, diskNanos, weight, Math.min(MAX_STEP_SECONDS, elapsedSeconds));
       allowance =
           isCutoffDue(sample, weight)
               ? new Allowance(MIN_WORKERS, MIN_BYTES_PER_SECOND)
@@ -121,24 +122,24 @@ public final class AdmissionController {
     if (allowance.workers() < workerCount / 2.0) {
       return "live latency is above its baseline";
     }
-    return policy == AdmissionPolicy.SLACK && syncDelay.getPressure() > 1
-        ? "log sync time is above its baseline"
+    return policy == AdmissionPolicy.SLACK && diskDelay.getPressure() > 1
+        ? "disk latency is above its baseline"
         : null;
   }
 
-  private void updateLimits(Sample sample, double weight, double elapsedSeconds) {
+  private void updateLimits(Sample sample, long diskNanos, double weight, double elapsedSeconds) {
     double ageNanos = (double) sample.worstAgeNanos();
     double backlogNanos = (double) sample.backlogNanos();
     boolean isIdle = workerLimit.isIdle() && byteLimit.isIdle();
     watermarkAge.addSample(ageNanos, elapsedSeconds, isIdle);
     backlog.addSample(backlogNanos, elapsedSeconds, isIdle);
-    syncDelay.addSample((double) sample.syncNanos(), elapsedSeconds, byteLimit.isIdle());
+    diskDelay.addSample((double) diskNanos, elapsedSeconds, byteLimit.isIdle());
     double agePressure =
         Math.min(
             MAX_AGE_PRESSURE, weight * Math.max(watermarkAge.getPressure(), backlog.getPressure()));
     workerLimit.applyPressure(agePressure, elapsedSeconds);
     byteLimit.applyPressure(
-        Math.max(agePressure, weight * syncDelay.getPressure()), elapsedSeconds);
+        Math.max(agePressure, weight * diskDelay.getPressure()), elapsedSeconds);
   }
 
   private boolean isCutoffDue(Sample sample, double weight) {

@@ -4,6 +4,7 @@ import io.freshpipe.core.runtime.NodeClock;
 import io.freshpipe.core.runtime.SlicedTask;
 import io.freshpipe.core.runtime.TaskExecutor;
 import io.freshpipe.core.runtime.WorkClass;
+import java.util.ArrayDeque;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
@@ -33,6 +34,8 @@ public final class BackgroundScheduler implements TaskExecutor {
   private final Consumer<WorkClass> workerWakeup;
   private final Map<WorkClass, WorkQueue> queues = new EnumMap<>(WorkClass.class);
   private final Permits backfillPermits = new Permits();
+  // In submission order. The event loop owns the queue.
+  private final ArrayDeque<ScheduledTask<?>> liveTasks = new ArrayDeque<>();
   private Allowance allowance = Allowance.NONE;
   private long lastSequence;
 
@@ -63,6 +66,9 @@ public final class BackgroundScheduler implements TaskExecutor {
     ScheduledTask<T> task =
         new ScheduledTask<>(
             jobId, ++lastSequence, clock.getMonotonicNanos(), work, onSuccess, onFailure);
+    if (workClass == WorkClass.LIVE) {
+      liveTasks.addLast(task);
+    }
     getQueue(workClass).addTask(task);
     workerWakeup.accept(workClass);
     return () -> {
@@ -129,6 +135,14 @@ public final class BackgroundScheduler implements TaskExecutor {
    */
   public boolean hasReplayTaskThrough(long sequence) {
     return getQueue(WorkClass.REPLAY).hasTaskThrough(sequence);
+  }
+
+  /** Returns the age of the oldest unfinished task that a live request waits for, or 0. */
+  long computeLiveTaskAgeNanos(long nowNanos) {
+    while (!liveTasks.isEmpty() && liveTasks.getFirst().hasEnded) {
+      liveTasks.removeFirst();
+    }
+    return liveTasks.isEmpty() ? 0 : nowNanos - liveTasks.getFirst().submittedNanos;
   }
 
   NodeClock getClock() {

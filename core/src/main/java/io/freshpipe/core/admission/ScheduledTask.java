@@ -15,6 +15,7 @@ final class ScheduledTask<T> {
   // Guarded by the lock of the task's WorkQueue.
   boolean isRunning;
   volatile boolean isCancelled;
+  volatile boolean hasEnded;
 
   private final SlicedTask<T> work;
   private final Consumer<T> onSuccess;
@@ -47,6 +48,7 @@ final class ScheduledTask<T> {
     if (result == null && failure == null && !isCancelled) {
       return null;
     }
+    hasEnded = true;
     try {
       work.close();
     } catch (IOException e) {

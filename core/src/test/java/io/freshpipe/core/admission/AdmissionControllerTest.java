@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.freshpipe.core.admission.AdmissionController.Sample;
 import io.freshpipe.core.admission.VirtualWorkers.EndlessTask;
+import io.freshpipe.core.runtime.TaskExecutor;
 import io.freshpipe.core.runtime.WorkClass;
 import java.util.ArrayDeque;
 import java.util.Collections;
@@ -60,6 +61,19 @@ class AdmissionControllerTest {
     warmUp(15);
     runLoop(100, _ -> createSample(15, 0, 120));
     assertThat(runLoop(100, _ -> createSample(15, 0, 120)).getAverage()).isLessThan(0.2);
+  }
+
+  @Test
+  void givesWayWhileLiveWriteWaitsForHistoryLookup() {
+    warmUp(15);
+    TaskExecutor.Handle lookup =
+        workers.scheduler.submitTask(
+            WorkClass.LIVE, 0, workers.new EndlessTask(SLICE_NANOS, 0), _ -> {}, _ -> {});
+    runLoop(250, _ -> createSample(15, 0, 1));
+    assertThat(runLoop(100, _ -> createSample(15, 0, 1)).getAverage()).isLessThan(0.2);
+
+    lookup.cancel();
+    assertThat(warmUp(15)).isEqualTo(1);
   }
 
   @Test
