@@ -43,7 +43,9 @@ class Cluster:
 
     def run_command(self, *arguments: str) -> None:
         command = [FRESHPIPE, "cluster", *arguments, f"--data-dir={self.data_directory}"]
-        subprocess.run(command, check=True, stdout=subprocess.DEVNULL)
+        # On the generator's CPUs, the command's JVM would delay the requests being timed.
+        affinity = ["taskset", "-c", f"{self.cpus[0]}-{self.cpus[-1]}"]
+        subprocess.run([*affinity, *command], check=True, stdout=subprocess.DEVNULL)
 
     @contextlib.contextmanager
     def run_nodes(self, policy: str) -> Iterator[None]:
@@ -164,7 +166,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument(
         "--variants",
         nargs="+",
-        default=["slack@0", "none", "static-rate@40", "priority", "slack"],
+        default=["slack@0", "none", "static-rate@90", "priority", "slack"],
         help="POLICY, with uncapped replays, or POLICY@REPLAY_RATE",
     )
     parser.add_argument("--scenarios", nargs="+", choices=SCENARIOS, default=DEFAULT_SCENARIOS)
@@ -188,8 +190,10 @@ def main() -> None:
         load_history(cluster, arguments.history_events, snapshot_directory)
     runs = itertools.product(arguments.rounds, arguments.scenarios, arguments.variants)
     for round_name, scenario, variant in runs:
-        shutil.rmtree(cluster.data_directory)
-        shutil.copytree(snapshot_directory, cluster.data_directory, copy_function=restore_file)
+        # A capped disk would take minutes to restore, and it sets the replay rate at any size.
+        if scenario != "slow-disk":
+            shutil.rmtree(cluster.data_directory)
+            shutil.copytree(snapshot_directory, cluster.data_directory, copy_function=restore_file)
         output_stem = output_directory / f"{variant}.{scenario}.{round_name}"
         run_variant(cluster, variant, scenario, output_stem)
 
