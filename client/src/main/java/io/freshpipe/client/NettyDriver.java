@@ -43,6 +43,11 @@ import org.jspecify.annotations.Nullable;
 // Failures of channel futures arrive as exceptionCaught or channelInactive.
 @SuppressWarnings("FutureReturnValueIgnored")
 final class NettyDriver implements ClientTransport {
+  /**
+   * After a pause this long, the kernel's delayed acknowledgment timer of 40 ms may have expired.
+   */
+  private static final long IDLE_CONNECTION_NANOS = TimeUnit.MILLISECONDS.toNanos(30);
+
   private final EventLoop eventLoop;
   private final @Nullable String authToken;
   private final @Nullable SslContext sslContext;
@@ -186,6 +191,7 @@ final class NettyDriver implements ClientTransport {
     private final String address;
     private @Nullable Channel channel;
     private boolean isEstablished;
+    private long lastSentNanos = System.nanoTime();
 
     Connection(long connectionId, String address) {
       this.connectionId = connectionId;
@@ -253,6 +259,11 @@ final class NettyDriver implements ClientTransport {
 
     void sendFrame(byte[] payload) {
       Channel openChannel = Objects.requireNonNull(channel);
+      long nowNanos = System.nanoTime();
+      if (nowNanos - lastSentNanos > IDLE_CONNECTION_NANOS) {
+        DelayedAcks.enable(openChannel);
+      }
+      lastSentNanos = nowNanos;
       ByteBuf frame = openChannel.alloc().ioBuffer(WireCodec.FRAME_HEADER_BYTES + payload.length);
       openChannel.writeAndFlush(
           frame.writeInt(payload.length).writeBytes(payload), openChannel.voidPromise());
