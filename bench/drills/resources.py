@@ -12,6 +12,8 @@ from urllib.parse import urlsplit
 from harness import Cluster, Drill, Json, Load, run_cluster, run_load, wait_until
 
 MIB = 1 << 20
+# Two fifths of a 256 MiB heap's part above 128 MiB.
+MAX_RECENT_ID_BYTES = 128 * MIB * 2 // 5
 
 
 def set_free_bytes(cluster: Cluster, node_id: int, free_bytes: int | None) -> None:
@@ -227,16 +229,19 @@ def run_full_id_table(drill: Drill) -> None:
     """Offers three times the per-node rates to nodes whose heap cannot hold two minutes of event ids."""
     with run_cluster(drill, node_java_options="-Xms128m -Xmx256m") as cluster:
         with run_load(cluster, 70, "--load-factor", 3, "--replay-rate", 0) as load:
-            load.begin_phase("filling")
-            wait_until(lambda: "recent event ids" in cluster.send_request(1, "/v1/status")[1], "a full id table")
-            load.begin_phase("full")
-            full_time = time.monotonic()
-            time.sleep(3)
-            record_state(cluster, "full")
-            drill.record_figure("full: write", write_payment(cluster))
-            wait_until(lambda: write_payment(cluster)["status"] == "ACCEPTED", "an accepted write", 180)
-            drill.record_figure("recovery_s", time.monotonic() - full_time)
-            load.collect_result(must_be_running=False)
+            load.begin_phase("overloaded")
+            peak_id_bytes = 0.0
+            for _ in range(65):
+                time.sleep(1)
+                peak_id_bytes = max(
+                    peak_id_bytes, *(cluster.fetch_metric(node_id, "recent_id_bytes") for node_id in (1, 2, 3)))
+            record_state(cluster, "overloaded")
+            drill.record_figure("peak_recent_id_mib", peak_id_bytes / MIB)
+            drill.check_condition(peak_id_bytes <= MAX_RECENT_ID_BYTES, "ids stay within their share of the heap")
+            result = load.collect_result(must_be_running=False)
+        drill.check_condition(result["ack_p999_ms"] > 5000, "the load reaches the limit, and writes are slowed")
+        drill.record_figure("recovery_s", wait_until(
+            lambda: write_payment(cluster)["status"] == "ACCEPTED", "an accepted write", 30))
         cluster.check_nodes_running()
 
 
