@@ -77,7 +77,10 @@ final class CheckpointExport {
 
   /** Returns the offset after which history is needed for an index node to serve. */
   long getUrgentAfterOffset() {
-    return isRequested() && job.getState() == ViewState.READY && checkpointOffset != UNKNOWN
+    return isRequested()
+            && task == null
+            && job.getState() == ViewState.READY
+            && checkpointOffset != UNKNOWN
         ? getResumeOffset()
         : Long.MAX_VALUE;
   }

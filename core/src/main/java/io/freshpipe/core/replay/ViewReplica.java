@@ -83,15 +83,15 @@ final class ViewReplica {
   }
 
   /**
-   * Returns the offset after which history is needed for this view to serve. None is until the
-   * peers have answered, since a copy of their checkpoint would compete with the history it
-   * replaces.
+   * Returns the offset after which history is needed for this view to serve. A running task needs
+   * none, and may be copying or loading the checkpoint that replaces it.
    */
   long getUrgentAfterOffset() {
     return isAttached
+            || task != null
             || job.getState() != ViewState.READY
             || checkpointOffset == UNKNOWN_OFFSET
-            || (build == null && (!hasAskedPeers || task != null))
+            || !(hasAskedPeers || build != null)
         ? Long.MAX_VALUE
         : getResumeOffset();
   }

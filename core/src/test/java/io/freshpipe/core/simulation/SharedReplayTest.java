@@ -236,6 +236,31 @@ class SharedReplayTest {
     requireEqualAnswers(NODE_IDS);
   }
 
+  @Test
+  void emptiedReplicaServesFromACheckpointWithoutFetchingOlderHistory() {
+    startCluster(1, 10);
+    // The id table needs the history of the last 2 minutes before the newest record.
+    for (int index = 0; index < 2; index++) {
+      timeline.runFor(130 * SECOND);
+      List<EncodedEvent> events = List.of(encodePayment(EVENT_COUNT + index, "c0"));
+      client.runOnLoop(() -> client.getCore().write(events, WriteOptions.DEFAULT, _ -> {}));
+    }
+    timeline.runFor(3 * SECOND);
+    getMachine(3).killProcess();
+    getMachine(3).replaceDisk(new SimulatedDisk());
+    // With little free space, only urgent history is fetched.
+    getFiles(3).setCapacityBytes(500 << 20);
+    getMachine(3).setExtraDiskNanos(100 * MILLISECOND);
+    getMachine(3).startProcess();
+    waitUntil(() -> getNode(3).findUnreadyReason() == null, 30);
+    timeline.runFor(2 * SECOND);
+
+    assertThat(getFiles(3).listAllFiles())
+        .extracting(FileStore.FileInfo::name)
+        .anyMatch(name -> name.endsWith(".checkpoint"))
+        .noneMatch(name -> name.matches(".*/0*1-[\\d-]+\\.segment"));
+  }
+
   private void startCluster(int partitionCount, int cardCount) {
     startCluster(partitionCount, cardCount, 500);
   }
