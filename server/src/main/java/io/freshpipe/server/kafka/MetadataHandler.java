@@ -10,6 +10,7 @@ import io.freshpipe.protocol.message.NodeAddress;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
 import org.apache.kafka.common.message.MetadataRequestData;
 import org.apache.kafka.common.message.MetadataResponseData;
 import org.apache.kafka.common.message.MetadataResponseData.MetadataResponseBroker;
@@ -73,16 +74,10 @@ final class MetadataHandler {
             });
   }
 
-  /** If every probe fails, this node is probably the one that is cut off, so it names another. */
   private CompletableFuture<Integer> findLeaderId(
       ClusterMetadata metadata, List<NodeAddress> rankedNodes, int rank) {
     if (rank == Math.min(MAX_PROBED_NODES, rankedNodes.size())) {
-      return CompletableFuture.completedFuture(
-          rankedNodes.stream()
-              .map(NodeAddress::id)
-              .filter(id -> id != backend.getNodeId())
-              .findFirst()
-              .orElse(backend.getNodeId()));
+      return CompletableFuture.completedFuture(selectUnprobedLeaderId(rankedNodes));
     }
     int nodeId = rankedNodes.get(rank).id();
     return probeNode(metadata, nodeId)
@@ -91,6 +86,19 @@ final class MetadataHandler {
                 isUsable
                     ? CompletableFuture.completedFuture(nodeId)
                     : findLeaderId(metadata, rankedNodes, rank + 1));
+  }
+
+  /**
+   * If every probe fails, this node is probably the one that is cut off, so it names another. It
+   * cannot tell which of them run, and a producer keeps asking the node that it is connected to, so
+   * the choice is random.
+   */
+  private int selectUnprobedLeaderId(List<NodeAddress> rankedNodes) {
+    List<Integer> otherIds =
+        rankedNodes.stream().map(NodeAddress::id).filter(id -> id != backend.getNodeId()).toList();
+    return otherIds.isEmpty()
+        ? backend.getNodeId()
+        : otherIds.get(ThreadLocalRandom.current().nextInt(otherIds.size()));
   }
 
   /** Returns whether the node and another replica of one of its partitions answer. */

@@ -1,0 +1,38 @@
+package io.freshpipe.server.kafka;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.apache.kafka.common.message.MetadataRequestData;
+import org.junit.jupiter.api.Test;
+
+class MetadataHandlerTest {
+  private static final short REQUEST_VERSION = 12;
+
+  private final FakeBackend backend = new FakeBackend();
+
+  @Test
+  void namesOneLeaderForAProducerWhileItsProbeSucceeds() {
+    assertThat(collectNamedLeaderIds()).hasSize(1);
+  }
+
+  /** One fixed choice could be a dead node, which the producer would then retry forever. */
+  @Test
+  void isolatedNodeNamesEachOtherNodeAndNeverItself() {
+    backend.unreachableNodeIds.addAll(List.of(2, 3));
+    assertThat(collectNamedLeaderIds()).containsExactlyInAnyOrder(2, 3);
+  }
+
+  private Set<Integer> collectNamedLeaderIds() {
+    backend.setPorts(7002, 7012, 7022);
+    MetadataHandler handler = new MetadataHandler(backend);
+    MetadataRequestData request = new MetadataRequestData().setTopics(null);
+    return IntStream.range(0, 100)
+        .mapToObj(_ -> handler.describeCluster(request, REQUEST_VERSION, "producer").join())
+        .map(response -> response.topics().find("payments").partitions().getFirst().leaderId())
+        .collect(Collectors.toSet());
+  }
+}
