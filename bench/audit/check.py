@@ -2,6 +2,7 @@
 """Checks a record from record.py against the promises. Prints coverage counts, and exits 1 on a violation."""
 
 import argparse
+import gc
 import itertools
 import json
 import math
@@ -293,7 +294,8 @@ class Checker:
                     "bulk_key": self.add_bulk_key, "read_back": self.add_read_back}
         for record in records:
             if record["kind"] == "command":
-                self.counts[f"commands {record['path'].split('/')[-1].strip('0123456789') or 'drop'} {record['http_status']}"] += 1
+                command = record["path"].split("/")[-1].strip("0123456789") or "drop"
+                self.counts[f"commands {command} {record['http_status']}"] += 1
             elif record["kind"] == "recorder_error":
                 self.require(False, "INCOMPLETE_RECORD", record)
             else:
@@ -309,6 +311,8 @@ def main() -> int:
     parser.add_argument("record", type=Path)
     parser.add_argument("--clock-error-ms", type=float, default=250, help="the wall clocks' error, for source_time")
     arguments = parser.parse_args()
+    # The record's objects all live until the end, and searching them for cycles takes much of the time.
+    gc.disable()
     checker = Checker(arguments.clock_error_ms)
     checker.check_records(read_records(arguments.record))
     print(json.dumps(checker.counts, sort_keys=True))

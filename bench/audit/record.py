@@ -29,6 +29,7 @@ from values import compute_features, create_identifier, create_values
 OPEN_KEY_COUNT = 40
 HTTP_TIMEOUT_SECONDS = 7
 READ_BACK_TIMEOUT_SECONDS = 120
+KAFKA_DRAIN_TIMEOUT_SECONDS = 30
 BULK_EVENTS_PER_KEY = 4000
 BULK_CARDINALITIES = (1, 2, 64, 65, 236, 255, 256, 257, 300, 1000, 100_000)
 DAY_MS = 86_400_000
@@ -199,30 +200,35 @@ class Recorder:
         process = subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, encoding="utf-8", bufsize=1,
                                    stderr=subprocess.DEVNULL, env=self.get_environment(role))
         assert process.stdin and process.stdout
-        results, permits = process.stdout, threading.Semaphore(200 if role == "write" else 1)
+        results, pending_ids = process.stdout, set[str]()
 
         def record_results() -> None:
             for line in results:
                 event_id, status = line.rstrip("\n").split("\t")
                 self.write_record("kafka", {"client": client, "id": event_id, "status": status, "ordered": acks == "all",
                                             "received": get_monotonic_ms(), "received_epoch": get_epoch_ms()})
-                permits.release()
+                pending_ids.remove(event_id)
 
         reader = threading.Thread(target=record_results)
         reader.start()
         while not self.stopped.wait(0.02 * batch_size**2 if role == "write" else 2):
+            if len(pending_ids) >= (200 if role == "write" else 1):
+                continue
             stream = random.choice(list(STREAM_ENTITIES))
             invalid_index = random.randrange(3 * batch_size) if batch_size > 1 else batch_size
             for index in range(batch_size):
-                permits.acquire()
                 event = self.create_event(stream, client, index != invalid_index, invalid_index < batch_size or role != "write")
+                pending_ids.add(event["event_id"])
                 process.stdin.write(f"{stream}\t{event['event_id']}\t{json.dumps(event)}\n")
             if batch_size > 1:
                 process.stdin.write("\n")
         process.stdin.close()
-        reader.join()
+        reader.join(KAFKA_DRAIN_TIMEOUT_SECONDS)
+        if reader.is_alive():
+            process.kill()
+            reader.join()
         if process.wait() != 0:
-            raise RuntimeError(f"KafkaPipe exited with code {process.returncode}")
+            raise RuntimeError(f"producer {client} ended with code {process.returncode} and {len(pending_ids)} pending events")
 
     def import_rows(self, stream: str, rows: Iterable[Record], role: str = "write", url: str | None = None) -> Record:
         url = url or random.choice(self.get_lasting_urls())
