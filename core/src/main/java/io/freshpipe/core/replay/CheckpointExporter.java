@@ -153,7 +153,6 @@ public final class CheckpointExporter {
     ViewEntry entry = Objects.requireNonNull(host.getCatalog().findView(job.getViewId()));
     job.update(
         entry.state(),
-        (double) entry.maxReplayRate() * Math.max(1, requestedCount) / host.getPartitionCount(),
-        host.getNowNanos());
+        (double) entry.maxReplayRate() * Math.max(1, requestedCount) / host.getPartitionCount());
   }
 }

@@ -83,10 +83,10 @@ final class ReplayJob implements JobThrottle {
     return state == ViewState.READY ? WorkClass.RECOVERY : WorkClass.REPLAY;
   }
 
-  synchronized void update(ViewState newState, double newMaxRecordsPerSecond, long nowNanos) {
+  /** Takes no lock, since the event loop must not wait for a descheduled worker. */
+  void update(ViewState newState, double newMaxRecordsPerSecond) {
     state = newState;
     maxRecordsPerSecond = newMaxRecordsPerSecond;
-    rateLimit.setRate(newMaxRecordsPerSecond, nowNanos);
   }
 
   /** Returns the fraction of the cluster's input that this node holds, or 0 if it is unknown. */
@@ -130,7 +130,9 @@ final class ReplayJob implements JobThrottle {
     if (state == ViewState.PAUSED || limits.isRowMemoryShort()) {
       return HOLD_NANOS;
     }
-    return isCapped() ? rateLimit.computeWaitNanos(nowNanos) : 0;
+    double rate = maxRecordsPerSecond;
+    rateLimit.setRate(rate, nowNanos);
+    return rate > 0 && isCapped() ? rateLimit.computeWaitNanos(nowNanos) : 0;
   }
 
   int getActiveBuildCount() {

@@ -241,7 +241,7 @@ public final class ViewManager {
         job.getInputShare() > 0
             ? job.getInputShare()
             : (double) partitions.size() / host.getPartitionCount();
-    job.update(entry.state(), entry.maxReplayRate() * share, host.getNowNanos());
+    job.update(entry.state(), entry.maxReplayRate() * share);
   }
 
   private LocalView createView(ViewEntry entry, Catalog catalog) {
