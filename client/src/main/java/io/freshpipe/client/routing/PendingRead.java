@@ -218,6 +218,7 @@ final class PendingRead {
     long now = context.scheduler().getNow();
     sentAtByPendingNode.remove(nodeId);
     respondedNodes.add(nodeId);
+    selector.recordResponse(nodeId);
     if (!isLatest && bestAnswer != null && bestAnswer.sentAt() >= sentAt) {
       selector.recordSlowNode(nodeId, now - sentAt, now);
     }
@@ -277,7 +278,7 @@ final class PendingRead {
     sentAtByPendingNode.forEach(
         (nodeId, otherSentAt) -> {
           if (otherSentAt < sentAt) {
-            selector.recordSlowNode(nodeId, now - otherSentAt, now);
+            selector.recordOvertakenRead(nodeId, otherSentAt, now);
           }
         });
   }

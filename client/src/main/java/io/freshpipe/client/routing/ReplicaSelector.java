@@ -51,6 +51,8 @@ final class ReplicaSelector {
     final long rank;
     final ClockMonitor clock = new ClockMonitor();
     final Map<Integer, Observation> lagByPartition = new HashMap<>();
+    // The send time of the oldest overtaken read since the node last answered one.
+    long unansweredSince = Long.MAX_VALUE;
     Observation latency = Observation.NONE;
     Observation lag = Observation.NONE;
 
@@ -109,7 +111,9 @@ final class ReplicaSelector {
   long assessPenalty(int nodeId, int partition, long now) {
     NodeHealth health = getHealth(nodeId);
     return context.pool().getEndpoint(nodeId).assessPenalty(now)
-        + health.latency.getNanosAt(now)
+        + Math.max(
+            health.latency.getNanosAt(now),
+            computeLatencyPenalty(now - Math.min(now, health.unansweredSince)))
         + health.lag.getNanosAt(now)
         + health.lagByPartition.getOrDefault(partition, Observation.NONE).getNanosAt(now);
   }
@@ -146,11 +150,23 @@ final class ReplicaSelector {
   /** Records that a node took at least {@code nanos}, and that another node was faster. */
   void recordSlowNode(int nodeId, long nanos, long now) {
     NodeHealth health = getHealth(nodeId);
-    // A lagging answer is fresh, while a late one may miss the caller's deadline.
-    long penalty = nanos > sessionRoundTrip.floor + LATE_MARGIN ? LATE_PENALTY + nanos : nanos;
+    long penalty = computeLatencyPenalty(nanos);
     if (penalty >= health.latency.getNanosAt(now)) {
       health.latency = new Observation(penalty, now + LATENCY_LIFETIME);
     }
+  }
+
+  /**
+   * Records that another node answered a read first, which {@code nodeId} got at {@code sentAt}.
+   */
+  void recordOvertakenRead(int nodeId, long sentAt, long now) {
+    recordSlowNode(nodeId, now - sentAt, now);
+    NodeHealth health = getHealth(nodeId);
+    health.unansweredSince = Math.min(health.unansweredSince, sentAt);
+  }
+
+  void recordResponse(int nodeId) {
+    getHealth(nodeId).unansweredSince = Long.MAX_VALUE;
   }
 
   void recordBound(int nodeId, int partition, long boundNanos, long now) {
@@ -167,6 +183,11 @@ final class ReplicaSelector {
 
   void recordFailure(int nodeId, int partition, long now) {
     recordBound(nodeId, partition, FAILURE_PENALTY, now);
+  }
+
+  /** A lagging answer is fresh, while a late one may miss the caller's deadline. */
+  private long computeLatencyPenalty(long nanos) {
+    return nanos > sessionRoundTrip.floor + LATE_MARGIN ? LATE_PENALTY + nanos : nanos;
   }
 
   private NodeHealth getHealth(int nodeId) {

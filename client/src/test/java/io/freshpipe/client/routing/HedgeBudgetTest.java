@@ -86,6 +86,22 @@ class HedgeBudgetTest {
     assertThat(getHedgeCount()).isLessThan(3000 * KEY_COUNT / 20);
   }
 
+  @Test
+  void silentNodeRanksBelowTheReplicasThatLagDuringItsElection() {
+    sendDecisions(100, 0, 0);
+    cluster.getNode(1).isPaused = true;
+    readDecision(20);
+    cluster.runFor(50);
+    for (int boundMillis = 200; boundMillis < 500; boundMillis += 10) {
+      cluster.getNode(2).bound = boundMillis * MILLISECOND;
+      cluster.getNode(3).bound = boundMillis * MILLISECOND;
+      long startNanos = cluster.now;
+      readDecision(20);
+      // A connection and two round trips at most, with no hedge delay.
+      assertThat(cluster.now - startNanos).isLessThanOrEqualTo(3 * MILLISECOND);
+    }
+  }
+
   /** Sends one decision each millisecond, while every node delays its answers at random. */
   private List<DecisionContext> sendDecisions(int count, int minDelayMillis, int maxDelayMillis) {
     List<DecisionContext> decisions = new ArrayList<>();
