@@ -6,6 +6,7 @@ Scenarios:
   small       9,000 events/s and an unthrottled replay of the small history
   large       9,000 events/s and an unthrottled replay of the large history
   a number    that many events/s and a 5x replay
+  limit       the peer at each of --limit-rates, then freshpipe at multiples of the highest valid one
 """
 
 import argparse
@@ -24,6 +25,10 @@ REPLAY_MULTIPLE = 5
 RATE_TOLERANCE = 0.98
 MAX_VISIBLE_MS = 2000
 PEER_WARM_UP_PHASE = "rate=60000,linger_ms=5,replay=max,warmup_s=40,duration_s=1"
+# Longer sink intervals and more replay threads raise the peer's highest rate, at a cost in latency.
+PEER_HIGH_RATE_OPTIONS = ["--flink-linger-ms=100", "--replay-linger-ms=1000", "--replay-parallelism=6"]
+TARGET_LIMIT_MULTIPLE = 2.0
+LIMIT_MULTIPLE_STEP = 0.25
 TABLE_HEADER = "system scenario acked/s replay/s visible_p999 read_p99 ack_p999 cores errors valid notes"
 
 
@@ -32,6 +37,9 @@ class Scenario:
     name: str
     rate: int
     is_throttled: bool
+
+    def is_high_rate(self) -> bool:
+        return self.rate != BASE_RATE
 
 
 @dataclass(frozen=True)
@@ -84,12 +92,22 @@ def list_peer_settings(scenario: Scenario) -> list[str]:
     if scenario.name == "paced":
         return [f"replay={REPLAY_MULTIPLE},producer_count={count}" for count in (1, 6)]
     if scenario.is_throttled:
-        return [f"replay={REPLAY_MULTIPLE},linger_ms=200"]
+        return [f"replay={REPLAY_MULTIPLE},linger_ms=400,producer_count=3"]
     return [f"replay=max,history={scenario.name}"]
 
 
-def run_peer(options: argparse.Namespace) -> list[Result]:
-    cases = [(scenario, settings) for scenario in options.scenarios for settings in list_peer_settings(scenario)]
+def run_peer(options: argparse.Namespace, scenarios: list[Scenario]) -> list[Result]:
+    """Starts one stack for the scenarios at the base rate, and one for the others."""
+    results: list[Result] = []
+    for is_high_rate, stack_options in ((False, []), (True, PEER_HIGH_RATE_OPTIONS)):
+        selected = [scenario for scenario in scenarios if scenario.is_high_rate() == is_high_rate]
+        if selected:
+            results += run_peer_stack(options, selected, stack_options)
+    return results
+
+
+def run_peer_stack(options: argparse.Namespace, scenarios: list[Scenario], stack_options: list[str]) -> list[Result]:
+    cases = [(scenario, settings) for scenario in scenarios for settings in list_peer_settings(scenario)]
     phases = [
         f"rate={scenario.rate},fsync=1,warmup_s=6,duration_s={options.duration},{settings}"
         for scenario, settings in cases
@@ -100,6 +118,7 @@ def run_peer(options: argparse.Namespace) -> list[Result]:
             "stack",
             PEER_WARM_UP_PHASE,
             *phases,
+            *stack_options,
             f"--server-cpus={options.server_cpus}",
             f"--load-cpus={options.load_cpus}",
             f"--small-history-events={options.small_history_events}",
@@ -126,7 +145,7 @@ def run_peer(options: argparse.Namespace) -> list[Result]:
 def run_freshpipe(options: argparse.Namespace, scenario: Scenario) -> Result:
     # At a high rate a replay ends within seconds, and the gap before the next one counts against
     # the average. The cap is therefore above the multiple that Result.is_valid requires.
-    replay_cap = REPLAY_MULTIPLE if scenario.rate == BASE_RATE else REPLAY_MULTIPLE + 1
+    replay_cap = REPLAY_MULTIPLE + 1 if scenario.is_high_rate() else REPLAY_MULTIPLE
     history_events = options.large_history_events if scenario.name == "large" else options.small_history_events
     report = run_json_command(
         [
@@ -160,28 +179,48 @@ def run_freshpipe(options: argparse.Namespace, scenario: Scenario) -> Result:
     )
 
 
+def search_limit(options: argparse.Namespace, results: list[Result]) -> None:
+    """Adds runs to results. From the target multiple, freshpipe steps up while valid, or down until valid."""
+    peer_results = run_peer(options, [parse_scenario(rate) for rate in options.limit_rates.split(",")])
+    results += peer_results
+    valid_rates = [result.scenario.rate for result in peer_results if result.is_valid()]
+    if not valid_rates:
+        sys.exit(f"error: the peer held none of --limit-rates {options.limit_rates}")
+    multiple = TARGET_LIMIT_MULTIPLE
+    outcomes: set[bool] = set()
+    while len(outcomes) < 2 and multiple >= 1:
+        results.append(run_freshpipe(options, parse_scenario(str(round(multiple * max(valid_rates))))))
+        outcomes.add(results[-1].is_valid())
+        multiple += LIMIT_MULTIPLE_STEP if results[-1].is_valid() else -LIMIT_MULTIPLE_STEP
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
-    default_scenarios = [parse_scenario(name) for name in ("paced", "small", "large", "120000", "240000")]
-    parser.add_argument("scenarios", type=parse_scenario, nargs="*", default=default_scenarios)
+    parser.add_argument("scenarios", nargs="*", default=["paced", "small", "large", "limit"])
+    parser.add_argument("--limit-rates", default="140000,160000,180000,200000,220000,240000", help="ascending")
     parser.add_argument("--only", choices=("peer", "freshpipe"), help="runs one system")
     parser.add_argument("--rounds", type=int, default=3)
     parser.add_argument("--server-cpus", default="0-5")
-    parser.add_argument("--load-cpus", default="6-15")
+    parser.add_argument("--load-cpus", default="6-21")
     parser.add_argument("--duration", type=int, default=20, help="measured seconds of each scenario")
-    parser.add_argument("--warm-up", type=int, default=20, help="freshpipe's warm-up seconds, after the history")
+    parser.add_argument("--warm-up", type=int, default=30, help="freshpipe's warm-up seconds, after the history")
     parser.add_argument("--small-history-events", type=int, default=4_000_000)
     parser.add_argument("--large-history-events", type=int, default=24_000_000)
     parser.add_argument("--bench-option", action="append", default=[], help="passed to `freshpipe bench`")
     options = parser.parse_args()
+    if options.only and "limit" in options.scenarios:
+        parser.error("the scenario limit needs both systems; omit --only, or name other scenarios")
+    scenarios = [parse_scenario(name) for name in options.scenarios if name != "limit"]
     results: list[Result] = []
     try:
         for _ in range(options.rounds):
             if options.only != "freshpipe":
-                results += run_peer(options)
+                results += run_peer(options, scenarios)
             if options.only != "peer":
-                for scenario in options.scenarios:
+                for scenario in scenarios:
                     results.append(run_freshpipe(options, scenario))
+            if "limit" in options.scenarios:
+                search_limit(options, results)
     finally:
         print(TABLE_HEADER, *(result.format_row() for result in results), sep="\n")
 
