@@ -29,6 +29,9 @@ final class WriteRouter {
   // Holds a busy client near 1,000 frames a second, until the linger reaches its limit.
   private static final long LINGER_PER_NODE = MILLISECOND;
 
+  // A smaller cluster has few producers, so each may send more frames (journal/live-path.md).
+  private static final int FULL_LINGER_NODE_COUNT = 10;
+
   // A partition with a batch in flight misses a frame, and then waits for the next. So where frames
   // are rare, one also waits for the first answer to its predecessor, up to this many lingers.
   private static final long MIN_SELF_CLOCKED_LINGER = 10 * MILLISECOND;
@@ -106,12 +109,18 @@ final class WriteRouter {
 
     private void scheduleFlush() {
       if (!readyWriters.isEmpty() && inFlightBytes < profile.targetNodeBytes()) {
-        long linger =
-            Math.min(maxLingerNanos, LINGER_PER_NODE * context.routing().getTable().nodes().size());
+        long linger = computeLinger();
         boolean awaitsAnswer = isFrameUnanswered && linger >= MIN_SELF_CLOCKED_LINGER;
         flushTimer.scheduleNoLaterThan(
             lastFlushedAt + (awaitsAnswer ? UNANSWERED_LINGER_FACTOR * linger : linger));
       }
+    }
+
+    private long computeLinger() {
+      long nodeCount = context.routing().getTable().nodes().size();
+      long lingerPerNode =
+          LINGER_PER_NODE * Math.min(nodeCount, FULL_LINGER_NODE_COUNT) / FULL_LINGER_NODE_COUNT;
+      return Math.min(maxLingerNanos, lingerPerNode * nodeCount);
     }
 
     private void flush() {

@@ -15,7 +15,9 @@ final class CyclePacer {
 
   // A message costs far more than an event, so the interval after a flush is proportional to its
   // frames.
-  private static final long FLUSH_INTERVAL_NANOS_PER_FRAME = 1_250_000;
+  private static final long MAX_FRAME_INTERVAL_NANOS = 1_250_000;
+  // A node of a small cluster has few peers and clients, so it can afford more flushes.
+  private static final long FRAME_INTERVAL_NANOS_PER_OTHER_NODE = 200_000;
   private static final long MAX_FLUSH_INTERVAL_NANOS = 10 * MILLISECOND;
   // A busy node needs its CPU for records, and larger batches cost less for each. This makes the
   // interval 5 ms at 100,000 live records a second (journal/live-path.md).
@@ -23,6 +25,7 @@ final class CyclePacer {
   private static final long MAX_BUSY_FLUSH_INTERVAL_NANOS = 20 * MILLISECOND;
   private static final long MAX_SYNC_WAIT_NANOS = 4 * MILLISECOND;
 
+  private long frameIntervalNanos = MAX_FRAME_INTERVAL_NANOS;
   private long tickDeadlineNanos;
   private long flushAllowedNanos;
   private long flushStartNanos;
@@ -33,6 +36,11 @@ final class CyclePacer {
 
   CyclePacer(long nowNanos) {
     tickDeadlineNanos = nowNanos;
+  }
+
+  void setNodeCount(int nodeCount) {
+    frameIntervalNanos =
+        Math.min(MAX_FRAME_INTERVAL_NANOS, (nodeCount - 1) * FRAME_INTERVAL_NANOS_PER_OTHER_NODE);
   }
 
   boolean isTickDue(long nowNanos) {
@@ -79,7 +87,7 @@ final class CyclePacer {
     flushAllowedNanos =
         flushStartNanos
             + Math.max(
-                Math.min(MAX_FLUSH_INTERVAL_NANOS, frameCount * FLUSH_INTERVAL_NANOS_PER_FRAME),
+                Math.min(MAX_FLUSH_INTERVAL_NANOS, frameCount * frameIntervalNanos),
                 Math.min(
                     MAX_BUSY_FLUSH_INTERVAL_NANOS,
                     liveRecordsPerSecond * FLUSH_INTERVAL_NANOS_PER_RECORD_RATE));

@@ -288,6 +288,10 @@ public final class Node {
 
   private void runTick(long nowNanos) {
     List<Replica> replicas = replicaSet.getReplicas();
+    ClusterMetadata metadata = context.getMetadata();
+    if (metadata != null) {
+      pacer.setNodeCount(metadata.nodes().size());
+    }
     CyclePacer.Tick tick = pacer.startTick(replicas.size(), nowNanos);
     context.checkDiskStall(nowNanos);
     long indexNodeDelayNanos =
@@ -320,7 +324,6 @@ public final class Node {
     }
     if (nowNanos >= housekeepingDeadlineNanos) {
       housekeepingDeadlineNanos = nowNanos + TICKS_PER_HOUSEKEEPING * tick.intervalNanos();
-      ClusterMetadata metadata = context.getMetadata();
       context
           .getNetwork()
           .updateClusterClock(metadata == null ? List.of() : metadata.metadataPlacement().hosts());

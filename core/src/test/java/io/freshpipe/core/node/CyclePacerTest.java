@@ -50,6 +50,17 @@ class CyclePacerTest {
     assertThat(measureFlushInterval(2, 5_000_000)).isEqualTo(20 * MILLISECOND);
   }
 
+  @Test
+  void onlyASmallClusterShortensTheFlushInterval() {
+    pacer.startTick(2500, 0);
+    long defaultNanos = measureFlushInterval(2);
+
+    pacer.setNodeCount(8);
+    assertThat(measureFlushInterval(2)).isEqualTo(defaultNanos);
+    pacer.setNodeCount(3);
+    assertThat(measureFlushInterval(2)).isPositive().isLessThan(MILLISECOND);
+  }
+
   private long measureFlushInterval(int frameCount) {
     return measureFlushInterval(frameCount, 0);
   }
