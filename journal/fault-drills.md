@@ -92,5 +92,5 @@ on those three nodes stopped until they were back, and 49 of the load's writes t
 | 3x load on a 256 MiB heap | Ids stopped at 51 MiB. Writes were `UNKNOWN` with the reason, all nodes stayed ready, and writes resumed by themselves 108 s later. Leaders moved to the last node with room (57, 0, 3). |
 | 20x load on a 384 MiB heap, after the first change | No node exited, and a write was accepted at once afterwards. The generator was short of CPU and delivered a tenth of the events, so this run reached no limit. |
 
-**Trade-off.** A full id table refuses writes for up to 2 minutes instead of slowing them. Evicting early would break
+**Trade-off.** A full id table refused writes for up to 2 minutes; they are now [paced](live-path.md). Evicting early would break
 the promise that a restamped resend counts once.

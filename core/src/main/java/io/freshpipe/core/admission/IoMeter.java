@@ -22,7 +22,8 @@ public final class IoMeter {
         runtime.wal(),
         new MeteredStore(runtime.files()),
         new MeteredRemoteFiles(runtime.remoteFiles()),
-        runtime.workerWakeup());
+        runtime.workerWakeup(),
+        runtime.stageRunner());
   }
 
   /** Returns the calling thread's total. */

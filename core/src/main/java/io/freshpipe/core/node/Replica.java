@@ -237,8 +237,11 @@ final class Replica implements PartitionLog.Downstream {
 
   private @Nullable String findWriteBlockedReason() {
     String shortage = log.findShortage();
-    return shortage == null && context.isDiskStalled()
+    if (shortage != null) {
+      return shortage;
+    }
+    return context.isDiskStalled()
         ? "the write-ahead log is stalled; the disk is slow or full"
-        : shortage;
+        : context.getLimits().findPacingReason(context.getNowNanos());
   }
 }

@@ -11,6 +11,9 @@ import java.util.concurrent.TimeUnit;
  * the highest such rate passes at all times.
  */
 final class RecentIdPacer {
+  static final String REASON =
+      "the event rate is above what the memory for recent event ids can sustain";
+
   private static final long SECOND = TimeUnit.SECONDS.toNanos(1);
   private static final long UPDATE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
   private static final int WINDOW_SECONDS = (int) (RecentIds.RESEND_WINDOW_MILLIS / 1000) + 1;
@@ -19,6 +22,7 @@ final class RecentIdPacer {
   private final long[] countsBySecond = new long[WINDOW_SECONDS];
   private long currentSecond = Long.MIN_VALUE;
   private long updateDeadlineNanos = Long.MIN_VALUE;
+  private long limitingUntilNanos = Long.MIN_VALUE;
   private double allowedCount;
 
   /** {@code capacity} is the number of ids that the node's tables can hold. */
@@ -41,7 +45,15 @@ final class RecentIdPacer {
 
   boolean allowsWrite(long nowNanos) {
     advanceTime(nowNanos);
+    if (allowedCount <= 0) {
+      limitingUntilNanos = nowNanos + SECOND;
+    }
     return allowedCount > 0;
+  }
+
+  /** Returns whether a write was not allowed within the last second. */
+  boolean isLimiting(long nowNanos) {
+    return nowNanos < limitingUntilNanos;
   }
 
   private void advanceTime(long nowNanos) {

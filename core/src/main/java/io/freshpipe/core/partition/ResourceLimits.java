@@ -86,6 +86,11 @@ public final class ResourceLimits {
     return idPacer.getRate(nowNanos);
   }
 
+  /** Returns why the node is slowing live writes, or null. */
+  public @Nullable String findPacingReason(long nowNanos) {
+    return idPacer.isLimiting(nowNanos) ? RecentIdPacer.REASON : null;
+  }
+
   RecentIdPacer getIdPacer() {
     return idPacer;
   }

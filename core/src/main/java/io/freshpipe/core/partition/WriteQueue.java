@@ -137,10 +137,7 @@ final class WriteQueue {
       return;
     }
     if (!request.backfill() && !host.getLimits().getIdPacer().allowsWrite(write.arrivalNanos)) {
-      fail(
-          write,
-          ErrorCode.OVERLOADED,
-          "the event rate is above what the memory for recent event ids can sustain");
+      fail(write, ErrorCode.OVERLOADED, RecentIdPacer.REASON);
       return;
     }
     try {

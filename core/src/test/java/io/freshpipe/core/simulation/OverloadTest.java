@@ -66,6 +66,14 @@ class OverloadTest {
       longestWaitMillis = Math.max(longestWaitMillis, timeline.getWallMillis() - sentMillis);
     }
 
+    assertThat(cluster.getMachines())
+        .anyMatch(
+            machine ->
+                machine.getProcess().getNode().collectMetrics().report().replicas().stream()
+                    .anyMatch(
+                        replica ->
+                            String.valueOf(replica.blockedReason())
+                                .contains("event rate is above")));
     // The tables hold about 12,500 ids, and the guaranteed rate is one batch a second.
     assertThat(longestWaitMillis).isBetween(500L, 2500L);
     assertThat(batchCount * BATCH_EVENT_COUNT).isBetween(25_000, 37_500);
