@@ -84,13 +84,10 @@ final class Deployment {
   /** Writes a node with the next id and the first node's settings. It joins with an empty disk. */
   NodeConfig addNode(String host, @Nullable Integer basePort, @Nullable String zone, NodeRole role)
       throws IOException {
-    List<NodeConfig> configs = readConfigs();
-    NodeConfig first = configs.getFirst();
+    NodeConfig first = readFirstConfig();
+    List<NodeEndpoint> endpoints = readEndpoints();
     List<NodeEndpoint> neighbors =
-        configs.stream()
-            .map(NodeConfig::endpoint)
-            .filter(node -> node.host().equals(host))
-            .toList();
+        endpoints.stream().filter(node -> node.host().equals(host)).toList();
     int nextPort =
         neighbors.stream()
             .mapToInt(node -> node.basePort() + ClusterOptions.PORT_STRIDE)
@@ -98,7 +95,7 @@ final class Deployment {
             .orElse(first.endpoint().basePort());
     if (zone == null
         && neighbors.isEmpty()
-        && configs.stream().map(config -> config.endpoint().zone()).distinct().count() > 1) {
+        && endpoints.stream().map(NodeEndpoint::zone).distinct().count() > 1) {
       throw new CommandException("--zone is required, since the cluster has several zones");
     }
     NodeEndpoint node =
@@ -121,21 +118,27 @@ final class Deployment {
             new TypeReference<LinkedHashMap<String, Object>>() {});
     settings.remove("founding_nodes");
     settings.remove("partitions");
-    settings.put("seeds", configs.stream().map(NodeConfig::endpoint).toList());
+    settings.put("seeds", endpoints);
     return writeNode(node, settings, Path.of(String.valueOf(settings.get("data_dir"))).getParent());
   }
 
-  /** Returns the configurations in the order of their node ids. */
-  List<NodeConfig> readConfigs() throws IOException {
-    List<NodeConfig> configs = new ArrayList<>();
-    for (int nodeId : secrets.listNodeIds()) {
-      configs.add(NodeConfigFile.readConfig(getConfigFile(nodeId)));
-    }
-    if (configs.isEmpty()) {
+  /** Returns the configuration of the node with the lowest id. */
+  NodeConfig readFirstConfig() throws IOException {
+    List<Integer> nodeIds = secrets.listNodeIds();
+    if (nodeIds.isEmpty()) {
       throw new CommandException(
           "--output-dir holds no node directory; run 'freshpipe init' first");
     }
-    return configs;
+    return NodeConfigFile.readConfig(getConfigFile(nodeIds.getFirst()));
+  }
+
+  /** Returns the nodes in the order of their ids. */
+  List<NodeEndpoint> readEndpoints() throws IOException {
+    List<NodeEndpoint> endpoints = new ArrayList<>();
+    for (int nodeId : secrets.listNodeIds()) {
+      endpoints.add(NodeConfigFile.readEndpoint(getConfigFile(nodeId)));
+    }
+    return endpoints;
   }
 
   String describeNode(NodeConfig config) {

@@ -1,7 +1,7 @@
 package io.freshpipe.cli.deploy;
 
 import io.freshpipe.core.control.NodeRole;
-import io.freshpipe.server.config.NodeConfig;
+import io.freshpipe.server.config.NodeEndpoint;
 import io.freshpipe.server.security.Role;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -96,7 +96,7 @@ abstract class UpdateCommand implements Callable<Integer> {
   static final class AddAuthority extends UpdateCommand {
     @Override
     String updateFiles(ClusterSecrets secrets) throws IOException {
-      secrets.addAuthority(new Deployment(secrets).readConfigs().getFirst().clusterId());
+      secrets.addAuthority(new Deployment(secrets).readFirstConfig().clusterId());
       return "Added an authority." + COPY_CA_FILE + " Then run 'freshpipe init renew'.";
     }
   }
@@ -162,12 +162,14 @@ abstract class UpdateCommand implements Callable<Integer> {
   static final class Renew extends UpdateCommand {
     @Override
     String updateFiles(ClusterSecrets secrets) throws IOException {
-      List<NodeConfig> configs = new Deployment(secrets).readConfigs();
-      for (NodeConfig config : configs) {
-        secrets.issueNodeFiles(config.clusterId(), config.getNodeId(), config.endpoint().host());
+      Deployment deployment = new Deployment(secrets);
+      String clusterId = deployment.readFirstConfig().clusterId();
+      List<NodeEndpoint> nodes = deployment.readEndpoints();
+      for (NodeEndpoint node : nodes) {
+        secrets.issueNodeFiles(clusterId, node.id(), node.host());
       }
       return "Renewed "
-          + configs.size()
+          + nodes.size()
           + " certificates. Copy node.pem and node.key to each node, and restart the nodes one at a time.";
     }
   }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.freshpipe.cli.Main;
 import io.freshpipe.server.config.NodeConfig;
+import io.freshpipe.server.config.NodeConfigFile;
 import io.freshpipe.server.config.NodeEndpoint;
 import io.freshpipe.server.security.NodeTls;
 import io.freshpipe.server.security.TokenFile;
@@ -15,6 +16,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.security.cert.X509Certificate;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
@@ -34,7 +36,7 @@ class InitCommandTest {
                 "--hosts a,b,::1 --zones x,y --nodes-per-host 2 --memory-limit 1GiB --data-dir /data"))
         .isZero();
     assertThat(runInit("add-node b")).isZero();
-    List<NodeConfig> configs = new Deployment(new ClusterSecrets(root)).readConfigs();
+    List<NodeConfig> configs = readConfigs();
     assertThat(
             configs.stream()
                 .map(config -> config.getAddress().httpUrl() + " " + config.endpoint().zone()))
@@ -83,7 +85,7 @@ class InitCommandTest {
     assertThat(TokenFile.readFile(root.resolve("node-1/tokens.yaml")).revokedNodeIds())
         .containsExactly(4);
     assertThat(runInit("add-node d")).isZero();
-    NodeConfig added = new Deployment(new ClusterSecrets(root)).readConfigs().getLast();
+    NodeConfig added = readConfigs().getLast();
     assertThat(added.getNodeId()).isEqualTo(5);
     assertThat(added.seeds()).extracting(NodeEndpoint::id).containsExactly(1, 2, 3);
 
@@ -136,5 +138,15 @@ class InitCommandTest {
                     Stream.of(("init " + arguments).split(" ", -1)),
                     Stream.of("--output-dir", root.toString()))
                 .toArray(String[]::new));
+  }
+
+  private List<NodeConfig> readConfigs() throws IOException {
+    List<NodeConfig> configs = new ArrayList<>();
+    for (NodeEndpoint node : new Deployment(new ClusterSecrets(root)).readEndpoints()) {
+      configs.add(
+          NodeConfigFile.readConfig(root.resolve("node-" + node.id()).resolve("node.yaml")));
+      assertThat(configs.getLast().endpoint()).isEqualTo(node);
+    }
+    return configs;
   }
 }

@@ -112,7 +112,8 @@ final class NodeReporter {
       extendLeaderDeadline(metadata, nowNanos);
     } else if (nowNanos > leaderDeadlineNanos) {
       leaderId = NodeAddress.NO_NODE;
-      relay.getRoutes().bypassRelay(nowNanos);
+      relay.getRoutes().switchRelay(nowNanos);
+      extendLeaderDeadline(metadata, nowNanos);
     }
     if (nowNanos >= registrationDeadlineNanos) {
       sendRegistrationIfNeeded(metadata, nowNanos);
@@ -141,22 +142,24 @@ final class NodeReporter {
 
   private void sendRegistrationIfNeeded(@Nullable ClusterMetadata metadata, long nowNanos) {
     NodeEntry entry = metadata == null ? null : metadata.findNode(self.id());
+    boolean isRegistered = entry != null && entry.info().equals(self);
     Set<Integer> recipientIds = new TreeSet<>();
     if (leaderId == NodeAddress.NO_NODE) {
       if (metadata != null) {
         recipientIds.addAll(metadata.metadataPlacement().hosts());
       }
-      if (!seedIds.isEmpty()) {
+      // A relay tells this node of newer metadata, and would need a connection to each seed.
+      if (!seedIds.isEmpty() && !(isRegistered && relay.getRoutes().hasRelay())) {
         nextSeedIndex = (nextSeedIndex + 1) % seedIds.size();
         recipientIds.add(seedIds.get(nextSeedIndex));
       }
       if (metadata != null && metadata.findNode(hintedLeaderId) != null) {
         recipientIds.add(hintedLeaderId);
       }
-    } else if (entry == null || !entry.info().equals(self)) {
+    } else if (!isRegistered) {
       recipientIds.add(leaderId);
     }
-    if (entry != null && entry.info().equals(self)) {
+    if (isRegistered) {
       relay.sendUpstream(recipientIds, new Registration(self), nowNanos);
     } else {
       // A relay would not know the address for the answer.

@@ -1,8 +1,10 @@
 package io.freshpipe.core.control;
 
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -10,17 +12,18 @@ import java.util.concurrent.TimeUnit;
  * 32 consecutive nodes share a relay, so the leader has a connection to each relay only.
  */
 final class RelayRoutes {
-  static final int MIN_NODE_COUNT = 65;
-
+  private static final int MIN_NODE_COUNT = 65;
   private static final int GROUP_SIZE = 32;
-  private static final long BYPASS_NANOS = TimeUnit.SECONDS.toNanos(30);
+  private static final long FALLBACK_NANOS = TimeUnit.SECONDS.toNanos(30);
 
   private final int nodeId;
   // By node id. A node without an entry has no relay.
   private final Map<Integer, Integer> assignedRelayIds = new HashMap<>();
   // By node id: the node from which its last report arrived, which may be itself.
   private final Map<Integer, Integer> returnHopIds = new HashMap<>();
-  private long bypassDeadlineNanos = Long.MIN_VALUE;
+  private final List<Integer> otherRelayIds = new ArrayList<>();
+  private int fallbackCount;
+  private long fallbackDeadlineNanos = Long.MIN_VALUE;
 
   RelayRoutes(int nodeId) {
     this.nodeId = nodeId;
@@ -29,6 +32,7 @@ final class RelayRoutes {
   /** Makes the first node of each group that is {@code UP} its relay. */
   void assignRelays(List<NodeEntry> nodes) {
     assignedRelayIds.clear();
+    otherRelayIds.clear();
     if (nodes.size() < MIN_NODE_COUNT) {
       return;
     }
@@ -39,11 +43,21 @@ final class RelayRoutes {
           .findFirst()
           .ifPresent(relay -> group.forEach(node -> assignedRelayIds.put(node.id(), relay.id())));
     }
+    otherRelayIds.addAll(new TreeSet<>(assignedRelayIds.values()));
+    otherRelayIds.remove(/* element */ assignedRelayIds.get(nodeId));
   }
 
-  /** Sends directly for a while, so that a failed relay does not make this node seem down. */
-  void bypassRelay(long nowNanos) {
-    bypassDeadlineNanos = nowNanos + BYPASS_NANOS;
+  boolean hasRelay() {
+    return assignedRelayIds.containsKey(nodeId);
+  }
+
+  /**
+   * Uses another group's relay for a while, so that a failed one does not make this node seem down.
+   * The cause may also be an election, and a connection from every node would stall the new leader.
+   */
+  void switchRelay(long nowNanos) {
+    fallbackCount++;
+    fallbackDeadlineNanos = nowNanos + FALLBACK_NANOS;
   }
 
   void recordReturnHop(int originId, int hopId) {
@@ -52,8 +66,11 @@ final class RelayRoutes {
 
   /** Returns the first hop of this node's message to the leader {@code recipientId}. */
   int findUpstreamHop(int recipientId, long nowNanos) {
-    int relayId = assignedRelayIds.getOrDefault(nodeId, nodeId);
-    return relayId == nodeId || nowNanos < bypassDeadlineNanos ? recipientId : relayId;
+    int relayId =
+        nowNanos < fallbackDeadlineNanos && !otherRelayIds.isEmpty()
+            ? otherRelayIds.get((nodeId + fallbackCount) % otherRelayIds.size())
+            : assignedRelayIds.getOrDefault(nodeId, nodeId);
+    return relayId == nodeId ? recipientId : relayId;
   }
 
   /** Returns the first hop of the leader's message to {@code recipientId}. */

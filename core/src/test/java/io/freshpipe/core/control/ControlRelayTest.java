@@ -51,6 +51,20 @@ class ControlRelayTest {
         .allMatch(partition -> partition.servingReplicaCount() >= 2);
   }
 
+  @Test
+  void votersHearFromFewNodesAfterALongTimeWithoutALeader() {
+    List<Integer> voterIds = cluster.getMetadata().metadataPlacement().target();
+    List<TestNode> killedVoters = voterIds.stream().map(cluster::killNode).toList();
+    cluster.runFor(8000);
+
+    List<TestNode> voters = killedVoters.stream().map(cluster::restartNode).toList();
+    cluster.runFor(5000);
+
+    assertThat(voters)
+        .allSatisfy(voter -> assertThat(voter.senderIds).hasSizeLessThan(CLUSTER_SIZE / 2));
+    assertThat(cluster.getMetadata().nodes()).allMatch(node -> node.state() == NodeState.UP);
+  }
+
   private void assertOnlyNodeWasDown(int nodeId) {
     assertThat(
             cluster.metadataByVersion.values().stream()

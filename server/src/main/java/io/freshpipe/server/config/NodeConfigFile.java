@@ -17,10 +17,13 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
+import tools.jackson.core.JsonParser;
 import tools.jackson.core.StreamReadFeature;
+import tools.jackson.databind.node.ObjectNode;
 import tools.jackson.dataformat.yaml.YAMLMapper;
 
 /** Reads and validates a node's YAML configuration. */
@@ -61,6 +64,8 @@ public final class NodeConfigFile {
       List.of("ca_file", "certificate_file", "key_file", "tokens_file");
   private static final List<String> ENDPOINT_KEYS =
       List.of("id", "host", "base_port", "machine", "zone", "role");
+  private static final List<String> OWN_ENDPOINT_KEYS =
+      List.of("node_id", "advertised_host", "base_port", "machine", "zone", "role");
   private static final YAMLMapper YAML =
       YAMLMapper.builder().enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION).build();
 
@@ -68,13 +73,44 @@ public final class NodeConfigFile {
 
   /** Reads a file. A relative {@code data_dir} is resolved against the file's directory. */
   public static NodeConfig readConfig(Path file) throws IOException {
+    return parseFile(
+        file,
+        bytes ->
+            parseConfig(new ConfigSection(YAML.readTree(bytes), "", KEYS), file.toAbsolutePath()));
+  }
+
+  /**
+   * Reads only the keys that describe the node itself. Each file also lists all founding nodes, so
+   * parsing every file of a 1,000-node cluster in full takes a minute.
+   */
+  public static NodeEndpoint readEndpoint(Path file) throws IOException {
+    return parseFile(
+        file,
+        bytes -> {
+          ObjectNode keys = YAML.createObjectNode();
+          try (JsonParser parser = YAML.createParser(bytes)) {
+            parser.nextToken();
+            while (!OWN_ENDPOINT_KEYS.stream().allMatch(keys::has) && parser.nextName() != null) {
+              String key = parser.currentName();
+              parser.nextToken();
+              keys.set(key, parser.readValueAsTree());
+            }
+          }
+          ConfigSection section = new ConfigSection(keys, "", KEYS);
+          return parseEndpoint(
+              section,
+              section.getInteger("node_id", 1, MAX_NODE_ID),
+              parseHost(section, "advertised_host"));
+        });
+  }
+
+  private static <T> T parseFile(Path file, Function<byte[], T> parser) throws IOException {
     if (Files.size(file) > MAX_FILE_BYTES || Files.isDirectory(file)) {
       throw new ConfigException(
           file + " must be a file of at most " + DataSizes.formatSize(MAX_FILE_BYTES));
     }
     try {
-      ConfigSection section = new ConfigSection(YAML.readTree(Files.readAllBytes(file)), "", KEYS);
-      return parseConfig(section, file.toAbsolutePath());
+      return parser.apply(Files.readAllBytes(file));
     } catch (JacksonException exception) {
       throw new ConfigException(file + ": invalid YAML: " + exception.getOriginalMessage().strip());
     } catch (ConfigException exception) {
