@@ -79,9 +79,53 @@ No step dominates. Page decoding is near its estimate, while file access takes
 about 80 ns instead of 17: these segments have 17,000 to 45,000 records, and each costs an open, several reads, an
 eviction and new column arrays. The rest is per-row work, and threads that share their core and cache with others.
 
+## A second pass
+
+The dense scenario's small files hid what a production record costs, so a third scenario, *large files*, has the same
+events in 15 segments of 1.2 million records, which is about what merging produces.
+
+The 4-core AMD EPYC virtual machine changed its speed twofold within minutes, so alternating runs showed nothing. Instead
+all variants ran at once, pinned to one CPU, and each reported its thread's CPU time. Pairs then differ alike in each round,
+whatever the round's speed. Each figure is the median warm repetition of a round, in ns a record, for the card view.
+
+| change, in order | sparse | large files |
+| --- | --- | --- |
+| before | 258, 266, 264 | 60, 67, 62 |
+| [segment version 2](segment-format.md#version-2-an-encoding-for-each-kind-of-column) and [packed rows](row-store.md#the-third-version-bit-packing) | 247, 255, 262 | 53, 59, 56 |
+| direct I/O for scans | 228, 247, 240 | 49, 59, 51 |
+| one `addUpdates` loop for all accumulators, which takes a lambda | 234, 250, 242 | 50, 56, 50 |
+| unpack bits without a range check for each value | 230, 243, 239 | 43, 51, 48 |
+
+Appending rows of up to 8 records, not 4, took the sparse card view from 298 to 260 and from 328 to 300 on another host, and
+the device view from 195 to 181. Those rows take 2% and 15% more until a sweep. A limit of 16 gained nothing further.
+
+| all changes, in other rounds | sparse | dense | large files |
+| --- | --- | --- | --- |
+| before | 251, 327, 306 | 170, 164, 181 | 62, 71, 76 |
+| after | **210, 271, 236** | **130, 126, 141** | **51, 57, 68** |
+| roofline | 77 | 46 | 46 |
+
+- With files of production size, the fold is within 1.1 to 1.5 times the roofline, and most of the dense scenario's gap
+  was its files. Sparse history remains three times above it.
+- Direct I/O gained less than file access's 27% suggested. It avoids readahead (8 MiB on this disk) and eviction, but each
+  section still takes three reads. Duplicate lookups use it too.
+- The shared loop costs nothing measurable, presumably since each subclass passes its own lambda, which can be inlined.
+
+| share of the replay's CPU time, after | sparse | large files |
+| --- | --- | --- |
+| opening and reading files; indexes and buffers | 19% | 9% |
+| decoding pages | 14% | 29% |
+| folding | 16% | 50% |
+| encoding rows and appended updates | 18% | 2% |
+| hashing keys and inserting rows | 14% | 1% |
+| merging keys, projecting blocks and the rest | 19% | 9% |
+
+The sparse profile is flat: after the read calls (8%), no method has 4%. A row has under 5 records there, so the cost is
+about 1 µs a row, spread over merging, encoding and inserting it.
+
 ## End to end
 
-`freshpipe bench --nodes 3 --replay-rate max --server-cpus 8-13`, on the same overloaded host; replayed events a second,
+Before the second pass: `freshpipe bench --nodes 3 --replay-rate max --server-cpus 8-13`, on the overloaded 32-core host; replayed events a second,
 each folded by three replicas. These are single runs. The checker found no violation in any of them.
 
 | workload | admission | before | after | slowest replay, times live | decisions not fresh |

@@ -22,7 +22,7 @@ public final class ViewRows implements AutoCloseable {
   public static final int ROW_FORMAT_VERSION = 4;
 
   static final int MIN_PENDING_BYTES = 384;
-  private static final int PENDING_SHARE_DIVISOR = 5;
+  private static final int PENDING_SHARE_DIVISOR = 3;
   private static final int APPEND_SPARE_BYTES = 192;
 
   /** A row with less state keeps its slot after a fold, since it would soon grow back into it. */
