@@ -8,26 +8,38 @@ import static io.freshpipe.client.routing.Scheduler.MILLISECOND;
  * Once they queue at the node, larger ones gain nothing.
  */
 final class BatchSizer {
+  private static final int MIN_OVERLOAD_LIMIT_BYTES = 1 << 10;
   private static final long MAX_QUEUE_DELAY = 20 * MILLISECOND;
 
   private final int minBytes;
   private final int maxBytes;
   private int targetBytes;
+  private int overloadLimitBytes;
   private long minLatency = Long.MAX_VALUE;
 
   BatchSizer(int minBytes, int maxBytes) {
     this.minBytes = minBytes;
     this.maxBytes = maxBytes;
     targetBytes = minBytes;
+    overloadLimitBytes = maxBytes;
   }
 
   /** Returns the size at which a batch takes no more records. */
   int getTargetBytes() {
-    return targetBytes;
+    return Math.min(targetBytes, overloadLimitBytes);
+  }
+
+  /**
+   * Halves the batches for an overloaded leader. With large ones, each partition of a node that
+   * slows its writes would wait many seconds for its turn.
+   */
+  void recordRefusal(int byteCount) {
+    overloadLimitBytes = Math.max(MIN_OVERLOAD_LIMIT_BYTES, byteCount / 2);
   }
 
   /** Records the time from the forming of a batch of {@code byteCount} to its acknowledgment. */
   void recordAcknowledgment(int byteCount, long latency) {
+    overloadLimitBytes = Math.min(maxBytes, 2 * overloadLimitBytes);
     minLatency = Math.min(minLatency, latency);
     if (latency - minLatency > MAX_QUEUE_DELAY + minLatency / 2) {
       targetBytes = Math.max(minBytes, targetBytes / 2);

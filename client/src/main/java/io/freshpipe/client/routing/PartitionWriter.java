@@ -3,6 +3,7 @@ package io.freshpipe.client.routing;
 import static io.freshpipe.client.routing.Scheduler.MILLISECOND;
 
 import io.freshpipe.client.routing.WriteOperation.PendingRecord;
+import io.freshpipe.protocol.message.ErrorCode;
 import io.freshpipe.protocol.message.Request;
 import io.freshpipe.protocol.message.Response;
 import java.nio.ByteBuffer;
@@ -16,8 +17,9 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Sends one partition's records in order, one batch at a time. A batch never changes once formed,
- * so the acknowledgment of any attempt completes it; the log removes the other attempts' copies.
+ * Sends one partition's records in order, one batch at a time. A batch that may commit never
+ * changes, so the acknowledgment of any attempt completes it; the log removes the other attempts'
+ * copies.
  *
  * <p>While a batch is unacknowledged, the writer probes the replicas for the leader. It never waits
  * for a silent node to fail.
@@ -38,6 +40,7 @@ final class PartitionWriter {
   private final Scheduler.Timer backoffTimer;
   private final BatchSizer sizer;
   private int leaderId;
+  private long backoff;
   private boolean isActive;
   private @Nullable Batch batch;
   private String lastError = NO_RESPONSE;
@@ -53,7 +56,6 @@ final class PartitionWriter {
     // The attempts that are unanswered, or that failed in a way that allows a commit.
     int ambiguousAttemptCount;
     long highestTerm;
-    long backoff;
 
     Batch(List<PendingRecord> records, byte[] bytes, long formedAt) {
       this.records = records;
@@ -150,6 +152,7 @@ final class PartitionWriter {
   private void startNextBatch() {
     dropAbandonedHead();
     batch = null;
+    backoff = 0;
     probeTimer.cancel();
     backoffTimer.cancel();
     isActive = !queuedRecords.isEmpty();
@@ -236,8 +239,11 @@ final class PartitionWriter {
         }
         if (nodeId == leaderId) {
           probeTimer.cancel();
-          sentBatch.backoff = Math.min(MAX_BACKOFF, Math.max(MIN_BACKOFF, sentBatch.backoff * 2));
-          backoffTimer.scheduleAfter(sentBatch.backoff);
+          backoff = Math.min(MAX_BACKOFF, Math.max(MIN_BACKOFF, backoff * 2));
+          backoffTimer.scheduleAfter(backoff);
+          if (failure.code() == ErrorCode.OVERLOADED && sentBatch.ambiguousAttemptCount == 0) {
+            shrinkBatch(sentBatch);
+          }
         }
       }
       default -> {
@@ -251,6 +257,16 @@ final class PartitionWriter {
         }
       }
     }
+  }
+
+  /** Returns the records of a batch to the queue, after every attempt was refused. */
+  private void shrinkBatch(Batch refusedBatch) {
+    sizer.recordRefusal(refusedBatch.bytes.length);
+    for (int i = refusedBatch.records.size() - 1; i >= 0; i--) {
+      queuedRecords.addFirst(refusedBatch.records.get(i));
+    }
+    batch = null;
+    dropAbandonedRecords();
   }
 
   private void probeReplicas() {

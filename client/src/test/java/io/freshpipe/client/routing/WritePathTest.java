@@ -18,6 +18,7 @@ import io.freshpipe.protocol.message.RoutingTable;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -223,6 +224,29 @@ class WritePathTest {
         .isBetween(2, 210);
     assertThat(write(50, cluster.core.getEncoder().encode("typo", createEvent("x"))).error())
         .isEqualTo("unknown stream 'typo'");
+  }
+
+  @Test
+  void overloadedLeaderGetsSmallerBatchesInTheSameOrder() {
+    cluster.getNode(1).writeErrorByPartition =
+        partition -> cluster.now < 1000 * MILLISECOND ? ErrorCode.OVERLOADED : null;
+    EncodedEvent[] events = new EncodedEvent[1000];
+    Arrays.setAll(events, index -> encode("e-" + index));
+
+    List<WriteResult> results = write(2000, WriteOptions.DEFAULT, events);
+
+    assertThat(results).allMatch(result -> result.status() == WriteStatus.ACCEPTED);
+    assertThat(results.stream().map(result -> result.offsets().get("card")))
+        .isSorted()
+        .doesNotHaveDuplicates();
+    List<Integer> sizes =
+        cluster.writes.stream()
+            .filter(write -> write.partition() == CARD_PARTITION)
+            .map(write -> write.records().length)
+            .toList();
+    assertThat(sizes.get(0)).isGreaterThan(20_000);
+    assertThat(sizes).anyMatch(size -> size < 1200);
+    assertThat(sizes.get(sizes.size() - 2)).isGreaterThan(4000);
   }
 
   @Test
