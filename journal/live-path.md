@@ -75,7 +75,12 @@ An id must stay for 2 minutes, so memory limits the steady rate: 32 bytes × 125
 
 `RecentIdPacer` lets the ids of the last `t` seconds take half of the capacity plus `t / 126` of the other half. Any steady
 rate that fits passes, and half of the highest such rate passes at all times. In `OverloadTest`, a writer far above the
-limit has every batch accepted within 2.5 s, for 5 minutes. Events dated in the future keep their ids longer, and can still fill the table.
+limit has every batch accepted within 2.5 s, for 5 minutes. Events dated in the future keep their ids longer, and can still fill the table. A follower's catch-up counts as new ids.
+
+The drill `full-id-table` offers about 5 times the rate that fits. With batches of 256 KiB, one partition had no
+acknowledgment for 53 s. The client now halves a batch that an overloaded leader refused. The longest gap became 30 s,
+which is the writes' timeout, and 250,000 of 1.9 million events were acknowledged instead of 227,000. So at such an overload
+most events still expire in the client's queue, since each needs all of its keys' partitions.
 
 ## Latency at 9,000 events/s
 
@@ -96,6 +101,12 @@ count, and have their former values from 8 and 10 nodes on, so a large cluster's
   saved about 10% (shared). At 520,000 events/s G1 failed as ZGC did.
 - **Separate machines for the generator.** On 8-core virtual machines with TLS, 300,000 events/s failed without a replay.
   A third of the generator machine's CPU time was in the kernel.
+
+## A run past the resend window
+
+Windows of 15 s end before any id expires. One run of 200 s at 200,000 events/s (shared) acknowledged every event, with a
+send-to-visible p99.9 of 155 ms, a replay of 6.0x, 4.7 cores, and a peak of 3.8 GiB a node. 549 of 8 million decisions
+were not fresh. Merging starts 3 minutes after a seal, so little of it is in any of these figures.
 
 ## What is left
 
