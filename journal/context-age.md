@@ -44,3 +44,5 @@ ignores the first millisecond of lateness. One 45 s run each on three 8-core mac
 G1 was tried again because the event loop still stalls for 100-150 ms about once a minute on a loaded node, with ordinary
 write-path frames on its stack, and ZGC's relocation phase was the suspect. G1 saves about 7% of the CPU but doubles the
 resident memory, and one of its runs had the same tail, so the cause is **not established**.
+
+The adaptive pause was later removed, and the stalls explained: see [100 two-core machines](hundred-machines.md).

@@ -32,6 +32,11 @@ the loop was not blocked, but short of CPU and memory.
    twice the live size. Peak RSS fell from 3.0-3.4 GB to 1.7 GB. A fixed soft limit of 768 MiB made the
    collector run continuously once the live size came near it.
 
+3. **Overshoot of the soft limit.** With the limit equal to the touched size, allocation during a cycle still committed
+   memory: single callbacks of 120-230 ms, three in ten node-minutes. The heap now starts at 1,536 MiB, with the limit at 80% of it.
+   When the live size makes the limit rise, the new pages are again touched by whichever thread allocates. Setting `-Xms` to the
+   maximum avoids that, at about 2.5 s of start-up for each GiB.
+
 ## Collector
 
 | collector | context age p99.9, ms | server cores |
