@@ -41,12 +41,20 @@ final class LeadershipTransfer {
   }
 
   void sendTimeoutIfCaughtUp() {
-    if (successor != null
-        && !isTimeoutNowSent
-        && successor.matchIndex == storage.getLog().getLastIndex()) {
+    if (successor != null && !isTimeoutNowSent && isCaughtUp(successor)) {
       isTimeoutNowSent = true;
       host.sendMessage(successor.nodeId, storage.getGroupId(), new TimeoutNow(storage.getTerm()));
     }
+  }
+
+  /**
+   * Over a slow link, an acknowledgment could outlast the timeout. The entries that were sent
+   * arrive before the request to campaign.
+   */
+  private boolean isCaughtUp(FollowerProgress follower) {
+    long lastIndex = storage.getLog().getLastIndex();
+    return follower.matchIndex == lastIndex
+        || (follower.hasFasterLink() && !follower.isProbing && follower.nextIndex > lastIndex);
   }
 
   void cancel() {

@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.SplittableRandom;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -183,6 +184,30 @@ class FailoverTest {
     assertThat(getGroup(leaderId).isLeader()).isTrue();
   }
 
+  @Test
+  void busyLeaderYieldsOverALinkThatIsSlowerThanTheTransferTimeout() {
+    partitionCount = 3;
+    createBacklog(64 * MIB, 0);
+    restoreLinks(laggingId);
+    List<SimulatedClient> clients =
+        IntStream.range(102, 142).mapToObj(id -> new SimulatedClient(cluster, id)).toList();
+    clients.forEach(each -> each.runOnLoop(() -> {}));
+    timeline.runFor(5 * SECOND);
+
+    // The delay grows by steps, so that no follower's election timer expires.
+    for (int step = 0; step < 200; step++) {
+      for (int followerId : List.of(laggingId, healthyId)) {
+        long delayNanos = Math.min(400, 20 * step) * MILLISECOND;
+        cluster.getNetwork().delayLink(new Link(leaderId, followerId), delayNanos, 10 * SECOND);
+      }
+      client = clients.get(step % clients.size());
+      sendEvents(20);
+      timeline.runFor(10 * MILLISECOND);
+    }
+
+    assertThat(getGroup(healthyId).getLeaderId()).isIn(laggingId, healthyId);
+  }
+
   /** Starts a cluster, cuts one follower off, and writes {@code backlogMib} MiB of records. */
   private void createBacklog(long sealBytes, int backlogMib) {
     LogTuning tuning = new LogTuning(sealBytes, 60 * SECOND, 1_000_000);
@@ -256,7 +281,7 @@ class FailoverTest {
             "event_time",
             timeline.getWallMillis(),
             "merchant",
-            "m",
+            "m-" + eventCount % 20,
             "card",
             KEY);
     return client
