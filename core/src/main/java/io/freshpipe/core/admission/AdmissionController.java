@@ -21,8 +21,8 @@ public final class AdmissionController {
   private static final double MIN_BYTES_PER_SECOND = 4e6;
   private static final double MAX_BYTES_PER_SECOND = 4e9;
 
-  /** While the age or backlog is this many margins high, the allowance is at its minimum. */
-  private static final double CUTOFF_PRESSURE = 3;
+  /** While a delay is this many margins high, the allowance is at its minimum. */
+  static final double CUTOFF_PRESSURE = 3;
 
   /** The cutoff already answers a higher one, so a short pause lowers the limits only a little. */
   private static final double MAX_AGE_PRESSURE = 2;

@@ -16,6 +16,11 @@ final class CpuController {
   /** One long pause, such as a compilation's, says little about the CPUs. */
   private static final double MAX_LATENESS_SAMPLE_NANOS = 10e6;
 
+  /**
+   * The cutoff answers a higher one, so a short burst of late ticks lowers the limit only a little.
+   */
+  private static final double MAX_PRESSURE = 1.4;
+
   // Between these shares of time in the run queue, the ceiling falls from all workers to none.
   private static final double LOW_RUN_QUEUE_SHARE = 0.15;
   private static final double HIGH_RUN_QUEUE_SHARE = 0.35;
@@ -47,13 +52,16 @@ final class CpuController {
     limit.recordUsage(usedSeconds, elapsedSeconds);
     lateness.addSample(
         Math.min(MAX_LATENESS_SAMPLE_NANOS, (double) latenessNanos), stepSeconds, limit.isIdle());
-    limit.applyPressure(weight * lateness.getPressure(), stepSeconds);
+    double pressure = weight * lateness.getPressure();
+    limit.applyPressure(Math.min(MAX_PRESSURE, pressure), stepSeconds);
     updateRunQueueShare(elapsedSeconds);
     double ceiling =
         workerCount
             * (HIGH_RUN_QUEUE_SHARE - weight * runQueueShare)
             / (HIGH_RUN_QUEUE_SHARE - LOW_RUN_QUEUE_SHARE);
-    return Math.clamp(ceiling, MIN_WORKERS, limit.getRate());
+    return pressure > AdmissionController.CUTOFF_PRESSURE
+        ? MIN_WORKERS
+        : Math.clamp(ceiling, MIN_WORKERS, limit.getRate());
   }
 
   private void updateRunQueueShare(double elapsedSeconds) {

@@ -7,6 +7,7 @@ package io.freshpipe.core.admission;
 final class RateLimit {
   private static final double GAIN_PER_SECOND = 4;
   private static final double USAGE_SMOOTHING_SECONDS = 0.05;
+  private static final double PEAK_DECAY_SECONDS = 1;
   private static final double MAX_HEADROOM_FACTOR = 2;
 
   private final double minRate;
@@ -14,6 +15,7 @@ final class RateLimit {
   private final double idleRate;
   private double rate;
   private double usedRate;
+  private double peakUsedRate;
   private double previousUsedTotal;
 
   /** Creates a limit whose resource counts as idle while the usage is at most {@code idleRate}. */
@@ -31,13 +33,18 @@ final class RateLimit {
             (usedTotal - previousUsedTotal) / elapsedSeconds,
             elapsedSeconds,
             USAGE_SMOOTHING_SECONDS);
+    peakUsedRate =
+        Math.max(
+            usedRate,
+            DelaySignal.updateMean(peakUsedRate, usedRate, elapsedSeconds, PEAK_DECAY_SECONDS));
     previousUsedTotal = usedTotal;
   }
 
   void applyPressure(double pressure, double elapsedSeconds) {
     if (pressure > 1) {
-      // Lowering a limit that is far above the usage would have no effect.
-      rate = Math.min(rate, MAX_HEADROOM_FACTOR * usedRate);
+      // Lowering a limit that is far above the usage would have no effect. The peak ignores the
+      // gaps between tasks.
+      rate = Math.min(rate, MAX_HEADROOM_FACTOR * peakUsedRate);
     }
     rate *= Math.exp(GAIN_PER_SECOND * (1 - pressure * pressure) * elapsedSeconds);
     rate = Math.clamp(rate, minRate, maxRate);

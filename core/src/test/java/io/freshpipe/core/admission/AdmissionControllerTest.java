@@ -142,6 +142,14 @@ class AdmissionControllerTest {
   }
 
   @Test
+  void recoversSoonFromShortBurstOfLateTicks() {
+    warmUp(15);
+    runLoop(8 * TICK_MILLIS, _ -> createSample(15, 10, 1));
+
+    assertThat(runLoop(1000, _ -> createSample(15, 0, 1)).getAverage()).isGreaterThan(0.7);
+  }
+
+  @Test
   void surveyLeavesOutOnlyMinorityOfStalledLogs() {
     long stalledNanos = 3000 * MILLISECOND;
     WatermarkSurvey survey = new WatermarkSurvey();
