@@ -141,6 +141,8 @@ def print_figures(name: str, figures: dict[str, float]) -> None:
 def check_response(node: Node, trial_count: int) -> list[str]:
     """Returns the limits that were missed."""
     failures = []
+    # The first fault loads its classes, which would count as response time.
+    node.send_request("/v1/faults", json.dumps({**STALL, "delay_ms": 1, "duration_ms": 1}))
     steady = measure_steady_state(node)
     print_figures("steady", steady)
     if steady["lowest_1s_allowance"] < MIN_ALLOWANCE_SHARE * steady["mean_allowance"]:
