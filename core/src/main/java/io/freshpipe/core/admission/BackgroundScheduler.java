@@ -154,7 +154,9 @@ public final class BackgroundScheduler implements TaskExecutor {
     allowance = newAllowance;
     getQueue(WorkClass.REPLAY).setAllowance(allowance);
     getQueue(WorkClass.REPLAY_COPY).setAllowance(allowance);
-    getQueue(WorkClass.REPAIR).setAllowance(allowance);
+    // Reads wait for recovery, which needs the same network and CPUs as repair.
+    getQueue(WorkClass.REPAIR)
+        .setAllowance(getQueue(WorkClass.RECOVERY).hasTasks() ? Allowance.NONE : allowance);
     getQueue(WorkClass.MAINTENANCE).setAllowance(allowance.scale(MAINTENANCE_SHARE));
   }
 

@@ -41,6 +41,7 @@ final class WorkQueue {
   private final Queue<Runnable> pendingChanges = new ConcurrentLinkedQueue<>();
   private final Map<Integer, JobThrottle> throttles = new ConcurrentHashMap<>();
   private final AtomicLong usedNanos = new AtomicLong();
+  private final AtomicLong taskCount = new AtomicLong();
   private final AtomicLong usedBytes = new AtomicLong();
   private volatile Allowance allowance = Allowance.UNLIMITED;
   // The rest is guarded by this.
@@ -73,7 +74,13 @@ final class WorkQueue {
     this.minimum = minimum;
   }
 
+  /** Returns whether a task has not yet ended. It takes no lock. */
+  boolean hasTasks() {
+    return taskCount.get() > 0;
+  }
+
   void addTask(ScheduledTask<?> task) {
+    taskCount.incrementAndGet();
     pendingChanges.add(() -> jobs.computeIfAbsent(task.jobId, _ -> new Job()).tasks.add(task));
   }
 
@@ -214,6 +221,7 @@ final class WorkQueue {
   private synchronized void finishSlice(ScheduledTask<?> task, boolean hasEnded) {
     task.isRunning = false;
     if (hasEnded) {
+      taskCount.decrementAndGet();
       removeTask(task);
     } else if (task.isCancelled) {
       moveToCancelled(task);

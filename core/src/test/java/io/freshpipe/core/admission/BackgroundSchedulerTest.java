@@ -64,6 +64,21 @@ class BackgroundSchedulerTest {
   }
 
   @Test
+  void repairKeepsToItsMinimumUntilRecoveryHasEnded() {
+    EndlessTask repair = workers.startTask(WorkClass.REPAIR, 1, SLICE_NANOS, 1 << 16);
+    var recovery =
+        scheduler.<Boolean>submitTask(WorkClass.RECOVERY, 1, () -> null, _ -> {}, _ -> {});
+    scheduler.setAllowance(new Allowance(1, 100e6));
+    assertThat(workers.measureRate(() -> repair.usedBytes, 1000)).isBetween(7e6, 10e6);
+
+    recovery.cancel();
+    workers.runForMillis(10);
+    scheduler.setAllowance(new Allowance(1, 100e6));
+    assertThat(workers.measureRate(() -> repair.usedBytes, 1000))
+        .isCloseTo(100e6, withinPercentage(5));
+  }
+
+  @Test
   void bytePermitsLimitSlicesThatUseLittleTime() {
     scheduler.setAllowance(new Allowance(1, 50e6));
     EndlessTask task = workers.startTask(WorkClass.REPLAY, 1, SLICE_NANOS, 1 << 20);
