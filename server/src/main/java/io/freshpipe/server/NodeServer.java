@@ -144,7 +144,11 @@ public final class NodeServer {
     transport.bindListener(
         getListenAddress(endpoint.getPeerPort()),
         node::decodePeerFrame,
-        new FileServer(files, createTransferLoops(usesPriorities), isPeerBlocked));
+        new FileServer(
+            files,
+            createTransferLoops(usesPriorities),
+            isPeerBlocked,
+            workers::yieldToLiveLookups));
     ClientListener.bindListener(
         loop, getListenAddress(endpoint.getClientPort()), security, node::onClientRequest);
     FreshpipeClient client = createClient(isPeerBlocked);

@@ -71,7 +71,7 @@ class PeerAuthenticationTest {
             .bindListener(
                 new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
                 _ -> () -> {},
-                new FileServer(new DiskFileStore(directory, 0), eventLoops, _ -> false));
+                new FileServer(new DiskFileStore(directory, 0), eventLoops, _ -> false, () -> {}));
     port = ((InetSocketAddress) listener.localAddress()).getPort();
   }
 

@@ -28,9 +28,16 @@ public final class FileServer {
   private final DiskFileStore files;
   private final EventLoopGroup eventLoops;
   private final IntPredicate isPeerBlocked;
+  private final Runnable beforeRead;
   private final Semaphore connectionPermits = new Semaphore(MAX_CONNECTION_COUNT);
 
-  public FileServer(DiskFileStore files, EventLoopGroup eventLoops, IntPredicate isPeerBlocked) {
+  /** {@code beforeRead} runs before each read of the disk, and may block to delay it. */
+  public FileServer(
+      DiskFileStore files,
+      EventLoopGroup eventLoops,
+      IntPredicate isPeerBlocked,
+      Runnable beforeRead) {
+    this.beforeRead = beforeRead;
     this.files = files;
     this.eventLoops = eventLoops;
     this.isPeerBlocked = isPeerBlocked;
@@ -152,6 +159,7 @@ public final class FileServer {
 
     /** The disk fills the buffer that the socket sends, with the frame's header in front. */
     private void sendContents(BulkReader file, long position, int length) throws IOException {
+      beforeRead.run();
       int bufferBytes = file.computeBufferBytes(length);
       ByteBuf frame = channel.alloc().directBuffer(HEADER_BYTES + bufferBytes);
       try {

@@ -21,6 +21,8 @@ import java.util.function.BooleanSupplier;
  * safepoint. The guaranteed worker resumes it.
  */
 public final class WorkerPool {
+  private static final long MAX_YIELD_NANOS = 100_000_000;
+  private static final long YIELD_POLL_NANOS = 1_000_000;
   private static final int REPAIR_THREAD_COUNT = 8;
   private static final int REPLAY_COPY_THREAD_COUNT = 3;
 
@@ -29,6 +31,7 @@ public final class WorkerPool {
 
   private final Map<WorkClass, List<Worker>> workers = new EnumMap<>(WorkClass.class);
   private final boolean usesPriorities;
+  private volatile boolean isLiveWorkerBusy;
 
   private static final class Worker {
     final Thread thread = Thread.currentThread();
@@ -87,6 +90,18 @@ public final class WorkerPool {
     }
   }
 
+  /**
+   * Blocks while a live write waits for a history lookup, for at most 100 ms. A bulk read calls
+   * this first: lookups make one small read after another, and each would queue behind it on the
+   * disk.
+   */
+  public void yieldToLiveLookups() {
+    long startNanos = System.nanoTime();
+    while (isLiveWorkerBusy && System.nanoTime() - startNanos < MAX_YIELD_NANOS) {
+      LockSupport.parkNanos(YIELD_POLL_NANOS);
+    }
+  }
+
   /** Ends the current or next park of each needed worker of a class. Any thread may call this. */
   public void wakeWorkers(WorkClass workClass) {
     for (Worker worker : getWorkers(workClass)) {
@@ -114,7 +129,13 @@ public final class WorkerPool {
       priority.applyToCurrentThread();
     }
     while (true) {
+      if (workClass == WorkClass.LIVE) {
+        isLiveWorkerBusy = true;
+      }
       long waitNanos = scheduler.runNextSlice(workClass);
+      if (workClass == WorkClass.LIVE && waitNanos > 0) {
+        isLiveWorkerBusy = false;
+      }
       if (waitNanos > 0 || priority != ThreadPriority.LIVE) {
         releaseCpu(waitNanos);
       }

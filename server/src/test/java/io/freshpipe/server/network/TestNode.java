@@ -57,7 +57,7 @@ final class TestNode implements AutoCloseable {
             transport.bindListener(
                 createLoopbackAddress(port),
                 this::decodeFrame,
-                new FileServer(files, fileLoops, blockedPeers::contains)));
+                new FileServer(files, fileLoops, blockedPeers::contains, () -> {})));
   }
 
   static InetSocketAddress createLoopbackAddress(int port) {
