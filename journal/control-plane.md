@@ -74,5 +74,5 @@ With 100 nodes and 2 ms of network delay, in virtual time, `apply` returned afte
 was `READY` 38 to 46 ms after its last replica finished.
 
 One status of 2,000 partitions holds the leader's event loop for 6 to 10 ms (34 ms the first time).
-That grows with the partition count. A status is reused for 25 µs a partition, but a large cluster
-needs it built and encoded on a background worker, which is not done yet.
+These figures are from before the relays, the slower reports and the status workers of
+[thousand-processes.md](thousand-processes.md).

@@ -57,4 +57,4 @@ changed more often than that would never have started the repair.
 | The same, but at least for the silence timeout (chosen). | `replacementDelayContinuesAcrossLeaderChanges` passes with terms of about 6 s and a delay of 10 s, and fails without the change. |
 
 A term must still outlast the silence timeout (3 s; 6 s at 1,000 nodes), as it must to mark a node `DOWN`. A leader that has
-restarted counts from its restart. The change was not measured again on real processes, and it does not reduce the leader's load.
+restarted counts from its restart. [The next run on real processes](thousand-processes.md) repaired a machine in 82 s.
