@@ -170,12 +170,12 @@ The first step's parts were not measured separately. Its 30-day buckets take 420
 
 | 20,000 cards | second version | third version | target |
 | --- | --- | --- | --- |
-| ids as in `kestrel.yaml` | 6,972 | **1,616** | 1,536 |
-| UUIDs for merchants and devices | 7,140 | 2,473 | |
+| ids as in `kestrel.yaml` | 6,972 | **1,617** | 1,536 |
+| UUIDs for merchants and devices | 7,140 | 2,478 | |
 
-**The target is missed by 5%.** Of the 1,616 bytes, the packed distinct sets take 533, the 30-day buckets 375, the 24-hour
+**The target is missed by 5%.** Of the 1,617 bytes, the packed distinct sets take 533, the 30-day buckets 375, the 24-hour
 buckets 164, other features and section lengths 156, decoded rows and the index 202, header, key and pending updates 50,
-and unused slot and page space 136.
+and unused slot and page space 137.
 
 ### What it costs in time
 
@@ -186,17 +186,20 @@ times; those of the last four rows on one CPU, as replay-roofline.md describes. 
 | --- | --- | --- |
 | `CardRowBenchmark`, update with its share of sweeps, µs | 5.2, 4.9, 4.1 | 3.1, 4.1, 3.2 |
 | `CardRowBenchmark`, read, µs | 9.1, 7.5, 10.4 | 6.0, 9.9, 6.6 |
-| sparse, live update, ns | 1,181, 1,193, 1,193 | 1,182, 1,462, 1,229 |
-| sparse, read, µs | 7.0, 8.5, 7.4 | 5.4, 5.8, 5.4 |
-| large files, live update, ns | 1,049, 1,167, 1,034 | 1,220, 1,345, 1,222 |
-| large files, read, µs | 12.1, 13.5, 13.9 | 11.3, 13.3, 12.6 |
+| sparse, live update, ns | 1,735, 1,311, 1,704 | 1,447, 1,334, 1,948 |
+| sparse, read, µs | 9.8, 7.6, 9.9 | 7.8, 6.9, 9.4 |
+| large files, live update, ns | 1,841, 1,473, 1,677 | 1,684, 1,529, 1,766 |
+| large files, read, µs | 20.4, 17.7, 18.9 | 18.3, 16.7, 18.8 |
 
-Two cases are slower. Cards with thousands of merchants a day, which dominate the dense scenarios, now stay packed, and an
-update takes 17% longer. And on one hot key whose events nearly all have new values, an update takes 813 ns instead of 499
+Updates take the same time within the noise, and reads a little less. The first two rows were measured with pending updates
+limited to a fifth of the state. That made sparse reads 13 to 19% faster than a third does, but updates up to 20% slower, and
+a node has twelve updates for each read, so the limit is a third again. A half made dense reads 50% slower.
+
+**One case is slower.** On one hot key whose events nearly all have new values, an update takes 813 ns instead of 499
 (1,903 instead of 857 at a resolution of 1 ms), since a search of a packed block replaces a hash lookup. That cost is
 constant, and is 1% of a core at 12,000 events a second. The hot row shrank from 4.8 to 1.8 MB.
 
-Merging a read's buckets by column, not by bucket, took 8 to 14% off a read. Reusing the scratch row's sketch took up to 9%
+Merging a read's buckets by column, not by bucket, took 8 to 19% off a read. Reusing the scratch row's sketch took 1 to 9%
 off the dense read.
 
 ### What failed
