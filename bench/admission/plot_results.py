@@ -47,22 +47,30 @@ def plot_column(axes: Axes, path: Path, column: str, variant: str) -> None:
     axes.plot(
         [float(row["time_s"]) for row in rows],
         [float(row[column] or math.nan) * scale for row in rows],
-        label=label,
+        label=label.partition(" at ")[0],
         color=color,
         linewidth=1.6 if variant == "slack" else 0.9,
     )
 
 
-def plot_round(directory: Path, variants: list[str], round_name: str, image_path: Path) -> None:
+def find_variants(directory: Path, scenario: str) -> list[str]:
+    """Returns the variants that have results, in the order of COLORS after the one with no replay."""
+    variants = {path.name.split(".")[0] for path in directory.glob(f"*.{scenario}.*.json")}
+    return sorted(
+        variants, key=lambda name: (name != "slack@0", list(COLORS).index(name.split("@")[0]), name)
+    )
+
+
+def plot_round(directory: Path, scenarios: list[str], round_name: str, image_path: Path) -> None:
     figure, grid = pyplot.subplots(
-        len(ROW_LABELS), len(SCENARIOS), figsize=(16, 9), sharex=True, sharey="row"
+        len(ROW_LABELS), len(scenarios), figsize=(16, 9), sharex=True, sharey="row", squeeze=False
     )
     for row, (column, row_label) in zip(grid, ROW_LABELS.items()):
-        for axes, scenario in zip(row, SCENARIOS):
-            for variant in variants:
+        for axes, scenario in zip(row, scenarios):
+            for variant in find_variants(directory, scenario):
                 path = directory / f"{variant}.{scenario}.{round_name}.csv"
                 plot_column(axes, path, column, variant)
-            if scenario != "steady":
+            if scenario not in ("steady", "slow-disk"):
                 end_seconds = DISTURBANCE_START_SECONDS + DISTURBANCE_SECONDS
                 axes.axvspan(DISTURBANCE_START_SECONDS, end_seconds, color="#F0F0F0", zorder=0)
             axes.spines[["top", "right"]].set_visible(False)
@@ -70,7 +78,7 @@ def plot_round(directory: Path, variants: list[str], round_name: str, image_path
         if column.endswith("_ms"):
             row[0].set_yscale("log")
             row[0].yaxis.set_major_formatter(ScalarFormatter())
-    for top_axes, bottom_axes, scenario in zip(grid[0], grid[-1], SCENARIOS):
+    for top_axes, bottom_axes, scenario in zip(grid[0], grid[-1], scenarios):
         top_axes.set_title(scenario.replace("-", " "))
         top_axes.axhline(2000, color="black", linestyle=":", linewidth=1, label="2 s budget")
         bottom_axes.set_xlabel("time (s)")
@@ -80,14 +88,17 @@ def plot_round(directory: Path, variants: list[str], round_name: str, image_path
     figure.savefig(image_path, dpi=100)
 
 
-def print_table(directory: Path, variants: list[str]) -> None:
+def print_table(directory: Path, scenarios: list[str]) -> None:
     print("| scenario | policy |", " | ".join(TABLE_COLUMNS.values()), "|")
     print("| --- " * (len(TABLE_COLUMNS) + 2) + "|")
-    for scenario in SCENARIOS:
-        for variant in variants:
+    for scenario in scenarios:
+        for variant in find_variants(directory, scenario):
             paths = sorted(directory.glob(f"{variant}.{scenario}.*.json"))
             reports = [json.loads(path.read_text()) for path in paths]
-            cells = [", ".join(f"{report[key]:.0f}" for report in reports) for key in TABLE_COLUMNS]
+            cells = [
+                ", ".join(f"{report[key]:.{int(key == 'read_p99_ms')}f}" for report in reports)
+                for key in TABLE_COLUMNS
+            ]
             print(f"| {scenario} | {get_style(variant)[0]} |", " | ".join(cells), "|")
 
 
@@ -97,10 +108,9 @@ def main() -> None:
     parser.add_argument("image", type=Path, help="the PNG file to write")
     parser.add_argument("--round", default="1", help="the round to plot")
     arguments = parser.parse_args()
-    paths = sorted(arguments.directory.glob(f"*.steady.{arguments.round}.csv"), reverse=True)
-    variants = sorted((path.name.split(".")[0] for path in paths), key=lambda name: name == "slack")
-    plot_round(arguments.directory, variants, arguments.round, arguments.image)
-    print_table(arguments.directory, variants)
+    scenarios = [name for name in SCENARIOS if find_variants(arguments.directory, name)]
+    plot_round(arguments.directory, scenarios, arguments.round, arguments.image)
+    print_table(arguments.directory, scenarios)
 
 
 if __name__ == "__main__":
