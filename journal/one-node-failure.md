@@ -22,6 +22,7 @@ and the slow answers came from the two *healthy* nodes.
 | Both healthy nodes stalled at the moment of reconnection. The returning node logged stalls of over 100 ms in elliptic-curve code. | TLS handshakes ran on the event loops of nodes and clients, in cold code. | They run on the common pool. | none |
 | First hedges left after 21 to 46 ms. | The hedge delay follows the mean round trip, which a slow node raises just when hedges are needed. | At most 8 ms above the fastest recent round trip. | `HedgeBudgetTest`; no answer in 20 ms |
 | With 100 to 150 ms of delay and 10% loss on one node, 1,249 decisions were late, and hedges left after 66 or 166 ms. | That node kept leading, so a third of the partitions lagged everywhere. Lag outweighed latency in the ranking, reads went to the slow node, and their hedges emptied the new budget. | A node that is 40 ms late ranks below any fresh replica. Second answers for lag do not use the reserve. | `HedgeBudgetTest`; no answer in 30 ms |
+| During an election, reads went to the paused node first. | The surviving replicas lagged by more than it had been silent. | A node with an overtaken read that is 40 ms old ranks as late. | `HedgeBudgetTest`; a hedge delay for each read |
 | All clients stalled together for 100 to 200 ms, during a collection in the generator, also with no fault. | The generator's heap was growing. | Measured with a pre-touched generator heap. | |
 
 The first four went in together, and took a kill, a pause and an emptied disk from 1,182 late decisions in one run, and
@@ -36,10 +37,46 @@ Pacing must not become a stall. A follower also gets, free, as many bytes as the
 | evidence | cause | change | effect |
 | --- | --- | --- | --- |
 | With 10% loss, one request to the leader took 1,487 ms, with no election. | TCP: 200 + 400 + 800 ms for three losses in a row. | Linear timeouts, and a minimum of 50 ms. | 1,572 to 265 ms |
-| With loss and delay, batches took up to 873 ms, and a write waits for the batch before it. | The leader was slow, but never silent for 300 ms. | Followers report their node's shortest round trip. A leader whose own is three times that, and over 40 ms, yields. | 1,690 ms to under 500 |
-| Writes took 560 to 860 ms, 20 to 33 s after a kill. | Leadership returned for each partition as soon as it served, while the node rebuilt the others. Its event loop waited for a CPU 60% of the time, and transfers expired. | It returns 2 s after the node's recovery work ends, if no reply gap exceeded 100 ms. | see below |
+| With loss and delay, batches took up to 873 ms, and a write waits for the batch before it. | The leader was slow, but never silent for 300 ms. | Followers report their node's shortest round trip. A leader whose own is three times that, and over 40 ms, yields. | 1,690 to 840-1,421 ms, with the next row |
+| Three partitions kept their slow leader, and a write took 1,653 ms. | Their last entry was acknowledged only after the transfer's 300 ms timeout, and the next try came 3 s later. | Over a slow link, the request to campaign follows the entries at once. | `FailoverTest` fails without it |
+| Writes took 560 to 860 ms, 20 to 33 s after a kill. | Leadership returned for each partition as soon as it served, while the node rebuilt the others. Its event loop waited for a CPU 60% of the time, and transfers expired. | It returns 2 s after the node's recovery work ends, if no reply gap exceeded 100 ms. | each kill's slowest write is now its failover |
 | One partition needed two elections, 840 ms. | Both followers pre-voted within a round trip, and granted each other. | In a tie, the lower node id denies. | 1 term instead of 2 to 4 (`FailoverTest`) |
 | A leader that received nothing stalled writes for 838 ms. | It waited 800 ms for a quorum. | 500 ms. | 856 to under 700 ms (`FailoverTest`) |
+
+## Results
+
+Each run lasted 17 minutes, and applied each fault to each node in turn. *Before* is fb65eb3, on one set of four machines.
+*After* is the code of 58b0b62 on ca3f2fa, with the logging patch, on that set and on another. A fault's figures include the
+node's return. The generator had a pre-touched heap of 6 GiB. No run broke a promise or refused a write.
+
+| fault | before: not fresh | before: slowest write, ms | after: runs | after: not fresh | after: slowest write, ms |
+| --- | --- | --- | --- | --- | --- |
+| kill, restart after 5 s | 1, 0, 0 | 521 | 5 | 0 | 655 |
+| pause, 5 s | 32, 0, 170 | 758 | 6 | 2 in one run | 661 |
+| index commits of 3 s, for 5 s | 1, 0, 0 | 149 | 6 | 0 | 177 |
+| emptied disk | 4, 0, 66 | 518 | 6 | 0 | 544 |
+| old disk | 4, 0, 0 | 848 | 6 | 0 | 702 |
+| cut off, 6 s | 0, 45, 620 | 815 | 6 | 0 | 546 |
+| cannot send, 6 s | 0, 1, 21 | 541 | 6 | 0 | 675 |
+| cannot receive, 6 s | 0, 29, 0 | 1,072 | 6 | 0 | 896 |
+| 10% loss, 12 s | 0, 20, 135 | 1,069 | 3 | 0 | 252 |
+| 10% loss and 100 to 150 ms of delay, 10 s | 0, 1, 0 | 2,319 | 6 | 0 | **1,421** in one run; 840 to 989 in five |
+| disk at 20 IOPS, 10 s | not run | | 3 | 0 | 370 |
+| power loss, restart after 3 s | 0, 0, 1 | 524 | 3 | 0 | 546 |
+| whole run | 1,235 of 1,819,800 | | 2 | 2 of 1,884,600; 0 of 1,859,400 | |
+
+A run between the two, on 4e808c1, had 85 late decisions of 1,839,600: 74 in one pause's election, and 11 in the first kill.
+
+What is left:
+
+- **Loss with delay can exceed 1 s.** Detecting the slow link takes up to 750 ms. In the 1,421 ms case the leader then lost its
+  role with no successor, the batch waited for an election, and the write had queued behind an earlier batch.
+- **An election can make both survivors slow.** They take half a second of waiting writes at once. Reads took up to 57 ms in the
+  last runs, and 97 ms in the run between, when the generator's steal time was 60% of a core. This was not profiled.
+- **A restarted node leads again late,** often more than 30 s after the fault. So in two of the five kills, the victim seems
+  to have led few or no partitions.
+- **Replays slow down** while nodes recover: the slowest view averaged 4.1 and 4.4 times the live rate, and 3.0 before.
+- Loss was only on packets that the node sent. The Java client keeps the system's retransmission timeout.
 
 ## What failed
 
