@@ -131,6 +131,13 @@ The workload had no write of that size, except as a backlog after an outage. One
 events. `DuplicateDuringSealTest` directs the case. Its first version passed without the fix, because it sent live
 events, whose ids stay for 2 minutes.
 
+## A confirmation round longer than its allowance
+
+Seed 24080 on 37e6566 refused a read of a version that had become `READY` 2 ms earlier. Replicas answer `BEHIND` for a
+time after a confirmation round, and that time was 2 s. But a round ends only when every node has answered or has been
+silent for 3 s, and a node had just been killed. The time is now the silence timeout plus 2 s. `ReadyPropagationTest`
+directs the case. The cost named above now lasts 5 s.
+
 ## Limits
 
 - A client detects a suspended node's lost time only if that incarnation has answered it before, and only to within a
