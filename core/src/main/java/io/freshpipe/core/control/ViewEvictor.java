@@ -20,6 +20,7 @@ final class ViewEvictor {
   private final NodeTracker tracker;
   private boolean isShort;
   private long shortageStartNanos;
+  private List<Integer> activeViewIds = List.of();
 
   ViewEvictor(NodeTracker tracker) {
     this.tracker = tracker;
@@ -28,9 +29,14 @@ final class ViewEvictor {
   /** Returns a delta that fails the newest unread version, inactive ones first, or null. */
   @Nullable MetadataDelta createDelta(ClusterMetadata metadata, long nowNanos) {
     int criticalNodeId = findCriticalNodeId();
-    shortageStartNanos = isShort ? shortageStartNanos : nowNanos;
-    isShort = criticalNodeId != NodeAddress.NO_NODE;
     List<ViewEntry> views = metadata.catalog().views();
+    List<Integer> previousActiveIds = activeViewIds;
+    activeViewIds =
+        views.stream().filter(ViewEntry::active).map(view -> view.definition().id()).toList();
+    // Reports from before a promotion show the promoted version as unread, so the wait restarts.
+    shortageStartNanos =
+        isShort && activeViewIds.equals(previousActiveIds) ? shortageStartNanos : nowNanos;
+    isShort = criticalNodeId != NodeAddress.NO_NODE;
     // The nodes fail unfinished versions themselves, and those go first.
     if (!isShort
         || nowNanos - shortageStartNanos

@@ -11,7 +11,8 @@ class SimulationTest {
   static LongStream listSeeds() {
     // Every quick scenario twice, ID_EVICTION once, and seeds that have found bugs.
     return LongStream.concat(
-        LongStream.rangeClosed(1, 72), LongStream.of(200, 1580, 12800, 30361, 36385, 64580, 73724));
+        LongStream.rangeClosed(1, 72),
+        LongStream.of(200, 1580, 12800, 30361, 36385, 64580, 73724, 56925, 58373, 83985));
   }
 
   @ParameterizedTest
