@@ -44,3 +44,44 @@ shared, at a load average of about 30. The times exclude JVM start and connectin
 | the same import again, all duplicates | 6.7 s |
 
 An import takes about three times as long as parsing alone, so the reader was not optimized further.
+
+## Speed
+
+**An import is bound by the nodes' CPUs, and is not yet bulk speed.** With 4,000,000 CSV payments of three keys, on three
+idle nodes that share six CPUs of an 8-core virtual machine, it reached 100,000 rows/s. One node's profile:
+
+| threads | cores | µs a record | largest parts |
+| --- | --- | --- | --- |
+| event loop and parallel stages | 0.86 | 2.9 | cache misses on rows and recent ids, 15%; nothing else over 3% |
+| sealing | 0.47 | 1.6 | copying records into columns, 44%; encoding them, 32% |
+| JIT compiler, 22 s after the start | 0.32 | 1.1 | |
+| duplicate lookups | 0.13 | 0.4 | |
+| WAL, collector, merging | 0.17 | 0.6 | |
+
+The profile is flat, so only a different path would multiply the rate: the leader would sort a file's records into one segment,
+ship it as a file, and have each replica fold it by key, at a replay's 0.3 µs a record. It needs offsets for records that
+are in no log entry, and a fold into rows that are being served. It was not built.
+
+Single runs on two machines gave 90,000 and 74,000 rows/s now, against 122,000 and 80,000 before the changes below and that
+period's others. With 512 KiB batches the first gave 101,000, so small batches cost 11%. The command needs about 1.5 cores.
+A 1 GiB young generation cut its collector from 0.3-0.6 to 0.16 cores; that was left out, as the nodes are the limit.
+
+## Hiding it from live traffic
+
+- **The permit was an eighth of the cost:** 1.5 µs a record on the leader only. An import then stayed near the usage at which the
+  controller takes background work for idle, so its delay became the baseline. The leader now pays 4 µs for each replica.
+- **A batch is one step of each replica's event loop,** over 10 ms for 512 KiB. Appending it in slices would interleave live
+  offsets, which an acknowledgment cannot express. The client now starts at 32 KiB, and `BatchSizer` grows a batch only while
+  it does not queue.
+
+Three machines with two cores for the node, with TLS, under `kestrel.yaml`. Each latency is the median of every 100 ms's maximum,
+in ms, before and during the import:
+
+| | rows/s | read | acknowledgment | decisions not fresh |
+| --- | --- | --- | --- | --- |
+| before, one run | 54,000 | 5.6 to 19.4 | 28 to 93 | 47 |
+| both changes, one run | 42,000 | 6.4 to 12.1 | 30 to 64 | 0 |
+| with the final controller, three runs | 32,000; 39,000; 43,000 | 10.2 to 13.1; 8.5 to 13.0; 7.9 to 13.0 | 51 to 82; 38 to 74; 34 to 75 | 0; 0; 0 |
+
+An import raises the read tail by 1.3 to 1.6 times instead of 3.5, and still doubles that of acknowledgments. The first row was
+not run alternately with the last, and the two changes were not measured apart.

@@ -54,4 +54,4 @@ reads. Three alternating runs of 10 s each, at a load of 23 to 26, compared two 
 
 Small batches explain about half of the added read latency, and cost up to 44% of the import's rate. They would cost more
 over a long round trip. No read was stale with either, so the large batches stay. Appending a large write in slices on
-the leader might give both, and is untried.
+the leader might give both, and is untried. Batches [now adapt](http-and-backfill-input.md#hiding-it-from-live-traffic).
