@@ -43,6 +43,20 @@ at 1,000, where the leader scans the topology once a second.
   of 2 s, nodes without load sent 592 (10 nodes) and 569 (100 nodes) frames a second.
 - An event goes to two partitions, and a decision reads two keys. There are no replays under load.
 
+## With relays, and at the full per-node rates
+
+Two runs of 1,000 nodes at commit aebace9, after [the relays](thousand-processes.md):
+
+| load | 1% | 100%: 3 million events/s |
+| --- | --- | --- |
+| other nodes: frames sent a second, mean (max); peers, mean (max) | 564 (734); 5.8 (35) | 701 (797); 5.8 (35) |
+| metadata leader: frames sent; received a second; peers | 883; 822; 65, during the repair | 795; 795; 64 |
+| in the measured second: writes accepted; reads fresh | 29,850; 12,000 | 2,790,000; 1,122,000 |
+| kill to `DOWN`; to all 61 replicas replaced | 6.5 s; 18.5 s | not reached |
+
+No read was stale and no write refused. The leader's frames are those of a 10-node cluster's leader (787), against 1,964 before. A relay has the 35 peers.
+The full-load run was stopped after the kill, at 49 GB and 32 minutes, so its history was not checked to the end; the other passed the checks.
+
 ## The replacement delay across leader changes
 
 On 1,000 real processes, a lost machine of 10 nodes was `DOWN` after 27 s. Its 600 replicas were replaced after 233 s, although
