@@ -166,7 +166,5 @@ Only the first row has checkpoints written in memory order; hash order took 516 
 - At the production density, shipping costs a third, and its transfer is negligible. It also reads history once, not
   three times. **It wins clearly there.**
 
-Every replica still folds: that needs no coordination, and no replica depends on another. At the dense figures, a node
-with 23 billion card records and 21 billion device records needs about 100 minutes of one core for these two views, and
-about 35 with shipping. A replica can already fetch a peer's checkpoint, so the missing part is to let the others wait
-for one chosen replica, with a timeout. That is the largest remaining gain.
+At the dense figures, a node with 23 billion card records and 21 billion device records needs about 100 minutes of one
+core for these two views, and about 35 with shipping. Shipping has since been built: see [fold once](fold-once.md).
