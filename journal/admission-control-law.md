@@ -136,9 +136,9 @@ at 25 MiB/s each way throughout, of which the three WALs need 14. Replays are un
   slow disk even 15x, the rate of `slack`, left 5,133 and 3,266 (two later runs), since a cap on records does not pace bytes.
 - **Priority by itself** gives all of the gain while only CPU time is short. At the same or a higher total replay rate, it has
   a read p99 of 9 to 18 ms beside the neighbor against 20 to 108, with every decision fresh. In a steady load the gain is small.
-- **Feedback adds** what a thread priority cannot see. On the slow disk it is the only policy with every decision fresh, for
+- **Feedback adds** what a thread priority cannot see. On the slow disk it is the only policy with every decision fresh, and gives up
   a quarter of the replay rate. Only it stops replay when an index stalls. Beside the neighbor it narrows the worst run (age 84
-  against 146 ms) for a fifth of the rate. In the steady load and the burst it gains nothing measurable.
+  against 146 ms), giving up a fifth of the rate. In the steady load and the burst it gains nothing measurable.
 - **In the node failure** the election sets the tails. Six runs of bursts and failures had thousands or hundreds of late decisions
   while the generator itself was 0.6 to 1.1 s late, so they rank nothing. The later log-level lag is the restarted node catching up,
   and the spike in the replay rate is accounting.
