@@ -94,3 +94,25 @@ on those three nodes stopped until they were back, and 49 of the load's writes t
 
 **Trade-off.** A full id table refused writes for up to 2 minutes; they are now [paced](live-path.md). Evicting early would break
 the promise that a restamped resend counts once.
+
+## On machines of their own
+
+Each drill had an 8-core machine to itself, with the nodes on 6 cores. All but `memory` and `memory-growth` ran on
+d888b16, one run each, and none found a broken promise. [history-copy.md](history-copy.md) has `restart-times`, which ran on e5c9011.
+
+| drill | result |
+| --- | --- |
+| `one-node` | 0 of 270,000 decisions not fresh; longest acknowledgment gap 453 ms. An earlier run also had 0. |
+| `failed-sync` | Exit within 0.4 s, ready after 11 to 12 s, 0 not fresh. |
+| `membership` | Add 12.1 s, replace 68.6 s, drain 13.1 s. 213 of 396,000 late; 0 in an earlier run. |
+| `corruption` | Ready after 12.4 s (WAL), 40.6 s (all files) and 18.3 s (all killed). A damaged segment waits until a peer has sealed its offsets. |
+| `metadata-outage`, `full-disk`, `overload`, `slow-clients` | Passed. With slow clients, 0 decisions were late, but 2,083 in an earlier run. |
+| `full-id-table` | Passed. Ids peaked at 29 of 51 MiB, but the longest acknowledgment gap was 30 s; 53 s in an earlier run. |
+| `scale` | **Failed** in two of three runs: with one slow index, 180 and 190 of 2,600 probe reads were stale. No bound was false. |
+
+`full-id-table` used to wait for a full table. Writes are now slowed before that, so it checks instead that ids stay within
+their share of the heap, that the load was slowed, and that a write is accepted afterwards.
+
+In `scale`, 2,000 replicas saturate each node's event loop, and about three quarters of the load's decisions are not
+fresh even with no fault. In one profile, 31% of the loop's samples were in `ViewManager.continueBuilds`, which passes over
+all replicas whenever one build's status changes. That was not measured again.

@@ -24,17 +24,17 @@ one append, so `LogTuning` has `maxAppendBytes`.
 ## Mutations
 
 `scripts/mutate` compiles one patched file into a temporary directory, and runs the seeds of the scenario that targets
-the rule. The seeds below change with any edit that consumes random numbers.
+the rule. The seeds below are those of d888b16, and change with any edit that consumes random numbers.
 
 | rule removed | first failing seed | scenario | invariant |
 | --- | --- | --- | --- |
 | restart-rule | 8 | LOST_COPY | committed entries agree |
-| second-report | 44 | LOST_COPY | committed entries agree |
-| vote-floor | 80 | LOST_COPY | committed entries agree |
+| second-report | 8 | LOST_COPY | committed entries agree |
+| vote-floor | 8 | LOST_COPY | committed entries agree |
 | term-floor | 10 | FORGOTTEN_TERM | committed entries agree |
-| floor-replacement | 48 | UNSYNCED_REPORT | progress |
+| floor-replacement | 12 | UNSYNCED_REPORT | progress |
 | void-acknowledgments | 15 | RANDOM_FAULTS | progress |
-| incarnation-challenge | 13 | RANDOM_FAULTS | an assertion in the engine |
+| incarnation-challenge | 15 | RANDOM_FAULTS | an assertion in the engine |
 | newest-membership | 14 | OLD_MEMBERSHIP | progress |
 | stored-membership | 14 | OLD_MEMBERSHIP | kept voters store each membership |
 | last-appended-on-follower | 1 | RANDOM_FAULTS | true watermark |
@@ -42,14 +42,15 @@ the rule. The seeds below change with any edit that consumes random numbers.
 | follower-term-check | 22 | DEPOSED_LEADER | true watermark |
 | echo-to-follower | 1 | RANDOM_FAULTS | true watermark |
 | echo-to-leader | 24 | DELAYED_REPLIES | true watermark |
-| drop-claims | 26 | RETURNING_LEADER | true watermark |
-| majority-confirmation | 28 | ISOLATED_LEARNER | latest includes acknowledged writes |
-| first-entry | 26 | RETURNING_LEADER | true watermark |
+| drop-claims | 62 | RETURNING_LEADER | true watermark |
+| majority-confirmation | 28 | ISOLATED_LEARNER | true watermark |
+| first-entry | 26 | RETURNING_LEADER | progress |
 | duplicate-waits | 1 | RANDOM_FAULTS | acknowledged after the commit |
 | history-lookup | 1 | RANDOM_FAULTS | a resent event counts once |
-| history-before-base | 16 | LAST_COPY_IN_LOG | progress |
-| median-clock | 11 | RANDOM_FAULTS | one wrong clock changes no answer |
-| delivery-check | 7 | RANDOM_FAULTS | monotonic prefix |
+| history-before-base | 52 | LAST_COPY_IN_LOG | progress |
+| committed-files-only | 54 | ALL_WALS_DAMAGED | features match the prefix |
+| median-clock | 7 | RANDOM_FAULTS | progress |
+| delivery-check | 1 | RANDOM_FAULTS | monotonic prefix |
 | clock-shortfall | 30 | SUSPENDED_MACHINE | true bound |
 
 `stored-membership` is caught only by an invariant that restates the rule; no run broke a promise without it. It looks
@@ -138,6 +139,14 @@ time after a confirmation round, and that time was 2 s. But a round ends only wh
 silent for 3 s, and a node had just been killed. The time is now the silence timeout plus 2 s. `ReadyPropagationTest`
 directs the case. The cost named above now lasts 5 s.
 
+## A version evicted just after its promotion
+
+Seeds 56925, 58373 and 83985 on d888b16 ended with a view that refused every read. Under memory pressure the metadata
+leader fails versions that no node reports as read. A promoted version counts as read, but only in reports made after
+the promotion, and the leader acted on earlier ones 20 ms after it. Its wait of two report intervals now restarts when
+the set of active versions changes. The three seeds are in `SimulationTest`; there is no directed test, so they will
+stop covering it when the random sequence shifts.
+
 ## Limits
 
 - A client detects a suspended node's lost time only if that incarnation has answered it before, and only to within a
@@ -149,10 +158,12 @@ directs the case. The cost named above now lasts 5 s.
 
 ## Long runs
 
-Seeds 1 to 100,100, on 88 cores, in about four minutes each:
+Seeds 1 to 100,100 unless noted, in about 6 core-hours each:
 
 | commit | result |
 | --- | --- |
 | f32c2b1 | No broken promise. About 50 seeds failed a progress check; the causes are above. |
 | a04b746 | All passed, with 112 million acknowledgments and 45 million answers checked. |
 | 399a940 | No broken promise. Seed 43277 failed a progress check; see above. |
+| d888b16 | Seeds 1 to 100,200, with the larger backfills. No broken promise. Three failed a progress check, by the eviction above. |
+| c89e128 | Seeds 1 to 100,200. All passed, with 141 million acknowledgments and 45 million answers checked. |
