@@ -38,27 +38,27 @@ violation. The **overlapping** faults were drawn on each node independently, for
 
 Counts are totals of all runs, from `bench/audit` unless they say Java. Each promise held, apart from the misses below.
 
-| promise | stated in | evidence |
-| --- | --- | --- |
-| An acknowledged write survives one node's crash, pause, partition, or empty or old disk, and a power loss on all. | brief, interfaces, guarantees, runbook | 179,115 `ACCEPTED` events. 10,700 keys read back through each node. Java: 8,580,000 events, 3,757,234 keys read back. |
-| A Kafka acknowledgment is the same promise, with `acks=1` too. | interfaces, Kafka | 194,995 acknowledgments, about half with `acks=1`. |
-| A backfill's rows count in every `READY` version when it returns. | interfaces, command line | 257 completed imports of 150 new rows, with resends. |
-| The bound is true. | brief, interfaces, guarantees | 1,410,337 answers, of which 1,693 lacked an acknowledged event within their bound. Java: 9,300,609. |
-| With declared sources, the bound covers `event_time`. | interfaces, declared sources | Java: 446,702 answers. **Miss 2.** |
-| An answer over the budget or the read's limit is never `FRESH`; `STALE` needs `mark`; `REFUSED` has no features. | brief, interfaces, guarantees | 54,471 `STALE` and 54,492 `REFUSED` results. |
-| A key has one order across streams and versions, and an answer is the prefix up to its `offset`. | brief, interfaces, guarantees | 1,399,618 pairs of answers; every answer against every known offset of its key. |
-| That order follows acknowledgments, batches and an idempotent Kafka producer. | interfaces, Kafka | Every answer; 268,706 offsets in batches. |
-| A client's offset for a key never decreases, on failover, `promote` or `STALE`. | brief, interfaces, guarantees | 840,668 answers, over 198 promotions. **Miss 1.** |
-| `latest` includes every earlier acknowledgment, and is monotonic on any node. | interfaces, HTTP API | 313,704 answers. |
-| A token makes reads include its writes, and stays under 2 KiB. | interfaces, HTTP API | 526,866 answers with a token. With 100 partitions, no token had to omit one. |
-| A resend counts once, live, by backfill or restamped; the stored copy wins. | interfaces, guarantees | 17,686 `DUPLICATE` results; 2,147,673 counts against their sets. |
-| A `READY` version equals a recomputation; replay and backfill never overwrite a newer live value; `first`, `last` and `last_n` have the stated order. | brief, interfaces, guarantees, replay | 2,147,673 sets of values, with ties. Java: 1,499,870 answers against the oracle, and 2,742 undecided. |
-| Replays and backfills never cause a live write to be refused. | brief, interfaces, guarantees | Java: none was refused in the runs with a report. |
-| Windows follow the formula, even with one wrong clock. | interfaces, guarantees | 2,147,673 values of a 3 s window, at the answer's `evaluated_at`. |
-| `source_time` is between send and acknowledgment, even with one wrong clock. | interfaces | 179,115 results, within 250 ms. |
-| An invalid event is `REJECTED` and never applied, and its batch is unaffected. | interfaces, HTTP API | 1,760 rejections. |
-| `UNKNOWN` comes only after 5 s. | interfaces, HTTP API | 287 results. |
-| The top-level status and bound are the worst, with 503 for a refusal; a read gets the version that it names. | interfaces, HTTP API | 376,871 responses. |
+| promise | evidence |
+| --- | --- |
+| An acknowledged write survives one node's crash, pause, partition, or empty or old disk, and a power loss on all. | 179,115 `ACCEPTED` events. 10,700 keys read back through each node. Java: 8,580,000 events, 3,757,234 keys read back. |
+| A Kafka acknowledgment is the same promise, with `acks=1` too. | 194,995 acknowledgments, about half with `acks=1`. |
+| A backfill's rows count in every `READY` version when it returns. | 257 completed imports of 150 new rows, with resends. |
+| The bound is true. | 1,410,337 answers, of which 1,693 lacked an acknowledged event within their bound. Java: 9,300,609. |
+| With declared sources, the bound covers `event_time`. | Java: 446,702 answers. **Miss 2.** |
+| An answer over the budget or the read's limit is never `FRESH`; `STALE` needs `mark`; `REFUSED` has no features. | 54,471 `STALE` and 54,492 `REFUSED` results. |
+| A key has one order across streams and versions, and an answer is the prefix up to its `offset`. | 1,399,618 pairs of answers; every answer against every known offset of its key. |
+| That order follows acknowledgments, batches and an idempotent Kafka producer. | Every answer; 268,706 offsets in batches. |
+| A client's offset for a key never decreases, on failover, `promote` or `STALE`. | 840,668 answers, over 198 promotions. **Miss 1.** |
+| `latest` includes every earlier acknowledgment, and is monotonic on any node. | 313,704 answers. |
+| A token makes reads include its writes, and stays under 2 KiB. | 526,866 answers with a token. With 100 partitions, no token had to omit one. |
+| A resend counts once, live, by backfill or restamped; the stored copy wins. | 17,686 `DUPLICATE` results; 2,147,673 counts against their sets. |
+| A `READY` version equals a recomputation; replay and backfill never overwrite a newer live value; `first`, `last` and `last_n` have the stated order. | 2,147,673 sets of values, with ties. Java: 1,499,870 answers against the oracle, and 2,742 undecided. |
+| Replays and backfills never cause a live write to be refused. | Java: none was refused in the runs with a report. |
+| Windows follow the formula, even with one wrong clock. | 2,147,673 values of a 3 s window, at the answer's `evaluated_at`. |
+| `source_time` is between send and acknowledgment, even with one wrong clock. | 179,115 results, within 250 ms. |
+| An invalid event is `REJECTED` and never applied, and its batch is unaffected. | 1,760 rejections. |
+| `UNKNOWN` comes only after 5 s. | 287 results. |
+| The top-level status and bound are the worst, with 503 for a refusal; a read gets the version that it names. | 376,871 responses. |
 
 Not checked here: two nodes losing data, damaged files, full disks, memory limits, membership changes, index nodes,
 retention, `count_distinct` above what the benchmark samples, Kafka's whole-batch rejection and its other clients, and the

@@ -139,7 +139,7 @@ is one partition, has 539 events a card a day; the rest of the mean of 648 belon
 The mean row took **6,972 bytes, 4,763 of them on the heap.** I had expected the exact sets to dominate. Instead the few
 cards with thousands of merchants did: their rows were decoded, and their coupons took 8-byte hash slots.
 
-The contract wants `count_distinct` exact up to 256 values, so each such value must be identified, with its newest bucket.
+`count_distinct` must be exact up to 256 values, so each such value must be identified, with its newest bucket.
 
 ### Design
 
