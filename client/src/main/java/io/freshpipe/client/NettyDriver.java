@@ -25,15 +25,18 @@ import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.handler.codec.LengthFieldBasedFrameDecoder;
 import io.netty.handler.codec.TooLongFrameException;
 import io.netty.handler.ssl.SslContext;
+import io.netty.util.concurrent.DefaultThreadFactory;
 import java.net.InetSocketAddress;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ForkJoinPool;
+import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import javax.net.ssl.SSLException;
@@ -47,6 +50,18 @@ final class NettyDriver implements ClientTransport {
    * After a pause this long, the kernel's delayed acknowledgment timer of 40 ms may have expired.
    */
   private static final long IDLE_CONNECTION_NANOS = TimeUnit.MILLISECONDS.toNanos(30);
+
+  /**
+   * One thread for all clients, which ends when idle. The application may saturate the common pool.
+   */
+  private static final Executor HANDSHAKE_EXECUTOR =
+      new ThreadPoolExecutor(
+          0,
+          1,
+          5,
+          TimeUnit.SECONDS,
+          new LinkedBlockingQueue<>(),
+          new DefaultThreadFactory("freshpipe-tls", true));
 
   private final EventLoop eventLoop;
   private final @Nullable String authToken;
@@ -228,7 +243,7 @@ final class NettyDriver implements ClientTransport {
                                     newChannel.alloc(),
                                     socketAddress.getHostString(),
                                     socketAddress.getPort(),
-                                    ForkJoinPool.commonPool()));
+                                    HANDSHAKE_EXECUTOR));
                       }
                       int headerBytes = WireCodec.FRAME_HEADER_BYTES;
                       newChannel
