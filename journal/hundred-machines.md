@@ -118,14 +118,14 @@ and one cut off from its peers, for 30 s each. Unlike in the first run, all gene
   p90 under 11 ms, and 5.5% at the worst two. In the trial, the fifth of the nodes with the most steal time had 4.5 times the late ticks of the fifth with the least.
 - **Acknowledgments** are measured for a millisecond's 15 events together, so each is the slowest of about 36 partitions, after a linger of up to 20 ms and
   often a batch in flight. Only several batches in flight for each partition would remove that wait. It was not built.
-- **Unexplained:** 9 s after the paused node resumed, all producers had writes that waited 4.1-4.6 s, and no election was logged. The return of leadership
+- **Unexplained:** 9 s after the paused node resumed, most producers had writes that waited about 4.4 s, and no election was logged. The return of leadership
   to that node is the suspect. The same pause on 11 nodes had no gap over 514 ms.
 - The 7.8 s peak at 575 s is generator 0's alone. Its heap outgrew the touched 8 GiB then, and it sent requests up to 4.3 s late.
 
 ## Cost for each node
 
 Separate two-core machines at the per-node load, for 60 s after 70 s of warm-up, with the CPU weight and a cap of 6x. Rows marked * are from a build
-17 minutes before 619f7d2, with the default heap and timing probes. Times are in ms, and CPU is in cores.
+15 minutes before 619f7d2, with the default heap and timing probes. Times are in ms, and CPU is in cores.
 
 | nodes | process CPU | idle CPU | packets in; out | peer frames | not fresh | context age p50; p99.9 | read p99 | acknowledgment p50; p99.9 | replay |
 | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
