@@ -55,3 +55,25 @@ reads. Three alternating runs of 10 s each, at a load of 23 to 26, compared two 
 Small batches explain about half of the added read latency, and cost up to 44% of the import's rate. They would cost more
 over a long round trip. No read was stale with either, so the large batches stay. Appending a large write in slices on
 the leader might give both, and is untried. Batches [now adapt](http-and-backfill-input.md#hiding-it-from-live-traffic).
+
+the leader might give both, and is untried.
+
+## After the changes to the live path
+
+`io.freshpipe.cli.bench.InterfaceBenchmark URL` (the cli module's test classes) repeats the requests above, for 3 s each
+after a warm-up pass, and checks every status. This run had 60 partitions, three nodes on 6 CPUs, no backfill, and a load of
+28, so it is not a like-for-like repeat.
+
+| request | size | Java client p50, p99 (ms) | HTTP p50, p99 (ms) |
+| --- | --- | --- | --- |
+| write | 1 event | 2.3, 5.3 | 3.9, 7.7 |
+| write | 100 | 6.5, 22.4 | 8.3, 14.3 |
+| write | 10,000 | 88, 186 (114,000 events/s) | 127, 200 (79,000) |
+| `session` read | 1 key | 0.23, 0.49 | 0.75, 1.6 |
+| `session` read | 1,000 | 9.2, 13.4 | 15.0, 20.6 |
+| one card with 12,000 events/s: write | 12 | 6.8, 13.1 | |
+| the same card: read | 1 key | 0.41, 1.2 | |
+
+That card's count was exactly 180,000. Before the [shorter intervals for small clusters](live-path.md), a write of one event
+took 4.3 ms in Java and 4.8 ms over HTTP. The largest gap left is a small HTTP read, at three times the Java client's time.
+Without a session token it defaults to `latest`, which took 2.7 ms. `wide.yaml` is in [the live path's entry](live-path.md).

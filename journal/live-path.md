@@ -113,8 +113,9 @@ were not fresh. Merging starts 3 minutes after a seal, so little of it is in any
 All 6 cores are busy at about 380,000 events/s, and no item is above a quarter of the profile. The largest are cache misses on
 rows (`prefetchRows`, and moving a row that has outgrown its slot), sealing, and folding each event into two versions.
 
-Well above the limit, a cluster does not degrade gradually. At 380,000 events/s with `static-rate`, and at 520,000, reads
-waited for seconds, and steps of the loop were long enough to start elections. No event was refused or lost.
+Above the limit, a cluster does not degrade gradually. At 440,000 events/s (14% above a rate that passed), visibility
+took 10 s, and replay stopped. At 380,000 with `static-rate`, and at 520,000, steps of the loop were long enough to start
+elections. The generator was over a second late in most such runs, so its share is not known. No event was lost.
 
 ## Other workloads
 

@@ -2,91 +2,91 @@
 
 ## Problem
 
-The targets are four ratios against the usual stack, on the same 6 cores with fsync. One was met, narrowly. One was met
-only with the larger history, and two were missed.
+The targets are four ratios against the usual stack, on the same 6 cores with fsync. Two are met. The replay rate is met
+only with the larger history, and the live rate is missed.
 
-| figure (median of the runs) | peer | freshpipe | ratio | target |
-| --- | --- | --- | --- | --- |
-| send-to-visible p99.9 at 9,000 events/s and a 5x replay, ms | 87.9 | 21.7 | 4.05x | 4x: met, within the noise |
-| unthrottled replay of 4 million events, million/s | 1.00 | 3.92 | 3.9x | 5x: missed |
-| the same, 24 million events (not alternated) | 1.66 | 6.13 | 3.7x | 5x: missed |
-| read p99 during the replay of 4 million, ms | 11.7 | 4.4 | 2.6x | 5x: missed |
-| the same, 24 million (not alternated) | 19.8 | 3.7 | 5.3x | 5x: met in 2 runs of 3 |
-| highest live rate that passed, with a 5x replay | 150,000 or more | 180,000 (2 runs) | 1.2x at most | 2x: missed |
-
-The peer's highest rate was not found: it passed 150,000 on 3.9 to 4.5 cores, and no higher rate was run. It may
-be above freshpipe's.
+| figure (median of 3 alternated runs) | peer | freshpipe | ratio | worst round | target |
+| --- | --- | --- | --- | --- | --- |
+| send-to-visible p99.9 at 9,000 events/s and a 5x replay, ms | 110.3 | 10.1 | 10.9x | 8.1x | 4x: met |
+| unthrottled replay of 4 million events, million/s | 0.84 | 3.92 | 4.7x | 3.9x | 5x: missed |
+| the same, 24 million (busy machine) | 1.11 | 7.69 | 6.9x | 6.4x | 5x: met |
+| read p99 during the replay of 4 million, ms | 16.1 | 2.35 | 6.9x | 5.7x | 5x: met |
+| the same, 24 million (busy machine) | 29.1 | 2.70 | 10.8x | 7.1x | 5x: met |
+| highest live rate with a 5x replay (the one round on an idle machine) | 220,000 | 385,000 | 1.75x at most | under 1.5x (busy machine) | 2x: missed |
 
 ## Method
 
-An otherwise idle 32-vCPU AMD EPYC virtual machine with one virtual disk. Servers on CPUs 0-5, load on 6-15, loopback.
-Windows are 15 s, so a send-to-visible p99.9 depends on about 8 of 7,500 probes. Commit `88f1ba6`, three rounds of:
+The idle machines had 32 vCPUs of an AMD EPYC (family 25) and one virtual disk, with servers on CPUs 0-5 and the load on
+6-21. The busy machine (family 26) had other work on two thirds of its vCPUs, and on its disk. All traffic was on loopback, and
+freshpipe had its default settings. Windows are 15 s, so a send-to-visible p99.9 depends on about 8 of 7,500 probes.
 
 ```sh
-C="bench/peers/compare.py --rounds 1 --duration 15 --warm-up 20"
-$C --only peer paced small large 120000 150000
-$C --only freshpipe paced small
-$C --only freshpipe RATE --bench-option=--admission=static-rate   # 240000, then 180000 after it failed
+C="bench/peers/compare.py --duration 15"
+$C --warm-up 20 paced small    # commit 58b0b62, idle machine
+$C --warm-up 20 large          # commit 58b0b62, busy machine
+$C limit                       # commit d888b16: one round on an idle machine, the others on the busy one
 ```
 
 The systems differ:
 
-- The peer folds a replay once, from one replica in the page cache. freshpipe folds it on all three replicas, from
-  segments on disk. The rates count each event once.
-- Both start a new replay when one ends, and the gap counts. A peer replay of 24 million events lasts 12 to 16 s, so its
-  window has at most one gap. With 4 million, the peer loses about 40% of its rate to restarts.
-- freshpipe's replay also covers the live events so far. At high live rates it used the 4 million history and a cap of 6x,
-  and had to reach 5x; the peer used the 24 million history and a cap of 5x.
-- At high live rates freshpipe used `static-rate`, which schedules replay as the peer does. Elsewhere it used the default.
-- The peer's JVMs warm up for 40 s, then run all scenarios, each after 6 s more. freshpipe starts new JVMs for each scenario,
-  which load the history and warm up for 20 s.
-- The peer checks only probe counts, and gives no staleness bound. Its 5x figure is the better of two settings in each round.
+- The peer folds a replay from one replica in the page cache, into one store. freshpipe folds it from segments on disk, and copies
+  the rows to two more replicas. The rates count each event once.
+- Both start a new replay when one ends, and the gap counts. That costs both far more with 4 million events than with 24.
+- freshpipe's replay also covers the live events so far, and a finished partition then follows the live stream.
+- At high rates the peer has 3 producers, a linger of 400 ms, sink intervals of 100 ms and 1 s, and 6 replay threads. With one
+  producer, its generator could not send 240,000 events/s. Its 5x figure at 9,000 is the better of two settings in each round.
+- The peer's JVMs warm up for 40 s, then run several scenarios, each after 6 s more. freshpipe starts new JVMs for each.
+- Both read at a fifth of the event rate, and send 500 probes a second at every rate.
+- The peer checks only probe counts, and gives no staleness bound.
 
-## Every alternated run
+## At 9,000 events/s
 
-Latencies are in ms. No run had a violation, a send error or a refused write.
+Latencies are in ms. No run had a violation, a send error or a decision that was not fresh.
 
-| system | scenario | acknowledged/s | replay, thousand/s | send-to-visible p99.9 | read p99 | ack p99.9 | cores |
-| --- | --- | --- | --- | --- | --- | --- | --- |
-| peer, 1 producer | 5x | 9,001; 9,005; 8,990 | 44.9; 44.9; 45.1 | 87.9; 157.4; 129.5 | 1.3; 1.5; 1.7 | 82; 151; 121 | 2.9; 2.9; 3.1 |
-| peer, 6 producers | 5x | 8,993; 8,997; 8,997 | 44.9; 45.0; 44.9 | 94.8; 79.3; 97.0 | 11.9; 5.9; 7.4 | 81; 69; 87 | 5.1; 5.0; 5.1 |
-| freshpipe | 5x | 9,000 each | 48.2; 48.4; 47.3 | 22.0; 21.7; 20.3 | 1.8; 1.5; 1.3 | 22; 21; 20 | 1.6; 1.4; 1.3 |
-| peer | 4 million | 8,996; 8,987; 9,013 | 965; 1,078; 1,005 | 145; 196; 138 | 11.9; 11.7; 8.5 | 132; 140; 132 | 5.2; 5.2; 5.0 |
-| freshpipe | 4 million | 9,000 each | 3,921; 4,097; 3,666 | 35; 37; 36 | 4.6; 4.3; 4.4 | 34; 34; 35 | 4.9; 5.0; 4.9 |
-| peer | 24 million | 9,004; 8,990; 8,990 | 1,948; 1,657; 1,528 | 171; 152; 161 | 18.6; 20.2; 19.8 | 153; 143; 136 | 5.5; 5.3; 5.2 |
-| peer | 120,000/s | 119,248; 119,808; 120,354 | 600; 609; 600 | 333; 328; 326 | 11.3; 8.8; 9.6 | 335; 287; 298 | 3.8; 3.8; 3.5 |
-| peer | 150,000/s | 149,740; 150,079; 148,061 | 751; 749; 751 | 437; 322; 417 | 13.8; 7.1; 11.4 | 434; 311; 412 | 4.4; 3.9; 4.5 |
-| freshpipe | 180,000/s | 180,000 each | 1,086; 1,055 | 152; 165 | 31.1; 22.7 | 137; 152 | 5.1; 5.1 |
-| freshpipe | 240,000/s, failed | 240,000 | 113 | 11,150 | 149.5 | 429 | 4.8 |
-
-At 9,000 events/s every freshpipe decision was fresh. At 180,000, 619 and 12 of 540,000 were not; at 240,000, 291,788
-of 720,000.
-
-## An earlier set, of freshpipe alone
-
-Commit `318ca62`, on another machine of the same type, with a 15 s warm-up and the default admission policy. The peer did
-not build in this set: JDK 17 rejected the repository's `.mvn/jvm.config`. To save time, the two high rates ran on CPUs 16-21
-while the unthrottled replays ran on 0-5, on the same disk. That was a mistake, since the results vary by up to 4x. These are
-the only runs of freshpipe with 24 million events. No run had a violation, and all events were acknowledged.
-
-| scenario | replay, thousand/s | send-to-visible p99.9 | read p99 | ack p99.9 | cores | not fresh |
+| system | replay | replay, thousand/s | send-to-visible p99.9 | read p99 | ack p99.9 | cores |
 | --- | --- | --- | --- | --- | --- | --- |
-| 5x, run alone | 45.9; 46.8; 46.7 | 19.6; 27.3; 30.1 | 1.5; 3.6; 3.7 | 20; 26; 30 | 1.2; 2.0; 2.3 | 0 |
-| 4 million | 3,337; 2,325; 1,953 | 54; 69; 90 | 4.7; 11.9; 10.5 | 50; 69; 86 | 4.9; 5.1; 4.8 | 0 |
-| 24 million | 3,628; 6,448; 6,128 | 80; 33; 30 | 14.4; 3.6; 3.7 | 70; 30; 30 | 5.3; 5.4; 5.4 | 0 |
-| 150,000/s, 1 of 3 passed | 576; 898; 646 | 889; 78; 874 | 115; 11; 119 | 265; 71; 416 | 5.4; 4.8; 5.5 | 51,527; 0; 53,994 |
-| 240,000/s, none passed | 1,023; 0; 3 | 1,371; 14,870; 1,451 | 176; 477; 197 | 980; 1,905; 554 | 5.6; 5.5; 5.6 | 89,733; 530,657; 313,478 |
+| peer, 1 producer | 5x | 44.9; 44.9; 45.0 | 81.6; 165.8; 180.0 | 2.4; 3.0; 2.6 | 77; 164; 173 | 2.9; 3.3; 3.3 |
+| peer, 6 producers | 5x | 44.9; 45.0; 45.1 | 94.5; 110.3; 155.4 | 15.4; 13.5; 20.3 | 80; 108; 116 | 5.1; 5.1; 5.3 |
+| freshpipe | 5x | 49.2; 47.8; 49.2 | 10.1; 9.7; 10.7 | 1.1; 1.1; 1.4 | 8.7; 9.6; 10.2 | 2.2; 2.4; 2.5 |
+| peer | 4 million | 843; 954; 800 | 154; 198; 267 | 16.1; 13.7; 18.7 | 126; 190; 235 | 5.0; 5.1; 5.3 |
+| freshpipe | 4 million | 3,922; 3,758; 4,512 | 17; 22; 15 | 2.4; 2.4; 2.2 | 17; 20; 14 | 5.1; 5.3; 5.1 |
+| peer (busy machine) | 24 million | 1,250; 1,110; 946 | 262; 344; 252 | 29.1; 32.1; 23.4 | 252; 332; 226 | 5.6; 5.7; 5.4 |
+| freshpipe (busy machine) | 24 million | 8,037; 7,692; 7,670 | 38; 22; 24 | 2.5; 2.7; 3.3 | 37; 19; 23 | 5.5; 5.5; 5.4 |
 
-## Where the misses come from
+## The highest live rate
 
-No profile was taken. These are inferences from the figures above.
+A rate passes with 98% of the acknowledgments and of a 5x replay, and a send-to-visible p99.9 under 2 s. The peer rises in
+steps of 20,000. freshpipe starts at twice the peer's best rate, and steps by a quarter of that best rate.
 
-- **Replay rate.** Folding on three replicas triples the work: 6.1 million events/s is 18 million folds a second, about
-  290 ns of server CPU each, against the peer's 3 µs an event. A version of 4 million events takes 1.1 s, of which 0.7 s is
-  folding at that rate. Folding on one replica and copying the rows is the largest gain left.
-- **Read p99.** It is 1.5 ms beside a 5x replay and 4.4 ms beside an unthrottled one, when 5 of the 6 cores are busy.
-- **Live rate.** The generator was not the limit: its lateness p99 was 2.5 ms in the run that failed. Acknowledgments kept up at
-  240,000 events/s, but visibility and replay did not. In two runs the servers were CPU-bound at 5.6 cores. The two runs with
-  a visibility of over 10 s are unexplained, and one of them used only 4.8 cores.
-- **The peer is faster here** than when the targets were set, on a shared host: 88 ms against 200-320, and 1.7 million
-  events/s against 0.8-1.0.
+| machine | system | events/s | replay | send-to-visible p99.9 | read p99 | cores | result |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| idle | peer | 220,000 | 5.0x | 577 | 23 | 4.8 | passed |
+| | peer | 240,000 | 4.85x | 560 | 26 | 4.8 | failed |
+| | freshpipe | 385,000 | 5.5x | 316 | 61 | 5.5 | passed |
+| | freshpipe | 440,000 | 0.01x | 10,450 | infinite | 5.6 | failed |
+| busy | peer | 140,000 | 5.0x | 729 | 41 | 5.0 | passed |
+| | peer | 160,000 | 4.75x | 853 | 85 | 5.2 | failed |
+| | freshpipe | 245,000 | 5.3x | 222 | 24 | 4.9 | passed |
+| | freshpipe | 280,000 | 4.6x | 558 | 62 | 5.4 | failed |
+| busy | peer | 180,000 | 5.0x | 867 | 66 | 5.3 | passed |
+| | peer | 200,000 | 4.3x | 1,126 | 109 | 5.1 | failed |
+| | freshpipe | 315,000 | 5.3x | 428 | 48 | 5.4 | passed |
+| | freshpipe | 360,000 | 0.01x | 11,370 | infinite | 5.5 | failed |
+
+**These three rounds favor freshpipe.** The peer's replay was capped at 5x and freshpipe's at 6x, so only freshpipe could
+make up for the gap between two replays. The peer failed only by its replay rate, at 240,000 narrowly and with a core idle. The script now
+caps both at 6x. One round with that, on the busy machine, gave the peer 200,000 (5.6x replay; 2.6 s of visibility at
+220,000). freshpipe failed at 400,000, 350,000 (4.5x replay) and 300,000 (4.0x), and the round was stopped there. So the
+ratio with equal caps was under 1.5x, and has not been measured on an idle machine.
+
+No run had a violation. At 385,000 events/s, 28,276 of 1,155,000 decisions missed their 50 ms deadline or were otherwise not
+fresh. On another idle machine, an earlier commit passed 300,000 with 303 such decisions, and reached only 4.1x at 380,000.
+freshpipe's limit is the CPU; see [the profile](live-path.md).
+
+## Earlier results
+
+At commit `88f1ba6` the ratios were 4.05x (87.9 against 21.7 ms), 3.9x (1.00 against 3.92 million/s), 2.6x (11.7 against 4.4 ms)
+and at most 1.2x (180,000 events/s with `static-rate`). That machine was another one, and its peer replayed faster. So the replay
+ratio with 4 million events rose while freshpipe's own rate did not.
+
+One earlier set ran two scenarios at once on separate CPUs and one disk. Its results varied by up to 4x.

@@ -21,6 +21,9 @@ PEERS_DIRECTORY = Path(__file__).resolve().parent
 REPOSITORY_ROOT = PEERS_DIRECTORY.parent.parent
 BASE_RATE = 9000
 REPLAY_MULTIPLE = 5
+# At a high rate a replay ends within seconds, and the gap before the next one counts against the
+# average. The cap is therefore above the multiple that Result.is_valid requires.
+HIGH_RATE_REPLAY_CAP = 6
 # Both throttles are approximate, and both windows cut through requests in flight.
 RATE_TOLERANCE = 0.98
 MAX_VISIBLE_MS = 2000
@@ -92,7 +95,7 @@ def list_peer_settings(scenario: Scenario) -> list[str]:
     if scenario.name == "paced":
         return [f"replay={REPLAY_MULTIPLE},producer_count={count}" for count in (1, 6)]
     if scenario.is_throttled:
-        return [f"replay={REPLAY_MULTIPLE},linger_ms=400,producer_count=3"]
+        return [f"replay={HIGH_RATE_REPLAY_CAP},linger_ms=400,producer_count=3"]
     return [f"replay=max,history={scenario.name}"]
 
 
@@ -143,9 +146,7 @@ def run_peer_stack(options: argparse.Namespace, scenarios: list[Scenario], stack
 
 
 def run_freshpipe(options: argparse.Namespace, scenario: Scenario) -> Result:
-    # At a high rate a replay ends within seconds, and the gap before the next one counts against
-    # the average. The cap is therefore above the multiple that Result.is_valid requires.
-    replay_cap = REPLAY_MULTIPLE + 1 if scenario.is_high_rate() else REPLAY_MULTIPLE
+    replay_cap = HIGH_RATE_REPLAY_CAP if scenario.is_high_rate() else REPLAY_MULTIPLE
     history_events = options.large_history_events if scenario.name == "large" else options.small_history_events
     report = run_json_command(
         [
@@ -197,7 +198,7 @@ def search_limit(options: argparse.Namespace, results: list[Result]) -> None:
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("scenarios", nargs="*", default=["paced", "small", "large", "limit"])
-    parser.add_argument("--limit-rates", default="140000,160000,180000,200000,220000,240000", help="ascending")
+    parser.add_argument("--limit-rates", default="160000,180000,200000,220000,240000,260000,280000,300000", help="ascending")
     parser.add_argument("--only", choices=("peer", "freshpipe"), help="runs one system")
     parser.add_argument("--rounds", type=int, default=3)
     parser.add_argument("--server-cpus", default="0-5")
