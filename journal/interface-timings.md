@@ -56,8 +56,6 @@ Small batches explain about half of the added read latency, and cost up to 44% o
 over a long round trip. No read was stale with either, so the large batches stay. Appending a large write in slices on
 the leader might give both, and is untried. Batches [now adapt](http-and-backfill-input.md#hiding-it-from-live-traffic).
 
-the leader might give both, and is untried.
-
 ## After the changes to the live path
 
 `io.freshpipe.cli.bench.InterfaceBenchmark URL` (the cli module's test classes) repeats the requests above, for 3 s each
