@@ -339,6 +339,7 @@ public final class Node {
     }
     sources.onTick(nowNanos);
     control.onTick();
+    views.onTick();
     if (control.isSynchronized()) {
       replicaSet.confirmMetadata();
     }

@@ -15,7 +15,9 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -23,6 +25,7 @@ import org.slf4j.LoggerFactory;
 /** Keeps every view version of the catalog built on every replica of a node. */
 public final class ViewManager {
   private static final Logger LOGGER = LoggerFactory.getLogger(ViewManager.class);
+  private static final int MAX_REPLICAS_FOR_IMMEDIATE_PASS = 256;
   private static final Comparator<Candidate> START_ORDER =
       Comparator.comparing(Candidate::priority).thenComparingLong(Candidate::getSizeRank);
 
@@ -31,6 +34,7 @@ public final class ViewManager {
   private final int maxBuildCount;
   private final Map<Integer, PartitionStages> partitions = new LinkedHashMap<>();
   private final Map<Integer, LocalView> views = new TreeMap<>();
+  private final Set<Integer> deferredViewIds = new TreeSet<>();
 
   /** A view version with its replicas, by partition. */
   private record LocalView(ReplayJob job, Map<Integer, ViewReplica> replicas) {}
@@ -152,8 +156,15 @@ public final class ViewManager {
         && (status.phase() == BuildStatus.Phase.BUILT
             || !replica.isWaiting()
             || view.job().getActiveBuildCount() < maxBuildCount)) {
-      continueBuilds(view);
+      requestBuildPass(view);
     }
+  }
+
+  /** Runs the passes that {@link #requestBuildPass} has deferred. */
+  public void onTick() {
+    List<Integer> viewIds = List.copyOf(deferredViewIds);
+    deferredViewIds.clear();
+    viewIds.stream().map(views::get).filter(Objects::nonNull).forEach(this::continueBuilds);
   }
 
   /** Takes a partition's views off the live path, because its processor must skip entries. */
@@ -267,7 +278,19 @@ public final class ViewManager {
     view.replicas()
         .put(
             stages.partition(),
-            new ViewReplica(host, stages, view.job(), sender, () -> continueBuilds(view)));
+            new ViewReplica(host, stages, view.job(), sender, () -> requestBuildPass(view)));
+  }
+
+  /**
+   * A pass visits every replica, and a replay causes several events for each. With thousands of
+   * replicas that would saturate the event loop, so the events of one tick share a pass.
+   */
+  private void requestBuildPass(LocalView view) {
+    if (view.job().isShared() && partitions.size() > MAX_REPLICAS_FOR_IMMEDIATE_PASS) {
+      deferredViewIds.add(view.job().getViewId());
+    } else {
+      continueBuilds(view);
+    }
   }
 
   private void continueBuilds(LocalView view) {

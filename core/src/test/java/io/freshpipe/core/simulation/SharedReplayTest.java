@@ -75,6 +75,16 @@ class SharedReplayTest {
   }
 
   @Test
+  void deferredPassesKeepAReplayOfManyPartitionsMoving() {
+    startCluster(300, 600);
+    startReplay(0);
+    waitUntilReady(4);
+
+    assertThat(getStatus().replayedEventCount()).isEqualTo(EVENT_COUNT);
+    requireEqualAnswers(NODE_IDS);
+  }
+
+  @Test
   void checkpointsTooSmallForARestartAreDeletedOnceTheVersionIsReady() {
     startCluster(3, 30, 5 * EVENT_COUNT / 2);
     startReplay(0);
