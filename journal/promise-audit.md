@@ -49,6 +49,7 @@ Some clients were still importing when the first four faults came: the Java clie
 Runs 1 and 2 cover those. In run 2, the recorder missed the network partitions, which run 8 covers.
 After run 10, one change moved the client's TLS handshakes to their own thread. On 9ff6b2b and
 after that change, the recorder also ran on one machine, co-located, while each node was killed and one emptied, with no violation.
+Changes from 03e30e5 on were not audited.
 
 ## Promises
 
