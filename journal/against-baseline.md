@@ -1,59 +1,88 @@
 # Against the baseline
 
-The tag `baseline` (`122a60f`) and commit `a3c9058` ran alternately, three times each, on an otherwise idle 32-vCPU AMD EPYC
+The tag `baseline` (`122a60f`) and commit `5475b68` ran alternately, three times each, on an otherwise idle 32-vCPU AMD EPYC
 virtual machine. Each ran its own load generator on the same `kestrel.yaml`: 3 nodes on 6 cores, 3 million events of history,
 9,000 events and 1,800 decisions a second, and three replays.
 
 ```sh
-B="./freshpipe bench --workload bench/workloads/kestrel.yaml --warm-up 15s --duration 15s --json"
-taskset -c 0-15  $B --server-cpus 0-5   --base-port 30000 --replay-rate max &
-taskset -c 16-31 $B --server-cpus 16-21 --base-port 30200 --replay-rate 5
+B="./freshpipe bench --workload bench/workloads/kestrel.yaml --warm-up 25s --duration 15s --json"
+taskset -c 0-9   $B --server-cpus 0-5   --base-port 30000 --replay-rate max &
+taskset -c 10-19 $B --server-cpus 10-15 --base-port 30200 --replay-rate 5 &
+taskset -c 20-29 $B --server-cpus 20-25 --base-port 30400 --load-factor 2 &
+wait
 ```
 
-A commit's two scenarios ran at the same time, on separate CPUs and one disk, so both sides' latencies include some interference.
+- A commit's three scenarios ran at the same time, on separate CPUs and one disk, so both sides' latencies include some interference.
+- The generators differ. The newer one runs its checkers at the idle priority, commits its heap first, and ramps a doubled load up
+  during the warm-up. These runs do not separate that part of the latency gain from the nodes' part.
+- The host was contended during the baseline's first run: 10.8 s of vCPU wait, against 0.7 s in its other runs and 1.6 to 2.3 s
+  in those of `5475b68`.
 
-The baseline's first run has no figures. The experiment's 100 s timeout ended it while it was reading back the keys, after the
-measured window. The host was contended then: 8 s of vCPU wait, against under 1 s in the other runs. Every other run had 0 violations,
-0 refused writes, 135,000 acknowledged events, and 0 of 27,000 decisions not fresh. Latencies are in ms.
+The tables have every run, in order. All 18 had 0 violations and 0 refused writes. Latencies are in ms.
 
 ## Unthrottled replays
 
-| figure | baseline, runs 2 and 3 | `a3c9058` | target |
+| figure | baseline | `5475b68` | target |
 | --- | --- | --- | --- |
-| replay multiple | 80.4; 83.7 | 113.4; 129.2; 132.9 | 100 |
-| replay, million events/s | 2.42; 2.54 | 3.54; 4.05; 4.15 | |
-| context age p99.9 | 61; 59 | 55; 46; 46 | 100 |
-| worst 10 s window | 63; 61 | 57; 48; 48 | 250 |
-| worst partition | 68; 68 | 70; 57; 52 | |
-| send-to-visible p99.9 | 80; 65 | 73; 51; 69 | |
-| read p99 | 11.4; 12.3 | 11.0; 9.3; 8.6 | 5: missed |
-| read p99.9 | 17.8; 18.0 | 17.1; 16.5; 14.3 | 20 |
-| acknowledgment p99.9 | 69; 59 | 64; 51; 66 | 100 |
-| server cores | 5.75; 5.73 | 5.77; 5.72; 5.71 | |
-| peak RSS of a node, MiB | 3,557; 3,571 | 2,217; 2,179; 2,349 | |
-| loading the history, s | 29.2; 27.2 | 18.2; 19.6; 16.6 | |
-| history, bytes a record | 33.6; 33.7 | 33.1; 32.8; 33.3 | 32: missed |
+| replay multiple | 59.4; 71.2; 69.1 | 138.9; 127.4; 118.1 | 100 |
+| context age p99.9 | 76; 68; 68 | 21; 24; 28 | 100 |
+| send-to-visible p99.9 | 74; 76; 80 | 30; 39; 43 | |
+| read p99 | 17.3; 15.0; 16.5 | 3.7; 4.1; 4.2 | 5 |
+| read p99.9 | 24.8; 25.3; 25.2 | 6.6; 6.5; 7.5 | 20 |
+| acknowledgment p99.9 | 68; 68; 72 | 27; 33; 42 | 100 |
+| not fresh, of 27,000 decisions | 0; 0; 0 | 0; 0; 0 | 0 |
+| server cores | 5.54; 5.71; 5.65 | 5.71; 5.77; 5.53 | |
+| peak RSS of a node, MiB | 3,579; 3,536; 3,538 | 2,166; 2,175; 2,187 | |
+| loading the history, s | 47.3; 28.0; 28.3 | 21.4; 21.8; 24.0 | |
+| history, bytes a record | 34.7; 33.5; 33.5 | 27.8; 27.9; 27.8 | 32 |
 
-The replay multiple is 1.6 times the baseline's, on the same cores. The target of 100x requires the latency targets to hold too,
-and read p99 does not.
+By the medians, replay is 1.8 times as fast on the same cores, and read p99 is a quarter of the baseline's. These 15 s runs meet every
+target in the table. On 8-core machines, where the generator has two CPUs, read p99 was [above 5 ms](admission-control-law.md).
 
 ## 5x replays
 
-| figure | baseline, runs 2 and 3 | `a3c9058` |
+| figure | baseline | `5475b68` |
 | --- | --- | --- |
-| replay multiple | 5.27; 5.16 | 5.23; 5.06; 5.01 |
-| context age p99.9 | 53; 21 | 17; 17; 21 |
-| worst 10 s window | 57; 22 | 17; 17; 25 |
-| worst partition | 69; 24 | 18; 19; 31 |
-| send-to-visible p99.9 | 65; 22 | 22; 22; 32 |
-| read p99 | 3.9; 3.8 | 2.8; 3.2; 3.0 |
-| read p99.9 | 6.8; 5.6 | 4.4; 4.8; 4.7 |
-| acknowledgment p99.9 | 66; 22 | 21; 21; 32 |
-| server cores | 2.83; 2.73 | 2.36; 2.20; 2.14 |
-| peak RSS of a node, MiB | 3,448; 3,394 | 2,230; 2,261; 2,293 |
-| loading the history, s | 28.0; 25.2 | 22.1; 16.1; 16.9 |
+| replay multiple | 5.12; 5.17; 5.17 | 5.17; 5.24; 5.29 |
+| context age p99.9 | 21; 34; 37 | 16; 19; 17 |
+| send-to-visible p99.9 | 19; 52; 50 | 20; 26; 24 |
+| read p99 | 4.1; 4.1; 4.7 | 1.8; 1.8; 1.9 |
+| read p99.9 | 6.7; 6.7; 8.5 | 4.0; 4.5; 4.4 |
+| acknowledgment p99.9 | 21; 52; 56 | 21; 26; 24 |
+| not fresh, of 27,000 decisions | 0; 0; 0 | 0; 0; 0 |
+| server cores | 3.01; 2.96; 2.99 | 2.75; 2.96; 2.91 |
+| peak RSS of a node, MiB | 3,441; 3,441; 3,447 | 2,105; 2,099; 2,097 |
+| loading the history, s | 46.7; 32.0; 29.7 | 21.5; 21.8; 23.4 |
+| history, bytes a record | 34.5; 34.0; 34.5 | 27.9; 27.9; 27.6 |
 
-Server CPU and read p99 fell by about a fifth, and memory by a third. The ranges of context age and acknowledgment latency
-overlap, so these runs show no gain in them.
+Read p99 is less than half of the baseline's. The ranges of send-to-visible, acknowledgment latency and server CPU overlap, so these
+runs show no gain in them.
 
-Higher load factors and `wide.yaml` were not part of this experiment.
+## Twice the live load, with 5x replays
+
+| figure | baseline | `5475b68` |
+| --- | --- | --- |
+| replay multiple | 4.94; 5.02; 5.15 | 4.92; 4.87; 4.87 |
+| context age p99.9 | 88; 61; 87 | 33; 33; 25 |
+| send-to-visible p99.9 | 122; 74; 96 | 48; 47; 31 |
+| read p99 | 14.1; 11.7; 12.2 | 3.9; 4.0; 4.2 |
+| read p99.9 | 23.0; 20.2; 27.9 | 7.5; 8.7; 32.4 |
+| acknowledgment p99.9 | 114; 70; 89 | 43; 43; 28 |
+| not fresh, of 54,000 decisions | 0; 0; 0 | 0; 0; 17 |
+| server cores | 4.30; 4.11; 4.05 | 3.44; 3.50; 3.50 |
+| peak RSS of a node, MiB | 3,606; 3,574; 3,576 | 2,209; 2,208; 2,206 |
+| loading the history, s | 48.4; 28.3; 31.8 | 23.0; 22.1; 23.6 |
+| history, bytes a record | 35.1; 34.5; 34.2 | 27.7; 27.5; 27.4 |
+
+Read p99 fell to a third, and server CPU by 15%. **Two results are worse than the baseline's.** The replays ran 2 to 3% below 5x in
+every run. The third run had 17 decisions that were not fresh, and a read p99.9 of 32 ms. Its generator was at most 8 ms late; the
+cause was not recorded.
+
+## Earlier result
+
+Commit `a3c9058` ran the first two scenarios against the same baseline, two at a time and with a 15 s warm-up. Unthrottled, it
+replayed at 113 to 133x against 80 to 84x, and missed two targets: read p99 was 8.6 to 11.0 ms (baseline 11.4 to 12.3), and history
+took 33 bytes a record. With 5x replays it used 2.1 to 2.4 cores against 2.7 to 2.8, so that gain of a fifth did not repeat above.
+The baseline is slower in the newer experiment, so compare only within one.
+
+`wide.yaml` was in neither experiment.
