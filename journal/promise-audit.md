@@ -55,32 +55,32 @@ Changes from 03e30e5 on were not audited.
 
 Counts are totals of the ten runs, from `bench/audit` unless they say Java.
 
-| promise | stated in | result | evidence |
-| --- | --- | --- | --- |
-| An acknowledged write survives one node's crash, pause, partition, or empty, old, damaged or full disk, and a power loss on all. | brief, interfaces, guarantees, runbook | held | 427,722 `ACCEPTED` events; 21,162 keys read back through each node. Java: 10,460,514 events; 3,913,990 keys read back. |
-| A Kafka acknowledgment is the same promise, with `acks=1` too. | interfaces, Kafka | held | 323,924 acknowledgments. |
-| An invalid event fails its whole Kafka batch, and none of it is applied. | interfaces, Kafka | held | 15,540 records, in batches of 4 with one invalid event. |
-| A Kafka producer leaves a failed node. | Kafka | **miss 1**, fixed | In runs 7 and 8, with one faulty node, the longest gap was 10.6 s at a request timeout of 6 s. |
-| A backfill's rows count in every `READY` version when it returns. | interfaces, command line | held | 295 completed imports of 150 new rows, with resends. |
-| The bound is true. | brief, interfaces, guarantees | held | 2,991,687 answers, of which 3,478 lacked an acknowledged event within their bound. Java: 10,847,491. |
-| With declared sources, the bound covers `event_time`. | interfaces, declared sources | **miss 2** | Java: 2,441,695 answers, with one node's clock fast and slow. |
-| An answer over the budget or the read's limit is never `FRESH`; `STALE` needs `mark`; `REFUSED` has no features. | brief, interfaces, guarantees | held | 50,226 `STALE` and 54,435 `REFUSED` results. |
-| A key has one order across streams and versions, which follows acknowledgments, batches and an idempotent producer. An answer is the prefix up to its `offset`. | brief, interfaces, guarantees, Kafka | held | The same 2,991,687 answers, each against every known offset of its key. |
-| A client's offset for a key never decreases, on failover, `promote` or `STALE`. | brief, interfaces, guarantees | held | 1,857,597 answers, over 667 promotions. Java: every answer. |
-| `latest` includes every earlier acknowledgment, and is monotonic on any node. | interfaces, HTTP API | held | 789,856 answers. |
-| A token makes reads include its writes, and stays under 2 KiB. | interfaces, HTTP API | held | 1,067,509 answers with a token. No token had to omit a partition. |
-| A resend counts once, live, by backfill or restamped, across restarts; the stored copy wins. | interfaces, guarantees | held | 50,370 `DUPLICATE` results; 4,544,643 counts against their sets. |
-| A `READY` version equals a recomputation; replay and backfill never overwrite a newer live value; `first`, `last` and `last_n` have the stated order. | brief, interfaces, guarantees, replay | held | 4,544,643 sets of 18 features, with ties and extreme values. Java: 3,087,499 answers against the oracle, and 112,599 undecided. |
-| `count_distinct` is exact up to 256 values, and then within 3%. | interfaces, pipeline file | held | 159,663 answers for the large keys, with 255, 256 and 257 values among them. |
-| Replays and backfills never cause a live write to be refused. | brief, interfaces, guarantees | held | Java: no write was refused in runs 1 to 3 and 7 to 10. Runs 4 to 6 refused 50, 6,963 and 3,473, while overlapping restarts or repeated power losses outlasted the 30 s timeout. |
-| An unread version fails before a live write is refused. | replay, runbook | held | The `memory-growth` drill on 9ff6b2b, on one machine: 1,350,000 events, and none refused. |
-| Windows follow the formula, and `source_time` is between send and acknowledgment, even with one wrong clock. | interfaces, guarantees | held | 4,544,643 values of a 3 s window; 427,722 times, within 250 ms. |
-| An invalid event is `REJECTED` and never applied, and its batch is unaffected. `UNKNOWN` comes only after 5 s. | interfaces, HTTP API | held | 4,284 and 1,416 results. |
-| The top-level status and bound are the worst, with 503 for a refusal; a read gets the version that it names. | interfaces, HTTP API | held; see miss 3 | 821,925 responses. |
-| Index nodes give the same guarantees. | index nodes | held | Runs 2, 4, 6 and 8 to 10. |
-| Nodes can be added, drained and replaced under load. | runbook, index nodes | held | Runs 1 to 4 and 7 to 9 ended with every key read back through each remaining node. |
-| A token without the role is refused, and its events are never applied. | security | held | 1,816 HTTP requests, 1,848 Kafka records, and backfills through the Java client. |
-| A revoked node is refused within 2 s. | security | held | In runs 1 and 7, its last acknowledged write was sent at most 0.2 s after the revocation, and its last `FRESH` read 2.4 s after. |
+| promise | result | evidence |
+| --- | --- | --- |
+| An acknowledged write survives one node's crash, pause, partition, or empty, old, damaged or full disk, and a power loss on all. | held | 427,722 `ACCEPTED` events; 21,162 keys read back through each node. Java: 10,460,514 events; 3,913,990 keys read back. |
+| A Kafka acknowledgment is the same promise, with `acks=1` too. | held | 323,924 acknowledgments. |
+| An invalid event fails its whole Kafka batch, and none of it is applied. | held | 15,540 records, in batches of 4 with one invalid event. |
+| A Kafka producer leaves a failed node. | **miss 1**, fixed | In runs 7 and 8, with one faulty node, the longest gap was 10.6 s at a request timeout of 6 s. |
+| A backfill's rows count in every `READY` version when it returns. | held | 295 completed imports of 150 new rows, with resends. |
+| The bound is true. | held | 2,991,687 answers, of which 3,478 lacked an acknowledged event within their bound. Java: 10,847,491. |
+| With declared sources, the bound covers `event_time`. | **miss 2** | Java: 2,441,695 answers, with one node's clock fast and slow. |
+| An answer over the budget or the read's limit is never `FRESH`; `STALE` needs `mark`; `REFUSED` has no features. | held | 50,226 `STALE` and 54,435 `REFUSED` results. |
+| A key has one order across streams and versions, which follows acknowledgments, batches and an idempotent producer. An answer is the prefix up to its `offset`. | held | The same 2,991,687 answers, each against every known offset of its key. |
+| A client's offset for a key never decreases, on failover, `promote` or `STALE`. | held | 1,857,597 answers, over 667 promotions. Java: every answer. |
+| `latest` includes every earlier acknowledgment, and is monotonic on any node. | held | 789,856 answers. |
+| A token makes reads include its writes, and stays under 2 KiB. | held | 1,067,509 answers with a token. No token had to omit a partition. |
+| A resend counts once, live, by backfill or restamped, across restarts; the stored copy wins. | held | 50,370 `DUPLICATE` results; 4,544,643 counts against their sets. |
+| A `READY` version equals a recomputation; replay and backfill never overwrite a newer live value; `first`, `last` and `last_n` have the stated order. | held | 4,544,643 sets of 18 features, with ties and extreme values. Java: 3,087,499 answers against the oracle, and 112,599 undecided. |
+| `count_distinct` is exact up to 256 values, and then within 3%. | held | 159,663 answers for the large keys, with 255, 256 and 257 values among them. |
+| Replays and backfills never cause a live write to be refused. | held | Java: no write was refused in runs 1 to 3 and 7 to 10. Runs 4 to 6 refused 50, 6,963 and 3,473, while overlapping restarts or repeated power losses outlasted the 30 s timeout. |
+| An unread version fails before a live write is refused. | held | The `memory-growth` drill on 9ff6b2b, on one machine: 1,350,000 events, and none refused. |
+| Windows follow the formula, and `source_time` is between send and acknowledgment, even with one wrong clock. | held | 4,544,643 values of a 3 s window; 427,722 times, within 250 ms. |
+| An invalid event is `REJECTED` and never applied, and its batch is unaffected. `UNKNOWN` comes only after 5 s. | held | 4,284 and 1,416 results. |
+| The top-level status and bound are the worst, with 503 for a refusal; a read gets the version that it names. | held; see miss 3 | 821,925 responses. |
+| Index nodes give the same guarantees. | held | Runs 2, 4, 6 and 8 to 10. |
+| Nodes can be added, drained and replaced under load. | held | Runs 1 to 4 and 7 to 9 ended with every key read back through each remaining node. |
+| A token without the role is refused, and its events are never applied. | held | 1,816 HTTP requests, 1,848 Kafka records, and backfills through the Java client. |
+| A revoked node is refused within 2 s. | held | In runs 1 and 7, its last acknowledged write was sent at most 0.2 s after the revocation, and its last `FRESH` read 2.4 s after. |
 
 Not checked here: two nodes losing data, retention and the windowless `last` beyond it, `stddev` of extreme values, tokens that
 omit partitions, a suspended machine, a failed fsync, `recover --trust-disk`, rotating the authority, the Python client, Kafka
