@@ -48,7 +48,7 @@ final class WatermarkScenarios {
         .getNetwork()
         .delayLink(
             new Link(roles.second(), roles.leader()),
-            context.random.nextLong(450, 530) * MILLISECOND,
+            context.random.nextLong(450, 500) * MILLISECOND,
             SECOND);
     context.runBetween(20, 40);
     context.cutFromNodes(roles.leader());
