@@ -107,11 +107,17 @@ d888b16, one run each, and none found a broken promise. [history-copy.md](histor
 | `membership` | Add 12.1 s, replace 68.6 s, drain 13.1 s. 213 of 396,000 late; 0 in an earlier run. |
 | `corruption` | Ready after 12.4 s (WAL), 40.6 s (all files) and 18.3 s (all killed). A damaged segment waits until a peer has sealed its offsets. |
 | `metadata-outage`, `full-disk`, `overload`, `slow-clients` | Passed. With slow clients, 0 decisions were late, but 2,083 in an earlier run. |
-| `full-id-table` | Passed. Ids peaked at 29 of 51 MiB, but the longest acknowledgment gap was 30 s; 53 s in an earlier run. |
+| `full-id-table` | **Failed** in both runs with the checks below: a partition committed no write for 59 and 55 s. Its other checks passed. |
 | `scale` | **Failed** in two of three runs: with one slow index, 180 and 190 of 2,600 probe reads were stale. No bound was false. |
 
 `full-id-table` used to wait for a full table. Writes are now slowed before that, so it checks instead that ids stay within
-their share of the heap, that the load was slowed, and that a write is accepted afterwards.
+their share of the heap, that the load was slowed, and that a write is accepted afterwards. As before, `/v1/status` must
+name recent event ids. One check is new: every partition commits a write at least every 10 s.
+
+Its two runs were on 6282061, on a shared machine with the nodes on 8 cores. Ids peaked at 28.5 of 51 MiB, no decision was
+late, and the checker found no violation. Of 1.89 million events, 13% were acknowledged. In the second run, 18 of 60 partitions
+had a gap of 12 s or more, while 23 had none above 2 s. So pacing starves some partitions; this is not fixed. On d888b16,
+without that check, the longest acknowledgment gap was 30 s, and 53 s in an earlier run.
 
 In `scale`, 2,000 replicas saturate each node's event loop, and about three quarters of the load's decisions are not
 fresh even with no fault. In one profile, 31% of the loop's samples were in `ViewManager.continueBuilds`, which passes over

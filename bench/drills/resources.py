@@ -14,6 +14,7 @@ from harness import Cluster, Drill, Json, Load, run_cluster, run_load, wait_unti
 MIB = 1 << 20
 # Two fifths of a 256 MiB heap's part above 128 MiB.
 MAX_RECENT_ID_BYTES = 128 * MIB * 2 // 5
+MAX_COMMIT_GAP_SECONDS = 10
 
 
 def set_free_bytes(cluster: Cluster, node_id: int, free_bytes: int | None) -> None:
@@ -225,19 +226,45 @@ def run_overload(drill: Drill) -> None:
         record_state(cluster, "after")
 
 
+def fetch_log_offset(cluster: Cluster, partition_id: int) -> int:
+    """Returns the highest log offset among the partition's replicas that answer, or 0."""
+    replicas = cluster.fetch_json(1, f"/v1/watermarks?partition={partition_id}")["replicas"]
+    return max((int(replica["log"]["offset"]) for replica in replicas if "log" in replica), default=0)
+
+
 def run_full_id_table(drill: Drill) -> None:
     """Offers three times the per-node rates to nodes whose heap cannot hold two minutes of event ids."""
     with run_cluster(drill, node_java_options="-Xms128m -Xmx256m") as cluster:
         with run_load(cluster, 70, "--load-factor", 3, "--replay-rate", 0) as load:
             load.begin_phase("overloaded")
             peak_id_bytes = 0.0
-            for _ in range(65):
+            commit_gap_seconds: dict[int, float] = {}
+            blocked_reasons: set[str] = set()
+            # For each partition, its highest log offset and the time of the first sample with that offset.
+            last_commits: dict[int, tuple[int, float]] = {}
+            deadline = time.monotonic() + 65
+            while time.monotonic() < deadline:
                 time.sleep(1)
                 peak_id_bytes = max(
                     peak_id_bytes, *(cluster.fetch_metric(node_id, "recent_id_bytes") for node_id in (1, 2, 3)))
+                for partition in cluster.fetch_json(1, "/v1/status")["partitions"]:
+                    blocked_reasons.add(partition["blocked_reason"] or "")
+                    partition_id = partition["id"]
+                    offset, now = fetch_log_offset(cluster, partition_id), time.monotonic()
+                    last_offset, commit_time = last_commits.setdefault(partition_id, (offset, now))
+                    commit_gap_seconds[partition_id] = max(commit_gap_seconds.get(partition_id, 0), now - commit_time)
+                    if offset > last_offset:
+                        last_commits[partition_id] = (offset, now)
             record_state(cluster, "overloaded")
             drill.record_figure("peak_recent_id_mib", peak_id_bytes / MIB)
+            drill.record_figure("blocked_reasons", sorted(blocked_reasons - {""}))
+            drill.record_figure("longest_commit_gaps_s", sorted(map(round, commit_gap_seconds.values())))
             drill.check_condition(peak_id_bytes <= MAX_RECENT_ID_BYTES, "ids stay within their share of the heap")
+            drill.check_condition(
+                any("recent event ids" in reason for reason in blocked_reasons), "/v1/status names recent event ids")
+            drill.check_condition(
+                max(commit_gap_seconds.values()) <= MAX_COMMIT_GAP_SECONDS,
+                f"every partition commits a write at least every {MAX_COMMIT_GAP_SECONDS} s")
             result = load.collect_result(must_be_running=False)
         drill.check_condition(result["ack_p999_ms"] > 5000, "the load reaches the limit, and writes are slowed")
         drill.record_figure("recovery_s", wait_until(
