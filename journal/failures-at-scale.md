@@ -48,3 +48,10 @@ is that of one sampled partition.
 fresh (75,456 of them answered after 50 ms), the longest acknowledgment gap was 12 s, and 6,216 of 810,000 writes were
 refused or unsent, with the generator up to 10.8 s late. The checker found no violation. The tick is 40 ms at this replica
 count, and the CPUs were oversubscribed; we did not separate the two.
+
+## After folding once
+
+With [shared builds](fold-once.md), the drill failed "other replicas answer" in 2 of 3 runs, with no false bound. Every build status and task end
+visited all 2,000 replicas of a view, which took 31% of the event loop. Above 256 replicas, the events of one tick now share a pass. The drill then passed 3
+of 3 runs on another 8-core machine; the two builds were not alternated. The loop is still overloaded at this density, which is 33 times the design's:
+103,000 to 121,000 of 162,000 decisions were not fresh. No write was refused, and the longest acknowledgment gap was 2.4 s.

@@ -82,6 +82,10 @@ acknowledgment for 53 s. The client now halves a batch that an overloaded leader
 which is the writes' timeout, and 250,000 of 1.9 million events were acknowledged instead of 227,000. So at such an overload
 most events still expire in the client's queue, since each needs all of its keys' partitions.
 
+The 30 s understates the stall: the partitions' offsets [later showed](fault-drills.md) gaps of 55 and 59 s. From reading the code, the likely cause is
+that the pacer has one allowance for a node's leaders and followers, so the other nodes' leaders can use all of it. 18 of 60 partitions starved,
+which is about one node's share. A separate allowance for each leader was not built.
+
 ## Latency at 9,000 events/s
 
 Two runs each, alternated, on an 8-core machine with 3 nodes on 6 cores:
