@@ -97,7 +97,7 @@ final class Controller {
       case StatusRequest statusRequest -> {
         // A new leader stays silent until it has the reports; the sender then asks again.
         if (nowNanos - startNanos > FIRST_REPORT_TIMEOUT_NANOS
-            || tracker.findNodesBelowRound(metadata, FIRST_ROUND, nowNanos).isEmpty()) {
+            || tracker.hasAllReports(metadata, nowNanos)) {
           statuses.answerRequest(senderId, statusRequest, metadata, nowNanos);
         }
       }

@@ -92,6 +92,11 @@ final class NodeTracker {
     return findRunningNodes(metadata, contact -> contact.reportRound < round, nowNanos);
   }
 
+  /** Returns whether every running node has reported in this term. */
+  boolean hasAllReports(ClusterMetadata metadata, long nowNanos) {
+    return findNodesBelowRound(metadata, Controller.FIRST_ROUND, nowNanos).isEmpty();
+  }
+
   private List<Integer> findRunningNodes(
       ClusterMetadata metadata, Predicate<Contact> isBehind, long nowNanos) {
     List<Integer> nodeIds = new ArrayList<>();

@@ -42,7 +42,7 @@ final class ViewEvictor {
         || nowNanos - shortageStartNanos
             < SHORTAGE_REPORT_COUNT * NodeReporter.computeReportIntervalNanos(metadata)
         || views.stream().anyMatch(ReplayProgress::isUnfinished)
-        || !tracker.findNodesBelowRound(metadata, Controller.FIRST_ROUND, nowNanos).isEmpty()) {
+        || !tracker.hasAllReports(metadata, nowNanos)) {
       return null;
     }
     ViewEntry evicted =

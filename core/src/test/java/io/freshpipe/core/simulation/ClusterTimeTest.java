@@ -1,12 +1,10 @@
 package io.freshpipe.core.simulation;
 
-import static io.freshpipe.core.simulation.Timeline.MILLISECOND;
 import static io.freshpipe.core.simulation.Timeline.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.freshpipe.core.control.ClusterMetadata;
 import io.freshpipe.core.node.NodeInspector;
-import io.freshpipe.core.partition.LogTuning;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -17,10 +15,7 @@ class ClusterTimeTest {
   private static final long HOUR_MILLIS = 3_600_000;
 
   private final SimulatedCluster cluster =
-      new SimulatedCluster(
-          new SplittableRandom(1),
-          new SimulatedCluster.Shape(
-              3, 0, 1, MILLISECOND, 1L << 30, 1L << 30, 60_000, LogTuning.DEFAULT));
+      new SimulatedCluster(new SplittableRandom(1), SimulatedCluster.Shape.SINGLE_PARTITION);
   private final Timeline timeline = cluster.getTimeline();
   private final SimulatedMachine spareMachine = cluster.addMachine();
 

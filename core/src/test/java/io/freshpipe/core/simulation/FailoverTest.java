@@ -17,7 +17,6 @@ import io.freshpipe.core.simulation.SimulatedNetwork.Link;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.OptionalLong;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -284,9 +283,6 @@ class FailoverTest {
             "m-" + eventCount % 20,
             "card",
             KEY);
-    return client
-        .getCore()
-        .getEncoder()
-        .encode(SimulatedPipeline.PAYMENTS, event, OptionalLong.empty());
+    return client.encodePayment(event);
   }
 }

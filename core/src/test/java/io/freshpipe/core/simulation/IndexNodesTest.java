@@ -28,7 +28,6 @@ import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.OptionalLong;
 import java.util.SplittableRandom;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -229,11 +228,7 @@ class IndexNodesTest {
               timeline.getWallMillis(),
               "card",
               CARD);
-      events.add(
-          client
-              .getCore()
-              .getEncoder()
-              .encode(SimulatedPipeline.PAYMENTS, event, OptionalLong.empty()));
+      events.add(client.encodePayment(event));
     }
     List<WriteResult> results =
         waitForResult(

@@ -19,7 +19,6 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.OptionalLong;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -120,14 +119,7 @@ class NodeFuzzTest {
     timeline.runFor(SECOND);
     Map<String, Object> event =
         Map.of("event_id", "e", "event_time", timeline.getWallMillis(), "card", "c", "amount", 5L);
-    byte[] record =
-        client
-            .getCore()
-            .getEncoder()
-            .encode(SimulatedPipeline.PAYMENTS, event, OptionalLong.empty())
-            .getRecords()
-            .getFirst()
-            .bytes();
+    byte[] record = client.encodePayment(event).getRecords().getFirst().bytes();
     return new Request.Write(1, 0, cluster.getNewestMetadata().version(), false, record);
   }
 

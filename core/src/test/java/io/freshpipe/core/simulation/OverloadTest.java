@@ -22,7 +22,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.OptionalLong;
 import java.util.SplittableRandom;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
@@ -207,12 +206,7 @@ class OverloadTest {
                         eventTime,
                         "card",
                         cardOfEventId.apply(eventId)))
-            .map(
-                event ->
-                    client
-                        .getCore()
-                        .getEncoder()
-                        .encode(SimulatedPipeline.PAYMENTS, event, OptionalLong.empty()))
+            .map(event -> client.encodePayment(event))
             .toList();
     List<WriteResult> results = new ArrayList<>();
     client.runOnLoop(

@@ -29,7 +29,6 @@ import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.OptionalLong;
 import java.util.SplittableRandom;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -322,23 +321,18 @@ class SharedReplayTest {
 
   private EncodedEvent encodePayment(int index, String card) {
     long eventTime = timeline.getWallMillis() - 60_000;
-    return client
-        .getCore()
-        .getEncoder()
-        .encode(
-            SimulatedPipeline.PAYMENTS,
-            Map.of(
-                "event_id",
-                "e" + index,
-                "event_time",
-                eventTime,
-                "card",
-                card,
-                "merchant",
-                card,
-                "amount",
-                index),
-            OptionalLong.empty());
+    return client.encodePayment(
+        Map.of(
+            "event_id",
+            "e" + index,
+            "event_time",
+            eventTime,
+            "card",
+            card,
+            "merchant",
+            card,
+            "amount",
+            index));
   }
 
   private void startReplay(long maxRate) {

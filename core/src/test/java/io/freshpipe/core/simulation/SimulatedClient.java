@@ -1,5 +1,6 @@
 package io.freshpipe.core.simulation;
 
+import io.freshpipe.client.EncodedEvent;
 import io.freshpipe.client.routing.ClientTransport;
 import io.freshpipe.client.routing.RoutingConfig;
 import io.freshpipe.client.routing.RoutingCore;
@@ -9,6 +10,7 @@ import io.freshpipe.protocol.message.WireCodec;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.SplittableRandom;
 
 /** The production client core on simulated connections. A cut link silently stalls a connection. */
@@ -43,6 +45,10 @@ final class SimulatedClient implements ClientTransport {
 
   RoutingCore getCore() {
     return core;
+  }
+
+  EncodedEvent encodePayment(Map<String, ?> event) {
+    return getCore().getEncoder().encode(SimulatedPipeline.PAYMENTS, event, OptionalLong.empty());
   }
 
   /** Runs an action on the client's thread, and then polls the core. */

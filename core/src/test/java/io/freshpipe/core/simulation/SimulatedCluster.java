@@ -38,7 +38,11 @@ final class SimulatedCluster implements AutoCloseable {
       long rowMemoryLimitBytes,
       long heapBytes,
       long replacementDelayMillis,
-      LogTuning tuning) {}
+      LogTuning tuning) {
+    /** Three nodes with one partition and ample memory. */
+    static final Shape SINGLE_PARTITION =
+        new Shape(3, 0, 1, Timeline.MILLISECOND, 1L << 30, 1L << 30, 60_000, LogTuning.DEFAULT);
+  }
 
   SimulatedCluster(RandomGenerator random, Shape shape) {
     this.random = random;

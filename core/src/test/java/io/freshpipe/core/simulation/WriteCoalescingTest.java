@@ -1,6 +1,5 @@
 package io.freshpipe.core.simulation;
 
-import static io.freshpipe.core.simulation.Timeline.MILLISECOND;
 import static io.freshpipe.core.simulation.Timeline.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -10,13 +9,11 @@ import io.freshpipe.client.WriteResult;
 import io.freshpipe.client.WriteStatus;
 import io.freshpipe.core.control.AdminCommand;
 import io.freshpipe.core.node.NodeInspector;
-import io.freshpipe.core.partition.LogTuning;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.OptionalLong;
 import java.util.SplittableRandom;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
@@ -29,10 +26,7 @@ class WriteCoalescingTest {
   private static final int CLIENT_COUNT = 30;
 
   private final SimulatedCluster cluster =
-      new SimulatedCluster(
-          new SplittableRandom(1),
-          new SimulatedCluster.Shape(
-              3, 0, 1, MILLISECOND, 1L << 30, 1L << 30, 60_000, LogTuning.DEFAULT));
+      new SimulatedCluster(new SplittableRandom(1), SimulatedCluster.Shape.SINGLE_PARTITION);
   private final Timeline timeline = cluster.getTimeline();
   private final List<SimulatedClient> clients =
       IntStream.range(0, CLIENT_COUNT)
@@ -97,11 +91,7 @@ class WriteCoalescingTest {
       Map<String, Object> fields = new HashMap<>(Map.of("card", "c"));
       fields.put("event_id", eventIdOfClient.apply(index));
       fields.put("event_time", timeline.getWallMillis());
-      EncodedEvent event =
-          client
-              .getCore()
-              .getEncoder()
-              .encode(SimulatedPipeline.PAYMENTS, fields, OptionalLong.empty());
+      EncodedEvent event = client.encodePayment(fields);
       client.runOnLoop(
           () -> client.getCore().write(List.of(event), WriteOptions.DEFAULT, results::addAll));
     }
