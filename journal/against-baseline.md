@@ -86,3 +86,9 @@ took 33 bytes a record. With 5x replays it used 2.1 to 2.4 cores against 2.7 to 
 The baseline is slower in the newer experiment, so compare only within one.
 
 `wide.yaml` was in neither experiment.
+
+## The headline runs
+
+The three-node table of [Benchmarks](../docs/benchmarks.md) is d888b16 alone, on one 8-core machine: 5x, uncapped and TLS in turn, three times, and then twice the load
+once. No run was discarded. The generator was at most 5.9 ms late at p99.9. One run of 03e30e5 with ten times the keys and history followed on that machine:
+it took 245 s to load 30 million events, 4.8 server cores and 4,095 MiB a node, and its read p99 of 12.6 ms was not profiled.

@@ -19,7 +19,7 @@ and the slow answers came from the two *healthy* nodes.
 | --- | --- | --- | --- |
 | Each healthy node sent 20 to 90 MB/s for over 10 s to an emptied one, against 3 MB/s before. | A leader sent up to 4 MiB for each partition at once. A follower that waited for history refused it, and got it again after each round trip. | After a rejection, one entry is in flight until one is stored. | `FailoverTest`; 10 MB in 200 ms |
 | Both healthy nodes took 57 to 68 ms when a paused node resumed. | The backlog left in frames of 4 MiB, which the event loop copies, checksums and encrypts in one step. | `CatchUpBudget`: 12 MiB/s for each node, in appends of 64 KiB. | `FailoverTest`; 8.3 MB in 20 ms |
-| Both healthy nodes stalled at the moment of reconnection. The returning node logged stalls of over 100 ms in elliptic-curve code. | TLS handshakes ran on the event loops of nodes and clients, in cold code. | They run on the common pool. | none |
+| Both healthy nodes stalled at the moment of reconnection. The returning node logged stalls of over 100 ms in elliptic-curve code. | TLS handshakes ran on the event loops of nodes and clients, in cold code. | A node runs them on the common pool. So did the client in the measured runs; it now has its own thread, since an application can saturate that pool. | none |
 | First hedges left after 21 to 46 ms. | The hedge delay follows the mean round trip, which a slow node raises just when hedges are needed. | At most 8 ms above the fastest recent round trip. | `HedgeBudgetTest`; no answer in 20 ms |
 | With 100 to 150 ms of delay and 10% loss on one node, 1,249 decisions were late, and hedges left after 66 or 166 ms. | That node kept leading, so a third of the partitions lagged everywhere. Lag outweighed latency in the ranking, reads went to the slow node, and their hedges emptied the new budget. | A node that is 40 ms late ranks below any fresh replica. Second answers for lag do not use the reserve. | `HedgeBudgetTest`; no answer in 30 ms |
 | During an election, reads went to the paused node first. | The surviving replicas lagged by more than it had been silent. | A node with an overtaken read that is 40 ms old ranks as late. | `HedgeBudgetTest`; a hedge delay for each read |

@@ -49,3 +49,7 @@ first time. Event loops then stalled past the election timeout, and the metadata
   `ControlRelayTest` covers it; it was not run again on 1,000 processes.
 - **`init add-node` took 57 s**, since it parsed 1,000 files that each list 1,000 founders. It now reads only each file's own keys, in 3 s.
 - Three generators ran out of memory with the checker's state for 610 million keys, hence the tenth.
+- The first 1% load was started while the voters were still stalled, and its generators timed out. The repair above was therefore measured without load.
+
+A trial on 128 processes, 16 to a machine, came first. They were ready in 29 to 40 s. At 1% of their load, 220 of 30,720 decisions were late and replays
+reached 0.7x, with no violation. It showed neither fault above.

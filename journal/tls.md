@@ -71,3 +71,6 @@ handshake, at about 4x: a restarted node of a 100-node cluster does some 200 of 
 | decisions answered after 50 ms, of 54,000 | 0, 28, 2 | 0, 0, 0 |
 
 TLS costs about 0.1 core, or 3%. The tails differ more between runs than between the variants.
+
+The same alternation at d888b16 gave 3.5, 3.6 and 3.2 cores without TLS and 3.6, 3.5 and 3.6 with it. Read p99 was 4.0, 4.2 and 2.8 ms against
+4.7, 4.4 and 4.9, and no decision was late.
