@@ -121,7 +121,7 @@ class Client:
                 results, sent_at = answer
                 elapsed_ms = math.ceil((time.monotonic() - sent_at) * 1000)
                 return Context(
-                    tuple(_judge_result(r, elapsed_ms, max_staleness_ms, on_stale) for r in results)
+                    tuple(_classify_freshness(r, elapsed_ms, max_staleness_ms, on_stale) for r in results)
                 )
 
             for attempts_left in range(min(len(self._nodes), _MAX_READ_ATTEMPTS), 0, -1):
@@ -176,7 +176,7 @@ class Client:
         self._nodes.append(self._nodes.pop(0))
 
 
-def _judge_result(
+def _classify_freshness(
     result: Mapping[str, Any], elapsed_ms: int, max_staleness_ms: int, on_stale: str
 ) -> ReadResult:
     """Adds `elapsed_ms` to the node's bound, and lowers the status if that exceeds the limit."""

@@ -28,7 +28,7 @@ final class Endpoint {
   /** The penalty of an endpoint whose last connection failed. It exceeds every usable bound. */
   private static final long FAILED_PENALTY = 3600 * SECOND;
 
-  private static final long SUSPECT_SILENCE = 250 * MILLISECOND;
+  private static final long SUSPECT_TIMEOUT_NANOS = 250 * MILLISECOND;
   private static final long PING_SILENCE = SECOND;
   private static final long MAX_SILENCE = 3 * SECOND;
   private static final long MAX_REQUEST_AGE = 15 * SECOND;
@@ -99,7 +99,7 @@ final class Endpoint {
       }
       return FAILED_PENALTY;
     }
-    return !pendingRequests.isEmpty() && now - silentSince > SUSPECT_SILENCE
+    return !pendingRequests.isEmpty() && now - silentSince > SUSPECT_TIMEOUT_NANOS
         ? now - silentSince
         : 0;
   }

@@ -206,7 +206,7 @@ final class PendingRead {
 
   /** Judges the best answer at {@code now}, advances the session, and ends the read. */
   ReadResult deliver(long now) {
-    ReadResult result = bestAnswer == null ? createRefusal() : judgeAnswer(bestAnswer, now);
+    ReadResult result = bestAnswer == null ? createRefusal() : classifyFreshness(bestAnswer, now);
     if (result.status() != ReadStatus.REFUSED) {
       floor.recordDelivery(result.offset());
     }
@@ -336,7 +336,7 @@ final class PendingRead {
     return answer.computeBoundMillis(now) <= options.maxStaleness().toMillis();
   }
 
-  private ReadResult judgeAnswer(Answer answer, long now) {
+  private ReadResult classifyFreshness(Answer answer, long now) {
     long boundMillis = answer.computeBoundMillis(now);
     ReadStatus status = ReadStatus.FRESH;
     String error = null;

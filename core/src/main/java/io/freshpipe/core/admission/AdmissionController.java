@@ -115,7 +115,7 @@ public final class AdmissionController {
   }
 
   /** Returns why replay runs below the node's capacity, or null. */
-  public @Nullable String getHoldReason() {
+  public @Nullable String getThrottleReason() {
     if (allowance.workers() == 0) {
       return "no slack in the freshness budget";
     }

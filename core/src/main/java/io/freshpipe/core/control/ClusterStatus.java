@@ -82,7 +82,7 @@ public record ClusterStatus(
    * @param replayedEventCount counts each source event once, and never decreases
    * @param remainingMillis the estimated time until the replay ends, or {@link #UNKNOWN}
    * @param maxReplayRate the cap in events a second, or 0 for none
-   * @param holdReason why the replay is slowed or stopped on some node
+   * @param throttleReason why the replay is slowed or stopped on some node
    */
   public record View(
       int id,
@@ -95,6 +95,6 @@ public record ClusterStatus(
       long eventsPerSecond,
       long remainingMillis,
       long maxReplayRate,
-      @Nullable String holdReason,
+      @Nullable String throttleReason,
       @Nullable String failure) {}
 }

@@ -1,6 +1,6 @@
 package io.freshpipe.core.control;
 
-import io.freshpipe.core.log.RaftGroup;
+import io.freshpipe.core.raft.RaftGroup;
 import org.jspecify.annotations.Nullable;
 
 /** What a node provides to its {@link ControlPlane}, on the event loop. */

@@ -17,7 +17,7 @@ import io.freshpipe.core.control.ControlMessage.Relayed;
 import io.freshpipe.core.control.ControlMessage.Snapshot;
 import io.freshpipe.core.control.ControlMessage.StatusReply;
 import io.freshpipe.core.control.ControlMessage.StatusRequest;
-import io.freshpipe.core.log.RaftGroup;
+import io.freshpipe.core.raft.RaftGroup;
 import io.freshpipe.core.runtime.FileStore;
 import io.freshpipe.core.runtime.NodeRuntime;
 import io.freshpipe.core.runtime.TaskExecutor;

@@ -8,7 +8,7 @@ import io.freshpipe.core.control.ControlMessage.Registration;
 import io.freshpipe.core.control.ControlMessage.Report;
 import io.freshpipe.core.control.ControlMessage.StatusRequest;
 import io.freshpipe.core.control.ControlMessage.VersionAck;
-import io.freshpipe.core.log.RaftGroup;
+import io.freshpipe.core.raft.RaftGroup;
 import io.freshpipe.core.runtime.TaskExecutor;
 import java.util.List;
 import java.util.Objects;

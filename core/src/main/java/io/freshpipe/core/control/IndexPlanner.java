@@ -28,17 +28,17 @@ final class IndexPlanner {
   /**
    * Creates a planner for one plan.
    *
-   * @param silentIds the nodes that are not running
+   * @param unresponsiveNodeIds the nodes that are not running
    * @param expiredIds those of them that have been silent for longer than the replacement delay
    */
-  IndexPlanner(List<NodeEntry> entries, Set<Integer> silentIds, Set<Integer> expiredIds) {
+  IndexPlanner(List<NodeEntry> entries, Set<Integer> unresponsiveNodeIds, Set<Integer> expiredIds) {
     evictedIds = new HashSet<>(expiredIds);
     for (NodeEntry entry : entries) {
       if (entry.info().role() == NodeRole.INDEX) {
         nodes.put(entry.id(), entry.info());
         if (entry.state() == NodeState.DRAINING) {
           evictedIds.add(entry.id());
-        } else if (entry.state() == NodeState.UP && !silentIds.contains(entry.id())) {
+        } else if (entry.state() == NodeState.UP && !unresponsiveNodeIds.contains(entry.id())) {
           eligibleNodes.add(entry.info());
         }
       }

@@ -2,9 +2,9 @@ package io.freshpipe.core.control;
 
 import io.freshpipe.core.control.ControlMessage.Deltas;
 import io.freshpipe.core.control.ControlMessage.Snapshot;
-import io.freshpipe.core.log.LogBase;
-import io.freshpipe.core.log.LogEntry;
-import io.freshpipe.core.log.RaftGroup;
+import io.freshpipe.core.raft.LogEntry;
+import io.freshpipe.core.raft.LogSnapshot;
+import io.freshpipe.core.raft.RaftGroup;
 import java.util.ArrayDeque;
 import org.jspecify.annotations.Nullable;
 
@@ -70,7 +70,7 @@ final class MetadataStore {
       appliedGroup = group;
       appliedIndex = 0;
     }
-    LogBase base = group.getBase();
+    LogSnapshot base = group.getSnapshot();
     if (appliedIndex < base.index()) {
       if (base.state().length > 0) {
         installSnapshot(MetadataCodec.decodeMetadata(base.state()));

@@ -44,13 +44,13 @@ public record NodeReport(
   /**
    * One view version on this node.
    *
-   * @param holdReason why its replay is slowed or stopped here
+   * @param throttleReason why its replay is slowed or stopped here
    * @param failure why it cannot be built here; this fails a version that is not yet {@code READY}
    */
   public record View(
       int viewId,
       List<ViewPartition> partitions,
-      @Nullable String holdReason,
+      @Nullable String throttleReason,
       @Nullable String failure) {}
 
   /**

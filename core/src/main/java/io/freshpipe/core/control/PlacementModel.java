@@ -95,7 +95,7 @@ final class PlacementModel {
   PlacementModel(PlacementPlanner.Input input) {
     Set<Integer> hostIds = new HashSet<>();
     input.partitions().forEach(placement -> hostIds.addAll(placement.hosts()));
-    long silentHostCount = hostIds.stream().filter(input.silentIds()::contains).count();
+    long silentHostCount = hostIds.stream().filter(input.unresponsiveNodeIds()::contains).count();
     // When most nodes are silent, the likely cause is the network, and copying data would not help.
     boolean isReplacementAllowed = 2 * silentHostCount < hostIds.size();
     Map<String, Integer> domainIds = new HashMap<>();
@@ -106,7 +106,7 @@ final class PlacementModel {
               entry,
               domainIds.computeIfAbsent(entry.info().machine(), _ -> domainIds.size()),
               domainIds.computeIfAbsent(entry.info().zone(), _ -> domainIds.size()),
-              !input.silentIds().contains(entry.id()),
+              !input.unresponsiveNodeIds().contains(entry.id()),
               isReplacementAllowed && input.expiredIds().contains(entry.id()));
       nodes.add(node);
       nodesById.put(node.id, node);

@@ -36,19 +36,19 @@ final class PlacementPlanner implements SlicedTask<Map<Integer, List<Integer>>> 
   /**
    * What a plan depends on.
    *
-   * @param silentIds the nodes that are not running
+   * @param unresponsiveNodeIds the nodes that are not running
    * @param expiredIds those of them that have been silent for longer than the replacement delay
    */
   record Input(
       List<NodeEntry> nodes,
       Placement metadataPlacement,
       List<Placement> partitions,
-      Set<Integer> silentIds,
+      Set<Integer> unresponsiveNodeIds,
       Set<Integer> expiredIds) {
     /** Returns whether a plan for {@code other} is valid here; only finished moves may differ. */
     boolean hasSameTargetsAndNodes(Input other) {
       return nodes.equals(other.nodes)
-          && silentIds.equals(other.silentIds)
+          && unresponsiveNodeIds.equals(other.unresponsiveNodeIds)
           && metadataPlacement.epoch() == other.metadataPlacement.epoch()
           && IntStream.range(0, partitions.size())
               .allMatch(i -> partitions.get(i).epoch() == other.partitions.get(i).epoch());

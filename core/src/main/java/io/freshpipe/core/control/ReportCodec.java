@@ -101,7 +101,7 @@ final class ReportCodec {
           output.writeVarLong(partition.replayedRecordCount());
           output.writeVarLong(partition.totalRecordCount());
         });
-    WireFields.writeOptional(output, view.holdReason(), output::writeString);
+    WireFields.writeOptional(output, view.throttleReason(), output::writeString);
     WireFields.writeOptional(output, view.failure(), output::writeString);
   }
 
@@ -179,7 +179,7 @@ final class ReportCodec {
     output.writeVarLong(view.eventsPerSecond());
     output.writeSignedVarLong(view.remainingMillis());
     output.writeVarLong(view.maxReplayRate());
-    WireFields.writeOptional(output, view.holdReason(), output::writeString);
+    WireFields.writeOptional(output, view.throttleReason(), output::writeString);
     WireFields.writeOptional(output, view.failure(), output::writeString);
   }
 

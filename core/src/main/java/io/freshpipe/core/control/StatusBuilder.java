@@ -77,7 +77,7 @@ final class StatusBuilder {
               view.eventsPerSecond(),
               view.remainingMillis(),
               view.maxReplayRate(),
-              view.holdReason(),
+              view.throttleReason(),
               view.failure()));
     }
     return new ClusterStatus(
@@ -169,15 +169,15 @@ final class StatusBuilder {
         rate,
         remainingMillis,
         view.maxReplayRate(),
-        isReplaying ? findHoldReason(viewId) : null,
+        isReplaying ? findThrottleReason(viewId) : null,
         view.failure());
   }
 
-  private @Nullable String findHoldReason(int viewId) {
+  private @Nullable String findThrottleReason(int viewId) {
     for (Map.Entry<Integer, IndexedReport> entry : reports.entrySet()) {
       NodeReport.View view = entry.getValue().findView(viewId);
-      if (view != null && view.holdReason() != null) {
-        return "node " + entry.getKey() + ": " + view.holdReason();
+      if (view != null && view.throttleReason() != null) {
+        return "node " + entry.getKey() + ": " + view.throttleReason();
       }
     }
     return null;

@@ -1,6 +1,6 @@
 package io.freshpipe.core.control;
 
-import io.freshpipe.core.log.RaftGroup;
+import io.freshpipe.core.raft.RaftGroup;
 import io.freshpipe.core.runtime.TaskExecutor;
 import io.freshpipe.core.runtime.WorkClass;
 import java.util.ArrayList;
@@ -84,7 +84,7 @@ final class TopologyManager {
     }
     if (nodes.isEmpty() && metadata.hasIndexNodes()) {
       PlacementPlanner.Input input = createInput(metadata, nowNanos);
-      new IndexPlanner(metadata.nodes(), input.silentIds(), input.expiredIds())
+      new IndexPlanner(metadata.nodes(), input.unresponsiveNodeIds(), input.expiredIds())
           .planCopies(metadata.partitions(), tracker.getReports())
           .forEach(
               (partition, copies) ->
@@ -131,11 +131,11 @@ final class TopologyManager {
   }
 
   private PlacementPlanner.Input createInput(ClusterMetadata metadata, long nowNanos) {
-    Set<Integer> silentIds = new TreeSet<>();
+    Set<Integer> unresponsiveNodeIds = new TreeSet<>();
     Set<Integer> expiredIds = new TreeSet<>();
     for (NodeEntry node : metadata.nodes()) {
       if (!tracker.isRunning(node, nowNanos)) {
-        silentIds.add(node.id());
+        unresponsiveNodeIds.add(node.id());
         if (tracker.getAbsenceNanos(node.id(), nowNanos) > replacementDelayNanos) {
           expiredIds.add(node.id());
         }
@@ -145,7 +145,7 @@ final class TopologyManager {
         ClusterMetadata.selectReplicaNodes(metadata.nodes()),
         metadata.metadataPlacement(),
         metadata.partitions(),
-        silentIds,
+        unresponsiveNodeIds,
         expiredIds);
   }
 

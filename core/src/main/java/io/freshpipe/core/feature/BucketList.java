@@ -18,7 +18,7 @@ final class BucketList {
   private final List<BucketPage> pages = new ArrayList<>();
   private BucketPage lastPage;
   private int bucketCount;
-  private int openedBase;
+  private int openedSnapshot;
 
   BucketList(BucketLayout layout) {
     this.layout = layout;
@@ -35,11 +35,11 @@ final class BucketList {
     bucketCount = 0;
   }
 
-  /** Finds or inserts a bucket, and returns its page. {@link #getOpenedBase} gives its base. */
+  /** Finds or inserts a bucket, and returns its page. {@link #getOpenedSnapshot} gives its base. */
   BucketPage openBucket(long bucket) {
     int lastBase = lastPage.limit - stride;
     if (lastBase >= 0 && lastPage.cells[lastBase] == bucket) {
-      openedBase = lastBase;
+      openedSnapshot = lastBase;
       return lastPage;
     }
     if (lastBase < 0 || lastPage.cells[lastBase] < bucket) {
@@ -47,11 +47,11 @@ final class BucketList {
     }
     int pageIndex = findPageIndex(bucket);
     BucketPage page = pages.get(pageIndex);
-    openedBase = page.findBase(bucket);
-    if (openedBase < page.limit && page.cells[openedBase] == bucket) {
+    openedSnapshot = page.findBase(bucket);
+    if (openedSnapshot < page.limit && page.cells[openedSnapshot] == bucket) {
       return page;
     }
-    return insertBucket(pageIndex, openedBase, bucket);
+    return insertBucket(pageIndex, openedSnapshot, bucket);
   }
 
   /** Returns whether opening {@code bucket} returns the last page and moves none of its buckets. */
@@ -65,8 +65,8 @@ final class BucketList {
     return lastPage;
   }
 
-  int getOpenedBase() {
-    return openedBase;
+  int getOpenedSnapshot() {
+    return openedSnapshot;
   }
 
   void removeBefore(long firstBucket) {
@@ -128,7 +128,7 @@ final class BucketList {
       } else {
         bucket += input.readVarLong();
         BucketPage page = openBucket(bucket);
-        layout.readBucket(page, openedBase, input);
+        layout.readBucket(page, openedSnapshot, input);
       }
     }
   }
@@ -158,7 +158,7 @@ final class BucketList {
 
   private BucketPage insertBucket(int pageIndex, int base, long bucket) {
     BucketPage page = pages.get(pageIndex);
-    openedBase = base;
+    openedSnapshot = base;
     if (page.limit == MAX_PAGE_BUCKET_COUNT * stride) {
       boolean isAppend = page == lastPage && base == page.limit;
       int splitBase = isAppend ? base : page.limit / 2;
@@ -167,10 +167,10 @@ final class BucketList {
       lastPage = pages.getLast();
       if (base >= splitBase) {
         page = upper;
-        openedBase = base - splitBase;
+        openedSnapshot = base - splitBase;
       }
     }
-    page.insertBucket(openedBase, bucket);
+    page.insertBucket(openedSnapshot, bucket);
     bucketCount++;
     return page;
   }

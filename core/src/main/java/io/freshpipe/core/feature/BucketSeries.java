@@ -78,7 +78,7 @@ final class BucketSeries extends RowSection {
           layout.addUpdates(page, updates, targets);
         }
         page = level.openBucket(bucket >> shift);
-        base = level.getOpenedBase();
+        base = level.getOpenedSnapshot();
         bucketStartTime = bucket * resolution;
       }
       targets.updateIndexes[targets.size] = i;
@@ -95,9 +95,10 @@ final class BucketSeries extends RowSection {
   /** Adds {@code delta} to a count cell of {@code bucket}, unless that bucket has expired. */
   void addToCount(long bucket, int countColumn, int delta) {
     if (bucket >= firstBucket) {
-      buckets.openBucket(bucket).cells[buckets.getOpenedBase() + countColumn] += delta;
+      buckets.openBucket(bucket).cells[buckets.getOpenedSnapshot() + countColumn] += delta;
       if (rollups != null) {
-        rollups.openBucket(bucket >> rollupShift).cells[rollups.getOpenedBase() + countColumn] +=
+        rollups.openBucket(bucket >> rollupShift)
+                .cells[rollups.getOpenedSnapshot() + countColumn] +=
             delta;
       }
     }

@@ -4,8 +4,8 @@ import io.freshpipe.core.control.ClusterMetadata;
 import io.freshpipe.core.control.ControlPlane;
 import io.freshpipe.core.control.MetadataCodec;
 import io.freshpipe.core.control.Placement;
-import io.freshpipe.core.log.LogBase;
-import io.freshpipe.core.log.SharedWal;
+import io.freshpipe.core.raft.LogSnapshot;
+import io.freshpipe.core.raft.SharedWal;
 import io.freshpipe.core.runtime.FileStore;
 import io.freshpipe.core.runtime.NodeClock;
 import io.freshpipe.core.runtime.WalDevice;
@@ -43,7 +43,7 @@ public final class FoundingStorage {
                 ? MetadataCodec.encodeMetadata(metadata)
                 : new byte[0];
         wal.createGroup(
-            groupId, LogBase.createFounding(placement.target(), placement.epoch(), state));
+            groupId, LogSnapshot.createFounding(placement.target(), placement.epoch(), state));
       }
     }
     wal.runWhenDurable(onDurable);

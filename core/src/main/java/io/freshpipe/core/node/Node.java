@@ -3,7 +3,7 @@ package io.freshpipe.core.node;
 import io.freshpipe.core.admission.AdmissionController;
 import io.freshpipe.core.admission.AdmissionPolicy;
 import io.freshpipe.core.admission.BackgroundScheduler;
-import io.freshpipe.core.admission.WatermarkSurvey;
+import io.freshpipe.core.admission.WatermarkAggregator;
 import io.freshpipe.core.control.AdminCommand;
 import io.freshpipe.core.control.AdminResult;
 import io.freshpipe.core.control.ClusterMetadata;
@@ -14,20 +14,20 @@ import io.freshpipe.core.control.NodeReport;
 import io.freshpipe.core.control.NodeRole;
 import io.freshpipe.core.freshness.SourceWatermarks;
 import io.freshpipe.core.freshness.StageGate;
-import io.freshpipe.core.log.FrameStamp;
-import io.freshpipe.core.log.RaftGroup;
-import io.freshpipe.core.log.RaftMessage;
-import io.freshpipe.core.log.RaftMessageCodec;
-import io.freshpipe.core.peer.PeerChannel;
-import io.freshpipe.core.peer.PeerNetwork;
-import io.freshpipe.core.replay.BuildStatus;
-import io.freshpipe.core.replay.ViewManager;
+import io.freshpipe.core.indexnode.FeedMessage;
+import io.freshpipe.core.indexnode.FeedMessageCodec;
+import io.freshpipe.core.indexnode.FeedService;
+import io.freshpipe.core.indexnode.IndexCopy;
+import io.freshpipe.core.indexnode.IndexService;
+import io.freshpipe.core.raft.FrameStamp;
+import io.freshpipe.core.raft.RaftGroup;
+import io.freshpipe.core.raft.RaftMessage;
+import io.freshpipe.core.raft.RaftMessageCodec;
 import io.freshpipe.core.runtime.NodeRuntime;
-import io.freshpipe.core.serving.FeedMessage;
-import io.freshpipe.core.serving.FeedMessageCodec;
-import io.freshpipe.core.serving.FeedService;
-import io.freshpipe.core.serving.IndexCopy;
-import io.freshpipe.core.serving.IndexService;
+import io.freshpipe.core.transport.PeerChannel;
+import io.freshpipe.core.transport.PeerNetwork;
+import io.freshpipe.core.view.BuildStatus;
+import io.freshpipe.core.view.ViewManager;
 import io.freshpipe.protocol.ByteReader;
 import io.freshpipe.protocol.MalformedDataException;
 import io.freshpipe.protocol.message.ErrorCode;
@@ -298,7 +298,7 @@ public final class Node {
         Math.max(
             indexes.onTick(nowNanos, tick.intervalNanos(), tick.latenessNanos()),
             feeds.computeWorstDelayNanos(nowNanos));
-    WatermarkSurvey survey = new WatermarkSurvey();
+    WatermarkAggregator survey = new WatermarkAggregator();
     for (Replica replica : replicas) {
       replica.onTick(nowNanos);
       // A new learner has no watermark yet, and serves nobody.
@@ -435,7 +435,7 @@ public final class Node {
         case FEED ->
             switch (FeedMessageCodec.readMessage(reader, context.getUpdatePool())) {
               case FeedMessage.Upstream message ->
-                  stamp -> feeds.onMessage(message, stamp, admission.getHoldReason());
+                  stamp -> feeds.onMessage(message, stamp, admission.getThrottleReason());
               case FeedMessage.Downstream message -> stamp -> indexes.onMessage(message, stamp);
             };
         case BUILD -> {

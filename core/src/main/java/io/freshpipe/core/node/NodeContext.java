@@ -7,22 +7,22 @@ import io.freshpipe.core.control.ControlPlane;
 import io.freshpipe.core.feature.RowMemory;
 import io.freshpipe.core.freshness.SourceWatermarks;
 import io.freshpipe.core.history.HistoryResources;
-import io.freshpipe.core.index.UpdateBatchPool;
-import io.freshpipe.core.log.CatchUpBudget;
-import io.freshpipe.core.log.RaftGroup;
-import io.freshpipe.core.log.RaftHost;
-import io.freshpipe.core.log.RaftMessage;
-import io.freshpipe.core.log.RaftMessageCodec;
-import io.freshpipe.core.log.RoundTripMonitor;
-import io.freshpipe.core.log.SharedWal;
+import io.freshpipe.core.indexnode.ServingHost;
 import io.freshpipe.core.partition.IngestStatistics;
 import io.freshpipe.core.partition.ResourceLimits;
-import io.freshpipe.core.peer.ClusterClock;
-import io.freshpipe.core.peer.PeerChannel;
-import io.freshpipe.core.peer.PeerNetwork;
+import io.freshpipe.core.raft.CatchUpBudget;
+import io.freshpipe.core.raft.RaftGroup;
+import io.freshpipe.core.raft.RaftHost;
+import io.freshpipe.core.raft.RaftMessage;
+import io.freshpipe.core.raft.RaftMessageCodec;
+import io.freshpipe.core.raft.RoundTripMonitor;
+import io.freshpipe.core.raft.SharedWal;
 import io.freshpipe.core.runtime.NodeRuntime;
 import io.freshpipe.core.runtime.WorkClass;
-import io.freshpipe.core.serving.ServingHost;
+import io.freshpipe.core.serving.UpdateBatchPool;
+import io.freshpipe.core.transport.ClusterClock;
+import io.freshpipe.core.transport.PeerChannel;
+import io.freshpipe.core.transport.PeerNetwork;
 import io.freshpipe.protocol.ByteWriter;
 import io.freshpipe.protocol.catalog.Catalog;
 import io.freshpipe.protocol.message.ErrorCode;
@@ -200,7 +200,7 @@ final class NodeContext implements RaftHost, ServingHost {
   }
 
   @Override
-  public boolean isUnfitToLead() {
+  public boolean isIneligibleToLead() {
     return isShuttingDown || isDiskStalled;
   }
 

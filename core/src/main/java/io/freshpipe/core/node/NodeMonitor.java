@@ -6,11 +6,11 @@ import io.freshpipe.core.control.NodeInfo;
 import io.freshpipe.core.control.NodeReport;
 import io.freshpipe.core.control.NodeRole;
 import io.freshpipe.core.freshness.SourceWatermarks;
+import io.freshpipe.core.indexnode.IndexService;
 import io.freshpipe.core.partition.ResourceLimits;
-import io.freshpipe.core.peer.PeerNetwork;
-import io.freshpipe.core.replay.ViewManager;
 import io.freshpipe.core.runtime.WorkClass;
-import io.freshpipe.core.serving.IndexService;
+import io.freshpipe.core.transport.PeerNetwork;
+import io.freshpipe.core.view.ViewManager;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
@@ -126,8 +126,8 @@ final class NodeMonitor {
                 indexes.getCopies().stream().map(copy -> copy.createReport(nowNanos)))
             .toList(),
         self.role() == NodeRole.INDEX
-            ? indexes.createViewReports(admission.getHoldReason())
-            : views.createReports(admission.getHoldReason()),
+            ? indexes.createViewReports(admission.getThrottleReason())
+            : views.createReports(admission.getThrottleReason()),
         limits.getRowMemory().getUsedBytes(),
         limits.getRowLimitBytes(),
         context.getRuntime().files().getFreeBytes(),

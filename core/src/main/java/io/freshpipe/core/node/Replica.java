@@ -4,16 +4,16 @@ import io.freshpipe.core.control.NodeReport;
 import io.freshpipe.core.freshness.StageGate;
 import io.freshpipe.core.freshness.Watermark;
 import io.freshpipe.core.history.PartitionHistory;
-import io.freshpipe.core.index.Index;
-import io.freshpipe.core.index.IndexBatch;
-import io.freshpipe.core.log.GroupStorage;
-import io.freshpipe.core.log.RaftGroup;
+import io.freshpipe.core.indexnode.FeedService;
 import io.freshpipe.core.partition.PartitionLog;
 import io.freshpipe.core.processor.Processor;
-import io.freshpipe.core.replay.PartitionStages;
-import io.freshpipe.core.replay.ViewManager;
+import io.freshpipe.core.raft.GroupStorage;
+import io.freshpipe.core.raft.RaftGroup;
 import io.freshpipe.core.runtime.SlicedTask;
-import io.freshpipe.core.serving.FeedService;
+import io.freshpipe.core.serving.Index;
+import io.freshpipe.core.serving.IndexBatch;
+import io.freshpipe.core.view.PartitionStages;
+import io.freshpipe.core.view.ViewManager;
 import io.freshpipe.protocol.message.Response;
 import io.freshpipe.protocol.message.Stage;
 import java.util.List;
@@ -126,10 +126,10 @@ final class Replica implements PartitionLog.Downstream {
 
   /** Must precede {@link #advanceStages}. */
   void prepareStages() {
-    if (isScheduled && processor.getMark().index() < getGroup().getBase().index()) {
+    if (isScheduled && processor.getMark().index() < getGroup().getSnapshot().index()) {
       views.detachViews(partition);
-      processor.skipTo(log.getBaseMark());
-      index.skipTo(log.getBaseMark());
+      processor.skipTo(log.getSnapshotWatermark());
+      index.skipTo(log.getSnapshotWatermark());
     }
   }
 
@@ -236,7 +236,7 @@ final class Replica implements PartitionLog.Downstream {
   }
 
   private @Nullable String findWriteBlockedReason() {
-    String shortage = log.findShortage();
+    String shortage = log.findExceededLimit();
     if (shortage != null) {
       return shortage;
     }

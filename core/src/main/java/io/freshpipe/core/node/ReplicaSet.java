@@ -4,14 +4,14 @@ import io.freshpipe.core.control.ClusterMetadata;
 import io.freshpipe.core.control.NodeEntry;
 import io.freshpipe.core.control.NodeRole;
 import io.freshpipe.core.control.Placement;
-import io.freshpipe.core.log.Fitness;
-import io.freshpipe.core.log.GroupStorage;
-import io.freshpipe.core.log.LogBase;
-import io.freshpipe.core.log.RaftGroup;
-import io.freshpipe.core.log.RaftListener;
-import io.freshpipe.core.replay.ViewManager;
+import io.freshpipe.core.indexnode.FeedService;
+import io.freshpipe.core.raft.GroupStorage;
+import io.freshpipe.core.raft.LeaderEligibility;
+import io.freshpipe.core.raft.LogSnapshot;
+import io.freshpipe.core.raft.RaftGroup;
+import io.freshpipe.core.raft.RaftListener;
 import io.freshpipe.core.runtime.WorkClass;
-import io.freshpipe.core.serving.FeedService;
+import io.freshpipe.core.view.ViewManager;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -84,8 +84,10 @@ final class ReplicaSet {
               storage,
               new RaftListener() {
                 @Override
-                public Fitness getFitness() {
-                  return context.isUnfitToLead() ? Fitness.STALLED : Fitness.SERVING;
+                public LeaderEligibility getEligibility() {
+                  return context.isIneligibleToLead()
+                      ? LeaderEligibility.STALLED
+                      : LeaderEligibility.SERVING;
                 }
               }));
     } else {
@@ -114,7 +116,7 @@ final class ReplicaSet {
       Placement placement = metadata.getPlacement(groupId);
       boolean isHost = placement.hosts().contains(nodeId);
       if (isHost && !groups.containsKey(groupId) && !deletingPartitions.contains(groupId)) {
-        openGroup(context.getWal().createGroup(groupId, LogBase.EMPTY));
+        openGroup(context.getWal().createGroup(groupId, LogSnapshot.EMPTY));
       }
       RaftGroup group = groups.get(groupId);
       if (group == null) {

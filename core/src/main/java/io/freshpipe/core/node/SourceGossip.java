@@ -3,7 +3,7 @@ package io.freshpipe.core.node;
 import io.freshpipe.core.freshness.SourceWatermarks;
 import io.freshpipe.core.freshness.SourceWatermarks.Claim;
 import io.freshpipe.core.freshness.SourceWatermarks.SourceId;
-import io.freshpipe.core.peer.PeerChannel;
+import io.freshpipe.core.transport.PeerChannel;
 import io.freshpipe.protocol.catalog.StreamSchema;
 import io.freshpipe.protocol.message.ErrorCode;
 import io.freshpipe.protocol.message.Request;

@@ -1,6 +1,6 @@
 package io.freshpipe.core.partition;
 
-import io.freshpipe.core.log.LogEntry;
+import io.freshpipe.core.raft.LogEntry;
 import io.freshpipe.protocol.record.RecordBatch;
 import java.util.AbstractList;
 import java.util.Iterator;

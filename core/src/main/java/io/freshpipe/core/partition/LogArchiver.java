@@ -1,7 +1,7 @@
 package io.freshpipe.core.partition;
 
-import io.freshpipe.core.freshness.LogMark;
-import io.freshpipe.core.log.RaftGroup;
+import io.freshpipe.core.freshness.IndexedWatermark;
+import io.freshpipe.core.raft.RaftGroup;
 import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -17,8 +17,8 @@ final class LogArchiver {
 
   private final PartitionLog log;
   private final PartitionHost host;
-  private LogMark sealedMark;
-  private LogMark previousSealedMark;
+  private IndexedWatermark sealedMark;
+  private IndexedWatermark previousSealedMark;
   private long sealedNanos;
   private long sealDeadlineNanos;
   private long retryNanos;
@@ -26,26 +26,26 @@ final class LogArchiver {
   private long sealingIndex;
   private boolean hasFailed;
 
-  LogArchiver(PartitionLog log, PartitionHost host, LogMark baseMark) {
+  LogArchiver(PartitionLog log, PartitionHost host, IndexedWatermark snapshotWatermark) {
     this.log = log;
     this.host = host;
-    sealedMark = baseMark;
-    previousSealedMark = baseMark;
+    sealedMark = snapshotWatermark;
+    previousSealedMark = snapshotWatermark;
   }
 
-  LogMark getSealedMark() {
+  IndexedWatermark getSealedMark() {
     return sealedMark;
   }
 
   /** Starts again from a base that the leader has supplied. */
-  void restartFrom(LogMark baseMark) {
-    sealedMark = baseMark;
-    previousSealedMark = baseMark;
+  void restartFrom(IndexedWatermark snapshotWatermark) {
+    sealedMark = snapshotWatermark;
+    previousSealedMark = snapshotWatermark;
     endSeal();
   }
 
   /** Starts a seal if enough entries up to {@code committedMark} have collected. */
-  void sealIfDue(LogMark committedMark, long nowNanos) {
+  void sealIfDue(IndexedWatermark committedMark, long nowNanos) {
     LogTuning tuning = host.getLimits().getTuning();
     long unsealedBytes = log.getGroup().getBytesBetween(sealedMark.index(), committedMark.index());
     if (committedMark.getOffset() == sealedMark.getOffset() || sealDeadlineNanos == 0) {
@@ -78,18 +78,18 @@ final class LogArchiver {
     boolean keepsLastSeal =
         host.hasIndexNodes()
             && host.getNowNanos() - sealedNanos < host.getLimits().getTuning().sealAgeNanos() / 2
-            && host.getLimits().findLiveShortage() == null;
-    LogMark mark = keepsLastSeal ? previousSealedMark : sealedMark;
+            && host.getLimits().findExceededLiveLimit() == null;
+    IndexedWatermark mark = keepsLastSeal ? previousSealedMark : sealedMark;
     RaftGroup group = log.getGroup();
-    if (mark.index() <= group.getBase().index()) {
+    if (mark.index() <= group.getSnapshot().index()) {
       return;
     }
     boolean isNeeded = Math.min(processedIndex, group.getReplicatedIndex()) < mark.index();
     boolean isLarge =
         group.getBytesBetween(0, mark.index())
             > host.getLimits().getTuning().sealBytes() * MAX_UNCOMPACTED_SEALS;
-    if (!isNeeded || isLarge || host.getLimits().findLiveShortage() != null) {
-      group.compact(mark.index(), BaseStateCodec.encodeMark(mark));
+    if (!isNeeded || isLarge || host.getLimits().findExceededLiveLimit() != null) {
+      group.compact(mark.index(), SnapshotStateCodec.encodeMark(mark));
     }
   }
 
@@ -101,7 +101,7 @@ final class LogArchiver {
     }
   }
 
-  private void startSeal(LogMark mark) {
+  private void startSeal(IndexedWatermark mark) {
     sealingIndex = mark.index();
     host.getLimits().addActiveSeals(1);
     log.getHistory()

@@ -2,9 +2,9 @@ package io.freshpipe.core.partition;
 
 import io.freshpipe.core.admission.BackgroundScheduler;
 import io.freshpipe.core.history.HistoryResources;
-import io.freshpipe.core.log.RaftHost;
-import io.freshpipe.core.peer.ClusterClock;
+import io.freshpipe.core.raft.RaftHost;
 import io.freshpipe.core.runtime.NodeRuntime;
+import io.freshpipe.core.transport.ClusterClock;
 import io.freshpipe.protocol.catalog.Catalog;
 
 /** What a node provides to the stages of its partitions, on the event loop. */
@@ -33,7 +33,7 @@ public interface PartitionHost {
   HistoryResources getHistoryResources();
 
   /** Returns whether the node's disk is stalled or the node is shutting down. */
-  boolean isUnfitToLead();
+  boolean isIneligibleToLead();
 
   /** Returns whether index nodes hold the rows, and follow the log from a distance. */
   boolean hasIndexNodes();
@@ -52,6 +52,6 @@ public interface PartitionHost {
    * writes for lack of row memory stops advancing, so cluster time applies while memory is short.
    */
   default long getMinRowEvictionTime() {
-    return getLimits().isRowMemoryShort() ? getTrustedTimeMillis() : 0;
+    return getLimits().isUnderRowMemoryPressure() ? getTrustedTimeMillis() : 0;
   }
 }

@@ -1,16 +1,16 @@
 package io.freshpipe.core.partition;
 
-import io.freshpipe.core.freshness.LogMark;
+import io.freshpipe.core.freshness.IndexedWatermark;
 import io.freshpipe.core.freshness.StageGate;
 import io.freshpipe.core.history.HistoryContext;
 import io.freshpipe.core.history.PartitionHistory;
 import io.freshpipe.core.history.RecoveredLog;
-import io.freshpipe.core.log.Fitness;
-import io.freshpipe.core.log.GroupStorage;
-import io.freshpipe.core.log.LogBase;
-import io.freshpipe.core.log.LogEntry;
-import io.freshpipe.core.log.RaftGroup;
-import io.freshpipe.core.log.RaftListener;
+import io.freshpipe.core.raft.GroupStorage;
+import io.freshpipe.core.raft.LeaderEligibility;
+import io.freshpipe.core.raft.LogEntry;
+import io.freshpipe.core.raft.LogSnapshot;
+import io.freshpipe.core.raft.RaftGroup;
+import io.freshpipe.core.raft.RaftListener;
 import io.freshpipe.core.runtime.SlicedTask;
 import io.freshpipe.protocol.ByteWriter;
 import io.freshpipe.protocol.message.Request;
@@ -40,13 +40,13 @@ public final class PartitionLog implements RaftListener {
   private final StageGate<Commit> gate = new StageGate<>();
   private final RecentIdsMaintainer recentIds;
 
-  private @Nullable OfferedBase offeredBase;
-  private LogMark mark;
+  private @Nullable OfferedSnapshot offeredSnapshot;
+  private IndexedWatermark mark;
   private long lastOffset;
   private long lastSourceTime;
   private long logTime;
   private boolean isHistoryComplete;
-  // Sampled by housekeeping, since every frame asks for the fitness.
+  // Sampled by housekeeping, since every frame asks for the eligibility.
   private boolean isServing;
 
   private long accountedTailBytes;
@@ -70,14 +70,14 @@ public final class PartitionLog implements RaftListener {
   private record Commit(long commitIndex, long readableIndex, long proofNanos) {}
 
   /** A base that waits until the history after {@code replicatedOffset} is on this replica. */
-  private record OfferedBase(long offset, long replicatedOffset) {}
+  private record OfferedSnapshot(long offset, long replicatedOffset) {}
 
   public PartitionLog(PartitionHost host, GroupStorage storage, Downstream downstream) {
     this.host = host;
     this.downstream = downstream;
     group = new RaftGroup(host.getRaftHost(), storage, this);
 
-    mark = BaseStateCodec.decodeMark(group.getBase());
+    mark = SnapshotStateCodec.decodeMark(group.getSnapshot());
     archiver = new LogArchiver(this, host, mark);
     writes = new WriteQueue(this, host);
     recentIds = new RecentIdsMaintainer(this, host.getLimits());
@@ -112,16 +112,16 @@ public final class PartitionLog implements RaftListener {
   }
 
   /** Returns the log's watermark. */
-  public LogMark getMark() {
+  public IndexedWatermark getMark() {
     return mark;
   }
 
   /** Returns the mark of the log's base, up to which records are only in history. */
-  public LogMark getBaseMark() {
-    return BaseStateCodec.decodeMark(group.getBase());
+  public IndexedWatermark getSnapshotWatermark() {
+    return SnapshotStateCodec.decodeMark(group.getSnapshot());
   }
 
-  public LogMark getSealedMark() {
+  public IndexedWatermark getSealedMark() {
     return archiver.getSealedMark();
   }
 
@@ -153,7 +153,7 @@ public final class PartitionLog implements RaftListener {
     updateHistoryContext();
     if (recentIds.getTable() != null) {
       recentIds.evictIds(writes.computeEvictionLimit(), nowNanos);
-    } else if (offeredBase == null) {
+    } else if (offeredSnapshot == null) {
       recentIds.loadIfCovered();
     }
     // The table is loaded from history and the unsealed entries, so no entry may move between them.
@@ -245,20 +245,20 @@ public final class PartitionLog implements RaftListener {
    * could lead without it, and make a follower discard the last copy of an acknowledged record.
    */
   @Override
-  public boolean prepareBaseInstall(LogBase base, long replicatedOffset) {
-    long offset = BaseStateCodec.decodeMark(base).getOffset();
-    offeredBase = new OfferedBase(offset, Math.min(offset, replicatedOffset));
-    return history.isLoaded() && history.covers(offeredBase.replicatedOffset(), offset);
+  public boolean prepareSnapshotInstall(LogSnapshot base, long replicatedOffset) {
+    long offset = SnapshotStateCodec.decodeMark(base).getOffset();
+    offeredSnapshot = new OfferedSnapshot(offset, Math.min(offset, replicatedOffset));
+    return history.isLoaded() && history.covers(offeredSnapshot.replicatedOffset(), offset);
   }
 
   @Override
-  public void onBaseInstalled() {
-    mark = getBaseMark();
+  public void onSnapshotInstalled() {
+    mark = getSnapshotWatermark();
     lastOffset = mark.getOffset();
     lastSourceTime = Math.max(lastSourceTime, mark.getSourceTime());
     archiver.restartFrom(mark);
     gate.dropPendingCommit();
-    offeredBase = null;
+    offeredSnapshot = null;
     recentIds.dropTable();
     updateHistoryContext();
     downstream.onLogAdvanced();
@@ -273,29 +273,29 @@ public final class PartitionLog implements RaftListener {
 
   @Override
   public boolean acceptsWrites() {
-    return findShortage() == null;
+    return findExceededLimit() == null;
   }
 
   @Override
   public boolean acceptsBackfill() {
-    return host.getLimits().findBackfillShortage() == null
+    return host.getLimits().findExceededBackfillLimit() == null
         && getTailBytes() < getTailLimitBytes() / 2
         && group.getBytesBetween(downstream.getProcessedIndex(), mark.index())
             < MAX_BACKFILL_UNPROCESSED_BYTES;
   }
 
   @Override
-  public Fitness getFitness() {
-    if (host.isUnfitToLead()
+  public LeaderEligibility getEligibility() {
+    if (host.isIneligibleToLead()
         || gate.getDelayNanos(host.getNowNanos()) > STALL_NANOS
-        || findShortage() != null
+        || findExceededLimit() != null
         || writes.hasRecentSlowLookup()) {
-      return Fitness.STALLED;
+      return LeaderEligibility.STALLED;
     }
     if (recentIds.getTable() == null || !isHistoryComplete) {
-      return Fitness.INCOMPLETE;
+      return LeaderEligibility.INCOMPLETE;
     }
-    return isServing ? Fitness.SERVING : Fitness.COMPLETE;
+    return isServing ? LeaderEligibility.SERVING : LeaderEligibility.COMPLETE;
   }
 
   @Override
@@ -328,10 +328,10 @@ public final class PartitionLog implements RaftListener {
   }
 
   /** Returns why the replica admits no more writes, or null. */
-  public @Nullable String findShortage() {
+  public @Nullable String findExceededLimit() {
     return getTailBytes() > getTailLimitBytes() * ResourceLimits.LIVE_STOP_FRACTION
         ? "the partition's unsealed entries have reached their memory limit; the disk is slow or full"
-        : host.getLimits().findLiveShortage();
+        : host.getLimits().findExceededLiveLimit();
   }
 
   void appendBatch(int recordCount, long sourceTime, boolean backfill, ByteWriter records) {
@@ -342,8 +342,9 @@ public final class PartitionLog implements RaftListener {
   /** Tells history what it must hold, and what it may drop. */
   void updateHistoryContext() {
     long sealedOffset = getSealedMark().getOffset();
-    if (offeredBase != null && (offeredBase.offset() <= mark.getOffset() || group.isLeader())) {
-      offeredBase = null;
+    if (offeredSnapshot != null
+        && (offeredSnapshot.offset() <= mark.getOffset() || group.isLeader())) {
+      offeredSnapshot = null;
     }
     List<Integer> peerIds = group.getHostPeerIds();
     long urgentAfterOffset = Math.min(sealedOffset, downstream.getUrgentAfterOffset());
@@ -354,12 +355,12 @@ public final class PartitionLog implements RaftListener {
     // the partition is idle or refuses writes, or a full id table would refuse them forever.
     logTime = Math.max(mark.getSourceTime(), host.getTrustedTimeMillis());
     history.onTick(
-        offeredBase == null
+        offeredSnapshot == null
             ? new HistoryContext(
                 sealedOffset, urgentAfterOffset, peerIds, host.getCatalog(), logTime)
             : new HistoryContext(
-                offeredBase.offset(),
-                offeredBase.replicatedOffset(),
+                offeredSnapshot.offset(),
+                offeredSnapshot.replicatedOffset(),
                 peerIds,
                 host.getCatalog(),
                 logTime));

@@ -67,7 +67,7 @@ final class RecentIdsMaintainer {
     if (nowNanos >= sweepDeadlineNanos) {
       sweepDeadlineNanos =
           nowNanos
-              + (limits.isRecentIdMemoryShort()
+              + (limits.isUnderRecentIdMemoryPressure()
                   ? URGENT_SWEEP_INTERVAL_NANOS
                   : SWEEP_INTERVAL_NANOS);
       ids.sweepNextShard();

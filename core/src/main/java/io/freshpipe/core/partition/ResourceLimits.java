@@ -1,7 +1,7 @@
 package io.freshpipe.core.partition;
 
 import io.freshpipe.core.feature.RowMemory;
-import io.freshpipe.core.log.SharedWal;
+import io.freshpipe.core.raft.SharedWal;
 import io.freshpipe.core.runtime.FileStore;
 import org.jspecify.annotations.Nullable;
 
@@ -122,7 +122,7 @@ public final class ResourceLimits {
   }
 
   /** Returns whether replays must pause for lack of memory. Any thread may call it. */
-  public boolean isRowMemoryShort() {
+  public boolean isUnderRowMemoryPressure() {
     return computeRowMemoryFraction() > BACKGROUND_STOP_FRACTION;
   }
 
@@ -148,7 +148,7 @@ public final class ResourceLimits {
   }
 
   /** Returns why the node admits no more writes, or null. */
-  public @Nullable String findLiveShortage() {
+  public @Nullable String findExceededLiveLimit() {
     return findShortageAbove(LIVE_STOP_FRACTION);
   }
 
@@ -157,7 +157,7 @@ public final class ResourceLimits {
     return findShortageAbove(1) != null;
   }
 
-  boolean isRecentIdMemoryShort() {
+  boolean isUnderRecentIdMemoryPressure() {
     return recentIdBytes > recentIdLimitBytes * BACKGROUND_STOP_FRACTION;
   }
 
@@ -177,11 +177,11 @@ public final class ResourceLimits {
   }
 
   /** Returns why the node takes no backfill now, or null. */
-  public @Nullable String findBackfillShortage() {
+  public @Nullable String findExceededBackfillLimit() {
     if (files.getFreeBytes() < BACKFILL_DISK_RESERVE_BYTES) {
       return "free disk space is down to the reserve for live writes";
     }
-    if (isRowMemoryShort() || isRecentIdMemoryShort()) {
+    if (isUnderRowMemoryPressure() || isUnderRecentIdMemoryPressure()) {
       return "free memory is down to the reserve for live writes";
     }
     if (tailBytes > tailLimitBytes * 2 / 3

@@ -188,7 +188,7 @@ final class WriteQueue {
   void admitBackfill() {
     while (!admissionQueue.isEmpty()) {
       PendingWrite write = admissionQueue.getFirst();
-      String shortage = findBackfillShortage(write);
+      String shortage = findExceededBackfillLimit(write);
       if (shortage == null) {
         if (!tryStartLookup(admissionQueue.removeFirst())) {
           appendWrite(write);
@@ -244,7 +244,7 @@ final class WriteQueue {
                 || admissionQueue.size() + stagedWrites.size() + lookups.size() + commitQueue.size()
                     >= MAX_WAITING_WRITES
             ? "too many writes wait for a quorum"
-            : findMemoryShortage();
+            : findExceededMemoryLimit();
     if (!log.getGroup().canPropose()) {
       fail(write, ErrorCode.NOT_LEADER, "this replica does not lead");
     } else if (log.getRecentIds() == null || !host.getClusterClock().isTrusted()) {
@@ -260,15 +260,15 @@ final class WriteQueue {
     return false;
   }
 
-  private @Nullable String findMemoryShortage() {
-    String shortage = log.findShortage();
-    return shortage == null && log.getGroup().isQuorumShortOfMemory()
+  private @Nullable String findExceededMemoryLimit() {
+    String shortage = log.findExceededLimit();
+    return shortage == null && log.getGroup().isQuorumUnderMemoryPressure()
         ? "the followers have reached a memory limit"
         : shortage;
   }
 
-  private @Nullable String findBackfillShortage(PendingWrite write) {
-    String shortage = host.getLimits().findBackfillShortage();
+  private @Nullable String findExceededBackfillLimit(PendingWrite write) {
+    String shortage = host.getLimits().findExceededBackfillLimit();
     if (shortage != null) {
       return shortage;
     }

@@ -1,11 +1,11 @@
 package io.freshpipe.core.processor;
 
 import io.freshpipe.core.feature.UpdateBatch;
-import io.freshpipe.core.freshness.LogMark;
+import io.freshpipe.core.freshness.IndexedWatermark;
 import io.freshpipe.core.freshness.StageGate;
-import io.freshpipe.core.index.IndexBatch;
-import io.freshpipe.core.index.UpdateBatchPool;
 import io.freshpipe.core.partition.PartitionLog;
+import io.freshpipe.core.serving.IndexBatch;
+import io.freshpipe.core.serving.UpdateBatchPool;
 import io.freshpipe.protocol.record.RecordBatch;
 import io.freshpipe.protocol.record.RecordCursor;
 import java.util.ArrayList;
@@ -22,14 +22,14 @@ public final class Processor {
   public static final int TARGET_BATCH_RECORDS = 256;
 
   private final PartitionLog log;
-  private final Supplier<LogMark> upstream;
+  private final Supplier<IndexedWatermark> upstream;
   private final UpdateBatchPool pool;
   private final List<ViewProjection> projections = new ArrayList<>();
-  private final StageGate<LogMark> gate = new StageGate<>();
+  private final StageGate<IndexedWatermark> gate = new StageGate<>();
   private final RecordCursor cursor = new RecordCursor();
-  private LogMark mark;
+  private IndexedWatermark mark;
   // The log's mark that the processor is working toward. Its proof applies only on arrival.
-  private LogMark target;
+  private IndexedWatermark target;
   private long batchCount;
 
   public Processor(PartitionLog log, UpdateBatchPool pool) {
@@ -37,7 +37,7 @@ public final class Processor {
   }
 
   /** Creates a processor that reads the log only as far as the mark that {@code upstream} gives. */
-  public Processor(PartitionLog log, Supplier<LogMark> upstream, UpdateBatchPool pool) {
+  public Processor(PartitionLog log, Supplier<IndexedWatermark> upstream, UpdateBatchPool pool) {
     this.upstream = upstream;
     this.log = log;
     this.pool = pool;
@@ -46,7 +46,7 @@ public final class Processor {
   }
 
   /** Returns the processor's watermark. */
-  public LogMark getMark() {
+  public IndexedWatermark getMark() {
     return mark;
   }
 
@@ -63,7 +63,7 @@ public final class Processor {
   }
 
   /** Continues from {@code newMark}, after the entries before it have left the log. */
-  public void skipTo(LogMark newMark) {
+  public void skipTo(IndexedWatermark newMark) {
     mark = newMark;
     target = newMark;
     gate.dropPendingCommit();

@@ -45,11 +45,11 @@ class AdmissionControllerTest {
     runLoop(100, stall);
     assertThat(runLoop(900, stall).getMax()).isLessThan(0.15);
     assertThat(runLoop(2000, stall).getMax()).isZero();
-    assertThat(controller.getHoldReason()).isEqualTo("no slack in the freshness budget");
+    assertThat(controller.getThrottleReason()).isEqualTo("no slack in the freshness budget");
 
     runLoop(1500, _ -> createSample(baseAgeMillis, 0, 1));
     assertThat(runLoop(500, _ -> createSample(baseAgeMillis, 0, 1)).getMin()).isEqualTo(1);
-    assertThat(controller.getHoldReason()).isNull();
+    assertThat(controller.getThrottleReason()).isNull();
   }
 
   @Test
@@ -152,7 +152,7 @@ class AdmissionControllerTest {
   @Test
   void surveyLeavesOutOnlyMinorityOfStalledLogs() {
     long stalledNanos = 3000 * MILLISECOND;
-    WatermarkSurvey survey = new WatermarkSurvey();
+    WatermarkAggregator survey = new WatermarkAggregator();
     survey.addReplica(10, 20, 0);
     survey.addReplica(10, 30, 0);
     survey.addReplica(stalledNanos, stalledNanos, 0);

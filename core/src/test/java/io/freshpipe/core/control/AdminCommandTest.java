@@ -225,7 +225,7 @@ class AdminCommandTest {
   @Test
   void statusShowsProgressThatNeverDecreases() {
     int viewId = applyVersion(1);
-    origin.holdReason = "no slack";
+    origin.throttleReason = "no slack";
     for (long count = 1; count <= 600; count++) {
       setReplayedCount(viewId, count);
       cluster.runFor(10);
@@ -234,7 +234,7 @@ class AdminCommandTest {
     assertThat(running.eventsPerSecond()).isBetween(1050L, 1350L);
     assertThat(running.remainingMillis()).isBetween(3500L, 5500L);
     assertThat(running.totalEventCount()).isEqualTo(12_000);
-    assertThat(running.holdReason()).isEqualTo("node " + origin.getNodeId() + ": no slack");
+    assertThat(running.throttleReason()).isEqualTo("node " + origin.getNodeId() + ": no slack");
     cluster.runFor(2000);
 
     cluster.killNode(cluster.getLeader().getNodeId());

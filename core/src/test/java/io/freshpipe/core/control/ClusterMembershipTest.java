@@ -195,7 +195,7 @@ class ClusterMembershipTest {
     for (int i = 0; i < 150; i++) {
       cluster.runCommand(leader, new AdminCommand.Drain(99));
     }
-    assertThat(leader.group.getBase().index()).isGreaterThan(100);
+    assertThat(leader.group.getSnapshot().index()).isGreaterThan(100);
     NodeInfo emptied = cluster.nodes.get(3).info;
 
     TestNode restarted = cluster.startEmptyNode(emptied, CLUSTER_ID);

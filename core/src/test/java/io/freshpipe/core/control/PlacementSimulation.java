@@ -19,7 +19,7 @@ final class PlacementSimulation {
 
   private static final int MAX_ROUND_COUNT = 500;
 
-  final Set<Integer> silentIds = new TreeSet<>();
+  final Set<Integer> unresponsiveNodeIds = new TreeSet<>();
   final Set<Integer> expiredIds = new TreeSet<>();
   ClusterMetadata metadata;
   int maxConcurrentMoveCount;
@@ -34,7 +34,7 @@ final class PlacementSimulation {
 
   void killNode(int nodeId) {
     setNode(metadata.findNode(nodeId).info(), NodeState.DOWN);
-    silentIds.add(nodeId);
+    unresponsiveNodeIds.add(nodeId);
     expiredIds.add(nodeId);
   }
 
@@ -45,7 +45,7 @@ final class PlacementSimulation {
             metadata.nodes(),
             metadata.metadataPlacement(),
             metadata.partitions(),
-            silentIds,
+            unresponsiveNodeIds,
             expiredIds);
     Map<Integer, Placement> placements = new TreeMap<>();
     new PlacementPlanner(input, MAX_MOVES_PER_NODE)
@@ -72,7 +72,7 @@ final class PlacementSimulation {
         Placement placement = entry.getValue();
         copyCount += entry.getKey() >= 0 ? placement.getLeavingHosts().size() : 0;
         placement.hosts().stream()
-            .filter(nodeId -> placement.isMoving() && !silentIds.contains(nodeId))
+            .filter(nodeId -> placement.isMoving() && !unresponsiveNodeIds.contains(nodeId))
             .forEach(nodeId -> moveCounts.merge(nodeId, 1, Integer::sum));
         entry.setValue(placement.finishMove());
       }

@@ -3,16 +3,16 @@ package io.freshpipe.core.control;
 import static io.freshpipe.core.control.ClusterMetadata.METADATA_GROUP;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.freshpipe.core.log.CatchUpBudget;
-import io.freshpipe.core.log.FrameStamp;
-import io.freshpipe.core.log.GroupStorage;
-import io.freshpipe.core.log.LogBase;
-import io.freshpipe.core.log.RaftGroup;
-import io.freshpipe.core.log.RaftHost;
-import io.freshpipe.core.log.RaftListener;
-import io.freshpipe.core.log.RaftMessage;
-import io.freshpipe.core.log.RoundTripMonitor;
-import io.freshpipe.core.log.SharedWal;
+import io.freshpipe.core.raft.CatchUpBudget;
+import io.freshpipe.core.raft.FrameStamp;
+import io.freshpipe.core.raft.GroupStorage;
+import io.freshpipe.core.raft.LogSnapshot;
+import io.freshpipe.core.raft.RaftGroup;
+import io.freshpipe.core.raft.RaftHost;
+import io.freshpipe.core.raft.RaftListener;
+import io.freshpipe.core.raft.RaftMessage;
+import io.freshpipe.core.raft.RoundTripMonitor;
+import io.freshpipe.core.raft.SharedWal;
 import io.freshpipe.core.runtime.ManualTaskExecutor;
 import io.freshpipe.core.runtime.MemoryFileStore;
 import io.freshpipe.core.runtime.NodeClock;
@@ -54,7 +54,7 @@ final class TestNode implements ControlHost, RaftHost, NodeClock, PeerTransport,
   // The nodes from which control messages have arrived.
   final Set<Integer> senderIds = new TreeSet<>();
   RaftGroup group;
-  String holdReason;
+  String throttleReason;
   List<Integer> usedViewIds = List.of();
   boolean isMemoryCritical;
   boolean isPaused;
@@ -117,7 +117,7 @@ final class TestNode implements ControlHost, RaftHost, NodeClock, PeerTransport,
       List<Integer> voters = cluster.initialMetadata.metadataPlacement().target();
       node.group.delete();
       node.openGroup(
-          node.wal.createGroup(METADATA_GROUP, LogBase.createFounding(voters, 1, new byte[0])));
+          node.wal.createGroup(METADATA_GROUP, LogSnapshot.createFounding(voters, 1, new byte[0])));
       node.group.setTarget(voters, 1);
     }
     return node;
@@ -181,7 +181,7 @@ final class TestNode implements ControlHost, RaftHost, NodeClock, PeerTransport,
     Placement placement = metadata.metadataPlacement();
     boolean isHost = placement.hosts().contains(info.id());
     if (isHost && group == null) {
-      openGroup(wal.createGroup(METADATA_GROUP, LogBase.EMPTY));
+      openGroup(wal.createGroup(METADATA_GROUP, LogSnapshot.EMPTY));
     } else if (!isHost && group != null && group.getMembership().epoch() <= placement.epoch()) {
       group.delete();
       group = null;
@@ -214,7 +214,7 @@ final class TestNode implements ControlHost, RaftHost, NodeClock, PeerTransport,
                           new NodeReport.ViewPartition(
                               partition, isServing, count, RECORDS_PER_PARTITION))
                   .toList(),
-              holdReason,
+              throttleReason,
               failures.get(viewId)));
     }
     return new NodeReport(

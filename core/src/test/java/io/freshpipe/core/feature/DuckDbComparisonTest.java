@@ -6,7 +6,7 @@ import static io.freshpipe.core.feature.TestView.NOW;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
-import io.freshpipe.core.replay.SegmentReplay;
+import io.freshpipe.core.view.SegmentReplay;
 import io.freshpipe.protocol.catalog.FeatureFunction;
 import io.freshpipe.protocol.catalog.ViewDefinition;
 import io.freshpipe.protocol.catalog.ViewDefinition.Feature;

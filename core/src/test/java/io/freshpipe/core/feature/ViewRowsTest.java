@@ -137,9 +137,9 @@ class ViewRowsTest {
       ResourceLimits limits =
           new ResourceLimits(1L << 30, 5000, LogTuning.DEFAULT, memory, null, null);
       memory.addHeapBytes(800);
-      assertThat(limits.isRowMemoryShort()).isFalse();
+      assertThat(limits.isUnderRowMemoryPressure()).isFalse();
       memory.addHeapBytes(100);
-      assertThat(limits.isRowMemoryShort()).isTrue();
+      assertThat(limits.isUnderRowMemoryPressure()).isTrue();
       assertThat(limits.isRowMemoryFull()).isFalse();
       memory.addHeapBytes(101);
       assertThat(limits.isRowMemoryFull()).isTrue();

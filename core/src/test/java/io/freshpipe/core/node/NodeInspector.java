@@ -2,9 +2,9 @@ package io.freshpipe.core.node;
 
 import io.freshpipe.core.feature.RowMemory;
 import io.freshpipe.core.freshness.Watermark;
-import io.freshpipe.core.log.Fitness;
-import io.freshpipe.core.log.RaftGroup;
-import io.freshpipe.core.serving.IndexCopy;
+import io.freshpipe.core.indexnode.IndexCopy;
+import io.freshpipe.core.raft.LeaderEligibility;
+import io.freshpipe.core.raft.RaftGroup;
 import java.util.Collection;
 
 /** Shows the simulator's invariants what a node keeps to itself. */
@@ -44,13 +44,13 @@ public final class NodeInspector {
                   group.getGroupId(),
                   group.getTerm(),
                   group.getLeaderId(),
-                  group.getBase().index(),
+                  group.getSnapshot().index(),
                   group.getCommitIndex(),
                   group.getLastIndex(),
                   group.getMembership(),
                   replica == null
                       ? ""
-                      : replica.getLog().getFitness() + " " + replica.collectMetrics(),
+                      : replica.getLog().getEligibility() + " " + replica.collectMetrics(),
                   group.getBlockedReason()));
     }
     return text + "\n  " + node.collectMetrics().report().views();
@@ -58,7 +58,7 @@ public final class NodeInspector {
 
   public static boolean holdsAllData(Node node) {
     return node.getReplicaSet().getReplicas().stream()
-        .allMatch(replica -> replica.getLog().getFitness() == Fitness.SERVING);
+        .allMatch(replica -> replica.getLog().getEligibility() == LeaderEligibility.SERVING);
   }
 
   public static RaftGroup findGroup(Node node, int groupId) {

@@ -2,7 +2,7 @@ package io.freshpipe.core.partition;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.freshpipe.core.log.LogEntry;
+import io.freshpipe.core.raft.LogEntry;
 import io.freshpipe.protocol.ByteWriter;
 import io.freshpipe.protocol.record.RecordBatch;
 import java.util.ArrayList;

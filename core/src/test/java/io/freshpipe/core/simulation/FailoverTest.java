@@ -8,9 +8,9 @@ import io.freshpipe.client.EncodedEvent;
 import io.freshpipe.client.WriteOptions;
 import io.freshpipe.client.WriteResult;
 import io.freshpipe.core.control.AdminCommand;
-import io.freshpipe.core.log.RaftGroup;
 import io.freshpipe.core.node.NodeInspector;
 import io.freshpipe.core.partition.LogTuning;
+import io.freshpipe.core.raft.RaftGroup;
 import io.freshpipe.core.runtime.SlicedTask;
 import io.freshpipe.core.runtime.WorkClass;
 import io.freshpipe.core.simulation.SimulatedNetwork.Link;
@@ -91,7 +91,7 @@ class FailoverTest {
   @Test
   void followerThatRefusesEntriesGetsOneAtATime() {
     createBacklog(4 * MIB, 6);
-    assertThat(getGroup(leaderId).getBase().index())
+    assertThat(getGroup(leaderId).getSnapshot().index())
         .isGreaterThan(getGroup(laggingId).getLastIndex());
     // With one other copy of the history in reach, it must fetch that before it takes the base.
     cluster.getMachines().get(laggingId - 1).setFileTransferBlocked(true);
@@ -103,7 +103,8 @@ class FailoverTest {
 
     long byteCount = measureLeaderBytes(200 * MILLISECOND);
 
-    assertThat(getGroup(laggingId).getLastIndex()).isLessThan(getGroup(leaderId).getBase().index());
+    assertThat(getGroup(laggingId).getLastIndex())
+        .isLessThan(getGroup(leaderId).getSnapshot().index());
     assertThat(byteCount).isLessThan(MIB);
   }
 

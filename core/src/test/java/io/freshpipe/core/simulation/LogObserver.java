@@ -3,12 +3,12 @@ package io.freshpipe.core.simulation;
 import io.freshpipe.core.control.ClusterMetadata;
 import io.freshpipe.core.control.Placement;
 import io.freshpipe.core.freshness.Watermark;
-import io.freshpipe.core.log.LogEntry;
-import io.freshpipe.core.log.LogPosition;
-import io.freshpipe.core.log.Membership;
-import io.freshpipe.core.log.RaftGroup;
+import io.freshpipe.core.indexnode.IndexCopy;
 import io.freshpipe.core.node.NodeInspector;
-import io.freshpipe.core.serving.IndexCopy;
+import io.freshpipe.core.raft.LogEntry;
+import io.freshpipe.core.raft.LogPosition;
+import io.freshpipe.core.raft.Membership;
+import io.freshpipe.core.raft.RaftGroup;
 import io.freshpipe.protocol.record.RecordBatch;
 import io.freshpipe.protocol.record.RecordCursor;
 import java.nio.charset.StandardCharsets;
@@ -151,15 +151,15 @@ final class LogObserver {
       if (group.isLeader()) {
         observeLeader(process.getNodeId(), group, truth, progress);
       }
-      for (long index = Math.max(progress.commitIndex, group.getBase().index()) + 1;
+      for (long index = Math.max(progress.commitIndex, group.getSnapshot().index()) + 1;
           index <= group.getCommitIndex();
           index++) {
         observeCommit(process.getNodeId(), group, truth, group.getEntry(index));
         fireTrigger(Milestone.COMMIT, process.getNodeId());
       }
       progress.commitIndex = group.getCommitIndex();
-      if (progress.baseIndex != group.getBase().index()) {
-        progress.baseIndex = group.getBase().index();
+      if (progress.baseIndex != group.getSnapshot().index()) {
+        progress.baseIndex = group.getSnapshot().index();
         fireTrigger(Milestone.BASE_CHANGE, process.getNodeId());
       }
       Watermark watermark = NodeInspector.findIndexWatermark(process.getNode(), group.getGroupId());
@@ -237,7 +237,7 @@ final class LogObserver {
       }
       progress.leaderTerm = group.getTerm();
       fireTrigger(Milestone.ELECTION, nodeId);
-      progress.leaderLastIndex = group.getBase().index();
+      progress.leaderLastIndex = group.getSnapshot().index();
     }
     while (progress.leaderLastIndex < group.getLastIndex()) {
       LogEntry entry = group.getEntry(++progress.leaderLastIndex);

@@ -3,8 +3,8 @@ package io.freshpipe.core.simulation;
 import static io.freshpipe.core.simulation.Timeline.MILLISECOND;
 
 import io.freshpipe.core.control.AdminCommand;
-import io.freshpipe.core.log.RaftGroup;
 import io.freshpipe.core.node.NodeInspector;
+import io.freshpipe.core.raft.RaftGroup;
 import io.freshpipe.core.simulation.SimulatedNetwork.Link;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;

@@ -116,7 +116,7 @@ class SharedReplayTest {
     assertThat(status.replayedEventCount()).isBetween(2400L, 3200L);
     assertThat(status.eventsPerSecond()).isBetween(400L, 600L);
     assertThat(status.totalEventCount()).isEqualTo(EVENT_COUNT);
-    assertThat(status.holdReason()).endsWith("the rate cap");
+    assertThat(status.throttleReason()).endsWith("the rate cap");
     timeline.runFor(5 * SECOND);
     assertThat(getViewState(2)).isEqualTo(ViewState.REPLAYING);
     waitUntilReady(3);

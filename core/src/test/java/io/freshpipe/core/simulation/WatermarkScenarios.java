@@ -4,8 +4,8 @@ import static io.freshpipe.core.simulation.Timeline.MILLISECOND;
 import static io.freshpipe.core.simulation.Timeline.SECOND;
 
 import io.freshpipe.core.freshness.Watermark;
-import io.freshpipe.core.log.RaftGroup;
 import io.freshpipe.core.node.NodeInspector;
+import io.freshpipe.core.raft.RaftGroup;
 import io.freshpipe.core.simulation.ScenarioContext.Roles;
 import io.freshpipe.core.simulation.SimulatedNetwork.Link;
 import java.util.List;

@@ -103,7 +103,7 @@ final class StatusEncoder {
     writeQuantity(json, "remaining_ms", view.remainingMillis());
     writeQuantity(
         json, "max_rate", view.maxReplayRate() == 0 ? ClusterStatus.UNKNOWN : view.maxReplayRate());
-    json.writeStringProperty("hold_reason", view.holdReason());
+    json.writeStringProperty("hold_reason", view.throttleReason());
     json.writeStringProperty("error", view.failure());
     json.writeEndObject();
   }

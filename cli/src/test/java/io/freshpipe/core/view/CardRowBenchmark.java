@@ -1,0 +1,217 @@
+package io.freshpipe.core.view;
+
+import static io.freshpipe.core.view.BenchmarkHistory.END_MILLIS;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.freshpipe.bench.workload.EventGenerator;
+import io.freshpipe.bench.workload.GeneratedEvent;
+import io.freshpipe.bench.workload.Scale;
+import io.freshpipe.bench.workload.Workload;
+import io.freshpipe.bench.workload.WorkloadFile;
+import io.freshpipe.core.feature.Projector;
+import io.freshpipe.core.feature.RowMemory;
+import io.freshpipe.core.feature.UpdateBatch;
+import io.freshpipe.core.feature.ViewProgram;
+import io.freshpipe.core.feature.ViewRows;
+import io.freshpipe.protocol.ByteWriter;
+import io.freshpipe.protocol.catalog.Catalog;
+import io.freshpipe.protocol.record.FieldValues;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.SplittableRandom;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Measures the card rows of kestrel.yaml with full windows, at the rates and key counts of 100
+ * nodes. The cards are taken at equal steps of rank, so their mean is that of all 40 million. See
+ * journal/row-store.md.
+ *
+ * <p>Arguments: the card count, which is 20,000 in a partition, and optionally the word {@code
+ * uuid} to replace the ids of merchants and devices by UUIDs.
+ */
+final class CardRowBenchmark implements FieldValues {
+  private static final int CLUSTER_SIZE = 100;
+  private static final int POOL_SIZE = 2_000_000;
+  private static final int READ_COUNT = 100_000;
+  private static final long DAY_MILLIS = Duration.ofDays(1).toMillis();
+  private static final long SWEEP_MILLIS = Duration.ofMinutes(10).toMillis();
+  private static final long STEP_MILLIS = Duration.ofSeconds(10).toMillis();
+
+  @SuppressWarnings("ArrayRecordComponent") // Never compared or hashed.
+  private record PooledEvent(int streamId, int deviceField, @Nullable Object[] values) {}
+
+  private final SplittableRandom random = new SplittableRandom(1);
+  private final boolean usesUuids;
+  private final WorkloadFile file;
+  private final PooledEvent[] pool = new PooledEvent[POOL_SIZE];
+  private final byte[][] cardKeys;
+  private final byte[][] deviceKeys;
+  private final double[] cumulativeRates;
+  private final Projector projector;
+  private final ViewRows rows;
+  private final UpdateBatch batch = new UpdateBatch();
+  private @Nullable Object[] values = new Object[0];
+  private long eventTime;
+  private long applyNanos;
+
+  private CardRowBenchmark(int cardCount, boolean usesUuids, RowMemory memory) throws IOException {
+    this.usesUuids = usesUuids;
+    file = WorkloadFile.loadBundled("kestrel.yaml");
+    Workload workload = new Workload(file, new Scale(CLUSTER_SIZE, 1, 0, 1, "", 1, 1));
+    Catalog catalog = BenchmarkHistory.compileCatalog(file);
+    ViewProgram program = ViewProgram.compile(catalog.views().getFirst().definition(), catalog);
+    projector = program.createProjector();
+    rows = new ViewRows(program, memory);
+    EventGenerator generator = new EventGenerator(workload, "pool");
+    Arrays.setAll(pool, i -> convertEvent(generator.createHistoricalEvent(0, i), catalog));
+
+    int totalCount = workload.getKeySpaces().getFirst().getSize();
+    double exponent = file.entities().get("card").zipfExponent();
+    double totalWeight = 0;
+    for (int rank = 1; rank <= totalCount; rank++) {
+      totalWeight += Math.pow(rank, -exponent);
+    }
+    cardKeys = new byte[cardCount][];
+    deviceKeys = new byte[cardCount][];
+    cumulativeRates = new double[cardCount];
+    double ratePerMilli = 0;
+    for (int i = 0; i < cardCount; i++) {
+      int rank = (int) ((i + 0.5) * totalCount / cardCount);
+      cardKeys[i] = ("c-" + rank).getBytes(UTF_8);
+      deviceKeys[i] = encodeString("d-" + rank / 2);
+      ratePerMilli +=
+          workload.getClusterEventRate() / 1000 * Math.pow(rank, -exponent) / totalWeight;
+      cumulativeRates[i] = ratePerMilli;
+    }
+  }
+
+  public static void main(String[] arguments) throws IOException {
+    try (RowMemory memory = new RowMemory(Long.MAX_VALUE)) {
+      int cardCount = Integer.parseInt(arguments[0]);
+      CardRowBenchmark benchmark = new CardRowBenchmark(cardCount, arguments.length > 1, memory);
+      benchmark.applyEvents(END_MILLIS - 31 * DAY_MILLIS, END_MILLIS - DAY_MILLIS, false);
+      benchmark.applyNanos = 0;
+      long eventCount = benchmark.applyEvents(END_MILLIS - DAY_MILLIS, END_MILLIS, true);
+      System.out.printf(
+          "%d B/row (%d on the heap); %d events a card a day; update %d ns, with sweeps%n",
+          memory.getUsedBytes() / cardCount,
+          memory.getHeapBytes() / cardCount,
+          eventCount / cardCount,
+          benchmark.applyNanos / eventCount);
+      for (int repetition = 0; repetition < 3; repetition++) {
+        benchmark.measureReads();
+      }
+    }
+  }
+
+  private PooledEvent convertEvent(GeneratedEvent event, Catalog catalog) {
+    return new PooledEvent(
+        catalog.findStream(event.stream().name()).id(),
+        event.stream().fieldNames().indexOf("device_id"),
+        Arrays.stream(event.values())
+            .map(value -> value instanceof String text ? encodeString(text) : value)
+            .toArray());
+  }
+
+  private byte[] encodeString(String text) {
+    byte[] bytes = text.getBytes(UTF_8);
+    boolean isId = text.startsWith("m-") || text.startsWith("d-");
+    return usesUuids && isId ? UUID.nameUUIDFromBytes(bytes).toString().getBytes(UTF_8) : bytes;
+  }
+
+  /** Applies live events in time order, sweeps as a node does, and returns the event count. */
+  private long applyEvents(long startMillis, long endMillis, boolean sweeps) {
+    double ratePerMilli = cumulativeRates[cumulativeRates.length - 1];
+    double affinity = file.entities().get("device").affinity();
+    long eventCount = 0;
+    double time = startMillis;
+    for (long stepEnd = startMillis + STEP_MILLIS; stepEnd <= endMillis; stepEnd += STEP_MILLIS) {
+      for (; time < stepEnd; time += random.nextExponential() / ratePerMilli) {
+        int card = sampleCard();
+        PooledEvent event = pool[(int) (eventCount % POOL_SIZE)];
+        values = event.values;
+        eventTime = (long) time;
+        if (event.deviceField >= 0) {
+          values[event.deviceField] =
+              random.nextDouble() < affinity
+                  ? deviceKeys[card]
+                  : encodeString(
+                      "d-"
+                          + random.nextInt(
+                              file.entities().get("device").keysPerNode() * CLUSTER_SIZE));
+        }
+        byte[] key = cardKeys[card];
+        projector.projectEvent(
+            event.streamId, key, 0, key.length, this, ++eventCount, false, batch);
+      }
+      applyNanos -= System.nanoTime();
+      rows.applyUpdates(batch, stepEnd);
+      for (long i = sweeps ? Math.ceilDiv(cardKeys.length * STEP_MILLIS, SWEEP_MILLIS) : 0;
+          i > 0;
+          i--) {
+        rows.sweepExpiredRows(stepEnd, 1);
+      }
+      applyNanos += System.nanoTime();
+      batch.clear();
+    }
+    return eventCount;
+  }
+
+  private void measureReads() {
+    ByteWriter answer = new ByteWriter();
+    long startNanos = System.nanoTime();
+    for (int i = 0; i < READ_COUNT; i++) {
+      answer.truncate(0);
+      rows.writeFeatures(cardKeys[sampleCard()], END_MILLIS, answer);
+    }
+    System.out.printf("read %d ns%n", (System.nanoTime() - startNanos) / READ_COUNT);
+  }
+
+  private int sampleCard() {
+    double point = random.nextDouble(cumulativeRates[cumulativeRates.length - 1]);
+    int index = Arrays.binarySearch(cumulativeRates, point);
+    return index < 0 ? ~index : index;
+  }
+
+  @Override
+  public long getTimeMillis() {
+    return eventTime;
+  }
+
+  @Override
+  public boolean isNull(int fieldIndex) {
+    return values[fieldIndex] == null;
+  }
+
+  @Override
+  public long getLong(int fieldIndex) {
+    return (Long) values[fieldIndex];
+  }
+
+  @Override
+  public double getDouble(int fieldIndex) {
+    return (Double) values[fieldIndex];
+  }
+
+  @Override
+  public boolean getBoolean(int fieldIndex) {
+    return (Boolean) values[fieldIndex];
+  }
+
+  @Override
+  public byte[] getStringArray(int fieldIndex) {
+    return (byte[]) values[fieldIndex];
+  }
+
+  @Override
+  public int getStringStart(int fieldIndex) {
+    return 0;
+  }
+
+  @Override
+  public int getStringLength(int fieldIndex) {
+    return getStringArray(fieldIndex).length;
+  }
+}

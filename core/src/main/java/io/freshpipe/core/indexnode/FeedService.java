@@ -1,0 +1,165 @@
+package io.freshpipe.core.indexnode;
+
+import io.freshpipe.core.raft.FrameStamp;
+import io.freshpipe.core.view.CheckpointExporter;
+import io.freshpipe.core.view.PartitionStages;
+import io.freshpipe.core.view.ViewPrograms;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** The replica's end of the hop: it feeds the index nodes that subscribe to a node's replicas. */
+public final class FeedService {
+  /** A silent index node stops replay and backfill on its feeders for this long. */
+  private static final long SUBSCRIBER_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
+
+  private static final int CATCH_UP_RECORDS_PER_TICK = 2048;
+
+  private final ServingHost host;
+  private final ViewPrograms programs;
+  private final CheckpointExporter exporter;
+  private final Map<Integer, Source> sources = new HashMap<>();
+  private final Map<Integer, Subscriber> subscribers = new TreeMap<>();
+
+  private record Source(PartitionStages stages, Runnable scheduleStages) {}
+
+  public FeedService(ServingHost host, int workerCount) {
+    this.host = host;
+    programs = new ViewPrograms(host);
+    exporter = new CheckpointExporter(host, programs, workerCount);
+  }
+
+  /** Adds a replica. {@code scheduleStages} must lead to calls of {@link #sendBatches}. */
+  public void addPartition(PartitionStages stages, Runnable scheduleStages) {
+    sources.put(stages.partition(), new Source(stages, scheduleStages));
+    exporter.addPartition(stages.partition(), stages.log());
+  }
+
+  public void removePartition(int partition) {
+    sources.remove(partition);
+    subscribers.values().forEach(subscriber -> subscriber.getSubscriptions().remove(partition));
+    exporter.removePartition(partition);
+  }
+
+  public void applyCatalog() {
+    exporter.applyCatalog();
+  }
+
+  /** Forgets an earlier incarnation, whose clock readings mean nothing to the new one. */
+  public void onPeerRestarted(int peerId) {
+    subscribers.remove(peerId);
+  }
+
+  /**
+   * Handles a message. {@code admissionThrottleReason} says what holds replay back on this node.
+   */
+  public void onMessage(
+      FeedMessage.Upstream message, FrameStamp stamp, @Nullable String admissionThrottleReason) {
+    Subscriber subscriber = subscribers.computeIfAbsent(stamp.senderId(), Subscriber::new);
+    subscriber.addClaim(stamp);
+    switch (message) {
+      case FeedMessage.Subscribe request -> {
+        Source source = sources.get(request.partition());
+        if (source != null) {
+          subscriber
+              .getSubscriptions()
+              .put(
+                  request.partition(),
+                  new Subscription(host, programs, subscriber, request, source.stages()));
+          source.scheduleStages().run();
+          source.stages().log().getGroup().requestProof();
+        }
+      }
+      case FeedMessage.Progress progress -> onProgress(subscriber, progress);
+      case FeedMessage.ProofRequest request -> {
+        Source source = sources.get(request.partition());
+        if (source != null) {
+          source.stages().log().getGroup().requestProof();
+        }
+      }
+      case FeedMessage.CheckpointRequest(int partition, int viewId, boolean hasLoadFailed) ->
+          host.sendFeedMessage(
+              stamp.senderId(),
+              new FeedMessage.CheckpointStatus(
+                  partition,
+                  viewId,
+                  exporter.handleRequest(
+                      partition,
+                      viewId,
+                      hasLoadFailed,
+                      isServed(partition, viewId),
+                      admissionThrottleReason)));
+    }
+  }
+
+  /**
+   * Sends one batch to each of a partition's subscribers, and returns the work done, in records.
+   */
+  public int sendBatches(int partition, long nowNanos) {
+    int recordCount = 0;
+    for (Subscriber subscriber : subscribers.values()) {
+      Subscription subscription = subscriber.getSubscriptions().get(partition);
+      recordCount += subscription == null ? 0 : subscription.sendNextBatch(nowNanos);
+    }
+    return recordCount;
+  }
+
+  /** Returns the log index through which no index node needs a partition's entries. */
+  public long getConsumedIndex(int partition) {
+    long index = exporter.getPinnedIndex(partition);
+    for (Subscriber subscriber : subscribers.values()) {
+      Subscription subscription = subscriber.getSubscriptions().get(partition);
+      index = subscription == null ? index : Math.min(index, subscription.getCommittedIndex());
+    }
+    return index;
+  }
+
+  public long getUrgentAfterOffset(int partition) {
+    return exporter.getUrgentAfterOffset(partition);
+  }
+
+  /** Returns the worst delay among the index nodes that this node feeds; 0 if there are none. */
+  public long computeWorstDelayNanos(long nowNanos) {
+    long worstNanos = 0;
+    for (Subscriber subscriber : subscribers.values()) {
+      worstNanos = Math.max(worstNanos, subscriber.computeDelayNanos(nowNanos));
+    }
+    return worstNanos;
+  }
+
+  /** Called about every 100 ms. */
+  public void runHousekeeping(long nowNanos) {
+    subscribers
+        .values()
+        .removeIf(subscriber -> subscriber.getSilenceNanos(nowNanos) > SUBSCRIBER_TIMEOUT_NANOS);
+    exporter.runHousekeeping();
+  }
+
+  private boolean isServed(int partition, int viewId) {
+    return subscribers.values().stream()
+        .map(subscriber -> subscriber.getSubscriptions().get(partition))
+        .anyMatch(subscription -> subscription != null && subscription.hasAttachedView(viewId));
+  }
+
+  private void onProgress(Subscriber subscriber, FeedMessage.Progress progress) {
+    subscriber.setReportedDelay(progress.delayNanos());
+    Set<Integer> partitions = new HashSet<>();
+    // Catch-up is paced by these messages, so an index node that is starved gets none.
+    int remainingRecords = CATCH_UP_RECORDS_PER_TICK;
+    for (FeedMessage.Acknowledgment acknowledgment : progress.acknowledgments()) {
+      Subscription subscription = subscriber.getSubscriptions().get(acknowledgment.partition());
+      if (subscription != null) {
+        partitions.add(acknowledgment.partition());
+        subscription.acknowledgeIndex(acknowledgment.committedIndex());
+        remainingRecords -= remainingRecords > 0 ? subscription.sendCatchUp() : 0;
+        Objects.requireNonNull(sources.get(acknowledgment.partition())).scheduleStages().run();
+      }
+    }
+    subscriber.getSubscriptions().keySet().retainAll(partitions);
+  }
+}

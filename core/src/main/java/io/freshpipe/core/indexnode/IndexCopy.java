@@ -1,0 +1,286 @@
+package io.freshpipe.core.indexnode;
+
+import io.freshpipe.core.control.NodeReport;
+import io.freshpipe.core.freshness.IndexedWatermark;
+import io.freshpipe.core.freshness.Watermark;
+import io.freshpipe.core.indexnode.FeedMessage.Position;
+import io.freshpipe.core.serving.Index;
+import io.freshpipe.core.serving.IndexBatch;
+import io.freshpipe.core.serving.ReadHandler;
+import io.freshpipe.core.serving.ReadSource;
+import io.freshpipe.core.view.ViewPrograms;
+import io.freshpipe.protocol.catalog.ViewEntry;
+import io.freshpipe.protocol.catalog.ViewState;
+import io.freshpipe.protocol.message.NodeAddress;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Function;
+import java.util.function.LongSupplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One partition on an index node: the same {@link Index} as on a replica, fed over the network. It
+ * stores nothing on disk. After a lost message or a change of feeder, it subscribes again from the
+ * last batch that it received, so it applies each entry once.
+ */
+public final class IndexCopy implements ReadSource {
+  private static final Logger LOGGER = LoggerFactory.getLogger(IndexCopy.class);
+
+  private final ServingHost host;
+  private final ViewPrograms programs;
+  private final int partition;
+  private final Index index;
+  private final ReadHandler reads;
+  private final FeederSelector feeder;
+  private final LongSupplier subscriptionIds;
+  private final Map<Integer, ViewLoad> views = new TreeMap<>();
+  private Position position = new Position(new IndexedWatermark(0, Watermark.INITIAL), 0);
+  private Watermark logWatermark = Watermark.INITIAL;
+  private long subscriptionId;
+  private long receivedSequence;
+  private long batchCount;
+  private boolean isSubscribed;
+  private boolean hasUnlistedJoiner;
+
+  IndexCopy(
+      ServingHost host,
+      ViewPrograms programs,
+      int partition,
+      List<Integer> replicaIds,
+      LongSupplier subscriptionIds,
+      Function<ReadSource, ReadHandler> readHandlerFactory) {
+    this.host = host;
+    this.programs = programs;
+    this.partition = partition;
+    index = new Index(position.mark(), host.getUpdatePool());
+    feeder = new FeederSelector(replicaIds);
+    this.subscriptionIds = subscriptionIds;
+    reads = readHandlerFactory.apply(this);
+  }
+
+  @Override
+  public int partition() {
+    return partition;
+  }
+
+  @Override
+  public Index index() {
+    return index;
+  }
+
+  @Override
+  public Watermark getLogWatermark() {
+    return logWatermark;
+  }
+
+  @Override
+  public Watermark getProcessorWatermark() {
+    return position.mark().watermark();
+  }
+
+  @Override
+  public void requestProof() {
+    host.sendFeedMessage(feeder.getFeederId(), new FeedMessage.ProofRequest(partition));
+  }
+
+  @Override
+  public int getLeaderId() {
+    return feeder.getLeaderId();
+  }
+
+  @Override
+  public @Nullable String getBlockedReason() {
+    if (host.getLimits().isRowMemoryFull()) {
+      return "feature rows have reached the index node's memory limit";
+    }
+    if (!index.getMark().watermark().hasProof()) {
+      return "the index copy is catching up with a replica";
+    }
+    for (ViewEntry entry : host.getCatalog().views()) {
+      if (entry.state() == ViewState.READY && index.findRows(entry.definition().id()) == null) {
+        return "the index copy is loading its views";
+      }
+    }
+    return null;
+  }
+
+  public ReadHandler getReads() {
+    return reads;
+  }
+
+  public NodeReport.Replica createReport(long nowNanos) {
+    String reason = getBlockedReason();
+    // Term 0 lets any replica's knowledge of the leader take precedence.
+    return new NodeReport.Replica(
+        partition,
+        NodeAddress.NO_NODE,
+        0,
+        false,
+        0,
+        reason == null,
+        reason,
+        index.getMark().watermark().computeAgeMillis(nowNanos),
+        reads.findSlowestStage(nowNanos));
+  }
+
+  FeederSelector getFeeder() {
+    return feeder;
+  }
+
+  @Nullable ViewLoad findView(int viewId) {
+    return views.get(viewId);
+  }
+
+  /** Starts and frees view versions, to hold exactly {@code viewIds}. */
+  void setViewIds(Set<Integer> viewIds) {
+    for (ViewLoad view : List.copyOf(views.values())) {
+      if (!viewIds.contains(view.getViewId())) {
+        view.release(index);
+        views.remove(view.getViewId());
+        renewSubscription();
+      }
+    }
+    for (int viewId : viewIds) {
+      views.computeIfAbsent(
+          viewId, _ -> new ViewLoad(host, partition, viewId, () -> hasUnlistedJoiner = true));
+    }
+  }
+
+  void delete() {
+    reads.failAll();
+    views.values().forEach(view -> view.release(index));
+  }
+
+  void onFeederRestarted() {
+    isSubscribed = false;
+  }
+
+  void onTick(long nowNanos, long listenedNanos) {
+    commitBatches(nowNanos);
+    // A copy that is behind on its own commits closes the window, which is not the feeder's fault.
+    if (feeder.selectFeeder(index.isQueueEmpty() && canAcceptBatch() ? listenedNanos : 0)
+        || !isSubscribed
+        || (hasUnlistedJoiner && index.isQueueEmpty())) {
+      renewSubscription();
+    }
+    for (ViewLoad view : views.values()) {
+      view.requestCheckpoint(feeder.getFeederId(), nowNanos);
+    }
+  }
+
+  void onMessage(int senderId, FeedMessage.Downstream message) {
+    if (senderId != feeder.getFeederId()) {
+      return;
+    }
+    switch (message) {
+      case FeedMessage.CheckpointStatus status -> {
+        ViewLoad view = views.get(status.viewId());
+        if (view != null) {
+          view.onOffer(senderId, status.offer(), programs.findProgram(status.viewId()));
+        }
+      }
+      case FeedMessage.Delivery delivery -> {
+        if (!isSubscribed || delivery.subscriptionId() != subscriptionId) {
+          return;
+        }
+        if (delivery.sequence() == ++receivedSequence && canAcceptBatch()) {
+          applyPayload(delivery.payload());
+        } else {
+          renewSubscription();
+        }
+      }
+    }
+  }
+
+  private void applyPayload(FeedMessage.Payload payload) {
+    switch (payload) {
+      case FeedMessage.Batch batch -> receiveBatch(batch);
+      case FeedMessage.CatchUp catchUp -> {
+        ViewLoad view = Objects.requireNonNull(views.get(catchUp.viewId()));
+        view.applyCatchUp(catchUp, index.getMark().getSourceTime());
+        host.getUpdatePool().returnBatch(catchUp.updates());
+        if (catchUp.isJoined() && index.isQueueEmpty()) {
+          view.attachRows(index);
+        } else if (catchUp.isJoined()) {
+          renewSubscription();
+        }
+      }
+      case FeedMessage.ViewBehind behind ->
+          Objects.requireNonNull(views.get(behind.viewId())).release(index);
+      case FeedMessage.Restart restart -> {
+        if (views.values().stream().anyMatch(ViewLoad::isAttached)) {
+          LOGGER.warn(
+              "partition {}: the log of node {} does not continue offset {}; reloading the views",
+              partition,
+              feeder.getFeederId(),
+              position.mark().getOffset());
+        }
+        views.values().forEach(view -> view.release(index));
+        position = restart.position();
+        logWatermark = position.mark().watermark();
+        index.skipTo(position.mark());
+        renewSubscription();
+      }
+    }
+  }
+
+  private void receiveBatch(FeedMessage.Batch batch) {
+    IndexedWatermark mark = batch.position().mark();
+    long knownProofNanos = position.mark().watermark().proofNanos();
+    if (mark.watermark().proofNanos() > knownProofNanos) {
+      feeder.recordProgress(batch.leaderId());
+    } else {
+      // A proof also holds for every later offset.
+      mark = mark.withProof(knownProofNanos);
+    }
+    position = new Position(mark, batch.position().term());
+    logWatermark =
+        batch.logWatermark().proofNanos() < knownProofNanos
+            ? mark.watermark()
+            : batch.logWatermark();
+    index.enqueueBatch(new IndexBatch(++batchCount, mark, batch.recordCount(), batch.views()));
+    commitBatches(host.getNowNanos());
+  }
+
+  private void commitBatches(long nowNanos) {
+    IndexBatch committed;
+    do {
+      committed = index.commitNextBatch(nowNanos);
+    } while (committed != null);
+    reads.answerWaitingReads(nowNanos);
+  }
+
+  private boolean canAcceptBatch() {
+    return index.hasQueueSpace() && !host.getLimits().isRowMemoryFull();
+  }
+
+  /** Ends the current subscription, and starts another unless the index can take no batch. */
+  private void renewSubscription() {
+    isSubscribed = canAcceptBatch();
+    if (!isSubscribed) {
+      return;
+    }
+    List<Integer> attachedViewIds =
+        views.values().stream().filter(ViewLoad::isAttached).map(ViewLoad::getViewId).toList();
+    List<FeedMessage.JoiningView> joiningViews =
+        views.values().stream().flatMap(view -> Stream.ofNullable(view.describeJoin())).toList();
+    // Rows attach only to an index whose queue is empty.
+    hasUnlistedJoiner = !joiningViews.isEmpty() && !index.isQueueEmpty();
+    receivedSequence = 0;
+    subscriptionId = subscriptionIds.getAsLong();
+    host.sendFeedMessage(
+        feeder.getFeederId(),
+        new FeedMessage.Subscribe(
+            partition,
+            subscriptionId,
+            position,
+            attachedViewIds,
+            hasUnlistedJoiner ? List.of() : joiningViews));
+  }
+}

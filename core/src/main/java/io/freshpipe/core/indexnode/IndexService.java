@@ -1,0 +1,251 @@
+package io.freshpipe.core.indexnode;
+
+import io.freshpipe.core.admission.AdmissionController;
+import io.freshpipe.core.control.ClusterMetadata;
+import io.freshpipe.core.control.NodeReport;
+import io.freshpipe.core.control.Placement;
+import io.freshpipe.core.freshness.IndexedWatermark;
+import io.freshpipe.core.raft.FrameStamp;
+import io.freshpipe.core.serving.ReadHandler;
+import io.freshpipe.core.serving.ReadSource;
+import io.freshpipe.core.view.ViewPrograms;
+import io.freshpipe.protocol.catalog.ViewEntry;
+import io.freshpipe.protocol.catalog.ViewState;
+import io.freshpipe.protocol.message.NodeAddress;
+import io.freshpipe.protocol.message.Request;
+import io.freshpipe.protocol.message.Response;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The index node's end of the hop: the copies that the placement gives this node. */
+public final class IndexService {
+  private static final Logger LOGGER = LoggerFactory.getLogger(IndexService.class);
+  private static final long MEMORY_HOLD_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+
+  /** How long a former feeder is told that its subscriptions have ended, in case of a loss. */
+  private static final long FORMER_FEEDER_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  private final ServingHost host;
+  private final Function<ReadSource, ReadHandler> readHandlerFactory;
+  private final ViewPrograms programs;
+  private final Map<Integer, IndexCopy> copies = new TreeMap<>();
+  private final Map<Integer, Feed> feedsByNodeId = new TreeMap<>();
+  // The versions that gave up their memory, with the reason.
+  private final Map<Integer, String> failures = new TreeMap<>();
+  private long subscriptionCount;
+
+  /** What the next {@link FeedMessage.Progress} tells one feeder. */
+  private static final class Feed {
+    final List<FeedMessage.Acknowledgment> acknowledgments = new ArrayList<>();
+    long worstAgeNanos;
+    long usedNanos;
+  }
+
+  public IndexService(ServingHost host, Function<ReadSource, ReadHandler> readHandlerFactory) {
+    this.host = host;
+    this.readHandlerFactory = readHandlerFactory;
+    programs = new ViewPrograms(host);
+  }
+
+  public Collection<IndexCopy> getCopies() {
+    return copies.values();
+  }
+
+  /** Handles a read or an inspection of one of this node's copies; returns false for all else. */
+  public boolean tryHandleRequest(Request request, Consumer<Response> reply) {
+    if (request instanceof Request.Read read && copies.containsKey(read.partition())) {
+      copies.get(read.partition()).getReads().submitRead(read, reply);
+      return true;
+    }
+    if (request instanceof Request.Inspect inspect && copies.containsKey(inspect.partition())) {
+      IndexCopy copy = copies.get(inspect.partition());
+      reply.accept(
+          new Response.ReplicaStatus(
+              inspect.requestId(),
+              NodeAddress.NO_NODE,
+              0,
+              copy.getBlockedReason(),
+              copy.describeWatermarks(host.getNowNanos())));
+      return true;
+    }
+    return false;
+  }
+
+  /** Returns null if every copy serves fresh reads, or else the reason. */
+  public @Nullable String findUnreadyReason() {
+    for (IndexCopy copy : copies.values()) {
+      String reason = copy.getBlockedReason();
+      if (reason == null
+          && copy.index().getMark().watermark().computeBoundNanos(host.getNowNanos())
+              > AdmissionController.BUDGET_NANOS) {
+        reason = "the watermark is older than the budget";
+      }
+      if (reason != null) {
+        return "partition " + copy.partition() + ": " + reason;
+      }
+    }
+    return null;
+  }
+
+  /** Creates and deletes copies and view versions to match {@code metadata}. */
+  public void applyMetadata(ClusterMetadata metadata) {
+    programs.getViewIds().forEach(viewId -> host.getScheduler().setReplayThrottle(viewId, null));
+    programs.applyCatalog();
+    for (int viewId : programs.getViewIds()) {
+      host.getScheduler()
+          .setReplayThrottle(
+              viewId, _ -> host.getLimits().isUnderRowMemoryPressure() ? MEMORY_HOLD_NANOS : 0);
+    }
+    failures.keySet().removeIf(viewId -> !isUnfinished(viewId));
+    int nodeId = host.getRaftHost().getNodeId();
+    for (int partition = 0; partition < metadata.getPartitionCount(); partition++) {
+      Placement placement = metadata.getPlacement(partition);
+      if (placement.indexCopies().getHosts().contains(nodeId)) {
+        copies
+            .computeIfAbsent(
+                partition,
+                key ->
+                    new IndexCopy(
+                        host,
+                        programs,
+                        key,
+                        placement.hosts(),
+                        () -> ++subscriptionCount,
+                        readHandlerFactory))
+            .getFeeder()
+            .setReplicaIds(placement.hosts());
+      } else if (copies.containsKey(partition)) {
+        copies.remove(partition).delete();
+      }
+    }
+    updateViews();
+  }
+
+  public void onPeerRestarted(int peerId) {
+    copies.values().stream()
+        .filter(copy -> copy.getFeeder().getFeederId() == peerId)
+        .forEach(IndexCopy::onFeederRestarted);
+  }
+
+  public void onMessage(FeedMessage.Downstream message, FrameStamp stamp) {
+    IndexCopy copy = copies.get(message.partition());
+    if (copy != null) {
+      copy.onMessage(stamp.senderId(), message);
+    }
+  }
+
+  /**
+   * Runs the copies' timers, and sends each feeder a claim and this node's delay.
+   *
+   * @param tickNanos the interval between calls
+   * @param latenessNanos how late the event loop has run this tick
+   * @return the worst index watermark age on this node
+   */
+  public long onTick(long nowNanos, long tickNanos, long latenessNanos) {
+    for (IndexCopy copy : copies.values()) {
+      copy.onTick(nowNanos, tickNanos);
+      Feed feed = feedsByNodeId.computeIfAbsent(copy.getFeeder().getFeederId(), _ -> new Feed());
+      IndexedWatermark mark = copy.index().getMark();
+      feed.acknowledgments.add(new FeedMessage.Acknowledgment(copy.partition(), mark.index()));
+      feed.worstAgeNanos =
+          Math.max(feed.worstAgeNanos, mark.watermark().computeBoundNanos(nowNanos));
+      feed.usedNanos = nowNanos;
+    }
+    feedsByNodeId.values().removeIf(feed -> nowNanos - feed.usedNanos > FORMER_FEEDER_NANOS);
+    long worstAgeNanos = 0;
+    for (Map.Entry<Integer, Feed> entry : feedsByNodeId.entrySet()) {
+      Feed feed = entry.getValue();
+      // Reporting no slack also stops backfill, before it takes the memory that live events need.
+      long delayNanos =
+          host.getLimits().isUnderRowMemoryPressure()
+              ? AdmissionController.BUDGET_NANOS
+              : Math.min(AdmissionController.BUDGET_NANOS, feed.worstAgeNanos) + latenessNanos;
+      host.sendFeedMessage(
+          entry.getKey(), new FeedMessage.Progress(delayNanos, feed.acknowledgments));
+      worstAgeNanos = Math.max(worstAgeNanos, feed.worstAgeNanos);
+      feed.acknowledgments.clear();
+      feed.worstAgeNanos = 0;
+    }
+    return worstAgeNanos;
+  }
+
+  /** Called about every 100 ms. */
+  public void runHousekeeping() {
+    long minEvictionTime = host.getMinRowEvictionTime();
+    copies.values().forEach(copy -> copy.index().sweepRows(minEvictionTime));
+    if (host.getLimits().isRowMemoryCritical()) {
+      releaseNewestReplay();
+    }
+  }
+
+  /** Describes each version's progress, with what the admission controller says holds it back. */
+  public List<NodeReport.View> createViewReports(@Nullable String admissionThrottleReason) {
+    List<NodeReport.View> reports = new ArrayList<>();
+    for (int viewId : programs.getViewIds()) {
+      List<ViewLoad> loads =
+          copies.values().stream()
+              .flatMap(copy -> Stream.ofNullable(copy.findView(viewId)))
+              .toList();
+      reports.add(
+          new NodeReport.View(
+              viewId,
+              loads.stream().map(ViewLoad::createReport).toList(),
+              findThrottleReason(loads, admissionThrottleReason),
+              failures.getOrDefault(viewId, programs.findFailure(viewId))));
+    }
+    return reports;
+  }
+
+  private @Nullable String findThrottleReason(
+      List<ViewLoad> loads, @Nullable String admissionThrottleReason) {
+    if (loads.stream().allMatch(ViewLoad::isAttached)) {
+      return null;
+    }
+    if (host.getLimits().isUnderRowMemoryPressure()) {
+      return "free memory is down to the reserve for live traffic";
+    }
+    return admissionThrottleReason != null
+        ? admissionThrottleReason
+        : loads.stream()
+            .flatMap(load -> Stream.ofNullable(load.getThrottleReason()))
+            .findFirst()
+            .orElse(null);
+  }
+
+  private void releaseNewestReplay() {
+    for (int viewId : List.copyOf(programs.getViewIds()).reversed()) {
+      if (isUnfinished(viewId) && !failures.containsKey(viewId)) {
+        String failure =
+            "the index node needs the replay's memory for live traffic; raise memory_limit, add index nodes or drop a version";
+        LOGGER.warn("view {}: {}", viewId, failure);
+        failures.put(viewId, failure);
+        updateViews();
+        return;
+      }
+    }
+  }
+
+  private boolean isUnfinished(int viewId) {
+    ViewEntry view = host.getCatalog().findView(viewId);
+    return view != null
+        && (view.state() == ViewState.REPLAYING || view.state() == ViewState.PAUSED);
+  }
+
+  private void updateViews() {
+    Set<Integer> viewIds = new TreeSet<>(programs.getViewIds());
+    viewIds.removeAll(failures.keySet());
+    copies.values().forEach(copy -> copy.setViewIds(viewIds));
+  }
+}

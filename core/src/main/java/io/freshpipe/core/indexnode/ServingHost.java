@@ -1,0 +1,17 @@
+package io.freshpipe.core.indexnode;
+
+import io.freshpipe.core.partition.PartitionHost;
+import io.freshpipe.core.serving.UpdateBatchPool;
+import io.freshpipe.core.transport.PeerChannel;
+import io.freshpipe.core.transport.PeerNetwork;
+
+/** What a node provides to either end of the hop from replicas to index nodes. */
+public interface ServingHost extends PartitionHost {
+  PeerNetwork getNetwork();
+
+  UpdateBatchPool getUpdatePool();
+
+  default void sendFeedMessage(int peerId, FeedMessage message) {
+    FeedMessageCodec.writeMessage(message, getNetwork().beginMessage(peerId, PeerChannel.FEED));
+  }
+}

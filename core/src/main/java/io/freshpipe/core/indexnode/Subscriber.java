@@ -1,0 +1,68 @@
+package io.freshpipe.core.indexnode;
+
+import io.freshpipe.core.freshness.Watermark;
+import io.freshpipe.core.raft.FrameStamp;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * A replica node's knowledge of one incarnation of an index node: its clock readings, which are
+ * claims to prove, and its delay, which is its share of the slack.
+ */
+final class Subscriber {
+  private static final int MAX_CLAIM_COUNT = 4096;
+
+  private final int nodeId;
+  // The index node's clock readings, by this node's reading at their receipt.
+  private final TreeMap<Long, Long> claims = new TreeMap<>();
+  private final Map<Integer, Subscription> subscriptions = new TreeMap<>();
+  private long receivedNanos;
+  private long reportedDelayNanos;
+
+  Subscriber(int nodeId) {
+    this.nodeId = nodeId;
+  }
+
+  int getNodeId() {
+    return nodeId;
+  }
+
+  /** Returns the subscriptions, by partition. */
+  Map<Integer, Subscription> getSubscriptions() {
+    return subscriptions;
+  }
+
+  void addClaim(FrameStamp stamp) {
+    receivedNanos = stamp.receivedNanos();
+    claims.put(stamp.receivedNanos(), stamp.senderNanos());
+    if (claims.size() > MAX_CLAIM_COUNT) {
+      claims.pollFirstEntry();
+    }
+  }
+
+  /**
+   * Moves a watermark to the index node's clock. A reading that arrived before the proof instant
+   * was also taken before it, so the watermark covers every event accepted before that reading.
+   */
+  Watermark translateWatermark(Watermark watermark) {
+    Map.Entry<Long, Long> claim =
+        watermark.hasProof() ? claims.lowerEntry(watermark.proofNanos()) : null;
+    return new Watermark(
+        watermark.offset(),
+        watermark.sourceTime(),
+        claim == null ? Watermark.NO_PROOF : claim.getValue());
+  }
+
+  void setReportedDelay(long delayNanos) {
+    reportedDelayNanos = delayNanos;
+  }
+
+  long getSilenceNanos(long nowNanos) {
+    return nowNanos - receivedNanos;
+  }
+
+  /** Returns the index node's delay. Silence counts in full, since it is never progress. */
+  long computeDelayNanos(long nowNanos) {
+    return subscriptions.isEmpty() ? 0 : reportedDelayNanos + getSilenceNanos(nowNanos);
+  }
+}

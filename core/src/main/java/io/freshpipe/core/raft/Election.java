@@ -1,0 +1,199 @@
+package io.freshpipe.core.raft;
+
+import io.freshpipe.core.raft.RaftMessage.VoteReply;
+import io.freshpipe.core.raft.RaftMessage.VoteRequest;
+import io.freshpipe.protocol.message.NodeAddress;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A replica's part in elections: its own campaigns, with pre-vote, and its votes for others. */
+final class Election {
+  private static final Logger LOGGER = LoggerFactory.getLogger(Election.class);
+
+  private final RaftHost host;
+  private final GroupStorage storage;
+  private final RaftLog log;
+  private final RestartRecovery recovery;
+  private final Roles roles;
+  private final ElectionTimer timer;
+  private final int nodeId;
+  private @Nullable Campaign campaign;
+
+  /** The replica's roles, which an election reads and changes. */
+  interface Roles {
+    /** Returns whether the replica leads, or has lately heard from a leader. */
+    boolean hasLiveLeader(long nowNanos);
+
+    /**
+     * Returns how many stagger intervals the replica waits, so that a better one campaigns first.
+     */
+    int getStaggerCount();
+
+    void enterTerm(long term, int votedFor);
+
+    void clearRole();
+
+    void becomeLeader();
+  }
+
+  /** A pre-vote or an election for {@code term}, with the voters that have agreed. */
+  private record Campaign(long term, boolean preVote, Set<Integer> grants) {}
+
+  Election(RaftHost host, GroupStorage storage, RestartRecovery recovery, Roles roles) {
+    this.host = host;
+    this.storage = storage;
+    this.log = storage.getLog();
+    this.recovery = recovery;
+    this.roles = roles;
+    timer = new ElectionTimer(host);
+    nodeId = host.getNodeId();
+  }
+
+  void resetTimer() {
+    timer.startElectionTimeout(roles.getStaggerCount());
+  }
+
+  void onLeaderFound() {
+    timer.resetBackoff();
+  }
+
+  void cancelCampaign() {
+    campaign = null;
+  }
+
+  void onPeerRestarted(int peerId) {
+    if (campaign != null) {
+      campaign.grants().remove(peerId);
+    }
+  }
+
+  /** Starts a pre-vote if the timer has expired. The replica must not be the leader. */
+  void onTick(long nowNanos) {
+    if (timer.isExpired(nowNanos) && recovery.isParticipating()) {
+      roles.clearRole();
+      if (canCampaign()) {
+        startPreVote();
+      }
+    }
+  }
+
+  void onTimeoutNow(long term) {
+    if (term == storage.getTerm() && canCampaign()) {
+      startElection(true);
+    }
+  }
+
+  void onVoteRequest(VoteRequest request, FrameStamp stamp) {
+    int candidateId = stamp.senderId();
+    if (roles.hasLiveLeader(stamp.receivedNanos()) && !request.transfer()) {
+      return;
+    }
+    if (!request.preVote() && request.term() > storage.getTerm()) {
+      roles.enterTerm(request.term(), NodeAddress.NO_NODE);
+    }
+    long term = storage.getTerm();
+    boolean isLogRecent =
+        request.position().compareTo(log.getLastPosition()) >= 0
+            && recovery.isVoteFloorReachedBy(request.position());
+    boolean isVoteFree =
+        request.preVote()
+            ? request.term() > term && !outranksCandidate(request, candidateId)
+            : request.term() == term && storage.getVotedFor() == NodeAddress.NO_NODE;
+    if (!isLogRecent || !isVoteFree) {
+      sendMessage(candidateId, new VoteReply(term, request.preVote(), false));
+    } else if (request.preVote()) {
+      if (isPreVoting()) {
+        cancelCampaign();
+      }
+      sendMessage(candidateId, new VoteReply(request.term(), true, true));
+    } else {
+      storage.setVote(term, candidateId);
+      roles.clearRole();
+      resetTimer();
+      storage.runWhenDurable(
+          () -> {
+            resetTimer();
+            sendMessage(candidateId, new VoteReply(request.term(), false, true));
+          });
+    }
+  }
+
+  void onVoteReply(VoteReply reply, int voterId) {
+    if (!reply.granted()) {
+      if (reply.term() > storage.getTerm()) {
+        roles.enterTerm(reply.term(), NodeAddress.NO_NODE);
+      }
+      return;
+    }
+    if (campaign == null
+        || campaign.term() != reply.term()
+        || campaign.preVote() != reply.preVote()
+        || !log.getMembership().isVoter(voterId)) {
+      return;
+    }
+    campaign.grants().add(voterId);
+    if (campaign.grants().size() < log.getMembership().getQuorumSize()) {
+      return;
+    }
+    if (campaign.preVote()) {
+      startElection(false);
+    } else {
+      onLeaderFound();
+      roles.becomeLeader();
+    }
+  }
+
+  private boolean isPreVoting() {
+    return campaign != null && campaign.preVote();
+  }
+
+  /**
+   * Of two simultaneous pre-votes with equal logs, only the lower node id's may succeed, or they
+   * would split the vote.
+   */
+  private boolean outranksCandidate(VoteRequest request, int candidateId) {
+    return isPreVoting()
+        && nodeId < candidateId
+        && request.position().equals(log.getLastPosition());
+  }
+
+  private boolean canCampaign() {
+    return recovery.isComplete() && log.getMembership().isVoter(nodeId);
+  }
+
+  private void startPreVote() {
+    long term = storage.getTerm() + 1;
+    campaign = new Campaign(term, true, new TreeSet<>(List.of(nodeId)));
+    timer.startCampaignTimeout();
+    sendToVoters(new VoteRequest(term, log.getLastPosition(), true, false));
+  }
+
+  private void startElection(boolean isTransfer) {
+    long term = storage.getTerm() + 1;
+    if (!isTransfer && term > 2) {
+      LOGGER.info("group {}: starting an election for term {}", storage.getGroupId(), term);
+    }
+    roles.enterTerm(term, nodeId);
+    campaign = new Campaign(term, false, new TreeSet<>(List.of(nodeId)));
+    timer.increaseBackoff();
+    timer.startCampaignTimeout();
+    VoteRequest request = new VoteRequest(term, log.getLastPosition(), false, isTransfer);
+    storage.runWhenDurable(() -> sendToVoters(request));
+  }
+
+  private void sendToVoters(RaftMessage message) {
+    for (int voter : log.getMembership().voters()) {
+      if (voter != nodeId) {
+        sendMessage(voter, message);
+      }
+    }
+  }
+
+  private void sendMessage(int peerId, RaftMessage message) {
+    host.sendMessage(peerId, storage.getGroupId(), message);
+  }
+}

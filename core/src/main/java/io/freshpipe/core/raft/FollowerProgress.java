@@ -1,0 +1,119 @@
+package io.freshpipe.core.raft;
+
+import io.freshpipe.core.raft.RaftMessage.AppendReply;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** What a leader knows about one incarnation of one follower. */
+final class FollowerProgress {
+  private static final long RESPONSIVE_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+
+  /** A cold JVM or a lossy link shows in longer gaps between replies. */
+  private static final long MAX_STABLE_GAP_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
+  final int nodeId;
+  long nextIndex;
+  long matchIndex;
+
+  /** Entries after this index count as in flight. */
+  long windowStartIndex;
+
+  int probeId;
+
+  /**
+   * Whether one entry at most is in flight, since the follower has stored none since it rejected.
+   */
+  boolean isProbing;
+
+  /** The log's last index when entries were last selected for the follower. */
+  long offeredIndex;
+
+  /** The highest index that the follower has been told is committed, or durable on the leader. */
+  long announcedIndex;
+
+  boolean isHeartbeatDue = true;
+
+  /** The latest reply in this term. */
+  @Nullable AppendReply reply;
+
+  long repliedNanos;
+
+  /**
+   * Since when the follower has replied promptly and with the same eligibility, and rebuilt no
+   * replica.
+   */
+  long stableSinceNanos;
+
+  // The last reply at which the leader's round trips were not far longer than the follower's.
+  private long comparableLinkNanos;
+
+  /** The latest reading of the leader's clock that the follower echoed in this term. */
+  long echoedNanos;
+
+  // Where leader and follower are not a majority, a follower's reading is echoed only after a
+  // majority has confirmed the leadership at a time later than its receipt.
+  @Nullable FrameStamp unconfirmedStamp;
+  long confirmedFollowerNanos;
+
+  FollowerProgress(int nodeId, long nextIndex, int probeId) {
+    this.nodeId = nodeId;
+    this.nextIndex = nextIndex;
+    this.windowStartIndex = nextIndex - 1;
+    this.offeredIndex = nextIndex - 1;
+    this.probeId = probeId;
+  }
+
+  void recordReply(AppendReply newReply, FrameStamp stamp, int leaderRoundTripMillis) {
+    if (reply == null
+        || !RoundTripMonitor.exceedsLatencyRatio(
+            leaderRoundTripMillis, newReply.roundTripMillis())) {
+      comparableLinkNanos = stamp.receivedNanos();
+    }
+    boolean hasSlowerLink =
+        RoundTripMonitor.exceedsLatencyRatio(newReply.roundTripMillis(), leaderRoundTripMillis);
+    if (hasSlowerLink
+        || newReply.isNodeRecovering()
+        || getEligibility(stamp.receivedNanos()) != newReply.eligibility()
+        || stamp.receivedNanos() - repliedNanos > MAX_STABLE_GAP_NANOS) {
+      stableSinceNanos = stamp.receivedNanos();
+    }
+    reply = newReply;
+    repliedNanos = stamp.receivedNanos();
+    echoedNanos = Math.max(echoedNanos, stamp.echoNanos());
+    matchIndex = Math.max(matchIndex, newReply.matchIndex());
+    isProbing &= matchIndex <= windowStartIndex;
+    windowStartIndex = Math.max(windowStartIndex, matchIndex);
+    nextIndex = Math.max(nextIndex, matchIndex + 1);
+    isHeartbeatDue |= newReply.requestsProof();
+    if (unconfirmedStamp == null) {
+      unconfirmedStamp = stamp;
+    }
+    if (newReply.rejectedAfterIndex() != RaftMessage.NOT_REJECTED
+        && newReply.probeId() == probeId) {
+      restartAfter(Math.max(matchIndex, newReply.rejectedAfterIndex()));
+    }
+  }
+
+  void restartAfter(long index) {
+    nextIndex = index + 1;
+    windowStartIndex = index;
+    probeId++;
+    isProbing = true;
+  }
+
+  /** The two nodes' windows are not aligned, so only a difference that outlasts one counts. */
+  boolean hasFasterLink() {
+    return repliedNanos - comparableLinkNanos > RoundTripMonitor.WINDOW_NANOS;
+  }
+
+  boolean isResponsive(long nowNanos) {
+    return reply != null && nowNanos - repliedNanos < RESPONSIVE_NANOS;
+  }
+
+  /** Returns the reported eligibility; a silent follower counts as stalled. */
+  LeaderEligibility getEligibility(long nowNanos) {
+    return reply != null && isResponsive(nowNanos)
+        ? reply.eligibility()
+        : LeaderEligibility.STALLED;
+  }
+}

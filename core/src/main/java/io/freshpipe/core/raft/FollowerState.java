@@ -1,0 +1,143 @@
+package io.freshpipe.core.raft;
+
+import io.freshpipe.core.raft.RaftMessage.Append;
+import io.freshpipe.core.raft.RaftMessage.AppendReply;
+import org.jspecify.annotations.Nullable;
+
+/** Replication from one leader in one term: storing its entries, and replying. */
+final class FollowerState {
+  private final int leaderId;
+  private final GroupStorage storage;
+  private final RaftLog log;
+  private final RaftListener listener;
+  // The log agrees with the leader's up to here.
+  private long verifiedIndex;
+  private long rejectedAfterIndex = RaftMessage.NOT_REJECTED;
+  private long leaderDurableIndex;
+  private int probeId;
+  private long repliedMatchIndex;
+  private long repliedCommitIndex;
+  private boolean isReplyDue;
+  private boolean isProofDue;
+  private long contactNanos;
+
+  FollowerState(int leaderId, GroupStorage storage, RaftListener listener) {
+    this.leaderId = leaderId;
+    this.storage = storage;
+    this.log = storage.getLog();
+    this.listener = listener;
+  }
+
+  int getLeaderId() {
+    return leaderId;
+  }
+
+  long getVerifiedIndex() {
+    return verifiedIndex;
+  }
+
+  long getContactNanos() {
+    return contactNanos;
+  }
+
+  void recordContact(long nowNanos) {
+    contactNanos = nowNanos;
+  }
+
+  /** Asks the leader to echo a new clock reading at once. */
+  void requestProof() {
+    isProofDue = true;
+  }
+
+  void storeEntries(Append append, long commitIndex) {
+    if (append.lastIndex() < commitIndex) {
+      throw createDivergenceError("ends at index " + append.lastIndex(), commitIndex);
+    }
+    probeId = append.probeId();
+    leaderDurableIndex = append.durableIndex();
+    isReplyDue |= append.requestsReply();
+    if (!log.matches(append.previousIndex(), append.previousTerm())) {
+      rejectedAfterIndex =
+          append.previousIndex() > log.getLastIndex() ? log.getLastIndex() : commitIndex;
+      isReplyDue = true;
+      return;
+    }
+    rejectedAfterIndex = RaftMessage.NOT_REJECTED;
+    verifiedIndex = Math.max(verifiedIndex, append.previousIndex());
+    for (LogEntry entry : append.entries()) {
+      if (!log.matches(entry.index(), entry.term())) {
+        // The next heartbeat is rejected, which makes the leader resend what is skipped here.
+        if (entry.kind() == LogEntry.Kind.DATA && !listener.canAcceptEntries()) {
+          return;
+        }
+        if (entry.index() <= log.getLastIndex()) {
+          discardConflict(entry.index(), commitIndex);
+        }
+        storage.appendEntry(entry);
+        listener.onEntryAppended(entry);
+      }
+      verifiedIndex = Math.max(verifiedIndex, entry.index());
+    }
+  }
+
+  /**
+   * Returns the highest index of this term that both the leader and this follower hold durably, or
+   * 0. It is committed, a round trip before the leader could say so.
+   */
+  long computePairCommitIndex() {
+    long index = Math.min(leaderDurableIndex, Math.min(verifiedIndex, storage.getDurableIndex()));
+    return index > log.getSnapshot().index() && log.getTerm(index) == storage.getTerm() ? index : 0;
+  }
+
+  /** Returns the reply to send now, or null if the leader already knows everything. */
+  @Nullable AppendReply takeReply(long commitIndex, LeaderEligibility eligibility, RaftHost host) {
+    long matchIndex = Math.min(verifiedIndex, storage.getDurableIndex());
+    if (!isReplyDue
+        && !isProofDue
+        && matchIndex == repliedMatchIndex
+        && commitIndex == repliedCommitIndex) {
+      return null;
+    }
+    AppendReply reply =
+        new AppendReply(
+            storage.getTerm(),
+            matchIndex,
+            commitIndex,
+            rejectedAfterIndex,
+            probeId,
+            listener.getArchivedOffset(),
+            eligibility,
+            host.getRoundTrips().getMinMillis(),
+            host.isRecovering(),
+            listener.acceptsWrites(),
+            listener.acceptsBackfill(),
+            isProofDue);
+    repliedMatchIndex = matchIndex;
+    repliedCommitIndex = commitIndex;
+    rejectedAfterIndex = RaftMessage.NOT_REJECTED;
+    isReplyDue = false;
+    isProofDue = false;
+    return reply;
+  }
+
+  private void discardConflict(long index, long commitIndex) {
+    if (index <= commitIndex) {
+      throw createDivergenceError("conflicts at index " + index, commitIndex);
+    }
+    log.getEntriesAfter(index - 1).reversed().forEach(listener::onEntryDiscarded);
+    storage.truncateAfter(index - 1);
+  }
+
+  private IllegalStateException createDivergenceError(String leaderLogState, long commitIndex) {
+    return new IllegalStateException(
+        "group "
+            + storage.getGroupId()
+            + ": the log of leader "
+            + leaderId
+            + " "
+            + leaderLogState
+            + ", but this replica has committed index "
+            + commitIndex
+            + "; if the group was recovered without this node, start the node with an empty data directory");
+  }
+}

@@ -1,0 +1,326 @@
+package io.freshpipe.core.raft;
+
+import io.freshpipe.core.raft.RaftMessage.Append;
+import io.freshpipe.core.raft.RaftMessage.AppendReply;
+import io.freshpipe.core.raft.RaftMessage.InstallSnapshot;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
+
+/** Replication for one term as leader: what to send to each follower, and what a majority has. */
+final class Leadership {
+  private static final long MAX_IN_FLIGHT_BYTES = 4 << 20;
+
+  private final RaftHost host;
+  private final GroupStorage storage;
+  private final RaftLog log;
+  private final RaftListener listener;
+  private final long firstIndex;
+  private final long electedNanos;
+  private final List<FollowerProgress> followers = new ArrayList<>();
+  private final ArrayDeque<AppendTime> unconfirmedAppends = new ArrayDeque<>();
+  private long lastConfirmedIndex;
+  private Membership membership = Membership.UNKNOWN;
+
+  private record AppendTime(long index, long nanos) {}
+
+  /** Starts a term whose first entry is about to be appended. */
+  Leadership(RaftHost host, GroupStorage storage, RaftListener listener) {
+    this.host = host;
+    this.storage = storage;
+    this.log = storage.getLog();
+    this.listener = listener;
+    firstIndex = log.getLastIndex() + 1;
+    electedNanos = host.getNowNanos();
+    updateFollowers();
+  }
+
+  /** Returns the index of the term's first entry. */
+  long getFirstIndex() {
+    return firstIndex;
+  }
+
+  long getElectedNanos() {
+    return electedNanos;
+  }
+
+  List<FollowerProgress> getFollowers() {
+    return followers;
+  }
+
+  @Nullable FollowerProgress findFollower(int nodeId) {
+    for (FollowerProgress follower : followers) {
+      if (follower.nodeId == nodeId) {
+        return follower;
+      }
+    }
+    return null;
+  }
+
+  /** Follows a change of the membership. */
+  void updateFollowers() {
+    membership = log.getMembership();
+    List<Integer> members = membership.getMembers();
+    followers.removeIf(follower -> !members.contains(follower.nodeId));
+    for (int member : members) {
+      if (member != host.getNodeId() && findFollower(member) == null) {
+        followers.add(new FollowerProgress(member, log.getLastIndex() + 1, 0));
+      }
+    }
+  }
+
+  /** Voids everything that a restarted follower has acknowledged. */
+  void resetFollower(int nodeId) {
+    followers.replaceAll(
+        follower ->
+            follower.nodeId == nodeId
+                ? new FollowerProgress(nodeId, log.getLastIndex() + 1, follower.probeId + 1)
+                : follower);
+  }
+
+  /** Returns the highest index of this term that a majority holds durably, or 0. */
+  long computeCommitIndex() {
+    long index = computeQuorumValue(storage.getDurableIndex(), follower -> follower.matchIndex);
+    return index >= firstIndex ? index : 0;
+  }
+
+  /** Returns the latest reading of this node's clock before which no newer leader existed. */
+  long computeConfirmedNanos() {
+    return computeQuorumValue(Long.MAX_VALUE, follower -> follower.echoedNanos);
+  }
+
+  void recordAppend(long index) {
+    unconfirmedAppends.addLast(new AppendTime(index, host.getNowNanos()));
+  }
+
+  /**
+   * Returns the last index that was appended before {@code confirmedNanos}, at least the term's
+   * first.
+   */
+  long findLastIndexBefore(long confirmedNanos) {
+    while (!unconfirmedAppends.isEmpty()
+        && unconfirmedAppends.getFirst().nanos() <= confirmedNanos) {
+      lastConfirmedIndex = unconfirmedAppends.removeFirst().index();
+    }
+    return Math.max(firstIndex, lastConfirmedIndex);
+  }
+
+  /** Returns when a majority was last heard from. */
+  long computeQuorumContactNanos() {
+    return Math.max(
+        electedNanos, computeQuorumValue(Long.MAX_VALUE, follower -> follower.repliedNanos));
+  }
+
+  /** Returns the highest index that some follower knows to be committed. */
+  long computeSharedCommitIndex() {
+    long index = 0;
+    for (FollowerProgress follower : followers) {
+      if (follower.reply != null && membership.isVoter(follower.nodeId)) {
+        index = Math.max(index, follower.reply.commitIndex());
+      }
+    }
+    return index;
+  }
+
+  /** Returns whether a voter refuses more writes, and those that accept them are no majority. */
+  boolean isQuorumUnderMemoryPressure() {
+    long nowNanos = host.getNowNanos();
+    boolean hasRefusal = false;
+    int acceptingCount = 1;
+    for (FollowerProgress follower : followers) {
+      AppendReply reply = follower.reply;
+      if (reply != null && follower.isResponsive(nowNanos) && membership.isVoter(follower.nodeId)) {
+        hasRefusal |= !reply.acceptsWrites();
+        acceptingCount += reply.acceptsWrites() ? 1 : 0;
+      }
+    }
+    return hasRefusal && acceptingCount < membership.getQuorumSize();
+  }
+
+  /** Returns the lowest index that a responsive follower has, or {@link Long#MAX_VALUE}. */
+  long computeMinMatchIndex() {
+    long index = Long.MAX_VALUE;
+    for (FollowerProgress follower : followers) {
+      if (follower.isResponsive(host.getNowNanos())) {
+        index = Math.min(index, follower.matchIndex);
+      }
+    }
+    return index;
+  }
+
+  boolean doFollowersAcceptBackfill() {
+    return followers.stream()
+        .allMatch(
+            follower ->
+                follower.reply == null
+                    || !follower.isResponsive(host.getNowNanos())
+                    || follower.reply.acceptsBackfill());
+  }
+
+  FollowerProgress findLastRespondingVoter() {
+    return followers.stream()
+        .filter(follower -> membership.isVoter(follower.nodeId))
+        .max(Comparator.comparingLong(follower -> follower.repliedNanos))
+        .orElseThrow();
+  }
+
+  void requestHeartbeats() {
+    for (FollowerProgress follower : followers) {
+      follower.isHeartbeatDue = true;
+    }
+  }
+
+  /** Sends what each follower lacks. The frames must be built before another one is received. */
+  void sendAppends(long commitIndex) {
+    for (FollowerProgress follower : followers) {
+      if (follower.nextIndex <= log.getSnapshot().index()) {
+        // An offer that the follower turns down is repeated with each heartbeat, not at once.
+        if (!follower.isHeartbeatDue) {
+          continue;
+        }
+        sendMessage(
+            follower,
+            new InstallSnapshot(
+                storage.getTerm(), log.getSnapshot(), computeReplicatedOffset(follower)));
+        follower.restartAfter(log.getSnapshot().index());
+        sendAppend(follower, List.of(), commitIndex);
+        continue;
+      }
+      List<LogEntry> entries = selectEntries(follower, commitIndex);
+      if (follower.isHeartbeatDue
+          || !entries.isEmpty()
+          || follower.announcedIndex < Math.max(commitIndex, getPairDurableIndex(follower))) {
+        sendAppend(follower, entries, commitIndex);
+      }
+    }
+  }
+
+  private List<LogEntry> selectEntries(FollowerProgress follower, long commitIndex) {
+    long previousIndex = follower.nextIndex - 1;
+    long offeredIndex = Math.max(previousIndex, follower.offeredIndex);
+    follower.offeredIndex = log.getLastIndex();
+    if (previousIndex == log.getLastIndex() || !host.canSendEntries(follower.nodeId)) {
+      return List.of();
+    }
+    long allowedBytes =
+        Math.min(
+            host.getMaxAppendBytes(),
+            (follower.isProbing ? 1 : MAX_IN_FLIGHT_BYTES)
+                - log.getBytesBetween(follower.windowStartIndex, previousIndex));
+    if (previousIndex >= commitIndex || isNeededForQuorum(follower)) {
+      return takeEntries(previousIndex, allowedBytes);
+    }
+    // As many bytes as the log has grown are free, so that the follower gains at any write rate.
+    long freeBytes = log.getBytesBetween(offeredIndex, log.getLastIndex());
+    CatchUpBudget budget = host.getCatchUpBudget();
+    List<LogEntry> entries =
+        takeEntries(
+            previousIndex,
+            Math.min(allowedBytes, freeBytes + budget.computeAllowedBytes(host.getNowNanos())));
+    budget.chargeBytes(
+        Math.max(
+            0, log.getBytesBetween(previousIndex, previousIndex + entries.size()) - freeBytes));
+    return entries;
+  }
+
+  /**
+   * Returns the entries after {@code previousIndex}, up to the first that reaches {@code
+   * targetBytes}.
+   */
+  private List<LogEntry> takeEntries(long previousIndex, long targetBytes) {
+    List<LogEntry> entries = log.getEntriesAfter(previousIndex);
+    int entryCount = 0;
+    for (long bytes = 0; entryCount < entries.size() && bytes < targetBytes; entryCount++) {
+      bytes += entries.get(entryCount).getMemoryBytes();
+    }
+    return entries.subList(0, entryCount);
+  }
+
+  private boolean isNeededForQuorum(FollowerProgress follower) {
+    int healthyCount = 1;
+    for (FollowerProgress other : followers) {
+      if (other.nodeId != follower.nodeId
+          && membership.isVoter(other.nodeId)
+          && other.getEligibility(host.getNowNanos()) != LeaderEligibility.STALLED) {
+        healthyCount++;
+      }
+    }
+    return membership.isVoter(follower.nodeId) && healthyCount < membership.getQuorumSize();
+  }
+
+  private void sendAppend(FollowerProgress follower, List<LogEntry> entries, long commitIndex) {
+    long previousIndex = follower.nextIndex - 1;
+    sendMessage(
+        follower,
+        new Append(
+            storage.getTerm(),
+            previousIndex,
+            log.getTerm(previousIndex),
+            entries,
+            commitIndex,
+            getPairDurableIndex(follower),
+            log.getLastIndex(),
+            selectEcho(follower),
+            follower.probeId,
+            follower.isHeartbeatDue));
+    follower.nextIndex += entries.size();
+    follower.announcedIndex = Math.max(commitIndex, getPairDurableIndex(follower));
+    follower.isHeartbeatDue = false;
+  }
+
+  private boolean formsMajorityWith(FollowerProgress follower) {
+    return membership.getQuorumSize() <= 2 && membership.isVoter(follower.nodeId);
+  }
+
+  private long getPairDurableIndex(FollowerProgress follower) {
+    return formsMajorityWith(follower) ? storage.getDurableIndex() : 0;
+  }
+
+  private long selectEcho(FollowerProgress follower) {
+    if (formsMajorityWith(follower)) {
+      return RaftMessage.FRAME_ECHO;
+    }
+    FrameStamp stamp = follower.unconfirmedStamp;
+    if (stamp != null && computeConfirmedNanos() > stamp.receivedNanos()) {
+      follower.confirmedFollowerNanos = stamp.senderNanos();
+      follower.unconfirmedStamp = null;
+    }
+    return follower.confirmedFollowerNanos;
+  }
+
+  /** Returns the offset up to which two replicas other than {@code receiver} have all history. */
+  private long computeReplicatedOffset(FollowerProgress receiver) {
+    long otherOffset = 0;
+    for (FollowerProgress follower : followers) {
+      AppendReply reply = follower.reply;
+      if (follower.nodeId != receiver.nodeId
+          && reply != null
+          && follower.isResponsive(host.getNowNanos())) {
+        otherOffset = Math.max(otherOffset, reply.archivedOffset());
+      }
+    }
+    return Math.min(otherOffset, listener.getArchivedOffset());
+  }
+
+  private void sendMessage(FollowerProgress follower, RaftMessage message) {
+    host.sendMessage(follower.nodeId, storage.getGroupId(), message);
+  }
+
+  /** Returns the highest value that a majority of the voters has reached. A leader is a voter. */
+  private long computeQuorumValue(long ownValue, ToLongFunction<FollowerProgress> followerValue) {
+    long[] values = new long[membership.voters().size()];
+    int valueCount = 0;
+    values[valueCount++] = ownValue;
+    for (FollowerProgress follower : followers) {
+      if (membership.isVoter(follower.nodeId)) {
+        values[valueCount++] = followerValue.applyAsLong(follower);
+      }
+    }
+    Arrays.sort(values);
+    return values[values.length - membership.getQuorumSize()];
+  }
+}

@@ -1,0 +1,42 @@
+package io.freshpipe.core.raft;
+
+import io.freshpipe.protocol.ByteReader;
+import io.freshpipe.protocol.ByteWriter;
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * The members of a group. It takes effect on a replica as soon as it is in that replica's log.
+ *
+ * @param epoch the placement epoch that this membership moves toward, so that a leader with older
+ *     metadata cannot undo a move
+ */
+public record Membership(List<Integer> voters, List<Integer> learners, long epoch) {
+  /** The membership of a replica with an empty disk. */
+  public static final Membership UNKNOWN = new Membership(List.of(), List.of(), 0);
+
+  public boolean isVoter(int nodeId) {
+    return voters.contains(nodeId);
+  }
+
+  public int getQuorumSize() {
+    return voters.size() / 2 + 1;
+  }
+
+  public List<Integer> getMembers() {
+    return Stream.concat(voters.stream(), learners.stream()).toList();
+  }
+
+  void writeTo(ByteWriter writer) {
+    writer.writeList(voters, nodeId -> writer.writeVarLong(nodeId));
+    writer.writeList(learners, nodeId -> writer.writeVarLong(nodeId));
+    writer.writeVarLong(epoch);
+  }
+
+  static Membership readFrom(ByteReader reader) {
+    return new Membership(
+        reader.readList(reader::readVarInt),
+        reader.readList(reader::readVarInt),
+        reader.readVarLong());
+  }
+}

@@ -1,0 +1,531 @@
+package io.freshpipe.core.raft;
+
+import io.freshpipe.core.freshness.ProofTracker;
+import io.freshpipe.core.raft.RaftMessage.Append;
+import io.freshpipe.core.raft.RaftMessage.AppendReply;
+import io.freshpipe.core.raft.RaftMessage.InstallSnapshot;
+import io.freshpipe.core.raft.RaftMessage.Report;
+import io.freshpipe.core.raft.RaftMessage.ReportRequest;
+import io.freshpipe.core.raft.RaftMessage.TimeoutNow;
+import io.freshpipe.core.raft.RaftMessage.VoteReply;
+import io.freshpipe.core.raft.RaftMessage.VoteRequest;
+import io.freshpipe.protocol.ByteWriter;
+import io.freshpipe.protocol.message.NodeAddress;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One replica of a Raft group, with pre-vote, check-quorum, leadership transfer, the {@link
+ * RestartRecovery} and the log's watermark proof. The event loop owns it.
+ *
+ * <p>A replica has at most one role: a {@link FollowerState} when it knows the term's leader, a
+ * campaign in its {@link Election}, or a {@link Leadership}. Every change of role passes through
+ * {@link #clearRole}.
+ *
+ * <p>Appends and their replies are created only in {@link #flush}, after the echo that their frame
+ * carries was received. The watermark proof depends on that order.
+ */
+public final class RaftGroup {
+
+  private static final long MILLISECOND = 1_000_000;
+  private static final long LEADER_LEASE_NANOS = 250 * MILLISECOND;
+  private static final long CHECK_QUORUM_NANOS = 500 * MILLISECOND;
+  private static final long RECONFIGURATION_INTERVAL_NANOS = 50 * MILLISECOND;
+  private static final int INELIGIBLE_RANK_PENALTY = 2;
+
+  private final RaftHost host;
+  private final GroupStorage storage;
+  private final RaftLog log;
+  private final RaftListener listener;
+  private final int nodeId;
+  private final ProofTracker proofs = new ProofTracker();
+  private final RestartRecovery recovery;
+  private final Election election;
+  private final LeadershipTransfer transfer;
+  private Reconfiguration target = Reconfiguration.NONE;
+  private List<Integer> hostPeerIds = List.of();
+  private @Nullable FollowerState followership;
+  private @Nullable Leadership leadership;
+  private long commitIndex;
+  private long readableIndex;
+  private long reconfigurationDeadlineNanos;
+  private boolean isFlushScheduled;
+
+  public RaftGroup(RaftHost host, GroupStorage storage, RaftListener listener) {
+    this.host = host;
+    this.storage = storage;
+    this.log = storage.getLog();
+    this.listener = listener;
+    nodeId = host.getNodeId();
+    recovery = new RestartRecovery(host, storage);
+    election = new Election(host, storage, recovery, new ElectionRoles());
+    transfer = new LeadershipTransfer(host, storage);
+    commitIndex = log.getSnapshot().index();
+    readableIndex = commitIndex;
+  }
+
+  public int getGroupId() {
+    return storage.getGroupId();
+  }
+
+  public long getTerm() {
+    return storage.getTerm();
+  }
+
+  public boolean isLeader() {
+    return leadership != null;
+  }
+
+  /**
+   * Returns whether {@link #propose} may be called: this replica leads, and is not handing over.
+   */
+  public boolean canPropose() {
+    return leadership != null && !transfer.isActive();
+  }
+
+  /** Returns the leader's id, or {@link NodeAddress#NO_NODE}. */
+  public int getLeaderId() {
+    if (leadership != null) {
+      return nodeId;
+    }
+    return followership == null ? NodeAddress.NO_NODE : followership.getLeaderId();
+  }
+
+  public long getCommitIndex() {
+    return commitIndex;
+  }
+
+  /**
+   * Returns the highest index that may be served. A leader serves only what a follower knows to be
+   * committed, so that its failure leaves no session without a replica.
+   */
+  public long getReadableIndex() {
+    return readableIndex;
+  }
+
+  /** Returns the proof instant for {@link #getReadableIndex}. */
+  public long getProofNanos() {
+    return proofs.getProofNanos();
+  }
+
+  public long getLastIndex() {
+    return log.getLastIndex();
+  }
+
+  /**
+   * Returns the commit index that a restart would recover. A later entry may have been replaced in
+   * a part of the WAL that is then lost.
+   */
+  public long getDurableCommitIndex() {
+    return storage.getDurableCommitIndex();
+  }
+
+  public LogSnapshot getSnapshot() {
+    return log.getSnapshot();
+  }
+
+  /** Returns an entry after the base. */
+  public LogEntry getEntry(long index) {
+    return log.getEntry(index);
+  }
+
+  /** Returns the entries from the base to {@code throughIndex}. Any thread may read the list. */
+  public List<LogEntry> getEntriesThrough(long throughIndex) {
+    long baseIndex = log.getSnapshot().index();
+    return log.getEntriesAfter(baseIndex)
+        .subList(0, Math.toIntExact(Math.max(0, throughIndex - baseIndex)));
+  }
+
+  /** Returns the memory of the entries that the log holds in {@code (afterIndex, throughIndex]}. */
+  public long getBytesBetween(long afterIndex, long throughIndex) {
+    return log.getBytesBetween(afterIndex, throughIndex);
+  }
+
+  public Membership getMembership() {
+    return log.getMembership();
+  }
+
+  /** Sets the voters, preferred leader first, toward which a leader moves the group. */
+  public void setTarget(List<Integer> voters, long epoch) {
+    target = new Reconfiguration(voters, epoch);
+  }
+
+  /** Sets the nodes that may hold a replica, which one with an empty or old disk asks first. */
+  public void setHosts(List<Integer> hostIds) {
+    hostPeerIds = hostIds.stream().filter(hostId -> hostId != nodeId).toList();
+  }
+
+  /** Returns the other nodes that may hold a replica. */
+  public List<Integer> getHostPeerIds() {
+    return hostPeerIds;
+  }
+
+  /** Returns the epoch whose voters are committed and hold all data, or 0 during a move. */
+  public long getSettledEpoch() {
+    return log.getMembershipIndex() <= commitIndex && target.isReachedBy(log.getMembership())
+        ? target.epoch()
+        : 0;
+  }
+
+  /** Returns the lowest index that a responsive follower has, or the commit index if lower. */
+  public long getReplicatedIndex() {
+    return leadership == null
+        ? commitIndex
+        : Math.min(commitIndex, leadership.computeMinMatchIndex());
+  }
+
+  /** Returns whether this replica leads, and no quorum has memory to spare for more writes. */
+  public boolean isQuorumUnderMemoryPressure() {
+    return leadership != null && leadership.isQuorumUnderMemoryPressure();
+  }
+
+  /** Returns whether this replica leads and all its responsive followers consent to backfill. */
+  public boolean doFollowersAcceptBackfill() {
+    return leadership != null && leadership.doFollowersAcceptBackfill();
+  }
+
+  /** Returns why the restart rule keeps this replica out of the group, or null. */
+  public @Nullable String getBlockedReason() {
+    return recovery.getBlockedReason();
+  }
+
+  /**
+   * Lets a blocked replica take part without the missing reports. If its disk is empty or old,
+   * acknowledged writes can be lost. Returns whether it was blocked.
+   */
+  public boolean trustDisk() {
+    boolean wasBlocked = recovery.trustDisk();
+    if (wasBlocked) {
+      election.resetTimer();
+    }
+    return wasBlocked;
+  }
+
+  /** Appends an entry, and returns its index; or 0 unless {@link #canPropose}. */
+  public long propose(byte[] payload) {
+    return canPropose() ? appendOwnEntry(LogEntry.Kind.DATA, payload) : 0;
+  }
+
+  /** Replaces the committed entries up to {@code index} by {@code state}. */
+  public void compact(long index, byte[] state) {
+    if (index > commitIndex) {
+      throw new IllegalArgumentException("index " + index + " exceeds commit index " + commitIndex);
+    }
+    if (index > log.getSnapshot().index()) {
+      storage.compactThrough(index, state);
+      advanceReadableIndex(index);
+    }
+  }
+
+  /** Asks for a proof instant later than now, without waiting for the next heartbeat. */
+  public void requestProof() {
+    if (leadership != null) {
+      leadership.requestHeartbeats();
+    } else if (followership != null) {
+      followership.requestProof();
+    }
+    scheduleFlush();
+  }
+
+  /** Voids the votes and acknowledgments of a peer's earlier incarnation. */
+  public void onPeerRestarted(int peerId) {
+    if (leadership != null) {
+      leadership.resetFollower(peerId);
+      transfer.onPeerRestarted(peerId);
+    }
+    election.onPeerRestarted(peerId);
+    if (followership != null && followership.getLeaderId() == peerId) {
+      clearRole();
+    }
+    recovery.onPeerRestarted();
+  }
+
+  public void onMessage(RaftMessage message, FrameStamp stamp) {
+    int peerId = stamp.senderId();
+    host.getRoundTrips().addSample(stamp);
+    if (!recovery.isParticipating()
+        && !(message instanceof ReportRequest || message instanceof Report)) {
+      return;
+    }
+    switch (message) {
+      case Append append -> onAppend(append, stamp);
+      case AppendReply reply -> onAppendReply(reply, stamp);
+      case InstallSnapshot install -> onInstallSnapshot(install, stamp);
+      case VoteRequest request -> election.onVoteRequest(request, stamp);
+      case VoteReply reply -> election.onVoteReply(reply, peerId);
+      case TimeoutNow timeout -> election.onTimeoutNow(timeout.term());
+      case ReportRequest request -> {
+        // The peer's replica may have been deleted and created again within one incarnation.
+        if (leadership != null) {
+          leadership.resetFollower(peerId);
+        }
+        recovery.sendReport(request, peerId);
+      }
+      case Report report -> {
+        if (recovery.addReport(report, peerId)) {
+          election.resetTimer();
+        }
+      }
+    }
+  }
+
+  /** Runs the timers, and sends heartbeats. */
+  public void onTick(long nowNanos) {
+    storage.storeCommitIndex(commitIndex);
+    recovery.onTick(hostPeerIds, followership != null, nowNanos);
+    if (leadership != null) {
+      tickLeader(leadership, nowNanos);
+    } else {
+      election.onTick(nowNanos);
+    }
+  }
+
+  /** Lets the WAL's next batch report the new entries as durable. */
+  public void requestSync() {
+    if (!storage.isDeleted()) {
+      storage.requestSync(this::onEntriesDurable);
+    }
+  }
+
+  /** Creates the appends or the reply for the frames that the host is about to send. */
+  public void flush() {
+    isFlushScheduled = false;
+    if (storage.isDeleted()) {
+      return;
+    }
+    requestSync();
+    if (leadership != null) {
+      leadership.sendAppends(commitIndex);
+    } else if (followership != null) {
+      AppendReply reply =
+          followership.takeReply(
+              commitIndex,
+              recovery.isComplete() ? listener.getEligibility() : LeaderEligibility.STALLED,
+              host);
+      if (reply != null) {
+        sendMessage(followership.getLeaderId(), reply);
+      }
+    }
+  }
+
+  /** Stops the replica and removes it from the WAL. */
+  public void delete() {
+    clearRole();
+    storage.delete();
+  }
+
+  // Roles
+
+  private final class ElectionRoles implements Election.Roles {
+    @Override
+    public boolean hasLiveLeader(long nowNanos) {
+      return leadership != null
+          || (followership != null
+              && nowNanos - followership.getContactNanos() < LEADER_LEASE_NANOS);
+    }
+
+    @Override
+    public int getStaggerCount() {
+      return target.getRank(nodeId)
+          + (listener.getEligibility().isBelow(LeaderEligibility.COMPLETE)
+              ? INELIGIBLE_RANK_PENALTY
+              : 0);
+    }
+
+    @Override
+    public void enterTerm(long term, int votedFor) {
+      RaftGroup.this.enterTerm(term, votedFor);
+    }
+
+    @Override
+    public void clearRole() {
+      RaftGroup.this.clearRole();
+    }
+
+    @Override
+    public void becomeLeader() {
+      clearRole();
+      leadership = new Leadership(host, storage, listener);
+      appendOwnEntry(LogEntry.Kind.EMPTY, new byte[0]);
+    }
+  }
+
+  private void enterTerm(long term, int votedFor) {
+    if (leadership != null) {
+      election.resetTimer();
+    }
+    clearRole();
+    proofs.dropPendingClaims();
+    storage.setVote(term, votedFor);
+  }
+
+  private void clearRole() {
+    boolean wasLeader = leadership != null;
+    followership = null;
+    election.cancelCampaign();
+    leadership = null;
+    transfer.cancel();
+    if (wasLeader) {
+      listener.onLeadershipLost();
+    }
+  }
+
+  // Follower
+
+  /** Accepts the sender as the leader of {@code term}, or tells it that the term is over. */
+  private @Nullable FollowerState followLeader(long term, FrameStamp stamp) {
+    if (term < getTerm()) {
+      sendMessage(stamp.senderId(), new VoteReply(getTerm(), false, false));
+      return null;
+    }
+    if (term > getTerm()) {
+      enterTerm(term, NodeAddress.NO_NODE);
+    }
+    if (leadership != null) {
+      throw new IllegalStateException(
+          "group %d: nodes %d and %d both lead term %d"
+              .formatted(getGroupId(), nodeId, stamp.senderId(), term));
+    }
+    if (followership == null) {
+      clearRole();
+      election.onLeaderFound();
+      followership = new FollowerState(stamp.senderId(), storage, listener);
+    }
+    followership.recordContact(stamp.receivedNanos());
+    election.resetTimer();
+    scheduleFlush();
+    return followership;
+  }
+
+  private void onAppend(Append append, FrameStamp stamp) {
+    FollowerState follower = followLeader(append.term(), stamp);
+    if (follower == null) {
+      return;
+    }
+    follower.storeEntries(append, Math.max(commitIndex, storage.getStoredCommitIndex()));
+    proofs.addClaim(
+        append.echoNanos() == RaftMessage.FRAME_ECHO ? stamp.echoNanos() : append.echoNanos(),
+        append.lastIndex());
+    commitIndex =
+        Math.max(commitIndex, Math.min(append.commitIndex(), follower.getVerifiedIndex()));
+    advanceFollowerCommit(follower);
+  }
+
+  private void advanceFollowerCommit(FollowerState follower) {
+    commitIndex = Math.max(commitIndex, follower.computePairCommitIndex());
+    advanceReadableIndex(commitIndex);
+  }
+
+  private void onInstallSnapshot(InstallSnapshot install, FrameStamp stamp) {
+    LogSnapshot base = install.base();
+    if (followLeader(install.term(), stamp) == null
+        || log.matches(base.index(), base.term())
+        || !listener.prepareSnapshotInstall(base, install.replicatedOffset())) {
+      return;
+    }
+    log.getEntriesAfter(commitIndex).reversed().forEach(listener::onEntryDiscarded);
+    storage.installSnapshot(base);
+    commitIndex = base.index();
+    readableIndex = base.index();
+    listener.onSnapshotInstalled();
+  }
+
+  // Leader
+
+  private long appendOwnEntry(LogEntry.Kind kind, byte[] payload) {
+    LogEntry entry = new LogEntry(log.getLastIndex() + 1, getTerm(), kind, payload);
+    storage.appendEntry(entry);
+    Objects.requireNonNull(leadership).recordAppend(entry.index());
+    listener.onEntryAppended(entry);
+    scheduleFlush();
+    return entry.index();
+  }
+
+  private void onAppendReply(AppendReply reply, FrameStamp stamp) {
+    Leadership leader = leadership;
+    FollowerProgress follower =
+        leader == null || reply.term() != getTerm() ? null : leader.findFollower(stamp.senderId());
+    if (leader == null || follower == null) {
+      return;
+    }
+    follower.recordReply(reply, stamp, host.getRoundTrips().getMinMillis());
+    long confirmedNanos = leader.computeConfirmedNanos();
+    proofs.addClaim(confirmedNanos, leader.findLastIndexBefore(confirmedNanos));
+    if (follower.isHeartbeatDue || follower.nextIndex <= log.getLastIndex()) {
+      scheduleFlush();
+    }
+    advanceLeaderCommit(leader);
+  }
+
+  private void onEntriesDurable() {
+    scheduleFlush();
+    if (leadership != null) {
+      advanceLeaderCommit(leadership);
+    } else if (followership != null) {
+      advanceFollowerCommit(followership);
+    }
+  }
+
+  private void advanceLeaderCommit(Leadership leader) {
+    long quorumIndex = leader.computeCommitIndex();
+    if (quorumIndex > commitIndex) {
+      commitIndex = quorumIndex;
+      scheduleFlush();
+    }
+    advanceReadableIndex(Math.min(commitIndex, leader.computeSharedCommitIndex()));
+    transfer.sendTimeoutIfCaughtUp();
+  }
+
+  private void tickLeader(Leadership leader, long nowNanos) {
+    if (nowNanos - leader.computeQuorumContactNanos() > CHECK_QUORUM_NANOS) {
+      // Followers that still hear this leader would otherwise wait a full election timeout.
+      sendMessage(leader.findLastRespondingVoter().nodeId, new TimeoutNow(getTerm()));
+      clearRole();
+      election.resetTimer();
+      return;
+    }
+    leader.requestHeartbeats();
+    scheduleFlush();
+    transfer.cancelIfExpired(nowNanos);
+    if (transfer.isActive()
+        || nowNanos < reconfigurationDeadlineNanos
+        || commitIndex < Math.max(leader.getFirstIndex(), log.getMembershipIndex())) {
+      return;
+    }
+    reconfigurationDeadlineNanos = nowNanos + RECONFIGURATION_INTERVAL_NANOS;
+    Membership next =
+        getSettledEpoch() == target.epoch() ? null : target.planMembership(leader, log, nowNanos);
+    if (next != null) {
+      ByteWriter payload = new ByteWriter();
+      next.writeTo(payload);
+      appendOwnEntry(LogEntry.Kind.MEMBERSHIP, payload.toByteArray());
+      leader.updateFollowers();
+    } else if (transfer.canStart(leader, nowNanos)) {
+      FollowerProgress successor =
+          target.selectSuccessor(nodeId, listener.getEligibility(), leader, log, nowNanos);
+      if (successor != null) {
+        transfer.start(successor, nowNanos);
+      }
+    }
+  }
+
+  // Shared
+
+  private void advanceReadableIndex(long index) {
+    readableIndex = Math.max(readableIndex, index);
+    proofs.proveClaims(readableIndex);
+    listener.onProgress();
+  }
+
+  private void scheduleFlush() {
+    if (!isFlushScheduled && !storage.isDeleted()) {
+      isFlushScheduled = true;
+      host.scheduleFlush(this);
+    }
+  }
+
+  private void sendMessage(int peerId, RaftMessage message) {
+    host.sendMessage(peerId, getGroupId(), message);
+  }
+}

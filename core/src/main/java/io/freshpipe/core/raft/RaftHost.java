@@ -1,0 +1,33 @@
+package io.freshpipe.core.raft;
+
+import java.util.random.RandomGenerator;
+
+/** What a node provides to its Raft groups, on the event loop. */
+public interface RaftHost {
+  int getNodeId();
+
+  long getNowNanos();
+
+  RandomGenerator getRandom();
+
+  SharedWal getWal();
+
+  CatchUpBudget getCatchUpBudget();
+
+  RoundTripMonitor getRoundTrips();
+
+  /** Returns whether workers are rebuilding replicas, which leaves little CPU for leading. */
+  boolean isRecovering();
+
+  /** Adds a message to the next frame for a peer. */
+  void sendMessage(int peerId, int groupId, RaftMessage message);
+
+  /** Returns false while the connection or the next frame for a peer is full. */
+  boolean canSendEntries(int peerId);
+
+  /** Asks for one call of {@link RaftGroup#flush} before the next frames are sent. */
+  void scheduleFlush(RaftGroup group);
+
+  /** Returns the size of entries after which a leader ends an append. */
+  long getMaxAppendBytes();
+}

@@ -1,0 +1,50 @@
+package io.freshpipe.core.raft;
+
+/** The state machine's side of a {@link RaftGroup}. The defaults suit one that only polls. */
+public interface RaftListener {
+  /** Reports an entry that joined the log, committed or not. */
+  default void onEntryAppended(LogEntry entry) {}
+
+  /** Reports an entry that is about to leave the log without being known as committed. */
+  default void onEntryDiscarded(LogEntry entry) {}
+
+  /** Reports that the commit index, the readable index or the proof instant may have advanced. */
+  default void onProgress() {}
+
+  default void onLeadershipLost() {}
+
+  /**
+   * Returns whether the log may be replaced by {@code base} now. If not, the leader offers it
+   * again.
+   *
+   * @param replicatedOffset the offset up to which two other replicas have all history sealed
+   */
+  default boolean prepareSnapshotInstall(LogSnapshot base, long replicatedOffset) {
+    return true;
+  }
+
+  default void onSnapshotInstalled() {}
+
+  /** Returns false while memory is too short to take more entries from the leader. */
+  default boolean canAcceptEntries() {
+    return true;
+  }
+
+  /** Returns false while memory is too short for a leader to admit more writes. */
+  default boolean acceptsWrites() {
+    return true;
+  }
+
+  default boolean acceptsBackfill() {
+    return true;
+  }
+
+  default LeaderEligibility getEligibility() {
+    return LeaderEligibility.SERVING;
+  }
+
+  /** Returns the offset up to which all history is sealed on this replica. */
+  default long getArchivedOffset() {
+    return 0;
+  }
+}

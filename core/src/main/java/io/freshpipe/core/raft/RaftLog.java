@@ -1,0 +1,117 @@
+package io.freshpipe.core.raft;
+
+import io.freshpipe.protocol.ByteReader;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+
+/** A group's base and the entries after it, in memory. */
+final class RaftLog {
+  private static final int MIN_CAPACITY = 16;
+
+  // An element is written once, and a removal replaces the array, so views of it never change.
+  private LogEntry[] entries = new LogEntry[MIN_CAPACITY];
+  private int entryCount;
+  // cumulativeBytes[i] is the memory of the first i entries.
+  private long[] cumulativeBytes = new long[MIN_CAPACITY + 1];
+  private LogSnapshot base;
+  private Membership membership;
+  private long membershipIndex;
+
+  RaftLog(LogSnapshot base) {
+    this.base = base;
+    membership = base.membership();
+    membershipIndex = base.index();
+  }
+
+  LogSnapshot getSnapshot() {
+    return base;
+  }
+
+  long getLastIndex() {
+    return base.index() + entryCount;
+  }
+
+  LogPosition getLastPosition() {
+    return new LogPosition(getTerm(getLastIndex()), getLastIndex());
+  }
+
+  /** Returns the term at an index from the base's to the last. */
+  long getTerm(long index) {
+    return index == base.index() ? base.term() : getEntry(index).term();
+  }
+
+  /** Returns whether the log agrees with a leader's up to {@code index}. The base is committed. */
+  boolean matches(long index, long term) {
+    return index < base.index() || (index <= getLastIndex() && getTerm(index) == term);
+  }
+
+  LogEntry getEntry(long index) {
+    return entries[Objects.checkIndex(countEntriesThrough(index) - 1, entryCount)];
+  }
+
+  /** Returns the entries after {@code afterIndex} in constant time. Any thread may read them. */
+  List<LogEntry> getEntriesAfter(long afterIndex) {
+    return Arrays.asList(entries).subList(countEntriesThrough(afterIndex), entryCount);
+  }
+
+  /** Returns the memory of the entries that the log holds in {@code (afterIndex, throughIndex]}. */
+  long getBytesBetween(long afterIndex, long throughIndex) {
+    return cumulativeBytes[countEntriesThrough(throughIndex)]
+        - cumulativeBytes[countEntriesThrough(afterIndex)];
+  }
+
+  Membership getMembership() {
+    return membership;
+  }
+
+  /** Returns the index of the membership's entry, or the base's index if that is later. */
+  long getMembershipIndex() {
+    return membershipIndex;
+  }
+
+  void appendEntry(LogEntry entry) {
+    if (entry.index() != getLastIndex() + 1) {
+      throw new IllegalStateException(
+          "entry index " + entry.index() + " does not follow last index " + getLastIndex());
+    }
+    if (entryCount == entries.length) {
+      entries = Arrays.copyOf(entries, 2 * entryCount);
+      cumulativeBytes = Arrays.copyOf(cumulativeBytes, entries.length + 1);
+    }
+    cumulativeBytes[entryCount + 1] = cumulativeBytes[entryCount] + entry.getMemoryBytes();
+    entries[entryCount++] = entry;
+    if (entry.kind() == LogEntry.Kind.MEMBERSHIP) {
+      membership = Membership.readFrom(new ByteReader(entry.payload()));
+      membershipIndex = entry.index();
+    }
+  }
+
+  /** Removes the entries after {@code lastIndex}. */
+  void truncateAfter(long lastIndex) {
+    replaceContents(base, getEntriesAfter(base.index()).subList(0, countEntriesThrough(lastIndex)));
+  }
+
+  /** Replaces the entries up to {@code index} by a base. */
+  void compactThrough(long index, byte[] state) {
+    List<LogEntry> remainingEntries = getEntriesAfter(index);
+    if (membershipIndex > index) {
+      // The base needs the membership at index.
+      truncateAfter(index);
+    }
+    replaceContents(new LogSnapshot(index, getTerm(index), membership, state), remainingEntries);
+  }
+
+  void replaceContents(LogSnapshot newBase, List<LogEntry> newEntries) {
+    base = newBase;
+    membership = newBase.membership();
+    membershipIndex = newBase.index();
+    entries = new LogEntry[entries.length];
+    entryCount = 0;
+    newEntries.forEach(this::appendEntry);
+  }
+
+  private int countEntriesThrough(long index) {
+    return Math.toIntExact(Math.max(0, index - base.index()));
+  }
+}

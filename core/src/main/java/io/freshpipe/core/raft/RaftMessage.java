@@ -1,0 +1,88 @@
+package io.freshpipe.core.raft;
+
+import java.util.List;
+
+/** A message between two replicas of a group. */
+public sealed interface RaftMessage {
+  /** The {@code echoNanos} that stands for the echo in the frame's header. */
+  long FRAME_ECHO = -1;
+
+  /** The {@code rejectedAfterIndex} of an accepted append. */
+  long NOT_REJECTED = -1;
+
+  /**
+   * Entries, or a heartbeat if there are none.
+   *
+   * @param durableIndex how far the leader's own copy is durable, if that and the follower's are a
+   *     majority; otherwise 0
+   * @param lastIndex the leader's last appended index, which is the index of the watermark claim
+   * @param echoNanos a reading of the follower's clock before which no newer leader existed: {@link
+   *     #FRAME_ECHO} if the two are a majority, else one that a majority has confirmed, or 0
+   * @param probeId changes whenever the leader goes back, so that it can ignore older rejections
+   */
+  record Append(
+      long term,
+      long previousIndex,
+      long previousTerm,
+      List<LogEntry> entries,
+      long commitIndex,
+      long durableIndex,
+      long lastIndex,
+      long echoNanos,
+      int probeId,
+      boolean requestsReply)
+      implements RaftMessage {}
+
+  /**
+   * A follower's state.
+   *
+   * @param matchIndex the highest index that is durable and agrees with the leader
+   * @param rejectedAfterIndex the index after which the leader should resend, or {@link
+   *     #NOT_REJECTED}
+   * @param archivedOffset the offset up to which the follower has all history sealed
+   * @param roundTripMillis the shortest recent round trip of the follower's node to any peer
+   */
+  record AppendReply(
+      long term,
+      long matchIndex,
+      long commitIndex,
+      long rejectedAfterIndex,
+      int probeId,
+      long archivedOffset,
+      LeaderEligibility eligibility,
+      int roundTripMillis,
+      boolean isNodeRecovering,
+      boolean acceptsWrites,
+      boolean acceptsBackfill,
+      boolean requestsProof)
+      implements RaftMessage {}
+
+  /**
+   * The leader's base, for a follower that needs compacted entries.
+   *
+   * @param replicatedOffset the offset up to which two other replicas have all history sealed
+   */
+  record InstallSnapshot(long term, LogSnapshot base, long replicatedOffset)
+      implements RaftMessage {}
+
+  /**
+   * A request for a vote or a pre-vote in {@code term}.
+   *
+   * @param transfer whether the current leader asked for this election
+   */
+  record VoteRequest(long term, LogPosition position, boolean preVote, boolean transfer)
+      implements RaftMessage {}
+
+  /** The answer to a {@link VoteRequest}: a grant has the request's term, a denial the voter's. */
+  record VoteReply(long term, boolean preVote, boolean granted) implements RaftMessage {}
+
+  /** Tells a caught-up follower to take over the leadership. */
+  record TimeoutNow(long term) implements RaftMessage {}
+
+  /** A starting replica's request for a {@link Report}. */
+  record ReportRequest(long startId) implements RaftMessage {}
+
+  /** A replica's state, as the restart rule needs it. */
+  record Report(long startId, long term, LogPosition position, Membership membership)
+      implements RaftMessage {}
+}

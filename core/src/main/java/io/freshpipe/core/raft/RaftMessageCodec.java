@@ -1,0 +1,151 @@
+package io.freshpipe.core.raft;
+
+import io.freshpipe.core.raft.RaftMessage.Append;
+import io.freshpipe.core.raft.RaftMessage.AppendReply;
+import io.freshpipe.core.raft.RaftMessage.InstallSnapshot;
+import io.freshpipe.core.raft.RaftMessage.Report;
+import io.freshpipe.core.raft.RaftMessage.ReportRequest;
+import io.freshpipe.core.raft.RaftMessage.TimeoutNow;
+import io.freshpipe.core.raft.RaftMessage.VoteReply;
+import io.freshpipe.core.raft.RaftMessage.VoteRequest;
+import io.freshpipe.protocol.ByteReader;
+import io.freshpipe.protocol.ByteWriter;
+import io.freshpipe.protocol.MalformedDataException;
+
+/** Encodes a {@link RaftMessage} as a type byte and its components in order. */
+public final class RaftMessageCodec {
+  private static final int APPEND = 1;
+  private static final int APPEND_REPLY = 2;
+  private static final int INSTALL_SNAPSHOT = 3;
+  private static final int VOTE_REQUEST = 4;
+  private static final int VOTE_REPLY = 5;
+  private static final int TIMEOUT_NOW = 6;
+  private static final int REPORT_REQUEST = 7;
+  private static final int REPORT = 8;
+  private static final LeaderEligibility[] ELIGIBILITY_LEVELS = LeaderEligibility.values();
+
+  private RaftMessageCodec() {}
+
+  public static void writeMessage(RaftMessage message, ByteWriter writer) {
+    switch (message) {
+      case Append append -> writeAppend(append, writer);
+      case AppendReply reply -> writeAppendReply(reply, writer);
+      case InstallSnapshot install -> {
+        writer.writeByte(INSTALL_SNAPSHOT);
+        writer.writeVarLong(install.term());
+        install.base().writeTo(writer);
+        writer.writeVarLong(install.replicatedOffset());
+      }
+      case VoteRequest request -> {
+        writer.writeByte(VOTE_REQUEST);
+        writer.writeVarLong(request.term());
+        request.position().writeTo(writer);
+        writer.writeBoolean(request.preVote());
+        writer.writeBoolean(request.transfer());
+      }
+      case VoteReply reply -> {
+        writer.writeByte(VOTE_REPLY);
+        writer.writeVarLong(reply.term());
+        writer.writeBoolean(reply.preVote());
+        writer.writeBoolean(reply.granted());
+      }
+      case TimeoutNow timeout -> {
+        writer.writeByte(TIMEOUT_NOW);
+        writer.writeVarLong(timeout.term());
+      }
+      case ReportRequest request -> {
+        writer.writeByte(REPORT_REQUEST);
+        writer.writeLong(request.startId());
+      }
+      case Report report -> {
+        writer.writeByte(REPORT);
+        writer.writeLong(report.startId());
+        writer.writeVarLong(report.term());
+        report.position().writeTo(writer);
+        report.membership().writeTo(writer);
+      }
+    }
+  }
+
+  public static RaftMessage readMessage(ByteReader reader) {
+    int type = reader.readByte();
+    return switch (type) {
+      case APPEND ->
+          new Append(
+              reader.readVarLong(),
+              reader.readVarLong(),
+              reader.readVarLong(),
+              reader.readList(() -> LogEntry.readFrom(reader)),
+              reader.readVarLong(),
+              reader.readVarLong(),
+              reader.readVarLong(),
+              reader.readSignedVarLong(),
+              reader.readVarInt(),
+              reader.readBoolean());
+      case APPEND_REPLY ->
+          new AppendReply(
+              reader.readVarLong(),
+              reader.readVarLong(),
+              reader.readVarLong(),
+              reader.readSignedVarLong(),
+              reader.readVarInt(),
+              reader.readVarLong(),
+              reader.readEnum(ELIGIBILITY_LEVELS),
+              reader.readVarInt(),
+              reader.readBoolean(),
+              reader.readBoolean(),
+              reader.readBoolean(),
+              reader.readBoolean());
+      case INSTALL_SNAPSHOT ->
+          new InstallSnapshot(
+              reader.readVarLong(), LogSnapshot.readFrom(reader), reader.readVarLong());
+      case VOTE_REQUEST ->
+          new VoteRequest(
+              reader.readVarLong(),
+              LogPosition.readFrom(reader),
+              reader.readBoolean(),
+              reader.readBoolean());
+      case VOTE_REPLY ->
+          new VoteReply(reader.readVarLong(), reader.readBoolean(), reader.readBoolean());
+      case TIMEOUT_NOW -> new TimeoutNow(reader.readVarLong());
+      case REPORT_REQUEST -> new ReportRequest(reader.readLong());
+      case REPORT ->
+          new Report(
+              reader.readLong(),
+              reader.readVarLong(),
+              LogPosition.readFrom(reader),
+              Membership.readFrom(reader));
+      default -> throw new MalformedDataException("unknown replication message type " + type);
+    };
+  }
+
+  private static void writeAppend(Append append, ByteWriter writer) {
+    writer.writeByte(APPEND);
+    writer.writeVarLong(append.term());
+    writer.writeVarLong(append.previousIndex());
+    writer.writeVarLong(append.previousTerm());
+    writer.writeList(append.entries(), entry -> entry.writeTo(writer));
+    writer.writeVarLong(append.commitIndex());
+    writer.writeVarLong(append.durableIndex());
+    writer.writeVarLong(append.lastIndex());
+    writer.writeSignedVarLong(append.echoNanos());
+    writer.writeVarLong(append.probeId());
+    writer.writeBoolean(append.requestsReply());
+  }
+
+  private static void writeAppendReply(AppendReply reply, ByteWriter writer) {
+    writer.writeByte(APPEND_REPLY);
+    writer.writeVarLong(reply.term());
+    writer.writeVarLong(reply.matchIndex());
+    writer.writeVarLong(reply.commitIndex());
+    writer.writeSignedVarLong(reply.rejectedAfterIndex());
+    writer.writeVarLong(reply.probeId());
+    writer.writeVarLong(reply.archivedOffset());
+    writer.writeEnum(reply.eligibility());
+    writer.writeVarLong(reply.roundTripMillis());
+    writer.writeBoolean(reply.isNodeRecovering());
+    writer.writeBoolean(reply.acceptsWrites());
+    writer.writeBoolean(reply.acceptsBackfill());
+    writer.writeBoolean(reply.requestsProof());
+  }
+}

@@ -1,0 +1,102 @@
+package io.freshpipe.core.raft;
+
+import io.freshpipe.core.raft.RaftMessage.Report;
+import io.freshpipe.core.raft.RaftMessage.ReportRequest;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Takes a starting replica through the {@link RestartRule}. The replica is first blocked, then
+ * participates with a vote floor, and has completed its recovery once its log reaches that floor.
+ */
+final class RestartRecovery {
+  private final RaftHost host;
+  private final GroupStorage storage;
+  private final RaftLog log;
+  // Null once the recovery is complete.
+  private @Nullable RestartRule rule;
+
+  RestartRecovery(RaftHost host, GroupStorage storage) {
+    this.host = host;
+    this.storage = storage;
+    this.log = storage.getLog();
+    rule = new RestartRule(host.getNodeId(), host.getRandom().nextLong());
+  }
+
+  boolean isParticipating() {
+    return rule == null || rule.getVoteFloor() != null;
+  }
+
+  boolean isComplete() {
+    return rule == null;
+  }
+
+  boolean isVoteFloorReachedBy(LogPosition position) {
+    if (rule == null) {
+      return true;
+    }
+    LogPosition voteFloor = rule.getVoteFloor();
+    return voteFloor != null && position.compareTo(voteFloor) >= 0;
+  }
+
+  /** Returns why the replica is blocked, or null. */
+  @Nullable String getBlockedReason() {
+    return rule == null || isParticipating() ? null : rule.describeWait(log);
+  }
+
+  /**
+   * Completes the recovery, or requests reports unless a leader is supplying the missing entries.
+   */
+  void onTick(List<Integer> hostPeerIds, boolean hasLeader, long nowNanos) {
+    if (rule == null || isVoteFloorReachedBy(log.getLastPosition())) {
+      rule = null;
+    } else if (rule.isRoundDue(nowNanos) && !(hasLeader && isParticipating())) {
+      for (int peerId : rule.startRound(log, hostPeerIds, nowNanos)) {
+        host.sendMessage(peerId, storage.getGroupId(), new ReportRequest(rule.getStartId()));
+      }
+    }
+  }
+
+  void onPeerRestarted() {
+    if (rule != null) {
+      rule.expireRound();
+    }
+  }
+
+  void sendReport(ReportRequest request, int peerId) {
+    host.sendMessage(
+        peerId,
+        storage.getGroupId(),
+        new Report(
+            request.startId(), storage.getTerm(), log.getLastPosition(), log.getMembership()));
+  }
+
+  /** Records a peer's report, and returns whether it unblocked the replica. */
+  boolean addReport(Report report, int peerId) {
+    if (rule == null) {
+      return false;
+    }
+    boolean wasParticipating = isParticipating();
+    rule.addReport(peerId, report, log);
+    if (wasParticipating || !isParticipating()) {
+      return false;
+    }
+    adoptHighestTerm(rule);
+    return true;
+  }
+
+  /** Stops waiting for the missing reports, and returns whether that unblocked the replica. */
+  boolean trustDisk() {
+    if (rule == null || isParticipating() || rule.findNewestMembership(log).voters().isEmpty()) {
+      return false;
+    }
+    rule.setFloorFromReports(log);
+    adoptHighestTerm(rule);
+    return true;
+  }
+
+  private void adoptHighestTerm(RestartRule satisfiedRule) {
+    // A vote for itself stands for any vote that an earlier incarnation cast in this term.
+    storage.setVote(Math.max(storage.getTerm(), satisfiedRule.getHighestTerm()), host.getNodeId());
+  }
+}

@@ -1,0 +1,274 @@
+package io.freshpipe.core.raft;
+
+import io.freshpipe.core.runtime.NodeClock;
+import io.freshpipe.core.runtime.WalDevice;
+import io.freshpipe.protocol.ByteReader;
+import io.freshpipe.protocol.ByteWriter;
+import io.freshpipe.protocol.MalformedDataException;
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+
+/**
+ * Multiplexes all groups of a node on one {@link WalDevice}, with one batch for each flush.
+ *
+ * <p>A batch is a version byte and records of the form (type, group id, body). A {@code GROUP}
+ * record resets its group to a term, vote and base, and is followed in the same batch by all of the
+ * group's entries. So a group needs only the files from its latest {@code GROUP} record on, and a
+ * group that holds an old file back is simply written again.
+ */
+public final class SharedWal {
+  private static final int FORMAT_VERSION = 2;
+  // Version 1 has no COMMIT records.
+  private static final int MIN_FORMAT_VERSION = 1;
+  private static final int GROUP = 1;
+  private static final int VOTE = 2;
+  private static final int ENTRY = 3;
+  private static final int REMOVAL = 4;
+  private static final int COMMIT = 5;
+  private static final int TARGET_BATCH_BYTES = 4 << 20;
+  private static final long MIN_REWRITE_DISTANCE_BYTES = 64L << 20;
+  private static final long MAX_REWRITE_DISTANCE_BYTES = 1L << 30;
+  private static final long REWRITE_DISTANCE_PER_TAIL_BYTE = 256;
+
+  private final WalDevice device;
+  private final NodeClock clock;
+  private final Map<Integer, Pin> pins = new TreeMap<>();
+  private final ByteWriter batch = new ByteWriter();
+  private final ArrayDeque<Long> pendingBatchNanos = new ArrayDeque<>();
+  private List<Runnable> batchCallbacks = new ArrayList<>();
+  private List<Pin> batchPins = new ArrayList<>();
+  private long submittedBytes;
+  private long durableBytes;
+  private long releasedBeforeFile;
+  private long maxSyncNanos;
+
+  /** The oldest file that a group needs. */
+  private static final class Pin {
+    final GroupStorage storage;
+    long fileNumber;
+    long rewrittenAtBytes;
+
+    Pin(GroupStorage storage, long fileNumber, long rewrittenAtBytes) {
+      this.storage = storage;
+      this.fileNumber = fileNumber;
+      this.rewrittenAtBytes = rewrittenAtBytes;
+    }
+  }
+
+  public SharedWal(WalDevice device, NodeClock clock) {
+    this.device = device;
+    this.clock = clock;
+  }
+
+  /** Reads the device, and returns the groups that it holds. */
+  public List<GroupStorage> recoverGroups() throws IOException {
+    device.recoverBatches(
+        (fileNumber, bytes) -> {
+          ByteReader reader = new ByteReader(bytes);
+          int version = reader.readByte();
+          if (version < MIN_FORMAT_VERSION || version > FORMAT_VERSION) {
+            throw new MalformedDataException(
+                "WAL batch has format version "
+                    + version
+                    + ", but this release reads "
+                    + MIN_FORMAT_VERSION
+                    + " to "
+                    + FORMAT_VERSION);
+          }
+          while (reader.hasRemaining()) {
+            recoverRecord(reader, fileNumber);
+          }
+          submittedBytes += bytes.length;
+        });
+    durableBytes = submittedBytes;
+    pins.values().forEach(pin -> pin.storage.markRecovered());
+    return pins.values().stream().map(pin -> pin.storage).toList();
+  }
+
+  /** Starts a group that this node did not hold. */
+  public GroupStorage createGroup(int groupId, LogSnapshot base) {
+    GroupStorage storage = new GroupStorage(groupId, this, base);
+    pins.put(groupId, new Pin(storage, releasedBeforeFile, submittedBytes));
+    rewriteGroup(storage);
+    return storage;
+  }
+
+  public void removeGroup(int groupId) {
+    pins.remove(groupId);
+    beginRecord(REMOVAL, groupId);
+  }
+
+  /** Runs {@code callback} once everything written so far is durable. */
+  public void runWhenDurable(Runnable callback) {
+    batchCallbacks.add(callback);
+  }
+
+  public boolean hasUnflushedWork() {
+    return batch.getSize() > 0 || !batchCallbacks.isEmpty();
+  }
+
+  /** Hands the current batch to the device. */
+  public void flush() {
+    if (!hasUnflushedWork()) {
+      return;
+    }
+    beginBatch();
+    List<Runnable> callbacks = batchCallbacks;
+    List<Pin> rewrittenPins = batchPins;
+    batchCallbacks = new ArrayList<>();
+    batchPins = new ArrayList<>();
+    byte[] bytes = batch.toByteArray();
+    batch.truncate(0);
+    submittedBytes += bytes.length;
+    pendingBatchNanos.addLast(clock.getMonotonicNanos());
+    long fileNumber =
+        device.appendBatch(
+            bytes,
+            () -> {
+              durableBytes += bytes.length;
+              maxSyncNanos =
+                  Math.max(
+                      maxSyncNanos, clock.getMonotonicNanos() - pendingBatchNanos.removeFirst());
+              callbacks.forEach(Runnable::run);
+            });
+    // The older copy of a group is needed until the new one is durable.
+    callbacks.add(() -> rewrittenPins.forEach(pin -> pin.fileNumber = fileNumber));
+  }
+
+  /** Copies forward the groups that hold old files back, and releases the files that none needs. */
+  public void releaseOldFiles() {
+    long oldestNeededFile = Long.MAX_VALUE;
+    long rewriteLimitBytes = submittedBytes + TARGET_BATCH_BYTES;
+    for (Pin pin : pins.values()) {
+      RaftLog log = pin.storage.getLog();
+      long tailBytes = log.getBytesBetween(0, log.getLastIndex());
+      long distanceBytes =
+          Math.min(
+              MAX_REWRITE_DISTANCE_BYTES,
+              MIN_REWRITE_DISTANCE_BYTES + REWRITE_DISTANCE_PER_TAIL_BYTE * tailBytes);
+      if (submittedBytes - pin.rewrittenAtBytes > distanceBytes
+          && submittedBytes < rewriteLimitBytes) {
+        rewriteGroup(pin.storage);
+      }
+      oldestNeededFile = Math.min(oldestNeededFile, pin.fileNumber);
+    }
+    if (!pins.isEmpty() && oldestNeededFile > releasedBeforeFile) {
+      releasedBeforeFile = oldestNeededFile;
+      device.releaseFilesBefore(oldestNeededFile);
+    }
+  }
+
+  /** Returns the bytes that are written but not yet durable. */
+  public long getPendingBytes() {
+    return submittedBytes - durableBytes + batch.getSize();
+  }
+
+  public int getPendingBatchCount() {
+    return pendingBatchNanos.size();
+  }
+
+  /** Returns how long the oldest batch that is not yet durable has waited, or 0. */
+  public long getPendingNanos(long nowNanos) {
+    return pendingBatchNanos.isEmpty() ? 0 : nowNanos - pendingBatchNanos.getFirst();
+  }
+
+  /** Returns the longest wait for a sync since the previous call, a pending one included. */
+  public long takeMaxSyncNanos(long nowNanos) {
+    long syncNanos = Math.max(maxSyncNanos, getPendingNanos(nowNanos));
+    maxSyncNanos = 0;
+    return syncNanos;
+  }
+
+  void writeVote(GroupStorage storage) {
+    beginRecord(VOTE, storage.getGroupId());
+    batch.writeVarLong(storage.getTerm());
+    batch.writeVarLong(storage.getVotedFor());
+  }
+
+  void writeCommit(GroupStorage storage) {
+    beginRecord(COMMIT, storage.getGroupId());
+    batch.writeVarLong(storage.getStoredCommitIndex());
+  }
+
+  void writeEntry(int groupId, LogEntry entry) {
+    flushIfFull();
+    beginRecord(ENTRY, groupId);
+    entry.writeTo(batch);
+  }
+
+  void rewriteGroup(GroupStorage storage) {
+    flushIfFull();
+    beginRecord(GROUP, storage.getGroupId());
+    storage.getLog().getSnapshot().writeTo(batch);
+    writeVote(storage);
+    for (LogEntry entry : storage.getLog().getEntriesAfter(0)) {
+      beginRecord(ENTRY, storage.getGroupId());
+      entry.writeTo(batch);
+    }
+    writeCommit(storage);
+    Pin pin = Objects.requireNonNull(pins.get(storage.getGroupId()));
+    pin.rewrittenAtBytes = submittedBytes;
+    batchPins.add(pin);
+  }
+
+  private void flushIfFull() {
+    if (batch.getSize() >= TARGET_BATCH_BYTES) {
+      flush();
+    }
+  }
+
+  private void beginBatch() {
+    if (batch.getSize() == 0) {
+      batch.writeByte(FORMAT_VERSION);
+    }
+  }
+
+  private void beginRecord(int type, int groupId) {
+    beginBatch();
+    batch.writeByte(type);
+    batch.writeSignedVarLong(groupId);
+  }
+
+  /** Applies a record. One whose group began in a released file is superseded later, so skipped. */
+  private void recoverRecord(ByteReader reader, long fileNumber) {
+    int type = reader.readByte();
+    int groupId = Math.toIntExact(reader.readSignedVarLong());
+    Pin pin = pins.get(groupId);
+    switch (type) {
+      case GROUP -> {
+        GroupStorage storage = new GroupStorage(groupId, this, LogSnapshot.readFrom(reader));
+        pins.put(groupId, new Pin(storage, fileNumber, submittedBytes));
+      }
+      case VOTE -> {
+        long term = reader.readVarLong();
+        int votedFor = reader.readVarInt();
+        if (pin != null) {
+          pin.storage.recoverVote(term, votedFor);
+        }
+      }
+      case COMMIT -> {
+        long commitIndex = reader.readVarLong();
+        if (pin != null) {
+          pin.storage.recoverCommitIndex(commitIndex);
+        }
+      }
+      case ENTRY -> {
+        LogEntry entry = LogEntry.readFrom(reader);
+        if (pin != null) {
+          RaftLog log = pin.storage.getLog();
+          if (entry.index() <= log.getLastIndex()) {
+            log.truncateAfter(entry.index() - 1);
+          }
+          log.appendEntry(entry);
+        }
+      }
+      case REMOVAL -> pins.remove(groupId);
+      default -> throw new MalformedDataException("unknown WAL record type " + type);
+    }
+  }
+}

@@ -1,0 +1,127 @@
+package io.freshpipe.core.serving;
+
+import io.freshpipe.core.feature.ViewRows;
+import io.freshpipe.core.freshness.IndexedWatermark;
+import io.freshpipe.core.freshness.StageGate;
+import java.util.ArrayDeque;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The index stage of one replica: the rows that reads see. A commit applies a batch's updates and
+ * publishes its watermark in one step of the event loop, so an answer's row, offset and bound
+ * always belong together. All attached view versions are at the same offset.
+ */
+public final class Index {
+  private static final int MAX_QUEUED_BATCHES = 2048;
+  private static final int MAX_QUEUED_RECORDS = 1 << 17;
+
+  /** At ten calls a second, a pass over all rows takes ten minutes. */
+  private static final int CALLS_PER_SWEEP = 6000;
+
+  private final UpdateBatchPool pool;
+  private final Map<Integer, ViewRows> rowsByViewId = new TreeMap<>();
+  private final ArrayDeque<IndexBatch> queue = new ArrayDeque<>();
+  private final StageGate<Long> gate = new StageGate<>();
+  private IndexedWatermark mark;
+  private long sweepCallCount;
+  private long releasedSequence;
+  private int queuedRecordCount;
+
+  public Index(IndexedWatermark mark, UpdateBatchPool pool) {
+    this.mark = mark;
+    this.pool = pool;
+  }
+
+  /** Returns the index's watermark. */
+  public IndexedWatermark getMark() {
+    return mark;
+  }
+
+  public StageGate<?> getGate() {
+    return gate;
+  }
+
+  public boolean hasQueueSpace() {
+    return queue.size() < MAX_QUEUED_BATCHES && queuedRecordCount < MAX_QUEUED_RECORDS;
+  }
+
+  public boolean isQueueEmpty() {
+    return queue.isEmpty();
+  }
+
+  public void enqueueBatch(IndexBatch batch) {
+    queue.addLast(batch);
+    queuedRecordCount += batch.recordCount();
+  }
+
+  /** Commits the next batch that is due, and returns it; or null if there is none. */
+  public @Nullable IndexBatch commitNextBatch(long nowNanos) {
+    if (queue.isEmpty()) {
+      return null;
+    }
+    Long sequence = gate.pass(queue.getLast().sequence(), nowNanos);
+    releasedSequence = sequence == null ? releasedSequence : sequence;
+    if (queue.getFirst().sequence() > releasedSequence) {
+      return null;
+    }
+    IndexBatch batch = queue.removeFirst();
+    queuedRecordCount -= batch.recordCount();
+    for (IndexBatch.ViewUpdates view : batch.views()) {
+      ViewRows rows = rowsByViewId.get(view.viewId());
+      if (rows != null) {
+        rows.applyUpdates(view.updates(), batch.mark().getSourceTime());
+      }
+      pool.returnBatch(view.updates());
+    }
+    mark = batch.mark();
+    return batch;
+  }
+
+  public @Nullable ViewRows findRows(int viewId) {
+    return rowsByViewId.get(viewId);
+  }
+
+  /** Takes over rows that are at exactly the index's offset. The queue must be empty. */
+  public void attachRows(int viewId, ViewRows rows) {
+    if (!queue.isEmpty()) {
+      throw new IllegalStateException(
+          "view " + viewId + " cannot attach while " + queue.size() + " batches are queued");
+    }
+    rowsByViewId.put(viewId, rows);
+  }
+
+  /** Gives up a view's rows, which are at the index's offset; or returns null. */
+  public @Nullable ViewRows detachRows(int viewId) {
+    return rowsByViewId.remove(viewId);
+  }
+
+  /** Drops the queue and continues from {@code newMark}. No rows may be attached. */
+  public void skipTo(IndexedWatermark newMark) {
+    if (!rowsByViewId.isEmpty()) {
+      throw new IllegalStateException("views " + rowsByViewId.keySet() + " would miss records");
+    }
+    queue.clear();
+    queuedRecordCount = 0;
+    mark = newMark;
+  }
+
+  /**
+   * Frees what has expired in a few rows of each view, by the watermark's source time or by {@code
+   * minEvictionTime}, whichever is later.
+   */
+  public void sweepRows(long minEvictionTime) {
+    long evictionTime = Math.max(mark.getSourceTime(), minEvictionTime);
+    sweepCallCount++;
+    for (ViewRows rows : rowsByViewId.values()) {
+      long rowCount = rows.getRowCount();
+      long dueCount =
+          rowCount * sweepCallCount / CALLS_PER_SWEEP
+              - rowCount * (sweepCallCount - 1) / CALLS_PER_SWEEP;
+      if (dueCount > 0) {
+        rows.sweepExpiredRows(evictionTime, (int) dueCount);
+      }
+    }
+  }
+}

@@ -1,0 +1,38 @@
+package io.freshpipe.core.serving;
+
+import io.freshpipe.core.freshness.Watermark;
+import io.freshpipe.protocol.message.Response;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** An index that answers reads, with the stages before it: those of a replica, or of a feeder. */
+public interface ReadSource {
+  int partition();
+
+  Index index();
+
+  Watermark getLogWatermark();
+
+  Watermark getProcessorWatermark();
+
+  /** Starts a quorum round, so that the proof instant soon passes the present. */
+  void requestProof();
+
+  int getLeaderId();
+
+  /** Returns why the log takes no part in the partition, or null. */
+  @Nullable String getBlockedReason();
+
+  /** Returns one watermark for each {@link Stage}, in order. */
+  default List<Response.StageWatermark> describeWatermarks(long nowNanos) {
+    return Stream.of(getLogWatermark(), getProcessorWatermark(), index().getMark().watermark())
+        .map(
+            watermark ->
+                new Response.StageWatermark(
+                    watermark.offset(),
+                    watermark.sourceTime(),
+                    watermark.computeAgeMillis(nowNanos)))
+        .toList();
+  }
+}

@@ -1,0 +1,162 @@
+package io.freshpipe.core.transport;
+
+import io.freshpipe.core.runtime.NodeClock;
+import io.freshpipe.protocol.ByteReader;
+import io.freshpipe.protocol.ByteWriter;
+import io.freshpipe.protocol.MalformedDataException;
+import java.util.Arrays;
+
+/**
+ * The exchange of frames with one peer, and the choice of which incarnation of it to believe.
+ *
+ * <pre>
+ * byte    format version
+ * varint  sender id
+ * int64   sender incarnation
+ * varint  sequence number
+ * varint  sender's monotonic clock
+ * int64   sender's wall clock
+ * varint  sender's metadata version
+ * int64   receiver's incarnation, as the sender last saw it
+ * varint  echo: the latest clock reading received from that incarnation
+ * byte    1 if the sender needs an answer: to adopt that incarnation, or as a clock sample
+ * ...     messages
+ * </pre>
+ *
+ * <p>Each clock reading is a challenge, and its echo the response. A new incarnation is adopted
+ * once it echoes a reading later than the previous adoption: it was then alive after the previously
+ * adopted one had started, so it is the newer of the two. Messages are exchanged only between
+ * incarnations that have adopted each other, in order, with losses.
+ */
+final class PeerLink {
+  private static final int FORMAT_VERSION = 4;
+  static final long NO_INCARNATION = 0;
+
+  private final int peerId;
+  private final long ownIncarnation;
+  private final ByteWriter messages = new ByteWriter();
+  private long sentFrameCount;
+  private long adoptedIncarnation = NO_INCARNATION;
+  private long adoptedNanos;
+  private long receivedSequence;
+  private long echoIncarnation = NO_INCARNATION;
+  private long echoNanos;
+  private boolean isScheduled;
+  private boolean isAnswerRequested;
+
+  /** What a received frame means for the link. */
+  enum Receipt {
+    /** A duplicate or a reordered frame. */
+    IGNORED,
+    /** A step of the handshake, which needs an answer and whose messages are void. */
+    CHALLENGED,
+    /** The first valid frame of a new incarnation. */
+    ADOPTED,
+    ACCEPTED
+  }
+
+  /** The fields that precede a frame's messages. */
+  record Header(
+      int senderId,
+      long incarnation,
+      long sequence,
+      long senderNanos,
+      long wallMillis,
+      long metadataVersion,
+      long echoIncarnation,
+      long echoNanos,
+      boolean needsAnswer) {
+    static Header readFrom(ByteReader reader) {
+      int version = reader.readByte();
+      if (version != FORMAT_VERSION) {
+        throw new MalformedDataException(
+            "peer frame has format version "
+                + version
+                + ", but this release reads "
+                + FORMAT_VERSION);
+      }
+      return new Header(
+          reader.readVarInt(),
+          reader.readLong(),
+          reader.readVarLong(),
+          reader.readVarLong(),
+          reader.readLong(),
+          reader.readVarLong(),
+          reader.readLong(),
+          reader.readVarLong(),
+          reader.readBoolean());
+    }
+  }
+
+  PeerLink(int peerId, long ownIncarnation) {
+    this.peerId = peerId;
+    this.ownIncarnation = ownIncarnation;
+  }
+
+  int getPeerId() {
+    return peerId;
+  }
+
+  /** Returns the buffer of the next frame's messages. */
+  ByteWriter getMessages() {
+    return messages;
+  }
+
+  /** Marks the link as having a frame to send, and returns whether it had none before. */
+  boolean markScheduled() {
+    boolean wasScheduled = isScheduled;
+    isScheduled = true;
+    return !wasScheduled;
+  }
+
+  /** Makes the peer answer the next frame, even if it has no message to send. */
+  void requestAnswer() {
+    isAnswerRequested = true;
+  }
+
+  Receipt receiveHeader(Header header, long nowNanos) {
+    boolean isAdopted = header.incarnation() == adoptedIncarnation;
+    if (isAdopted && header.sequence() <= receivedSequence) {
+      return Receipt.IGNORED;
+    }
+    echoIncarnation = header.incarnation();
+    echoNanos = header.senderNanos();
+    if (header.echoIncarnation() != ownIncarnation
+        || (!isAdopted && header.echoNanos() <= adoptedNanos)) {
+      return Receipt.CHALLENGED;
+    }
+    receivedSequence = header.sequence();
+    if (isAdopted) {
+      return Receipt.ACCEPTED;
+    }
+    adoptedIncarnation = header.incarnation();
+    adoptedNanos = nowNanos;
+    messages.truncate(0);
+    return Receipt.ADOPTED;
+  }
+
+  byte[] takeFrame(int ownId, NodeClock clock, long metadataVersion) {
+    boolean isHandshakePending =
+        adoptedIncarnation == NO_INCARNATION || echoIncarnation != adoptedIncarnation;
+    if (isHandshakePending) {
+      messages.truncate(0);
+    }
+    ByteWriter header = new ByteWriter(64);
+    header.writeByte(FORMAT_VERSION);
+    header.writeVarLong(ownId);
+    header.writeLong(ownIncarnation);
+    header.writeVarLong(++sentFrameCount);
+    header.writeVarLong(clock.getMonotonicNanos());
+    header.writeLong(clock.getWallMillis());
+    header.writeVarLong(metadataVersion);
+    header.writeLong(echoIncarnation);
+    header.writeVarLong(echoNanos);
+    header.writeBoolean(isHandshakePending || isAnswerRequested);
+    isAnswerRequested = false;
+    byte[] frame = Arrays.copyOf(header.getArray(), header.getSize() + messages.getSize());
+    System.arraycopy(messages.getArray(), 0, frame, header.getSize(), messages.getSize());
+    messages.truncate(0);
+    isScheduled = false;
+    return frame;
+  }
+}

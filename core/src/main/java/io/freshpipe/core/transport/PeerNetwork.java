@@ -1,0 +1,172 @@
+package io.freshpipe.core.transport;
+
+import io.freshpipe.core.raft.FrameStamp;
+import io.freshpipe.core.runtime.NodeClock;
+import io.freshpipe.core.runtime.NodeRuntime;
+import io.freshpipe.core.runtime.PeerTransport;
+import io.freshpipe.protocol.ByteReader;
+import io.freshpipe.protocol.ByteWriter;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.function.IntPredicate;
+
+/** Coalesces all of a node's messages into one frame for each peer and flush. */
+public final class PeerNetwork {
+  private static final int MAX_FRAME_ENTRY_BYTES = 4 << 20;
+  private static final PeerChannel[] CHANNELS = PeerChannel.values();
+
+  private final int nodeId;
+  private final long incarnation;
+  private final NodeClock clock;
+  private final PeerTransport transport;
+  private final IntPredicate isPeerBlocked;
+  private final ClusterClock clusterClock;
+  private final Map<Integer, PeerLink> links = new HashMap<>();
+  private final List<PeerLink> scheduledLinks = new ArrayList<>();
+  private long sentFrameCount;
+  private long sentBytes;
+
+  /** Receives the contents of valid frames. */
+  public interface Receiver {
+    /** Reports a peer's new incarnation, before any of its messages. */
+    void onPeerRestarted(int peerId);
+
+    void onPeerMetadataVersion(int peerId, long metadataVersion);
+
+    /** Reads exactly one message, changes no state, and returns the action that applies it. */
+    Consumer<FrameStamp> decodeMessage(PeerChannel channel, ByteReader reader);
+  }
+
+  public PeerNetwork(int nodeId, NodeRuntime runtime, IntPredicate isPeerBlocked) {
+    this.nodeId = nodeId;
+    this.incarnation = runtime.random().nextLong(PeerLink.NO_INCARNATION + 1, Long.MAX_VALUE);
+    this.clock = runtime.clock();
+    this.transport = runtime.transport();
+    this.isPeerBlocked = isPeerBlocked;
+    this.clusterClock = new ClusterClock(clock);
+  }
+
+  public long getIncarnation() {
+    return incarnation;
+  }
+
+  public ClusterClock getClusterClock() {
+    return clusterClock;
+  }
+
+  public long getSentFrameCount() {
+    return sentFrameCount;
+  }
+
+  public long getSentBytes() {
+    return sentBytes;
+  }
+
+  /**
+   * Recomputes cluster time. If other traffic supplies too few clock samples, as on a node that has
+   * no replica and talks only to the metadata leader, it requests one from each of {@code
+   * fallbackPeerIds}.
+   */
+  public void updateClusterClock(List<Integer> fallbackPeerIds) {
+    clusterClock.updateMedian();
+    if (!clusterClock.needsSamples()) {
+      return;
+    }
+    for (int peerId : fallbackPeerIds) {
+      if (peerId != nodeId) {
+        PeerLink link = getLink(peerId);
+        link.requestAnswer();
+        scheduleFrame(link);
+      }
+    }
+  }
+
+  /** Starts a message in the next frame for a peer, and returns the buffer for its body. */
+  public ByteWriter beginMessage(int peerId, PeerChannel channel) {
+    PeerLink link = getLink(peerId);
+    scheduleFrame(link);
+    link.getMessages().writeEnum(channel);
+    return link.getMessages();
+  }
+
+  public boolean canSendEntries(int peerId) {
+    return getLink(peerId).getMessages().getSize() < MAX_FRAME_ENTRY_BYTES
+        && transport.isWritable(peerId);
+  }
+
+  public boolean hasScheduledFrames() {
+    return !scheduledLinks.isEmpty();
+  }
+
+  /** Sends the scheduled frames, and returns their number. */
+  public int sendFrames(long metadataVersion) {
+    int frameCount = scheduledLinks.size();
+    for (PeerLink link : scheduledLinks) {
+      byte[] frame = link.takeFrame(nodeId, clock, metadataVersion);
+      if (!isPeerBlocked.test(link.getPeerId())) {
+        transport.sendFrame(link.getPeerId(), frame);
+        sentBytes += frame.length;
+      }
+    }
+    scheduledLinks.clear();
+    sentFrameCount += frameCount;
+    return frameCount;
+  }
+
+  /** Decodes a whole frame without changing any state, and returns the action that applies it. */
+  public Runnable decodeFrame(byte[] frame, Receiver receiver) {
+    ByteReader reader = new ByteReader(frame);
+    PeerLink.Header header = PeerLink.Header.readFrom(reader);
+    List<Consumer<FrameStamp>> messages = new ArrayList<>();
+    while (reader.hasRemaining()) {
+      messages.add(receiver.decodeMessage(reader.readEnum(CHANNELS), reader));
+    }
+    return () -> applyFrame(header, messages, receiver);
+  }
+
+  private void applyFrame(
+      PeerLink.Header header, List<Consumer<FrameStamp>> messages, Receiver receiver) {
+    int peerId = header.senderId();
+    if (isPeerBlocked.test(peerId)) {
+      return;
+    }
+    long nowNanos = clock.getMonotonicNanos();
+    PeerLink link = getLink(peerId);
+    switch (link.receiveHeader(header, nowNanos)) {
+      case IGNORED -> {
+        return;
+      }
+      case CHALLENGED -> {
+        scheduleFrame(link);
+        return;
+      }
+      case ADOPTED -> {
+        scheduleFrame(link);
+        receiver.onPeerRestarted(peerId);
+      }
+      case ACCEPTED -> {
+        // The answer to the adopting frame may have been lost, and no other frame may be due.
+        if (header.needsAnswer()) {
+          scheduleFrame(link);
+        }
+      }
+    }
+    FrameStamp stamp = new FrameStamp(peerId, header.senderNanos(), header.echoNanos(), nowNanos);
+    clusterClock.addSample(stamp, header.wallMillis());
+    receiver.onPeerMetadataVersion(peerId, header.metadataVersion());
+    messages.forEach(message -> message.accept(stamp));
+  }
+
+  private PeerLink getLink(int peerId) {
+    return links.computeIfAbsent(peerId, id -> new PeerLink(id, incarnation));
+  }
+
+  private void scheduleFrame(PeerLink link) {
+    if (link.markScheduled()) {
+      scheduledLinks.add(link);
+    }
+  }
+}

@@ -1,0 +1,37 @@
+package io.freshpipe.core.view;
+
+import io.freshpipe.core.freshness.Watermark;
+import io.freshpipe.core.partition.PartitionLog;
+import io.freshpipe.core.processor.Processor;
+import io.freshpipe.core.serving.Index;
+import io.freshpipe.core.serving.ReadSource;
+import org.jspecify.annotations.Nullable;
+
+/** The stages of one replica, which a view version joins once it is built. */
+public record PartitionStages(int partition, PartitionLog log, Processor processor, Index index)
+    implements ReadSource {
+  @Override
+  public Watermark getLogWatermark() {
+    return log.getMark().watermark();
+  }
+
+  @Override
+  public Watermark getProcessorWatermark() {
+    return processor.getMark().watermark();
+  }
+
+  @Override
+  public void requestProof() {
+    log.getGroup().requestProof();
+  }
+
+  @Override
+  public int getLeaderId() {
+    return log.getGroup().getLeaderId();
+  }
+
+  @Override
+  public @Nullable String getBlockedReason() {
+    return log.getGroup().getBlockedReason();
+  }
+}

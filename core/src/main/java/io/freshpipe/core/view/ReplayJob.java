@@ -1,0 +1,211 @@
+package io.freshpipe.core.view;
+
+import io.freshpipe.core.admission.JobThrottle;
+import io.freshpipe.core.admission.PermitBucket;
+import io.freshpipe.core.feature.ViewProgram;
+import io.freshpipe.core.partition.ResourceLimits;
+import io.freshpipe.core.runtime.WorkClass;
+import io.freshpipe.protocol.catalog.ViewState;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.LongAdder;
+import org.jspecify.annotations.Nullable;
+
+/** One view version on one node: its program, and the limits that its partitions share. */
+final class ReplayJob implements JobThrottle {
+  private static final long RATE_BURST_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+  private static final long HOLD_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+  private static final int MAX_SLICE_RECORDS = 1024;
+  private static final int SLICES_PER_SECOND_WHEN_CAPPED = 20;
+  private static final int MAX_COPIES_PER_PEER = 2;
+  private static final double UNMEASURED_NANOS_PER_RECORD = 1000;
+
+  private final int viewId;
+  private volatile @Nullable ViewProgram program;
+  private final ResourceLimits limits;
+  private final PermitBucket rateLimit = new PermitBucket(RATE_BURST_NANOS);
+  private final LongAdder foldedCount = new LongAdder();
+  private volatile ViewState state = ViewState.REPLAYING;
+  private volatile double maxRecordsPerSecond;
+  // The rest belongs to the event loop.
+  private final Map<Integer, Integer> copyCountsByPeer = new HashMap<>();
+  private double inputShare;
+  private int activeBuildCount;
+  private int sharedFoldCount;
+  private long measuredRecordCount;
+  private long measuredNanos;
+  private boolean isShipping = true;
+  private boolean hasSlack = true;
+  private @Nullable String failure;
+
+  ReplayJob(int viewId, ResourceLimits limits) {
+    this.viewId = viewId;
+    this.limits = limits;
+  }
+
+  boolean isCompiled() {
+    return program != null;
+  }
+
+  void setProgram(ViewProgram program) {
+    this.program = program;
+  }
+
+  ViewProgram getProgram() {
+    return Objects.requireNonNull(program);
+  }
+
+  int getViewId() {
+    return viewId;
+  }
+
+  ViewState getState() {
+    return state;
+  }
+
+  boolean isPaused() {
+    return state == ViewState.PAUSED;
+  }
+
+  /** Returns whether the replicas share their folds. A {@code READY} version waits for nobody. */
+  boolean isShared() {
+    return state != ViewState.READY;
+  }
+
+  boolean isCapped() {
+    return maxRecordsPerSecond > 0 && state != ViewState.READY;
+  }
+
+  /** Rebuilding a {@code READY} version is recovery, which live reads wait for. */
+  WorkClass getWorkClass() {
+    return state == ViewState.READY ? WorkClass.RECOVERY : WorkClass.REPLAY;
+  }
+
+  /** Takes no lock, since the event loop must not wait for a descheduled worker. */
+  void update(ViewState newState, double newMaxRecordsPerSecond) {
+    state = newState;
+    maxRecordsPerSecond = newMaxRecordsPerSecond;
+  }
+
+  /** Returns the fraction of the cluster's input that this node holds, or 0 if it is unknown. */
+  double getInputShare() {
+    return inputShare;
+  }
+
+  void setInputShare(double inputShare) {
+    this.inputShare = inputShare;
+  }
+
+  int getSliceRecordCount() {
+    return isCapped()
+        ? Math.clamp(
+            (long) (maxRecordsPerSecond / SLICES_PER_SECOND_WHEN_CAPPED), 1, MAX_SLICE_RECORDS)
+        : MAX_SLICE_RECORDS;
+  }
+
+  /** Returns the most records that the rate cap allows in {@code nanos}. */
+  long computeMaxRecordCount(long nanos) {
+    return isCapped() ? (long) (maxRecordsPerSecond * nanos / 1e9) : Long.MAX_VALUE;
+  }
+
+  /** Returns how many input records tasks have folded here, and not loaded from a checkpoint. */
+  long getFoldedCount() {
+    return foldedCount.sum();
+  }
+
+  void addFoldedCount(long recordCount) {
+    foldedCount.add(recordCount);
+  }
+
+  synchronized void chargeRecords(long recordCount) {
+    if (isCapped()) {
+      rateLimit.charge((double) recordCount);
+    }
+  }
+
+  @Override
+  public synchronized long computeWaitNanos(long nowNanos) {
+    if (state == ViewState.PAUSED || limits.isUnderRowMemoryPressure()) {
+      return HOLD_NANOS;
+    }
+    double rate = maxRecordsPerSecond;
+    rateLimit.setRate(rate, nowNanos);
+    return rate > 0 && isCapped() ? rateLimit.computeWaitNanos(nowNanos) : 0;
+  }
+
+  int getActiveBuildCount() {
+    return activeBuildCount;
+  }
+
+  void addActiveBuilds(int delta) {
+    activeBuildCount += delta;
+  }
+
+  /** Returns whether this node folds a partition for its peers. */
+  boolean hasSharedFolds() {
+    return sharedFoldCount > 0;
+  }
+
+  void addSharedFolds(int delta) {
+    sharedFoldCount += delta;
+  }
+
+  /**
+   * Records a finished fold for the peers.
+   *
+   * @param isShipped whether it ended with a checkpoint for them
+   */
+  void recordSharedFold(long recordCount, long elapsedNanos, boolean isShipped) {
+    // Earlier folds count less and less, since the load and the rate cap change.
+    measuredRecordCount += recordCount - measuredRecordCount / 4;
+    measuredNanos += elapsedNanos - measuredNanos / 4;
+    isShipping = isShipped;
+  }
+
+  /** Returns whether peers are expected to ship what they fold, as this node last did. */
+  boolean isShipping() {
+    return isShipping;
+  }
+
+  /** Returns how long this node takes to fold {@code recordCount} records of one partition. */
+  long estimateFoldNanos(long recordCount) {
+    double nanosPerRecord =
+        measuredRecordCount == 0
+            ? UNMEASURED_NANOS_PER_RECORD
+            : (double) measuredNanos / measuredRecordCount;
+    return (long)
+        (recordCount * Math.max(nanosPerRecord, isCapped() ? 1e9 / maxRecordsPerSecond : 0));
+  }
+
+  /** Returns whether the node had slack at the last housekeeping. No copy starts without it. */
+  boolean hasSlack() {
+    return hasSlack;
+  }
+
+  void setHasSlack(boolean hasSlack) {
+    this.hasSlack = hasSlack;
+  }
+
+  boolean hasCopies() {
+    return !copyCountsByPeer.isEmpty();
+  }
+
+  /** The limit is for each peer, so that a slow one delays no copy from another. */
+  boolean canStartCopy(int peerId) {
+    return copyCountsByPeer.getOrDefault(peerId, 0) < MAX_COPIES_PER_PEER;
+  }
+
+  void addCopies(int peerId, int delta) {
+    copyCountsByPeer.merge(peerId, delta, (count, _) -> count + delta == 0 ? null : count + delta);
+  }
+
+  @Nullable String getFailure() {
+    return failure;
+  }
+
+  void setFailure(@Nullable String reason) {
+    failure = reason;
+  }
+}

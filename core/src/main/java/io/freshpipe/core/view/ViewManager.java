@@ -1,0 +1,362 @@
+package io.freshpipe.core.view;
+
+import io.freshpipe.core.control.NodeReport;
+import io.freshpipe.core.feature.ViewProgram;
+import io.freshpipe.core.partition.PartitionHost;
+import io.freshpipe.core.runtime.SlicedTask;
+import io.freshpipe.core.runtime.WorkClass;
+import io.freshpipe.protocol.catalog.Catalog;
+import io.freshpipe.protocol.catalog.ViewEntry;
+import io.freshpipe.protocol.catalog.ViewState;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Keeps every view version of the catalog built on every replica of a node. */
+public final class ViewManager {
+  private static final Logger LOGGER = LoggerFactory.getLogger(ViewManager.class);
+  private static final int MAX_REPLICAS_FOR_IMMEDIATE_PASS = 256;
+  private static final Comparator<Candidate> START_ORDER =
+      Comparator.comparing(Candidate::priority).thenComparingLong(Candidate::getSizeRank);
+
+  private final PartitionHost host;
+  private final BuildStatus.Sender sender;
+  private final int maxBuildCount;
+  private final Map<Integer, PartitionStages> partitions = new LinkedHashMap<>();
+  private final Map<Integer, LocalView> views = new TreeMap<>();
+  private final Set<Integer> deferredViewIds = new TreeSet<>();
+
+  /** A view version with its replicas, by partition. */
+  private record LocalView(ReplayJob job, Map<Integer, ViewReplica> replicas) {}
+
+  /** A replica that waits to start a build. */
+  private record Candidate(ViewReplica replica, BuildPriority priority) {
+    /**
+     * A node starts with its largest partitions, so that none is left to run alone at the end. It
+     * takes a peer's smallest, which that peer would start last.
+     */
+    long getSizeRank() {
+      return priority == BuildPriority.UNCLAIMED
+          ? replica.getInputCount()
+          : -replica.getInputCount();
+    }
+  }
+
+  public ViewManager(PartitionHost host, BuildStatus.Sender sender, int workerCount) {
+    this.host = host;
+    this.sender = sender;
+    // One more than the workers, so that none idles during a hand-over.
+    this.maxBuildCount = workerCount + 1;
+  }
+
+  public void addPartition(PartitionStages stages) {
+    partitions.put(stages.partition(), stages);
+    views.values().forEach(view -> addReplica(view, stages));
+    deleteObsoleteCheckpoints(host, stages.partition());
+  }
+
+  public void removePartition(int partition) {
+    partitions.remove(partition);
+    for (LocalView view : views.values()) {
+      Objects.requireNonNull(view.replicas().remove(partition)).release();
+    }
+  }
+
+  /** Starts and stops view versions to match the host's catalog. */
+  public void applyCatalog() {
+    Catalog catalog = host.getCatalog();
+    List<Integer> removedIds =
+        views.keySet().stream().filter(viewId -> !isBuilt(catalog.findView(viewId))).toList();
+    for (int viewId : removedIds) {
+      Objects.requireNonNull(views.remove(viewId))
+          .replicas()
+          .values()
+          .forEach(ViewReplica::release);
+      host.getScheduler().setReplayThrottle(viewId, null);
+    }
+    if (!removedIds.isEmpty()) {
+      partitions.keySet().forEach(partition -> deleteObsoleteCheckpoints(host, partition));
+    }
+    for (ViewEntry entry : catalog.views()) {
+      if (isBuilt(entry)) {
+        LocalView view =
+            views.computeIfAbsent(entry.definition().id(), _ -> createView(entry, catalog));
+        updateJob(view, entry);
+        if (entry.state() == ViewState.READY) {
+          view.job().setFailure(null);
+        }
+        continueBuilds(view);
+      }
+    }
+  }
+
+  /**
+   * Sets the node's share of each rate cap to its share of the replay's events. With equal shares,
+   * a node that holds a hot key would finish long after the others.
+   *
+   * @param totalEventCounts the cluster's input of each replay whose size is known, by view id
+   */
+  public void divideRateCaps(Map<Integer, Long> totalEventCounts) {
+    totalEventCounts.forEach(
+        (viewId, totalCount) -> {
+          LocalView view = views.get(viewId);
+          ViewEntry entry = host.getCatalog().findView(viewId);
+          if (view != null && entry != null && view.job().isCapped() && totalCount > 0) {
+            long localCount = 0;
+            for (ViewReplica replica : view.replicas().values()) {
+              localCount += replica.createReport().totalRecordCount();
+            }
+            view.job().setInputShare(Math.min(1, (double) localCount / totalCount));
+            updateJob(view, entry);
+          }
+        });
+  }
+
+  /** Starts the builds and the checkpoint that are due. Called every 100 to 500 ms. */
+  public void runHousekeeping(boolean hasSlack) {
+    if (host.getLimits().isRowMemoryCritical()) {
+      releaseNewestReplay();
+    }
+    for (LocalView view : views.values()) {
+      view.job().setHasSlack(hasSlack);
+      view.replicas().values().forEach(ViewReplica::measurePeers);
+      continueBuilds(view);
+    }
+    for (LocalView view : views.values()) {
+      if (view.replicas().values().stream().anyMatch(ViewReplica::isCheckpointing)) {
+        return;
+      }
+    }
+    for (LocalView view : views.values()) {
+      for (ViewReplica replica : view.replicas().values()) {
+        if (replica.startCheckpointIfDue()) {
+          return;
+        }
+      }
+    }
+  }
+
+  public void onBuildStatus(int peerId, BuildStatus status) {
+    LocalView view = views.get(status.viewId());
+    ViewReplica replica = view == null ? null : view.replicas().get(status.partition());
+    if (view != null
+        && replica != null
+        && view.job().isShared()
+        && replica.receiveStatus(peerId, status)
+        && (status.phase() == BuildStatus.Phase.BUILT
+            || !replica.isWaiting()
+            || view.job().getActiveBuildCount() < maxBuildCount)) {
+      requestBuildPass(view);
+    }
+  }
+
+  /** Runs the passes that {@link #requestBuildPass} has deferred. */
+  public void onTick() {
+    List<Integer> viewIds = List.copyOf(deferredViewIds);
+    deferredViewIds.clear();
+    viewIds.stream().map(views::get).filter(Objects::nonNull).forEach(this::continueBuilds);
+  }
+
+  /** Takes a partition's views off the live path, because its processor must skip entries. */
+  public void detachViews(int partition) {
+    views.values().forEach(view -> getReplica(view, partition).leaveLivePath());
+  }
+
+  /** Returns whether a partition has every {@code READY} version on its live path. */
+  public boolean isServing(int partition) {
+    for (LocalView view : views.values()) {
+      if (view.job().getState() == ViewState.READY && !getReplica(view, partition).isAttached()) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** Returns how many input records of a version this node has folded in the background. */
+  public long getFoldedCount(int viewId) {
+    LocalView view = views.get(viewId);
+    return view == null ? 0 : view.job().getFoldedCount();
+  }
+
+  /** Returns the offset after which a partition needs history before it can serve. */
+  public long getUrgentAfterOffset(int partition) {
+    long offset = Long.MAX_VALUE;
+    for (LocalView view : views.values()) {
+      offset = Math.min(offset, getReplica(view, partition).getUrgentAfterOffset());
+    }
+    return offset;
+  }
+
+  /**
+   * Returns a repeatable task that deletes a partition's checkpoints beyond {@code afterOffset}.
+   */
+  public SlicedTask<?> createCheckpointDeletion(int partition, long afterOffset) {
+    return new DeleteCheckpointsTask(
+        host.getRuntime().files(), partition, file -> file.offset() > afterOffset);
+  }
+
+  /** Describes each version's progress, with what the admission controller says holds it back. */
+  public List<NodeReport.View> createReports(@Nullable String admissionThrottleReason) {
+    return views.values().stream()
+        .map(
+            view -> {
+              List<NodeReport.ViewPartition> reports =
+                  view.replicas().values().stream().map(ViewReplica::createReport).toList();
+              boolean isBuilt = reports.stream().allMatch(NodeReport.ViewPartition::serving);
+              return new NodeReport.View(
+                  view.job().getViewId(),
+                  reports,
+                  isBuilt ? null : findThrottleReason(view, admissionThrottleReason),
+                  view.job().getFailure());
+            })
+        .toList();
+  }
+
+  private @Nullable String findThrottleReason(
+      LocalView view, @Nullable String admissionThrottleReason) {
+    ReplayJob job = view.job();
+    if (job.getState() != ViewState.REPLAYING) {
+      return null;
+    }
+    if (host.getLimits().isUnderRowMemoryPressure()) {
+      return "free memory is down to the reserve for live traffic";
+    }
+    if (admissionThrottleReason != null) {
+      return admissionThrottleReason;
+    }
+    if (job.getActiveBuildCount() > 0) {
+      return job.isCapped() ? "the rate cap" : null;
+    }
+    if (job.hasCopies()) {
+      return "copying checkpoints from other replicas";
+    }
+    // The peer that folds gives the reason, if there is one.
+    return view.replicas().values().stream().anyMatch(ViewReplica::isWaitingForPeer)
+        ? null
+        : "waiting for a quorum or for history from other replicas";
+  }
+
+  /** Every replica may fold its partition's events, and the cap counts each event once. */
+  private void updateJob(LocalView view, ViewEntry entry) {
+    ReplayJob job = view.job();
+    double share =
+        job.getInputShare() > 0
+            ? job.getInputShare()
+            : (double) partitions.size() / host.getPartitionCount();
+    job.update(entry.state(), entry.maxReplayRate() * share);
+  }
+
+  private LocalView createView(ViewEntry entry, Catalog catalog) {
+    ReplayJob job = new ReplayJob(entry.definition().id(), host.getLimits());
+    host.getScheduler().setReplayThrottle(job.getViewId(), job);
+    LocalView view = new LocalView(job, new LinkedHashMap<>());
+    partitions.values().forEach(stages -> addReplica(view, stages));
+    // Compiling takes about 10 ms for each expression, too long for the event loop.
+    host.getScheduler()
+        .submitTask(
+            WorkClass.RECOVERY,
+            job.getViewId(),
+            () -> ViewProgram.compile(entry.definition(), catalog),
+            program -> {
+              job.setProgram(program);
+              continueBuilds(view);
+            },
+            failure -> job.setFailure("the view does not compile: " + failure));
+    return view;
+  }
+
+  private void addReplica(LocalView view, PartitionStages stages) {
+    view.replicas()
+        .put(
+            stages.partition(),
+            new ViewReplica(host, stages, view.job(), sender, () -> requestBuildPass(view)));
+  }
+
+  /**
+   * A pass visits every replica, and a replay causes several events for each. With thousands of
+   * replicas that would saturate the event loop, so the events of one tick share a pass.
+   */
+  private void requestBuildPass(LocalView view) {
+    if (view.job().isShared() && partitions.size() > MAX_REPLICAS_FOR_IMMEDIATE_PASS) {
+      deferredViewIds.add(view.job().getViewId());
+    } else {
+      continueBuilds(view);
+    }
+  }
+
+  private void continueBuilds(LocalView view) {
+    ReplayJob job = view.job();
+    if (!job.isCompiled() || job.getFailure() != null || !views.containsKey(job.getViewId())) {
+      return;
+    }
+    // The replicas divide a replay evenly only if each node chooses among all of its partitions.
+    boolean isLocating = isLocating(view);
+    boolean canStartBuild = !isLocating && job.getActiveBuildCount() < maxBuildCount;
+    List<Candidate> candidates = new ArrayList<>();
+    for (ViewReplica replica : view.replicas().values()) {
+      BuildPriority priority = replica.continueBuild(canStartBuild);
+      if (priority != null) {
+        candidates.add(new Candidate(replica, priority));
+      }
+    }
+    isLocating = isLocating || isLocating(view);
+    while (!isLocating && !candidates.isEmpty() && job.getActiveBuildCount() < maxBuildCount) {
+      Candidate first = Collections.min(candidates, START_ORDER);
+      candidates.remove(first);
+      first.replica().startBuild(first.priority());
+    }
+    for (ViewReplica replica : view.replicas().values()) {
+      // A leader that reports a partition as waiting leaves it to its peers.
+      if (!(isLocating && replica.isWaiting())) {
+        replica.sendStatusIfDue();
+      }
+    }
+  }
+
+  private static boolean isLocating(LocalView view) {
+    return view.job().isShared()
+        && view.replicas().values().stream().anyMatch(ViewReplica::isLocating);
+  }
+
+  private void releaseNewestReplay() {
+    for (LocalView view : List.copyOf(views.values()).reversed()) {
+      if (view.job().getState() != ViewState.READY && view.job().getFailure() == null) {
+        view.job()
+            .setFailure(
+                "the node needs the replay's memory for live traffic; raise memory_limit, add nodes or drop a version");
+        LOGGER.warn("view {}: {}", view.job().getViewId(), view.job().getFailure());
+        view.replicas().values().forEach(ViewReplica::release);
+        return;
+      }
+    }
+  }
+
+  static void deleteObsoleteCheckpoints(PartitionHost host, int partition) {
+    Catalog catalog = host.getCatalog();
+    // A view id beyond the catalog's belongs to metadata that this node has yet to learn again.
+    new DeleteCheckpointsTask(
+            host.getRuntime().files(),
+            partition,
+            file ->
+                file.viewId() < catalog.nextViewId() && !isBuilt(catalog.findView(file.viewId())))
+        .submitTo(host);
+  }
+
+  static boolean isBuilt(@Nullable ViewEntry entry) {
+    return entry != null && entry.state() != ViewState.FAILED;
+  }
+
+  private static ViewReplica getReplica(LocalView view, int partition) {
+    return Objects.requireNonNull(view.replicas().get(partition));
+  }
+}

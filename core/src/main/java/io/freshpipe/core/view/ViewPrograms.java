@@ -1,0 +1,61 @@
+package io.freshpipe.core.view;
+
+import io.freshpipe.core.feature.ViewProgram;
+import io.freshpipe.core.partition.PartitionHost;
+import io.freshpipe.core.runtime.WorkClass;
+import io.freshpipe.protocol.catalog.Catalog;
+import io.freshpipe.protocol.catalog.ViewEntry;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/** The compiled program of each view version that is built, compiled off the event loop. */
+public final class ViewPrograms {
+  private final PartitionHost host;
+  private final Map<Integer, ViewProgram> programs = new HashMap<>();
+  private final Map<Integer, String> failures = new HashMap<>();
+  private final Set<Integer> viewIds = new TreeSet<>();
+
+  public ViewPrograms(PartitionHost host) {
+    this.host = host;
+  }
+
+  /** Returns the catalog's versions that have not failed, in ascending order. */
+  public Set<Integer> getViewIds() {
+    return viewIds;
+  }
+
+  /** Returns null until the version is compiled. */
+  public @Nullable ViewProgram findProgram(int viewId) {
+    return programs.get(viewId);
+  }
+
+  public @Nullable String findFailure(int viewId) {
+    return failures.get(viewId);
+  }
+
+  public void applyCatalog() {
+    Catalog catalog = host.getCatalog();
+    viewIds.removeIf(viewId -> !ViewManager.isBuilt(catalog.findView(viewId)));
+    programs.keySet().retainAll(viewIds);
+    failures.keySet().retainAll(viewIds);
+    for (ViewEntry entry : catalog.views()) {
+      int viewId = entry.definition().id();
+      if (ViewManager.isBuilt(entry) && viewIds.add(viewId)) {
+        host.getScheduler()
+            .submitTask(
+                WorkClass.RECOVERY,
+                viewId,
+                () -> ViewProgram.compile(entry.definition(), catalog),
+                program -> {
+                  if (viewIds.contains(viewId)) {
+                    programs.put(viewId, program);
+                  }
+                },
+                failure -> failures.put(viewId, "the view does not compile: " + failure));
+      }
+    }
+  }
+}

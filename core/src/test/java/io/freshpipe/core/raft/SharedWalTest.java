@@ -1,0 +1,128 @@
+package io.freshpipe.core.raft;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.freshpipe.core.runtime.ManualClock;
+import io.freshpipe.core.runtime.WalDevice;
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import org.junit.jupiter.api.Test;
+
+class SharedWalTest {
+  private static final LogSnapshot FOUNDING =
+      LogSnapshot.createFounding(List.of(1, 2, 3), 1, new byte[0]);
+
+  private final FilePerBatchDevice device = new FilePerBatchDevice();
+  private final SharedWal wal = new SharedWal(device, new ManualClock());
+
+  /** Puts each batch in a file of its own, and syncs on request. */
+  private static final class FilePerBatchDevice implements WalDevice {
+    final NavigableMap<Long, byte[]> files = new TreeMap<>();
+    final ArrayDeque<Runnable> pendingCallbacks = new ArrayDeque<>();
+    long fileCount;
+
+    @Override
+    public void recoverBatches(BatchConsumer consumer) {
+      files.forEach(consumer::accept);
+    }
+
+    @Override
+    public long appendBatch(byte[] batch, Runnable onDurable) {
+      files.put(++fileCount, batch);
+      pendingCallbacks.addLast(onDurable);
+      return fileCount;
+    }
+
+    @Override
+    public void releaseFilesBefore(long fileNumber) {
+      files.headMap(fileNumber).clear();
+    }
+
+    void syncAll() {
+      while (!pendingCallbacks.isEmpty()) {
+        pendingCallbacks.removeFirst().run();
+      }
+    }
+  }
+
+  @Test
+  void recoversVoteAndOverwrittenEntries() throws IOException {
+    GroupStorage group = wal.createGroup(7, FOUNDING);
+    group.appendEntry(createEntry(2, 2, 1));
+    group.appendEntry(createEntry(3, 2, 1));
+    group.setVote(3, 2);
+    group.truncateAfter(1);
+    group.appendEntry(createEntry(2, 3, 1));
+    wal.createGroup(8, FOUNDING);
+    wal.removeGroup(8);
+    wal.flush();
+
+    List<GroupStorage> recovered = recoverGroups();
+
+    assertThat(recovered).extracting(GroupStorage::getGroupId).containsExactly(7);
+    assertThat(recovered.getFirst().getTerm()).isEqualTo(3);
+    assertThat(recovered.getFirst().getVotedFor()).isEqualTo(2);
+    assertThat(recovered.getFirst().getLog().getLastPosition()).isEqualTo(new LogPosition(3, 2));
+    assertThat(recovered.getFirst().getDurableIndex()).isEqualTo(2);
+  }
+
+  @Test
+  void doesNotCountEntryAsDurableBySyncOfTheOneItReplaced() {
+    GroupStorage group = wal.createGroup(7, FOUNDING);
+    group.appendEntry(createEntry(2, 2, 1));
+    group.requestSync(() -> {});
+    wal.flush();
+    group.truncateAfter(1);
+    group.appendEntry(createEntry(2, 3, 1));
+
+    device.syncAll();
+
+    assertThat(group.getDurableIndex()).isEqualTo(1);
+  }
+
+  @Test
+  void copiesStalledGroupForwardSoThatOldFilesAreReleased() throws IOException {
+    GroupStorage stalled = wal.createGroup(1, FOUNDING);
+    stalled.appendEntry(createEntry(2, 2, 100));
+    GroupStorage busy = wal.createGroup(2, FOUNDING);
+    for (int index = 2; index < 100; index++) {
+      busy.appendEntry(createEntry(index, 2, 1 << 20));
+      busy.compactThrough(index, new byte[0]);
+      wal.flush();
+      device.syncAll();
+      wal.releaseOldFiles();
+    }
+
+    assertThat(device.files.firstKey()).isGreaterThan(50);
+    assertThat(recoverGroups())
+        .extracting(group -> group.getLog().getLastIndex())
+        .containsExactly(2L, 99L);
+  }
+
+  @Test
+  void keepsOldCopyOfGroupUntilNewOneIsDurable() {
+    GroupStorage group = wal.createGroup(1, FOUNDING);
+    group.appendEntry(createEntry(2, 2, 1));
+    wal.flush();
+    device.syncAll();
+    group.compactThrough(2, new byte[0]);
+    wal.flush();
+
+    wal.releaseOldFiles();
+    assertThat(device.files).containsOnlyKeys(1L, 2L);
+    device.syncAll();
+    wal.releaseOldFiles();
+    assertThat(device.files).containsOnlyKeys(2L);
+  }
+
+  private List<GroupStorage> recoverGroups() throws IOException {
+    return new SharedWal(device, new ManualClock()).recoverGroups();
+  }
+
+  private static LogEntry createEntry(long index, long term, int payloadBytes) {
+    return new LogEntry(index, term, LogEntry.Kind.DATA, new byte[payloadBytes]);
+  }
+}

@@ -1,0 +1,67 @@
+package io.freshpipe.core.transport;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.freshpipe.core.raft.FrameStamp;
+import io.freshpipe.core.runtime.ManualClock;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class ClusterClockTest {
+  private static final long YEAR_MILLIS = TimeUnit.DAYS.toMillis(365);
+
+  private final ManualClock clock = new ManualClock();
+  private final long trueMillis = clock.getWallMillis();
+
+  @Test
+  void outvotesItsOwnWrongClock() {
+    clock.stepWallClock(YEAR_MILLIS);
+    ClusterClock clusterClock = new ClusterClock(clock);
+
+    addSample(clusterClock, 2, trueMillis);
+    assertThat(clusterClock.isTrusted()).isFalse();
+    addSample(clusterClock, 3, trueMillis);
+
+    assertThat(clusterClock.isTrusted()).isTrue();
+    assertThat(clusterClock.getTimeMillis()).isEqualTo(trueMillis);
+    assertThat(clusterClock.getOwnErrorMillis()).isEqualTo(YEAR_MILLIS);
+    assertThat(clusterClock.getUpperTimeMillis()).isEqualTo(trueMillis);
+  }
+
+  @Test
+  void ignoresAJumpWhileOnePeerIsDown() {
+    ClusterClock clusterClock = new ClusterClock(clock);
+    addSample(clusterClock, 2, trueMillis);
+    addSample(clusterClock, 3, trueMillis);
+
+    clock.advanceMillis(3_600_000);
+    addSample(clusterClock, 2, trueMillis + YEAR_MILLIS);
+    clusterClock.updateMedian();
+
+    assertThat(clusterClock.getTimeMillis()).isEqualTo(trueMillis + 3_600_000);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {0, -300, -3_600_000, 3_600_000})
+  void upperTimeDoesNotLagByThePeersTransitTime(long ownErrorMillis) {
+    clock.stepWallClock(ownErrorMillis);
+    ClusterClock clusterClock = new ClusterClock(clock);
+    long echoNanos = clock.getMonotonicNanos();
+    clock.advanceMillis(400);
+    for (int peerId = 2; peerId <= 3; peerId++) {
+      clusterClock.addSample(
+          new FrameStamp(peerId, 1, echoNanos, clock.getMonotonicNanos()), trueMillis);
+    }
+    clusterClock.updateMedian();
+
+    assertThat(clusterClock.getTimeMillis()).isEqualTo(trueMillis);
+    assertThat(clusterClock.getUpperTimeMillis()).isEqualTo(trueMillis + 400);
+  }
+
+  private void addSample(ClusterClock clusterClock, int peerId, long wallMillis) {
+    long nowNanos = clock.getMonotonicNanos();
+    clusterClock.addSample(new FrameStamp(peerId, 1, nowNanos, nowNanos), wallMillis);
+  }
+}

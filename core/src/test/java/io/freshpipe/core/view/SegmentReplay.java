@@ -1,0 +1,74 @@
+package io.freshpipe.core.view;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.freshpipe.core.feature.ViewProgram;
+import io.freshpipe.core.feature.ViewRows;
+import io.freshpipe.core.history.HistorySnapshot;
+import io.freshpipe.core.history.PartitionHistory;
+import io.freshpipe.core.history.SegmentRange;
+import io.freshpipe.core.runtime.ManualTaskExecutor;
+import io.freshpipe.core.runtime.MemoryFileStore;
+import io.freshpipe.core.runtime.NodeClock;
+import io.freshpipe.core.runtime.NodeRuntime;
+import io.freshpipe.protocol.record.RecordBatch;
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.SplittableRandom;
+
+/** Seals a partition's records into segments in memory, and folds them as a replay does. */
+public final class SegmentReplay implements NodeClock {
+  private final MemoryFileStore files = new MemoryFileStore();
+  private final ManualTaskExecutor executor = new ManualTaskExecutor();
+  private final PartitionHistory history;
+
+  public SegmentReplay() {
+    NodeRuntime runtime =
+        new NodeRuntime(
+            this, new SplittableRandom(1), Runnable::run, null, null, files, null, _ -> {});
+    history = new PartitionHistory(0, runtime, executor);
+    executor.runUntilIdle();
+  }
+
+  public void sealSegment(List<RecordBatch> batches) {
+    history.sealBatches(
+        batches,
+        () -> {},
+        failure -> {
+          throw new AssertionError(failure);
+        });
+    executor.runUntilIdle();
+  }
+
+  /** Folds the offsets above {@code afterOffset} up to {@code throughOffset}, in short slices. */
+  public void foldOffsets(
+      ViewProgram program, ViewRows rows, long afterOffset, long throughOffset, long evictionTime)
+      throws IOException {
+    ViewBuild build = new ViewBuild(program, rows, afterOffset, 0);
+    long recordCount = 0;
+    try (HistorySnapshot snapshot = history.pinSnapshot()) {
+      Deque<SegmentRange> ranges = new ArrayDeque<>(snapshot.getRanges(afterOffset, throughOffset));
+      while (!ranges.isEmpty()) {
+        try (MergedFold fold = new MergedFold(build, ranges, Long.MAX_VALUE, evictionTime)) {
+          while (!fold.isFinished()) {
+            recordCount += fold.foldSlice(50);
+          }
+        }
+      }
+    }
+    assertThat(recordCount).isEqualTo(throughOffset - afterOffset);
+    assertThat(files.getOpenHandleCount()).isZero();
+  }
+
+  @Override
+  public long getMonotonicNanos() {
+    return 1;
+  }
+
+  @Override
+  public long getWallMillis() {
+    throw new AssertionError("history must follow the log's time");
+  }
+}
