@@ -72,8 +72,10 @@ final class LoopbackNode implements AutoCloseable {
       DataInputStream input = new DataInputStream(new BufferedInputStream(socket.getInputStream()));
       DataOutputStream output = new DataOutputStream(socket.getOutputStream());
       ByteWriter frame = new ByteWriter();
-      String token = Handshake.readHello(new ByteReader(input.readNBytes(input.readInt())));
-      Handshake.writeReply(TOKEN.equals(token) ? null : "invalid token", frame);
+      String token =
+          Handshake.readHello(new ByteReader(input.readNBytes(input.readInt()))).authToken();
+      Handshake.writeReply(
+          Handshake.PROTOCOL_VERSION, TOKEN.equals(token) ? null : "invalid token", frame);
       while (true) {
         output.writeInt(frame.getSize());
         output.write(frame.toByteArray());

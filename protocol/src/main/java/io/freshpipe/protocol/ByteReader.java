@@ -114,6 +114,60 @@ public final class ByteReader {
     return constants[ordinal];
   }
 
+  /** Reads a code of one byte, and returns the one of {@code constants} that has it. */
+  public <E extends Enum<E> & CodedEnum> E readCode(E[] constants) {
+    int code = readByte();
+    for (E constant : constants) {
+      if (constant.getCode() == code) {
+        return constant;
+      }
+    }
+    throw new MalformedDataException(
+        "unknown " + constants[0].getDeclaringClass().getSimpleName() + " code " + code);
+  }
+
+  /**
+   * Reads a length prefix, and limits this reader to that many bytes.
+   *
+   * @return the argument for {@link #endDelimited}
+   */
+  public int beginDelimited() {
+    int length = readVarInt();
+    requireRemaining(length);
+    int outerLimit = limit;
+    limit = position + length;
+    return outerLimit;
+  }
+
+  /** Skips the rest of a delimited value, such as the fields of a newer release. */
+  public void endDelimited(int outerLimit) {
+    position = limit;
+    limit = outerLimit;
+  }
+
+  /**
+   * Advances to the value of the optional field {@code tag}, which the caller must then read
+   * completely. Seek tags in ascending order, after the required fields of a delimited value.
+   *
+   * @return false if the field is absent
+   */
+  public boolean seekField(int tag) {
+    while (hasRemaining()) {
+      int fieldStart = position;
+      int fieldTag = readVarInt();
+      if (fieldTag > tag) {
+        position = fieldStart;
+        return false;
+      }
+      int length = readVarInt();
+      if (fieldTag == tag) {
+        return true;
+      }
+      skipBytes(length);
+    }
+    return false;
+  }
+
   /** Advances by {@code length} bytes, and returns the position of the first. */
   public int skipBytes(int length) {
     requireRemaining(length);

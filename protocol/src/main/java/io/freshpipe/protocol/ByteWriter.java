@@ -87,6 +87,40 @@ public final class ByteWriter {
     writeByte(constant.ordinal());
   }
 
+  public void writeCode(CodedEnum constant) {
+    writeByte(constant.getCode());
+  }
+
+  /** Starts a value with a length prefix, and returns the argument for {@link #endDelimited}. */
+  public int beginDelimited() {
+    writeByte(0);
+    return size;
+  }
+
+  /** Sets the varint length prefix of the value that started at {@code start}. */
+  public void endDelimited(int start) {
+    int length = size - start;
+    int extraPrefixBytes = (Integer.SIZE - 1 - Integer.numberOfLeadingZeros(length | 1)) / 7;
+    if (extraPrefixBytes > 0) {
+      ensureCapacity(extraPrefixBytes);
+      System.arraycopy(array, start, array, start + extraPrefixBytes, length);
+    }
+    size = start - 1;
+    writeVarLong(length);
+    size += length;
+  }
+
+  /**
+   * Writes an optional field for {@link ByteReader#seekField}. Optional fields end a delimited
+   * value, in ascending order of {@code tag}. A released tag keeps its layout and is never reused.
+   */
+  public void writeField(int tag, Runnable valueWriter) {
+    writeVarLong(tag);
+    int start = beginDelimited();
+    valueWriter.run();
+    endDelimited(start);
+  }
+
   /** Writes the element count, then each element. */
   public <T> void writeList(Collection<T> elements, Consumer<T> elementWriter) {
     writeVarLong(elements.size());

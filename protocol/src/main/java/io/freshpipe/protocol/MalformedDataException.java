@@ -1,7 +1,7 @@
 package io.freshpipe.protocol;
 
 /** Bytes from the network or the disk do not follow their format. */
-public final class MalformedDataException extends RuntimeException {
+public class MalformedDataException extends RuntimeException {
   private static final long serialVersionUID = 1;
 
   public MalformedDataException(String message) {

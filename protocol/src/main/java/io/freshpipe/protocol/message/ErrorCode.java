@@ -1,25 +1,53 @@
 package io.freshpipe.protocol.message;
 
-/** Why a node did not serve a request. */
-public enum ErrorCode {
+import io.freshpipe.protocol.CodedEnum;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Why a node did not serve a request. Every client knows the codes up to 9. A higher code names one
+ * of those as its {@code generalError}.
+ */
+public enum ErrorCode implements CodedEnum {
   /** Resend to the leader. The write may still commit. */
-  NOT_LEADER,
+  NOT_LEADER(0),
   /** The node has no replica of the partition. Refresh the routing table. */
-  NOT_REPLICA,
+  NOT_REPLICA(1),
   /** The replica is starting, or lacks metadata, history or the view. Try again or elsewhere. */
-  UNAVAILABLE,
+  UNAVAILABLE(2),
   /** The replica did not reach the read's offset or proof instant in time. */
-  BEHIND,
+  BEHIND(3),
   /** A bounded queue or the disk is full. Nothing was appended; resend after a delay. */
-  OVERLOADED,
+  OVERLOADED(4),
   /** A backfill write was not admitted. Nothing was appended; resend without a deadline. */
-  THROTTLED,
+  THROTTLED(5),
   /** The node's catalog has no such view or version. */
-  UNKNOWN_VIEW,
+  UNKNOWN_VIEW(6),
   /** The view version is not {@code READY}. */
-  VIEW_NOT_READY,
+  VIEW_NOT_READY(7),
   /** The request is malformed, and nothing was appended. Do not resend it. */
-  INVALID_REQUEST,
+  INVALID_REQUEST(8),
   /** The connection's token lacks the role that the request needs. */
-  FORBIDDEN
+  FORBIDDEN(9);
+
+  private final int code;
+  private final @Nullable ErrorCode generalError;
+
+  ErrorCode(int code) {
+    this(code, null);
+  }
+
+  ErrorCode(int code, @Nullable ErrorCode generalError) {
+    this.code = code;
+    this.generalError = generalError;
+  }
+
+  /** Returns the error that a client sees if it does not know this one. */
+  ErrorCode getGeneralError() {
+    return generalError == null ? this : generalError;
+  }
+
+  @Override
+  public int getCode() {
+    return code;
+  }
 }

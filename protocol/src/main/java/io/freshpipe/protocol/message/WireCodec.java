@@ -4,16 +4,21 @@ import io.freshpipe.protocol.ByteReader;
 import io.freshpipe.protocol.ByteWriter;
 import io.freshpipe.protocol.MalformedDataException;
 import io.freshpipe.protocol.catalog.CatalogCodec;
+import java.util.Arrays;
 import java.util.BitSet;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Encodes the messages of the client protocol. A frame is a 4-byte big-endian payload length and
  * the payload. The first payload in each direction is a {@link Handshake}; every later one is a
- * concatenation of messages. A message is a type byte, the request id and the record's components.
- * Invalid input throws {@link MalformedDataException}.
+ * concatenation of messages. A message is a varint length, a type byte, the request id, the
+ * required fields, and optional fields ({@link ByteWriter#writeField}). Version 1 has neither the
+ * length nor optional fields. Invalid input throws {@link MalformedDataException}.
+ *
+ * <p>The required fields of a released message never change. A receiver skips optional fields that
+ * it does not know, so it must stay correct without them.
  */
-@SuppressWarnings("EnumOrdinal") // Ordinals are wire codes, so constants are only appended.
 public final class WireCodec {
   /** The size of a frame's length prefix, which does not count itself. */
   public static final int FRAME_HEADER_BYTES = 4;
@@ -34,12 +39,23 @@ public final class WireCodec {
   private static final int FAILURE = 69;
   private static final int SOURCE_WATERMARK = 70;
 
+  // The tags of optional fields. Each message type numbers its own, from 1.
+  private static final int FAILURE_SPECIFIC_CODE_TAG = 1;
+
+  private static final int FIRST_DELIMITED_VERSION = 2;
+
   private static final Stage[] STAGES = Stage.values();
   private static final ErrorCode[] ERROR_CODES = ErrorCode.values();
 
   private WireCodec() {}
 
   public static void writeRequest(Request request, ByteWriter writer) {
+    int start = writer.beginDelimited();
+    writeRequestBody(request, writer);
+    writer.endDelimited(start);
+  }
+
+  private static void writeRequestBody(Request request, ByteWriter writer) {
     if (request instanceof Request.Read read) {
       writeHeader(READ, read.requestId(), writer);
       writer.writeVarLong(read.partition());
@@ -71,6 +87,25 @@ public final class WireCodec {
 
   /** Reads the next request of a frame. The result shares no memory with {@code reader}. */
   public static Request readRequest(ByteReader reader) {
+    return readRequest(reader, Handshake.PROTOCOL_VERSION);
+  }
+
+  /** Reads the next request in the {@code protocolVersion} of its connection. */
+  public static Request readRequest(ByteReader reader, int protocolVersion) {
+    if (protocolVersion < FIRST_DELIMITED_VERSION) {
+      return readRequestBody(reader, tag -> false);
+    }
+    int outerLimit = reader.beginDelimited();
+    try {
+      return readRequestBody(reader, reader::seekField);
+    } finally {
+      reader.endDelimited(outerLimit);
+    }
+  }
+
+  /** Reads a request. {@code seekField} advances to an optional field, if the request has it. */
+  @SuppressWarnings("UnusedVariable") // No request has an optional field yet.
+  private static Request readRequestBody(ByteReader reader, IntPredicate seekField) {
     int type = reader.readByte();
     long requestId = reader.readVarLong();
     return switch (type) {
@@ -96,11 +131,34 @@ public final class WireCodec {
           new Request.ReportSource(
               requestId, reader.readVarInt(), reader.readString(), reader.readLong());
       case GET_ROUTING -> new Request.GetRouting(requestId, reader.readSignedVarLong());
-      default -> throw new MalformedDataException("unknown request type " + type);
+      default -> throw new UnknownRequestException(type, requestId);
     };
   }
 
   public static void writeResponse(Response response, ByteWriter writer) {
+    writeResponse(response, writer, Handshake.PROTOCOL_VERSION);
+  }
+
+  /** Writes {@code response} in the {@code protocolVersion} of its connection. */
+  public static void writeResponse(Response response, ByteWriter writer, int protocolVersion) {
+    if (protocolVersion < FIRST_DELIMITED_VERSION) {
+      writeRequiredFields(response, writer);
+      return;
+    }
+    int start = writer.beginDelimited();
+    writeRequiredFields(response, writer);
+    writeOptionalFields(response, writer);
+    writer.endDelimited(start);
+  }
+
+  private static void writeOptionalFields(Response response, ByteWriter writer) {
+    if (response instanceof Response.Failure failure
+        && failure.code() != failure.code().getGeneralError()) {
+      writer.writeField(FAILURE_SPECIFIC_CODE_TAG, () -> writer.writeCode(failure.code()));
+    }
+  }
+
+  private static void writeRequiredFields(Response response, ByteWriter writer) {
     if (response instanceof Response.Context context) {
       writeContext(context, writer);
     } else if (response instanceof Response.Written written) {
@@ -110,7 +168,7 @@ public final class WireCodec {
       writer.writeBytes(written.duplicates().toByteArray());
     } else if (response instanceof Response.Failure failure) {
       writeHeader(FAILURE, failure.requestId(), writer);
-      writer.writeByte(failure.code().ordinal());
+      writer.writeCode(failure.code().getGeneralError());
       writer.writeVarLong(failure.leaderId());
       writer.writeVarLong(failure.metadataVersion());
       writer.writeString(failure.message());
@@ -133,6 +191,13 @@ public final class WireCodec {
 
   /** Reads the next response of a frame. The result shares no memory with {@code reader}. */
   public static Response readResponse(ByteReader reader) {
+    int outerLimit = reader.beginDelimited();
+    Response response = readResponseBody(reader);
+    reader.endDelimited(outerLimit);
+    return response;
+  }
+
+  private static Response readResponseBody(ByteReader reader) {
     int type = reader.readByte();
     long requestId = reader.readVarLong();
     return switch (type) {
@@ -143,13 +208,7 @@ public final class WireCodec {
               reader.readVarLong(),
               reader.readVarLong(),
               BitSet.valueOf(reader.readBytes()));
-      case FAILURE ->
-          new Response.Failure(
-              requestId,
-              reader.readEnum(ERROR_CODES),
-              reader.readVarInt(),
-              reader.readVarLong(),
-              reader.readString());
+      case FAILURE -> readFailure(requestId, reader);
       case REPLICA_STATUS -> readReplicaStatus(requestId, reader);
       case SOURCE_WATERMARK -> new Response.SourceWatermark(requestId, reader.readLong());
       case ROUTING ->
@@ -222,7 +281,7 @@ public final class WireCodec {
     writer.writeVarLong(context.boundNanos());
     writer.writeLong(context.incarnation());
     writer.writeLong(context.clockNanos());
-    writer.writeByte(context.slowestStage().ordinal());
+    writer.writeCode(context.slowestStage());
     writeOptionalString(context.limitingSource(), writer);
     writer.writeBytes(context.features());
   }
@@ -237,9 +296,25 @@ public final class WireCodec {
         reader.readVarLong(),
         reader.readLong(),
         reader.readLong(),
-        reader.readEnum(STAGES),
+        reader.readCode(STAGES),
         readOptionalString(reader),
         reader.readBytes());
+  }
+
+  private static Response readFailure(long requestId, ByteReader reader) {
+    ErrorCode error = reader.readCode(ERROR_CODES);
+    int leaderId = reader.readVarInt();
+    long metadataVersion = reader.readVarLong();
+    String message = reader.readString();
+    if (reader.seekField(FAILURE_SPECIFIC_CODE_TAG)) {
+      int code = reader.readByte();
+      error =
+          Arrays.stream(ERROR_CODES)
+              .filter(known -> known.getCode() == code)
+              .findAny()
+              .orElse(error);
+    }
+    return new Response.Failure(requestId, error, leaderId, metadataVersion, message);
   }
 
   private static void writeReplicaStatus(Response.ReplicaStatus status, ByteWriter writer) {

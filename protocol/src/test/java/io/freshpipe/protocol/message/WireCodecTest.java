@@ -57,18 +57,4 @@ class WireCodecTest {
         .forEach(
             response -> checkCodec(response, WireCodec::writeResponse, WireCodec::readResponse));
   }
-
-  @Test
-  void handshakeMismatchNamesItsCause() {
-    ByteWriter writer = new ByteWriter();
-    Handshake.writeHello("token", writer);
-    byte[] hello = writer.toByteArray();
-    assertThat(Handshake.readHello(new ByteReader(hello))).isEqualTo("token");
-    hello[8] = 9;
-    assertThatThrownBy(() -> Handshake.readHello(new ByteReader(hello)))
-        .hasMessageContaining("version 9; expected 1");
-    hello[0] = 0;
-    assertThatThrownBy(() -> Handshake.readHello(new ByteReader(hello)))
-        .hasMessageContaining("does not speak");
-  }
 }

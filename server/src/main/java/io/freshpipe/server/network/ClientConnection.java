@@ -8,6 +8,7 @@ import io.freshpipe.protocol.message.Handshake;
 import io.freshpipe.protocol.message.NodeAddress;
 import io.freshpipe.protocol.message.Request;
 import io.freshpipe.protocol.message.Response;
+import io.freshpipe.protocol.message.UnknownRequestException;
 import io.freshpipe.protocol.message.WireCodec;
 import io.freshpipe.server.security.Authenticator;
 import io.freshpipe.server.security.NodeSecurity;
@@ -46,6 +47,7 @@ final class ClientConnection extends FrameHandler {
   private @Nullable String token;
   // Null until the handshake has succeeded.
   private @Nullable Principal principal;
+  private int protocolVersion = Handshake.PROTOCOL_VERSION;
   private int authenticatorVersion;
   private boolean flushScheduled;
   private int outstandingCount;
@@ -86,21 +88,33 @@ final class ClientConnection extends FrameHandler {
       }
     }
     while (reader.hasRemaining() && !isClosed()) {
-      Request request = WireCodec.readRequest(reader);
       if (++outstandingCount > MAX_OUTSTANDING_REQUESTS) {
         // Refusing one write could let a later one of the same key overtake it.
         throw new MalformedDataException(
             "more than " + MAX_OUTSTANDING_REQUESTS + " requests are outstanding");
       }
-      String refusal = findRefusal(principal, request);
-      if (refusal == null) {
-        loop.runCallback(() -> requestHandler.accept(request, responder));
-      } else {
-        addResponse(
-            new Response.Failure(
-                request.requestId(), ErrorCode.FORBIDDEN, NodeAddress.NO_NODE, 0, refusal));
+      try {
+        serveRequest(principal, WireCodec.readRequest(reader, protocolVersion));
+      } catch (UnknownRequestException exception) {
+        refuseRequest(
+            exception.getRequestId(),
+            ErrorCode.INVALID_REQUEST,
+            String.valueOf(exception.getMessage()));
       }
     }
+  }
+
+  private void serveRequest(Principal sender, Request request) {
+    String refusal = findRefusal(sender, request);
+    if (refusal == null) {
+      loop.runCallback(() -> requestHandler.accept(request, responder));
+    } else {
+      refuseRequest(request.requestId(), ErrorCode.FORBIDDEN, refusal);
+    }
+  }
+
+  private void refuseRequest(long requestId, ErrorCode error, String reason) {
+    addResponse(new Response.Failure(requestId, error, NodeAddress.NO_NODE, 0, reason));
   }
 
   private static @Nullable String findRefusal(Principal sender, Request request) {
@@ -127,20 +141,22 @@ final class ClientConnection extends FrameHandler {
   private void answerHandshake(ByteReader reader) {
     ByteWriter reply = new ByteWriter();
     try {
-      token = Handshake.readHello(reader);
+      Handshake.Hello hello = Handshake.readHello(reader);
+      token = hello.authToken();
+      protocolVersion = hello.protocolVersion();
     } catch (MalformedDataException exception) {
-      Handshake.writeReply(exception.getMessage(), reply);
+      Handshake.writeReply(protocolVersion, exception.getMessage(), reply);
       sendLastFrame(reply);
       return;
     }
     principal = authenticateClient();
     if (principal == null) {
-      Handshake.writeReply(Authenticator.describeInvalidToken(token), reply);
+      Handshake.writeReply(protocolVersion, Authenticator.describeInvalidToken(token), reply);
       sendLastFrame(reply);
       return;
     }
     handshakeTimeout.cancel(false);
-    Handshake.writeReply(null, reply);
+    Handshake.writeReply(protocolVersion, null, reply);
     sendFrame(reply);
   }
 
@@ -149,7 +165,7 @@ final class ClientConnection extends FrameHandler {
     if (isClosed()) {
       return;
     }
-    WireCodec.writeResponse(response, responses);
+    WireCodec.writeResponse(response, responses, protocolVersion);
     if (responses.getSize() >= TARGET_FRAME_BYTES) {
       sendResponses();
       responses = new ByteWriter();
