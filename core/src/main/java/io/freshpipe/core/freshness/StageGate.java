@@ -17,14 +17,9 @@ public final class StageGate<T> {
     expiryNanos = newExpiryNanos;
   }
 
-  /** Returns the delay of each commit at {@code nowNanos}; 0 outside a drill. */
-  public long getDelayNanos(long nowNanos) {
-    return nowNanos < expiryNanos ? delayNanos : 0;
-  }
-
   /** Returns what the stage may publish now, given that it has {@code latest}; or null. */
   public @Nullable T pass(T latest, long nowNanos) {
-    if (getDelayNanos(nowNanos) == 0) {
+    if (delayNanos == 0 || nowNanos >= expiryNanos) {
       pendingCommit = null;
       return latest;
     }

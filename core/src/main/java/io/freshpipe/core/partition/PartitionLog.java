@@ -45,6 +45,9 @@ public final class PartitionLog implements RaftListener {
   private long lastOffset;
   private long lastSourceTime;
   private long logTime;
+  // When the last published commit was sampled, and its age at the last call of onProgress.
+  private long publishedSampleNanos;
+  private long publicationLagNanos;
   private boolean isHistoryComplete;
   // Sampled by housekeeping, since every frame asks for the eligibility.
   private boolean isServing;
@@ -67,7 +70,7 @@ public final class PartitionLog implements RaftListener {
     SlicedTask<?> createCheckpointDeletion(long afterOffset);
   }
 
-  private record Commit(long commitIndex, long readableIndex, long proofNanos) {}
+  private record Commit(long commitIndex, long readableIndex, long proofNanos, long sampledNanos) {}
 
   /** A base that waits until the history after {@code replicatedOffset} is on this replica. */
   private record OfferedSnapshot(long offset, long replicatedOffset) {}
@@ -75,6 +78,7 @@ public final class PartitionLog implements RaftListener {
   public PartitionLog(PartitionHost host, GroupStorage storage, Downstream downstream) {
     this.host = host;
     this.downstream = downstream;
+    publishedSampleNanos = host.getNowNanos();
     group = new RaftGroup(host.getRaftHost(), storage, this);
 
     mark = SnapshotStateCodec.decodeMark(group.getSnapshot());
@@ -217,10 +221,14 @@ public final class PartitionLog implements RaftListener {
 
   @Override
   public void onProgress() {
+    long nowNanos = host.getNowNanos();
     Commit commit =
         gate.pass(
-            new Commit(group.getCommitIndex(), group.getReadableIndex(), group.getProofNanos()),
-            host.getNowNanos());
+            new Commit(
+                group.getCommitIndex(), group.getReadableIndex(), group.getProofNanos(), nowNanos),
+            nowNanos);
+    publishedSampleNanos = commit == null ? publishedSampleNanos : commit.sampledNanos();
+    publicationLagNanos = nowNanos - publishedSampleNanos;
     if (commit == null) {
       return;
     }
@@ -287,7 +295,7 @@ public final class PartitionLog implements RaftListener {
   @Override
   public LeaderEligibility getEligibility() {
     if (host.isIneligibleToLead()
-        || gate.getDelayNanos(host.getNowNanos()) > STALL_NANOS
+        || publicationLagNanos > STALL_NANOS
         || findExceededLimit() != null
         || writes.hasRecentSlowLookup()) {
       return LeaderEligibility.STALLED;
