@@ -43,6 +43,10 @@
       <artifactId>jackson-dataformat-yaml</artifactId>
     </dependency>
     <dependency>
+      <groupId>tools.jackson.dataformat</groupId>
+      <artifactId>jackson-dataformat-smile</artifactId>
+    </dependency>
+    <dependency>
       <groupId>io.freshpipe</groupId>
       <artifactId>freshpipe-client</artifactId>
       <scope>test</scope>

@@ -1,6 +1,9 @@
 package io.freshpipe.core.control;
 
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+
 /** An operator's change to the cluster metadata. Any node accepts one. */
+@JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, include = JsonTypeInfo.As.WRAPPER_OBJECT)
 public sealed interface AdminCommand {
   /**
    * Adds what a pipeline file defines.

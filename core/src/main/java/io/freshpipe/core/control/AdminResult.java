@@ -1,5 +1,6 @@
 package io.freshpipe.core.control;
 
+import io.freshpipe.protocol.CodedEnum;
 import java.util.List;
 
 /**
@@ -11,14 +12,25 @@ import java.util.List;
 public record AdminResult(
     Status status, String message, List<String> changes, List<ViewVersion> views) {
   /** The kind of answer. */
-  public enum Status {
-    OK,
+  public enum Status implements CodedEnum {
+    OK(0),
     /** The command is invalid, or names something that does not exist. */
-    BAD_REQUEST,
+    BAD_REQUEST(1),
     /** The current state forbids the command. */
-    CONFLICT,
+    CONFLICT(2),
     /** The metadata group did not answer in time. The command may still take effect. */
-    UNAVAILABLE
+    UNAVAILABLE(3);
+
+    private final int code;
+
+    Status(int code) {
+      this.code = code;
+    }
+
+    @Override
+    public int getCode() {
+      return code;
+    }
   }
 
   /** Identifies a version of a view. */

@@ -1,11 +1,13 @@
 package io.freshpipe.core.control;
 
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** A message between two control planes. It travels in an {@link Envelope}. */
+@JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, include = JsonTypeInfo.As.WRAPPER_OBJECT)
 sealed interface ControlMessage {
   /** A message with its sender's cluster id and metadata version (0 if it has no metadata). */
   record Envelope(String clusterId, long senderVersion, ControlMessage message) {}
@@ -73,12 +75,27 @@ sealed interface ControlMessage {
 
   /** Asks a relay to pass a message on. */
   record RelayRequest(List<Integer> recipientIds, ControlMessage message)
-      implements ControlMessage {}
+      implements ControlMessage {
+    public RelayRequest {
+      checkRelayable(message);
+    }
+  }
 
   /** A message that a relay passes on, with the id and metadata version of its origin. */
   record Relayed(int originId, long originVersion, ControlMessage message)
-      implements ControlMessage {}
+      implements ControlMessage {
+    public Relayed {
+      checkRelayable(message);
+    }
+  }
 
   /** Answers a message from a different cluster. */
   record Refusal() implements ControlMessage {}
+
+  private static void checkRelayable(ControlMessage message) {
+    if (message instanceof RelayRequest || message instanceof Relayed) {
+      throw new IllegalArgumentException(
+          "a relayed control message has the type " + message.getClass().getSimpleName());
+    }
+  }
 }

@@ -101,6 +101,7 @@ public final class ControlPlane {
     this.executor = executor;
     this.host = host;
     replacementDelayNanos = replacementDelay.toNanos();
+    ControlMessageCodec.warmUpCodec();
     cache = new MetadataCache(runtime.files(), executor);
     ClusterMetadata cached = cache.loadMetadata();
     if (cached != null && !cached.clusterId().equals(clusterId)) {
@@ -315,7 +316,7 @@ public final class ControlPlane {
       StatusService.runTopologyTask(
           executor,
           metadata == null ? 0 : metadata.getPartitionCount(),
-          () -> reply.summary().withTopology(ReportCodec.decodeTopology(topology)),
+          () -> reply.summary().withTopology(ControlMessageCodec.decodeTopology(topology)),
           complete);
     }
   }

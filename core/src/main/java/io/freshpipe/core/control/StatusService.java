@@ -75,7 +75,7 @@ final class StatusService {
     runTopologyTask(
         executor,
         metadata.getPartitionCount(),
-        () -> ReportCodec.encodeTopology(StatusBuilder.buildTopology(metadata, reports)),
+        () -> ControlMessageCodec.encodeTopology(StatusBuilder.buildTopology(metadata, reports)),
         encoded -> {
           topology = encoded;
           topologyVersion = metadata.version();

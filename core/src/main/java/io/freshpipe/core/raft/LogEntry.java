@@ -2,6 +2,7 @@ package io.freshpipe.core.raft;
 
 import io.freshpipe.protocol.ByteReader;
 import io.freshpipe.protocol.ByteWriter;
+import io.freshpipe.protocol.CodedEnum;
 
 /** One entry of a group's log. The payload is immutable. */
 @SuppressWarnings("ArrayRecordComponent") // The payload is shared, not copied or compared.
@@ -10,13 +11,24 @@ public record LogEntry(long index, long term, Kind kind, byte[] payload) {
   private static final int OBJECT_OVERHEAD_BYTES = 80;
 
   /** What the payload holds. */
-  public enum Kind {
+  public enum Kind implements CodedEnum {
     /** The first entry of a term, with no payload. */
-    EMPTY,
+    EMPTY(0),
     /** A payload for the group's state machine. */
-    DATA,
+    DATA(1),
     /** A {@link Membership}. */
-    MEMBERSHIP
+    MEMBERSHIP(2);
+
+    private final int code;
+
+    Kind(int code) {
+      this.code = code;
+    }
+
+    @Override
+    public int getCode() {
+      return code;
+    }
   }
 
   int getMemoryBytes() {
@@ -26,12 +38,12 @@ public record LogEntry(long index, long term, Kind kind, byte[] payload) {
   void writeTo(ByteWriter writer) {
     writer.writeVarLong(index);
     writer.writeVarLong(term);
-    writer.writeEnum(kind);
+    writer.writeCode(kind);
     writer.writeBytes(payload);
   }
 
   static LogEntry readFrom(ByteReader reader) {
     return new LogEntry(
-        reader.readVarLong(), reader.readVarLong(), reader.readEnum(KINDS), reader.readBytes());
+        reader.readVarLong(), reader.readVarLong(), reader.readCode(KINDS), reader.readBytes());
   }
 }

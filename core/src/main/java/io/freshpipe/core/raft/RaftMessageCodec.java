@@ -90,7 +90,7 @@ public final class RaftMessageCodec {
               reader.readSignedVarLong(),
               reader.readVarInt(),
               reader.readVarLong(),
-              reader.readEnum(ELIGIBILITY_LEVELS),
+              reader.readCode(ELIGIBILITY_LEVELS),
               reader.readVarInt(),
               reader.readBoolean(),
               reader.readBoolean(),
@@ -141,7 +141,7 @@ public final class RaftMessageCodec {
     writer.writeSignedVarLong(reply.rejectedAfterIndex());
     writer.writeVarLong(reply.probeId());
     writer.writeVarLong(reply.archivedOffset());
-    writer.writeEnum(reply.eligibility());
+    writer.writeCode(reply.eligibility());
     writer.writeVarLong(reply.roundTripMillis());
     writer.writeBoolean(reply.isNodeRecovering());
     writer.writeBoolean(reply.acceptsWrites());

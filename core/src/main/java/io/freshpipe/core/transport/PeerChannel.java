@@ -1,15 +1,28 @@
 package io.freshpipe.core.transport;
 
-/** The kinds of message in a peer frame. The ordinal is the wire code. */
-public enum PeerChannel {
+import io.freshpipe.protocol.CodedEnum;
+
+/** The kinds of message in a peer frame. */
+public enum PeerChannel implements CodedEnum {
   /** A group id and a {@code RaftMessage}. */
-  REPLICATION,
+  REPLICATION(0),
   /** A length and a control plane message. */
-  CONTROL,
+  CONTROL(1),
   /** A declared source's claim. */
-  SOURCE,
+  SOURCE(2),
   /** A {@code FeedMessage}, between a replica and an index node. */
-  FEED,
+  FEED(3),
   /** A {@code BuildStatus}, between the replicas of a partition. */
-  BUILD
+  BUILD(4);
+
+  private final int code;
+
+  PeerChannel(int code) {
+    this.code = code;
+  }
+
+  @Override
+  public int getCode() {
+    return code;
+  }
 }

@@ -20,7 +20,7 @@ import java.util.Arrays;
  * int64   receiver's incarnation, as the sender last saw it
  * varint  echo: the latest clock reading received from that incarnation
  * byte    1 if the sender needs an answer: to adopt that incarnation, or as a clock sample
- * ...     messages
+ * ...     messages, each a varint length, a {@link PeerChannel} code and a body
  * </pre>
  *
  * <p>Each clock reading is a challenge, and its echo the response. A new incarnation is adopted
@@ -29,12 +29,13 @@ import java.util.Arrays;
  * incarnations that have adopted each other, in order, with losses.
  */
 final class PeerLink {
-  private static final int FORMAT_VERSION = 4;
+  private static final int FORMAT_VERSION = 5;
   static final long NO_INCARNATION = 0;
 
   private final int peerId;
   private final long ownIncarnation;
   private final ByteWriter messages = new ByteWriter();
+  private int lastMessageStart;
   private long sentFrameCount;
   private long adoptedIncarnation = NO_INCARNATION;
   private long adoptedNanos;
@@ -97,9 +98,16 @@ final class PeerLink {
     return peerId;
   }
 
-  /** Returns the buffer of the next frame's messages. */
-  ByteWriter getMessages() {
+  /** Starts a message of the next frame. It ends with the next message, or with the frame. */
+  ByteWriter beginMessage(PeerChannel channel) {
+    endLastMessage();
+    lastMessageStart = messages.beginDelimited();
+    messages.writeCode(channel);
     return messages;
+  }
+
+  int getMessageBytes() {
+    return messages.getSize();
   }
 
   /** Marks the link as having a frame to send, and returns whether it had none before. */
@@ -141,6 +149,7 @@ final class PeerLink {
     if (isHandshakePending) {
       messages.truncate(0);
     }
+    endLastMessage();
     ByteWriter header = new ByteWriter(64);
     header.writeByte(FORMAT_VERSION);
     header.writeVarLong(ownId);
@@ -158,5 +167,11 @@ final class PeerLink {
     messages.truncate(0);
     isScheduled = false;
     return frame;
+  }
+
+  private void endLastMessage() {
+    if (messages.getSize() > 0) {
+      messages.endDelimited(lastMessageStart);
+    }
   }
 }

@@ -84,16 +84,18 @@ public final class PeerNetwork {
     }
   }
 
-  /** Starts a message in the next frame for a peer, and returns the buffer for its body. */
+  /**
+   * Starts a message in the next frame for a peer, and returns the buffer for its body. The body
+   * may end with optional fields ({@link ByteWriter#writeField}), which an older release skips.
+   */
   public ByteWriter beginMessage(int peerId, PeerChannel channel) {
     PeerLink link = getLink(peerId);
     scheduleFrame(link);
-    link.getMessages().writeEnum(channel);
-    return link.getMessages();
+    return link.beginMessage(channel);
   }
 
   public boolean canSendEntries(int peerId) {
-    return getLink(peerId).getMessages().getSize() < MAX_FRAME_ENTRY_BYTES
+    return getLink(peerId).getMessageBytes() < MAX_FRAME_ENTRY_BYTES
         && transport.isWritable(peerId);
   }
 
@@ -122,7 +124,9 @@ public final class PeerNetwork {
     PeerLink.Header header = PeerLink.Header.readFrom(reader);
     List<Consumer<FrameStamp>> messages = new ArrayList<>();
     while (reader.hasRemaining()) {
-      messages.add(receiver.decodeMessage(reader.readEnum(CHANNELS), reader));
+      int frameLimit = reader.beginDelimited();
+      messages.add(receiver.decodeMessage(reader.readCode(CHANNELS), reader));
+      reader.endDelimited(frameLimit);
     }
     return () -> applyFrame(header, messages, receiver);
   }

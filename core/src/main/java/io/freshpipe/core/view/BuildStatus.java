@@ -2,6 +2,7 @@ package io.freshpipe.core.view;
 
 import io.freshpipe.protocol.ByteReader;
 import io.freshpipe.protocol.ByteWriter;
+import io.freshpipe.protocol.CodedEnum;
 
 /**
  * What a replica tells the partition's other replicas about a version that is being replayed. It is
@@ -22,12 +23,23 @@ public record BuildStatus(
     long rowBytes) {
   private static final Phase[] PHASES = Phase.values();
 
-  /** The ordinal is the wire code. */
-  public enum Phase {
-    WAITING,
-    FOLDING,
+  /** The progress of the sender's build. */
+  public enum Phase implements CodedEnum {
+    WAITING(0),
+    FOLDING(1),
     /** The sender has folded its history, and writes no further checkpoint for its peers. */
-    BUILT
+    BUILT(2);
+
+    private final int code;
+
+    Phase(int code) {
+      this.code = code;
+    }
+
+    @Override
+    public int getCode() {
+      return code;
+    }
   }
 
   /** Sends a status in the next frame for a peer. */
@@ -40,7 +52,7 @@ public record BuildStatus(
     return new BuildStatus(
         reader.readVarInt(),
         reader.readVarInt(),
-        reader.readEnum(PHASES),
+        reader.readCode(PHASES),
         reader.readBoolean(),
         reader.readVarLong(),
         reader.readVarLong(),
@@ -50,7 +62,7 @@ public record BuildStatus(
   public void writeTo(ByteWriter writer) {
     writer.writeVarLong(viewId);
     writer.writeVarLong(partition);
-    writer.writeEnum(phase);
+    writer.writeCode(phase);
     writer.writeBoolean(isNodeFolding);
     writer.writeVarLong(foldedCount);
     writer.writeVarLong(checkpointOffset);

@@ -43,7 +43,7 @@ class ControlMessageCodecTest {
             List.of(1, 3));
     Map<Integer, IndexedReport> reports = Map.of(2, new IndexedReport(report));
     ClusterStatus.Topology topology = StatusBuilder.buildTopology(metadata, reports);
-    assertThat(ReportCodec.decodeTopology(ReportCodec.encodeTopology(topology)))
+    assertThat(ControlMessageCodec.decodeTopology(ControlMessageCodec.encodeTopology(topology)))
         .isEqualTo(topology);
     ClusterStatus status =
         StatusBuilder.buildSummary(metadata, reports, new ReplayProgress(), 1, "warning");
@@ -70,7 +70,7 @@ class ControlMessageCodecTest {
             new ControlMessage.LeaderHint(2),
             new ControlMessage.AdminReply(1, effect.result()),
             new ControlMessage.StatusReply(1, status, null),
-            new ControlMessage.StatusReply(1, status, ReportCodec.encodeTopology(topology)),
+            new ControlMessage.StatusReply(1, status, ControlMessageCodec.encodeTopology(topology)),
             new ControlMessage.Fetch(),
             new ControlMessage.Deltas(List.of(delta)),
             new ControlMessage.Snapshot(metadata),
@@ -94,6 +94,6 @@ class ControlMessageCodecTest {
   @Test
   void unknownFormatVersionIsRefused() {
     assertThatThrownBy(() -> ControlMessageCodec.decodeEnvelope(new byte[] {9}))
-        .hasMessage("control message format version is 9; expected 3");
+        .hasMessage("control message format version is 9; expected 4");
   }
 }
