@@ -27,7 +27,12 @@ public enum ErrorCode implements CodedEnum {
   /** The request is malformed, and nothing was appended. Do not resend it. */
   INVALID_REQUEST(8),
   /** The connection's token lacks the role that the request needs. */
-  FORBIDDEN(9);
+  FORBIDDEN(9),
+  /**
+   * A newer catalog may have a field for a property that the write dropped. Nothing was appended;
+   * refresh the routing table, and encode the events again.
+   */
+  STALE_CATALOG(10, UNAVAILABLE);
 
   private final int code;
   private final @Nullable ErrorCode generalError;

@@ -17,10 +17,21 @@ public sealed interface Request {
    *
    * @param metadataVersion the version whose catalog encoded the records
    * @param records concatenated records in the format of {@code RecordCursor}
+   * @param dropsFields whether an event had a property that is no field in {@code metadataVersion}
    */
   record Write(
-      long requestId, int partition, long metadataVersion, boolean backfill, byte[] records)
-      implements Request {}
+      long requestId,
+      int partition,
+      long metadataVersion,
+      boolean backfill,
+      byte[] records,
+      boolean dropsFields)
+      implements Request {
+    public Write(
+        long requestId, int partition, long metadataVersion, boolean backfill, byte[] records) {
+      this(requestId, partition, metadataVersion, backfill, records, false);
+    }
+  }
 
   /**
    * Reads one key at any replica. The replica answers as soon as its index has reached {@code

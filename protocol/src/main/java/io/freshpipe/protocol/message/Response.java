@@ -14,9 +14,16 @@ public sealed interface Response {
    * The node's metadata and cluster time.
    *
    * @param table null unless it is newer than the client's
+   * @param confirmed whether the node is in contact with a metadata leader; if not, a name that its
+   *     catalog lacks may still exist
    */
-  record Routing(long requestId, long clusterTimeMillis, @Nullable RoutingTable table)
-      implements Response {}
+  record Routing(
+      long requestId, long clusterTimeMillis, @Nullable RoutingTable table, boolean confirmed)
+      implements Response {
+    public Routing(long requestId, long clusterTimeMillis, @Nullable RoutingTable table) {
+      this(requestId, clusterTimeMillis, table, true);
+    }
+  }
 
   /**
    * Acknowledges every record of a write. The records that are not duplicates took consecutive

@@ -41,6 +41,8 @@ public final class WireCodec {
 
   // The tags of optional fields. Each message type numbers its own, from 1.
   private static final int FAILURE_SPECIFIC_CODE_TAG = 1;
+  private static final int WRITE_DROPS_FIELDS_TAG = 1;
+  private static final int ROUTING_UNCONFIRMED_TAG = 1;
 
   private static final int FIRST_DELIMITED_VERSION = 2;
 
@@ -71,6 +73,9 @@ public final class WireCodec {
       writer.writeVarLong(write.metadataVersion());
       writer.writeBoolean(write.backfill());
       writer.writeBytes(write.records());
+      if (write.dropsFields()) {
+        writer.writeField(WRITE_DROPS_FIELDS_TAG, () -> {});
+      }
     } else if (request instanceof Request.ReportSource report) {
       writeHeader(REPORT_SOURCE, report.requestId(), writer);
       writer.writeVarLong(report.streamId());
@@ -104,7 +109,6 @@ public final class WireCodec {
   }
 
   /** Reads a request. {@code seekField} advances to an optional field, if the request has it. */
-  @SuppressWarnings("UnusedVariable") // No request has an optional field yet.
   private static Request readRequestBody(ByteReader reader, IntPredicate seekField) {
     int type = reader.readByte();
     long requestId = reader.readVarLong();
@@ -125,7 +129,8 @@ public final class WireCodec {
               reader.readVarInt(),
               reader.readVarLong(),
               reader.readBoolean(),
-              reader.readBytes());
+              reader.readBytes(),
+              seekField.test(WRITE_DROPS_FIELDS_TAG));
       case INSPECT -> new Request.Inspect(requestId, reader.readVarInt());
       case REPORT_SOURCE ->
           new Request.ReportSource(
@@ -155,6 +160,8 @@ public final class WireCodec {
     if (response instanceof Response.Failure failure
         && failure.code() != failure.code().getGeneralError()) {
       writer.writeField(FAILURE_SPECIFIC_CODE_TAG, () -> writer.writeCode(failure.code()));
+    } else if (response instanceof Response.Routing routing && !routing.confirmed()) {
+      writer.writeField(ROUTING_UNCONFIRMED_TAG, () -> {});
     }
   }
 
@@ -215,7 +222,8 @@ public final class WireCodec {
           new Response.Routing(
               requestId,
               reader.readVarLong(),
-              reader.readBoolean() ? readRoutingTable(reader) : null);
+              reader.readBoolean() ? readRoutingTable(reader) : null,
+              !reader.seekField(ROUTING_UNCONFIRMED_TAG));
       default -> throw new MalformedDataException("unknown response type " + type);
     };
   }
