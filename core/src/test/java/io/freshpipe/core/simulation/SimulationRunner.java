@@ -9,8 +9,8 @@ import java.util.stream.IntStream;
  * Runs a range of seeds on all cores, in ascending order. With a single seed, it prints that run's
  * faults too.
  *
- * <p>The system property {@code scenario} restricts the run to the seeds of one {@link Scenario},
- * and {@code maxFailures} ends it after that many failures.
+ * <p>The system property {@code scenario} gives every seed that {@link Scenario}, and {@code
+ * maxFailures} ends it after that many failures.
  */
 public final class SimulationRunner {
   private static final int MAX_FAILURE_COUNT = Integer.getInteger("maxFailures", 20);
@@ -41,7 +41,8 @@ public final class SimulationRunner {
     long firstSeed = Long.parseLong(arguments[0]);
     long seedCount = Long.parseLong(arguments[1]);
     if (seedCount == 1) {
-      System.out.println(Simulation.runSeed(firstSeed, System.out::println));
+      System.out.println(
+          Simulation.runScenario(selectScenario(firstSeed), firstSeed, System.out::println));
       return;
     }
     SimulationRunner runner = new SimulationRunner();
@@ -60,16 +61,17 @@ public final class SimulationRunner {
     System.exit(runner.failureCount.get() == 0 ? 0 : 1);
   }
 
+  private static Scenario selectScenario(long seed) {
+    return SCENARIO == null ? Scenario.selectForSeed(seed) : Scenario.valueOf(SCENARIO);
+  }
+
   private void runSeeds(AtomicLong nextSeed, long endSeed, long seedStep) {
     for (long seed = nextSeed.getAndAdd(seedStep);
         seed < endSeed && failureCount.get() < MAX_FAILURE_COUNT;
         seed = nextSeed.getAndAdd(seedStep)) {
-      Scenario scenario = Scenario.selectForSeed(seed);
-      if (SCENARIO != null && scenario != Scenario.valueOf(SCENARIO)) {
-        continue;
-      }
+      Scenario scenario = selectScenario(seed);
       try {
-        Simulation.Summary summary = Simulation.runSeed(seed, _ -> {});
+        Simulation.Summary summary = Simulation.runScenario(scenario, seed, _ -> {});
         passCount.increment();
         acknowledgmentCount.add(summary.acknowledgmentCount());
         answerCount.add(summary.answerCount());
