@@ -10,6 +10,7 @@ import io.freshpipe.core.control.AdminCommand.Resume;
 import io.freshpipe.core.control.AdminCommand.ViewCommand;
 import io.freshpipe.core.control.AdminResult.Status;
 import io.freshpipe.core.control.AdminResult.ViewVersion;
+import io.freshpipe.core.pipeline.ApplyOptions;
 import io.freshpipe.core.pipeline.ApplyResult;
 import io.freshpipe.core.pipeline.PipelineCompiler;
 import io.freshpipe.core.pipeline.PipelineException;
@@ -53,16 +54,15 @@ record CommandEffect(AdminResult result, @Nullable Catalog catalog, List<NodeEnt
   static Catalog changeViewState(
       Catalog catalog, ViewEntry view, ViewState state, @Nullable String failure) {
     List<ViewEntry> views = new ArrayList<>(catalog.views());
-    views.set(
-        views.indexOf(view),
-        new ViewEntry(view.definition(), state, view.active(), view.maxReplayRate(), failure));
-    return new Catalog(catalog.streams(), List.copyOf(views), catalog.nextViewId());
+    views.set(views.indexOf(view), view.withState(state, failure));
+    return catalog.withViews(views);
   }
 
   private static CommandEffect applyPipeline(Apply apply, Catalog catalog) {
     ApplyResult applied;
     try {
-      applied = PipelineCompiler.apply(catalog, apply.yaml(), apply.maxRate());
+      applied =
+          PipelineCompiler.apply(catalog, apply.yaml(), new ApplyOptions(apply.maxRate(), false));
     } catch (PipelineException e) {
       return changeNothing(Status.BAD_REQUEST, String.valueOf(e.getMessage()));
     }
@@ -129,7 +129,7 @@ record CommandEffect(AdminResult result, @Nullable Catalog catalog, List<NodeEnt
   /** Removes a version. If it was active, the newest remaining one takes over, READY ones first. */
   private static Catalog removeView(Catalog catalog, ViewEntry removed) {
     List<ViewEntry> views = catalog.views().stream().filter(view -> !view.equals(removed)).toList();
-    Catalog remaining = new Catalog(catalog.streams(), views, catalog.nextViewId());
+    Catalog remaining = catalog.withViews(views);
     return views.stream()
         .filter(view -> removed.active() && haveSameName(view, removed))
         .max(
@@ -144,11 +144,9 @@ record CommandEffect(AdminResult result, @Nullable Catalog catalog, List<NodeEnt
     List<ViewEntry> views = new ArrayList<>();
     for (ViewEntry view : catalog.views()) {
       boolean isActive = haveSameName(view, selected) ? view.equals(selected) : view.active();
-      views.add(
-          new ViewEntry(
-              view.definition(), view.state(), isActive, view.maxReplayRate(), view.failure()));
+      views.add(view.withActive(isActive));
     }
-    return new Catalog(catalog.streams(), List.copyOf(views), catalog.nextViewId());
+    return catalog.withViews(views);
   }
 
   private static boolean haveSameName(ViewEntry first, ViewEntry second) {

@@ -47,6 +47,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Resolves the names of one syntax tree and checks its types, which gives a {@link Term}. */
 final class Binder {
+  static final Term TIME_VARIABLE = createCall(LONG, "input.getTimeMillis()");
+
   private static final Pattern PLACEHOLDER = Pattern.compile("\\bx?\\d+\\b");
 
   private final SqlSyntax syntax;
@@ -127,7 +129,7 @@ final class Binder {
 
   private Term bindName(String name) {
     if (name.equalsIgnoreCase(scope.timeVariable())) {
-      return createCall(LONG, "input.getTimeMillis()");
+      return TIME_VARIABLE;
     }
     List<String> names = new ArrayList<>();
     for (Scope.Variable variable : scope.variables()) {

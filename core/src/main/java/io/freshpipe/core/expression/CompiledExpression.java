@@ -10,6 +10,9 @@ public final class CompiledExpression {
     void evaluate(FieldValues input, Value result);
   }
 
+  public static final int NO_INPUT = -1;
+  public static final int TIME_INPUT = -2;
+
   private final FieldType type;
   private final int[] inputIndexes;
   private final int plainInputIndex;
@@ -31,7 +34,10 @@ public final class CompiledExpression {
     return inputIndexes.clone();
   }
 
-  /** Returns the variable's index if the expression is one variable alone, and otherwise -1. */
+  /**
+   * Returns the variable's index if the expression is one variable alone, {@link #TIME_INPUT} if it
+   * is the time variable alone, and otherwise {@link #NO_INPUT}.
+   */
   public int getPlainInputIndex() {
     return plainInputIndex;
   }

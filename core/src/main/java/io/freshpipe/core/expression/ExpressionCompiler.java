@@ -63,7 +63,12 @@ public final class ExpressionCompiler {
     Binder binder = new Binder(syntax, scope);
     try {
       Term root = binder.bindExpression(syntax.parse());
-      int plainInputIndex = root instanceof Term.Input input ? input.index() : -1;
+      int plainInputIndex =
+          root instanceof Term.Input input
+              ? input.index()
+              : root.equals(Binder.TIME_VARIABLE)
+                  ? CompiledExpression.TIME_INPUT
+                  : CompiledExpression.NO_INPUT;
       return new Translation(
           new Analysis(root.type(), plainInputIndex), binder, new CodeGenerator(root));
     } catch (ExpressionException e) {

@@ -15,8 +15,21 @@ import org.jspecify.annotations.Nullable;
 public final class ViewScopes {
   public static final String EVENT_TIME = "event_time";
   public static final String EVALUATED_AT = "evaluated_at";
+  public static final int NO_RETAINED_FIELD = CompiledExpression.NO_INPUT;
+  public static final int RETAINED_EVENT_TIME = CompiledExpression.TIME_INPUT;
 
   private ViewScopes() {}
+
+  /**
+   * Returns the index of the field whose newest value {@code feature} keeps past retention, {@link
+   * #RETAINED_EVENT_TIME} or {@link #NO_RETAINED_FIELD}. This parses SQL, so cache the result.
+   */
+  public static int findRetainedField(Feature feature, StreamSchema stream) {
+    String value = feature.value();
+    return value == null || feature.windowMillis() != ViewDefinition.UNBOUNDED_WINDOW
+        ? NO_RETAINED_FIELD
+        : ExpressionCompiler.analyze(value, createStreamScope(stream)).plainInputIndex();
+  }
 
   /** Returns the scope of {@code value} and {@code where}. Indexes are field indexes. */
   public static Scope createStreamScope(StreamSchema stream) {

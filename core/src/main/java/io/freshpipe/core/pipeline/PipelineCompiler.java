@@ -27,28 +27,30 @@ public final class PipelineCompiler {
   private final List<ViewEntry> views;
   private final List<Integer> viewIds = new ArrayList<>();
   private final List<String> changes = new ArrayList<>();
-  private final long maxReplayRate;
+  private final Catalog original;
+  private final ApplyOptions options;
   private int nextViewId;
 
-  private PipelineCompiler(Catalog current, long maxReplayRate) {
-    streams = new ArrayList<>(current.streams());
-    views = new ArrayList<>(current.views());
-    nextViewId = current.nextViewId();
-    this.maxReplayRate = maxReplayRate;
+  private PipelineCompiler(Catalog original, ApplyOptions options) {
+    this.original = original;
+    this.options = options;
+    streams = new ArrayList<>(original.streams());
+    views = new ArrayList<>(original.views());
+    nextViewId = original.nextViewId();
   }
 
-  /**
-   * Returns the catalog with the file's additions, or throws {@link PipelineException}.
-   *
-   * @param maxReplayRate the cap on the replay of each version that the file names, in events a
-   *     second; 0 leaves a new replay uncapped and a running one unchanged
-   */
-  public static ApplyResult apply(Catalog current, String yaml, long maxReplayRate) {
-    if (maxReplayRate < 0) {
+  /** Returns the catalog with the file's additions, or throws {@link PipelineException}. */
+  public static ApplyResult apply(Catalog current, String yaml, ApplyOptions options) {
+    if (options.maxReplayRate() < 0) {
       throw new PipelineException(
-          "the maximum replay rate is " + maxReplayRate + "; expected 0 or more");
+          "the maximum replay rate is " + options.maxReplayRate() + "; expected 0 or more");
     }
-    return new PipelineCompiler(current, maxReplayRate).applyFile(yaml);
+    return new PipelineCompiler(current, options).applyFile(yaml);
+  }
+
+  /** Applies a file, and reuses stored features. */
+  public static ApplyResult apply(Catalog current, String yaml, long maxReplayRate) {
+    return apply(current, yaml, new ApplyOptions(maxReplayRate, false));
   }
 
   private ApplyResult applyFile(String yaml) {
@@ -86,17 +88,28 @@ public final class PipelineCompiler {
   }
 
   private Catalog buildCatalog() {
-    return new Catalog(List.copyOf(streams), List.copyOf(views), nextViewId);
+    return new Catalog(
+        List.copyOf(streams),
+        List.copyOf(views),
+        nextViewId,
+        original.nextStreamId(),
+        original.groups(),
+        original.droppedVersions());
   }
 
   private void applyStream(YamlValue value) {
-    StreamSchema stream = new StreamCompiler(buildCatalog(), value, diagnostics).compile();
-    if (stream.id() > streams.size()) {
+    Catalog catalog = buildCatalog();
+    StreamSchema stream = new StreamCompiler(catalog, value, diagnostics).compile();
+    StreamSchema previous = catalog.findStream(stream.id());
+    if (previous == null) {
       streams.add(stream);
       changes.add("added stream " + stream.name());
       return;
     }
-    StreamSchema previous = streams.set(stream.id() - 1, stream);
+    streams.set(streams.indexOf(previous), stream);
+    if (stream.rejectsInvalidBatch() != previous.rejectsInvalidBatch()) {
+      changes.add("changed on_invalid of stream " + stream.name());
+    }
     stream.fields().stream()
         .skip(previous.fields().size())
         .forEach(
@@ -137,20 +150,19 @@ public final class PipelineCompiler {
       return;
     }
     viewIds.add(existing.definition().id());
+    long maxReplayRate = options.maxReplayRate();
     if (existing.state() != ViewState.READY
         && maxReplayRate != 0
         && maxReplayRate != existing.maxReplayRate()) {
-      views.set(
-          views.indexOf(existing),
-          new ViewEntry(
-              existing.definition(), existing.state(), existing.active(), maxReplayRate, null));
+      views.set(views.indexOf(existing), existing.withMaxReplayRate(maxReplayRate));
       changes.add("capped the replay of " + label + " at " + maxReplayRate + " events a second");
     }
   }
 
   private ViewEntry startReplay(ViewDefinition view, boolean active) {
     viewIds.add(nextViewId++);
-    return new ViewEntry(view, ViewState.REPLAYING, active, maxReplayRate, null);
+    ViewDefinition definition = MinEventTimes.assignTimes(view, buildCatalog());
+    return new ViewEntry(definition, ViewState.REPLAYING, active, options.maxReplayRate(), null);
   }
 
   private void requireUnchanged(YamlValue value, ViewDefinition existing, ViewDefinition view) {
@@ -182,7 +194,7 @@ public final class PipelineCompiler {
   /** Returns all features by name, since the order of a YAML mapping has no meaning. */
   private static Map<String, Object> indexFeatures(ViewDefinition view) {
     Map<String, Object> features = new HashMap<>();
-    view.features().forEach(feature -> features.put(feature.name(), feature));
+    view.features().forEach(feature -> features.put(feature.name(), feature.toIdentity()));
     view.derived().forEach(derived -> features.put(derived.name(), derived));
     return features;
   }

@@ -33,6 +33,11 @@ final class StreamCompiler {
   private final List<KeyBinding> keys = new ArrayList<>();
   private final Set<String> sources = new LinkedHashSet<>();
 
+  private enum InvalidRecordPolicy {
+    STORE,
+    REJECT_BATCH
+  }
+
   StreamCompiler(Catalog catalog, YamlValue stream, Diagnostics diagnostics) {
     this.catalog = catalog;
     this.diagnostics = diagnostics;
@@ -45,7 +50,8 @@ final class StreamCompiler {
             "event_id_field",
             "event_time_field",
             "sources",
-            "retired_sources");
+            "retired_sources",
+            "on_invalid");
     existing = catalog.findStream(name);
     if (existing != null) {
       fields.addAll(existing.fields());
@@ -82,14 +88,24 @@ final class StreamCompiler {
         readSetting(
             "retention", YamlValue::readDurationMillis, StreamSchema::retentionMillis, null);
     return new StreamSchema(
-        existing == null ? catalog.streams().size() + 1 : existing.id(),
+        existing == null ? catalog.nextStreamId() : existing.id(),
         name,
         retentionMillis,
         List.copyOf(fields),
         List.copyOf(keys),
         eventIdField,
         eventTimeField,
-        List.copyOf(sources));
+        List.copyOf(sources),
+        readRejectsInvalidBatch(),
+        existing == null ? 0 : existing.retentionHorizon());
+  }
+
+  private boolean readRejectsInvalidBatch() {
+    YamlValue policy = section.findValue("on_invalid");
+    return policy == null
+        ? existing != null && existing.rejectsInvalidBatch()
+        : policy.readEnum("on_invalid", InvalidRecordPolicy.values())
+            == InvalidRecordPolicy.REJECT_BATCH;
   }
 
   /** Reads a setting that cannot change. A new stream requires it if there is no default. */

@@ -3,15 +3,69 @@ package io.freshpipe.protocol.catalog;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** The streams and view versions of a cluster. A stream's id is its index plus 1. */
-public record Catalog(List<StreamSchema> streams, List<ViewEntry> views, int nextViewId) {
+/**
+ * The streams and view versions of a cluster. Ids start at 1, and are never reused.
+ *
+ * @param streams by ascending id. An id below {@code nextStreamId} is missing if it was dropped.
+ * @param groups the groups that {@code views} refer to. The constructor removes any other, and
+ *     derives each group's state from {@code views}.
+ */
+public record Catalog(
+    List<StreamSchema> streams,
+    List<ViewEntry> views,
+    int nextViewId,
+    int nextStreamId,
+    List<FeatureGroup> groups,
+    List<DroppedVersion> droppedVersions) {
   public static final Catalog EMPTY = new Catalog(List.of(), List.of(), 1);
 
   /** The version number that selects a view's active version. */
   public static final int ACTIVE_VERSION = 0;
 
+  /** Reserves the number of a dropped version for the definition with {@code definitionHash}. */
+  public record DroppedVersion(String name, int version, long definitionHash) {}
+
+  public Catalog {
+    nextStreamId =
+        Math.max(nextStreamId, streams.isEmpty() ? 1 : streams.get(streams.size() - 1).id() + 1);
+    groups = FeatureGroup.deriveGroups(views, groups);
+  }
+
+  /** Creates a catalog in which nothing is shared, and from which nothing was dropped. */
+  public Catalog(List<StreamSchema> streams, List<ViewEntry> views, int nextViewId) {
+    this(streams, views, nextViewId, 1, List.of(), List.of());
+  }
+
+  public Catalog withStreams(List<StreamSchema> newStreams) {
+    return new Catalog(
+        List.copyOf(newStreams), views, nextViewId, nextStreamId, groups, droppedVersions);
+  }
+
+  public Catalog withViews(List<ViewEntry> newViews) {
+    return new Catalog(
+        streams, List.copyOf(newViews), nextViewId, nextStreamId, groups, droppedVersions);
+  }
+
   public @Nullable StreamSchema findStream(int streamId) {
-    return streamId >= 1 && streamId <= streams.size() ? streams.get(streamId - 1) : null;
+    // The index is streamId - 1, less the number of dropped streams before it.
+    int index = Math.min(streamId, streams.size()) - 1;
+    while (index >= 0 && streams.get(index).id() > streamId) {
+      index--;
+    }
+    return index >= 0 && streams.get(index).id() == streamId ? streams.get(index) : null;
+  }
+
+  public boolean isStreamDropped(int streamId) {
+    return streamId >= 1 && streamId < nextStreamId && findStream(streamId) == null;
+  }
+
+  public @Nullable FeatureGroup findGroup(int groupId) {
+    for (FeatureGroup group : groups) {
+      if (group.definition().id() == groupId) {
+        return group;
+      }
+    }
+    return null;
   }
 
   public @Nullable StreamSchema findStream(String name) {

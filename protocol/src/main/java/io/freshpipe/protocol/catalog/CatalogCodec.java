@@ -7,12 +7,30 @@ import io.freshpipe.protocol.catalog.StreamSchema.Field;
 import io.freshpipe.protocol.catalog.StreamSchema.KeyBinding;
 import io.freshpipe.protocol.catalog.ViewDefinition.Derived;
 import io.freshpipe.protocol.catalog.ViewDefinition.Feature;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** The binary format of a {@link Catalog}: a version byte, then each component in record order. */
+/**
+ * The catalog as clients receive it, and as release 0.1.0 stored it. The format is frozen, since
+ * released clients decode it. It omits what only nodes need, such as groups and options.
+ */
 @SuppressWarnings("EnumOrdinal") // ByteReader.readEnum reads ordinals.
 public final class CatalogCodec {
   private static final int FORMAT_VERSION = 1;
+
+  /** The functions by code. Clients use only a feature's name, so any other is sent as code 0. */
+  private static final List<FeatureFunction> FUNCTIONS =
+      List.of(
+          FeatureFunction.COUNT,
+          FeatureFunction.SUM,
+          FeatureFunction.AVG,
+          FeatureFunction.MIN,
+          FeatureFunction.MAX,
+          FeatureFunction.STDDEV,
+          FeatureFunction.FIRST,
+          FeatureFunction.LAST,
+          FeatureFunction.LAST_N,
+          FeatureFunction.COUNT_DISTINCT);
 
   private CatalogCodec() {}
 
@@ -112,7 +130,7 @@ public final class CatalogCodec {
   private static void writeFeature(Feature feature, ByteWriter output) {
     output.writeString(feature.name());
     output.writeVarLong(feature.streamId());
-    output.writeByte(feature.function().ordinal());
+    output.writeByte(Math.max(0, FUNCTIONS.indexOf(feature.function())));
     writeOptionalString(feature.value(), output);
     writeOptionalString(feature.where(), output);
     output.writeVarLong(feature.windowMillis());
@@ -124,7 +142,7 @@ public final class CatalogCodec {
     return new Feature(
         input.readString(),
         input.readVarInt(),
-        input.readEnum(FeatureFunction.values()),
+        input.readEnum(FUNCTIONS.toArray(FeatureFunction[]::new)),
         readOptionalString(input),
         readOptionalString(input),
         input.readVarLong(),

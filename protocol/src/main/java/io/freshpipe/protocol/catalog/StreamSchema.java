@@ -9,6 +9,9 @@ import java.util.Set;
  * @param eventIdField the input property that holds the event id; {@code event_id} by default
  * @param eventTimeField the input property that holds the event time; {@code event_time} by default
  * @param sources the declared producers, or empty
+ * @param rejectsInvalidBatch whether one invalid Kafka record fails its whole batch
+ * @param retentionHorizon replicas may delete events with an earlier event time; 0 if none may be
+ *     deleted
  */
 public record StreamSchema(
     int id,
@@ -18,7 +21,36 @@ public record StreamSchema(
     List<KeyBinding> keys,
     String eventIdField,
     String eventTimeField,
-    List<String> sources) {
+    List<String> sources,
+    boolean rejectsInvalidBatch,
+    long retentionHorizon) {
+  /** Creates a stream with the default options. */
+  public StreamSchema(
+      int id,
+      String name,
+      long retentionMillis,
+      List<Field> fields,
+      List<KeyBinding> keys,
+      String eventIdField,
+      String eventTimeField,
+      List<String> sources) {
+    this(id, name, retentionMillis, fields, keys, eventIdField, eventTimeField, sources, false, 0);
+  }
+
+  public StreamSchema withRetentionHorizon(long newHorizon) {
+    return new StreamSchema(
+        id,
+        name,
+        retentionMillis,
+        fields,
+        keys,
+        eventIdField,
+        eventTimeField,
+        sources,
+        rejectsInvalidBatch,
+        newHorizon);
+  }
+
   /** Returns the error message for a source that is not in {@link #sources}. */
   public String describeUndeclaredSource(String source) {
     return "stream '"

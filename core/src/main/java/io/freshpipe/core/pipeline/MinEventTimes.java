@@ -1,0 +1,44 @@
+package io.freshpipe.core.pipeline;
+
+import io.freshpipe.core.expression.ViewScopes;
+import io.freshpipe.protocol.catalog.Catalog;
+import io.freshpipe.protocol.catalog.StreamSchema;
+import io.freshpipe.protocol.catalog.ViewDefinition;
+import io.freshpipe.protocol.catalog.ViewDefinition.Feature;
+import java.util.Objects;
+
+/**
+ * Fixes the oldest event that each new feature may use. Replicas delete expired events at different
+ * times, so a feature that used whatever a replica still has would differ between replicas.
+ */
+final class MinEventTimes {
+  private MinEventTimes() {}
+
+  /** Returns {@code view} with the times for an apply to {@code catalog}. */
+  static ViewDefinition assignTimes(ViewDefinition view, Catalog catalog) {
+    return view.withFeatures(
+        view.features().stream()
+            .map(feature -> feature.withMinEventTime(computeTime(feature, catalog)))
+            .toList(),
+        view.derived());
+  }
+
+  private static long computeTime(Feature feature, Catalog catalog) {
+    StreamSchema stream = Objects.requireNonNull(catalog.findStream(feature.streamId()));
+    Feature identity = feature.toIdentity();
+    int retainedField = ViewScopes.findRetainedField(feature, stream);
+    // Retention has kept what an existing feature needs, so an equivalent one inherits its time.
+    return catalog.views().stream()
+        .flatMap(view -> view.definition().features().stream())
+        .filter(
+            other -> other.streamId() == stream.id() && other.keepsNulls() == feature.keepsNulls())
+        .filter(
+            other ->
+                retainedField == ViewScopes.NO_RETAINED_FIELD
+                    ? other.toIdentity().equals(identity)
+                    : ViewScopes.findRetainedField(other, stream) == retainedField)
+        .mapToLong(Feature::minEventTime)
+        .min()
+        .orElse(stream.retentionHorizon());
+  }
+}
