@@ -36,6 +36,11 @@ public final class Backfill {
     return encoder.newEventBuilder(stream, OptionalLong.of(startTimeMillis));
   }
 
+  /** Returns a builder for the schema of {@code mapping}, even if fields were added since. */
+  public EventBuilder newEventBuilder(InputMapping mapping) {
+    return encoder.newEventBuilder(mapping, OptionalLong.of(startTimeMillis));
+  }
+
   /**
    * Writes rows that this import encoded, and blocks while the buffer is full. Throttled rows are
    * resent without a deadline. They are {@code UNKNOWN} only after the default write timeout has

@@ -10,18 +10,17 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Locale;
-import java.util.Map;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Builds the events of one stream by field index, with no map and no boxing. It holds the rules
- * that every input path shares. A builder is reusable, and is for one thread.
+ * Builds the events of one stream by field index, with no map and no boxing. Every input path ends
+ * here. A builder is reusable, and is for one thread.
  */
 public final class EventBuilder {
   private final EventEncoder encoder;
   private final OptionalLong importStartMillis;
+  private final InputMapping mapping;
   private final StreamSchema schema;
   private final RecordWriter recordWriter = new RecordWriter();
   private final ByteWriter output = new ByteWriter();
@@ -32,9 +31,10 @@ public final class EventBuilder {
   private String eventId = "";
   private long eventTime;
 
-  EventBuilder(EventEncoder encoder, StreamSchema schema, OptionalLong importStartMillis) {
+  EventBuilder(EventEncoder encoder, InputMapping mapping, OptionalLong importStartMillis) {
     this.encoder = encoder;
-    this.schema = schema;
+    this.mapping = mapping;
+    this.schema = mapping.getSchema();
     this.importStartMillis = importStartMillis;
     isPresent = new boolean[schema.fields().size()];
     numbers = new long[isPresent.length];
@@ -99,6 +99,7 @@ public final class EventBuilder {
       }
       Limits.checkText(schema.eventIdField(), eventId, Limits.MAX_EVENT_ID_BYTES);
       checkEventTime();
+      clearEmptyKeys();
       recordWriter.beginEvent(eventId.getBytes(StandardCharsets.UTF_8), eventTime);
       for (int i = 0; i < isPresent.length; i++) {
         encodeField(i);
@@ -109,39 +110,49 @@ public final class EventBuilder {
     }
   }
 
-  /** Builds an event from properties by name, and ignores the unknown ones. */
-  EncodedEvent buildFromProperties(Map<String, ? extends @Nullable Object> properties) {
+  /**
+   * Converts and builds an event from the values of {@link InputMapping#getProperties}, by index.
+   */
+  public EncodedEvent buildFromValues(@Nullable Object[] values) {
     try {
+      InputProperty time = mapping.getEventTime();
       begin(
-          InputValues.toEventId(schema.eventIdField(), properties.get(schema.eventIdField())),
-          InputValues.toEpochMillis(
-              schema.eventTimeField(), properties.get(schema.eventTimeField())));
+          InputValues.toText(schema.eventIdField(), convertRequired(mapping.getEventId(), values)),
+          time.isStoredAsTime()
+              ? (Long) convertRequired(time, values)
+              : InputTimes.toEpochMillis(time.name(), convertRequired(time, values)));
       for (int i = 0; i < isPresent.length; i++) {
-        Object value = properties.get(schema.fields().get(i).name());
-        if (value != null) {
-          setValue(i, value);
+        Object value = mapping.getProperties().get(i).convertValue(values[i]);
+        if (value instanceof String text) {
+          setString(i, text);
+        } else if (value instanceof Long number) {
+          setLong(i, number);
+        } else if (value instanceof Double number) {
+          setDouble(i, number);
+        } else if (value instanceof Boolean flag) {
+          setBoolean(i, flag);
         }
       }
-    } catch (IllegalArgumentException e) {
+    } catch (InvalidInputException e) {
       return EncodedEvent.createInvalid(String.valueOf(e.getMessage()));
     }
     return build();
   }
 
-  private void setValue(int fieldIndex, Object value) {
-    StreamSchema.Field field = schema.fields().get(fieldIndex);
-    if (field.type() == FieldType.LONG) {
-      boolean isEventTime = field.name().equals(schema.eventTimeField());
-      setLong(fieldIndex, isEventTime ? eventTime : InputValues.toLong(field.name(), value));
-    } else if (field.type() == FieldType.STRING && value instanceof String text) {
-      setString(fieldIndex, text);
-    } else if (field.type() == FieldType.DOUBLE && value instanceof Number number) {
-      setDouble(fieldIndex, number.doubleValue());
-    } else if (field.type() == FieldType.BOOLEAN && value instanceof Boolean flag) {
-      setBoolean(fieldIndex, flag);
-    } else {
-      throw InputValues.createTypeError(
-          field.name(), "a " + field.type().name().toLowerCase(Locale.ROOT), value);
+  private static Object convertRequired(InputProperty property, @Nullable Object[] values) {
+    Object value = property.convertValue(values[property.index()]);
+    if (value == null) {
+      throw new InvalidInputException(property.name() + " is required");
+    }
+    return value;
+  }
+
+  /** Producers write an absent key as the empty string, which must not become one shared key. */
+  private void clearEmptyKeys() {
+    for (StreamSchema.KeyBinding binding : schema.keys()) {
+      if ("".equals(strings[binding.fieldIndex()])) {
+        isPresent[binding.fieldIndex()] = false;
+      }
     }
   }
 
@@ -189,7 +200,7 @@ public final class EventBuilder {
       case DOUBLE -> {
         double value = Double.longBitsToDouble(numbers[fieldIndex]);
         if (!Double.isFinite(value)) {
-          throw InputValues.createTypeError(field.name(), "a finite double", value);
+          throw new InvalidInputException(field.name(), value, "but must be a finite double");
         }
         recordWriter.addDouble(value);
       }

@@ -7,6 +7,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalLong;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -16,8 +17,12 @@ import org.jspecify.annotations.Nullable;
  * Where a method takes {@code importStartMillis}, it is empty for live events.
  */
 public final class EventEncoder {
+  // Ends the copy of a cyclic map.
+  private static final int MAX_COPIED_DEPTH = 8;
+
   private final Supplier<@Nullable RoutingTable> tableSupplier;
   private final LongSupplier clusterClockMillis;
+  private final Map<String, InputMapping> mappingsByStream = new ConcurrentHashMap<>();
 
   /** Both suppliers must be thread-safe. The table is null until the first one has arrived. */
   public EventEncoder(
@@ -41,13 +46,19 @@ public final class EventEncoder {
     if (schema == null) {
       event = EncodedEvent.createInvalid("unknown stream '" + stream + "'");
     } else {
-      event = new EventBuilder(this, schema, importStartMillis).buildFromProperties(properties);
-      unknownFieldCount = schema.countUnknownProperties(properties.keySet());
-      if (unknownFieldCount == 0) {
-        return event;
+      InputMapping mapping = getMapping(schema);
+      try {
+        InputMapping.Match match = mapping.matchNames(properties);
+        event = newEventBuilder(mapping, importStartMillis).buildFromValues(match.values());
+        if (match.isExact()) {
+          return event;
+        }
+        unknownFieldCount = match.unknownCount();
+      } catch (InvalidInputException e) {
+        event = EncodedEvent.createInvalid(String.valueOf(e.getMessage()));
       }
     }
-    Map<String, @Nullable Object> copy = new HashMap<>(properties);
+    Map<String, @Nullable Object> copy = copyProperties(properties, MAX_COPIED_DEPTH);
     return event.withInput(
         new EncodedEvent.Input(stream, copy, importStartMillis), unknownFieldCount);
   }
@@ -66,7 +77,11 @@ public final class EventEncoder {
     if (schema == null) {
       throw new IllegalArgumentException("unknown stream '" + stream + "'");
     }
-    return new EventBuilder(this, schema, importStartMillis);
+    return newEventBuilder(getMapping(schema), importStartMillis);
+  }
+
+  EventBuilder newEventBuilder(InputMapping mapping, OptionalLong importStartMillis) {
+    return new EventBuilder(this, mapping, importStartMillis);
   }
 
   long getClusterTimeMillis() {
@@ -86,5 +101,28 @@ public final class EventEncoder {
   private @Nullable StreamSchema findStream(String name) {
     RoutingTable table = tableSupplier.get();
     return table == null ? null : table.catalog().findStream(name);
+  }
+
+  @SuppressWarnings("ReferenceEquality") // Comparing all fields would cost more than encoding.
+  private InputMapping getMapping(StreamSchema schema) {
+    InputMapping mapping = mappingsByStream.get(schema.name());
+    if (mapping == null || mapping.getSchema() != schema) {
+      mapping = new InputMapping(schema);
+      mappingsByStream.put(schema.name(), mapping);
+    }
+    return mapping;
+  }
+
+  /** Copies nested maps too, since the caller may reuse them before the event is encoded again. */
+  private static Map<String, @Nullable Object> copyProperties(Map<?, ?> properties, int maxDepth) {
+    Map<String, @Nullable Object> copy = new HashMap<>();
+    properties.forEach(
+        (name, value) ->
+            copy.put(
+                String.valueOf(name),
+                value instanceof Map<?, ?> members && maxDepth > 0
+                    ? copyProperties(members, maxDepth - 1)
+                    : value));
+    return copy;
   }
 }

@@ -2,138 +2,115 @@ package io.freshpipe.client;
 
 import java.math.BigDecimal;
 import java.math.BigInteger;
-import java.time.DateTimeException;
-import java.time.Instant;
-import java.time.LocalDateTime;
-import java.time.OffsetDateTime;
-import java.time.ZoneOffset;
-import java.time.ZonedDateTime;
-import java.util.Collection;
-import java.util.Map;
-import java.util.regex.Matcher;
+import java.time.temporal.TemporalAccessor;
 import java.util.regex.Pattern;
-import org.jspecify.annotations.Nullable;
 
-/** Converts the Java values of an event. A wrong value throws {@link IllegalArgumentException}. */
-public final class InputValues {
-  private static final Pattern RFC_3339 =
-      Pattern.compile(
-          "(\\d{4})-(\\d\\d)-(\\d\\d)[Tt ](\\d\\d):(\\d\\d):([0-5]\\d|60)(?:\\.(\\d{1,3})\\d*)?"
-              + "(?:[Zz]|([+-])([01]\\d|2[0-3]):([0-5]\\d))");
-  private static final Pattern EPOCH_MILLIS = Pattern.compile("\\d{1,18}");
+/**
+ * Converts input values to field types, for every input path. A conversion that would lose
+ * information throws {@link InvalidInputException}.
+ */
+final class InputValues {
+  private static final Pattern INTEGER = Pattern.compile("[+-]?\\d+");
+  private static final Pattern DECIMAL =
+      Pattern.compile("[+-]?(\\d++(\\.\\d*+)?|\\.\\d++)([eE][+-]?\\d++)?");
+  private static final Pattern ZERO = Pattern.compile("[+-]?[0.]+([eE].*)?");
+  private static final Pattern GROUPED_THOUSANDS = Pattern.compile("[+-]?[1-9]\\d{0,2}\\.000");
+  private static final int MAX_NUMBER_LENGTH = 1000;
+  // From these magnitudes, the floating-point types do not hold every integer.
   private static final double EXACT_DOUBLE_LIMIT = 0x1p53;
-  private static final int MAX_QUOTED_LENGTH = 64;
+  private static final double EXACT_FLOAT_LIMIT = 0x1p24;
 
   private InputValues() {}
 
-  /** Accepts any number that is exactly an integer in the long range. */
-  static long toLong(String name, Object value) {
-    try {
-      if (value instanceof Long
-          || value instanceof Integer
-          || value instanceof Short
-          || value instanceof Byte) {
-        return ((Number) value).longValue();
-      } else if (value instanceof BigInteger integer) {
-        return integer.longValueExact();
-      } else if (value instanceof BigDecimal decimal) {
-        return decimal.longValueExact();
-      }
-    } catch (ArithmeticException e) {
-      throw createTypeError(name, "a long", value);
-    }
-    if (value instanceof Double number
-        && number == Math.rint(number)
-        && Math.abs(number) < EXACT_DOUBLE_LIMIT) {
-      return number.longValue();
-    }
-    throw createTypeError(name, "a long", value);
-  }
-
-  static String toEventId(String name, @Nullable Object value) {
-    Object id = requirePresent(name, value);
-    if (id instanceof String text) {
+  static String toText(String name, Object value) {
+    if (value instanceof String text) {
       return text;
-    } else if (id instanceof Long || id instanceof Integer || id instanceof BigInteger) {
-      return id.toString();
     }
-    throw createTypeError(name, "a string or an integer", id);
+    if (isPrimitiveInteger(value)
+        || ((value instanceof Number || value instanceof NumberLiteral)
+            && INTEGER.matcher(value.toString()).matches())) {
+      return value.toString();
+    }
+    throw new InvalidInputException(name, value, "but must be a string or an integer");
   }
 
-  /** Converts a time in any form that an event may use. {@code name} is for the error message. */
-  public static long toEpochMillis(String name, @Nullable Object value) {
-    Object time = requirePresent(name, value);
+  static boolean toBoolean(String name, Object value) {
+    if (value instanceof Boolean flag) {
+      return flag;
+    }
+    throw new InvalidInputException(name, value, "but must be a boolean");
+  }
+
+  static long toLong(String name, Object value) {
+    if (isPrimitiveInteger(value)) {
+      return ((Number) value).longValue();
+    } else if (value instanceof TemporalAccessor time) {
+      return InputTimes.convertInstant(name, time);
+    }
+    String text = getNumberText(name, value, "long");
+    if (value instanceof String && GROUPED_THOUSANDS.matcher(text).matches()) {
+      throw new InvalidInputException(
+          name, value, "in which the point may group thousands; write only the digits");
+    }
+    long integer;
     try {
-      if (time instanceof Number) {
-        return toLong(name, time);
-      } else if (time instanceof String text) {
-        return parseTime(text);
-      } else if (time instanceof Instant instant) {
-        return instant.toEpochMilli();
-      } else if (time instanceof OffsetDateTime dateTime) {
-        return dateTime.toInstant().toEpochMilli();
-      } else if (time instanceof ZonedDateTime dateTime) {
-        return dateTime.toInstant().toEpochMilli();
+      integer = new BigDecimal(text).longValueExact();
+    } catch (ArithmeticException | NumberFormatException e) {
+      throw new InvalidInputException(name, value, "but must be an integer in the range of a long");
+    }
+    boolean isFloatingPoint = !(value instanceof BigDecimal) && !INTEGER.matcher(text).matches();
+    double exactLimit = value instanceof Float ? EXACT_FLOAT_LIMIT : EXACT_DOUBLE_LIMIT;
+    if (isFloatingPoint && Math.abs((double) integer) >= exactLimit) {
+      throw new InvalidInputException(
+          name,
+          value,
+          "a floating-point number that may have been rounded; write it as an integer");
+    }
+    return integer;
+  }
+
+  /** Rounds a fraction to the nearest double, but never an integer. */
+  static double toDouble(String name, Object value) {
+    if (value instanceof Double || value instanceof Float) {
+      return ((Number) value).doubleValue();
+    }
+    String text = getNumberText(name, value, "double");
+    double number = Double.parseDouble(text);
+    if (Double.isInfinite(number) || (number == 0 && !ZERO.matcher(text).matches())) {
+      throw new InvalidInputException(name, value, "which is outside the range of a double");
+    }
+    if (Math.abs(number) >= EXACT_DOUBLE_LIMIT
+        && !text.contains("e")
+        && !text.contains("E")
+        && new BigDecimal(number).compareTo(new BigDecimal(text)) != 0) {
+      throw new InvalidInputException(name, value, "which a double cannot hold exactly");
+    }
+    return number;
+  }
+
+  private static String getNumberText(String name, Object value, String typeName) {
+    if (value instanceof NumberLiteral
+        || value instanceof BigInteger
+        || isPrimitiveInteger(value)) {
+      return value.toString();
+    }
+    if (value instanceof Number || value instanceof String) {
+      String text = value.toString();
+      if (isDecimal(text)) {
+        return text;
       }
-      throw new DateTimeException("unsupported type");
-    } catch (DateTimeException | ArithmeticException e) {
-      throw createTypeError(name, "an RFC 3339 time with an offset, or epoch milliseconds", time);
     }
+    throw new InvalidInputException(name, value, "but must be a " + typeName);
   }
 
-  static IllegalArgumentException createTypeError(String name, String expectedType, Object value) {
-    return new IllegalArgumentException(
-        name + " must be " + expectedType + ", but is " + describeValue(value));
+  static boolean isDecimal(String text) {
+    return text.length() <= MAX_NUMBER_LENGTH && DECIMAL.matcher(text).matches();
   }
 
-  private static String describeValue(Object value) {
-    if (value instanceof Map) {
-      return "an object";
-    } else if (value instanceof Collection) {
-      return "an array";
-    }
-    String text = value.toString();
-    if (text.length() > MAX_QUOTED_LENGTH) {
-      text = text.substring(0, MAX_QUOTED_LENGTH) + "...";
-    }
-    return value instanceof String ? "the string '" + text + "'" : text;
-  }
-
-  private static Object requirePresent(String name, @Nullable Object value) {
-    if (value == null) {
-      throw new IllegalArgumentException(name + " is required");
-    }
-    return value;
-  }
-
-  // The JDK's ISO parsers refuse parts of RFC 3339: a leap second with an offset, more than nine
-  // fraction digits, and offsets above 18 hours.
-  private static long parseTime(String text) {
-    Matcher matcher = RFC_3339.matcher(text);
-    if (!matcher.matches()) {
-      if (EPOCH_MILLIS.matcher(text).matches()) {
-        return Long.parseLong(text);
-      }
-      throw new DateTimeException("not RFC 3339");
-    }
-    long seconds =
-        LocalDateTime.of(
-                parseGroup(matcher, 1),
-                parseGroup(matcher, 2),
-                parseGroup(matcher, 3),
-                parseGroup(matcher, 4),
-                parseGroup(matcher, 5),
-                Math.min(59, parseGroup(matcher, 6)))
-            .toEpochSecond(ZoneOffset.UTC);
-    if (matcher.group(8) != null) {
-      long offsetSeconds = parseGroup(matcher, 9) * 3600L + parseGroup(matcher, 10) * 60L;
-      seconds += matcher.group(8).equals("+") ? -offsetSeconds : offsetSeconds;
-    }
-    String fraction = matcher.group(7);
-    return seconds * 1000 + (fraction == null ? 0 : Integer.parseInt(fraction + "00", 0, 3, 10));
-  }
-
-  private static int parseGroup(Matcher matcher, int group) {
-    return Integer.parseInt(matcher.group(group));
+  private static boolean isPrimitiveInteger(Object value) {
+    return value instanceof Long
+        || value instanceof Integer
+        || value instanceof Short
+        || value instanceof Byte;
   }
 }

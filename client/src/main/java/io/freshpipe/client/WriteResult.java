@@ -10,16 +10,28 @@ import org.jspecify.annotations.Nullable;
  * @param offsets the event's offset for each entity that it names; empty unless acknowledged
  * @param error the reason for {@code REJECTED} or {@code UNKNOWN}
  * @param late whether the event was acknowledged at or below its own declared source's watermark
+ * @param conflict whether a {@code DUPLICATE}'s fields differ from the stored copy's, which wins
+ * @param addedKeyCount how many of the event's keys did not have it before this write. A {@code
+ *     DUPLICATE} adds keys if the client had to resend it, or if the stored copy names other keys.
  */
 public record WriteResult(
     WriteStatus status,
     long sourceTime,
     Map<String, Long> offsets,
     @Nullable String error,
-    boolean late) {
+    boolean late,
+    boolean conflict,
+    int addedKeyCount) {
   public WriteResult(
       WriteStatus status, long sourceTime, Map<String, Long> offsets, @Nullable String error) {
-    this(status, sourceTime, offsets, error, false);
+    this(
+        status,
+        sourceTime,
+        offsets,
+        error,
+        false,
+        false,
+        status == WriteStatus.ACCEPTED ? offsets.size() : 0);
   }
 
   public static WriteResult createFailure(WriteStatus status, String error) {
@@ -28,7 +40,8 @@ public record WriteResult(
 
   /** Returns the result for an event at or below its source's watermark. */
   public WriteResult markLate() {
-    return new WriteResult(status, sourceTime, offsets, error, isAcknowledged());
+    return new WriteResult(
+        status, sourceTime, offsets, error, isAcknowledged(), conflict, addedKeyCount);
   }
 
   public boolean isAcknowledged() {

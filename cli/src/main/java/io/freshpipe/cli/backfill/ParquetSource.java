@@ -6,9 +6,7 @@ import dev.hardwood.reader.ParquetFileReader;
 import dev.hardwood.reader.RowReader;
 import dev.hardwood.schema.ColumnProjection;
 import dev.hardwood.schema.SchemaNode;
-import io.freshpipe.protocol.catalog.FieldType;
 import io.freshpipe.protocol.catalog.StreamSchema;
-import io.freshpipe.server.http.EventParser;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.nio.file.Path;
@@ -27,7 +25,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads the top-level columns of a Parquet file that the stream names. */
 final class ParquetSource implements RowSource {
-  private static final int MAX_EXACT_FLOAT_INTEGER = 1 << 24;
   // The field keeps the logger, and so its level, from being collected.
   private static final Logger LIBRARY_LOGGER = Logger.getLogger("dev.hardwood");
 
@@ -137,45 +134,14 @@ final class ParquetSource implements RowSource {
       case String _, Boolean _ -> value;
       case UUID uuid -> uuid.toString();
       case Long number when binding.isUnsigned() && number < 0 ->
-          convertDecimal(column, new BigDecimal(Long.toUnsignedString(number)));
+          new BigDecimal(Long.toUnsignedString(number));
       case Integer number when binding.isUnsigned() -> Integer.toUnsignedLong(number);
       case Long _, Integer _, Short _, Byte _ -> ((Number) value).longValue();
-      case Float number
-          when column.type() == FieldType.LONG && Math.abs(number) >= MAX_EXACT_FLOAT_INTEGER ->
-          throw new InvalidRowException(
-              column.name(),
-              number.toString(),
-              "but a 32-bit float of 2^24 or more may have been rounded; export the column as an integer");
-      case Double _, Float _ -> convertFloatingPoint(column, ((Number) value).doubleValue());
-      case BigDecimal number -> convertDecimal(column, number);
+      case Number _ -> value;
       default ->
           throw new InvalidRowException(
               "column '%s' holds a %s, which field '%s' cannot take; cast the column"
                   .formatted(binding.heading(), value.getClass().getSimpleName(), column.name()));
     };
-  }
-
-  /**
-   * Takes an integral double for a long, since dataframes store integer columns that have nulls so.
-   */
-  private static Object convertFloatingPoint(Column column, double value) {
-    if (column.type() == FieldType.LONG
-        && value == Math.rint(value)
-        && Math.abs(value) < EventParser.MAX_EXACT_DOUBLE_INTEGER) {
-      return (long) value;
-    }
-    return value;
-  }
-
-  private static Object convertDecimal(Column column, BigDecimal value) {
-    if (column.type() != FieldType.LONG) {
-      return value.doubleValue();
-    }
-    try {
-      return value.longValueExact();
-    } catch (ArithmeticException e) {
-      throw new InvalidRowException(
-          column.name(), value.toPlainString(), "but must be an integer in the range of a long");
-    }
   }
 }

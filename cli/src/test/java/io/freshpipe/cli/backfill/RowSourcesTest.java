@@ -253,7 +253,7 @@ final class RowSourcesTest {
   void parquetGivesTheSameEvent(String codec) throws Exception {
     Path file =
         writeParquet(
-            "SELECT [1] AS tags, 'p-1' AS event_id, TIMESTAMPTZ '2027-01-07 14:00:00+02' AS event_time, '007' AS \"Card ID\", 1250::INTEGER AS amount, 0.5::DECIMAL(4,2) AS rate, true AS approved",
+            "SELECT [1] AS tags, 'p-1' AS event_id, TIMESTAMPTZ '2027-01-07 14:00:00+02' AS event_time, '007' AS \"Card ID\", 1250::INTEGER AS amount, 0.5::DOUBLE AS rate, true AS approved",
             codec);
     assertThat(readFile(file)).containsExactly(Map.entry(1L, EVENT));
   }
@@ -271,18 +271,7 @@ final class RowSourcesTest {
     Map<?, ?> event = (Map<?, ?>) rows.get(1L);
     assertThat(Stream.of("event_time", "card_id", "amount", "rate").<Object>map(event::get))
         .containsExactly(NOON, null, 1250L, 4_000_000_000L);
-    assertThat(rows.get(2L)).asString().contains("18446744073709551615", "range of a long");
-  }
-
-  @Test
-  void parquetFloatThatMayBeRoundedIsNotReadAsLong() throws Exception {
-    Map<Long, Object> rows =
-        readFile(
-            writeParquet(
-                "SELECT 'p-1' AS event_id, TIMESTAMPTZ '2027-01-07 14:00:00+02' AS event_time, '7' AS card_id, amount::FLOAT AS amount FROM (VALUES (16777215), (16777217)) AS amounts(amount)",
-                "zstd"));
-    assertThat(((Map<?, ?>) rows.get(1L)).get("amount")).isEqualTo(16_777_215L);
-    assertThat(rows.get(2L)).asString().contains("may have been rounded");
+    assertThat(rows.get(2L)).asString().contains("18446744073709551615");
   }
 
   private Path writeParquet(String query, String codec) throws SQLException {

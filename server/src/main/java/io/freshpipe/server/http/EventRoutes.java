@@ -8,9 +8,9 @@ import io.freshpipe.client.WriteResult;
 import io.freshpipe.client.WriteStatus;
 import io.freshpipe.protocol.catalog.StreamSchema;
 import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpResponseStatus;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Iterator;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
@@ -79,20 +79,14 @@ final class EventRoutes {
   private CompletableFuture<ApiResponse> writeBatch(
       StreamSchema schema, OptionalLong watermark, ApiRequest request, Session session) {
     List<EncodedEvent> events = new ArrayList<>();
-    List<@Nullable String> parseErrors = new ArrayList<>();
     long unknownFieldCount = 0;
     for (ParsedEvent parsed : EventBatchParser.parseBatch(schema, request.body())) {
-      switch (parsed) {
-        case ParsedEvent.Invalid invalid -> parseErrors.add(invalid.error());
-        case ParsedEvent.Valid valid -> {
-          parseErrors.add(null);
-          events.add(client.encode(schema.name(), valid.properties()));
-          // The client's catalog can be older than the node's, so its own count can be wrong.
-          if (events.getLast().isProvisional()) {
-            unknownFieldCount += schema.countUnknownProperties(valid.properties().keySet());
-          }
-        }
-      }
+      events.add(
+          switch (parsed) {
+            case ParsedEvent.Invalid invalid -> EncodedEvent.createInvalid(invalid.error());
+            case ParsedEvent.Valid valid -> client.encode(schema.name(), valid.properties());
+          });
+      unknownFieldCount += events.getLast().getUnknownFieldCount();
     }
     metrics.recordUnknownFields(schema.name(), unknownFieldCount);
     return client
@@ -103,25 +97,19 @@ final class EventRoutes {
                   watermark.isEmpty()
                       ? results
                       : markLateEvents(request, watermark.getAsLong(), events, results);
-              return encodeResults(schema.name(), parseErrors, marked.iterator(), session);
+              return encodeResults(schema.name(), marked, session);
             },
             request.executor());
   }
 
-  /** Merges the results of the events that were sent with the errors of those that were not. */
-  private ApiResponse encodeResults(
-      String stream,
-      List<@Nullable String> parseErrors,
-      Iterator<WriteResult> sentResults,
-      Session session) {
+  private ApiResponse encodeResults(String stream, List<WriteResult> results, Session session) {
+    boolean needsResend =
+        results.stream().anyMatch(result -> result.status() == WriteStatus.UNKNOWN);
     return ApiResponse.createJson(
+        needsResend ? HttpResponseStatus.SERVICE_UNAVAILABLE : HttpResponseStatus.OK,
         json -> {
           json.writeArrayPropertyStart("results");
-          for (String parseError : parseErrors) {
-            WriteResult result =
-                parseError == null
-                    ? sentResults.next()
-                    : WriteResult.createFailure(WriteStatus.REJECTED, parseError);
+          for (WriteResult result : results) {
             metrics.recordEvent(stream, result.status().name());
             writeResult(json, result);
           }
@@ -138,6 +126,9 @@ final class EventRoutes {
       json.writeObjectPropertyStart("offsets");
       result.offsets().forEach(json::writeNumberProperty);
       json.writeEndObject();
+      if (result.conflict()) {
+        json.writeBooleanProperty("conflict", true);
+      }
       if (result.late()) {
         json.writeBooleanProperty("late", true);
       }

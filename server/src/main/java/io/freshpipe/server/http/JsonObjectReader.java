@@ -1,6 +1,6 @@
 package io.freshpipe.server.http;
 
-import io.freshpipe.client.InputValues;
+import io.freshpipe.client.InputTimes;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -98,7 +98,7 @@ final class JsonObjectReader {
   /** Returns epoch milliseconds, from any form that an event's time may have. */
   long getTime(String name) {
     try {
-      return InputValues.toEpochMillis(name, Json.MAPPER.treeToValue(getValue(name), Object.class));
+      return InputTimes.toEpochMillis(name, Json.MAPPER.treeToValue(getValue(name), Object.class));
     } catch (IllegalArgumentException e) {
       throw ApiException.badRequest(String.valueOf(e.getMessage()));
     }

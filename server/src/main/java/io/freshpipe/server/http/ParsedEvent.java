@@ -6,7 +6,8 @@ import org.jspecify.annotations.Nullable;
 /** The outcome of parsing one event, before it is validated against its stream. */
 public sealed interface ParsedEvent {
   /**
-   * The event's properties. A known field's value is null, or a String, Long, Double or Boolean.
+   * The event's properties. A value is null, or a String, Long, NumberLiteral, Boolean, Map or
+   * List.
    */
   record Valid(Map<String, @Nullable Object> properties) implements ParsedEvent {}
 

@@ -28,6 +28,14 @@ paths:
         "200":
           description: One result for each event. Check every status.
           content: {application/json: {schema: {$ref: "#/components/schemas/WriteAnswer"}}}
+        "503":
+          description: An event is UNKNOWN, so resend it; or the node cannot serve the request.
+          content:
+            application/json:
+              schema:
+                oneOf:
+                  - {$ref: "#/components/schemas/WriteAnswer"}
+                  - {$ref: "#/components/schemas/Error"}
         default: {$ref: "#/components/responses/Error"}
 
   /v1/streams/{stream}/sources/{source}/watermark:
@@ -390,6 +398,7 @@ components:
               status: {type: string, enum: [ACCEPTED, DUPLICATE, REJECTED, UNKNOWN]}
               source_time: {type: integer, format: int64}
               offsets: {type: object, additionalProperties: {type: integer, format: int64}}
+              conflict: {type: boolean, description: True if a DUPLICATE's fields differ from the stored copy's; otherwise absent.}
               late: {type: boolean, description: True if the event is at or below its source's watermark; otherwise absent.}
               error: {type: string}
 

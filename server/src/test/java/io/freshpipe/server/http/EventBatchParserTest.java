@@ -3,6 +3,7 @@ package io.freshpipe.server.http;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.freshpipe.client.NumberLiteral;
 import io.freshpipe.protocol.catalog.FieldType;
 import io.freshpipe.protocol.catalog.StreamSchema;
 import io.freshpipe.server.security.ByteMutator;
@@ -56,15 +57,6 @@ final class EventBatchParserTest {
       17 | must be a JSON object
       {"amount":1,"amount":2} | property 'amount' appears more than once
       {"other":null,"other":2} | property 'other' appears more than once
-      {"amount":12.5} | must be a long
-      {"amount":1.0000000000000000001} | must be a long
-      {"amount":3.52721E+18} | must be a long
-      {"amount":9223372036854775808} | outside the range of a long
-      {"rate":9007199254740993} | cannot hold exactly
-      {"rate":1e999} | outside the range of a double
-      {"rate":1e-99999999999} | outside the range of a double
-      {"amount":[1]} | is an array or object
-      {"card_id":"\\ud800"} | unpaired surrogate
       """)
   void invalidLineIsRejectedAlone(String line, String error) {
     List<ParsedEvent> events = parseBody("{\"amount\":1}\n" + line + "\n{\"amount\":2}\n");
@@ -83,10 +75,10 @@ final class EventBatchParserTest {
                 "[{\"amount\":-9223372036854775808},{\"amount\":1250.0},{\"rate\":9007199254740992},{\"rate\":0.1},{\"rate\":0e5}]"))
         .containsExactly(
             createEvent("amount", Long.MIN_VALUE),
-            createEvent("amount", 1250L),
-            createEvent("rate", 0x1p53),
-            createEvent("rate", 0.1),
-            createEvent("rate", 0.0));
+            createEvent("amount", new NumberLiteral("1250.0")),
+            createEvent("rate", 1L << 53),
+            createEvent("rate", new NumberLiteral("0.1")),
+            createEvent("rate", new NumberLiteral("0e5")));
   }
 
   @Test

@@ -1,0 +1,177 @@
+package io.freshpipe.client;
+
+import io.freshpipe.client.InputProperty.Role;
+import io.freshpipe.protocol.catalog.FieldType;
+import io.freshpipe.protocol.catalog.StreamSchema;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Matches input names to the properties of one stream, for every input path. Immutable.
+ *
+ * <p>An exact name wins. Otherwise names match whatever their case, spaces, hyphens and
+ * underscores, and a field such as {@code merchant.id} matches a member of a nested map.
+ */
+public final class InputMapping {
+  private final StreamSchema schema;
+  private final Map<String, InputProperty> propertiesByName = new LinkedHashMap<>();
+  private final Map<String, List<InputProperty>> propertiesByNormalizedName = new HashMap<>();
+  private final Set<String> normalizedParentPaths = new HashSet<>();
+  private final List<InputProperty> properties;
+  private final InputProperty eventId;
+  private final InputProperty eventTime;
+
+  /**
+   * An event's values, not yet converted.
+   *
+   * @param values the value of each property, by index
+   * @param unknownCount the number of input names that were ignored
+   * @param isExact whether all names were exact, so that no added field can change the match
+   */
+  @SuppressWarnings("ArrayRecordComponent") // The values are handed over, not copied or compared.
+  public record Match(@Nullable Object[] values, int unknownCount, boolean isExact) {}
+
+  public InputMapping(StreamSchema schema) {
+    this.schema = schema;
+    schema.fields().forEach(field -> addProperty(field.name(), field.type()));
+    eventTime = addProperty(schema.eventTimeField(), FieldType.LONG);
+    eventId = addProperty(schema.eventIdField(), FieldType.STRING);
+    properties = List.copyOf(propertiesByName.values());
+    for (InputProperty property : properties) {
+      String name = normalizeName(property.name());
+      propertiesByNormalizedName.computeIfAbsent(name, key -> new ArrayList<>()).add(property);
+      for (int end = name.indexOf('.'); end >= 0; end = name.indexOf('.', end + 1)) {
+        normalizedParentPaths.add(name.substring(0, end));
+      }
+    }
+  }
+
+  public StreamSchema getSchema() {
+    return schema;
+  }
+
+  /** Returns the fields in order, then the event time and the event id unless they are fields. */
+  public List<InputProperty> getProperties() {
+    return properties;
+  }
+
+  public InputProperty getEventId() {
+    return eventId;
+  }
+
+  public InputProperty getEventTime() {
+    return eventTime;
+  }
+
+  /** Returns whether a top-level {@code name} can fill a property, or hold a map that does. */
+  public boolean isKnownName(String name) {
+    return propertiesByName.containsKey(name)
+        || !findCandidates(normalizeName(name), false).isEmpty()
+        || normalizedParentPaths.contains(normalizeName(name));
+  }
+
+  /** Throws {@link InvalidInputException} if an inexact match is not unique. */
+  public Match matchNames(Map<String, ? extends @Nullable Object> input) {
+    @Nullable Object[] values = new Object[properties.size()];
+    InexactMatcher matcher = null;
+    for (Map.Entry<String, ? extends @Nullable Object> entry : input.entrySet()) {
+      InputProperty property = propertiesByName.get(entry.getKey());
+      if (property != null) {
+        values[property.index()] = entry.getValue();
+        continue;
+      }
+      if (matcher == null) {
+        matcher = new InexactMatcher(input.keySet(), values);
+      }
+      matcher.matchPath(String.valueOf(entry.getKey()), entry.getValue(), false);
+    }
+    return new Match(values, matcher == null ? 0 : matcher.unknownCount, matcher == null);
+  }
+
+  /** Fills the properties that one event does not name exactly. */
+  private final class InexactMatcher {
+    private final Set<String> inputNames;
+    private final @Nullable Object[] values;
+    private final @Nullable String[] matchedPaths = new String[properties.size()];
+    private int unknownCount;
+
+    InexactMatcher(Set<String> inputNames, @Nullable Object[] values) {
+      this.inputNames = inputNames;
+      this.values = values;
+    }
+
+    void matchPath(String path, @Nullable Object value, boolean isNested) {
+      String name = normalizeName(path);
+      if (value instanceof Map<?, ?> members && normalizedParentPaths.contains(name)) {
+        members.forEach((key, member) -> matchPath(path + "." + key, member, true));
+        return;
+      }
+      List<InputProperty> candidates = findCandidates(name, isNested);
+      boolean isUsed = value == null && normalizedParentPaths.contains(name);
+      for (InputProperty property : candidates) {
+        if (inputNames.contains(property.name())) {
+          continue;
+        }
+        if (candidates.size() > 1) {
+          throw new InvalidInputException(
+              "'%s' matches the fields %s; use an exact name"
+                  .formatted(path, candidates.stream().map(InputProperty::name).toList()));
+        }
+        String otherPath = matchedPaths[property.index()];
+        if (otherPath != null) {
+          throw new InvalidInputException(
+              "'%s' and '%s' both name field '%s'; remove or rename one"
+                  .formatted(otherPath, path, property.name()));
+        }
+        matchedPaths[property.index()] = path;
+        values[property.index()] = value;
+        isUsed = true;
+      }
+      unknownCount += isUsed ? 0 : 1;
+    }
+  }
+
+  private List<InputProperty> findCandidates(String normalizedName, boolean isNested) {
+    List<InputProperty> candidates = propertiesByNormalizedName.get(normalizedName);
+    if (candidates == null && !isNested) {
+      // R writes the column "card id" as "card.id".
+      candidates = propertiesByNormalizedName.get(normalizedName.replace(".", ""));
+    }
+    return candidates == null ? List.of() : candidates;
+  }
+
+  private InputProperty addProperty(String name, FieldType type) {
+    int index = propertiesByName.size();
+    return propertiesByName.computeIfAbsent(
+        name, key -> new InputProperty(index, name, type, getRole(name, index)));
+  }
+
+  private Role getRole(String name, int index) {
+    if (name.equals(schema.eventTimeField())) {
+      return Role.EVENT_TIME;
+    } else if (name.equals(schema.eventIdField())) {
+      return Role.EVENT_ID;
+    }
+    return schema.keys().stream().anyMatch(key -> key.fieldIndex() == index)
+        ? Role.KEY
+        : Role.VALUE;
+  }
+
+  private static String normalizeName(String name) {
+    StringBuilder normalized = new StringBuilder(name.length());
+    for (int i = 0; i < name.length(); i++) {
+      char character = name.charAt(i);
+      if ("_-\t\r\n\uFEFF".indexOf(character) < 0 && !Character.isSpaceChar(character)) {
+        normalized.append(character);
+      }
+    }
+    return normalized.toString().toLowerCase(Locale.ROOT);
+  }
+}
