@@ -30,6 +30,8 @@ public final class Measurements {
   static final String GENERATOR_LATENESS = "generator_lateness";
   static final String SECOND_PREFIX = "second/";
   static final String PARTITION_PREFIX = "partition/";
+  static final String NODE_PREFIX = "node/";
+  static final String CLIENT_PREFIX = "client/";
 
   private static final int SIGNIFICANT_DIGITS = 3;
 
@@ -37,10 +39,11 @@ public final class Measurements {
    * One key's part of a decision.
    *
    * @param partition the key's partition, or -1 if it is not known
+   * @param nodeId the node that answered
    * @param boundMillis the bound with transit, or -1 if no replica answered
    * @param failure why the result is not fresh, or null if it is
    */
-  public record KeyResult(int partition, long boundMillis, @Nullable String failure) {}
+  public record KeyResult(int partition, int nodeId, long boundMillis, @Nullable String failure) {}
 
   /** The decisions of one second, and the totals so far. Ages are null without decisions. */
   public record Snapshot(
@@ -60,11 +63,14 @@ public final class Measurements {
   private final Histogram latenesses = createHistogram();
   private final Map<Integer, Histogram> agesBySecond = new HashMap<>();
   private final Map<Integer, Histogram> agesByPartition = new HashMap<>();
+  private final Map<Integer, Histogram> agesByNode = new HashMap<>();
+  private final Map<String, Histogram> agesByClient = new HashMap<>();
   private final Map<String, Long> notFreshCounts = new TreeMap<>();
   private final long[] lastAckNanosByPartition;
   private long longestAckGapNanos;
   private long notFreshCount;
   private long acknowledgedCount;
+  private long arrivedAcknowledgmentCount;
   private long duplicateCount;
   private long refusedCount;
 
@@ -95,7 +101,8 @@ public final class Measurements {
     recordLatency(visibleLatencies, dueNanos, visibleNanos);
   }
 
-  public void recordDecision(long dueNanos, long receivedNanos, List<KeyResult> results) {
+  public void recordDecision(
+      String client, long dueNanos, long receivedNanos, List<KeyResult> results) {
     String lateFailure = receivedNanos - dueNanos > DECISION_DEADLINE_NANOS ? "late" : null;
     String failure = lateFailure;
     long bound = -1;
@@ -105,10 +112,9 @@ public final class Measurements {
       bound = Math.max(bound, result.boundMillis);
       answered &= result.boundMillis >= 0;
       if (schedule.isMeasured(dueNanos) && result.partition >= 0) {
-        agesByPartition
-            .computeIfAbsent(result.partition, _ -> createSparseHistogram())
-            .recordValue(
-                (result.failure == null && lateFailure == null) ? result.boundMillis : INFINITE);
+        long age = (result.failure == null && lateFailure == null) ? result.boundMillis : INFINITE;
+        recordAge(agesByPartition, result.partition, age);
+        recordAge(agesByNode, result.nodeId, age);
       }
     }
     timeline.incrementCount(Timeline.Column.DECISION_COUNT, dueNanos);
@@ -128,12 +134,17 @@ public final class Measurements {
       long age = failure == null ? bound : INFINITE;
       contextAges.recordValue(age);
       int second = (int) TimeUnit.NANOSECONDS.toSeconds(dueNanos - schedule.startNanos());
-      agesBySecond.computeIfAbsent(second, _ -> createSparseHistogram()).recordValue(age);
+      recordAge(agesBySecond, second, age);
+      recordAge(agesByClient, client, age);
       if (failure != null) {
         notFreshCount++;
         notFreshCounts.merge("not_fresh_" + failure + "_count", 1L, Long::sum);
       }
     }
+  }
+
+  private static <K> void recordAge(Map<K, Histogram> histograms, K key, long ageMillis) {
+    histograms.computeIfAbsent(key, _ -> createSparseHistogram()).recordValue(ageMillis);
   }
 
   /** Records an acknowledged write. {@code partition} is that of the event's first key. */
@@ -143,6 +154,7 @@ public final class Measurements {
     timeline.recordValue(
         Timeline.Column.ACK_MAX_MS, dueNanos, computeMillis(dueNanos, receivedNanos));
     recordLatency(ackLatencies, dueNanos, receivedNanos);
+    arrivedAcknowledgmentCount += schedule.isMeasured(receivedNanos) ? 1 : 0;
     long lastAckNanos = lastAckNanosByPartition[partition];
     lastAckNanosByPartition[partition] = Math.max(lastAckNanos, receivedNanos);
     if (schedule.isMeasured(dueNanos)) {
@@ -190,12 +202,16 @@ public final class Measurements {
     histograms.put(GENERATOR_LATENESS, latenesses);
     agesBySecond.forEach((second, ages) -> histograms.put(SECOND_PREFIX + second, ages));
     agesByPartition.forEach((id, ages) -> histograms.put(PARTITION_PREFIX + id, ages));
+    agesByNode.forEach((id, ages) -> histograms.put(NODE_PREFIX + id, ages));
+    agesByClient.forEach((name, ages) -> histograms.put(CLIENT_PREFIX + name, ages));
     result.maxima().put("longest_ack_gap_ms", longestAckGapNanos / 1e6);
     Map<String, Long> counts = result.counts();
     counts.put("decision_count", contextAges.getTotalCount());
     counts.put("not_fresh_count", notFreshCount);
     counts.putAll(notFreshCounts);
+    counts.put(Validity.DUE_COUNT, ackLatencies.getTotalCount());
     counts.put("acknowledged_event_count", acknowledgedCount);
+    counts.put(Validity.ARRIVED_COUNT, arrivedAcknowledgmentCount);
     counts.put("duplicate_event_count", duplicateCount);
     counts.put("refused_write_count", refusedCount);
     counts.put("probe_count", visibleLatencies.getTotalCount());

@@ -3,10 +3,12 @@ package io.freshpipe.bench.report;
 import java.math.BigDecimal;
 import java.math.MathContext;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.Function;
 import org.HdrHistogram.Histogram;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.json.JsonMapper;
@@ -18,6 +20,7 @@ public final class Report {
 
   private static final MathContext PRECISION = new MathContext(4);
   private static final int WINDOW_SECONDS = 10;
+  private static final int MAX_BREAKDOWN_SIZE = 10;
   private static final double MICROS_PER_MILLI = 1000;
 
   private final RunResult result;
@@ -25,9 +28,14 @@ public final class Report {
 
   public Report(RunResult result) {
     this.result = result;
+    List<String> invalidReasons = Validity.findInvalidReasons(result);
+    figures.put("valid", invalidReasons.isEmpty());
+    figures.put("invalid_reasons", invalidReasons);
     addPercentiles(Measurements.CONTEXT_AGE, 1);
     addWorstWindow();
-    addWorstPartition();
+    addBreakdown("partition", selectHistograms(Measurements.PARTITION_PREFIX, Integer::valueOf));
+    addBreakdown("node", selectHistograms(Measurements.NODE_PREFIX, Integer::valueOf));
+    addBreakdown("client", selectHistograms(Measurements.CLIENT_PREFIX, name -> name));
     addPercentiles(Measurements.SEND_TO_VISIBLE, MICROS_PER_MILLI);
     addPercentiles(Measurements.READ, MICROS_PER_MILLI);
     addPercentiles(Measurements.ACK, MICROS_PER_MILLI);
@@ -92,7 +100,8 @@ public final class Report {
 
   /** The window slides by one second. A shorter run is one window. */
   private void addWorstWindow() {
-    NavigableMap<Integer, Histogram> seconds = selectHistograms(Measurements.SECOND_PREFIX);
+    NavigableMap<Integer, Histogram> seconds =
+        selectHistograms(Measurements.SECOND_PREFIX, Integer::valueOf);
     Map<Integer, @Nullable Double> windows = new TreeMap<>();
     Histogram window = Measurements.createSparseHistogram();
     int lastStart = seconds.isEmpty() ? -1 : Math.max(0, seconds.lastKey() + 1 - WINDOW_SECONDS);
@@ -102,19 +111,34 @@ public final class Report {
       windows.put(start, computePercentile(window, 99.9, 1));
     }
     addWorst(windows, "worst_window_context_age_p999_ms", "worst_window_start_s");
+    addNotFreshCounts("second", seconds);
   }
 
-  private void addWorstPartition() {
-    Map<Integer, @Nullable Double> partitions = new TreeMap<>();
-    selectHistograms(Measurements.PARTITION_PREFIX)
-        .forEach((id, histogram) -> partitions.put(id, computePercentile(histogram, 99.9, 1)));
-    addWorst(partitions, "worst_partition_context_age_p999_ms", "worst_partition");
+  private <K> void addBreakdown(String dimension, Map<K, Histogram> ages) {
+    Map<K, @Nullable Double> percentiles = new LinkedHashMap<>();
+    ages.forEach((id, histogram) -> percentiles.put(id, computePercentile(histogram, 99.9, 1)));
+    addWorst(percentiles, "worst_" + dimension + "_context_age_p999_ms", "worst_" + dimension);
+    addNotFreshCounts(dimension, ages);
   }
 
-  private void addWorst(Map<Integer, @Nullable Double> values, String valueName, String idName) {
+  /** Adds the highest counts of infinite ages, in descending order. */
+  private <K> void addNotFreshCounts(String dimension, Map<K, Histogram> ages) {
+    Map<K, Long> counts = new LinkedHashMap<>();
+    ages.entrySet().stream()
+        .map(
+            entry ->
+                Map.entry(entry.getKey(), entry.getValue().getCountAtValue(Measurements.INFINITE)))
+        .filter(entry -> entry.getValue() > 0)
+        .sorted(Map.Entry.<K, Long>comparingByValue().reversed())
+        .limit(MAX_BREAKDOWN_SIZE)
+        .forEachOrdered(entry -> counts.put(entry.getKey(), entry.getValue()));
+    figures.put("not_fresh_by_" + dimension, counts);
+  }
+
+  private <K> void addWorst(Map<K, @Nullable Double> values, String valueName, String idName) {
     Double worstValue = null;
-    Integer worstId = null;
-    for (Map.Entry<Integer, @Nullable Double> entry : values.entrySet()) {
+    K worstId = null;
+    for (Map.Entry<K, @Nullable Double> entry : values.entrySet()) {
       Double value = entry.getValue();
       if (value != null && (worstValue == null || value > worstValue)) {
         worstValue = value;
@@ -125,14 +149,15 @@ public final class Report {
     figures.put(idName, worstId);
   }
 
-  private NavigableMap<Integer, Histogram> selectHistograms(String prefix) {
-    NavigableMap<Integer, Histogram> selected = new TreeMap<>();
+  private <K> NavigableMap<K, Histogram> selectHistograms(
+      String prefix, Function<String, K> parseId) {
+    NavigableMap<K, Histogram> selected = new TreeMap<>();
     result
         .histograms()
         .forEach(
             (name, histogram) -> {
               if (name.startsWith(prefix)) {
-                selected.put(Integer.valueOf(name.substring(prefix.length())), histogram);
+                selected.put(parseId.apply(name.substring(prefix.length())), histogram);
               }
             });
     return selected;

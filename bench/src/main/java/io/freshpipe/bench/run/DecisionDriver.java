@@ -12,6 +12,7 @@ import io.freshpipe.client.ReadOptions;
 import io.freshpipe.client.ReadResult;
 import io.freshpipe.client.ReadStatus;
 import io.freshpipe.protocol.catalog.Catalog;
+import io.freshpipe.protocol.message.NodeAddress;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -27,12 +28,13 @@ final class DecisionDriver {
   private static final long BATCH_TICK_NANOS = 1_000_000;
   private static final int MAX_PENDING_COUNT = 50_000;
   private static final List<Measurements.KeyResult> UNSENT =
-      List.of(new Measurements.KeyResult(-1, -1, "unsent"));
+      List.of(new Measurements.KeyResult(-1, NodeAddress.NO_NODE, -1, "unsent"));
 
   private final RunContext context;
   private final Measurements measurements;
   private final FreshpipeClient client;
   private final int index;
+  private final String name;
   private final Pacer pacer;
   private final long tickNanos;
   private final EventGenerator generator;
@@ -48,17 +50,18 @@ final class DecisionDriver {
     this.measurements = measurements;
     this.client = client;
     this.index = index;
-    pacer =
-        new Pacer(
-            schedule,
-            context.workload().getDecisionRate(),
-            context.workload().getScale().loadFactor(),
-            context.options().burst(),
-            index,
-            context.options().decisionClientCount());
+
     double rate = context.workload().getDecisionRate() / context.options().decisionClientCount();
     tickNanos = rate > MAX_UNBATCHED_RATE ? BATCH_TICK_NANOS : 1;
     generator = new EventGenerator(context.workload(), "decision client " + index);
+    pacer =
+        new Pacer(
+            schedule,
+            rate,
+            context.workload().getScale().loadFactor(),
+            context.options().burst(),
+            generator.getRandom());
+    name = context.workload().getScale().generatorIndex() + "/" + index;
   }
 
   void sendDecisions() throws InterruptedException {
@@ -70,7 +73,8 @@ final class DecisionDriver {
           || pending.getCount() >= MAX_PENDING_COUNT) {
         context
             .recorder()
-            .submitTask(() -> measurements.recordDecision(dueNanos, Measurements.FAILED, UNSENT));
+            .submitTask(
+                () -> measurements.recordDecision(name, dueNanos, Measurements.FAILED, UNSENT));
       } else {
         sendDecision(dueNanos, sentNanos);
       }
@@ -113,12 +117,15 @@ final class DecisionDriver {
               : String.valueOf(result.cause()).toLowerCase(Locale.ROOT);
       keyResults.add(
           new Measurements.KeyResult(
-              result.partition(), result.stalenessBoundMillis().orElse(-1), failure));
+              result.partition(),
+              result.nodeId(),
+              result.stalenessBoundMillis().orElse(-1),
+              failure));
       context
           .recorder()
           .checkResult(requests.get(position), result, receivedNanos, HistoryChecker::checkAnswer);
     }
     measurements.recordLateness(dueNanos, requests.getFirst().sentNanos());
-    measurements.recordDecision(dueNanos, receivedNanos, keyResults);
+    measurements.recordDecision(name, dueNanos, receivedNanos, keyResults);
   }
 }

@@ -2,8 +2,9 @@ package io.freshpipe.bench.run;
 
 import io.freshpipe.bench.report.Schedule;
 import java.util.concurrent.TimeUnit;
+import java.util.random.RandomGenerator;
 
-/** An open-loop schedule: due times at a fixed interval, whatever the responses do. */
+/** An open-loop schedule: Poisson arrivals, whatever the responses do. */
 final class Pacer {
   /** A request that could not be sent within this time of when it was due counts as failed. */
   static final long MAX_LATENESS_NANOS = TimeUnit.SECONDS.toNanos(10);
@@ -11,27 +12,22 @@ final class Pacer {
   private final Schedule schedule;
   private final double intervalNanos;
   private final double rampNanos;
-  private final double phase;
+  private final RandomGenerator random;
   private final Burst burst;
-  private long sequence;
+  private double unrampedNanos;
 
   /**
-   * Paces one of {@code threadCount} interleaved threads, which together reach {@code rate}. With a
-   * {@code loadFactor} above 1, the rate rises from 0 over the first half of the warm-up, since
-   * JVMs that have yet to compile their code would build up a backlog.
+   * Paces requests at a mean of {@code rate} a second. With a {@code loadFactor} above 1, the rate
+   * rises from 0 over the first half of the warm-up, since JVMs that have yet to compile their code
+   * would build up a backlog.
    */
-  Pacer(
-      Schedule schedule,
-      double rate,
-      double loadFactor,
-      Burst burst,
-      int threadIndex,
-      int threadCount) {
+  Pacer(Schedule schedule, double rate, double loadFactor, Burst burst, RandomGenerator random) {
     rampNanos = loadFactor > 1 ? (schedule.startNanos() - schedule.warmUpStartNanos()) / 2.0 : 0;
     this.burst = burst;
     this.schedule = schedule;
-    intervalNanos = 1e9 * threadCount / rate;
-    phase = (threadIndex + 0.5) / threadCount;
+    this.random = random;
+    intervalNanos = 1e9 / rate;
+    advanceArrival();
   }
 
   boolean hasNext() {
@@ -39,7 +35,7 @@ final class Pacer {
   }
 
   long peekDueNanos() {
-    double unrampedNanos = (sequence + phase) * intervalNanos;
+
     double elapsedNanos =
         unrampedNanos < rampNanos / 2
             ? Math.sqrt(2 * rampNanos * unrampedNanos)
@@ -50,8 +46,12 @@ final class Pacer {
 
   long takeDueNanos() {
     long dueNanos = peekDueNanos();
-    sequence++;
+    advanceArrival();
     return dueNanos;
+  }
+
+  private void advanceArrival() {
+    unrampedNanos += random.nextExponential() * intervalNanos;
   }
 
   long computeElapsedMillis(long dueNanos) {

@@ -26,10 +26,14 @@ import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
-/** One producer's thread. It sends the events that became due in each millisecond as one batch. */
+/** One producer's thread. Each millisecond, it sends the events that have become due. */
 final class ProducerDriver {
   private static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
   private static final int MAX_BATCH_SIZE = 1000;
+
+  /** Above this rate of one producer, a write call for each event would limit the generator. */
+  private static final double MAX_UNBATCHED_RATE = 30_000;
+
   private static final WriteOptions WRITE_OPTIONS =
       WriteOptions.DEFAULT.withTimeout(Duration.ofSeconds(30));
 
@@ -46,6 +50,7 @@ final class ProducerDriver {
   private final ToIntFunction<GeneratedEvent> partitioner;
   private final PendingRequests pending = new PendingRequests();
   private final @Nullable TrackedWrite[] resendCandidates = new TrackedWrite[RESEND_LEVEL_COUNT];
+  private final boolean timesEachEvent;
   private final double resentShare;
   private final double probeShare;
   private final @Nullable ProducerSources sources;
@@ -69,15 +74,17 @@ final class ProducerDriver {
     this.measurements = measurements;
     this.probes = probes;
     Workload workload = context.workload();
+
+    generator = new EventGenerator(workload, "producer " + index);
+    double rate = workload.getEventRate() / clients.size();
+    timesEachEvent = rate <= MAX_UNBATCHED_RATE;
     pacer =
         new Pacer(
             schedule,
-            workload.getEventRate(),
+            rate,
             workload.getScale().loadFactor(),
             context.options().burst(),
-            index,
-            clients.size());
-    generator = new EventGenerator(workload, "producer " + index);
+            generator.getRandom());
     originals = createSender(workload, clients.get(index));
     resends = createSender(workload, clients.get((index + 1) % clients.size()));
     partitioner = createPartitioner(workload, clients.get(index).getRoutingTable());
@@ -129,6 +136,8 @@ final class ProducerDriver {
             .values()
             .forEach(streamBatch -> sendBatch(originals, streamBatch, true));
         sources.advanceTime(eventTime);
+      } else if (timesEachEvent) {
+        batch.forEach(send -> sendBatch(originals, List.of(send), true));
       } else if (!batch.isEmpty()) {
         sendBatch(originals, batch, true);
       }

@@ -5,6 +5,7 @@ import io.freshpipe.bench.check.Violation;
 import io.freshpipe.bench.cluster.ViewStatus;
 import io.freshpipe.bench.report.Schedule;
 import io.freshpipe.bench.report.Timeline;
+import io.freshpipe.bench.report.Validity;
 import io.freshpipe.bench.workload.KeySpace;
 import io.freshpipe.bench.workload.ViewModel;
 import io.freshpipe.bench.workload.WorkloadFile;
@@ -17,10 +18,12 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.SplittableRandom;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -33,6 +36,9 @@ final class ReplayDriver {
 
   private static final long POLL_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
   private static final int RATE_WINDOW_POLL_COUNT = 10;
+
+  /** The multiple of the live rate that uncapped replays must reach in a valid run. */
+  private static final double MIN_UNCAPPED_MULTIPLE = 5;
 
   /**
    * How many of the hottest keys, and how many other sampled keys, are read from a promoted
@@ -56,7 +62,8 @@ final class ReplayDriver {
   private final Timeline timeline;
   private final FreshpipeClient observer;
   private final Map<VersionId, Long> replayedCounts = new ConcurrentHashMap<>();
-  private final AtomicInteger promotionCount = new AtomicInteger();
+  private final Queue<String> promotedViews = new ConcurrentLinkedQueue<>();
+  private final Map<String, Double> replaySeconds = new ConcurrentSkipListMap<>();
   private final Map<String, Double> multiples = new LinkedHashMap<>();
   private volatile List<ViewStatus> views;
   private double totalRate;
@@ -131,6 +138,7 @@ final class ReplayDriver {
         existing.stream().filter(ViewStatus::active).findFirst().orElseThrow().version();
     int version = existing.stream().mapToInt(ViewStatus::version).max().orElseThrow() + 1;
     context.clock().sleepUntil(schedule.warmUpStartNanos());
+    long startNanos = context.clock().getNanos();
     startReplay(view, version);
     for (ViewStatus result = awaitReplay(view, version);
         result != null;
@@ -138,7 +146,9 @@ final class ReplayDriver {
       boolean ready = result.state().equals("READY");
       if (ready) {
         context.admin().promoteVersion(view.name(), version);
-        promotionCount.incrementAndGet();
+        promotedViews.add(view.name());
+        replaySeconds.merge(
+            view.name(), (context.clock().getNanos() - startNanos) / 1e9, Math::max);
         context
             .listener()
             .onMessage(
@@ -153,6 +163,7 @@ final class ReplayDriver {
                     view.name() + " version " + version + ": " + result.error()));
       }
       context.admin().dropVersion(view.name(), ready ? activeVersion : version);
+      startNanos = context.clock().getNanos();
       startReplay(view, version + 1);
       if (ready) {
         activeVersion = version;
@@ -203,9 +214,19 @@ final class ReplayDriver {
 
   /** Adds the replay figures. Call it after {@link #pollProgress} has returned. */
   void exportFacts(Map<String, Object> facts) {
-    facts.put("replay_multiple", Collections.min(multiples.values()));
+    facts.put(Validity.REPLAY_MULTIPLE, Collections.min(multiples.values()));
     multiples.forEach((view, multiple) -> facts.put("replay_multiple_" + view, multiple));
     facts.put("replay_events_per_second", Math.round(totalRate));
-    facts.put("promoted_version_count", promotionCount.get());
+    facts.put("promoted_version_count", promotedViews.size());
+    replaySeconds.forEach((view, seconds) -> facts.put("longest_replay_s_" + view, seconds));
+    double requestedMultiple = context.options().replayMultiple();
+    if (requestedMultiple > 0) {
+      facts.put(
+          Validity.REQUIRED_REPLAY_MULTIPLE,
+          Double.isInfinite(requestedMultiple) ? MIN_UNCAPPED_MULTIPLE : requestedMultiple);
+      facts.put(
+          Validity.UNPROMOTED_VIEWS,
+          multiples.keySet().stream().filter(view -> !promotedViews.contains(view)).toList());
+    }
   }
 }

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tools.jackson.databind.json.JsonMapper;
@@ -19,9 +20,10 @@ class ReportTest {
   private void recordDecision(
       long dueMillis, long latencyMillis, int partition, long bound, String failure) {
     measurements.recordDecision(
+        "0/0",
         dueMillis * MILLI,
         (dueMillis + latencyMillis) * MILLI,
-        List.of(new Measurements.KeyResult(partition, bound, failure)));
+        List.of(new Measurements.KeyResult(partition, partition + 1, bound, failure)));
   }
 
   private static RunResult exportResult(Measurements source, int index, int count) {
@@ -72,11 +74,46 @@ class ReportTest {
   }
 
   @Test
+  void attributesLateDecisionsToTheirNodeAndClient() {
+    recordDecision(1000, 1, 0, 10, null);
+    recordDecision(3000, 60, 2, 10, null);
+    recordDecision(3001, 60, 2, 10, null);
+    Report report = new Report(exportResult(measurements, 0, 1));
+
+    assertThat(report.getFigure("not_fresh_by_node")).isEqualTo(Map.of(3, 2L));
+    assertThat(report.getFigure("not_fresh_by_client")).isEqualTo(Map.of("0/0", 2L));
+    assertThat(report.getFigure("not_fresh_by_second")).isEqualTo(Map.of(2, 2L));
+  }
+
+  @Test
+  void acknowledgmentsThatArriveAfterTheRunInvalidateIt() {
+    measurements.recordAcknowledgment(1000 * MILLI, 1010 * MILLI, 0, false);
+    assertThat(new Report(exportResult(measurements, 0, 1)).getFigure("valid")).isEqualTo(true);
+
+    measurements.recordAcknowledgment(60_000 * MILLI, 62_000 * MILLI, 0, false);
+    assertThat(new Report(exportResult(measurements, 0, 1)).getFigure("valid")).isEqualTo(false);
+  }
+
+  @Test
+  void slowOrUnpromotedReplaysInvalidateTheRun() {
+    RunResult result = exportResult(measurements, 0, 1);
+    result.facts().put(Validity.REQUIRED_REPLAY_MULTIPLE, 5.0);
+    result.facts().put(Validity.REPLAY_MULTIPLE, 4.9);
+    result.facts().put(Validity.UNPROMOTED_VIEWS, List.of("cards"));
+
+    assertThat(new Report(result).getFigure("invalid_reasons"))
+        .isEqualTo(
+            List.of(
+                "the slowest replay reached 4.90x, expected 5.00x",
+                "no version of [cards] was promoted"));
+  }
+
+  @Test
   void mergesResultFilesAndRefusesAnIncompleteSet(@TempDir Path directory) throws IOException {
     recordDecision(2000, 1, 0, 10, null);
     Measurements other = new Measurements(SCHEDULE, 4);
     other.recordDecision(
-        2000 * MILLI, 2001 * MILLI, List.of(new Measurements.KeyResult(3, 90, null)));
+        "1/0", 2000 * MILLI, 2001 * MILLI, List.of(new Measurements.KeyResult(3, 4, 90, null)));
     exportResult(measurements, 0, 2).writeFile(directory.resolve("0"));
     exportResult(other, 1, 2).writeFile(directory.resolve("1"));
     RunResult first = RunResult.readFile(directory.resolve("0"));

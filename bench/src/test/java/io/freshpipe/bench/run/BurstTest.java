@@ -4,15 +4,50 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
 import io.freshpipe.bench.report.Schedule;
+import java.util.SplittableRandom;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class BurstTest {
   private static final long SECOND_NANOS = 1_000_000_000;
+  private static final RandomGenerator EVEN_ARRIVALS =
+      new RandomGenerator() {
+        @Override
+        public long nextLong() {
+          return 0;
+        }
+
+        @Override
+        public double nextExponential() {
+          return 1;
+        }
+      };
+
+  @Test
+  void arrivalCountsHaveThePoissonMeanAndVariance() {
+    Pacer pacer =
+        new Pacer(
+            new Schedule(0, 0, 2000 * SECOND_NANOS), 100, 1, Burst.NONE, new SplittableRandom(1));
+    int[] countsBySecond = new int[2000];
+
+    while (pacer.hasNext()) {
+      countsBySecond[(int) (pacer.takeDueNanos() / SECOND_NANOS)]++;
+    }
+
+    assertThat(IntStream.of(countsBySecond).average().orElseThrow()).isBetween(99.0, 101.0);
+    assertThat(
+            IntStream.of(countsBySecond)
+                .map(count -> (count - 100) * (count - 100))
+                .average()
+                .orElseThrow())
+        .isBetween(90.0, 110.0);
+  }
 
   @Test
   void multipliesTheRateOnlyDuringTheBurst() {
     Schedule schedule = new Schedule(0, SECOND_NANOS, 5 * SECOND_NANOS);
-    Pacer pacer = new Pacer(schedule, 100, 1, Burst.parse("3@1s+2s"), 0, 1);
+    Pacer pacer = new Pacer(schedule, 100, 1, Burst.parse("3@1s+2s"), EVEN_ARRIVALS);
     int[] countsBySecond = new int[5];
 
     while (pacer.hasNext()) {
@@ -25,7 +60,7 @@ class BurstTest {
   @Test
   void rampsAHighLoadOverHalfOfTheWarmUp() {
     Schedule schedule = new Schedule(0, 4 * SECOND_NANOS, 6 * SECOND_NANOS);
-    Pacer pacer = new Pacer(schedule, 100, 2, Burst.parse("3@1s+1s"), 0, 1);
+    Pacer pacer = new Pacer(schedule, 100, 2, Burst.parse("3@1s+1s"), EVEN_ARRIVALS);
     int[] countsBySecond = new int[6];
 
     while (pacer.hasNext()) {

@@ -37,8 +37,10 @@ class BenchCommandTest {
     assertThat(exitCode).as(errors.toString()).isZero();
     JsonNode report = JsonMapper.shared().readTree(output.toString());
     assertThat(report.get("violation_count").asLong()).isZero();
-    assertThat(report.get("decision_count").asLong()).isEqualTo(360);
-    assertThat(report.get("acknowledged_event_count").asLong()).isEqualTo(1800);
+    assertThat(report.get("decision_count").asLong()).isBetween(300L, 420L);
+    assertThat(report.get("due_event_count").asLong()).isBetween(1670L, 1930L);
+    assertThat(report.get("acknowledged_event_count").asLong())
+        .isEqualTo(report.get("due_event_count").asLong());
     assertThat(report.get("checked_value_count").asLong()).isPositive();
     assertThat(report.at("/faults/0/restart_to_ready_ms").asLong()).isPositive();
     assertThat(Files.readAllLines(timeline)).hasSize(51);
