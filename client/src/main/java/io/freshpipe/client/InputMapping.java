@@ -32,11 +32,15 @@ public final class InputMapping {
    * An event's values, not yet converted.
    *
    * @param values the value of each property, by index
-   * @param unknownCount the number of input names that were ignored
+   * @param unknownNames the input names that were ignored
    * @param isExact whether all names were exact, so that no added field can change the match
    */
   @SuppressWarnings("ArrayRecordComponent") // The values are handed over, not copied or compared.
-  public record Match(@Nullable Object[] values, int unknownCount, boolean isExact) {}
+  public record Match(@Nullable Object[] values, List<String> unknownNames, boolean isExact) {
+    int unknownCount() {
+      return unknownNames.size();
+    }
+  }
 
   public InputMapping(StreamSchema schema) {
     this.schema = schema;
@@ -92,7 +96,7 @@ public final class InputMapping {
       }
       matcher.matchPath(String.valueOf(entry.getKey()), entry.getValue(), false);
     }
-    return new Match(values, matcher == null ? 0 : matcher.unknownCount, matcher == null);
+    return new Match(values, matcher == null ? List.of() : matcher.unknownNames, matcher == null);
   }
 
   /** Fills the properties that one event does not name exactly. */
@@ -100,7 +104,7 @@ public final class InputMapping {
     private final Set<String> inputNames;
     private final @Nullable Object[] values;
     private final @Nullable String[] matchedPaths = new String[properties.size()];
-    private int unknownCount;
+    private final List<String> unknownNames = new ArrayList<>();
 
     InexactMatcher(Set<String> inputNames, @Nullable Object[] values) {
       this.inputNames = inputNames;
@@ -134,7 +138,9 @@ public final class InputMapping {
         values[property.index()] = value;
         isUsed = true;
       }
-      unknownCount += isUsed ? 0 : 1;
+      if (!isUsed) {
+        unknownNames.add(path);
+      }
     }
   }
 

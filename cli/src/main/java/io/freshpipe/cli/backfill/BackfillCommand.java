@@ -8,8 +8,6 @@ import io.freshpipe.client.FreshpipeClient;
 import io.freshpipe.protocol.catalog.Catalog;
 import io.freshpipe.protocol.catalog.StreamSchema;
 import java.io.IOException;
-import java.nio.file.AccessMode;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.Callable;
@@ -25,7 +23,7 @@ import picocli.CommandLine.Parameters;
     name = "backfill",
     description = {
       "Imports historical events from JSON Lines or CSV files, optionally gzipped, or from Parquet files.",
-      "Lists rejected rows by file and line, and then exits 1. Running it again is safe: rows that are already present count once."
+      "Lists rejected and conflicting rows by file and line, and then exits 1. Running it again is safe: rows that are already present count once."
     },
     footer = {
       "%nExamples:",
@@ -44,7 +42,7 @@ public final class BackfillCommand implements Callable<Integer> {
       index = "1..*",
       arity = "1..*",
       paramLabel = "FILE",
-      description = "The files, imported in this order.")
+      description = "The files or dataset directories, imported in this order.")
   private List<Path> files;
 
   @Option(
@@ -54,19 +52,13 @@ public final class BackfillCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException, ExecutionException {
-    for (Path file : files) {
-      file.getFileSystem().provider().checkAccess(file, AccessMode.READ);
-      if (Files.isDirectory(file)) {
-        throw new CommandException(
-            file + ": is a directory; name its files, such as " + file.resolve("*.csv"));
-      }
-    }
+    List<Path> dataFiles = Datasets.listFiles(files);
     ImportReport report;
     try (FreshpipeClient client = connectClient();
         ProgressLine progress = new ProgressLine(options.getErr())) {
       report = new ImportReport(progress, isDryRun);
       new Importer(client.beginBackfill(), getSchema(client), inputOptions, report, isDryRun)
-          .importFiles(files);
+          .importFiles(dataFiles);
     }
     options.printResult(report.toJson(), report::formatSummary);
     return report.hasFailures() ? ExitCode.SOFTWARE : ExitCode.OK;

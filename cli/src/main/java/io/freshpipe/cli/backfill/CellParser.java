@@ -1,7 +1,9 @@
 package io.freshpipe.cli.backfill;
 
+import io.freshpipe.client.InputProperty;
+import io.freshpipe.client.InvalidInputException;
+import io.freshpipe.client.NumberLiteral;
 import io.freshpipe.protocol.catalog.FieldType;
-import io.freshpipe.protocol.catalog.StreamSchema;
 import java.math.BigDecimal;
 import java.util.Locale;
 import java.util.Set;
@@ -11,8 +13,8 @@ import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Converts the text of CSV cells to field values, and rejects text that has two readings. It is
- * thread-safe.
+ * Converts CSV cells to the values that JSON would have, and rejects text that has two readings.
+ * Thread-safe.
  */
 final class CellParser {
   private static final Pattern SCIENTIFIC = Pattern.compile("[+-]?\\d([.,]\\d+)?[eE]\\+\\d{1,3}");
@@ -24,25 +26,19 @@ final class CellParser {
   private static final Pattern COMMA_EVIDENCE = Pattern.compile("\\d,\\d");
   private static final Set<String> NULL_MARKERS = Set.of("NULL", "null", "\\N", "N/A", "#N/A");
   private static final int MAX_NUMBER_LENGTH = 400;
-  private static final int MAX_PLAIN_DIGITS = 15;
+  private static final int MAX_PLAIN_DIGITS = 18;
   private static final String LOST_DIGITS =
       "which is scientific notation: a spreadsheet has probably rounded the original digits away; export the column as text";
 
   private final InputOptions options;
-  private final TimeParser timeParser;
   private final boolean isPointConventional;
   private final Consumer<String> warningSink;
   private final Set<String> warnedColumns = ConcurrentHashMap.newKeySet();
 
-  CellParser(
-      StreamSchema schema,
-      InputOptions options,
-      boolean isPointConventional,
-      Consumer<String> warningSink) {
-    this.options = options;
-    this.timeParser = new TimeParser(schema.eventTimeField(), options);
+  CellParser(SourceFile file, boolean isPointConventional) {
+    this.options = file.options();
     this.isPointConventional = isPointConventional;
-    this.warningSink = warningSink;
+    this.warningSink = file.warningSink();
   }
 
   /**
@@ -55,30 +51,29 @@ final class CellParser {
         || (POINT_EVIDENCE.matcher(sample).find() && !COMMA_EVIDENCE.matcher(sample).find());
   }
 
-  @Nullable Object parseCell(Column column, String cell) {
+  @Nullable Object parseCell(InputProperty property, String cell) {
     String text = stripSpaces(cell);
-    if (cell.isEmpty() || options.nullValues.contains(text)) {
+    if (options.nullValues.contains(text)) {
       return null;
     }
-    if (column.type() == FieldType.STRING) {
-      return parseString(column, cell, text);
+    if (property.type() == FieldType.STRING) {
+      return parseString(property, cell, text);
     }
     if (text.isEmpty()) {
       return null;
     }
-    if (column.isParsedAsTime()) {
-      checkDigits(column, text);
-      return timeParser.parseTime(text);
+    if (property.isStoredAsTime()) {
+      checkDigits(property, text);
+      return text;
     }
-    return switch (column.type()) {
-      case LONG -> parseLong(column, text);
-      case DOUBLE -> parseDouble(column, text);
-      case BOOLEAN -> parseBoolean(column, text);
+    return switch (property.type()) {
+      case LONG, DOUBLE -> isPlainInteger(text) ? Long.valueOf(text) : parseLiteral(property, text);
+      case BOOLEAN -> parseBoolean(property, text);
       case STRING -> text;
     };
   }
 
-  private @Nullable String parseString(Column column, String cell, String stripped) {
+  private @Nullable String parseString(InputProperty property, String cell, String stripped) {
     if (options.stringMode == InputOptions.StringMode.VERBATIM) {
       return cell;
     }
@@ -93,54 +88,34 @@ final class CellParser {
     } else if (text.startsWith("=\"") && text.endsWith("\"")) {
       problem = "which is a spreadsheet formula; export the column's values";
     }
-    if (problem != null && column.role() != Column.Role.VALUE) {
-      throw new InvalidRowException(
-          column.name(), text, problem + ", or pass --strings verbatim to keep it");
+    if (problem != null && property.role() != InputProperty.Role.VALUE) {
+      throw new InvalidInputException(
+          property.name(), text, problem + ", or pass --strings verbatim to keep it");
     }
-    if (problem != null && warnedColumns.add(column.name())) {
+    if (problem != null && warnedColumns.add(property.name())) {
       warningSink.accept(
           "imported as it is: "
-              + new InvalidRowException(column.name(), text, problem).getMessage());
+              + new InvalidInputException(property.name(), text, problem).getMessage());
     }
-    return text.isEmpty() ? null : text;
+    return text.isEmpty() && !cell.isEmpty() ? null : text;
   }
 
-  private long parseLong(Column column, String text) {
-    if (isPlainInteger(text)) {
-      return Long.parseLong(text);
+  private NumberLiteral parseLiteral(InputProperty property, String text) {
+    if (property.type() == FieldType.LONG) {
+      checkDigits(property, text);
     }
-    checkDigits(column, text);
-    try {
-      return parseNumber(column, text).longValueExact();
-    } catch (ArithmeticException e) {
-      throw new InvalidRowException(
-          column.name(), text, "but must be an integer in the range of a long");
-    }
+    return new NumberLiteral(parseNumber(property, text).toString());
   }
 
-  private double parseDouble(Column column, String text) {
-    if (isPlainInteger(text)) {
-      return Double.parseDouble(text);
-    }
-    BigDecimal number = parseNumber(column, text);
-    double value = number.doubleValue();
-    if (Double.isInfinite(value) || (value == 0 && number.signum() != 0)) {
-      throw new InvalidRowException(column.name(), text, "which is outside the range of a double");
-    }
-    if (number.scale() == 0 && new BigDecimal(value).compareTo(number) != 0) {
-      throw new InvalidRowException(column.name(), text, "which a double cannot hold exactly");
-    }
-    return value;
-  }
-
-  private BigDecimal parseNumber(Column column, String text) {
+  private BigDecimal parseNumber(InputProperty property, String cell) {
+    String text = removeUnit(cell);
     BigDecimal withPoint =
         options.decimalMark == InputOptions.DecimalMark.COMMA
             ? null
             : matchNumber(text, POINT_NUMBER, ",");
     if (withPoint != null
         && isPointConventional
-        && column.type() == FieldType.DOUBLE
+        && property.type() == FieldType.DOUBLE
         && !text.contains(",")) {
       return withPoint;
     }
@@ -149,20 +124,33 @@ final class CellParser {
             ? null
             : matchNumber(text, COMMA_NUMBER, ".");
     if (withPoint != null && withComma != null && withPoint.compareTo(withComma) != 0) {
-      throw new InvalidRowException(
-          column.name(),
+      throw new InvalidInputException(
+          property.name(),
           text,
           "which is ambiguous; pass --decimal-mark point to read it as %s, or comma to read it as %s"
               .formatted(withPoint, withComma));
     }
     BigDecimal number = withPoint != null ? withPoint : withComma;
     if (number == null) {
-      throw new InvalidRowException(
-          column.name(),
+      throw new InvalidInputException(
+          property.name(),
           text,
-          "which is not a number; write digits with no unit, or pass --null-value if it means null");
+          "which is not a number; pass --number-unit to remove a currency sign or unit, or --null-value if it means null");
     }
     return number;
+  }
+
+  private String removeUnit(String text) {
+    for (String unit : options.numberUnits) {
+      String sign = text.startsWith("-") ? "-" : "";
+      if (text.startsWith(unit, sign.length())) {
+        return sign + stripSpaces(text.substring(sign.length() + unit.length()));
+      }
+      if (text.endsWith(unit)) {
+        return stripSpaces(text.substring(0, text.length() - unit.length()));
+      }
+    }
+    return text;
   }
 
   private static @Nullable BigDecimal matchNumber(
@@ -179,21 +167,21 @@ final class CellParser {
             .replace('\u2212', '-'));
   }
 
-  private static boolean parseBoolean(Column column, String text) {
+  static boolean parseBoolean(InputProperty property, String text) {
     return switch (text.toLowerCase(Locale.ROOT)) {
       case "true", "t", "yes", "y", "1" -> true;
       case "false", "f", "no", "n", "0" -> false;
       default ->
-          throw new InvalidRowException(
-              column.name(),
+          throw new InvalidInputException(
+              property.name(),
               text,
               "which is not a boolean; write true or false, or pass --null-value if it means null");
     };
   }
 
-  private static void checkDigits(Column column, String text) {
+  private static void checkDigits(InputProperty property, String text) {
     if (isScientific(text)) {
-      throw new InvalidRowException(column.name(), text, LOST_DIGITS);
+      throw new InvalidInputException(property.name(), text, LOST_DIGITS);
     }
   }
 
@@ -202,7 +190,12 @@ final class CellParser {
   }
 
   private static boolean isPlainInteger(String text) {
-    return text.length() <= MAX_PLAIN_DIGITS && TimeParser.isDigits(text);
+    for (int index = 0; index < text.length(); index++) {
+      if (text.charAt(index) < '0' || text.charAt(index) > '9') {
+        return false;
+      }
+    }
+    return text.length() <= MAX_PLAIN_DIGITS;
   }
 
   /** Strips whitespace and no-break spaces. */

@@ -3,6 +3,9 @@ package io.freshpipe.cli.backfill;
 import io.freshpipe.cli.CommandException;
 import io.freshpipe.client.Backfill;
 import io.freshpipe.client.EncodedEvent;
+import io.freshpipe.client.EventBuilder;
+import io.freshpipe.client.InputMapping;
+import io.freshpipe.client.InvalidInputException;
 import io.freshpipe.client.WriteResult;
 import io.freshpipe.client.WriteStatus;
 import io.freshpipe.protocol.catalog.StreamSchema;
@@ -19,7 +22,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Imports files in three bounded steps. The calling thread splits rows into chunks, the common pool
@@ -27,19 +29,11 @@ import org.jspecify.annotations.Nullable;
  * breaks ties between equal event times.
  */
 final class Importer {
-  /**
-   * Consecutive rows. A row has either an event or an error, and {@code progress} is the import's
-   * fraction at its end.
-   */
-  private record Chunk(Path file, double progress, List<Outcome> rows, List<EncodedEvent> events) {}
-
-  private record Outcome(long line, @Nullable String error) {}
+  /** Consecutive rows. {@code progress} is the import's fraction at their end. */
+  private record Chunk(Path file, double progress, List<Long> lines, List<EncodedEvent> events) {}
 
   private record PendingWrite(
-      Path file,
-      double progress,
-      List<Outcome> rows,
-      CompletableFuture<List<WriteResult>> results) {}
+      Path file, double progress, List<Long> lines, CompletableFuture<List<WriteResult>> results) {}
 
   private static final int MAX_CHUNK_ROWS = 4096;
   private static final int MAX_CHUNK_CHARACTERS = 1 << 20;
@@ -49,7 +43,7 @@ final class Importer {
   private static final WriteResult VALID = new WriteResult(WriteStatus.ACCEPTED, 0, Map.of(), null);
 
   private final Backfill backfill;
-  private final StreamSchema schema;
+  private final InputMapping mapping;
   private final InputOptions options;
   private final ImportReport report;
   private final boolean isDryRun;
@@ -64,7 +58,7 @@ final class Importer {
       ImportReport report,
       boolean isDryRun) {
     this.backfill = backfill;
-    this.schema = schema;
+    this.mapping = new InputMapping(schema);
     this.options = options;
     this.report = report;
     this.isDryRun = isDryRun;
@@ -81,7 +75,8 @@ final class Importer {
       double share = (double) getWeight(file) / totalBytes;
       try (RowSource source =
           RowSources.openFile(
-              file, schema, options, warning -> report.printWarning(file, warning))) {
+              new SourceFile(
+                  file, mapping, options, warning -> report.printWarning(file, warning)))) {
         importRows(file, source, startProgress, share);
       } catch (IOException e) {
         advanceChunks(0, 0);
@@ -91,6 +86,7 @@ final class Importer {
       startProgress += share;
     }
     advanceChunks(0, 0);
+    report.finishFile();
   }
 
   private static long getWeight(Path file) {
@@ -129,17 +125,16 @@ final class Importer {
   }
 
   private Chunk convertRows(Path file, double progress, List<Row> rows) {
-    List<Outcome> outcomes = new ArrayList<>(rows.size());
+    EventBuilder builder = backfill.newEventBuilder(mapping);
     List<EncodedEvent> events = new ArrayList<>(rows.size());
     for (Row row : rows) {
       try {
-        events.add(backfill.encode(schema.name(), row.converter().get()));
-        outcomes.add(new Outcome(row.line(), null));
-      } catch (InvalidRowException e) {
-        outcomes.add(new Outcome(row.line(), e.getMessage()));
+        events.add(builder.buildFromValues(row.converter().get()));
+      } catch (InvalidInputException e) {
+        events.add(EncodedEvent.createInvalid(String.valueOf(e.getMessage())));
       }
     }
-    return new Chunk(file, progress, outcomes, events);
+    return new Chunk(file, progress, rows.stream().map(Row::line).toList(), events);
   }
 
   /** Writes and settles chunks until at most the given numbers remain in each step. */
@@ -150,7 +145,7 @@ final class Importer {
       Chunk chunk = convertingChunks.remove().get();
       pendingWrites.add(
           new PendingWrite(
-              chunk.file(), chunk.progress(), chunk.rows(), writeEvents(chunk.events())));
+              chunk.file(), chunk.progress(), chunk.lines(), writeEvents(chunk.events())));
     }
     while (pendingWrites.size() > maxPendingCount
         || (!pendingWrites.isEmpty() && pendingWrites.element().results().isDone())) {
@@ -176,19 +171,15 @@ final class Importer {
 
   private void settleWrite(PendingWrite write) throws InterruptedException, ExecutionException {
     Iterator<WriteResult> results = waitForResults(write).iterator();
-    for (Outcome row : write.rows()) {
-      String error = row.error();
-      WriteResult result =
-          error == null ? results.next() : WriteResult.createFailure(WriteStatus.REJECTED, error);
-      switch (result.status()) {
-        case ACCEPTED, DUPLICATE -> report.recordAcknowledgment(result.status());
-        case REJECTED ->
-            report.recordRejection(write.file(), row.line(), String.valueOf(result.error()));
-        case UNKNOWN ->
-            throw new CommandException(
-                "%s: line %d was not acknowledged: %s. Run the same command again; imported rows count once."
-                    .formatted(write.file(), row.line(), result.error()));
+    for (long line : write.lines()) {
+      WriteResult result = results.next();
+      if (result.status() == WriteStatus.UNKNOWN) {
+        report.finishFile();
+        throw new CommandException(
+            "%s: line %d was not acknowledged: %s. Run the same command again; imported rows count once."
+                .formatted(write.file(), line, result.error()));
       }
+      report.recordResult(write.file(), line, result);
     }
     acknowledgedProgress = write.progress();
     report.showProgress(acknowledgedProgress);

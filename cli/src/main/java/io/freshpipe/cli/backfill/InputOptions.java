@@ -60,4 +60,22 @@ final class InputOptions {
       paramLabel = "CHARSET",
       description = "The encoding of text files, such as windows-1252 or UTF-16. Default: UTF-8.")
   Charset encoding = StandardCharsets.UTF_8;
+
+  @Option(names = "--integer-keys", description = "Reads an id or key such as 4711.0 as 4711.")
+  boolean hasIntegerKeys;
+
+  @Option(
+      names = "--number-unit",
+      paramLabel = "TEXT",
+      description =
+          "A currency sign or unit to remove before or after CSV numbers, such as EUR. Repeatable.")
+  List<String> numberUnits = new ArrayList<>();
+
+  @Option(
+      names = "--event-id-from",
+      paramLabel = "FIELD",
+      split = ",",
+      description =
+          "Derives a missing event id from the event time and these fields. Rows that agree in all of them count once.")
+  List<String> eventIdFields = new ArrayList<>();
 }

@@ -1,12 +1,11 @@
 package io.freshpipe.cli.backfill;
 
-import io.freshpipe.protocol.catalog.StreamSchema;
+import io.freshpipe.client.InputMapping;
+import io.freshpipe.client.InvalidInputException;
 import io.freshpipe.server.http.EventParser;
 import io.freshpipe.server.http.ParsedEvent;
 import java.io.IOException;
 import java.io.Reader;
-import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -23,8 +22,8 @@ final class JsonLinesSource implements RowSource {
   private final InputOptions options;
   private final Consumer<String> warningSink;
   private final EventParser eventParser;
-  private final TimeParser timeParser;
-  private final List<Column> columns;
+  private final InputMapping mapping;
+  private final RowMapper rowMapper;
   private final Set<String> ignoredNames = ConcurrentHashMap.newKeySet();
   private final char[] buffer = new char[1 << 16];
   private final StringBuilder line = new StringBuilder();
@@ -33,19 +32,14 @@ final class JsonLinesSource implements RowSource {
   private long lineNumber;
   private boolean isAfterCarriageReturn;
 
-  JsonLinesSource(
-      Reader reader,
-      DoubleSupplier progress,
-      StreamSchema schema,
-      InputOptions options,
-      Consumer<String> warningSink) {
+  JsonLinesSource(Reader reader, DoubleSupplier progress, SourceFile file) {
     this.reader = reader;
     this.progress = progress;
-    this.options = options;
-    this.warningSink = warningSink;
-    this.eventParser = new EventParser(schema);
-    this.timeParser = new TimeParser(schema.eventTimeField(), options);
-    this.columns = Column.listColumns(schema);
+    this.options = file.options();
+    this.warningSink = file.warningSink();
+    this.mapping = file.mapping();
+    this.eventParser = new EventParser(mapping.getSchema());
+    this.rowMapper = new RowMapper(file, true);
   }
 
   @Override
@@ -102,31 +96,23 @@ final class JsonLinesSource implements RowSource {
     }
   }
 
-  private Map<String, @Nullable Object> convertLine(String text) {
+  private @Nullable Object[] convertLine(String text) {
     if (text.length() > RowSources.MAX_ROW_LENGTH) {
-      throw new InvalidRowException(
+      throw new InvalidInputException(
           "the line is longer than " + RowSources.MAX_ROW_LENGTH + " characters");
     }
     RowSources.checkDecoded(text, options);
     Map<String, @Nullable Object> properties =
         switch (eventParser.parseEvent(text)) {
           case ParsedEvent.Valid valid -> valid.properties();
-          case ParsedEvent.Invalid invalid -> throw new InvalidRowException(invalid.error());
+          case ParsedEvent.Invalid invalid -> throw new InvalidInputException(invalid.error());
         };
-    Map<String, @Nullable Object> event = HashMap.newHashMap(columns.size());
-    for (Column column : columns) {
-      Object value = properties.remove(column.name());
-      event.put(
-          column.name(),
-          column.isParsedAsTime() && value instanceof String time
-              ? timeParser.parseTime(time)
-              : value);
-    }
-    for (String name : properties.keySet()) {
+    InputMapping.Match match = mapping.matchNames(properties);
+    for (String name : match.unknownNames()) {
       if (ignoredNames.size() < MAX_WARNING_COUNT && ignoredNames.add(name)) {
         warningSink.accept("property '" + name + "' is not a field of the stream, and is ignored");
       }
     }
-    return event;
+    return rowMapper.completeRow(match.values());
   }
 }

@@ -1,29 +1,34 @@
 package io.freshpipe.cli.backfill;
 
 import dev.hardwood.InputFile;
+import dev.hardwood.metadata.ColumnChunk;
+import dev.hardwood.metadata.CompressionCodec;
 import dev.hardwood.metadata.LogicalType;
+import dev.hardwood.metadata.RowGroup;
 import dev.hardwood.reader.ParquetFileReader;
 import dev.hardwood.reader.RowReader;
+import dev.hardwood.row.StructAccessor;
 import dev.hardwood.schema.ColumnProjection;
 import dev.hardwood.schema.SchemaNode;
-import io.freshpipe.protocol.catalog.StreamSchema;
+import io.freshpipe.client.InputProperty;
+import io.freshpipe.client.InvalidInputException;
 import java.io.IOException;
 import java.math.BigDecimal;
-import java.nio.file.Path;
-import java.time.Instant;
+import java.nio.ByteBuffer;
+import java.nio.charset.CharacterCodingException;
+import java.nio.charset.StandardCharsets;
 import java.time.LocalDate;
-import java.time.LocalDateTime;
 import java.util.ArrayList;
-import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
-import java.util.function.Consumer;
 import java.util.logging.Level;
 import java.util.logging.Logger;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Reads the top-level columns of a Parquet file that the stream names. */
+/** Reads the columns and struct members of a Parquet file that the stream names. */
 final class ParquetSource implements RowSource {
   // The field keeps the logger, and so its level, from being collected.
   private static final Logger LIBRARY_LOGGER = Logger.getLogger("dev.hardwood");
@@ -32,34 +37,37 @@ final class ParquetSource implements RowSource {
     LIBRARY_LOGGER.setLevel(Level.WARNING);
   }
 
-  private record Binding(Column column, String heading, boolean isUnsigned) {}
+  /** A node that is not a struct, and the names of the structs around it. */
+  private record Column(List<String> structNames, SchemaNode node) {
+    Stream<String> streamPath() {
+      return Stream.concat(structNames.stream(), Stream.of(node.name()));
+    }
+  }
+
+  private record Binding(InputProperty property, Column column, boolean isUnsigned) {}
 
   private final ParquetFileReader file;
   private final RowReader rows;
   private final List<Binding> bindings = new ArrayList<>();
-  private final TimeParser timeParser;
+  private final RowMapper rowMapper;
+  private final int propertyCount;
   private long rowCount;
 
-  ParquetSource(Path path, StreamSchema schema, InputOptions options, Consumer<String> warningSink)
-      throws IOException {
-    this.timeParser = new TimeParser(schema.eventTimeField(), options);
-    this.file = ParquetFileReader.open(InputFile.of(path));
+  ParquetSource(SourceFile source) throws IOException {
+    this.rowMapper = new RowMapper(source, false);
+    this.propertyCount = source.mapping().getProperties().size();
+    this.file = ParquetFileReader.open(InputFile.of(source.path()));
     try {
-      List<SchemaNode> nodes = file.getFileSchema().getRootNode().children();
-      List<@Nullable Column> columns =
-          Column.mapHeadings(schema, nodes.stream().map(SchemaNode::name).toList(), warningSink);
-      for (int index = 0; index < nodes.size(); index++) {
-        Column column = columns.get(index);
+      checkCompression(file);
+      @Nullable Object[] columns =
+          rowMapper.bindColumns(indexColumns(file.getFileSchema().getRootNode(), List.of()));
+      for (InputProperty property : source.mapping().getProperties()) {
+        Object column = columns[property.index()];
         if (column != null) {
-          bindings.add(bindColumn(column, nodes.get(index)));
+          bindings.add(bindColumn(property, column));
         }
       }
-      this.rows =
-          file.buildRowReader()
-              .projection(
-                  ColumnProjection.columns(
-                      bindings.stream().map(Binding::heading).toArray(String[]::new)))
-              .build();
+      this.rows = file.buildRowReader().projection(createProjection(bindings)).build();
     } catch (IOException | RuntimeException e) {
       file.close();
       throw e;
@@ -68,16 +76,20 @@ final class ParquetSource implements RowSource {
 
   @Override
   public @Nullable Row readRow() throws IOException {
-    @Nullable Object[] values = new Object[bindings.size()];
+    @Nullable Object[] values = new Object[propertyCount];
     long characterCount = 0;
     try {
       if (!rows.hasNext()) {
         return null;
       }
       rows.next();
-      for (int index = 0; index < values.length; index++) {
-        values[index] = rows.getValue(bindings.get(index).heading());
-        characterCount += values[index] instanceof String text ? text.length() : 0;
+      for (Binding binding : bindings) {
+        Object value = readValue(binding.column());
+        values[binding.property().index()] = value;
+        characterCount +=
+            value instanceof String text
+                ? text.length()
+                : value instanceof byte[] bytes ? bytes.length : 0;
       }
     } catch (RuntimeException e) {
       throw new IOException(
@@ -97,51 +109,93 @@ final class ParquetSource implements RowSource {
     file.close();
   }
 
-  private static Binding bindColumn(Column column, SchemaNode node) throws IOException {
-    if (!(node instanceof SchemaNode.PrimitiveNode primitive) || node.maxRepetitionLevel() > 0) {
+  private static void checkCompression(ParquetFileReader file) throws IOException {
+    for (RowGroup group : file.getFileMetaData().rowGroups()) {
+      for (ColumnChunk chunk : group.columns()) {
+        CompressionCodec codec = chunk.metaData().codec();
+        if (codec == CompressionCodec.BROTLI || codec == CompressionCodec.LZO) {
+          throw new IOException(
+              (codec == CompressionCodec.BROTLI ? "Brotli" : "LZO")
+                  + " compression is not supported; write the file with Snappy, zstd or gzip");
+        }
+      }
+    }
+  }
+
+  private static Map<String, Object> indexColumns(
+      SchemaNode.GroupNode struct, List<String> structNames) {
+    Map<String, Object> columnsByName = new LinkedHashMap<>();
+    for (SchemaNode node : struct.children()) {
+      Column column = new Column(structNames, node);
+      columnsByName.put(
+          node.name(),
+          node instanceof SchemaNode.GroupNode group && group.isStruct()
+              ? indexColumns(group, column.streamPath().toList())
+              : column);
+    }
+    return columnsByName;
+  }
+
+  private static Binding bindColumn(InputProperty property, Object match) throws IOException {
+    if (!(match instanceof Column column)
+        || !(column.node() instanceof SchemaNode.PrimitiveNode primitive)
+        || primitive.maxRepetitionLevel() > 0) {
       throw new IOException(
-          "column '"
-              + node.name()
-              + "' is nested or repeated, but field '"
-              + column.name()
-              + "' is a scalar");
+          "field '" + property.name() + "' is a scalar, but its column is nested or repeated");
     }
     return new Binding(
+        property,
         column,
-        node.name(),
         primitive.logicalType() instanceof LogicalType.IntType integer && !integer.isSigned());
   }
 
-  private Map<String, @Nullable Object> convertValues(@Nullable Object[] values) {
-    Map<String, @Nullable Object> properties = HashMap.newHashMap(values.length);
-    for (int index = 0; index < values.length; index++) {
-      Binding binding = bindings.get(index);
-      Object value = values[index];
-      properties.put(binding.column().name(), value == null ? null : convertValue(binding, value));
+  /** A projection splits names at dots, so it cannot select a column whose own name has one. */
+  private static ColumnProjection createProjection(List<Binding> bindings) {
+    List<Column> columns = bindings.stream().map(Binding::column).toList();
+    if (columns.stream().flatMap(Column::streamPath).anyMatch(name -> name.contains("."))) {
+      return ColumnProjection.all();
     }
-    return properties;
+    return ColumnProjection.columns(
+        columns.stream()
+            .map(column -> String.join(".", column.streamPath().toList()))
+            .toArray(String[]::new));
   }
 
-  private Object convertValue(Binding binding, Object value) {
-    Column column = binding.column();
-    boolean isTime = column.isParsedAsTime();
-    return switch (value) {
-      case Instant instant when isTime -> instant.toEpochMilli();
-      case LocalDateTime time when isTime -> timeParser.convertLocalTime(time, time.toString());
-      case LocalDate date when isTime ->
-          timeParser.convertLocalTime(date.atStartOfDay(), date.toString());
-      case String text when isTime -> timeParser.parseTime(text);
-      case String _, Boolean _ -> value;
-      case UUID uuid -> uuid.toString();
-      case Long number when binding.isUnsigned() && number < 0 ->
-          new BigDecimal(Long.toUnsignedString(number));
-      case Integer number when binding.isUnsigned() -> Integer.toUnsignedLong(number);
-      case Long _, Integer _, Short _, Byte _ -> ((Number) value).longValue();
-      case Number _ -> value;
-      default ->
-          throw new InvalidRowException(
-              "column '%s' holds a %s, which field '%s' cannot take; cast the column"
-                  .formatted(binding.heading(), value.getClass().getSimpleName(), column.name()));
-    };
+  private @Nullable Object readValue(Column column) {
+    StructAccessor struct = rows;
+    for (String name : column.structNames()) {
+      struct = struct.getStruct(name);
+      if (struct == null) {
+        return null;
+      }
+    }
+    return struct.getValue(column.node().name());
+  }
+
+  private @Nullable Object[] convertValues(@Nullable Object[] values) {
+    for (Binding binding : bindings) {
+      int index = binding.property().index();
+      values[index] =
+          switch (values[index]) {
+            case LocalDate date -> date.atStartOfDay();
+            case UUID uuid -> uuid.toString();
+            case byte[] bytes -> decodeText(binding.property(), bytes);
+            case Long number when binding.isUnsigned() && number < 0 ->
+                new BigDecimal(Long.toUnsignedString(number));
+            case Integer number when binding.isUnsigned() -> Integer.toUnsignedLong(number);
+            case null, default -> values[index];
+          };
+    }
+    return rowMapper.completeRow(values);
+  }
+
+  /** Impala and older writers store strings as binary with no annotation. */
+  private static String decodeText(InputProperty property, byte[] bytes) {
+    try {
+      return StandardCharsets.UTF_8.newDecoder().decode(ByteBuffer.wrap(bytes)).toString();
+    } catch (CharacterCodingException e) {
+      throw new InvalidInputException(
+          property.name() + " is binary data that is not UTF-8; cast the column to a string");
+    }
   }
 }

@@ -1,6 +1,6 @@
 package io.freshpipe.cli.backfill;
 
-import java.util.Map;
+import io.freshpipe.client.InvalidInputException;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param line the line on which the row starts, or the row number in a Parquet file; from 1
  * @param characterCount the size of its text, which bounds the memory of a chunk
- * @param converter returns the event's properties or throws {@link InvalidRowException}; any thread
- *     may call it
+ * @param converter returns the value of each input property, or throws {@link
+ *     InvalidInputException}; any thread may call it
  */
-record Row(long line, long characterCount, Supplier<Map<String, @Nullable Object>> converter) {}
+record Row(long line, long characterCount, Supplier<@Nullable Object[]> converter) {}

@@ -1,6 +1,6 @@
 package io.freshpipe.cli.backfill;
 
-import io.freshpipe.protocol.catalog.StreamSchema;
+import io.freshpipe.client.InvalidInputException;
 import io.freshpipe.server.http.EventParser;
 import java.io.BufferedInputStream;
 import java.io.BufferedReader;
@@ -12,8 +12,6 @@ import java.io.InputStreamReader;
 import java.nio.charset.CodingErrorAction;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
-import java.nio.file.Path;
-import java.util.function.Consumer;
 import java.util.function.DoubleSupplier;
 import java.util.zip.GZIPInputStream;
 
@@ -33,19 +31,15 @@ final class RowSources {
 
   private RowSources() {}
 
-  /**
-   * Opens {@code file} in the format that its content shows. Warnings go to {@code warningSink}.
-   */
-  static RowSource openFile(
-      Path file, StreamSchema schema, InputOptions options, Consumer<String> warningSink)
-      throws IOException {
-    long size = Files.size(file);
-    CountingStream counter = new CountingStream(new FileInputStream(file.toFile()));
+  /** Opens {@code file} in the format that its content shows. */
+  static RowSource openFile(SourceFile file) throws IOException {
+    long size = Files.size(file.path());
+    CountingStream counter = new CountingStream(new FileInputStream(file.path().toFile()));
     try {
       InputStream input = new BufferedInputStream(counter, BUFFER_SIZE);
       if (startsWith(input, "PAR1")) {
         input.close();
-        return new ParquetSource(file, schema, options, warningSink);
+        return new ParquetSource(file);
       }
       if (startsWith(input, "\u001f\u008b")) {
         input = new BufferedInputStream(new GZIPInputStream(input, BUFFER_SIZE));
@@ -56,7 +50,10 @@ final class RowSources {
       }
       DoubleSupplier progress =
           () -> size == 0 ? 0 : Math.min(1, (double) counter.byteCount / size);
-      return openText(file, input, progress, schema, options, warningSink);
+      return openText(file, input, progress);
+    } catch (InvalidInputException e) {
+      counter.close();
+      throw new IOException(e.getMessage(), e);
     } catch (IOException | RuntimeException e) {
       counter.close();
       throw e;
@@ -66,21 +63,16 @@ final class RowSources {
   /** Rejects a row whose text came from bytes that are invalid in the file's encoding. */
   static void checkDecoded(String text, InputOptions options) {
     if (!EventParser.isWellFormed(text)) {
-      throw new InvalidRowException(
+      throw new InvalidInputException(
           "the row has bytes that are not valid "
               + options.encoding
               + "; pass the file's --encoding, such as windows-1252");
     }
   }
 
-  private static RowSource openText(
-      Path file,
-      InputStream input,
-      DoubleSupplier progress,
-      StreamSchema schema,
-      InputOptions options,
-      Consumer<String> warningSink)
+  private static RowSource openText(SourceFile file, InputStream input, DoubleSupplier progress)
       throws IOException {
+    InputOptions options = file.options();
     // Spreadsheets and PowerShell write UTF-16 with a byte-order mark.
     boolean isUtf16 =
         options.encoding.equals(StandardCharsets.UTF_8)
@@ -108,14 +100,14 @@ final class RowSources {
       throw new IOException("this is a JSON array; convert it to JSON Lines with: jq -c '.[]'");
     }
     if (content.isEmpty()) {
-      warningSink.accept("the file is empty");
+      file.warningSink().accept("the file is empty");
     }
     if (content.isEmpty()
         || content.startsWith("{")
-        || file.toString().matches("(?i).*\\.(jsonl|ndjson|json)(\\.gz)?")) {
-      return new JsonLinesSource(reader, progress, schema, options, warningSink);
+        || file.path().toString().matches("(?i).*\\.(jsonl|ndjson|json)(\\.gz)?")) {
+      return new JsonLinesSource(reader, progress, file);
     }
-    return new CsvSource(reader, prefix, progress, schema, options, warningSink);
+    return new CsvSource(reader, prefix, progress, file);
   }
 
   private static boolean startsWith(InputStream input, String magic) throws IOException {

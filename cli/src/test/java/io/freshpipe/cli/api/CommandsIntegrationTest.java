@@ -69,7 +69,7 @@ final class CommandsIntegrationTest extends SharedClusterTest {
               assertThat(run.errors())
                   .contains(
                       file + ": line 2: REJECTED",
-                      file + ": line 3: REJECTED: field 'amount' is 'abc'",
+                      file + ": line 3: REJECTED: amount is 'abc'",
                       "error: " + noHeader);
             });
     fixture.writePayments(createPayment("r-4", now, "partial").put("status", "today"));

@@ -53,7 +53,7 @@ final class HttpApiIntegrationTest extends SharedClusterTest {
             createPayment("m-1", now + Duration.ofDays(1).toMillis(), "mixed"),
             createPayment("m-2", now, "mixed").put("unknown_field", 1),
             "{not json",
-            createPayment("m-3", now, "mixed").put("amount", "12"),
+            createPayment("m-3", now, "mixed").put("amount", "12x"),
             createPayment("m-4", now, null),
             createPayment("m-5", now - Duration.ofDays(36).toMillis(), "mixed"),
             createPayment("m-6", now, "mixed"));

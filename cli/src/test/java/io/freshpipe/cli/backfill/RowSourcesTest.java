@@ -3,6 +3,9 @@ package io.freshpipe.cli.backfill;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.freshpipe.client.InputMapping;
+import io.freshpipe.client.InputProperty;
+import io.freshpipe.client.InvalidInputException;
 import io.freshpipe.protocol.catalog.FieldType;
 import io.freshpipe.protocol.catalog.StreamSchema;
 import java.io.IOException;
@@ -67,6 +70,7 @@ final class RowSourcesTest {
 
   private final InputOptions options = new InputOptions();
   private final List<String> warnings = new ArrayList<>();
+  private InputMapping mapping = new InputMapping(SCHEMA);
   @TempDir private Path directory;
 
   @ParameterizedTest
@@ -100,14 +104,15 @@ final class RowSourcesTest {
       card_id | 3.52721E+18 | spreadsheet
       card_id | 3,52721E+18 | spreadsheet
       card_id | ' c-1' | --strings trim
+      card_id | 4711.0 | --integer-keys
       card_id | NULL | --null-value
       amount | 1.000 | --decimal-mark
       amount | 1,250 | --decimal-mark
       amount | 12.5 | must be an integer
       amount | 9223372036854775808 | must be an integer
-      amount | $12 | not a number
+      amount | $12 | --number-unit
       rate | 1.234 | --decimal-mark
-      rate | 1e999 | outside the range
+      rate | 1e+999 | outside the range
       rate | 9007199254740993 | cannot hold exactly
       approved | maybe | not a boolean
       """)
@@ -123,7 +128,11 @@ final class RowSourcesTest {
                 + "\n"
                 + ROW.replace(',', ';').replace('.', ','));
 
-    assertThat(rows.get(2L)).asString().contains("'" + field + "'", "'" + value + "'", fix);
+    assertThat(rows.get(2L))
+        .asString()
+        .startsWith(field + " is ")
+        .containsIgnoringCase(value)
+        .contains(fix);
     assertThat(rows).containsEntry(3L, EVENT);
   }
 
@@ -224,7 +233,7 @@ final class RowSourcesTest {
     assertThatThrownBy(() -> readText(ROW)).hasMessageContaining("no header row");
     assertThatThrownBy(() -> readText("card_id,event_time\n"))
         .hasMessageContaining("'event_id', which is required");
-    assertThatThrownBy(() -> readText(HEADER + ",Amount\n"))
+    assertThatThrownBy(() -> readText(HEADER.replace("amount", "AMOUNT") + ",Amount\n"))
         .hasMessageContaining("both name field 'amount'");
     assertThatThrownBy(() -> readText(HEADER + "\n" + ROW + "\np-2,5,\"open,1,1,true\n" + ROW))
         .hasMessageContaining("line 3");
@@ -253,7 +262,7 @@ final class RowSourcesTest {
   void parquetGivesTheSameEvent(String codec) throws Exception {
     Path file =
         writeParquet(
-            "SELECT [1] AS tags, 'p-1' AS event_id, TIMESTAMPTZ '2027-01-07 14:00:00+02' AS event_time, '007' AS \"Card ID\", 1250::INTEGER AS amount, 0.5::DOUBLE AS rate, true AS approved",
+            "SELECT [1] AS tags, 'p-1' AS event_id, TIMESTAMPTZ '2027-01-07 14:00:00+02' AS event_time, '007' AS \"Card ID\", 1250::INTEGER AS amount, 0.5::DECIMAL(4,2) AS rate, true AS approved",
             codec);
     assertThat(readFile(file)).containsExactly(Map.entry(1L, EVENT));
   }
@@ -270,8 +279,98 @@ final class RowSourcesTest {
     Map<Long, Object> rows = readFile(file);
     Map<?, ?> event = (Map<?, ?>) rows.get(1L);
     assertThat(Stream.of("event_time", "card_id", "amount", "rate").<Object>map(event::get))
-        .containsExactly(NOON, null, 1250L, 4_000_000_000L);
-    assertThat(rows.get(2L)).asString().contains("18446744073709551615");
+        .containsExactly(NOON, null, 1250L, 4e9);
+    assertThat(rows.get(2L)).asString().contains("18446744073709551615", "range of a long");
+  }
+
+  @Test
+  void quotedEmptyCellIsEmptyOnlyInStringValueField() throws IOException {
+    addField("note", FieldType.STRING);
+    Map<Long, Object> rows =
+        readText("event_id,event_time,card_id,amount,note\na,5,\"\",\"\",\"\"\nb,5,c,1,\n");
+    assertThat(getValues(rows.get(2L), "card_id", "amount", "note"))
+        .containsExactly(null, null, "");
+    assertThat(getValues(rows.get(3L), "note")).containsOnlyNulls();
+  }
+
+  @Test
+  void optionsReadFloatKeysAndUnits() throws Exception {
+    assertThat(readText(JSON_ROW.replace("007", "4711.0")).get(1L))
+        .asString()
+        .contains("--integer-keys");
+    options.hasIntegerKeys = true;
+    options.numberUnits = List.of("$", "EUR");
+    assertThat(
+            getValues(
+                readText(HEADER + "\np,5,4711.0,-$12,0.5 EUR,y").get(2L),
+                "card_id",
+                "amount",
+                "rate"))
+        .containsExactly("4711", -12L, 0.5);
+    Path file =
+        writeParquet(
+            "SELECT 'p' AS event_id, 5 AS event_time, 47110000::DOUBLE AS card_id", "zstd");
+    assertThat(getValues(readFile(file).get(1L), "card_id")).containsExactly("47110000");
+  }
+
+  @Test
+  void derivedEventIdDependsOnValuesAndNotOnFormat() throws IOException {
+    options.eventIdFields = List.of("card_id", "amount");
+    Map<Long, Object> rows = readText("event_time,card_id,amount\n5,1,23\n5,12,3\n6,1,23\n");
+    Object jsonRow = readText("{\"amount\":\"23\",\"cardId\":1,\"event_time\":5}").get(1L);
+    assertThat(rows.values().stream().map(row -> getValues(row, "event_id")))
+        .doesNotHaveDuplicates();
+    assertThat(jsonRow).isEqualTo(rows.get(2L));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"'m' AS \"merchant.id\"", "{'x': 1, 'ID': 'm'::BLOB} AS merchant"})
+  void parquetFillsDottedFieldAndTimestampField(String column) throws Exception {
+    addField("merchant.id", FieldType.STRING);
+    Path file =
+        writeParquet(
+            "SELECT 'p' AS event_id, 5 AS event_time, TIMESTAMPTZ '2027-01-07 12:00:00+00' AS amount, "
+                + column,
+            "zstd");
+    assertThat(getValues(readFile(file).get(1L), "merchant.id", "amount"))
+        .containsExactly("m", NOON);
+  }
+
+  @Test
+  void parquetErrorsNameInexactDecimalAndCodec() throws Exception {
+    String query =
+        "SELECT 'p' AS event_id, 5 AS event_time, 9007199254740993::DECIMAL(20,2) AS rate";
+    assertThat(readFile(writeParquet(query, "zstd")).get(1L))
+        .asString()
+        .contains("cannot hold exactly");
+    assertThatThrownBy(() -> readFile(writeParquet(query, "brotli")))
+        .hasMessageContaining("Brotli");
+  }
+
+  @Test
+  void partitionDirectoriesFillOnlyMissingColumns() throws IOException {
+    Path partition =
+        Files.createDirectories(directory.resolve("card_id=a%2Fb+c/approved=true/amount=9"));
+    Files.writeString(directory.resolve("_SUCCESS"), "");
+    Path file =
+        Files.writeString(partition.resolve("part-0.csv"), "event_id,event_time,amount\np,5,\n");
+    assertThat(Datasets.listFiles(List.of(directory))).containsExactly(file);
+    assertThat(getValues(readFile(file).get(2L), "card_id", "approved", "amount"))
+        .containsExactly("a/b+c", true, null);
+  }
+
+  private static List<Object> getValues(Object row, String... names) {
+    assertThat(row).isInstanceOf(Map.class);
+    return Stream.of(names).<Object>map(((Map<?, ?>) row)::get).toList();
+  }
+
+  private void addField(String name, FieldType type) {
+    List<StreamSchema.Field> fields = new ArrayList<>(SCHEMA.fields());
+    fields.add(new StreamSchema.Field(name, type));
+    mapping =
+        new InputMapping(
+            new StreamSchema(
+                1, "payments", 1, fields, SCHEMA.keys(), "event_id", "event_time", List.of()));
   }
 
   private Path writeParquet(String query, String codec) throws SQLException {
@@ -291,11 +390,17 @@ final class RowSourcesTest {
   /** Returns each row's properties, or its error message, by line. */
   private Map<Long, Object> readFile(Path file) throws IOException {
     Map<Long, Object> rows = new LinkedHashMap<>();
-    try (RowSource source = RowSources.openFile(file, SCHEMA, options, warnings::add)) {
+    try (RowSource source =
+        RowSources.openFile(new SourceFile(file, mapping, options, warnings::add))) {
       for (Row row = source.readRow(); row != null; row = source.readRow()) {
         try {
-          rows.put(row.line(), row.converter().get());
-        } catch (InvalidRowException e) {
+          Object[] values = row.converter().get();
+          Map<String, Object> event = new LinkedHashMap<>();
+          for (InputProperty property : mapping.getProperties()) {
+            event.put(property.name(), property.convertValue(values[property.index()]));
+          }
+          rows.put(row.line(), event);
+        } catch (InvalidInputException e) {
           rows.put(row.line(), e.getMessage());
         }
       }

@@ -1,0 +1,75 @@
+package io.freshpipe.cli.backfill;
+
+import io.freshpipe.cli.CommandException;
+import java.io.IOException;
+import java.net.URLDecoder;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.AccessMode;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+
+/** Reads the directory layout that Spark, Hive and Arrow write. */
+final class Datasets {
+  private static final String NULL_PARTITION = "__HIVE_DEFAULT_PARTITION__";
+
+  private Datasets() {}
+
+  /** Replaces each directory in {@code paths} with the data files below it, in name order. */
+  static List<Path> listFiles(List<Path> paths) throws IOException {
+    List<Path> files = new ArrayList<>();
+    for (Path path : paths) {
+      int previousCount = files.size();
+      addFiles(path, files);
+      if (files.size() == previousCount) {
+        throw new CommandException(path + ": the directory has no data files");
+      }
+    }
+    return files;
+  }
+
+  /** Returns the values of the {@code name=value} directories above a file. Null is empty text. */
+  static Map<String, String> readPartitionValues(Path file) {
+    Map<String, String> values = new HashMap<>();
+    Path path = file.toAbsolutePath().normalize();
+    for (int index = 0; index < path.getNameCount() - 1; index++) {
+      String[] parts = path.getName(index).toString().split("=", 2);
+      if (parts.length == 2) {
+        values.put(
+            decodeEscapes(parts[0]),
+            parts[1].equals(NULL_PARTITION) ? "" : decodeEscapes(parts[1]));
+      }
+    }
+    return values;
+  }
+
+  private static void addFiles(Path path, List<Path> files) throws IOException {
+    path.getFileSystem().provider().checkAccess(path, AccessMode.READ);
+    if (!Files.isDirectory(path)) {
+      files.add(path);
+      return;
+    }
+    if (Files.exists(path.resolve("_delta_log")) || Files.exists(path.resolve(".hoodie"))) {
+      throw new CommandException(
+          path + ": a Delta or Hudi table's files include deleted rows; export the table first");
+    }
+    try (Stream<Path> children = Files.list(path)) {
+      for (Path child : children.sorted().toList()) {
+        // Writers give their markers and checksums these prefixes.
+        if (!child.getFileName().toString().matches("\\..*|_[^=]*")) {
+          addFiles(child, files);
+        }
+      }
+    }
+  }
+
+  /** Decodes {@code %XX}. A plus sign and any other percent sign stand for themselves. */
+  private static String decodeEscapes(String text) {
+    return URLDecoder.decode(
+        text.replaceAll("%(?!\\p{XDigit}{2})", "%25").replace("+", "%2B"), StandardCharsets.UTF_8);
+  }
+}

@@ -1,0 +1,144 @@
+package io.freshpipe.cli.backfill;
+
+import io.freshpipe.client.InputMapping;
+import io.freshpipe.client.InputProperty;
+import io.freshpipe.client.InputProperty.Role;
+import io.freshpipe.client.InvalidInputException;
+import io.freshpipe.protocol.catalog.FieldType;
+import java.io.IOException;
+import java.time.LocalDateTime;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The steps that all file formats share before the client's input rules: binding columns, partition
+ * directories, and the import's options. Thread-safe once the columns are bound.
+ */
+final class RowMapper {
+  private static final Pattern FLOAT_FORMATTED_INTEGER = Pattern.compile("-?(0|[1-9]\\d*+)\\.0");
+
+  private final SourceFile file;
+  private final InputMapping mapping;
+  private final boolean isTextFile;
+  private final TimeParser timeParser;
+  private final @Nullable EventIdDeriver idDeriver;
+  private final @Nullable Object[] partitionValues;
+
+  RowMapper(SourceFile file, boolean isTextFile) {
+    this.file = file;
+    this.mapping = file.mapping();
+    this.isTextFile = isTextFile;
+    timeParser = new TimeParser(file.options());
+    List<String> idFields = file.options().eventIdFields;
+    idDeriver = idFields.isEmpty() ? null : new EventIdDeriver(mapping, idFields);
+    partitionValues = mapping.matchNames(Datasets.readPartitionValues(file.path())).values();
+  }
+
+  /**
+   * Returns the column of each property, or null.
+   *
+   * @param columnsByName a distinct object for each column, or a map for a struct
+   */
+  @Nullable Object[] bindColumns(Map<String, Object> columnsByName) throws IOException {
+    @Nullable Object[] columns = mapping.matchNames(columnsByName).values();
+    List<String> warnings = new ArrayList<>();
+    listIgnoredColumns("", columnsByName, Arrays.asList(columns), warnings);
+    for (InputProperty property : mapping.getProperties()) {
+      boolean isId = property.equals(mapping.getEventId());
+      if (columns[property.index()] != null) {
+        partitionValues[property.index()] = null;
+      } else if (partitionValues[property.index()] == null && !(isId && idDeriver != null)) {
+        if (isId || property.role() == Role.EVENT_TIME) {
+          throw new IOException(
+              "no column is named '%s', which is required; the columns are %s%s"
+                  .formatted(
+                      property.name(),
+                      columnsByName.keySet(),
+                      isId ? "; pass --event-id-from FIELD,... to derive it" : ""));
+        }
+        warnings.add("no column is named '" + property.name() + "', so that field is null");
+      }
+    }
+    warnings.forEach(file.warningSink());
+    return columns;
+  }
+
+  /** Completes a row's {@code values}, by property index, in place and returns them. */
+  @Nullable Object[] completeRow(@Nullable Object[] values) {
+    for (InputProperty property : mapping.getProperties()) {
+      Object value = values[property.index()];
+      if (value == null && partitionValues[property.index()] instanceof String text) {
+        value = parsePartitionValue(property, text);
+      }
+      values[property.index()] = value == null ? null : applyOptions(property, value);
+    }
+    if (idDeriver != null && values[mapping.getEventId().index()] == null) {
+      values[mapping.getEventId().index()] = idDeriver.deriveId(values);
+    }
+    return values;
+  }
+
+  private Object applyOptions(InputProperty property, Object value) {
+    if (property.isStoredAsTime() && value instanceof String text) {
+      return timeParser.parseTime(property.name(), text);
+    }
+    if (property.type() == FieldType.LONG && value instanceof LocalDateTime time) {
+      return timeParser.convertLocalTime(property.name(), time, time.toString());
+    }
+    boolean isIdentifier = property.role() == Role.KEY || property.role() == Role.EVENT_ID;
+    return isIdentifier && property.type() == FieldType.STRING
+        ? resolveFloatIdentifier(property, value)
+        : value;
+  }
+
+  /** Dataframes turn an integer column that has nulls into floats, which would be other keys. */
+  private Object resolveFloatIdentifier(InputProperty property, Object value) {
+    if (value instanceof String && !isTextFile) {
+      return value;
+    }
+    String text =
+        value instanceof Double number && number == Math.rint(number) && Math.abs(number) < 0x1p53
+            ? number.longValue() + ".0"
+            : value.toString();
+    if (!text.endsWith(".0") || !FLOAT_FORMATTED_INTEGER.matcher(text).matches()) {
+      return value;
+    }
+    String integer = text.substring(0, text.length() - 2);
+    if (file.options().hasIntegerKeys) {
+      return integer;
+    }
+    if (file.options().stringMode == InputOptions.StringMode.VERBATIM) {
+      return text;
+    }
+    throw new InvalidInputException(
+        property.name(),
+        text,
+        "which may be an integer exported as a float; pass --integer-keys to read it as "
+            + integer
+            + ", or --strings verbatim to keep it");
+  }
+
+  private static @Nullable Object parsePartitionValue(InputProperty property, String text) {
+    if (text.isEmpty()) {
+      return null;
+    }
+    return property.type() == FieldType.BOOLEAN ? CellParser.parseBoolean(property, text) : text;
+  }
+
+  private static void listIgnoredColumns(
+      String prefix, Map<?, ?> columnsByName, List<?> boundColumns, List<String> warnings) {
+    columnsByName.forEach(
+        (name, column) -> {
+          if (column instanceof Map<?, ?> members) {
+            listIgnoredColumns(prefix + name + ".", members, boundColumns, warnings);
+          } else if (!boundColumns.contains(column)) {
+            warnings.add(
+                "column '" + prefix + name + "' is not a field of the stream, and is ignored");
+          }
+        });
+  }
+}
