@@ -50,12 +50,18 @@ final class BlockBuilder {
     long position = offset << 1 | (record.isBackfill() ? 1 : 0);
     columns.get(SegmentFormat.OFFSET_COLUMN).addValue(ValueTag.LONG, position);
     columns.get(SegmentFormat.TIME_COLUMN).addValue(ValueTag.LONG, time);
+    columns
+        .get(SegmentFormat.SOURCE_TIME_COLUMN)
+        .addValue(ValueTag.LONG, record.getSourceTimeMillis());
     byte[] idArray = record.getEventIdArray();
     int idStart = record.getEventIdStart();
     int idLength = record.getEventIdLength();
     columns.get(SegmentFormat.EVENT_ID_COLUMN).addString(idArray, idStart, idLength);
     eventHashes[recordCount] =
-        EventFilter.hashEvent(keyHash, EventFilter.hashBytes(idArray, idStart, idLength), time);
+        EventFilter.hashEvent(
+            keyHash,
+            EventFilter.hashBytes(idArray, idStart, idLength),
+            EventFilter.truncateToSecond(time));
     addFields(record, retainedFields);
     rawBytes += idLength + 2L * columns.size();
     runLength++;

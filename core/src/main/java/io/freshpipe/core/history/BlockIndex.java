@@ -7,21 +7,19 @@ import java.util.List;
 
 /** The decoded index of a section: its blocks in order, and the position of each of their pages. */
 record BlockIndex(List<Block> blocks) {
-  /** A block has no page for the columns beyond {@code pageLengths}; their values are null. */
+  /** A column has no page, and only nulls, if its length is 0 or beyond {@code pageLengths}. */
   @SuppressWarnings("ArrayRecordComponent") // Never compared or hashed.
   record Block(BlockSummary summary, int stripeIndex, long[] pagePositions, int[] pageLengths) {}
 
-  /** Reads the index of a section whose first stripe is at {@code dataPosition}. */
-  static BlockIndex read(ByteReader reader, long dataPosition) {
+  static BlockIndex read(ByteReader reader, SectionSummary section) {
     List<Block> blocks = new ArrayList<>();
-    long position = dataPosition;
+    long position = section.dataPosition();
     int stripeIndex = 0;
     for (int blockCount = reader.readVarInt(); blockCount > 0; blockCount = reader.readVarInt()) {
       int firstBlock = blocks.size();
       for (int i = 0; i < blockCount; i++) {
         BlockSummary summary = BlockSummary.read(reader);
-        int[] pageLengths = new int[reader.readVarInt()];
-        Arrays.setAll(pageLengths, _ -> reader.readVarInt());
+        int[] pageLengths = readPageLengths(reader, section.hasSourceTimes());
         blocks.add(new Block(summary, stripeIndex, new long[pageLengths.length], pageLengths));
       }
       position = assignPositions(blocks.subList(firstBlock, blocks.size()), position);
@@ -53,6 +51,15 @@ record BlockIndex(List<Block> blocks) {
       bytes += summary.firstKey().length + summary.lastKey().length;
     }
     return bytes;
+  }
+
+  private static int[] readPageLengths(ByteReader reader, boolean hasSourceTimes) {
+    int[] pageLengths = new int[reader.readVarInt() + (hasSourceTimes ? 0 : 1)];
+    Arrays.setAll(
+        pageLengths,
+        column ->
+            hasSourceTimes || column != SegmentFormat.SOURCE_TIME_COLUMN ? reader.readVarInt() : 0);
+    return pageLengths;
   }
 
   /** A stripe stores its pages by column. A block has at least the columns of the one before. */

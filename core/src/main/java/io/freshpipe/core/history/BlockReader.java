@@ -26,7 +26,7 @@ final class BlockReader {
 
   /**
    * {@code columns} receives the values, and is parallel to the ascending {@code columnIndexes},
-   * which start with the columns up to the offset column.
+   * which start with the columns up to the time column.
    */
   BlockReader(
       SegmentFile file,
@@ -50,7 +50,7 @@ final class BlockReader {
     Block block = blocks.get(blockIndex);
     for (int i = 0; i < columns.length; i++) {
       int column = columnIndexes[i];
-      if (column >= block.pageLengths().length) {
+      if (column >= block.pageLengths().length || block.pageLengths()[column] == 0) {
         columns[i].fillWithNulls();
         continue;
       }
@@ -63,6 +63,9 @@ final class BlockReader {
           columns[SegmentFormat.OFFSET_COLUMN].numbers);
       if (column == SegmentFormat.OFFSET_COLUMN || column == SegmentFormat.TIME_COLUMN) {
         columns[i].resolveDeltas(block.summary().recordCount());
+      } else if (column == SegmentFormat.SOURCE_TIME_COLUMN) {
+        columns[i].resolveDelays(
+            columns[SegmentFormat.TIME_COLUMN].numbers, block.summary().recordCount());
       }
     }
     return block.summary();

@@ -34,16 +34,34 @@ final class ColumnEncoder {
         writeHeader(column.tags, count, ColumnEncoding.POSITIONS);
         PositionCodec.writePositions(column.numbers, count, scratch, raw);
       }
-      case SegmentFormat.TIME_COLUMN -> {
-        writeHeader(column.tags, count, ColumnEncoding.TIMES);
-        long[] positions = columns.get(SegmentFormat.OFFSET_COLUMN).numbers;
-        PositionCodec.writeTimes(column.numbers, positions, count, scratch, raw);
-      }
+      case SegmentFormat.TIME_COLUMN -> writeTimes(columns, column);
+      case SegmentFormat.SOURCE_TIME_COLUMN -> writeSourceTimes(columns, column);
       default -> {
         return writeValues(column, output);
       }
     }
     return pageEncoder.writePage(raw, raw.getSize(), output);
+  }
+
+  private void writeTimes(List<ColumnBuilder> columns, ColumnBuilder column) {
+    writeHeader(column.tags, column.valueCount, ColumnEncoding.TIMES);
+    long[] positions = columns.get(SegmentFormat.OFFSET_COLUMN).numbers;
+    PositionCodec.writeTimes(column.numbers, positions, column.valueCount, scratch, raw);
+  }
+
+  /** Event times predict a punctual record's source time; offsets predict a backfilled one's. */
+  private void writeSourceTimes(List<ColumnBuilder> columns, ColumnBuilder column) {
+    writeTimes(columns, column);
+    int timesBytes = raw.getSize();
+    writeHeader(column.tags, column.valueCount, ColumnEncoding.DELAYS);
+    long[] eventTimes = columns.get(SegmentFormat.TIME_COLUMN).numbers;
+    for (int i = 0; i < column.valueCount; i++) {
+      scratch[i] = BytePlanes.encodeZigzag(column.numbers[i] - eventTimes[i]);
+    }
+    PackedNumbers.writeNumbers(scratch, column.valueCount, raw);
+    if (timesBytes < raw.getSize()) {
+      writeTimes(columns, column);
+    }
   }
 
   private int writeValues(ColumnBuilder column, ByteWriter output) {

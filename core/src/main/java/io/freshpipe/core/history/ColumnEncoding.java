@@ -11,7 +11,9 @@ enum ColumnEncoding {
   HEX_STRINGS,
   SORTED_STRINGS,
   POSITIONS,
-  TIMES;
+  TIMES,
+  /** Source times, as their differences from the event times. */
+  DELAYS;
 
   static final ColumnEncoding[] CONSTANTS = values();
 }

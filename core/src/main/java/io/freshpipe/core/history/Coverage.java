@@ -1,8 +1,12 @@
 package io.freshpipe.core.history;
 
 import io.freshpipe.protocol.record.RecordBatch;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.Deque;
 import java.util.List;
+import java.util.PriorityQueue;
 
 /**
  * Assigns each offset to at most one intact segment. Immutable.
@@ -17,27 +21,28 @@ record Coverage(List<SegmentRange> ranges, List<Gap> gaps) {
   /** Missing offsets, with an upper bound of their event times. */
   record Gap(OffsetRange offsets, long maxEventTime) {}
 
-  /** Resolves overlaps among {@code segments}, which are sorted by first offset. */
+  /** Takes each offset from the newest intact segment, so that a rewrite replaces its input. */
   static Coverage resolve(List<Segment> segments) {
-    List<Segment> intact = segments.stream().filter(Segment::isIntact).toList();
     List<SegmentRange> ranges = new ArrayList<>();
-
+    Deque<Segment> unstarted =
+        new ArrayDeque<>(segments.stream().filter(Segment::isIntact).toList());
+    PriorityQueue<Segment> started =
+        new PriorityQueue<>(Comparator.comparingLong(segment -> -segment.getName().sequence()));
     long coveredOffset = 0;
-    int index = 0;
-    while (index < intact.size()) {
-      Segment longest = intact.get(index);
-      long afterOffset = Math.max(coveredOffset, longest.getName().firstOffset() - 1);
-      while (index < intact.size()
-          && intact.get(index).getName().firstOffset() <= afterOffset + 1) {
-        Segment candidate = intact.get(index++);
-        if (candidate.getName().lastOffset() > longest.getName().lastOffset()) {
-          longest = candidate;
-        }
-      }
-
-      if (longest.getName().lastOffset() > afterOffset) {
-        coveredOffset = longest.getName().lastOffset();
-        ranges.add(new SegmentRange(longest, new OffsetRange(afterOffset, coveredOffset)));
+    while (!unstarted.isEmpty() || !started.isEmpty()) {
+      long nextStart =
+          unstarted.isEmpty() ? Long.MAX_VALUE : unstarted.getFirst().getName().firstOffset() - 1;
+      if (started.isEmpty() || nextStart <= coveredOffset) {
+        coveredOffset = Math.max(coveredOffset, nextStart);
+        started.add(unstarted.remove());
+      } else if (started.element().getName().lastOffset() <= coveredOffset) {
+        started.remove();
+      } else {
+        Segment newest = started.element();
+        boolean continuesLast = !ranges.isEmpty() && ranges.getLast().getSegment().equals(newest);
+        long afterOffset = continuesLast ? ranges.removeLast().getFirstOffset() - 1 : coveredOffset;
+        coveredOffset = Math.min(nextStart, newest.getName().lastOffset());
+        ranges.add(new SegmentRange(newest, new OffsetRange(afterOffset, coveredOffset)));
       }
     }
     return new Coverage(List.copyOf(ranges), computeGaps(ranges));

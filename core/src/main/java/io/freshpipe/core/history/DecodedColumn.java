@@ -41,7 +41,7 @@ final class DecodedColumn {
     Arrays.fill(numbers, 0);
   }
 
-  /** {@code positions} are the block's decoded positions, which only the time column needs. */
+  /** {@code positions} are the block's decoded positions, which only time columns need. */
   void decodePage(PageDecoder decoder, byte[] source, int start, int length, long[] positions) {
     page = decoder.decodePage(source, start, length, page);
     contents = page;
@@ -76,6 +76,13 @@ final class DecodedColumn {
   void resolveDeltas(int valueCount) {
     for (int i = 1; hasPlanes() && i < valueCount; i++) {
       numbers[i] += numbers[i - 1];
+    }
+  }
+
+  /** Adds the event times to a column of {@link ColumnEncoding#DELAYS}. */
+  void resolveDelays(long[] eventTimes, int valueCount) {
+    for (int i = 0; encoding == ColumnEncoding.DELAYS && i < valueCount; i++) {
+      numbers[i] = eventTimes[i] + BytePlanes.decodeZigzag(numbers[i]);
     }
   }
 

@@ -12,22 +12,23 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
-/** Finds the candidates that a snapshot holds with the same section, key, event id and time. */
-final class DuplicateLookupTask implements SlicedTask<BitSet> {
+/** Finds the copies of candidate records in a snapshot, and returns them by record index. */
+final class DuplicateLookupTask implements SlicedTask<Map<Integer, StoredCopy>> {
   private static final int RECORDS_PER_SLICE = 2048;
 
   private final HistorySnapshot snapshot;
   private final LookupCache cache;
   private final BitSet candidates;
+  private final boolean isBackfill;
   private final long maxMissingEventTime;
   private final RecordCursor cursor = new RecordCursor();
   private final NavigableMap<Long, List<EventProbe>> probesBySection = new TreeMap<>();
-  private final BitSet duplicates = new BitSet();
+  private final Map<Integer, StoredCopy> copies = new TreeMap<>();
   private int recordIndex;
   private long minTime = Long.MAX_VALUE;
   private long maxTime = Long.MIN_VALUE;
   private long sectionId;
-  private EventProbe[] probes = new EventProbe[0];
+  private List<EventProbe> probes = List.of();
   private int remainingRangeCount;
   private @Nullable SectionLookup lookup;
 
@@ -37,16 +38,18 @@ final class DuplicateLookupTask implements SlicedTask<BitSet> {
       LookupCache cache,
       byte[] records,
       BitSet candidates,
+      boolean isBackfill,
       long maxMissingEventTime) {
     this.snapshot = snapshot;
     this.cache = cache;
     this.candidates = candidates;
+    this.isBackfill = isBackfill;
     this.maxMissingEventTime = maxMissingEventTime;
     cursor.reset(records, 0, records.length);
   }
 
   @Override
-  public @Nullable BitSet runSlice() throws IOException {
+  public @Nullable Map<Integer, StoredCopy> runSlice() throws IOException {
     if (recordIndex < candidates.length()) {
       collectProbes();
       return null;
@@ -55,7 +58,7 @@ final class DuplicateLookupTask implements SlicedTask<BitSet> {
       if (remainingRangeCount > 0) {
         lookup = createLookup(snapshot.getAllRanges().get(--remainingRangeCount).getSegment());
       } else if (!startNextSection()) {
-        return duplicates;
+        return copies;
       }
     }
     if (lookup.runStep()) {
@@ -81,26 +84,28 @@ final class DuplicateLookupTask implements SlicedTask<BitSet> {
       }
       if (candidates.get(recordIndex)) {
         long id = SegmentFormat.computeSectionId(cursor.getStreamId(), cursor.getEntityId());
-        probesBySection
-            .computeIfAbsent(id, _ -> new ArrayList<>())
-            .add(EventProbe.create(cursor, recordIndex));
-        minTime = Math.min(minTime, cursor.getTimeMillis());
-        maxTime = Math.max(maxTime, cursor.getTimeMillis());
+        EventProbe probe = new EventProbe(cursor, recordIndex, isBackfill);
+        probesBySection.computeIfAbsent(id, _ -> new ArrayList<>()).add(probe);
+        minTime = Math.min(minTime, probe.getEventTime());
+        maxTime = Math.max(maxTime, probe.getMaxTime());
       }
     }
   }
 
   private boolean startNextSection() throws IOException {
     for (EventProbe probe : probes) {
-      if (probe.eventTime() <= maxMissingEventTime && !duplicates.get(probe.recordIndex())) {
+      StoredCopy copy = probe.getCopy();
+      if (copy != null) {
+        copies.put(probe.getRecordIndex(), copy);
+      } else if (probe.getEventTime() <= maxMissingEventTime) {
         throw new IOException(
-            "history is being fetched, and may lack an event with time " + probe.eventTime());
+            "history is being fetched, and may lack an event with time " + probe.getEventTime());
       }
     }
     Map.Entry<Long, List<EventProbe>> section = probesBySection.pollFirstEntry();
     if (section != null) {
       sectionId = section.getKey();
-      probes = EventProbe.sortByFilterPage(section.getValue());
+      probes = section.getValue();
       remainingRangeCount = snapshot.getAllRanges().size();
     }
     return section != null;
@@ -111,6 +116,6 @@ final class DuplicateLookupTask implements SlicedTask<BitSet> {
     if (section == null || section.minTime() > maxTime || section.maxTime() < minTime) {
       return null;
     }
-    return new SectionLookup(segment, section, probes, cache, duplicates);
+    return new SectionLookup(segment, section, probes, cache);
   }
 }

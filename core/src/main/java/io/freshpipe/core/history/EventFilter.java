@@ -5,9 +5,10 @@ import com.dynatrace.hash4j.hashing.Hashing;
 import io.freshpipe.protocol.ByteWriter;
 
 /**
- * A section's Bloom filter of event identities (key, event id, event time). All bits of an event
- * lie in one checksummed page, so a probe needs one read. An event in a block that holds a single
- * key is added a second time with the block's index, which locates it among a hot key's blocks.
+ * A Bloom filter of event identities: key, event id and the second of the event time. All bits of
+ * an event lie in one checksummed page, so a probe needs one read. An event in a block that holds a
+ * single key is added a second time with the block's index, which locates it among a hot key's
+ * blocks.
  */
 final class EventFilter {
   private static final Hasher64 HASHER = Hashing.komihash5_0();
@@ -30,6 +31,10 @@ final class EventFilter {
 
   static long hashBytes(byte[] source, int start, int length) {
     return HASHER.hashBytesToLong(source, start, length);
+  }
+
+  static long truncateToSecond(long timeMillis) {
+    return timeMillis - Math.floorMod(timeMillis, 1000);
   }
 
   static long hashEvent(long keyHash, long eventIdHash, long eventTime) {

@@ -1,40 +1,102 @@
 package io.freshpipe.core.history;
 
 import io.freshpipe.protocol.record.RecordCursor;
+import io.freshpipe.protocol.record.RecordTimes;
 import java.util.Arrays;
-import java.util.List;
+import org.jspecify.annotations.Nullable;
 
-/** A record to look up. Its event id is a slice of the request's array. */
-@SuppressWarnings("ArrayRecordComponent") // Never compared or hashed.
-record EventProbe(
-    int recordIndex,
-    long hash,
-    long eventTime,
-    byte[] key,
-    byte[] records,
-    int eventIdStart,
-    int eventIdLength) {
-  static EventProbe create(RecordCursor record, int recordIndex) {
-    byte[] array = record.getArray();
+/** A record to look up, and the closest copy of it that has been found. */
+final class EventProbe {
+  private final int recordIndex;
+  private final long eventTime;
+  private final long maxTime;
+  private final byte[] key;
+  private final byte[] eventId;
+  private final long idHash;
+  private final long exactTimeHash;
+  private final long secondHash;
+  private final int fieldsHash;
+  private @Nullable StoredCopy copy;
+
+  EventProbe(RecordCursor record, int recordIndex, boolean isBackfill) {
+    this.recordIndex = recordIndex;
+    eventTime = record.getTimeMillis();
+    maxTime = RecordTimes.computeMaxLiveCopyTime(eventTime, isBackfill);
     int keyStart = record.getKeyStart();
-    byte[] key = Arrays.copyOfRange(array, keyStart, keyStart + record.getKeyLength());
+    key = Arrays.copyOfRange(record.getArray(), keyStart, keyStart + record.getKeyLength());
     int idStart = record.getEventIdStart();
-    int idLength = record.getEventIdLength();
-    long hash =
-        EventFilter.hashEvent(
-            EventFilter.hashBytes(key, 0, key.length),
-            EventFilter.hashBytes(array, idStart, idLength),
-            record.getTimeMillis());
-    return new EventProbe(recordIndex, hash, record.getTimeMillis(), key, array, idStart, idLength);
+    eventId = Arrays.copyOfRange(record.getArray(), idStart, idStart + record.getEventIdLength());
+    long keyHash = EventFilter.hashBytes(key, 0, key.length);
+    idHash = EventFilter.hashBytes(eventId, 0, eventId.length);
+    exactTimeHash = EventFilter.hashEvent(keyHash, idHash, eventTime);
+    secondHash = EventFilter.hashEvent(keyHash, idHash, EventFilter.truncateToSecond(eventTime));
+    fieldsHash = FieldHasher.hashFields(record);
   }
 
-  /** Sorts probes so that they visit the pages of any filter in ascending order. */
-  static EventProbe[] sortByFilterPage(List<EventProbe> probes) {
-    long[] order = new long[probes.size()];
-    Arrays.setAll(order, i -> (probes.get(i).hash() >>> 32) << 31 | i);
-    Arrays.sort(order);
-    EventProbe[] sorted = new EventProbe[order.length];
-    Arrays.setAll(sorted, i -> probes.get((int) (order[i] & Integer.MAX_VALUE)));
-    return sorted;
+  int getRecordIndex() {
+    return recordIndex;
+  }
+
+  long getEventTime() {
+    return eventTime;
+  }
+
+  /** Returns the highest event time that a copy can have. */
+  long getMaxTime() {
+    return maxTime;
+  }
+
+  long getIdHash() {
+    return idHash;
+  }
+
+  byte[] getKey() {
+    return key;
+  }
+
+  @Nullable StoredCopy getCopy() {
+    return copy;
+  }
+
+  /** Returns whether no further copy can change the result. */
+  boolean isResolved() {
+    return copy != null && !copy.isConflict();
+  }
+
+  boolean overlapsTimes(long lowestTime, long highestTime) {
+    return eventTime <= highestTime && maxTime >= lowestTime;
+  }
+
+  long getFilterHash(SectionSummary section) {
+    return section.hashesExactTimes() ? exactTimeHash : secondHash;
+  }
+
+  /** Returns false if a copy in {@code section} may have another hash than the probe's. */
+  boolean canUseFilter(SectionSummary section) {
+    return !section.hashesExactTimes()
+        || maxTime == eventTime
+        || section.maxLiveTime() <= eventTime;
+  }
+
+  /** Records {@code record} of {@code section} as the probe's copy, if it is a closer one. */
+  void compareRecord(SortedRecords record, SectionSummary section, FieldHasher hasher) {
+    long time = record.getTimeMillis();
+    int idStart = record.getEventIdStart();
+    if (time >= eventTime
+        && time <= (record.isBackfill() ? eventTime : maxTime)
+        && Arrays.equals(
+            record.getEventIdArray(),
+            idStart,
+            idStart + record.getEventIdLength(),
+            eventId,
+            0,
+            eventId.length)
+        && record.hasKey(key, 0, key.length)) {
+      // Retention has removed fields from a purged record, so they cannot be compared.
+      boolean isConflict =
+          time >= section.purgedBeforeTime() && hasher.hashStoredFields(record) != fieldsHash;
+      copy =
+          StoredCopy.selectClosest(copy, new StoredCopy(isConflict, record.getSourceTimeMillis()));
+    }
   }
 }

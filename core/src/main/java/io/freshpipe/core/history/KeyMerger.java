@@ -43,7 +43,7 @@ public final class KeyMerger implements Closeable {
         files.computeIfAbsent(range.getSegment(), segment -> new SegmentFile(segment, decoder));
     long sectionId = SegmentFormat.computeSectionId(streamId, entityId);
     SegmentScanner records =
-        new SegmentScanner(range, file, sectionId, fieldIndexes, false, minEventTime);
+        new SegmentScanner(range, file, sectionId, fieldIndexes, false, false, minEventTime);
     scanners[scannerCount] = new RunScanner(records, range, scannerCount);
     scannerCount++;
     return records.getMaxBlockRecordCount();

@@ -160,8 +160,16 @@ public final class PartitionHistory {
           long maxMissingTime = segments.refreshCoverage().getMaxMissingEventTime(sealedOffset);
           DuplicateLookupTask task =
               new DuplicateLookupTask(
-                  pinSnapshot(), resources.getCache(), records, copy, maxMissingTime);
-          submitTask(workClass, task, onResult, onFailure);
+                  pinSnapshot(), resources.getCache(), records, copy, false, maxMissingTime);
+          submitTask(
+              workClass,
+              task,
+              copies -> {
+                BitSet duplicates = new BitSet();
+                copies.keySet().forEach(duplicates::set);
+                onResult.accept(duplicates);
+              },
+              onFailure);
         });
   }
 

@@ -5,6 +5,7 @@ import io.freshpipe.protocol.record.FieldValues;
 import io.freshpipe.protocol.record.RecordBlock;
 import java.io.IOException;
 import java.util.Arrays;
+import net.sf.jsqlparser.schema.Column;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -64,6 +65,11 @@ public final class RunScanner implements RecordBlock {
   @Override
   public long[] getEventTimes() {
     return records.selectColumn(SegmentFormat.TIME_COLUMN).numbers;
+  }
+
+  @Override
+  public long getOrderTime(int recordIndex) {
+    return records.getOrderTime(recordIndex);
   }
 
   @Override

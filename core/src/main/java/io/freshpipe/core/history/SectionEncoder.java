@@ -31,6 +31,7 @@ final class SectionEncoder {
   private long minTime = Long.MAX_VALUE;
   private long maxTime = Long.MIN_VALUE;
   private long maxLiveTime = Long.MIN_VALUE;
+  private boolean hasFutureDatedRecords;
   private long indexPosition;
   private int indexLength;
   private @Nullable EventFilter filter;
@@ -56,6 +57,7 @@ final class SectionEncoder {
     maxTime = Math.max(maxTime, time);
     if (!record.isBackfill()) {
       maxLiveTime = Math.max(maxLiveTime, time);
+      hasFutureDatedRecords |= record.getOrderTimeMillis() < time;
     }
   }
 
@@ -154,7 +156,14 @@ final class SectionEncoder {
         dataPosition,
         indexPosition,
         indexLength,
-        completeFilter.getPageCount(),
-        completeFilter.getPageBytes());
+        SegmentFormat.VERSION,
+        hasFutureDatedRecords,
+        List.of(
+            new FilterSummary(
+                minTime,
+                maxTime,
+                indexPosition + indexLength,
+                completeFilter.getPageCount(),
+                completeFilter.getPageBytes())));
   }
 }

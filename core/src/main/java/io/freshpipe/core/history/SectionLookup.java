@@ -4,68 +4,57 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** Looks up probes in one section: first in its filter, then in the blocks that may hold them. */
+/** Looks up probes in one section: first in its filters, then in the blocks that may hold them. */
 final class SectionLookup implements Closeable {
   private static final int PROBES_PER_STEP = 4096;
   private static final int MAX_FILTER_PAGES_PER_READ = 64;
-  private static final int[] COLUMN_INDEXES = {
-    SegmentFormat.KEY_COLUMN,
-    SegmentFormat.RUN_LENGTH_COLUMN,
-    SegmentFormat.OFFSET_COLUMN,
-    SegmentFormat.TIME_COLUMN,
-    SegmentFormat.EVENT_ID_COLUMN
-  };
 
   private final Segment segment;
   private final SectionSummary section;
-  private final EventProbe[] probes;
+  private final List<EventProbe> probes;
   private final LookupCache cache;
-  private final BitSet duplicates;
   private final SegmentFile file;
   private final NavigableMap<Integer, List<EventProbe>> probesByBlock = new TreeMap<>();
-  private int probeIndex;
+  // The probes that the current filter has yet to test, in descending order of their pages.
+  private final List<EventProbe> untestedProbes = new ArrayList<>();
+  private int filterIndex = -1;
   private int stepCost;
-  private int pageIndex = -1;
+  private int pageIndex;
   private byte[] page = new byte[0];
   private @Nullable BlockIndex index;
-  private @Nullable BlockMatcher matcher;
+  private @Nullable SegmentScanner records;
 
-  /** Sets the bit of each probe that it finds in {@code duplicates}. */
   SectionLookup(
-      Segment segment,
-      SectionSummary section,
-      EventProbe[] probes,
-      LookupCache cache,
-      BitSet duplicates) {
+      Segment segment, SectionSummary section, List<EventProbe> probes, LookupCache cache) {
     this.segment = segment;
     this.section = section;
     this.probes = probes;
     this.cache = cache;
-    this.duplicates = duplicates;
     file = new SegmentFile(segment);
   }
 
   /** Does one step, and returns true when the lookup is complete. */
   boolean runStep() throws IOException {
-    if (probeIndex < probes.length) {
-      for (stepCost = 0; stepCost < PROBES_PER_STEP && probeIndex < probes.length; stepCost++) {
-        testProbe(probes[probeIndex++]);
+    for (stepCost = 0; stepCost < PROBES_PER_STEP; stepCost++) {
+      if (!untestedProbes.isEmpty()) {
+        testProbe(untestedProbes.removeLast());
+      } else if (filterIndex + 1 < section.filters().size()) {
+        startFilter(section.filters().get(++filterIndex));
+      } else if (!probesByBlock.isEmpty()) {
+        matchNextBlock();
+      } else {
+        return true;
       }
-    } else {
-      if (matcher == null) {
-        matcher = new BlockMatcher();
-      }
-      Map.Entry<Integer, List<EventProbe>> block = probesByBlock.pollFirstEntry();
-      matcher.matchBlock(block.getKey(), block.getValue());
     }
-    return probeIndex == probes.length && probesByBlock.isEmpty();
+    return false;
   }
 
   @Override
@@ -73,53 +62,66 @@ final class SectionLookup implements Closeable {
     file.close();
   }
 
-  private void testProbe(EventProbe probe) throws IOException {
-    long time = probe.eventTime();
-    if (time < section.minTime()
-        || time > section.maxTime()
-        || duplicates.get(probe.recordIndex())) {
-      return;
+  private void startFilter(FilterSummary filter) {
+    pageIndex = -1;
+    for (EventProbe probe : probes) {
+      if (!probe.isResolved() && probe.overlapsTimes(filter.minTime(), filter.maxTime())) {
+        untestedProbes.add(probe);
+      }
     }
-    loadFilterPage(EventFilter.selectPage(probe.hash(), section.filterPageCount()));
-    if (!EventFilter.mayContain(page, probe.hash())) {
-      return;
+    untestedProbes.sort(
+        (left, right) ->
+            Long.compareUnsigned(right.getFilterHash(section), left.getFilterHash(section)));
+  }
+
+  private void testProbe(EventProbe probe) throws IOException {
+    long hash = probe.getFilterHash(section);
+    boolean usesFilter = probe.canUseFilter(section);
+    if (usesFilter) {
+      loadFilterPage(hash);
+      if (!EventFilter.mayContain(page, hash)) {
+        return;
+      }
     }
     BlockIndex blockIndex = loadIndex();
     stepCost += 8;
-    for (int i = blockIndex.findFirstBlock(probe.key()); i < blockIndex.blocks().size(); i++) {
+    for (int i = blockIndex.findFirstBlock(probe.getKey()); i < blockIndex.blocks().size(); i++) {
       BlockSummary block = blockIndex.blocks().get(i).summary();
-      if (Arrays.compareUnsigned(block.firstKey(), probe.key()) > 0) {
+      if (Arrays.compareUnsigned(block.firstKey(), probe.getKey()) > 0) {
         break;
       }
       stepCost++;
-      if (time >= block.minTime()
-          && time <= block.maxTime()
-          && (!block.hasSingleKey()
-              || EventFilter.mayContain(page, EventFilter.hashLocation(probe.hash(), i)))) {
+      if (probe.overlapsTimes(block.minTime(), block.maxTime())
+          && (!usesFilter
+              || !block.hasSingleKey()
+              || EventFilter.mayContain(page, EventFilter.hashLocation(hash, i)))) {
         probesByBlock.computeIfAbsent(i, _ -> new ArrayList<>()).add(probe);
       }
     }
   }
 
-  /** Reads ahead if there are enough probes to visit a good part of the pages. */
-  private void loadFilterPage(int requiredIndex) throws IOException {
+  /** Reads ahead if there are enough probes to visit a good part of the remaining pages. */
+  private void loadFilterPage(long hash) throws IOException {
+    FilterSummary filter = section.filters().get(filterIndex);
+    int requiredIndex = EventFilter.selectPage(hash, filter.pageCount());
     if (requiredIndex == pageIndex) {
       return;
     }
     pageIndex = requiredIndex;
-    byte[] cached =
-        cache.findValue(segment, section.getFilterPagePosition(pageIndex), byte[].class);
+    byte[] cached = cache.findValue(segment, filter.getPagePosition(pageIndex), byte[].class);
     if (cached != null) {
       page = cached;
       return;
     }
-    boolean isDense = probes.length > 1 && probes.length >= section.filterPageCount() / 8;
+    int remainingPageCount = filter.pageCount() - pageIndex;
     int pageCount =
-        isDense ? Math.min(MAX_FILTER_PAGES_PER_READ, section.filterPageCount() - pageIndex) : 1;
-    List<byte[]> pages = file.readFilterPages(section, pageIndex, pageCount);
+        untestedProbes.size() > remainingPageCount / 8
+            ? Math.min(MAX_FILTER_PAGES_PER_READ, remainingPageCount)
+            : 1;
+    List<byte[]> pages = file.readFilterPages(filter, pageIndex, pageCount);
     for (int i = 0; i < pageCount; i++) {
-      long position = section.getFilterPagePosition(pageIndex + i);
-      cache.putValue(segment, position, pages.get(i), section.filterPageBytes());
+      cache.putValue(
+          segment, filter.getPagePosition(pageIndex + i), pages.get(i), filter.pageBytes());
     }
     page = pages.getFirst();
     stepCost = PROBES_PER_STEP;
@@ -137,47 +139,35 @@ final class SectionLookup implements Closeable {
     return index;
   }
 
-  /** Compares probes with the stored keys, times and ids, which makes the answer exact. */
-  private final class BlockMatcher {
-    private final DecodedColumn keys = new DecodedColumn();
-    private final DecodedColumn runLengths = new DecodedColumn();
-    private final DecodedColumn times = new DecodedColumn();
-    private final DecodedColumn eventIds = new DecodedColumn();
-    private final BlockReader reader;
-
-    BlockMatcher() throws IOException {
-      BitSet selectedBlocks = new BitSet();
-      probesByBlock.keySet().forEach(selectedBlocks::set);
-      DecodedColumn[] columns = {keys, runLengths, new DecodedColumn(), times, eventIds};
-      reader = new BlockReader(file, loadIndex(), selectedBlocks, COLUMN_INDEXES, columns);
+  /** Compares probes with the stored records, which makes the answer exact. */
+  private void matchNextBlock() throws IOException {
+    if (records == null) {
+      records =
+          new SegmentScanner(
+              new SegmentRange(segment, segment.getName().getOffsets()),
+              file,
+              section.sectionId(),
+              IntStream.range(0, section.fieldCount()).toArray(),
+              true,
+              true,
+              Long.MIN_VALUE);
+      records.selectBlocks(loadIndex(), probesByBlock.keySet());
     }
-
-    void matchBlock(int blockIndex, List<EventProbe> blockProbes) throws IOException {
-      blockProbes.removeIf(probe -> duplicates.get(probe.recordIndex()));
-      if (blockProbes.isEmpty()) {
-        return;
-      }
-      int rowCount = reader.decodeBlock(blockIndex).recordCount();
-      for (EventProbe probe : blockProbes) {
-        for (int row = 0; row < rowCount; row++) {
-          if (times.numbers[row] == probe.eventTime() && hasIdAndKey(row, probe)) {
-            duplicates.set(probe.recordIndex());
-            break;
-          }
-        }
+    Map<Long, List<EventProbe>> probesByIdHash = new HashMap<>();
+    for (EventProbe probe : probesByBlock.pollFirstEntry().getValue()) {
+      probesByIdHash.computeIfAbsent(probe.getIdHash(), _ -> new ArrayList<>()).add(probe);
+    }
+    FieldHasher hasher = new FieldHasher();
+    int recordCount = records.decodeNextBlock();
+    for (int i = 0; i < recordCount; i++) {
+      records.seekInBlock(i);
+      long idHash =
+          EventFilter.hashBytes(
+              records.getEventIdArray(), records.getEventIdStart(), records.getEventIdLength());
+      for (EventProbe probe : probesByIdHash.getOrDefault(idHash, List.of())) {
+        probe.compareRecord(records, section, hasher);
       }
     }
-
-    private boolean hasIdAndKey(int row, EventProbe probe) {
-      if (!eventIds.isStringEqual(
-          row, probe.records(), probe.eventIdStart(), probe.eventIdLength())) {
-        return false;
-      }
-      int run = 0;
-      for (long runEnd = runLengths.numbers[0]; runEnd <= row; runEnd += runLengths.numbers[run]) {
-        run++;
-      }
-      return keys.isStringEqual(run, probe.key(), 0, probe.key().length);
-    }
+    stepCost = PROBES_PER_STEP;
   }
 }

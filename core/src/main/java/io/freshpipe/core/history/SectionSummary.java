@@ -2,14 +2,17 @@ package io.freshpipe.core.history;
 
 import io.freshpipe.protocol.ByteReader;
 import io.freshpipe.protocol.ByteWriter;
+import java.util.List;
 
 /**
  * Describes the records of one stream and entity in a segment. The section's stripes start at
- * {@code dataPosition}, and are followed by its block index and its filter.
+ * {@code dataPosition}, and are followed by its block index and its filters.
  *
  * @param maxLiveTime the highest event time that was not backfilled, or {@link Long#MIN_VALUE}
  * @param purgedBeforeTime retention has been applied to the records before this event time
  * @param retainedFieldsHash identifies the fields whose newest values retention kept
+ * @param version the format version of the file
+ * @param hasFutureDatedRecords whether any record's order time is before its event time
  */
 record SectionSummary(
     long sectionId,
@@ -23,25 +26,51 @@ record SectionSummary(
     long dataPosition,
     long indexPosition,
     int indexLength,
-    int filterPageCount,
-    int filterPageBytes) {
-  static SectionSummary read(ByteReader reader) {
+    int version,
+    boolean hasFutureDatedRecords,
+    List<FilterSummary> filters) {
+  static SectionSummary read(ByteReader reader, int version) {
+    long sectionId = reader.readVarLong();
+    long recordCount = reader.readVarLong();
+    int fieldCount = reader.readVarInt();
+    long minTime = reader.readLong();
+    long maxTime = reader.readLong();
+    long maxLiveTime = reader.readLong();
+    long purgedBeforeTime = reader.readLong();
+    long retainedFieldsHash = reader.readSignedVarLong();
+    long dataPosition = reader.readVarLong();
+    long indexPosition = reader.readVarLong();
+    int indexLength = reader.readVarInt();
+    boolean hasSourceTimes = version >= SegmentFormat.FIRST_SOURCE_TIME_VERSION;
+    boolean hasFutureDatedRecords = hasSourceTimes && reader.readBoolean();
+    List<FilterSummary> filters =
+        hasSourceTimes
+            ? reader.readList(() -> FilterSummary.read(reader))
+            : List.of(
+                new FilterSummary(
+                    minTime,
+                    maxTime,
+                    indexPosition + indexLength,
+                    reader.readVarInt(),
+                    reader.readVarInt()));
     return new SectionSummary(
-        reader.readVarLong(),
-        reader.readVarLong(),
-        reader.readVarInt(),
-        reader.readLong(),
-        reader.readLong(),
-        reader.readLong(),
-        reader.readLong(),
-        reader.readSignedVarLong(),
-        reader.readVarLong(),
-        reader.readVarLong(),
-        reader.readVarInt(),
-        reader.readVarInt(),
-        reader.readVarInt());
+        sectionId,
+        recordCount,
+        fieldCount,
+        minTime,
+        maxTime,
+        maxLiveTime,
+        purgedBeforeTime,
+        retainedFieldsHash,
+        dataPosition,
+        indexPosition,
+        indexLength,
+        version,
+        hasFutureDatedRecords,
+        filters);
   }
 
+  /** Writes the summary in the current version's layout. */
   void writeTo(ByteWriter writer) {
     writer.writeVarLong(sectionId);
     writer.writeVarLong(recordCount);
@@ -54,12 +83,17 @@ record SectionSummary(
     writer.writeVarLong(dataPosition);
     writer.writeVarLong(indexPosition);
     writer.writeVarLong(indexLength);
-    writer.writeVarLong(filterPageCount);
-    writer.writeVarLong(filterPageBytes);
+    writer.writeBoolean(hasFutureDatedRecords);
+    writer.writeList(filters, filter -> filter.writeTo(writer));
   }
 
-  long getFilterPagePosition(int pageIndex) {
-    return indexPosition + indexLength + (long) pageIndex * filterPageBytes;
+  boolean hasSourceTimes() {
+    return version >= SegmentFormat.FIRST_SOURCE_TIME_VERSION;
+  }
+
+  /** Returns whether the filters hash exact event times, and not their seconds. */
+  boolean hashesExactTimes() {
+    return !hasSourceTimes();
   }
 
   /** Returns true if the section holds only newest values that outlived retention. */

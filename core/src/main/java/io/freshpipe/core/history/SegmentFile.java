@@ -40,17 +40,17 @@ final class SegmentFile implements Closeable {
     byte[] page = new byte[section.indexLength()];
     readFully(section.indexPosition(), page, 0, page.length);
     try {
-      return BlockIndex.read(decoder.decodePage(page, 0, page.length), section.dataPosition());
+      return BlockIndex.read(decoder.decodePage(page, 0, page.length), section);
     } catch (MalformedDataException e) {
       throw reportDamage(e);
     }
   }
 
-  List<byte[]> readFilterPages(SectionSummary section, int firstPage, int pageCount)
+  List<byte[]> readFilterPages(FilterSummary filter, int firstPage, int pageCount)
       throws IOException {
-    int pageBytes = section.filterPageBytes();
+    int pageBytes = filter.pageBytes();
     byte[] contents = new byte[pageCount * pageBytes];
-    readFully(section.getFilterPagePosition(firstPage), contents, 0, contents.length);
+    readFully(filter.getPagePosition(firstPage), contents, 0, contents.length);
     List<byte[]> pages = new ArrayList<>();
     try {
       for (int start = 0; start < contents.length; start += pageBytes) {

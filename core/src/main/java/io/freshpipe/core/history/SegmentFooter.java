@@ -21,7 +21,10 @@ record SegmentFooter(SegmentSummary summary, long fileChecksum) {
     long summaryLength = trailer.readLong();
     long fileChecksum = trailer.readLong();
     long magic = trailer.readLong();
-    if (magic != SegmentFormat.MAGIC && magic != SegmentFormat.VERSION_1_MAGIC) {
+    int version = (int) (magic >>> SegmentFormat.VERSION_SHIFT);
+    if ((magic ^ SegmentFormat.MAGIC) << Byte.SIZE != 0
+        || version < 1
+        || version > SegmentFormat.VERSION) {
       throw new MalformedDataException(
           "unknown magic number or version " + Long.toHexString(magic));
     }
@@ -35,7 +38,7 @@ record SegmentFooter(SegmentSummary summary, long fileChecksum) {
     try (PageDecoder decoder = new PageDecoder()) {
       SegmentSummary summary =
           SegmentSummary.read(
-              decoder.decodePage(tail, tail.length - footerLength, (int) summaryLength));
+              decoder.decodePage(tail, tail.length - footerLength, (int) summaryLength), version);
       if (summary.firstOffset() != name.firstOffset()
           || summary.lastOffset() != name.lastOffset()) {
         throw new MalformedDataException(

@@ -9,11 +9,15 @@ import java.util.zip.CRC32C;
 
 /** The constants and checksums of the segment format, which docs/formats.md describes. */
 final class SegmentFormat {
-  /** The last 8 bytes of a file: "FPHIST", a zero byte and the format version. */
-  static final long MAGIC = 0x02_00_54_53_49_48_50_46L;
+  static final int VERSION = 3;
 
-  /** Version 1 has a subset of the {@link ColumnEncoding}s, and is otherwise the same. */
-  static final long VERSION_1_MAGIC = 0x01_00_54_53_49_48_50_46L;
+  /** Earlier versions lack source times, and have one filter, of exact event times, a section. */
+  static final int FIRST_SOURCE_TIME_VERSION = 3;
+
+  /** "FPHIST" and a zero byte. With the version as their highest byte, they end a file. */
+  static final long MAGIC = 0x00_54_53_49_48_50_46L;
+
+  static final int VERSION_SHIFT = Long.SIZE - Byte.SIZE;
 
   /** The summary's length, the checksum of all bytes before the trailer, and {@link #MAGIC}. */
   static final int TRAILER_BYTES = 3 * Long.BYTES;
@@ -26,8 +30,9 @@ final class SegmentFormat {
   static final int RUN_LENGTH_COLUMN = 1;
   static final int OFFSET_COLUMN = 2;
   static final int TIME_COLUMN = 3;
-  static final int EVENT_ID_COLUMN = 4;
-  static final int FIRST_FIELD_COLUMN = 5;
+  static final int SOURCE_TIME_COLUMN = 4;
+  static final int EVENT_ID_COLUMN = 5;
+  static final int FIRST_FIELD_COLUMN = 6;
 
   /** A value tag for a string that equals the record's key, and is therefore not stored. */
   static final int KEY_TAG = 64;

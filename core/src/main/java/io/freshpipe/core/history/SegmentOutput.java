@@ -46,7 +46,8 @@ final class SegmentOutput implements Closeable {
     writeBuffered(buffer.getSize() - flushedBufferBytes);
     buffer.writeLong(summaryLength);
     buffer.writeLong(checksum.getValue());
-    buffer.writeLong(SegmentFormat.MAGIC);
+    buffer.writeLong(
+        SegmentFormat.MAGIC | (long) SegmentFormat.VERSION << SegmentFormat.VERSION_SHIFT);
     writeBuffered(SegmentFormat.TRAILER_BYTES);
     return file;
   }

@@ -1,10 +1,12 @@
 package io.freshpipe.core.history;
 
+import io.freshpipe.protocol.record.RecordTimes;
 import io.freshpipe.protocol.record.ValueTag;
 import java.io.Closeable;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Collection;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -28,6 +30,7 @@ public final class SegmentScanner implements SortedRecords, Closeable {
   private final long[] runLengths;
   private final long[] positions;
   private final long[] times;
+  private final long[] sourceTimes;
   private final DecodedColumn eventIds;
   private final DecodedColumn[] fields;
   private final BitSet selectedBlocks = new BitSet();
@@ -52,16 +55,22 @@ public final class SegmentScanner implements SortedRecords, Closeable {
         sectionId,
         fieldIndexes,
         readsEventIds,
+        true,
         minEventTime);
   }
 
-  /** Creates a scanner that shares {@code file} with others on the same thread. */
+  /**
+   * Creates a scanner that shares {@code file} with others on the same thread.
+   *
+   * @param readsSourceTimes if false, source times are unknown unless an order time depends on them
+   */
   SegmentScanner(
       SegmentRange range,
       SegmentFile file,
       long sectionId,
       int[] fieldIndexes,
       boolean readsEventIds,
+      boolean readsSourceTimes,
       long minEventTime) {
     this.file = file;
     section = range.getSegment().getSummary().findSection(sectionId);
@@ -73,6 +82,10 @@ public final class SegmentScanner implements SortedRecords, Closeable {
     runLengths = selectColumn(SegmentFormat.RUN_LENGTH_COLUMN).numbers;
     positions = selectColumn(SegmentFormat.OFFSET_COLUMN).numbers;
     times = selectColumn(SegmentFormat.TIME_COLUMN).numbers;
+    sourceTimes =
+        readsSourceTimes || (section != null && section.hasFutureDatedRecords())
+            ? selectColumn(SegmentFormat.SOURCE_TIME_COLUMN).numbers
+            : NULL_COLUMN.numbers;
     eventIds = readsEventIds ? selectColumn(SegmentFormat.EVENT_ID_COLUMN) : NULL_COLUMN;
     fields = new DecodedColumn[section == null ? 0 : section.fieldCount()];
     Arrays.fill(fields, NULL_COLUMN);
@@ -155,6 +168,11 @@ public final class SegmentScanner implements SortedRecords, Closeable {
   }
 
   @Override
+  public long getSourceTimeMillis() {
+    return sourceTimes[row];
+  }
+
+  @Override
   public int getFieldCount() {
     return fields.length;
   }
@@ -210,6 +228,11 @@ public final class SegmentScanner implements SortedRecords, Closeable {
         : (int) Math.min(section.recordCount(), SegmentFormat.MAX_BLOCK_RECORDS);
   }
 
+  long getOrderTime(int recordIndex) {
+    return RecordTimes.computeOrderTime(
+        times[recordIndex], sourceTimes[recordIndex], (positions[recordIndex] & 1) != 0);
+  }
+
   /** Moves to a record of the current block, whether or not it is in the range. */
   void seekInBlock(int recordIndex) {
     if (recordIndex < row) {
@@ -237,7 +260,7 @@ public final class SegmentScanner implements SortedRecords, Closeable {
   /** Returns the number of records in the next block, or 0 if there is none. */
   int decodeNextBlock() throws IOException {
     if (!started) {
-      selectBlocks();
+      selectBlocksInRange();
       started = true;
     }
     int nextIndex = selectedBlocks.nextSetBit(blockIndex + 1);
@@ -253,7 +276,14 @@ public final class SegmentScanner implements SortedRecords, Closeable {
     return rowCount;
   }
 
-  private void selectBlocks() throws IOException {
+  /** Restricts the scanner to {@code blockIndexes}. Call it before the first record. */
+  void selectBlocks(BlockIndex index, Collection<Integer> blockIndexes) {
+    blockIndexes.forEach(selectedBlocks::set);
+    openBlockReader(index);
+    started = true;
+  }
+
+  private void selectBlocksInRange() throws IOException {
     if (section == null) {
       return;
     }
@@ -271,6 +301,10 @@ public final class SegmentScanner implements SortedRecords, Closeable {
         selectedBlocks.set(i);
       }
     }
+    openBlockReader(index);
+  }
+
+  private void openBlockReader(BlockIndex index) {
     int[] columnIndexes = columnsByIndex.keySet().stream().mapToInt(Integer::intValue).toArray();
     DecodedColumn[] columns = columnsByIndex.values().toArray(DecodedColumn[]::new);
     blockReader = new BlockReader(file, index, selectedBlocks, columnIndexes, columns);

@@ -2,7 +2,9 @@ package io.freshpipe.core.history;
 
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -77,42 +79,13 @@ final class SegmentSet {
   }
 
   private void updateCoverage() {
-    long precedingLastOffset = 0;
-    int index = 0;
-    while (index < segments.size()) {
-      Segment segment = segments.get(index);
-      long firstOffset = segment.getName().firstOffset();
-      boolean isFirstOffsetShared =
-          precedingLastOffset >= firstOffset
-              || (index + 1 < segments.size()
-                  && segments.get(index + 1).getName().firstOffset() == firstOffset);
-      if (isFirstOffsetShared && isSuperseded(segment)) {
-        superseded.add(segments.remove(index));
-      } else {
-        precedingLastOffset = Math.max(precedingLastOffset, segment.getName().lastOffset());
-        index++;
-      }
-    }
     coverage = Coverage.resolve(segments);
-  }
-
-  /**
-   * An intact segment yields only to newer files: an older one may have been found damaged, or have
-   * had its expired records removed, before a restart.
-   */
-  private boolean isSuperseded(Segment segment) {
-    SegmentName name = segment.getName();
-    long minSequence = segment.isIntact() ? name.sequence() + 1 : 0;
-    long coveredOffset = name.firstOffset() - 1;
-    for (Segment other : segments) {
-      SegmentName otherName = other.getName();
-      if (other.isIntact()
-          && !otherName.equals(name)
-          && otherName.sequence() >= minSequence
-          && otherName.firstOffset() <= coveredOffset + 1) {
-        coveredOffset = Math.max(coveredOffset, otherName.lastOffset());
-      }
-    }
-    return coveredOffset >= name.lastOffset();
+    Set<Segment> used = new HashSet<>();
+    coverage.ranges().forEach(range -> used.add(range.getSegment()));
+    segments.removeIf(
+        segment ->
+            !used.contains(segment)
+                && coverage.covers(segment.getName().getOffsets())
+                && superseded.add(segment));
   }
 }

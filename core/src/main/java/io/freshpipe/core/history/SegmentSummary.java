@@ -21,14 +21,14 @@ record SegmentSummary(
     long maxLiveSourceTime,
     long maxPrefixTime,
     List<SectionSummary> sections) {
-  static SegmentSummary read(ByteReader reader) {
+  static SegmentSummary read(ByteReader reader, int version) {
     return new SegmentSummary(
         reader.readVarLong(),
         reader.readVarLong(),
         reader.readLong(),
         reader.readLong(),
         reader.readLong(),
-        reader.readList(() -> SectionSummary.read(reader)));
+        reader.readList(() -> SectionSummary.read(reader, version)));
   }
 
   void writeTo(ByteWriter writer) {

@@ -1,6 +1,7 @@
 package io.freshpipe.core.history;
 
 import io.freshpipe.protocol.record.FieldValues;
+import io.freshpipe.protocol.record.RecordTimes;
 import java.io.IOException;
 import java.util.Arrays;
 
@@ -23,6 +24,14 @@ interface SortedRecords extends FieldValues {
   long getOffset();
 
   boolean isBackfill();
+
+  /** Returns the record's source time, or {@link RecordTimes#UNKNOWN_SOURCE_TIME}. */
+  long getSourceTimeMillis();
+
+  @Override
+  default long getOrderTimeMillis() {
+    return RecordTimes.computeOrderTime(getTimeMillis(), getSourceTimeMillis(), isBackfill());
+  }
 
   /** Returns a count from which on all fields are null. */
   int getFieldCount();

@@ -72,7 +72,7 @@ final class SortedRun implements SortedRecords {
     RecordBatch batch = batches.get(positions[position]);
     offset = batch.firstOffset() + positions[position + 3];
     backfill = batch.backfill();
-    cursor.reset(batch.payload(), positions[position + 1], positions[position + 2]);
+    cursor.reset(batch, positions[position + 1], positions[position + 2]);
     return cursor.next();
   }
 
@@ -171,6 +171,11 @@ final class SortedRun implements SortedRecords {
   @Override
   public boolean isBackfill() {
     return backfill;
+  }
+
+  @Override
+  public long getSourceTimeMillis() {
+    return cursor.getSourceTimeMillis();
   }
 
   @Override

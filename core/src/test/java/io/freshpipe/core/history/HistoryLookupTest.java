@@ -62,7 +62,8 @@ class HistoryLookupTest {
     for (int i = 0; i < 100; i++) {
       assertThat(replica.findDuplicates(List.of(events.get(i * 2000))).get(0)).isTrue();
     }
-    assertThat(replica.files.getReadCount()).isLessThan(400);
+    // A filter page, then the keys and offsets, event times, source times and ids of one block.
+    assertThat(replica.files.getReadCount()).isLessThan(100 * 5);
     assertThat(replica.files.getReadBytes()).isLessThan(100 * 50_000);
   }
 

@@ -175,6 +175,26 @@ class HistoryRewriteTest {
                 .toList());
   }
 
+  @Test
+  void rewritesCopiedSegmentThatOverlapsLocalOneOnlyOnce() throws IOException {
+    log.appendBatch(
+        START_MILLIS, false, List.of(new TestEvent(2, 1, "a", "kept", START_MILLIS, List.of())));
+    replica.sealBatches(List.copyOf(log.batches));
+    log.appendBatch(START_MILLIS, false, List.of(TestEvent.create("a", "expired", START_MILLIS)));
+    TestReplica peer = new TestReplica();
+    peer.sealBatches(log.batches);
+    replica.peers.put(1, peer.files);
+    replica.catalog = createCatalog();
+
+    replica.runTicks(5, 2, START_MILLIS + 2 * RETENTION_MILLIS);
+    long writtenBytes = replica.files.getWrittenBytes();
+    replica.runTicks(5, 2, START_MILLIS + 2 * RETENTION_MILLIS);
+
+    assertThat(replica.files.getWrittenBytes()).isEqualTo(writtenBytes);
+    assertThat(replica.scanRows(2)).isEmpty();
+    assertThat(replica.findDuplicates(log.events).stream()).containsExactly(0);
+  }
+
   private void sealMergeableSegments() {
     for (int i = 0; i < 8; i++) {
       List<TestEvent> events =

@@ -2,12 +2,15 @@ package io.freshpipe.protocol.record;
 
 import io.freshpipe.protocol.ByteReader;
 import io.freshpipe.protocol.ByteWriter;
+import io.freshpipe.protocol.MalformedDataException;
 
 /**
  * Consecutive records of a partition: the payload of one log entry. Offsets count records and start
  * at 1. The payload is immutable, so any thread may read it.
  *
  * @param sourceTime the cluster time at which the leader appended the batch; it never decreases
+ * @param keepsSourceTime false for a batch from 0.1.0 or earlier. Another replica may have sealed
+ *     it without its source time, so its records have none on any replica
  * @param recordsStart the position in {@code payload} at which the records begin
  */
 @SuppressWarnings("ArrayRecordComponent") // The payload is shared with the log, not copied.
@@ -16,8 +19,12 @@ public record RecordBatch(
     int recordCount,
     long sourceTime,
     boolean backfill,
+    boolean keepsSourceTime,
     byte[] payload,
     int recordsStart) {
+  private static final int BACKFILL_FLAG = 1;
+  private static final int SOURCE_TIME_FLAG = 2;
+
   /** Encodes a batch from concatenated records. */
   public static RecordBatch create(
       long firstOffset, int recordCount, long sourceTime, boolean backfill, ByteWriter records) {
@@ -25,18 +32,27 @@ public record RecordBatch(
     writer.writeVarLong(firstOffset);
     writer.writeVarLong(recordCount);
     writer.writeVarLong(sourceTime);
-    writer.writeBoolean(backfill);
+    writer.writeByte(SOURCE_TIME_FLAG | (backfill ? BACKFILL_FLAG : 0));
     writer.writeRaw(records.getArray(), 0, records.getSize());
     return decode(writer.toByteArray());
   }
 
   public static RecordBatch decode(byte[] payload) {
     ByteReader reader = new ByteReader(payload);
+    long firstOffset = reader.readVarLong();
+    int recordCount = reader.readVarInt();
+    long sourceTime = reader.readVarLong();
+    int flags = reader.readByte();
+    if ((flags & ~(BACKFILL_FLAG | SOURCE_TIME_FLAG)) != 0) {
+      throw new MalformedDataException(
+          "the batch at offset " + firstOffset + " has the unknown flags " + flags);
+    }
     return new RecordBatch(
-        reader.readVarLong(),
-        reader.readVarInt(),
-        reader.readVarLong(),
-        reader.readBoolean(),
+        firstOffset,
+        recordCount,
+        sourceTime,
+        (flags & BACKFILL_FLAG) != 0,
+        (flags & SOURCE_TIME_FLAG) != 0,
         payload,
         reader.getPosition());
   }
@@ -47,6 +63,6 @@ public record RecordBatch(
 
   /** Positions {@code cursor} before the first record. */
   public void resetCursor(RecordCursor cursor) {
-    cursor.reset(payload, recordsStart, payload.length - recordsStart);
+    cursor.reset(this, recordsStart, payload.length - recordsStart);
   }
 }

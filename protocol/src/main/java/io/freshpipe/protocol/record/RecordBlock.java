@@ -18,6 +18,9 @@ public interface RecordBlock {
 
   long[] getEventTimes();
 
+  /** Returns a record's {@linkplain RecordTimes order time}. */
+  long getOrderTime(int recordIndex);
+
   boolean isBackfill(int recordIndex);
 
   /** Returns a field's values, or null if only {@link #selectRecord} gives access to them. */

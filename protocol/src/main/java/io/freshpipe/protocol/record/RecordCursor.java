@@ -33,14 +33,24 @@ public final class RecordCursor implements FieldValues {
   private int eventIdStart;
   private int eventIdLength;
   private long eventTime;
+  private long sourceTime;
+  private boolean backfill;
   private int decodedFieldCount;
   private byte[] tags = new byte[16];
   // A long, the bits of a double, or a string's start and length in the high and low 32 bits.
   private long[] values = new long[16];
 
-  /** Positions the cursor before the first record. */
+  /** Positions the cursor before the first of some records that are not yet in a log. */
   public void reset(byte[] array, int start, int length) {
     records.reset(array, start, length);
+    sourceTime = RecordTimes.UNKNOWN_SOURCE_TIME;
+  }
+
+  /** Positions the cursor before the record at {@code start} of a batch's payload. */
+  public void reset(RecordBatch batch, int start, int length) {
+    records.reset(batch.payload(), start, length);
+    sourceTime = batch.keepsSourceTime() ? batch.sourceTime() : RecordTimes.UNKNOWN_SOURCE_TIME;
+    backfill = batch.backfill();
   }
 
   /** Advances to the next record, and returns false if there is none. */
@@ -122,6 +132,16 @@ public final class RecordCursor implements FieldValues {
   @Override
   public long getTimeMillis() {
     return eventTime;
+  }
+
+  /** Returns the record's source time, or {@link RecordTimes#UNKNOWN_SOURCE_TIME}. */
+  public long getSourceTimeMillis() {
+    return sourceTime;
+  }
+
+  @Override
+  public long getOrderTimeMillis() {
+    return RecordTimes.computeOrderTime(eventTime, sourceTime, backfill);
   }
 
   @Override
