@@ -6,23 +6,36 @@ import os
 import ssl
 import threading
 import time
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Callable, Iterable, Mapping, Sequence
+from concurrent.futures import FIRST_COMPLETED, Future, wait
+from dataclasses import dataclass
 from datetime import datetime
 from typing import Any, Literal
 from urllib.parse import quote, urlencode
 
 from .results import Context, KeyRead, ReadResult, ReadStatus, WriteResult, WriteStatus
-from .transport import NodeConnection, NodeError
+from .transport import NodeConnection, NodeError, Reply
 
 STALENESS_BUDGET_MS = 2000
 
 _MAX_READ_ATTEMPTS = 3
+_MAX_HEDGE_DELAY_S = 0.05
+_LIVENESS_TIMEOUT_S = 0.5
 # The rest of an attempt's time is for the round trip, so that a refusal arrives with its cause.
-_NODE_TIMEOUT_FRACTION = 0.8
+_NODE_TIMEOUT_FRACTION = 0.9
 # A node reports UNKNOWN after 5 s.
 _WRITE_ATTEMPT_TIMEOUT_S = 7.0
 _MIN_BACKOFF_S = 0.02
 _MAX_BACKOFF_S = 1.0
+
+
+@dataclass(frozen=True)
+class _Answer:
+    """One node's reply to a read."""
+
+    node: NodeConnection
+    sent_at: float
+    reply: Reply
 
 
 class Client:
@@ -76,11 +89,17 @@ class Client:
         encoded = [json.dumps(dict(e), allow_nan=False, default=_encode_datetime) for e in events]
         results = [WriteResult(WriteStatus.UNKNOWN, error="not sent")] * len(encoded)
         pending = list(range(len(encoded)))
+        errors: dict[NodeConnection, NodeError] = {}
         backoff_s = _MIN_BACKOFF_S
         with self._lock:
             deadline = time.monotonic() + timeout_ms / 1000
             while pending and (remaining_s := deadline - time.monotonic()) > 0:
-                attempt = self._send_events(stream, [encoded[i] for i in pending], remaining_s)
+                try:
+                    attempt = self._send_events(stream, [encoded[i] for i in pending], remaining_s)
+                except NodeError as error:
+                    errors[self._nodes[0]] = error
+                    _check_certificates(errors.values(), len(self._nodes))
+                    attempt = [WriteResult(WriteStatus.UNKNOWN, error=str(error))] * len(pending)
                 for index, result in zip(pending, attempt, strict=True):
                     results[index] = result
                 pending = [i for i in pending if results[i].status is WriteStatus.UNKNOWN]
@@ -101,8 +120,8 @@ class Client:
     ) -> Context:
         """Reads one decision's context. Each bound includes the round trip.
 
-        If a node's answer is not fresh, up to two more nodes are asked within `timeout_ms`. A
-        cluster failure gives REFUSED results; only a bad request raises RequestError.
+        If a node is slow or its answer is not fresh, up to two more nodes are asked within
+        `timeout_ms`. A cluster failure gives REFUSED results; a bad request raises RequestError.
         """
         _check_timeout(timeout_ms)
         if not reads:
@@ -113,64 +132,98 @@ class Client:
             "on_stale": on_stale,
             "consistency": consistency,
         }
-        with self._lock:
-            deadline = time.monotonic() + timeout_ms / 1000
-            answers: list[tuple[list[dict[str, Any]], float]] = []
 
-            def judge_answer(answer: tuple[list[dict[str, Any]], float]) -> Context:
-                results, sent_at = answer
-                elapsed_ms = math.ceil((time.monotonic() - sent_at) * 1000)
-                return Context(
-                    tuple(_classify_freshness(r, elapsed_ms, max_staleness_ms, on_stale) for r in results)
+        def classify_answer(answer: _Answer) -> Context:
+            elapsed_ms = math.ceil((time.monotonic() - answer.sent_at) * 1000)
+            return Context(
+                tuple(
+                    _classify_freshness(result, elapsed_ms, max_staleness_ms, on_stale)
+                    for result in answer.reply["results"]
                 )
+            )
 
-            for attempts_left in range(min(len(self._nodes), _MAX_READ_ATTEMPTS), 0, -1):
-                sent_at = time.monotonic()
-                if answers and sent_at >= deadline:
-                    break
-                timeout_s = max(deadline - sent_at, 0.001) / attempts_left
-                answers.append((self._send_reads(request, reads, timeout_s), sent_at))
-                context = judge_answer(answers[-1])
-                if context.status is ReadStatus.FRESH:
-                    return context
-                self._select_next_node()
-            # Earlier answers have aged meanwhile, so all are judged again.
-            return min(map(judge_answer, answers), key=_rank_context)
+        with self._lock:
+            answers = self._collect_answers(request, reads, timeout_ms / 1000, classify_answer)
+            # Earlier answers have aged meanwhile, so all are classified again.
+            best = min(answers, key=lambda answer: _rank_context(classify_answer(answer)))
+            self._nodes.remove(best.node)
+            self._nodes.insert(0, best.node)
+            self._session_token = best.reply.get("session_token") or self._session_token
+            context = classify_answer(best)
+            if context.status is not ReadStatus.FRESH:
+                self._nodes = self._nodes[_MAX_READ_ATTEMPTS:] + self._nodes[:_MAX_READ_ATTEMPTS]
+            return context
+
+    def _collect_answers(
+        self,
+        request: Mapping[str, object],
+        reads: Sequence[KeyRead],
+        timeout_s: float,
+        classify_answer: Callable[[_Answer], Context],
+    ) -> list[_Answer]:
+        """Hedges a read until one answer is fresh. Every attempt may last until the deadline."""
+        deadline = time.monotonic() + timeout_s
+        untried_nodes = self._nodes[:_MAX_READ_ATTEMPTS]
+        hedge_delay_s = min(_MAX_HEDGE_DELAY_S, timeout_s / len(untried_nodes))
+        attempts: dict[Future[Reply], tuple[NodeConnection, float]] = {}
+        answers: list[_Answer] = []
+        errors: list[NodeError] = []
+        remaining_s = timeout_s
+        try:
+            while (untried_nodes or attempts) and remaining_s > 0:
+                if untried_nodes:
+                    node, sent_at = untried_nodes.pop(0), time.monotonic()
+                    body = self._encode_reads(request, remaining_s)
+                    future = node.start_post("/v1/context", body, len(reads), remaining_s)
+                    attempts[future] = node, sent_at
+                wait_s = min(hedge_delay_s, remaining_s) if untried_nodes else remaining_s
+                for future in wait(attempts, wait_s, FIRST_COMPLETED).done:
+                    try:
+                        reply = future.result()
+                    except NodeError as error:
+                        errors.append(error)
+                        reply = _create_refusal(reads, str(error))
+                    answers.append(_Answer(*attempts.pop(future), reply))
+                    if classify_answer(answers[-1]).status is ReadStatus.FRESH:
+                        return answers
+                remaining_s = deadline - time.monotonic()
+        finally:
+            for future in attempts:
+                future.cancel()
+        _check_certificates(errors, len(answers) + len(attempts))
+        refusal = _create_refusal(reads, f"no node answered within {timeout_s * 1000:.0f} ms")
+        return answers + [_Answer(*attempt, refusal) for attempt in attempts.values()]
+
+    def _encode_reads(self, request: Mapping[str, object], timeout_s: float) -> bytes:
+        node_timeout_ms = math.ceil(timeout_s * 1000 * _NODE_TIMEOUT_FRACTION)
+        body = {**request, "timeout_ms": node_timeout_ms, "session_token": self._session_token}
+        return json.dumps(_omit_none(body)).encode()
 
     def _send_events(self, stream: str, events: list[str], remaining_s: float) -> list[WriteResult]:
         path = f"/v1/streams/{quote(stream, safe='')}/events"
         if self._session_token:
             path += "?" + urlencode({"session_token": self._session_token})
         timeout_s = min(remaining_s, _WRITE_ATTEMPT_TIMEOUT_S)
+        node = self._nodes[0]
+        future = node.start_post(path, f"[{','.join(events)}]".encode(), len(events), timeout_s)
         try:
-            results = self._post_json(path, f"[{','.join(events)}]", len(events), timeout_s)
-        except NodeError as error:
-            return [WriteResult(WriteStatus.UNKNOWN, error=str(error))] * len(events)
+            # Hedging a slow write would add to an overload, so only an unresponsive node is left.
+            while not wait([future], _LIVENESS_TIMEOUT_S).done and len(self._nodes) > 1:
+                node.check_liveness(_LIVENESS_TIMEOUT_S)
+            reply = future.result()
+        finally:
+            future.cancel()
+        self._session_token = reply.get("session_token") or self._session_token
         return [
             WriteResult(
-                WriteStatus(r["status"]), r.get("source_time"), r.get("offsets", {}), r.get("error")
+                WriteStatus(result["status"]),
+                result.get("source_time"),
+                result.get("offsets", {}),
+                result.get("error"),
+                result.get("conflict", False),
             )
-            for r in results
+            for result in reply["results"]
         ]
-
-    def _send_reads(
-        self, request: Mapping[str, object], reads: Sequence[KeyRead], timeout_s: float
-    ) -> list[dict[str, Any]]:
-        node_timeout_ms = math.ceil(timeout_s * 1000 * _NODE_TIMEOUT_FRACTION)
-        body = {**request, "timeout_ms": node_timeout_ms, "session_token": self._session_token}
-        try:
-            return self._post_json(
-                "/v1/context", json.dumps(_omit_none(body)), len(reads), timeout_s
-            )
-        except NodeError as error:
-            return [{**vars(read), "status": "REFUSED", "error": str(error)} for read in reads]
-
-    def _post_json(
-        self, path: str, body: str, result_count: int, timeout_s: float
-    ) -> list[dict[str, Any]]:
-        reply = self._nodes[0].post_json(path, body.encode(), result_count, timeout_s)
-        self._session_token = reply.get("session_token") or self._session_token
-        return list(reply["results"])
 
     def _select_next_node(self) -> None:
         self._nodes.append(self._nodes.pop(0))
@@ -206,6 +259,17 @@ def _classify_freshness(
         feature_errors=served.get("feature_errors", {}),
         error=error,
     )
+
+
+def _create_refusal(reads: Sequence[KeyRead], error: str) -> Reply:
+    return {"results": [{**vars(read), "status": "REFUSED", "error": error} for read in reads]}
+
+
+def _check_certificates(errors: Iterable[NodeError], node_count: int) -> None:
+    """Raises the verification error if all `node_count` nodes had one, since no retry can help."""
+    causes = [e.__cause__ for e in errors if isinstance(e.__cause__, ssl.SSLCertVerificationError)]
+    if len(causes) == node_count:
+        raise causes[0]
 
 
 def _rank_context(context: Context) -> tuple[int, float]:

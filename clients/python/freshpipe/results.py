@@ -21,12 +21,16 @@ class ReadStatus(Enum):
 
 @dataclass(frozen=True)
 class WriteResult:
-    """The result of one event. `source_time` and `offsets` are set if it is acknowledged."""
+    """The result of one event. `source_time` and `offsets` are set if it is acknowledged.
+
+    `conflict` is true for a DUPLICATE whose fields differ from the stored copy's, which wins.
+    """
 
     status: WriteStatus
     source_time: int | None = None
     offsets: Mapping[str, int] = field(default_factory=dict)
     error: str | None = None
+    conflict: bool = False
 
     @property
     def is_acknowledged(self) -> bool:

@@ -5,8 +5,13 @@ import ipaddress
 import json
 import re
 import ssl
+import threading
+from concurrent.futures import Future
+from functools import partial
 from typing import Any
 from urllib.parse import urlsplit
+
+Reply = dict[str, Any]
 
 
 class RequestError(Exception):
@@ -40,24 +45,65 @@ class NodeConnection:
             if parts.scheme == "http" and not _is_loopback(parts.hostname):
                 raise ValueError(f"refusing to send auth_token to {url!r} without TLS; use https://")
             self._headers["Authorization"] = f"Bearer {auth_token}"
-        self._connection = (
-            http.client.HTTPSConnection(parts.hostname, parts.port or 443, context=ssl_context)
+        self._create_connection = (
+            partial(
+                http.client.HTTPSConnection, parts.hostname, parts.port or 443, context=ssl_context
+            )
             if parts.scheme == "https"
-            else http.client.HTTPConnection(parts.hostname, parts.port or 80)
+            else partial(http.client.HTTPConnection, parts.hostname, parts.port or 80)
         )
+        self._connection: http.client.HTTPConnection = self._create_connection()
+        self._connection_lock = threading.Lock()
 
-    def post_json(
+    def start_post(
         self, path: str, body: bytes, result_count: int, timeout_s: float
-    ) -> dict[str, Any]:
-        """Returns a reply with `result_count` results, or raises NodeError or RequestError."""
+    ) -> Future[Reply]:
+        """Posts on a thread, so that the caller can try another node meanwhile.
+
+        The future has a reply with `result_count` results, or a NodeError or RequestError.
+        """
+        future: Future[Reply] = Future()
+
+        def run_request() -> None:
+            try:
+                with self._connection_lock:
+                    if not future.set_running_or_notify_cancel():
+                        return
+                    reply = self._post_json(path, body, result_count, timeout_s)
+            except Exception as error:  # noqa: BLE001 (the future passes it to the caller)
+                future.set_exception(error)
+            else:
+                future.set_result(reply)
+
+        threading.Thread(target=run_request, name="freshpipe-request", daemon=True).start()
+        return future
+
+    def check_liveness(self, timeout_s: float) -> None:
+        """Raises NodeError unless the node answers on a second connection within `timeout_s`."""
+        connection = self._create_connection(timeout=timeout_s)
+        try:
+            connection.request("GET", self._path_prefix + "/healthz")
+            connection.getresponse().read()
+        except (OSError, http.client.HTTPException) as error:
+            raise NodeError(f"{self._url}: /healthz: {error}") from error
+        finally:
+            connection.close()
+
+    def close(self) -> None:
+        """Closes the connection, unless an abandoned request still waits on it."""
+        if self._connection_lock.acquire(blocking=False):
+            self._connection.close()
+            self._connection_lock.release()
+
+    def _post_json(self, path: str, body: bytes, result_count: int, timeout_s: float) -> Reply:
         is_reused = self._connection.sock is not None
         try:
             status_code, content = self._send_request(path, body, timeout_s)
         except (OSError, http.client.HTTPException) as error:
-            self.close()
+            self._connection.close()
             if is_reused and isinstance(error, ConnectionError):
                 # The node closed the connection while it was idle. Every request is idempotent.
-                return self.post_json(path, body, result_count, timeout_s)
+                return self._post_json(path, body, result_count, timeout_s)
             raise NodeError(f"{self._url}: {error}") from error
         reply = _parse_object(content)
         message = str(reply.get("error", "the reply is not a freshpipe result"))
@@ -67,9 +113,6 @@ class NodeConnection:
         if not isinstance(results, list) or len(results) != result_count:
             raise NodeError(f"{self._url}: HTTP {status_code}: {message}")
         return reply
-
-    def close(self) -> None:
-        self._connection.close()
 
     def _send_request(self, path: str, body: bytes, timeout_s: float) -> tuple[int, bytes]:
         self._connection.timeout = timeout_s

@@ -1,5 +1,8 @@
+import socket
+import ssl
 import unittest
 from datetime import datetime, timezone
+from unittest import mock
 
 from freshpipe import Client, KeyRead, ReadStatus, RequestError, WriteStatus
 
@@ -47,7 +50,7 @@ class ClientTest(unittest.TestCase):
         self.assertEqual(node.requests[2][0], "/v1/streams/a%2Fb/events?session_token=a%2Bb")
         self.assertEqual(client.session_token, "last")
 
-    def test_adds_the_round_trip_before_it_judges_freshness(self) -> None:
+    def test_adds_the_round_trip_before_it_classifies_freshness(self) -> None:
         client = self.create_client(StubNode(Reply(create_answer(1990), delay_s=0.02)))
         refused = client.read_context(READS, timeout_ms=20_000)
         self.assertEqual((refused.status, refused.results[0].features), (ReadStatus.REFUSED, {}))
@@ -68,6 +71,42 @@ class ClientTest(unittest.TestCase):
             StubNode(Reply(None, delay_s=30)), StubNode(Reply(create_answer(5)))
         )
         self.assertEqual(client.read_context(READS).status, ReadStatus.FRESH)
+
+    def create_client_with_paused_node(self, *nodes: StubNode) -> Client:
+        """The first URL accepts connections and never reads them."""
+        paused = socket.create_server(("127.0.0.1", 0))
+        client = Client([f"http://127.0.0.1:{paused.getsockname()[1]}", *(n.url for n in nodes)])
+        for resource in (paused, client, *nodes):
+            self.addCleanup(resource.close)
+        return client
+
+    def test_gives_healthy_nodes_the_rest_of_the_timeout_beside_a_paused_node(self) -> None:
+        second, third = StubNode(Reply(create_answer(5))), StubNode(Reply(create_answer(5)))
+        client = self.create_client_with_paused_node(second, third)
+        self.assertEqual(client.read_context(READS, timeout_ms=30_000).status, ReadStatus.FRESH)
+        self.assertGreater((second.requests + third.requests)[0][1]["timeout_ms"], 20_000)
+
+    def test_write_leaves_a_paused_node_before_the_attempt_timeout(self) -> None:
+        client = self.create_client_with_paused_node(StubNode(create_write_reply("ACCEPTED")))
+        (result,) = client.write_events("payments", [{}], timeout_ms=6500)
+        self.assertEqual(result.status, WriteStatus.ACCEPTED)
+
+    def test_raises_a_certificate_failure_of_every_node_without_retry(self) -> None:
+        client = Client(["https://127.0.0.1:1", "https://127.0.0.1:2"])
+        failure = ssl.SSLCertVerificationError("certificate verify failed")
+        with mock.patch("http.client.HTTPSConnection.connect", side_effect=failure) as connect:
+            self.assertRaises(ssl.SSLCertVerificationError, client.write_events, "payments", [{}])
+            self.assertRaises(ssl.SSLCertVerificationError, client.read_context, READS)
+        self.assertEqual(connect.call_count, 4)
+
+    def test_reads_conflict_from_the_results_of_a_503(self) -> None:
+        results = [{"status": "DUPLICATE", "conflict": True}, {"status": "UNKNOWN"}]
+        node = StubNode(Reply({"results": results}, 503), create_write_reply("ACCEPTED"))
+        written = self.create_client(node).write_events("payments", [{}, {}])
+        self.assertEqual(
+            [(result.status.name, result.conflict) for result in written],
+            [("DUPLICATE", True), ("ACCEPTED", False)],
+        )
 
     def test_ages_a_stale_answer_while_it_asks_other_nodes(self) -> None:
         client = self.create_client(
