@@ -28,7 +28,6 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
@@ -52,7 +51,7 @@ final class ConnectionHandler extends ChannelInboundHandlerAdapter {
       HttpLimits limits,
       Executor workers,
       RequestMetrics metrics,
-      AtomicInteger connectionCount,
+      ConnectionLimiter connections,
       AtomicLong bufferedBytes) {}
 
   private enum State {
@@ -82,17 +81,19 @@ final class ConnectionHandler extends ChannelInboundHandlerAdapter {
   @Override
   public void channelActive(ChannelHandlerContext context) {
     int maxConnections = shared.limits().maxConnections();
-    if (shared.connectionCount().incrementAndGet() > maxConnections) {
+    if (!shared.connections().admitConnection(context.channel())) {
       refuseAndClose(
           context,
           ApiException.unavailable(
-              "the node has its limit of " + maxConnections + " HTTP connections"));
+              "the node has its limit of "
+                  + maxConnections
+                  + " HTTP connections, and all have a request in progress"));
     }
   }
 
   @Override
   public void channelInactive(ChannelHandlerContext context) {
-    shared.connectionCount().decrementAndGet();
+    shared.connections().removeConnection(context.channel());
     discardInput();
   }
 
@@ -135,6 +136,7 @@ final class ConnectionHandler extends ChannelInboundHandlerAdapter {
         ReferenceCountUtil.release(message);
       }
     }
+    shared.connections().recordActivity(context.channel(), state == State.SERVING);
     // The epoll transport fails if reading is resumed after the peer has closed its output.
     if (!isInputClosed) {
       context.channel().config().setAutoRead(backlog.isEmpty());

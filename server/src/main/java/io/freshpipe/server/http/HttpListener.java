@@ -13,7 +13,6 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 
 /** Accepts HTTP/1.1 connections on an event loop of its own, and serves a router's routes. */
@@ -43,7 +42,7 @@ final class HttpListener implements AutoCloseable {
             limits,
             workers,
             metrics,
-            new AtomicInteger(),
+            new ConnectionLimiter(limits.maxConnections()),
             new AtomicLong());
     try {
       Channel listener =

@@ -198,13 +198,32 @@ final class HttpListenerTest {
   }
 
   @Test
-  void connectionLimitCountsOnlyOpenConnections() throws IOException {
+  void newConnectionReplacesTheLongestIdleOneAtTheLimit() throws IOException {
+    try (HttpListener limited = createListener(0, 2, LONG_TIMEOUT, LONG_TIMEOUT);
+        RawConnection first = new RawConnection(limited.getPort());
+        RawConnection second = new RawConnection(limited.getPort())) {
+      for (RawConnection connection : new RawConnection[] {second, first}) {
+        connection.sendRequest("GET /names/a", new byte[0]);
+        connection.readReply();
+      }
+      assertThat(RawConnection.callOnce(limited.getPort(), "GET /names/a", "").status())
+          .isEqualTo(200);
+      assertThat(second.isAtEnd()).isTrue();
+      first.sendRequest("GET /names/a", new byte[0]);
+      assertThat(first.readReply().status()).isEqualTo(200);
+    }
+  }
+
+  @Test
+  void connectionLimitRefusesOnlyWhileAllConnectionsAreServed() throws Exception {
     try (HttpListener limited = createListener(0, 1, LONG_TIMEOUT, LONG_TIMEOUT)) {
       try (RawConnection first = new RawConnection(limited.getPort())) {
-        first.sendRequest("GET /names/a", new byte[0]);
-        assertThat(first.readReply().status()).isEqualTo(200);
+        first.sendRequest("POST /held", new byte[0]);
+        heldRequestArrived.await();
         assertThat(RawConnection.callOnce(limited.getPort(), "GET /names/a", "").getError())
             .contains("limit of 1 HTTP connections");
+        heldResponse.complete(ApiResponse.createText(HttpResponseStatus.OK, ""));
+        assertThat(first.readReply().status()).isEqualTo(200);
       }
       await()
           .until(
