@@ -12,18 +12,19 @@ launch_freshpipe() {
   else
     read -ra extra_options <<<"${FRESHPIPE_JAVA_OPTIONS:-}"
     java_options=(--enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow)
-    case ${1:-} in
+    case "${1:-} ${2:-}" in
+      "bench seed" | "bench format") java_options+=(-XX:+UseParallelGC -XX:MaxRAMPercentage=70 -XX:ErgoHeapSizeLimit=24g -XX:+UseTransparentHugePages) ;;
       # A pause of the load generator would be measured as latency.
-      bench)
+      "bench "*)
         java_options+=(-XX:+UseZGC -XX:MaxRAMPercentage=50 -XX:ErgoHeapSizeLimit=24g -Xms768m -XX:-ZUncommit
           -XX:+UseCompactObjectHeaders -XX:+PerfDisableSharedMem -Dio.netty.leakDetection.level=disabled)
         ;;
       # Four JVMs may share two cores for a minute, where the optimizing compiler costs more than it saves.
-      demo)
+      "demo "*)
         java_options+=(-XX:+UseZGC -Xms256m -Xmx1g -XX:SoftMaxHeapSize=256m -XX:TieredStopAtLevel=1)
         export FRESHPIPE_NODE_JAVA_OPTIONS="-Xms256m -XX:SoftMaxHeapSize=256m -XX:TieredStopAtLevel=1 ${FRESHPIPE_NODE_JAVA_OPTIONS:-}"
         ;;
-      backfill) ;;
+      "backfill "*) ;;
       *) java_options+=(-XX:+UseSerialGC -XX:TieredStopAtLevel=1) ;;
     esac
   fi

@@ -4,7 +4,9 @@ import io.freshpipe.core.control.ClusterMetadata;
 import io.freshpipe.core.control.MetadataCodec;
 import io.freshpipe.core.control.NodeRole;
 import io.freshpipe.core.control.Placement;
+import io.freshpipe.core.freshness.Watermark;
 import io.freshpipe.core.node.FoundingStorage;
+import io.freshpipe.protocol.catalog.Catalog;
 import io.freshpipe.server.config.ConfigException;
 import io.freshpipe.server.config.NodeConfig;
 import io.freshpipe.server.disk.DataDirectory;
@@ -21,9 +23,20 @@ import java.util.zip.CRC32C;
 public final class StorageFormatter {
   private final ClusterMetadata metadata;
   private final int foundingNodeCount;
+  private final Watermark logStart;
 
   /** Computes the placement, which is the same wherever the founding nodes and the count are. */
   public StorageFormatter(NodeConfig config, int partitionCount) {
+    this(config, partitionCount, Catalog.EMPTY, Watermark.INITIAL);
+  }
+
+  /**
+   * Founds a cluster with {@code catalog}. The caller supplies each partition's history up to
+   * {@code logStart}.
+   */
+  public StorageFormatter(
+      NodeConfig config, int partitionCount, Catalog catalog, Watermark logStart) {
+    this.logStart = logStart;
     checkPartitionCount(partitionCount);
     foundingNodeCount = config.foundingNodes().size();
     long indexNodeCount =
@@ -43,7 +56,12 @@ public final class StorageFormatter {
         ClusterMetadata.createInitial(
             config.clusterId(),
             config.foundingNodes().stream().map(node -> node.toNodeInfo(config.isTls())).toList(),
-            partitionCount);
+            partitionCount,
+            catalog);
+  }
+
+  public ClusterMetadata getMetadata() {
+    return metadata;
   }
 
   public static void checkPartitionCount(int partitionCount) {
@@ -88,6 +106,7 @@ public final class StorageFormatter {
       FoundingStorage.formatStorage(
           config.getNodeId(),
           metadata,
+          logStart,
           wal,
           new DiskFileStore(directory, config.diskReserveBytes()),
           new SystemClock(),

@@ -1,10 +1,10 @@
 package io.freshpipe.bench.check;
 
-import io.freshpipe.bench.workload.Durations;
 import io.freshpipe.bench.workload.KeySpace;
+import io.freshpipe.bench.workload.SeededCounts;
+import io.freshpipe.bench.workload.TotalFeature;
 import io.freshpipe.bench.workload.ViewModel;
 import io.freshpipe.bench.workload.Workload;
-import io.freshpipe.bench.workload.WorkloadFile;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -23,13 +23,12 @@ final class EventCounts {
   private static final int SENT_COLUMN = 0;
   private static final int ACKNOWLEDGED_COLUMN = 1;
 
-  private record TotalFeature(String name, int streamId) {}
-
   private final Shard shard;
   private final int streamCount;
   private final Duration window;
   private final boolean expiresEvents;
   private long recordCount;
+  private @Nullable SeededCounts seededCounts;
 
   /** For each key space: for each key and stream, the sent count and the acknowledged count. */
   private final List<int[]> counts = new ArrayList<>();
@@ -50,28 +49,12 @@ final class EventCounts {
       counts.add(new int[Math.multiplyExact(shard.countKeys(keySpace), 2 * streamCount)]);
     }
     for (ViewModel view : workload.getViews()) {
-      totalsByView.add(
-          view.spec().features().entrySet().stream()
-              .filter(feature -> countsAllEvents(feature.getValue()))
-              .map(
-                  f -> new TotalFeature(f.getKey(), workload.getStream(f.getValue().stream()).id()))
-              .toList());
-      if (totalsByView.getLast().isEmpty()) {
-        throw new IllegalArgumentException(
-            "view "
-                + view.name()
-                + " needs a count feature with a 30d window (or expiry_window) and no where, value or resolution, for the read-back");
-      }
+      totalsByView.add(TotalFeature.findAll(workload, view));
     }
   }
 
-  private boolean countsAllEvents(WorkloadFile.FeatureSpec spec) {
-    return spec.function().equals("count")
-        && spec.where() == null
-        && spec.value() == null
-        && spec.window() != null
-        && spec.resolution() == null
-        && Durations.parse(spec.window()).equals(window);
+  void setSeededCounts(SeededCounts seededCounts) {
+    this.seededCounts = seededCounts;
   }
 
   void countSent(KeyWrite write) {
@@ -118,7 +101,7 @@ final class EventCounts {
   }
 
   private long computeBucket(long timeMillis) {
-    return Math.floorDiv(timeMillis, window.toMillis() / 30);
+    return TotalFeature.computeBucketStart(window, timeMillis);
   }
 
   private int locateCounts(int keyIndex, int streamId) {
@@ -131,17 +114,26 @@ final class EventCounts {
     int[] keyCounts = counts.get(answer.view().keySpace().getId());
     Map<String, @Nullable Object> features = answer.features().get();
     for (TotalFeature total : totalsByView.get(answer.view().id())) {
-      int position = locateCounts(answer.keyIndex(), total.streamId);
-      int sentCount = keyCounts[position + SENT_COLUMN];
-      int acknowledgedCount = keyCounts[position + ACKNOWLEDGED_COLUMN];
-      long actual = features.get(total.name) instanceof Long count ? count : -1;
+      int position = locateCounts(answer.keyIndex(), total.stream().id());
+      long seededCount =
+          seededCounts == null
+              ? 0
+              : seededCounts.countEvents(
+                  answer.view().keySpace(),
+                  answer.keyIndex(),
+                  answer.version(),
+                  total.stream().name(),
+                  total.computeWindowStart(answer.evaluatedAt()));
+      long sentCount = seededCount + keyCounts[position + SENT_COLUMN];
+      long acknowledgedCount = seededCount + keyCounts[position + ACKNOWLEDGED_COLUMN];
+      long actual = features.get(total.name()) instanceof Long count ? count : -1;
       if (actual < acknowledgedCount || actual > sentCount) {
         violations.accept(
             new Violation(
                 actual > sentCount ? Violation.Kind.DOUBLE_COUNT : Violation.Kind.LOST_WRITE,
                 "%s: %s is %d, but %d events were sent and %d acknowledged"
                     .formatted(
-                        answer.describe(), total.name, actual, sentCount, acknowledgedCount)));
+                        answer.describe(), total.name(), actual, sentCount, acknowledgedCount)));
       }
     }
   }

@@ -1,6 +1,7 @@
 package io.freshpipe.bench.check;
 
 import io.freshpipe.bench.workload.KeySpace;
+import io.freshpipe.bench.workload.SeededCounts;
 import io.freshpipe.bench.workload.Workload;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -68,6 +69,11 @@ public final class HistoryChecker {
    */
   public void enableEventTimeChecks(long originMillis) {
     eventTimeChecker = new EventTimeChecker(workload, originMillis, violations);
+  }
+
+  /** Makes the read-back expect the seeded events too. */
+  public void setSeededCounts(SeededCounts seededCounts) {
+    eventCounts.setSeededCounts(seededCounts);
   }
 
   /** Records the first send of an event. */

@@ -13,6 +13,8 @@ import io.freshpipe.bench.report.Schedule;
 import io.freshpipe.bench.report.Timeline;
 import io.freshpipe.bench.workload.EventGenerator;
 import io.freshpipe.bench.workload.Scale;
+import io.freshpipe.bench.workload.SeededCounts;
+import io.freshpipe.bench.workload.SeededHistory;
 import io.freshpipe.bench.workload.ViewModel;
 import io.freshpipe.bench.workload.Workload;
 import io.freshpipe.bench.workload.WorkloadFile;
@@ -92,6 +94,9 @@ public final class BenchRun {
       FreshpipeClient observer = connectClient();
       addSettings();
       loadHistory(observer);
+      if (options.seededHistory() != null) {
+        expectSeededRows(options.seededHistory(), observer);
+      }
       runLoad(observer);
       context.listener().onMessage("reading back every written key");
       Recorder recorder = context.recorder();
@@ -155,6 +160,21 @@ public final class BenchRun {
     long startNanos = context.clock().getNanos();
     new HistoryLoader(context, client, "history").loadHistory(eventCount);
     result.maxima().put("history_load_s", (context.clock().getNanos() - startNanos) / 1e9);
+  }
+
+  private void expectSeededRows(SeededHistory history, FreshpipeClient client)
+      throws InterruptedException, ExecutionException {
+    SeededCounts counts =
+        new SeededCounts(
+            workload,
+            history,
+            client.getRoutingTable().catalog(),
+            context.admin().getPartitionCount());
+    context.recorder().visitCheckers(checker -> checker.setSeededCounts(counts)).get();
+    result.facts().put("seeded_density_percent", history.densityPercent());
+    result
+        .facts()
+        .put("seeded_history_age_s", (client.getClusterTimeMillis() - history.endMillis()) / 1000);
   }
 
   private void runLoad(FreshpipeClient observer)

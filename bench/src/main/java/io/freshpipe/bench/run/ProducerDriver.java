@@ -10,16 +10,12 @@ import io.freshpipe.bench.workload.Workload;
 import io.freshpipe.client.FreshpipeClient;
 import io.freshpipe.client.WriteOptions;
 import io.freshpipe.protocol.Partitioner;
-import io.freshpipe.protocol.catalog.StreamSchema;
 import io.freshpipe.protocol.message.RoutingTable;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.ToIntFunction;
 import java.util.random.RandomGenerator;
@@ -99,16 +95,10 @@ final class ProducerDriver {
   /** Maps an event to its first key's partition. Only the measurements use it, not the checker. */
   private static ToIntFunction<GeneratedEvent> createPartitioner(
       Workload workload, RoutingTable table) {
-    Map<String, Integer> entityIds = new HashMap<>();
-    for (StreamSchema schema : table.catalog().streams()) {
-      schema.keys().forEach(key -> entityIds.put(key.entity(), key.entityId()));
-    }
+
     int[] firstEntityIds =
         workload.getStreams().stream()
-            .mapToInt(
-                stream ->
-                    Objects.requireNonNull(
-                        entityIds.get(stream.keySpaces().getFirst().getEntity())))
+            .mapToInt(stream -> stream.keySpaces().getFirst().findEntityId(table.catalog()))
             .toArray();
     return event -> {
       String key = String.valueOf(event.values()[event.stream().keyFieldIndexes().getFirst()]);

@@ -210,6 +210,10 @@ final class ReplayDriver {
             .mapToInt(keySpace::selectSampledKey);
     new KeyVerifier(context, observer, view, version, HistoryChecker::checkAnswer)
         .verifyKeys(IntStream.concat(hotKeys, otherKeys));
+    if (context.options().seededHistory() != null) {
+      TemplateVerifier.verifyVersion(
+          context, context.options().seededHistory(), observer, view, version);
+    }
   }
 
   /** Adds the replay figures. Call it after {@link #pollProgress} has returned. */

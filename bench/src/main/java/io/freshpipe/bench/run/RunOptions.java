@@ -1,6 +1,7 @@
 package io.freshpipe.bench.run;
 
 import io.freshpipe.bench.cluster.Fault;
+import io.freshpipe.bench.workload.SeededHistory;
 import io.freshpipe.client.Credentials;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -12,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param runId the name that the generators of one run share
  * @param historyEventCount the events of history that all generators load together
+ * @param seededHistory the history with which the nodes were formatted, if any
  * @param replayMultiple each replay's cap as a multiple of the live rate: 0 for no replays, and
  *     infinity for no cap
  * @param backfillMultiple the offered rate of a concurrent backfill, in the same form
@@ -25,6 +27,7 @@ public record RunOptions(
     Duration warmUp,
     Duration duration,
     long historyEventCount,
+    @Nullable SeededHistory seededHistory,
     double replayMultiple,
     double backfillMultiple,
     int producerCount,

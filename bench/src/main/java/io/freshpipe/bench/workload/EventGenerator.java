@@ -24,7 +24,7 @@ public final class EventGenerator {
   private final @Nullable ValueSampler[] burstSamplers;
   private final WorkloadFile.Bursts bursts;
   private final int concurrentBurstCount;
-  private final double maxLatenessMillis;
+
   private final double hotKeyShare;
   private final int hotKeySpaceId;
   private final int[] keys;
@@ -47,8 +47,7 @@ public final class EventGenerator {
       cumulativeRates[stream.id()] = rate;
       samplers.add(createSamplers(stream, Map.of()));
     }
-    maxLatenessMillis =
-        Math.min(MAX_LATENESS_MILLIS, file.load().computeHistoryLength().toMillis() / 4.0);
+
     WorkloadFile.HotKey hotKey = file.hotKey();
     hotKeyShare = workload.getHotKeyRate() / cumulativeRates[0];
     hotKeySpaceId = hotKey == null ? -1 : workload.getKeySpace(hotKey.entity()).getId();
@@ -79,12 +78,17 @@ public final class EventGenerator {
 
   /** Returns a live event, which may be late. {@code elapsedMillis} selects the current bursts. */
   public GeneratedEvent createLiveEvent(long nowMillis, long elapsedMillis) {
-    long eventTime = nowMillis;
-    if (random.nextDouble() < workload.getFile().load().lateShare()) {
-      eventTime -=
-          (long) ValueSampler.sampleLogUniform(MIN_LATENESS_MILLIS, maxLatenessMillis, random);
+    return createEvent(
+        nowMillis - sampleLatenessMillis(workload.getFile().load(), random), elapsedMillis, false);
+  }
+
+  /** Returns how long after its event time a live event is sent. */
+  public static long sampleLatenessMillis(WorkloadFile.Load load, RandomGenerator random) {
+    if (random.nextDouble() >= load.lateShare()) {
+      return 0;
     }
-    return createEvent(eventTime, elapsedMillis, false);
+    double maxMillis = Math.min(MAX_LATENESS_MILLIS, load.computeHistoryLength().toMillis() / 4.0);
+    return (long) ValueSampler.sampleLogUniform(MIN_LATENESS_MILLIS, maxMillis, random);
   }
 
   /** Returns the historical event at position {@code sequence} of an import. */

@@ -1,5 +1,6 @@
 package io.freshpipe.bench.workload;
 
+import io.freshpipe.protocol.catalog.Catalog;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 
@@ -9,15 +10,17 @@ public final class KeySpace {
   public static final int FOREIGN_HOT_KEY = -1;
 
   /** The most frequent keys are always in the value sample. */
-  private static final int HOT_SAMPLE_SIZE = 32;
+  static final int HOT_SAMPLE_SIZE = 32;
 
   private final int id;
   private final String entity;
   private final Scale scale;
   private final int size;
+  private final int hotSampleSize;
   private final int sampleStride;
+  private final int firstStrideIndex;
   private final int reservedCount;
-  private final double affinity;
+  private final WorkloadFile.Entity spec;
   private final double trafficShare;
   private final String prefix;
   private final ZipfSlice distribution;
@@ -33,19 +36,41 @@ public final class KeySpace {
           "entity %s needs at least 2 keys for each generator and a zipf_exponent in [0, 1), but has %d and %s"
               .formatted(entity, size, spec.zipfExponent()));
     }
-    sampleStride = Math.ceilDiv(size, scale.sampleKeyCount());
+    if (scale.hasSeededRows()) {
+      hotSampleSize =
+          Math.ceilDiv(HOT_SAMPLE_SIZE - scale.generatorIndex(), scale.generatorCount());
+      sampleStride = SeededKeys.SAMPLE_STRIDE;
+      firstStrideIndex =
+          IntStream.range(0, Math.min(size, sampleStride))
+              .filter(index -> toKeyNumber(index) % SeededKeys.SAMPLE_STRIDE == 0)
+              .findFirst()
+              .orElseThrow(
+                  () ->
+                      new IllegalArgumentException(
+                          "generator "
+                              + scale.generatorIndex()
+                              + " owns no key of entity "
+                              + entity
+                              + " whose number is a multiple of "
+                              + SeededKeys.SAMPLE_STRIDE
+                              + "; use another generator count"));
+    } else {
+      hotSampleSize = HOT_SAMPLE_SIZE;
+      sampleStride = Math.ceilDiv(size, scale.sampleKeyCount());
+      firstStrideIndex = 0;
+    }
     reservedCount = hasHotKey ? 1 : 0;
-    affinity = spec.affinity();
+    this.spec = spec;
     prefix = entity.charAt(0) + "-" + (scale.keyTag().isEmpty() ? "" : scale.keyTag() + "-");
-    distribution = createSlice(spec, scale.generatorIndex());
+    distribution = createSlice(scale.generatorIndex());
     double totalWeight =
         IntStream.range(0, scale.generatorCount())
-            .mapToDouble(index -> createSlice(spec, index).getTotalWeight())
+            .mapToDouble(index -> createSlice(index).getTotalWeight())
             .sum();
     trafficShare = distribution.getTotalWeight() / totalWeight;
   }
 
-  private ZipfSlice createSlice(WorkloadFile.Entity spec, int generatorIndex) {
+  private ZipfSlice createSlice(int generatorIndex) {
     return new ZipfSlice(
         size - reservedCount, generatorIndex + 1, scale.generatorCount(), spec.zipfExponent());
   }
@@ -63,20 +88,42 @@ public final class KeySpace {
   }
 
   public String formatKey(int index) {
-    return prefix
-        + (index == FOREIGN_HOT_KEY
-            ? 0
-            : (long) index * scale.generatorCount() + scale.generatorIndex());
+    return formatKeyNumber(index == FOREIGN_HOT_KEY ? 0 : toKeyNumber(index));
+  }
+
+  /** Formats a key by its position among the keys of all generators. */
+  public String formatKeyNumber(long keyNumber) {
+    return spec.formatKey(prefix, keyNumber);
+  }
+
+  int getClusterKeyCount() {
+    return Math.multiplyExact(spec.keysPerNode(), scale.nodeCount());
+  }
+
+  private long toKeyNumber(int index) {
+    return (long) index * scale.generatorCount() + scale.generatorIndex();
+  }
+
+  public int findEntityId(Catalog catalog) {
+    return catalog.streams().stream()
+        .flatMap(stream -> stream.keys().stream())
+        .filter(key -> key.entity().equals(entity))
+        .findFirst()
+        .orElseThrow()
+        .entityId();
   }
 
   /** Returns whether the checker compares this key's feature values with the oracle. */
   public boolean isSampled(int index) {
-    return index < HOT_SAMPLE_SIZE || index % sampleStride == 0;
+    return index < hotSampleSize || index % sampleStride == firstStrideIndex;
   }
 
   /** Maps any number to a sampled key other than the hot key. */
   public int selectSampledKey(long number) {
-    int index = Math.floorMod(number, Math.ceilDiv(size, sampleStride)) * sampleStride;
+    int index =
+        firstStrideIndex
+            + Math.floorMod(number, Math.ceilDiv(size - firstStrideIndex, sampleStride))
+                * sampleStride;
     return Math.max(index, reservedCount);
   }
 
@@ -91,7 +138,7 @@ public final class KeySpace {
 
   /** Samples a key for an event whose primary key is {@code primaryIndex}. */
   int sampleRelatedKey(RandomGenerator random, int primaryIndex) {
-    return random.nextDouble() < affinity
+    return random.nextDouble() < spec.affinity()
         ? reservedCount + primaryIndex % (size - reservedCount)
         : sampleKey(random);
   }

@@ -9,6 +9,9 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.SplittableRandom;
+import java.util.UUID;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.DeserializationFeature;
@@ -65,13 +68,33 @@ public record WorkloadFile(
     return YAML.writeValueAsString(value);
   }
 
+  /**
+   * Returns the same workload with UUID keys, of which {@code dailyChurnShare} are replaced each
+   * day.
+   */
+  public WorkloadFile withUuidKeys(double dailyChurnShare) {
+    return mapEntities(
+        entity ->
+            new Entity(
+                entity.keysPerNode, entity.zipfExponent, entity.affinity, true, dailyChurnShare));
+  }
+
   /** Returns the same workload over fewer keys. */
   public WorkloadFile divideKeys(int divisor) {
-    Map<String, Entity> divided = new LinkedHashMap<>(entities);
-    divided.replaceAll(
-        (_, entity) ->
-            new Entity(entity.keysPerNode / divisor, entity.zipfExponent, entity.affinity));
-    return new WorkloadFile(load, divided, traffic, hotKey, bursts, sources, pipeline);
+    return mapEntities(
+        entity ->
+            new Entity(
+                entity.keysPerNode / divisor,
+                entity.zipfExponent,
+                entity.affinity,
+                entity.uuidKeys,
+                entity.dailyChurnShare));
+  }
+
+  private WorkloadFile mapEntities(UnaryOperator<Entity> mapper) {
+    Map<String, Entity> mapped = new LinkedHashMap<>(entities);
+    mapped.replaceAll((_, entity) -> mapper.apply(entity));
+    return new WorkloadFile(load, mapped, traffic, hotKey, bursts, sources, pipeline);
   }
 
   /**
@@ -96,8 +119,26 @@ public record WorkloadFile(
     }
   }
 
-  /** A key distribution. */
-  public record Entity(int keysPerNode, double zipfExponent, double affinity) {}
+  /**
+   * A key distribution.
+   *
+   * @param dailyChurnShare the share of the keys that a seeded history replaces each day
+   */
+  public record Entity(
+      int keysPerNode,
+      double zipfExponent,
+      double affinity,
+      boolean uuidKeys,
+      double dailyChurnShare) {
+    String formatKey(String prefix, long keyNumber) {
+      if (!uuidKeys) {
+        return prefix + keyNumber;
+      }
+      SplittableRandom random =
+          new SplittableRandom((long) prefix.hashCode() << Integer.SIZE | keyNumber);
+      return new UUID(random.nextLong(), random.nextLong()).toString();
+    }
+  }
 
   /** A stream's share of the events, and the distribution of each field that is not a key. */
   public record Traffic(double share, Map<String, Value> values) {}

@@ -11,8 +11,12 @@ import org.junit.jupiter.api.Test;
 
 class BurstTest {
   private static final long SECOND_NANOS = 1_000_000_000;
-  private static final RandomGenerator EVEN_ARRIVALS =
+
+  /** The first interval is halved, so that no arrival is on the edge of a second. */
+  private final RandomGenerator evenArrivals =
       new RandomGenerator() {
+        private int arrivalCount;
+
         @Override
         public long nextLong() {
           return 0;
@@ -20,7 +24,7 @@ class BurstTest {
 
         @Override
         public double nextExponential() {
-          return 1;
+          return arrivalCount++ == 0 ? 0.5 : 1;
         }
       };
 
@@ -47,7 +51,7 @@ class BurstTest {
   @Test
   void multipliesTheRateOnlyDuringTheBurst() {
     Schedule schedule = new Schedule(0, SECOND_NANOS, 5 * SECOND_NANOS);
-    Pacer pacer = new Pacer(schedule, 100, 1, Burst.parse("3@1s+2s"), EVEN_ARRIVALS);
+    Pacer pacer = new Pacer(schedule, 100, 1, Burst.parse("3@1s+2s"), evenArrivals);
     int[] countsBySecond = new int[5];
 
     while (pacer.hasNext()) {
@@ -60,7 +64,7 @@ class BurstTest {
   @Test
   void rampsAHighLoadOverHalfOfTheWarmUp() {
     Schedule schedule = new Schedule(0, 4 * SECOND_NANOS, 6 * SECOND_NANOS);
-    Pacer pacer = new Pacer(schedule, 100, 2, Burst.parse("3@1s+1s"), EVEN_ARRIVALS);
+    Pacer pacer = new Pacer(schedule, 100, 2, Burst.parse("3@1s+1s"), evenArrivals);
     int[] countsBySecond = new int[6];
 
     while (pacer.hasNext()) {

@@ -14,6 +14,11 @@ import io.freshpipe.bench.workload.Workload;
 import io.freshpipe.bench.workload.WorkloadFile;
 import io.freshpipe.cli.CommandException;
 import io.freshpipe.cli.admin.CredentialOptions;
+import io.freshpipe.cli.cluster.LocalCluster;
+import io.freshpipe.cli.seed.SeedCommand;
+import io.freshpipe.cli.seed.SeedTemplate;
+import io.freshpipe.cli.seed.SeededFormatCommand;
+import io.freshpipe.cli.seed.SeededFormatter;
 import io.freshpipe.client.Credentials;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -48,6 +53,7 @@ import picocli.CommandLine.Spec;
       "  freshpipe bench --workload bench/workloads/kestrel.yaml --duration 30s",
       "  freshpipe bench --workload bench/workloads/kestrel.yaml --fault kill@5s+3s"
     },
+    subcommands = {SeedCommand.class, SeededFormatCommand.class},
     sortOptions = false,
     abbreviateSynopsis = true)
 @SuppressWarnings("NullAway.Init") // Fields are injected by picocli.
@@ -125,6 +131,12 @@ public final class BenchCommand implements Callable<Integer> {
       paramLabel = "N",
       description = "The events in the 30 days of history. Default: the workload's for each node.")
   @Nullable Long historyEventCount;
+
+  @Option(
+      names = "--seeded-history",
+      paramLabel = "DIR",
+      description = "Runs on the day-35 rows and history from 'bench seed', with its workload.")
+  @Nullable Path templateDirectory;
 
   @Option(
       names = "--producers",
@@ -205,7 +217,11 @@ public final class BenchCommand implements Callable<Integer> {
     LocalClusterOptions local =
         Objects.requireNonNullElseGet(localOptions, LocalClusterOptions::new);
     validateOptions(local);
-    WorkloadFile file = WorkloadFile.parse(Files.readString(Objects.requireNonNull(workloadFile)));
+    SeedTemplate template = templateDirectory == null ? null : SeedTemplate.open(templateDirectory);
+    WorkloadFile file =
+        template != null
+            ? template.file()
+            : WorkloadFile.parse(Files.readString(Objects.requireNonNull(workloadFile)));
     BenchRun.validateWorkload(file);
     for (Path output : Stream.of(timelineFile, resultFile).filter(Objects::nonNull).toList()) {
       Files.writeString(output, ""); // An unwritable path must fail before the run.
@@ -216,6 +232,7 @@ public final class BenchCommand implements Callable<Integer> {
       return printReport(
           runWorkload(
               file,
+              template,
               url,
               credentialOptions.readCredentials(),
               Objects.requireNonNullElse(runId, randomId),
@@ -224,7 +241,9 @@ public final class BenchCommand implements Callable<Integer> {
     }
     try (ManagedCluster cluster =
         new ManagedCluster(local.dataDirectory, spec.commandLine().getErr())) {
-      cluster.startCluster(local.createClusterOptions(file));
+      cluster.startCluster(
+          local.createClusterOptions(file),
+          template == null ? LocalCluster::formatEmptyNodes : new SeededFormatter(template));
       if (local.cpuList != null) {
         CpuAffinity.avoidCpus(local.cpuList);
       }
@@ -234,6 +253,7 @@ public final class BenchCommand implements Callable<Integer> {
         result =
             runWorkload(
                 file,
+                template,
                 cluster.getHttpUrl(1),
                 cluster.readAdminCredentials(),
                 Objects.requireNonNullElse(runId, ""),
@@ -251,7 +271,9 @@ public final class BenchCommand implements Callable<Integer> {
   }
 
   private void validateOptions(LocalClusterOptions local) {
-    requireOption(workloadFile != null, "--workload FILE is required");
+    requireOption(
+        (workloadFile == null) != (templateDirectory == null),
+        "exactly one of --workload FILE and --seeded-history DIR is required");
     requireOption(
         url == null || localOptions == null,
         "--url excludes the options of a local cluster, such as --nodes and --fault");
@@ -298,6 +320,7 @@ public final class BenchCommand implements Callable<Integer> {
 
   private RunResult runWorkload(
       WorkloadFile file,
+      @Nullable SeedTemplate template,
       String clusterUrl,
       Credentials credentials,
       String id,
@@ -310,7 +333,14 @@ public final class BenchCommand implements Callable<Integer> {
           new Workload(
               file,
               new Scale(
-                  nodeCount, loadFactor, generatorIndex, generatorCount, id, sampleKeyCount, seed));
+                  nodeCount,
+                  loadFactor,
+                  generatorIndex,
+                  generatorCount,
+                  template == null ? id : "",
+                  sampleKeyCount,
+                  seed,
+                  template != null));
       RunOptions options =
           new RunOptions(
               clusterUrl,
@@ -319,7 +349,9 @@ public final class BenchCommand implements Callable<Integer> {
               warmUp,
               duration,
               Objects.requireNonNullElse(
-                  historyEventCount, nodeCount * file.load().historyEventsPerNode()),
+                  historyEventCount,
+                  template == null ? nodeCount * file.load().historyEventsPerNode() : 0),
+              template == null ? null : template.history(),
               replayMultiple,
               backfillMultiple,
               Objects.requireNonNullElse(

@@ -56,7 +56,8 @@ public final class DemoCommand implements Callable<Integer> {
     try (ManagedCluster cluster = new ManagedCluster(null, spec.commandLine().getErr())) {
       cluster.startCluster(
           ClusterOptions.createDefault(
-              CLUSTER_SIZE, PARTITION_COUNT, LocalCluster.findFreeBasePort(CLUSTER_SIZE)));
+              CLUSTER_SIZE, PARTITION_COUNT, LocalCluster.findFreeBasePort(CLUSTER_SIZE)),
+          LocalCluster::formatEmptyNodes);
       String url = cluster.getHttpUrl(1);
       progress.onMessage("dashboard: " + url);
       RunOptions options =
@@ -67,6 +68,7 @@ public final class DemoCommand implements Callable<Integer> {
               WARM_UP,
               DURATION,
               HISTORY_EVENT_COUNT,
+              null,
               REPLAY_MULTIPLE,
               0,
               2,

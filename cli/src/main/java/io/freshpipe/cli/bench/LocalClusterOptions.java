@@ -5,6 +5,7 @@ import io.freshpipe.bench.workload.WorkloadFile;
 import io.freshpipe.cli.cluster.ClusterOptions;
 import io.freshpipe.cli.cluster.LocalCluster;
 import io.freshpipe.cli.cluster.RuntimeOptions;
+import io.freshpipe.server.config.DataSizes;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -37,6 +38,12 @@ final class LocalClusterOptions {
       paramLabel = "LIST",
       description = "Pins the nodes to CPUs, such as 0-5, and the generator to the others.")
   @Nullable String cpuList;
+
+  @Option(
+      names = "--memory-limit",
+      paramLabel = "SIZE",
+      description = "Each node's memory_limit. Default: as for 'cluster up'.")
+  @Nullable String memoryLimit;
 
   @Option(
       names = "--base-port",
@@ -77,7 +84,12 @@ final class LocalClusterOptions {
                 ? LocalCluster.findFreeBasePort(nodeCount + Math.max(0, indexNodeCount))
                 : basePort)
         .withAddedIndexNodes(indexNodeCount)
-        .withRuntime(new RuntimeOptions(!faults.isEmpty(), admissionPolicy, cpuList, null))
+        .withRuntime(
+            new RuntimeOptions(
+                !faults.isEmpty(),
+                admissionPolicy,
+                cpuList,
+                memoryLimit == null ? null : DataSizes.parseSize(memoryLimit)))
         .withTls(isTls);
   }
 }

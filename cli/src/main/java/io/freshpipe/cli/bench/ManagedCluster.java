@@ -45,10 +45,10 @@ final class ManagedCluster implements NodeControl, AutoCloseable {
     void run() throws IOException;
   }
 
-  void startCluster(ClusterOptions options) throws IOException {
+  void startCluster(ClusterOptions options, LocalCluster.Formatter formatter) throws IOException {
     runUnlessClosed(
         () -> {
-          cluster = LocalCluster.createCluster(directory, options);
+          cluster = LocalCluster.createCluster(directory, options, formatter);
           getCluster().startAllNodes();
         });
   }

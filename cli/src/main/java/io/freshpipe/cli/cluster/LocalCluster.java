@@ -50,8 +50,26 @@ public final class LocalCluster {
     return Files.exists(ClusterDirectory.getManifestFile(root));
   }
 
+  /** Creates the storage of founding nodes. */
+  public interface Formatter {
+    void formatNodes(List<NodeConfig> configs, int partitionCount) throws IOException;
+  }
+
+  public static void formatEmptyNodes(List<NodeConfig> configs, int partitionCount)
+      throws IOException {
+    StorageFormatter formatter = new StorageFormatter(configs.getFirst(), partitionCount);
+    for (NodeConfig config : configs) {
+      formatter.formatStorage(config);
+    }
+  }
+
   /** Formats the nodes of a new cluster. {@link #startAllNodes} starts them. */
   public static LocalCluster createCluster(Path root, ClusterOptions options) throws IOException {
+    return createCluster(root, options, LocalCluster::formatEmptyNodes);
+  }
+
+  public static LocalCluster createCluster(Path root, ClusterOptions options, Formatter formatter)
+      throws IOException {
     StorageFormatter.checkPartitionCount(options.partitionCount());
     for (int nodeId = 1; nodeId <= options.nodeCount(); nodeId++) {
       requireFreePorts(options.getEndpoint(nodeId), Duration.ZERO);
@@ -80,10 +98,7 @@ public final class LocalCluster {
     for (LocalNode node : manifest.nodes()) {
       configs.add(directory.writeConfig(manifest, node.id()));
     }
-    StorageFormatter formatter = new StorageFormatter(configs.getFirst(), options.partitionCount());
-    for (NodeConfig config : configs) {
-      formatter.formatStorage(config);
-    }
+    formatter.formatNodes(configs, options.partitionCount());
     directory.writeManifest(manifest);
     return new LocalCluster(directory);
   }

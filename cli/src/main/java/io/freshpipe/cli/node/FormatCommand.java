@@ -21,7 +21,7 @@ import picocli.CommandLine.Spec;
         "Creates a founding node's storage. Run it once on each founding node of a new cluster.",
     footer = {"%nExample:", "  freshpipe format --config node.yaml --partitions 60"})
 @SuppressWarnings("NullAway.Init") // Fields are injected by picocli.
-public final class FormatCommand implements Callable<Integer> {
+public class FormatCommand implements Callable<Integer> {
   @Spec CommandSpec spec;
 
   @Mixin ConfigOption configOption = new ConfigOption();
@@ -42,7 +42,7 @@ public final class FormatCommand implements Callable<Integer> {
       throw new CommandException(
           "--partitions is required, since " + configOption.path + " has no key 'partitions'");
     }
-    new StorageFormatter(config, partitionCount).formatStorage(config);
+    formatNode(config, partitionCount);
     spec.commandLine()
         .getOut()
         .println(
@@ -53,5 +53,9 @@ public final class FormatCommand implements Callable<Integer> {
                     config.clusterId(),
                     partitionCount));
     return ExitCode.OK;
+  }
+
+  protected void formatNode(NodeConfig config, int partitionCount) throws IOException {
+    new StorageFormatter(config, partitionCount).formatStorage(config);
   }
 }

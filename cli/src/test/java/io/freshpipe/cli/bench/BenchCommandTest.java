@@ -2,6 +2,7 @@ package io.freshpipe.cli.bench;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.freshpipe.bench.workload.WorkloadFile;
 import io.freshpipe.cli.Main;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -20,10 +21,14 @@ class BenchCommandTest {
   private final StringWriter errors = new StringWriter();
 
   private int runBench(String arguments) {
+    return runCommand("bench --workload ../bench/workloads/kestrel.yaml " + arguments);
+  }
+
+  private int runCommand(String arguments) {
     return Main.createCommandLine()
         .setOut(new PrintWriter(output, true))
         .setErr(new PrintWriter(errors, true))
-        .execute(("bench --workload ../bench/workloads/kestrel.yaml " + arguments).split(" ", -1));
+        .execute(arguments.split(" ", -1));
   }
 
   @Test
@@ -44,6 +49,41 @@ class BenchCommandTest {
     assertThat(report.get("checked_value_count").asLong()).isPositive();
     assertThat(report.at("/faults/0/restart_to_ready_ms").asLong()).isPositive();
     assertThat(Files.readAllLines(timeline)).hasSize(51);
+  }
+
+  /** Without replays the read-back checks the seeded rows, and with them the seeded history. */
+  @ParameterizedTest
+  @CsvSource({"max, 1"})
+  void checksAnswersOnASeededHistory(
+      String replayRate, int minPromotionCount, @TempDir Path directory) throws IOException {
+    Path workload = directory.resolve("workload.yaml");
+    Files.writeString(
+        workload,
+        WorkloadFile.formatYaml(WorkloadFile.loadBundled("kestrel.yaml").divideKeys(100))
+            .replace("events_per_second_per_node: 3000.0", "events_per_second_per_node: 5.0"));
+    Path template = directory.resolve("template");
+    assertThat(
+            runCommand(
+                "bench seed --density-percent 4 --uuid-churn-percent 2 --workload "
+                    + workload
+                    + " --output-dir "
+                    + template))
+        .as(errors::toString)
+        .isZero();
+    output.getBuffer().setLength(0);
+
+    int exitCode =
+        runCommand(
+            "bench --partitions 3 --history-events 2000 --load-factor 0.1 --warm-up 1s --duration 8s --json --replay-rate "
+                + replayRate
+                + " --seeded-history "
+                + template);
+
+    assertThat(exitCode).as(errors.toString()).isZero();
+    JsonNode report = JsonMapper.shared().readTree(output.toString());
+    assertThat(report.get("read_back_key_count").asLong()).isGreaterThan(1000);
+    assertThat(report.get("promoted_version_count").asInt())
+        .isGreaterThanOrEqualTo(minPromotionCount);
   }
 
   @ParameterizedTest

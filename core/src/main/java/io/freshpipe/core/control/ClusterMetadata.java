@@ -51,6 +51,11 @@ public record ClusterMetadata(
    */
   public static ClusterMetadata createInitial(
       String clusterId, List<NodeInfo> foundingNodes, int partitionCount) {
+    return createInitial(clusterId, foundingNodes, partitionCount, Catalog.EMPTY);
+  }
+
+  public static ClusterMetadata createInitial(
+      String clusterId, List<NodeInfo> foundingNodes, int partitionCount, Catalog catalog) {
     if (partitionCount < 1 || partitionCount > MAX_PARTITION_COUNT) {
       throw new IllegalArgumentException(
           "partitionCount is " + partitionCount + ", expected 1 to " + MAX_PARTITION_COUNT);
@@ -77,7 +82,7 @@ public record ClusterMetadata(
         nodes,
         partitions.getFirst(),
         new IndexPlanner(nodes, Set.of(), Set.of()).addInitialCopies(partitions),
-        Catalog.EMPTY,
+        catalog,
         Map.of(),
         List.of());
   }

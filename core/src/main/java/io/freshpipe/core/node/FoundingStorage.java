@@ -4,6 +4,9 @@ import io.freshpipe.core.control.ClusterMetadata;
 import io.freshpipe.core.control.ControlPlane;
 import io.freshpipe.core.control.MetadataCodec;
 import io.freshpipe.core.control.Placement;
+import io.freshpipe.core.freshness.IndexedWatermark;
+import io.freshpipe.core.freshness.Watermark;
+import io.freshpipe.core.partition.SnapshotStateCodec;
 import io.freshpipe.core.raft.LogSnapshot;
 import io.freshpipe.core.raft.SharedWal;
 import io.freshpipe.core.runtime.FileStore;
@@ -18,11 +21,13 @@ public final class FoundingStorage {
   /**
    * Writes a founding node's share of a new cluster to empty storage.
    *
+   * @param logStart the offset and source time after which each partition's log starts
    * @param onDurable runs as a callback of {@code device}, once the storage is complete
    */
   public static void formatStorage(
       int nodeId,
       ClusterMetadata metadata,
+      Watermark logStart,
       WalDevice device,
       FileStore files,
       NodeClock clock,
@@ -41,7 +46,7 @@ public final class FoundingStorage {
         byte[] state =
             groupId == ClusterMetadata.METADATA_GROUP
                 ? MetadataCodec.encodeMetadata(metadata)
-                : new byte[0];
+                : SnapshotStateCodec.encodeMark(new IndexedWatermark(0, logStart));
         wal.createGroup(
             groupId, LogSnapshot.createFounding(placement.target(), placement.epoch(), state));
       }

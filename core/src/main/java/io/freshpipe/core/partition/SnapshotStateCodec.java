@@ -10,12 +10,12 @@ import io.freshpipe.protocol.MalformedDataException;
 /**
  * The state in a partition's {@link LogSnapshot}: the offset and source time of its last record.
  */
-final class SnapshotStateCodec {
+public final class SnapshotStateCodec {
   private static final int FORMAT_VERSION = 1;
 
   private SnapshotStateCodec() {}
 
-  static byte[] encodeMark(IndexedWatermark snapshotWatermark) {
+  public static byte[] encodeMark(IndexedWatermark snapshotWatermark) {
     ByteWriter writer = new ByteWriter();
     writer.writeByte(FORMAT_VERSION);
     writer.writeVarLong(snapshotWatermark.getOffset());

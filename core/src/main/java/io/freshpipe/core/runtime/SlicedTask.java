@@ -17,6 +17,19 @@ public interface SlicedTask<T> extends AutoCloseable {
   @Override
   default void close() throws IOException {}
 
+  /**
+   * Runs all slices on the calling thread, and closes the task. It is for tools, not for a node.
+   */
+  static <T> T runToCompletion(SlicedTask<T> task) throws IOException {
+    try (task) {
+      T result;
+      do {
+        result = task.runSlice();
+      } while (result == null);
+      return result;
+    }
+  }
+
   /** Releases a result that is not delivered because the task was cancelled meanwhile. */
   default void discardResult(T result) {}
 }

@@ -6,6 +6,7 @@ import io.freshpipe.core.control.AdminResult;
 import io.freshpipe.core.control.ClusterMetadata;
 import io.freshpipe.core.control.NodeInfo;
 import io.freshpipe.core.control.NodeRole;
+import io.freshpipe.core.freshness.Watermark;
 import io.freshpipe.core.node.FoundingStorage;
 import io.freshpipe.core.node.NodeSettings;
 import io.freshpipe.core.partition.LogTuning;
@@ -162,6 +163,7 @@ final class SimulatedCluster implements AutoCloseable {
       FoundingStorage.formatStorage(
           machine.getId(),
           metadata,
+          Watermark.INITIAL,
           machine.getDisk().openWal(_ -> {}),
           machine.getDisk().getFiles(),
           new SimulatedClock(timeline, random, () -> 0),
