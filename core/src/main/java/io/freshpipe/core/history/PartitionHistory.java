@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
@@ -143,33 +144,27 @@ public final class PartitionHistory {
 
   /**
    * Finds which candidates are in history with the same stream, entity, key, event id and event
-   * time. The answer is exact: the lookup fails if missing offsets could change it.
+   * time; a backfill row on a whole second also matches a live record in that second. The answer is
+   * exact: the lookup fails if missing offsets could change it.
    *
    * @param records concatenated records, which must not change until a callback runs
-   * @param candidates the indexes of the records to look up; {@code onResult} receives a subset
+   * @param candidates the indexes of the records to look up; {@code onResult} receives the copies
+   *     by these indexes
    */
   public void findDuplicates(
       byte[] records,
       BitSet candidates,
-      Consumer<BitSet> onResult,
-      Consumer<Exception> onFailure,
-      WorkClass workClass) {
+      boolean isBackfill,
+      Consumer<Map<Integer, StoredCopy>> onResult,
+      Consumer<Exception> onFailure) {
     BitSet copy = (BitSet) candidates.clone();
     runAfterLoad(
         () -> {
           long maxMissingTime = segments.refreshCoverage().getMaxMissingEventTime(sealedOffset);
           DuplicateLookupTask task =
               new DuplicateLookupTask(
-                  pinSnapshot(), resources.getCache(), records, copy, false, maxMissingTime);
-          submitTask(
-              workClass,
-              task,
-              copies -> {
-                BitSet duplicates = new BitSet();
-                copies.keySet().forEach(duplicates::set);
-                onResult.accept(duplicates);
-              },
-              onFailure);
+                  pinSnapshot(), resources.getCache(), records, copy, isBackfill, maxMissingTime);
+          submitTask(isBackfill ? WorkClass.REPLAY : WorkClass.LIVE, task, onResult, onFailure);
         });
   }
 

@@ -2,7 +2,10 @@ package io.freshpipe.core.history;
 
 /** Receives the identities of recent live records on a worker. Arrays are valid during the call. */
 public interface RecentRecordConsumer {
-  /** {@code maxSourceTime} is an upper bound of the record's source time. */
+  /**
+   * {@code maxSourceTime} is an upper bound of the record's source time, and {@code fieldsHash} is
+   * from {@link FieldHasher}.
+   */
   void accept(
       int streamId,
       int entityId,
@@ -12,6 +15,7 @@ public interface RecentRecordConsumer {
       byte[] eventIdArray,
       int eventIdStart,
       int eventIdLength,
+      int fieldsHash,
       long eventTime,
       long maxSourceTime);
 }

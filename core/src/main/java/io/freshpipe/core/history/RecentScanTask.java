@@ -1,10 +1,12 @@
 package io.freshpipe.core.history;
 
 import io.freshpipe.core.runtime.SlicedTask;
+import io.freshpipe.protocol.record.RecordTimes;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Iterator;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,10 +21,12 @@ final class RecentScanTask implements SlicedTask<Long> {
   private final RecentRecordConsumer consumer;
   private final Iterator<SegmentRange> ranges;
   private final Deque<SectionScan> scans = new ArrayDeque<>();
+  private final FieldHasher hasher = new FieldHasher();
   private @Nullable SegmentScanner scanner;
   private long maxOmittedTime;
 
-  private record SectionScan(SegmentRange range, long sectionId, long maxSourceTime) {}
+  private record SectionScan(
+      SegmentRange range, long sectionId, int fieldCount, long maxSourceTime) {}
 
   RecentScanTask(
       HistorySnapshot snapshot,
@@ -47,7 +51,12 @@ final class RecentScanTask implements SlicedTask<Long> {
     }
     if (scanner == null) {
       scanner =
-          new SegmentScanner(scan.range(), scan.sectionId(), new int[0], true, Long.MIN_VALUE);
+          new SegmentScanner(
+              scan.range(),
+              scan.sectionId(),
+              IntStream.range(0, scan.fieldCount()).toArray(),
+              true,
+              Long.MIN_VALUE);
     }
     for (int i = 0; i < RECORDS_PER_SLICE; i++) {
       if (!scanner.next()) {
@@ -75,7 +84,9 @@ final class RecentScanTask implements SlicedTask<Long> {
       boolean hasLiveRecords = section.maxLiveTime() != Long.MIN_VALUE;
       if (hasLiveRecords
           && Math.max(summary.maxLiveSourceTime(), section.maxLiveTime()) >= minTimeMillis) {
-        scans.add(new SectionScan(range, section.sectionId(), summary.maxLiveSourceTime()));
+        scans.add(
+            new SectionScan(
+                range, section.sectionId(), section.fieldCount(), summary.maxLiveSourceTime()));
       } else {
         maxOmittedTime = Math.max(maxOmittedTime, section.maxTime());
       }
@@ -84,7 +95,11 @@ final class RecentScanTask implements SlicedTask<Long> {
 
   private void visitRecord(SectionScan scan, SegmentScanner record) {
     long eventTime = record.getTimeMillis();
-    if (record.isBackfill() || Math.max(scan.maxSourceTime(), eventTime) < minTimeMillis) {
+    long sourceTime =
+        record.getSourceTimeMillis() == RecordTimes.UNKNOWN_SOURCE_TIME
+            ? scan.maxSourceTime()
+            : record.getSourceTimeMillis();
+    if (record.isBackfill() || Math.max(sourceTime, eventTime) < minTimeMillis) {
       maxOmittedTime = Math.max(maxOmittedTime, eventTime);
       return;
     }
@@ -97,7 +112,8 @@ final class RecentScanTask implements SlicedTask<Long> {
         record.getEventIdArray(),
         record.getEventIdStart(),
         record.getEventIdLength(),
+        hasher.hashStoredFields(record),
         eventTime,
-        scan.maxSourceTime());
+        sourceTime);
   }
 }

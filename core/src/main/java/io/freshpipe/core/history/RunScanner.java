@@ -73,6 +73,11 @@ public final class RunScanner implements RecordBlock {
   }
 
   @Override
+  public long getSourceTime(int recordIndex) {
+    return records.getSourceTime(recordIndex);
+  }
+
+  @Override
   public boolean isBackfill(int recordIndex) {
     return (positions[recordIndex] & 1) != 0;
   }

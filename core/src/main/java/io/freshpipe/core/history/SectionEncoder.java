@@ -1,6 +1,7 @@
 package io.freshpipe.core.history;
 
 import io.freshpipe.protocol.ByteWriter;
+import io.freshpipe.protocol.record.RecordTimes;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -57,7 +58,10 @@ final class SectionEncoder {
     maxTime = Math.max(maxTime, time);
     if (!record.isBackfill()) {
       maxLiveTime = Math.max(maxLiveTime, time);
-      hasFutureDatedRecords |= record.getOrderTimeMillis() < time;
+      long sourceTime = record.getSourceTimeMillis();
+      hasFutureDatedRecords |=
+          sourceTime != RecordTimes.UNKNOWN_SOURCE_TIME
+              && time >= sourceTime + RecordTimes.MAX_ORDER_LEAD_MILLIS;
     }
   }
 

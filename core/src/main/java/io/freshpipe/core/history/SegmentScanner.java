@@ -228,6 +228,10 @@ public final class SegmentScanner implements SortedRecords, Closeable {
         : (int) Math.min(section.recordCount(), SegmentFormat.MAX_BLOCK_RECORDS);
   }
 
+  long getSourceTime(int recordIndex) {
+    return sourceTimes[recordIndex];
+  }
+
   long getOrderTime(int recordIndex) {
     return RecordTimes.computeOrderTime(
         times[recordIndex], sourceTimes[recordIndex], (positions[recordIndex] & 1) != 0);

@@ -25,9 +25,6 @@ interface SortedRecords extends FieldValues {
 
   boolean isBackfill();
 
-  /** Returns the record's source time, or {@link RecordTimes#UNKNOWN_SOURCE_TIME}. */
-  long getSourceTimeMillis();
-
   @Override
   default long getOrderTimeMillis() {
     return RecordTimes.computeOrderTime(getTimeMillis(), getSourceTimeMillis(), isBackfill());

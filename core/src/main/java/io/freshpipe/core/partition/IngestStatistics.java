@@ -14,13 +14,22 @@ public final class IngestStatistics {
    * One stream's totals since the node started.
    *
    * @param delaySumMillis the sum of source time minus event time
+   * @param lastSourceTime 0 before the first live record
+   * @param conflictCount the duplicates, live or backfilled, whose fields differed from the stored
+   *     copy
    */
-  public record Sample(int streamId, long recordCount, long delaySumMillis, long lastSourceTime) {}
+  public record Sample(
+      int streamId,
+      long recordCount,
+      long delaySumMillis,
+      long lastSourceTime,
+      long conflictCount) {}
 
   private static final class Totals {
     long recordCount;
     long delaySumMillis;
     long lastSourceTime;
+    long conflictCount;
   }
 
   public HotKeyTracker getHotKeys() {
@@ -35,8 +44,13 @@ public final class IngestStatistics {
                     entry.getKey(),
                     entry.getValue().recordCount,
                     entry.getValue().delaySumMillis,
-                    entry.getValue().lastSourceTime))
+                    entry.getValue().lastSourceTime,
+                    entry.getValue().conflictCount))
         .toList();
+  }
+
+  void addConflict(int streamId) {
+    totalsByStreamId.computeIfAbsent(streamId, _ -> new Totals()).conflictCount++;
   }
 
   void addRecord(int partition, RecordCursor record, long sourceTime) {

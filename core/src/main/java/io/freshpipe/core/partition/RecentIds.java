@@ -3,9 +3,13 @@ package io.freshpipe.core.partition;
 import com.dynatrace.hash4j.hashing.HashValue128;
 import com.dynatrace.hash4j.hashing.Hasher128;
 import com.dynatrace.hash4j.hashing.Hashing;
+import io.freshpipe.core.history.FieldHasher;
+import io.freshpipe.core.history.StoredCopy;
 import io.freshpipe.protocol.ByteWriter;
 import io.freshpipe.protocol.record.RecordCursor;
+import io.freshpipe.protocol.record.RecordTimes;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The identities of a partition's recent records, for finding duplicates without reading history.
@@ -20,8 +24,8 @@ final class RecentIds {
   /** The promised 2 minutes, and a margin for rounding and for clock error between leaders. */
   static final long RESEND_WINDOW_MILLIS = 125_000;
 
-  /** A slot of 16 bytes at a load of one half. A steady stream's mean load is higher. */
-  static final long BYTES_PER_ID = 32;
+  /** A slot of 20 bytes at a load of one half. A steady stream's mean load is higher. */
+  static final long BYTES_PER_ID = 40;
 
   private static final Hasher128 HASHER = Hashing.xxh3_128();
   private static final int SHARD_COUNT = 32;
@@ -38,19 +42,22 @@ final class RecentIds {
   private static final double RESIZED_LOAD_STEP = 0.15 / SHARD_COUNT;
 
   // A slot is two longs. The first has 64 hash bits, or 0 if the slot is free. The second has the
-  // event time's fingerprint (32 bits), 7 hash bits, the live flag, and the low 24 bits of the
-  // record's time in seconds. The shard's index is 5 more hash bits.
+  // event time's low 32 bits, 7 hash bits, the live flag, and the low 24 bits of the
+  // record's time in seconds. The shard's index is 5 more hash bits. fieldsHashes has an int for
+  // each slot.
   private static final int SLOT_LONGS = 2;
-  private static final long FINGERPRINT_MASK = -1L << Integer.SIZE;
+
   private static final long HASH_MASK = 0xFE00_0000L;
   private static final long LIVE_FLAG = 1L << 24;
   private static final long SECONDS_MASK = LIVE_FLAG - 1;
 
   private final long[][] shards = new long[SHARD_COUNT][];
+  private final int[][] fieldsHashes = new int[SHARD_COUNT][];
   private final int[] usedSlotCounts = new int[SHARD_COUNT];
   private final ByteWriter identity = new ByteWriter();
   private long hashHigh;
   private long hashLow;
+  private int fieldsHash;
   private long newestSeconds;
   private long horizonMillis = Long.MIN_VALUE;
   private EvictionLimit evictionLimit = new EvictionLimit(0, 0);
@@ -67,9 +74,11 @@ final class RecentIds {
   /** The hashes and event times of consecutive records. */
   static final class Identities {
     private final long[] values;
+    private final int[] fieldsHashes;
 
     private Identities(int recordCount) {
       values = new long[3 * recordCount];
+      fieldsHashes = new int[recordCount];
     }
 
     long getEventTime(int recordIndex) {
@@ -89,6 +98,7 @@ final class RecentIds {
       identities.values[i] = hashHigh;
       identities.values[i + 1] = hashLow;
       identities.values[i + 2] = cursor.getTimeMillis();
+      identities.fieldsHashes[i / 3] = fieldsHash;
     }
     return identities;
   }
@@ -100,6 +110,7 @@ final class RecentIds {
     }
     hashHigh = identities.values[3 * recordIndex];
     hashLow = identities.values[3 * recordIndex + 1];
+    fieldsHash = identities.fieldsHashes[recordIndex];
   }
 
   /** Selects the identity that the next calls refer to. */
@@ -112,7 +123,8 @@ final class RecentIds {
         record.getKeyLength(),
         record.getArray(),
         record.getEventIdStart(),
-        record.getEventIdLength());
+        record.getEventIdLength(),
+        FieldHasher.hashFields(record));
   }
 
   void selectIdentity(
@@ -123,7 +135,9 @@ final class RecentIds {
       int keyLength,
       byte[] idArray,
       int idStart,
-      int idLength) {
+      int idLength,
+      int recordFieldsHash) {
+    fieldsHash = recordFieldsHash;
     identity.truncate(0);
     identity.writeVarLong(streamId);
     identity.writeVarLong(entityId);
@@ -135,27 +149,27 @@ final class RecentIds {
   }
 
   /**
-   * Returns whether the table holds a copy of the selected record, which arrives at {@code
-   * nowMillis}.
+   * Returns the closest copy of the selected record, which arrives at {@code nowMillis}, or null.
    */
-  boolean containsCopy(long eventTime, boolean isLive, long nowMillis) {
-    long[] slots = shards[getShardIndex(hashLow)];
+  @Nullable StoredCopy findCopy(long eventTime, boolean isLive, long nowMillis) {
+    int shardIndex = getShardIndex(hashLow);
+    long[] slots = shards[shardIndex];
     if (slots.length == 0) {
-      return false;
+      return null;
     }
+    StoredCopy copy = null;
     for (int slot = getHomeSlot(hashHigh, slots);
         slots[slot] != 0;
         slot = getNextSlot(slot, slots)) {
-      if (matchesIdentity(slots, slot)) {
-        long fields = slots[slot + 1];
-        boolean isRecentLive =
-            isLive(fields) && nowMillis - getTimeMillis(fields) <= RESEND_WINDOW_MILLIS;
-        if (hasEventTime(fields, eventTime) || (isLive && isRecentLive)) {
-          return true;
-        }
+      if (matchesIdentity(slots, slot)
+          && matchesTime(slots[slot + 1], eventTime, isLive, nowMillis)) {
+        boolean isConflict = fieldsHashes[shardIndex][slot / SLOT_LONGS] != fieldsHash;
+        copy =
+            StoredCopy.selectClosest(
+                copy, new StoredCopy(isConflict, getTimeMillis(slots[slot + 1])));
       }
     }
-    return false;
+    return copy;
   }
 
   void addRecord(long eventTime, boolean isLive, long sourceTime) {
@@ -169,13 +183,15 @@ final class RecentIds {
     }
     long seconds = (isLive ? Math.max(sourceTime, eventTime) : sourceTime) / 1000;
     newestSeconds = Math.max(newestSeconds, seconds);
-    insertSlot(
-        shards[shardIndex],
-        hashHigh,
-        computeFingerprint(eventTime)
-            | (hashLow & HASH_MASK)
-            | (isLive ? LIVE_FLAG : 0)
-            | (seconds & SECONDS_MASK));
+    int slot =
+        insertSlot(
+            shards[shardIndex],
+            hashHigh,
+            (eventTime << Integer.SIZE)
+                | (hashLow & HASH_MASK)
+                | (isLive ? LIVE_FLAG : 0)
+                | (seconds & SECONDS_MASK));
+    fieldsHashes[shardIndex][slot / SLOT_LONGS] = fieldsHash;
     usedSlotCounts[shardIndex]++;
     if (!isLive) {
       raiseHorizon(eventTime);
@@ -196,7 +212,7 @@ final class RecentIds {
         slots[slot] = 0;
         usedSlotCounts[shardIndex]--;
         for (slot = getNextSlot(slot, slots); slots[slot] != 0; slot = getNextSlot(slot, slots)) {
-          reinsertSlot(slots, slot, slots);
+          reinsertSlot(slots, fieldsHashes[shardIndex], slot, shardIndex);
         }
         return;
       }
@@ -261,16 +277,19 @@ final class RecentIds {
     if (length == oldSlots.length && keptCount == usedSlotCounts[shardIndex]) {
       return;
     }
-    long[] slots = length == oldSlots.length ? oldSlots : new long[length];
+    int[] oldHashes = fieldsHashes[shardIndex];
+    if (length != oldSlots.length) {
+      shards[shardIndex] = new long[length];
+      fieldsHashes[shardIndex] = new int[slotCount];
+    }
     // No probe sequence crosses freeSlot, so from there each entry moves only into visited slots.
     for (int i = 0, slot = freeSlot; i < oldSlots.length; i += SLOT_LONGS) {
       if (oldSlots[slot] != 0) {
-        reinsertSlot(oldSlots, slot, slots);
+        reinsertSlot(oldSlots, oldHashes, slot, shardIndex);
       }
       slot = getNextSlot(slot, oldSlots);
     }
-    memoryBytes += (long) (slots.length - oldSlots.length) * Long.BYTES;
-    shards[shardIndex] = slots;
+    memoryBytes += (long) (length - oldSlots.length) * (Long.BYTES + Integer.BYTES / SLOT_LONGS);
     usedSlotCounts[shardIndex] = keptCount;
   }
 
@@ -300,28 +319,40 @@ final class RecentIds {
     return (newestSeconds - ((newestSeconds - fields) & SECONDS_MASK)) * 1000 + 999;
   }
 
-  private static void reinsertSlot(long[] source, int slot, long[] target) {
-    long hash = source[slot];
-    source[slot] = 0;
-    insertSlot(target, hash, source[slot + 1]);
+  private boolean matchesTime(long fields, long eventTime, boolean isLive, long nowMillis) {
+    if (!isLive(fields)) {
+      return hasEventTime(fields, eventTime);
+    }
+    return (isLive && nowMillis - getTimeMillis(fields) <= RESEND_WINDOW_MILLIS)
+        || decodeEventTime(fields, eventTime)
+            <= RecordTimes.computeMaxLiveCopyTime(eventTime, !isLive);
   }
 
-  private static void insertSlot(long[] slots, long hash, long fields) {
+  private void reinsertSlot(long[] source, int[] sourceHashes, int slot, int shardIndex) {
+    long hash = source[slot];
+    source[slot] = 0;
+    int targetSlot = insertSlot(shards[shardIndex], hash, source[slot + 1]);
+    fieldsHashes[shardIndex][targetSlot / SLOT_LONGS] = sourceHashes[slot / SLOT_LONGS];
+  }
+
+  /** Returns the slot that it has filled. */
+  private static int insertSlot(long[] slots, long hash, long fields) {
     int slot = getHomeSlot(hash, slots);
     while (slots[slot] != 0) {
       slot = getNextSlot(slot, slots);
     }
     slots[slot] = hash;
     slots[slot + 1] = fields;
+    return slot;
   }
 
-  /** Fibonacci hashing: two times that are less than 34 days apart never share a fingerprint. */
-  private static long computeFingerprint(long eventTime) {
-    return eventTime * 0x9E37_79B9_7F4A_7C15L & FINGERPRINT_MASK;
+  /** Returns the lowest time from {@code minTime} on that has the slot's 32 bits (49 days). */
+  private static long decodeEventTime(long fields, long minTime) {
+    return minTime + Integer.toUnsignedLong((int) (fields >>> Integer.SIZE) - (int) minTime);
   }
 
   private static boolean hasEventTime(long fields, long eventTime) {
-    return (fields & FINGERPRINT_MASK) == computeFingerprint(eventTime);
+    return decodeEventTime(fields, eventTime) == eventTime;
   }
 
   private static boolean isLive(long fields) {

@@ -104,10 +104,19 @@ final class RecentIdsMaintainer {
             idArray,
             idStart,
             idLength,
+            fieldsHash,
             eventTime,
             sourceTime) -> {
           ids.selectIdentity(
-              streamId, entityId, keyArray, keyStart, keyLength, idArray, idStart, idLength);
+              streamId,
+              entityId,
+              keyArray,
+              keyStart,
+              keyLength,
+              idArray,
+              idStart,
+              idLength,
+              fieldsHash);
           ids.addRecord(eventTime, true, sourceTime);
         },
         horizon -> {

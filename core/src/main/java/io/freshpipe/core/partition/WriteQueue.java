@@ -1,6 +1,6 @@
 package io.freshpipe.core.partition;
 
-import io.freshpipe.core.runtime.WorkClass;
+import io.freshpipe.core.history.StoredCopy;
 import io.freshpipe.protocol.ByteWriter;
 import io.freshpipe.protocol.MalformedDataException;
 import io.freshpipe.protocol.message.ErrorCode;
@@ -112,7 +112,7 @@ final class WriteQueue {
     final Write request;
     final Consumer<Response> reply;
     final long arrivalNanos;
-    final BitSet duplicates = new BitSet();
+    final DuplicateSet duplicates = new DuplicateSet();
     int recordCount;
     // The log's end after the append.
     long index;
@@ -219,7 +219,11 @@ final class WriteQueue {
       PendingWrite write = commitQueue.removeFirst();
       write.reply.accept(
           new Response.Written(
-              write.request.requestId(), write.lastOffset, write.sourceTime, write.duplicates));
+              write.request.requestId(),
+              write.lastOffset,
+              write.sourceTime,
+              write.duplicates.getIndexes(),
+              write.duplicates.getDetails()));
     }
   }
 
@@ -311,9 +315,10 @@ final class WriteQueue {
         .findDuplicates(
             write.request.records(),
             candidates,
-            duplicates -> {
+            write.request.backfill(),
+            copies -> {
               if (lookups.containsKey(write)) {
-                write.duplicates.or(duplicates);
+                write.duplicates.setHistoryCopies(copies);
                 // The lookup's eviction limit must hold until the last record is checked.
                 appendWrite(write);
                 lookups.remove(write);
@@ -323,8 +328,7 @@ final class WriteQueue {
               if (lookups.remove(write) != null) {
                 fail(write, ErrorCode.UNAVAILABLE, "the history lookup failed: " + failure);
               }
-            },
-            write.request.backfill() ? WorkClass.REPLAY : WorkClass.LIVE);
+            });
     return true;
   }
 
@@ -345,9 +349,13 @@ final class WriteQueue {
     resetCursor(write);
     for (int i = 0; cursor.next(); i++) {
       recentIds.selectIdentity(identities, i);
-      if (write.duplicates.get(i)
-          || recentIds.containsCopy(cursor.getTimeMillis(), isLive, sourceTime)) {
-        write.duplicates.set(i);
+      StoredCopy copy =
+          write.duplicates.checkRecord(
+              i, recentIds.findCopy(cursor.getTimeMillis(), isLive, sourceTime), sourceTime);
+      if (copy != null) {
+        if (copy.isConflict()) {
+          host.getIngestStatistics().addConflict(cursor.getStreamId());
+        }
         continue;
       }
       recentIds.addRecord(cursor.getTimeMillis(), isLive, sourceTime);

@@ -115,7 +115,7 @@ class HistoryLookupTest {
     CompletableFuture<Long> result = new CompletableFuture<>();
     source.history.scanRecentRecords(
         minTime,
-        (_, _, key, keyStart, keyLength, id, idStart, idLength, _, sourceTime) ->
+        (_, _, key, keyStart, keyLength, id, idStart, idLength, _, _, sourceTime) ->
             yielded.add(
                 String.join(
                     " ",

@@ -8,7 +8,6 @@ import io.freshpipe.core.runtime.MemoryFileStore;
 import io.freshpipe.core.runtime.NodeClock;
 import io.freshpipe.core.runtime.NodeRuntime;
 import io.freshpipe.core.runtime.RemoteFiles;
-import io.freshpipe.core.runtime.WorkClass;
 import io.freshpipe.protocol.catalog.Catalog;
 import io.freshpipe.protocol.record.RecordBatch;
 import io.freshpipe.protocol.record.ValueTag;
@@ -90,13 +89,24 @@ final class TestReplica implements NodeClock, RemoteFiles {
   }
 
   BitSet findDuplicates(List<TestEvent> events, BitSet candidates) {
-    CompletableFuture<BitSet> result = new CompletableFuture<>();
+    BitSet duplicates = new BitSet();
+    findCopies(events, candidates, false).keySet().forEach(duplicates::set);
+    return duplicates;
+  }
+
+  StoredCopy findCopy(TestEvent event, boolean isBackfill) {
+    return findCopies(List.of(event), BitSet.valueOf(new long[] {1}), isBackfill).get(0);
+  }
+
+  private Map<Integer, StoredCopy> findCopies(
+      List<TestEvent> events, BitSet candidates, boolean isBackfill) {
+    CompletableFuture<Map<Integer, StoredCopy>> result = new CompletableFuture<>();
     history.findDuplicates(
         TestEvent.encodeAll(events).toByteArray(),
         candidates,
+        isBackfill,
         result::complete,
-        result::completeExceptionally,
-        WorkClass.LIVE);
+        result::completeExceptionally);
     return awaitResult(result);
   }
 

@@ -17,22 +17,22 @@ class RecentIdsTest {
     selectIdentity("c-1", "p-1");
     ids.addRecord(NOW, true, NOW);
 
-    assertThat(ids.containsCopy(NOW + 120_000, true, NOW + 120_000)).isTrue();
-    assertThat(ids.containsCopy(NOW + 130_000, true, NOW + 130_000)).isFalse();
-    assertThat(ids.containsCopy(NOW, true, NOW + 130_000)).isTrue();
+    assertThat(containsCopy(NOW + 120_000, true, NOW + 120_000)).isTrue();
+    assertThat(containsCopy(NOW + 130_000, true, NOW + 130_000)).isFalse();
+    assertThat(containsCopy(NOW, true, NOW + 130_000)).isTrue();
   }
 
   @Test
   void matchesBackfillOnlyWithTheSameEventTime() {
     selectIdentity("c-1", "live");
     ids.addRecord(NOW, true, NOW);
-    assertThat(ids.containsCopy(NOW, false, NOW)).isTrue();
-    assertThat(ids.containsCopy(NOW - 1, false, NOW)).isFalse();
+    assertThat(containsCopy(NOW, false, NOW)).isTrue();
+    assertThat(containsCopy(NOW - 1, false, NOW)).isFalse();
 
     selectIdentity("c-1", "backfilled");
     ids.addRecord(NOW - 5, false, NOW);
-    assertThat(ids.containsCopy(NOW - 5, true, NOW)).isTrue();
-    assertThat(ids.containsCopy(NOW, true, NOW)).isFalse();
+    assertThat(containsCopy(NOW - 5, true, NOW)).isTrue();
+    assertThat(containsCopy(NOW, true, NOW)).isFalse();
   }
 
   @Test
@@ -41,7 +41,7 @@ class RecentIdsTest {
     ids.addRecord(NOW, true, NOW);
 
     selectIdentity("12", "3");
-    assertThat(ids.containsCopy(NOW, true, NOW)).isFalse();
+    assertThat(containsCopy(NOW, true, NOW)).isFalse();
   }
 
   @Test
@@ -50,7 +50,7 @@ class RecentIdsTest {
     ids.addRecord(NOW, true, NOW);
     ids.discardRecord(NOW);
 
-    assertThat(ids.containsCopy(NOW, true, NOW)).isFalse();
+    assertThat(containsCopy(NOW, true, NOW)).isFalse();
   }
 
   @Test
@@ -74,7 +74,7 @@ class RecentIdsTest {
     int evictedCount = 0;
     for (int i = 0; i < recordCount; i++) {
       selectIdentity("c-" + i % 100, "p-" + i);
-      if (!ids.containsCopy(eventTimes[i], true, sourceTime)) {
+      if (!containsCopy(eventTimes[i], true, sourceTime)) {
         evictedCount++;
         assertThat(ids.needsHistoryLookup(eventTimes[i])).isTrue();
         assertThat(NOW + i * 20L).isLessThan(sourceTime - 30_000);
@@ -97,7 +97,7 @@ class RecentIdsTest {
 
     for (int i = 0; i < recordCount; i++) {
       selectIdentity("c-1", "p-" + i);
-      assertThat(ids.containsCopy(NOW, true, NOW)).isEqualTo(i % 3 != 0);
+      assertThat(containsCopy(NOW, true, NOW)).isEqualTo(i % 3 != 0);
     }
   }
 
@@ -109,7 +109,7 @@ class RecentIdsTest {
       selectIdentity("c-1", "p-" + i);
       ids.addRecord(NOW + i, true, NOW + i);
       selectIdentity("c-1", "p-" + Math.max(0, i - windowCount));
-      if (!ids.containsCopy(0, true, NOW + i)) {
+      if (!containsCopy(0, true, NOW + i)) {
         fail("the id from " + windowCount + " ms before record " + i + " is missing");
       }
     }
@@ -126,7 +126,7 @@ class RecentIdsTest {
     }
 
     selectIdentity("c-1", "p-0");
-    assertThat(ids.containsCopy(NOW, false, NOW)).isTrue();
+    assertThat(containsCopy(NOW, false, NOW)).isTrue();
   }
 
   @Test
@@ -140,9 +140,45 @@ class RecentIdsTest {
     }
   }
 
+  @Test
+  void matchesBackfillOnAWholeSecondWithLiveRecordsOfThatSecondOnly() {
+    selectIdentity("c-1", "live");
+    ids.addRecord(NOW + 999, true, NOW);
+    assertThat(containsCopy(NOW, false, NOW)).isTrue();
+    assertThat(containsCopy(NOW + 1, false, NOW)).isFalse();
+    assertThat(containsCopy(NOW + 1000, false, NOW)).isFalse();
+    assertThat(containsCopy(NOW - 1000, false, NOW)).isFalse();
+    assertThat(containsCopy(NOW, true, NOW + 200_000)).isFalse();
+
+    selectIdentity("c-1", "backfilled");
+    ids.addRecord(NOW + 5, false, NOW);
+    assertThat(containsCopy(NOW, false, NOW)).isFalse();
+  }
+
+  @Test
+  void detectsConflictsAfterSlotsHaveMoved() {
+    for (int i = 0; i < 6000; i++) {
+      selectIdentity("c-1", "p-" + i, i);
+      ids.addRecord(NOW, true, NOW);
+    }
+    for (int i = 0; i < 6000; i++) {
+      selectIdentity("c-1", "p-" + i, i + i % 2);
+      assertThat(ids.findCopy(NOW, true, NOW).isConflict()).isEqualTo(i % 2 == 1);
+      ids.discardRecord(NOW);
+    }
+  }
+
+  private boolean containsCopy(long eventTime, boolean isLive, long nowMillis) {
+    return ids.findCopy(eventTime, isLive, nowMillis) != null;
+  }
+
   private void selectIdentity(String key, String eventId) {
+    selectIdentity(key, eventId, 0);
+  }
+
+  private void selectIdentity(String key, String eventId, int fieldsHash) {
     byte[] keyBytes = key.getBytes(StandardCharsets.UTF_8);
     byte[] idBytes = eventId.getBytes(StandardCharsets.UTF_8);
-    ids.selectIdentity(1, 1, keyBytes, 0, keyBytes.length, idBytes, 0, idBytes.length);
+    ids.selectIdentity(1, 1, keyBytes, 0, keyBytes.length, idBytes, 0, idBytes.length, fieldsHash);
   }
 }

@@ -31,9 +31,28 @@ public sealed interface Response {
    * lastOffset}.
    *
    * @param duplicates the indexes of the duplicate records in the request
+   * @param duplicateDetails one for each duplicate, in order; empty if the node sent none
    */
-  record Written(long requestId, long lastOffset, long sourceTime, BitSet duplicates)
-      implements Response {}
+  record Written(
+      long requestId,
+      long lastOffset,
+      long sourceTime,
+      BitSet duplicates,
+      List<Duplicate> duplicateDetails)
+      implements Response {
+    public Written(long requestId, long lastOffset, long sourceTime, BitSet duplicates) {
+      this(requestId, lastOffset, sourceTime, duplicates, List.of());
+    }
+  }
+
+  /**
+   * How a duplicate record relates to its stored copy.
+   *
+   * @param conflict whether their fields differ
+   * @param ageMillis how long ago the copy was appended, or {@link Long#MAX_VALUE} if it has no
+   *     source time. It is a lower bound, which for a backfilled copy is at most 1 s too low
+   */
+  record Duplicate(boolean conflict, long ageMillis) {}
 
   /**
    * One key's features.

@@ -6,6 +6,7 @@ import io.freshpipe.protocol.MalformedDataException;
 import io.freshpipe.protocol.catalog.CatalogCodec;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.List;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
@@ -40,6 +41,7 @@ public final class WireCodec {
   private static final int SOURCE_WATERMARK = 70;
 
   // The tags of optional fields. Each message type numbers its own, from 1.
+  private static final int WRITTEN_DUPLICATE_DETAILS_TAG = 1;
   private static final int FAILURE_SPECIFIC_CODE_TAG = 1;
   private static final int WRITE_DROPS_FIELDS_TAG = 1;
   private static final int ROUTING_UNCONFIRMED_TAG = 1;
@@ -156,8 +158,19 @@ public final class WireCodec {
     writer.endDelimited(start);
   }
 
+  private static void writeDuplicate(Response.Duplicate duplicate, ByteWriter writer) {
+    writer.writeBoolean(duplicate.conflict());
+    writer.writeVarLong(duplicate.ageMillis());
+  }
+
   private static void writeOptionalFields(Response response, ByteWriter writer) {
-    if (response instanceof Response.Failure failure
+    if (response instanceof Response.Written written && !written.duplicateDetails().isEmpty()) {
+      writer.writeField(
+          WRITTEN_DUPLICATE_DETAILS_TAG,
+          () ->
+              writer.writeList(
+                  written.duplicateDetails(), duplicate -> writeDuplicate(duplicate, writer)));
+    } else if (response instanceof Response.Failure failure
         && failure.code() != failure.code().getGeneralError()) {
       writer.writeField(FAILURE_SPECIFIC_CODE_TAG, () -> writer.writeCode(failure.code()));
     } else if (response instanceof Response.Routing routing && !routing.confirmed()) {
@@ -214,7 +227,11 @@ public final class WireCodec {
               requestId,
               reader.readVarLong(),
               reader.readVarLong(),
-              BitSet.valueOf(reader.readBytes()));
+              BitSet.valueOf(reader.readBytes()),
+              reader.seekField(WRITTEN_DUPLICATE_DETAILS_TAG)
+                  ? reader.readList(
+                      () -> new Response.Duplicate(reader.readBoolean(), reader.readVarLong()))
+                  : List.of());
       case FAILURE -> readFailure(requestId, reader);
       case REPLICA_STATUS -> readReplicaStatus(requestId, reader);
       case SOURCE_WATERMARK -> new Response.SourceWatermark(requestId, reader.readLong());

@@ -8,6 +8,11 @@ public interface FieldValues {
   /** Returns {@code event_time} for an event, and {@code evaluated_at} for a row of features. */
   long getTimeMillis();
 
+  /** Returns the source time of a record of the log or of history, if it is known. */
+  default long getSourceTimeMillis() {
+    return RecordTimes.UNKNOWN_SOURCE_TIME;
+  }
+
   /** Returns the {@linkplain RecordTimes order time} of a record of the log or of history. */
   default long getOrderTimeMillis() {
     return getTimeMillis();

@@ -21,6 +21,9 @@ public interface RecordBlock {
   /** Returns a record's {@linkplain RecordTimes order time}. */
   long getOrderTime(int recordIndex);
 
+  /** Returns a record's source time. It may be unknown unless it determines the order time. */
+  long getSourceTime(int recordIndex);
+
   boolean isBackfill(int recordIndex);
 
   /** Returns a field's values, or null if only {@link #selectRecord} gives access to them. */

@@ -134,7 +134,7 @@ public final class RecordCursor implements FieldValues {
     return eventTime;
   }
 
-  /** Returns the record's source time, or {@link RecordTimes#UNKNOWN_SOURCE_TIME}. */
+  @Override
   public long getSourceTimeMillis() {
     return sourceTime;
   }

@@ -179,6 +179,7 @@ final class NodeMetricsEncoder {
   private void addStreams(Catalog catalog) {
     Map<Labels, Double> recordCounts = new HashMap<>();
     Map<Labels, Double> delaySums = new HashMap<>();
+    Map<Labels, Double> conflictCounts = new HashMap<>();
     Map<Labels, Double> idleTimes = new HashMap<>();
     catalog
         .streams()
@@ -191,11 +192,18 @@ final class NodeMetricsEncoder {
         Labels labels = Labels.of("stream", stream.name());
         recordCounts.put(labels, (double) totals.recordCount());
         delaySums.put(labels, (double) totals.delaySumMillis() / MILLIS_PER_SECOND);
-        idleTimes.put(
-            labels,
-            (double) Math.max(0, clusterMillis - totals.lastSourceTime()) / MILLIS_PER_SECOND);
+        conflictCounts.put(labels, (double) totals.conflictCount());
+        if (totals.recordCount() > 0) {
+          idleTimes.put(
+              labels,
+              (double) Math.max(0, clusterMillis - totals.lastSourceTime()) / MILLIS_PER_SECOND);
+        }
       }
     }
+    addCounters(
+        "stream_conflicts",
+        "Duplicate records that were discarded although their fields differ from the stored copy.",
+        conflictCounts);
     addCounters(
         "stream_records",
         "Live records, one for each key of an event, appended as leader.",

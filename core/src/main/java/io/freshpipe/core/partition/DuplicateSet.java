@@ -1,0 +1,47 @@
+package io.freshpipe.core.partition;
+
+import io.freshpipe.core.history.StoredCopy;
+import io.freshpipe.protocol.message.Response;
+import io.freshpipe.protocol.record.RecordTimes;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** The records of one write that have a copy in history or among the recent ids. */
+final class DuplicateSet {
+  private final BitSet indexes = new BitSet();
+  private final List<Response.Duplicate> details = new ArrayList<>();
+  private Map<Integer, StoredCopy> historyCopies = Map.of();
+
+  void setHistoryCopies(Map<Integer, StoredCopy> copiesByIndex) {
+    historyCopies = copiesByIndex;
+  }
+
+  /** Judges the next record, which arrives at {@code nowMillis}. Returns null if it is new. */
+  @Nullable StoredCopy checkRecord(
+      int recordIndex, @Nullable StoredCopy recentCopy, long nowMillis) {
+    StoredCopy copy =
+        historyCopies.isEmpty()
+            ? recentCopy
+            : StoredCopy.selectClosest(historyCopies.get(recordIndex), recentCopy);
+    if (copy != null) {
+      long ageMillis =
+          copy.maxSourceTime() == RecordTimes.UNKNOWN_SOURCE_TIME
+              ? Long.MAX_VALUE
+              : Math.max(0, nowMillis - copy.maxSourceTime());
+      indexes.set(recordIndex);
+      details.add(new Response.Duplicate(copy.isConflict(), ageMillis));
+    }
+    return copy;
+  }
+
+  BitSet getIndexes() {
+    return indexes;
+  }
+
+  List<Response.Duplicate> getDetails() {
+    return details;
+  }
+}

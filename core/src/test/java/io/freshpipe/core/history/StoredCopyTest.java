@@ -1,0 +1,86 @@
+package io.freshpipe.core.history;
+
+import static io.freshpipe.core.history.TestLog.START_MILLIS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.freshpipe.protocol.record.RecordCursor;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class StoredCopyTest {
+  private static final long SECOND_START = START_MILLIS - 1000;
+
+  private final TestLog log = new TestLog();
+
+  @ParameterizedTest
+  @ValueSource(ints = {2, 3})
+  void matchesBackfillOnAWholeSecondWithLiveRecordsOfThatSecondOnly(int version)
+      throws IOException {
+    TestReplica replica = SourceTimeTest.createVersion2Replica(log);
+    if (version == 3) {
+      replica = new TestReplica();
+      replica.sealBatches(log.batches);
+    }
+
+    assertThat(replica.findCopy(TestEvent.create("a", "live", SECOND_START, "blocked", 5L), true))
+        .isEqualTo(new StoredCopy(false, 0));
+    assertThat(replica.findCopy(TestEvent.create("a", "live", SECOND_START, "blocked", 6L), true))
+        .isEqualTo(new StoredCopy(true, 0));
+    assertThat(replica.findCopy(TestEvent.create("a", "live", SECOND_START), false)).isNull();
+    assertThat(replica.findCopy(TestEvent.create("a", "imported", SECOND_START), true)).isNull();
+    for (long difference : new long[] {-1000, 1, 1000}) {
+      assertThat(replica.findCopy(TestEvent.create("a", "live", SECOND_START + difference), true))
+          .isNull();
+    }
+    assertThat(replica.findDuplicates(log.events).cardinality()).isEqualTo(3);
+  }
+
+  @Test
+  void reportsConflictOnlyIfNoCopyHasEqualFields() {
+    TestReplica replica = new TestReplica();
+    for (long amount = 1; amount <= 2; amount++) {
+      replica.sealBatches(
+          log.appendBatch(
+              START_MILLIS + amount,
+              false,
+              List.of(TestEvent.create("a", "1", SECOND_START + amount, amount))));
+    }
+
+    for (long amount = 1; amount <= 2; amount++) {
+      assertThat(replica.findCopy(TestEvent.create("a", "1", SECOND_START, amount, null), true))
+          .isEqualTo(new StoredCopy(false, START_MILLIS + amount));
+    }
+    assertThat(
+            replica.findCopy(TestEvent.create("a", "1", SECOND_START, 1L, 0L), true).isConflict())
+        .isTrue();
+  }
+
+  @Test
+  void hashesFieldsOfEveryTypeAlikeInLogAndHistory() {
+    TestReplica replica = new TestReplica();
+    replica.sealBatches(log.appendRandomBatch(new SplittableRandom(6), START_MILLIS, 3000));
+    List<Integer> expected = new ArrayList<>();
+    RecordCursor cursor = new RecordCursor();
+    log.batches.getFirst().resetCursor(cursor);
+    while (cursor.next()) {
+      expected.add(FieldHasher.hashFields(cursor));
+    }
+
+    List<Integer> hashes = new ArrayList<>();
+    CompletableFuture<Long> result = new CompletableFuture<>();
+    replica.history.scanRecentRecords(
+        0,
+        (_, _, _, _, _, _, _, _, hash, _, _) -> hashes.add(hash),
+        result::complete,
+        result::completeExceptionally);
+    replica.awaitResult(result);
+
+    assertThat(hashes.stream().sorted().toList()).isEqualTo(expected.stream().sorted().toList());
+  }
+}
