@@ -30,6 +30,26 @@ groups:
         annotations:
           summary: "HTTP writes to {{ $labels.stream }} end as UNKNOWN."
 
+      - alert: FreshpipeRecordsRejected
+        expr: max by (job, stream) (freshpipe_rejected_records) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "Stream {{ $labels.stream }} has {{ $value }} invalid Kafka records."
+
+      - alert: FreshpipeRejectedStoreFilling
+        expr: max by (job, stream) (freshpipe_rejected_store_used_ratio) > 0.5
+        labels: {severity: critical}
+        annotations:
+          summary: "The rejected-record store of {{ $labels.stream }} is over half full."
+
+      - alert: FreshpipeKafkaBatchesFailed
+        expr: |
+          sum by (job, error) (increase(freshpipe_kafka_failed_batches_total{
+            error=~"INVALID_RECORD|RECORD_LIST_TOO_LARGE|CORRUPT_MESSAGE"}[10m])) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "Kafka batches fail with {{ $labels.error }}, which producers may not retry."
+
       - alert: FreshpipeReplicasBlocked
         expr: freshpipe_blocked_replicas > 0
         for: 10m

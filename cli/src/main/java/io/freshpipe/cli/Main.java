@@ -4,6 +4,7 @@ import io.freshpipe.cli.admin.ApplyCommand;
 import io.freshpipe.cli.admin.DrainCommand;
 import io.freshpipe.cli.admin.GetCommand;
 import io.freshpipe.cli.admin.RecoverCommand;
+import io.freshpipe.cli.admin.RejectedRecordsCommand;
 import io.freshpipe.cli.admin.ReplayCommand;
 import io.freshpipe.cli.admin.StatusCommand;
 import io.freshpipe.cli.admin.ViewCommand;
@@ -53,6 +54,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
       BackfillCommand.class,
       GetCommand.class,
       StatusCommand.class,
+      RejectedRecordsCommand.class,
       DrainCommand.class,
       RecoverCommand.class,
       CompletionCommand.class,

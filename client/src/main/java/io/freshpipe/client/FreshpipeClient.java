@@ -2,9 +2,11 @@ package io.freshpipe.client;
 
 import io.freshpipe.client.routing.RoutingConfig;
 import io.freshpipe.client.routing.RoutingCore;
+import io.freshpipe.client.routing.SequenceQuorum;
 import io.freshpipe.client.routing.SourceReporter;
 import io.freshpipe.client.routing.SourceTracker;
 import io.freshpipe.protocol.message.NodeAddress;
+import io.freshpipe.protocol.message.ProducerSequence;
 import io.freshpipe.protocol.message.Response;
 import io.freshpipe.protocol.message.RoutingTable;
 import io.netty.channel.EventLoop;
@@ -338,6 +340,15 @@ public final class FreshpipeClient implements AutoCloseable {
   /** Asks every replica of a partition for its status, and waits at most 500 ms. */
   public CompletableFuture<List<ReplicaInspection>> inspectPartition(int partition) {
     return driver.submit(future -> core.inspectPartition(partition, future::complete));
+  }
+
+  /**
+   * Advances a Kafka producer's sequence, or reads it if {@code position} is unknown. For nodes'
+   * Kafka listeners.
+   */
+  public CompletableFuture<SequenceQuorum.Result> advanceSequence(
+      ProducerSequence sequence, int position) {
+    return driver.submit(future -> core.advanceSequence(sequence, position, future::complete));
   }
 
   /**

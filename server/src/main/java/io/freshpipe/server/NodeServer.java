@@ -16,9 +16,11 @@ import io.freshpipe.server.disk.DiskFileStore;
 import io.freshpipe.server.disk.DiskWal;
 import io.freshpipe.server.http.EventLoopGateway;
 import io.freshpipe.server.http.HttpServer;
+import io.freshpipe.server.http.NodeGateway;
 import io.freshpipe.server.http.RequestMetrics;
 import io.freshpipe.server.kafka.ClientBackend;
 import io.freshpipe.server.kafka.KafkaLimits;
+import io.freshpipe.server.kafka.KafkaMetrics;
 import io.freshpipe.server.kafka.KafkaServer;
 import io.freshpipe.server.network.ClientListener;
 import io.freshpipe.server.network.FileServer;
@@ -152,14 +154,15 @@ public final class NodeServer {
     ClientListener.bindListener(
         loop, getListenAddress(endpoint.getClientPort()), security, node::onClientRequest);
     FreshpipeClient client = createClient(isPeerBlocked);
+    NodeGateway gateway = new EventLoopGateway(config.getNodeId(), node, loop);
     HttpServer httpServer =
         new HttpServer(
             getListenAddress(endpoint.getHttpPort()),
             security,
             config.faultInjection(),
-            new EventLoopGateway(config.getNodeId(), node, loop),
+            gateway,
             client);
-    startKafkaServer(client, httpServer.getMetrics());
+    startKafkaServer(gateway, client, httpServer.getMetrics());
     LOGGER.info(
         "Node {} of cluster {} is running at {}",
         config.getNodeId(),
@@ -193,11 +196,17 @@ public final class NodeServer {
     return nextCycle;
   }
 
-  private void startKafkaServer(FreshpipeClient client, RequestMetrics metrics) throws IOException {
+  private void startKafkaServer(NodeGateway gateway, FreshpipeClient client, RequestMetrics metrics)
+      throws IOException {
     var _ =
         new KafkaServer(
             getListenAddress(config.endpoint().getKafkaPort()),
-            new ClientBackend(config.getNodeId(), () -> publishedMetadata, client, metrics),
+            new ClientBackend(
+                config.getNodeId(),
+                () -> publishedMetadata,
+                client,
+                gateway,
+                new KafkaMetrics(metrics.getRegistry())),
             token -> security.authenticator().findRefusal(token, Role.WRITE),
             security.transport()::acceptPublicConnection,
             KafkaLimits.DEFAULT);

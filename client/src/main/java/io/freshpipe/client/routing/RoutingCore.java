@@ -13,6 +13,7 @@ import io.freshpipe.client.Session;
 import io.freshpipe.client.WriteOptions;
 import io.freshpipe.client.WriteResult;
 import io.freshpipe.protocol.catalog.StreamSchema;
+import io.freshpipe.protocol.message.ProducerSequence;
 import io.freshpipe.protocol.message.Response;
 import io.freshpipe.protocol.message.RoutingTable;
 import java.time.Duration;
@@ -165,6 +166,17 @@ public final class RoutingCore {
           "partition must be between 0 and " + (partitionCount - 1) + ", but is " + partition);
     }
     Inspection.start(context, partition, callback);
+  }
+
+  /**
+   * Runs a {@link SequenceQuorum}. Throws {@link FreshpipeException} until the first table has
+   * arrived.
+   */
+  public void advanceSequence(
+      ProducerSequence sequence, int position, Consumer<SequenceQuorum.Result> callback) {
+    checkOpen();
+    getRoutingTable();
+    SequenceQuorum.start(context, sequence, position, callback);
   }
 
   /**

@@ -14,6 +14,11 @@ public interface ControlHost {
   /** Reports the leader's request for the report that may make a view version {@code READY}. */
   default void onConfirmationRound() {}
 
+  /** Returns cluster time, or 0 while the node does not know it. */
+  default long getTrustedTimeMillis() {
+    return 0;
+  }
+
   /** Returns this node's replica of the metadata group, or null if it hosts none. */
   @Nullable RaftGroup getMetadataGroup();
 

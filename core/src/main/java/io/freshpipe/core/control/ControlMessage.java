@@ -1,6 +1,8 @@
 package io.freshpipe.core.control;
 
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import io.freshpipe.core.rejected.RejectedCommand;
+import io.freshpipe.core.rejected.RejectedResult;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Map;
@@ -59,6 +61,10 @@ sealed interface ControlMessage {
   record LeaderHint(int leaderId) implements ControlMessage {}
 
   record AdminReply(long requestId, AdminResult result) implements ControlMessage {}
+
+  record RejectedRequest(long requestId, RejectedCommand command) implements ControlMessage {}
+
+  record RejectedReply(long requestId, RejectedResult result) implements ControlMessage {}
 
   /** A status without nodes and partitions, and those encoded, if the request asked for them. */
   record StatusReply(long requestId, ClusterStatus summary, @Nullable ByteBuffer topology)

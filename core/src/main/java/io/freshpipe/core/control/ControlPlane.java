@@ -60,6 +60,7 @@ public final class ControlPlane {
   private final ControlChannel channel;
   private final ControlRelay relay;
   private final NodeReporter reporter;
+  private final RejectedStoreService rejectedRecords;
   private final RequestForwarder<AdminResult> adminRequests;
   private final RequestForwarder<ClusterStatus> statusRequests;
   private final ReplayProgress progress = new ReplayProgress();
@@ -120,6 +121,7 @@ public final class ControlPlane {
             store::getVersion,
             envelope -> dispatchMessage(self.id(), self.id(), envelope));
     relay = new ControlRelay(channel);
+    rejectedRecords = new RejectedStoreService(channel, host, runtime);
     reporter = new NodeReporter(self, seedIds, channel, relay, host);
     adminRequests = new RequestForwarder<>(channel, CommandQueue.COMMAND_TIMEOUT_NANOS);
     statusRequests = new RequestForwarder<>(channel, STATUS_TIMEOUT_NANOS);
@@ -157,12 +159,16 @@ public final class ControlPlane {
     return replayTotals;
   }
 
+  public RejectedStoreService getRejectedRecords() {
+    return rejectedRecords;
+  }
+
   /** Applies committed metadata and runs the timers. Called every 10 ms. */
   public void onTick() {
     long nowNanos = runtime.clock().getMonotonicNanos();
     RaftGroup group = host.getMetadataGroup();
     if (group != null) {
-      store.applyLog(group);
+      store.applyLog(group, rejectedRecords);
       publishMetadata();
     }
     updateController(nowNanos);
@@ -172,6 +178,7 @@ public final class ControlPlane {
     }
     reporter.onTick(metadata, nowNanos);
     relay.onTick(nowNanos);
+    rejectedRecords.onTick(metadata, reporter.getLeaderId(), nowNanos);
     adminRequests.onTick(reporter.getLeaderId(), nowNanos);
     statusRequests.onTick(reporter.getLeaderId(), nowNanos);
   }
@@ -284,6 +291,8 @@ public final class ControlPlane {
       case LeaderHint hint -> reporter.onLeaderHint(senderId, hint);
       case AdminReply reply -> adminRequests.completeRequest(reply.requestId(), reply.result());
       case StatusReply reply -> onStatusReply(reply);
+      case ControlMessage.RejectedRequest request -> rejectedRecords.onRequest(senderId, request);
+      case ControlMessage.RejectedReply reply -> rejectedRecords.onReply(reply);
       case RelayRequest request -> relay.forwardMessage(senderId, envelope, request);
       case Relayed relayed ->
           dispatchMessage(

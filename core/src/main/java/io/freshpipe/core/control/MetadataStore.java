@@ -5,6 +5,7 @@ import io.freshpipe.core.control.ControlMessage.Snapshot;
 import io.freshpipe.core.raft.LogEntry;
 import io.freshpipe.core.raft.LogSnapshot;
 import io.freshpipe.core.raft.RaftGroup;
+import io.freshpipe.core.rejected.RejectedStore;
 import java.util.ArrayDeque;
 import org.jspecify.annotations.Nullable;
 
@@ -65,15 +66,16 @@ final class MetadataStore {
 
   /** Applies the group's newly committed entries, and compacts its log. */
   @SuppressWarnings("ReferenceEquality") // A replica that is hosted again is a new instance.
-  void applyLog(RaftGroup group) {
+  void applyLog(RaftGroup group, RejectedStoreService rejectedRecords) {
     if (group != appliedGroup) {
       appliedGroup = group;
       appliedIndex = 0;
     }
     LogSnapshot base = group.getSnapshot();
     if (appliedIndex < base.index()) {
-      if (base.state().length > 0) {
-        installSnapshot(MetadataCodec.decodeMetadata(base.state()));
+      byte[] encodedMetadata = rejectedRecords.installSnapshot(base.state());
+      if (encodedMetadata.length > 0) {
+        installSnapshot(MetadataCodec.decodeMetadata(encodedMetadata));
       }
       appliedIndex = base.index();
     }
@@ -83,13 +85,23 @@ final class MetadataStore {
     }
     while (appliedIndex < group.getCommitIndex()) {
       LogEntry entry = group.getEntry(++appliedIndex);
-      if (entry.kind() == LogEntry.Kind.DATA) {
+      if (entry.kind() == LogEntry.Kind.DATA && !rejectedRecords.tryApplyEntry(group, entry)) {
         applyDelta(MetadataCodec.decodeDelta(entry.payload()));
       }
     }
-    if (appliedIndex - base.index() >= COMPACTION_ENTRY_COUNT) {
+    long logBytes = group.getBytesBetween(base.index(), appliedIndex);
+    boolean isLogLong =
+        appliedIndex - base.index() >= COMPACTION_ENTRY_COUNT
+            || logBytes >= RejectedStore.MAX_TOTAL_BYTES;
+    // A snapshot rewrites all rejected records, so it must save as many bytes of log.
+    if (isLogLong
+        && logBytes
+            >= rejectedRecords.listUsages().stream()
+                .mapToLong(RejectedStore.Usage::sizeBytes)
+                .sum()) {
       // The state may be newer than appliedIndex; the deltas that it includes are then skipped.
-      group.compact(appliedIndex, MetadataCodec.encodeMetadata(metadata));
+      group.compact(
+          appliedIndex, rejectedRecords.encodeSnapshot(MetadataCodec.encodeMetadata(metadata)));
     }
   }
 }

@@ -1,6 +1,5 @@
 package io.freshpipe.core.control;
 
-import io.freshpipe.core.control.ControlMessage.LeaderRequest;
 import io.freshpipe.protocol.message.NodeAddress;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -18,7 +17,7 @@ final class RequestForwarder<T> {
   private final Map<Long, PendingRequest<T>> pendingRequests = new LinkedHashMap<>();
 
   private static final class PendingRequest<T> {
-    final LeaderRequest request;
+    final ControlMessage request;
     final Consumer<T> callback;
     final Supplier<T> fallback;
     final long deadlineNanos;
@@ -26,7 +25,7 @@ final class RequestForwarder<T> {
     long resendNanos;
 
     PendingRequest(
-        LeaderRequest request, Consumer<T> callback, Supplier<T> fallback, long deadlineNanos) {
+        ControlMessage request, Consumer<T> callback, Supplier<T> fallback, long deadlineNanos) {
       this.request = request;
       this.callback = callback;
       this.fallback = fallback;
@@ -42,7 +41,7 @@ final class RequestForwarder<T> {
   /** Queues a request. {@code fallback} answers on timeout, or at once if the queue is full. */
   void addRequest(
       long requestId,
-      LeaderRequest request,
+      ControlMessage request,
       Consumer<T> callback,
       Supplier<T> fallback,
       long nowNanos) {

@@ -23,6 +23,8 @@ import io.freshpipe.core.raft.FrameStamp;
 import io.freshpipe.core.raft.RaftGroup;
 import io.freshpipe.core.raft.RaftMessage;
 import io.freshpipe.core.raft.RaftMessageCodec;
+import io.freshpipe.core.rejected.RejectedCommand;
+import io.freshpipe.core.rejected.RejectedResult;
 import io.freshpipe.core.runtime.NodeRuntime;
 import io.freshpipe.core.transport.PeerChannel;
 import io.freshpipe.core.transport.PeerNetwork;
@@ -62,6 +64,7 @@ public final class Node {
   private final AdmissionController admission;
   private final ControlPlane control;
   private final SourceGossip sources;
+  private final SequenceTable sequences = new SequenceTable();
   private final PeerNetwork.Receiver receiver = new FrameReceiver();
   private final NodeMonitor monitor;
   private final CyclePacer pacer;
@@ -138,6 +141,11 @@ public final class Node {
     switch (request) {
       case Request.GetRouting routing -> reply.accept(describeRouting(routing));
       case Request.ReportSource report -> sources.onReport(report, reply);
+      case Request.AdvanceSequence advance ->
+          reply.accept(
+              new Response.SequencePosition(
+                  advance.requestId(),
+                  sequences.advanceSequence(advance.sequence(), advance.position())));
       case Request.Write write ->
           withReplica(
               write,
@@ -184,6 +192,10 @@ public final class Node {
 
   public void handleAdmin(AdminCommand command, Consumer<AdminResult> reply) {
     control.handleAdmin(command, reply);
+  }
+
+  public void handleRejectedCommand(RejectedCommand command, Consumer<RejectedResult> reply) {
+    control.getRejectedRecords().submitCommand(command, reply);
   }
 
   public void getClusterStatus(boolean includesTopology, Consumer<ClusterStatus> reply) {
@@ -258,7 +270,7 @@ public final class Node {
   }
 
   public NodeMetrics collectMetrics() {
-    return monitor.collectMetrics();
+    return monitor.collectMetrics(control.getRejectedRecords().listUsages());
   }
 
   /** Frees all row memory. No worker may be running, and the node is not used afterwards. */
@@ -468,6 +480,11 @@ public final class Node {
     @Override
     public void onConfirmationRound() {
       context.recordConfirmationRound();
+    }
+
+    @Override
+    public long getTrustedTimeMillis() {
+      return context.getTrustedTimeMillis();
     }
 
     @Override

@@ -4,6 +4,7 @@ import io.freshpipe.core.control.NodeReport;
 import io.freshpipe.core.freshness.SourceWatermarks;
 import io.freshpipe.core.partition.HotKeyTracker;
 import io.freshpipe.core.partition.IngestStatistics;
+import io.freshpipe.core.rejected.RejectedStore;
 import io.freshpipe.core.runtime.WorkClass;
 import io.freshpipe.protocol.message.Response;
 import java.util.List;
@@ -31,6 +32,7 @@ public record NodeMetrics(
     long clockErrorMillis,
     List<IngestStatistics.Sample> streams,
     List<SourceWatermarks.Status> sources,
+    List<RejectedStore.Usage> rejectedUsages,
     HotKeyTracker.@Nullable Estimate hottestKey) {
   /**
    * One replica.

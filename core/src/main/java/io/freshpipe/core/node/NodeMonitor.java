@@ -8,6 +8,7 @@ import io.freshpipe.core.control.NodeRole;
 import io.freshpipe.core.freshness.SourceWatermarks;
 import io.freshpipe.core.indexnode.IndexService;
 import io.freshpipe.core.partition.ResourceLimits;
+import io.freshpipe.core.rejected.RejectedStore;
 import io.freshpipe.core.runtime.WorkClass;
 import io.freshpipe.core.transport.PeerNetwork;
 import io.freshpipe.core.view.ViewManager;
@@ -73,7 +74,7 @@ final class NodeMonitor {
     return indexes.findUnreadyReason();
   }
 
-  NodeMetrics collectMetrics() {
+  NodeMetrics collectMetrics(List<RejectedStore.Usage> rejectedUsages) {
     Map<WorkClass, Long> backgroundNanos = new EnumMap<>(WorkClass.class);
     for (WorkClass workClass : WorkClass.values()) {
       backgroundNanos.put(workClass, context.getScheduler().getUsedNanos(workClass));
@@ -105,6 +106,7 @@ final class NodeMonitor {
         context.getClusterClock().getOwnErrorMillis(),
         context.getIngestStatistics().getSamples(),
         listSources(),
+        rejectedUsages,
         context
             .getIngestStatistics()
             .getHotKeys()

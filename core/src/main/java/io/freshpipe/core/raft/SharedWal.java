@@ -146,7 +146,8 @@ public final class SharedWal {
     long rewriteLimitBytes = submittedBytes + TARGET_BATCH_BYTES;
     for (Pin pin : pins.values()) {
       RaftLog log = pin.storage.getLog();
-      long tailBytes = log.getBytesBetween(0, log.getLastIndex());
+      long tailBytes =
+          log.getBytesBetween(0, log.getLastIndex()) + log.getSnapshot().state().length;
       long distanceBytes =
           Math.min(
               MAX_REWRITE_DISTANCE_BYTES,

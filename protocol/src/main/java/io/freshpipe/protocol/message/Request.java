@@ -60,4 +60,11 @@ public sealed interface Request {
    */
   record ReportSource(long requestId, int streamId, String source, long eventTime)
       implements Request {}
+
+  /**
+   * Advances a node's copy of a sequence to {@code position}, unless that is unknown or earlier,
+   * and asks for {@link Response.SequencePosition}.
+   */
+  record AdvanceSequence(long requestId, ProducerSequence sequence, int position)
+      implements Request {}
 }

@@ -110,6 +110,9 @@ public sealed interface Response {
   /** The highest watermark that the node knows for the source of a {@link Request.ReportSource}. */
   record SourceWatermark(long requestId, long eventTime) implements Response {}
 
+  /** The node's position after a {@link Request.AdvanceSequence}, which may be unknown. */
+  record SequencePosition(long requestId, int position) implements Response {}
+
   /**
    * A request that was not served.
    *

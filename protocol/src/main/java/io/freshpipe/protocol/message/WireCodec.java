@@ -32,6 +32,7 @@ public final class WireCodec {
   private static final int READ = 3;
   private static final int INSPECT = 4;
   private static final int REPORT_SOURCE = 5;
+  private static final int ADVANCE_SEQUENCE = 6;
 
   private static final int ROUTING = 65;
   private static final int WRITTEN = 66;
@@ -39,6 +40,7 @@ public final class WireCodec {
   private static final int REPLICA_STATUS = 68;
   private static final int FAILURE = 69;
   private static final int SOURCE_WATERMARK = 70;
+  private static final int SEQUENCE_POSITION = 71;
 
   // The tags of optional fields. Each message type numbers its own, from 1.
   private static final int WRITTEN_DUPLICATE_DETAILS_TAG = 1;
@@ -83,6 +85,13 @@ public final class WireCodec {
       writer.writeVarLong(report.streamId());
       writer.writeString(report.source());
       writer.writeLong(report.eventTime());
+    } else if (request instanceof Request.AdvanceSequence advance) {
+      writeHeader(ADVANCE_SEQUENCE, advance.requestId(), writer);
+      writer.writeLong(advance.sequence().producerId());
+      writer.writeSignedVarLong(advance.sequence().epoch());
+      writer.writeVarLong(advance.sequence().streamId());
+      writer.writeSignedVarLong(advance.sequence().topicPartition());
+      writer.writeSignedVarLong(advance.position());
     } else if (request instanceof Request.Inspect inspect) {
       writeHeader(INSPECT, inspect.requestId(), writer);
       writer.writeVarLong(inspect.partition());
@@ -137,6 +146,15 @@ public final class WireCodec {
       case REPORT_SOURCE ->
           new Request.ReportSource(
               requestId, reader.readVarInt(), reader.readString(), reader.readLong());
+      case ADVANCE_SEQUENCE ->
+          new Request.AdvanceSequence(
+              requestId,
+              new ProducerSequence(
+                  reader.readLong(),
+                  (int) reader.readSignedVarLong(),
+                  reader.readVarInt(),
+                  (int) reader.readSignedVarLong()),
+              (int) reader.readSignedVarLong());
       case GET_ROUTING -> new Request.GetRouting(requestId, reader.readSignedVarLong());
       default -> throw new UnknownRequestException(type, requestId);
     };
@@ -195,6 +213,9 @@ public final class WireCodec {
     } else if (response instanceof Response.SourceWatermark watermark) {
       writeHeader(SOURCE_WATERMARK, watermark.requestId(), writer);
       writer.writeLong(watermark.eventTime());
+    } else if (response instanceof Response.SequencePosition position) {
+      writeHeader(SEQUENCE_POSITION, position.requestId(), writer);
+      writer.writeSignedVarLong(position.position());
     } else if (response instanceof Response.ReplicaStatus status) {
       writeReplicaStatus(status, writer);
     } else {
@@ -233,6 +254,8 @@ public final class WireCodec {
                       () -> new Response.Duplicate(reader.readBoolean(), reader.readVarLong()))
                   : List.of());
       case FAILURE -> readFailure(requestId, reader);
+      case SEQUENCE_POSITION ->
+          new Response.SequencePosition(requestId, (int) reader.readSignedVarLong());
       case REPLICA_STATUS -> readReplicaStatus(requestId, reader);
       case SOURCE_WATERMARK -> new Response.SourceWatermark(requestId, reader.readLong());
       case ROUTING ->

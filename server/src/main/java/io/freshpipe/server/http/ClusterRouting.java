@@ -12,7 +12,7 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Looks names up in the client's routing table. */
-final class ClusterRouting {
+public final class ClusterRouting {
   private static final long REFRESH_TIMEOUT_SECONDS = 5;
 
   private ClusterRouting() {}
@@ -67,7 +67,7 @@ final class ClusterRouting {
   }
 
   /** Returns null before the client has its first table. */
-  static @Nullable RoutingTable findCachedTable(FreshpipeClient client) {
+  public static @Nullable RoutingTable findCachedTable(FreshpipeClient client) {
     try {
       return client.getRoutingTable();
     } catch (FreshpipeException e) {

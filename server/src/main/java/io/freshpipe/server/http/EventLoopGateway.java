@@ -10,6 +10,8 @@ import io.freshpipe.core.freshness.SourceWatermarks;
 import io.freshpipe.core.node.Fault;
 import io.freshpipe.core.node.Node;
 import io.freshpipe.core.node.NodeMetrics;
+import io.freshpipe.core.rejected.RejectedCommand;
+import io.freshpipe.core.rejected.RejectedResult;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -41,6 +43,11 @@ public final class EventLoopGateway implements NodeGateway {
   @Override
   public CompletableFuture<AdminResult> submitCommand(AdminCommand command) {
     return callNode(CLUSTER_TIMEOUT_SECONDS, reply -> node.handleAdmin(command, reply));
+  }
+
+  @Override
+  public CompletableFuture<RejectedResult> submitRejectedCommand(RejectedCommand command) {
+    return callNode(CLUSTER_TIMEOUT_SECONDS, reply -> node.handleRejectedCommand(command, reply));
   }
 
   @Override

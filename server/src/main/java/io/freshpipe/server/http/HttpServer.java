@@ -58,6 +58,7 @@ public final class HttpServer implements AutoCloseable {
     new ContextRoutes(client, metrics).addRoutes(router);
     new EventRoutes(node, client, metrics).addRoutes(router);
     new SourceRoutes(node, client).addRoutes(router);
+    new RejectedRoutes(node, client).addRoutes(router);
     new PartitionRoutes(client).addRoutes(router);
     new MonitoringRoutes(node, client, metrics, workers).addRoutes(router);
     new DashboardRoutes().addRoutes(router);

@@ -6,6 +6,8 @@ import io.freshpipe.core.control.ClusterStatus;
 import io.freshpipe.core.freshness.SourceWatermarks;
 import io.freshpipe.core.node.Fault;
 import io.freshpipe.core.node.NodeMetrics;
+import io.freshpipe.core.rejected.RejectedCommand;
+import io.freshpipe.core.rejected.RejectedResult;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -18,6 +20,8 @@ import java.util.function.IntPredicate;
  */
 public interface NodeGateway {
   CompletableFuture<AdminResult> submitCommand(AdminCommand command);
+
+  CompletableFuture<RejectedResult> submitRejectedCommand(RejectedCommand command);
 
   CompletableFuture<ClusterStatus> getClusterStatus(boolean includesTopology);
 

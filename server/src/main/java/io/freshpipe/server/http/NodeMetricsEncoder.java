@@ -6,6 +6,7 @@ import io.freshpipe.core.freshness.SourceWatermarks;
 import io.freshpipe.core.node.NodeMetrics;
 import io.freshpipe.core.partition.HotKeyTracker;
 import io.freshpipe.core.partition.IngestStatistics;
+import io.freshpipe.core.rejected.RejectedStore;
 import io.freshpipe.protocol.catalog.Catalog;
 import io.freshpipe.protocol.catalog.StreamSchema;
 import io.freshpipe.protocol.catalog.ViewEntry;
@@ -50,6 +51,7 @@ final class NodeMetricsEncoder {
     encoder.addReplays(catalog);
     encoder.addStreams(catalog);
     encoder.addSources();
+    encoder.addRejectedRecords(catalog);
     encoder.addHottestKey();
     encoder.addViewStates(catalog);
     encoder.addResources();
@@ -230,6 +232,34 @@ final class NodeMetricsEncoder {
         "source_watermark_age_seconds",
         "Each declared source's watermark age; +Inf before its first report.",
         ages);
+  }
+
+  private void addRejectedRecords(Catalog catalog) {
+    Map<Labels, Double> recordCounts = new HashMap<>();
+    Map<Labels, Double> usedRatios = new HashMap<>();
+    double totalRatio =
+        sample.rejectedUsages().stream().mapToDouble(RejectedStore.Usage::sizeBytes).sum()
+            / RejectedStore.MAX_TOTAL_BYTES;
+    for (StreamSchema stream : catalog.streams()) {
+      RejectedStore.Usage usage =
+          sample.rejectedUsages().stream()
+              .filter(candidate -> candidate.streamId() == stream.id())
+              .findAny()
+              .orElse(new RejectedStore.Usage(stream.id(), 0, 0, 0));
+      Labels labels = Labels.of("stream", stream.name());
+      recordCounts.put(labels, (double) usage.recordCount());
+      usedRatios.put(
+          labels,
+          Math.max(totalRatio, (double) usage.sizeBytes() / RejectedStore.MAX_STREAM_BYTES));
+    }
+    addGauges(
+        "rejected_records",
+        "Stored invalid Kafka records; 0 on a node outside the metadata group.",
+        recordCounts);
+    addGauges(
+        "rejected_store_used_ratio",
+        "The used share of the stream's or the cluster's limit, whichever is greater.",
+        usedRatios);
   }
 
   private void addHottestKey() {

@@ -7,8 +7,8 @@ import io.prometheus.metrics.model.snapshots.MetricSnapshot;
 import java.util.List;
 
 /**
- * The metrics of the HTTP and Kafka listeners. Label values are route templates, statuses and
- * stream names, never a caller's text.
+ * The metrics of the HTTP listener. Label values are route templates, statuses and stream names,
+ * never a caller's text.
  */
 public final class RequestMetrics {
   private static final double NANOS_PER_SECOND = 1e9;
@@ -68,29 +68,6 @@ public final class RequestMetrics {
           .withoutExemplars()
           .register(registry);
 
-  private final Counter kafkaRequests =
-      Counter.builder()
-          .name("freshpipe_kafka_requests")
-          .help("Kafka requests by API.")
-          .labelNames("api")
-          .withoutExemplars()
-          .register(registry);
-  private final Counter kafkaUnknownFields =
-      Counter.builder()
-          .name("freshpipe_kafka_unknown_fields")
-          .help("Ignored properties of Kafka records that are not fields of the stream.")
-          .labelNames("stream")
-          .withoutExemplars()
-          .register(registry);
-
-  public void recordKafkaRequest(String api) {
-    kafkaRequests.labelValues(api).inc();
-  }
-
-  public void recordKafkaUnknownFields(String stream, long count) {
-    kafkaUnknownFields.labelValues(stream).inc(count);
-  }
-
   void recordRequest(String route, int statusCode, long durationNanos) {
     requests.labelValues(route, Integer.toString(statusCode)).inc();
     durations.labelValues(route).observe((double) durationNanos / NANOS_PER_SECOND);
@@ -116,7 +93,7 @@ public final class RequestMetrics {
     bounds.observe((double) boundMillis / MILLIS_PER_SECOND);
   }
 
-  PrometheusRegistry getRegistry() {
+  public PrometheusRegistry getRegistry() {
     return registry;
   }
 

@@ -5,15 +5,21 @@ import io.freshpipe.client.FreshpipeClient;
 import io.freshpipe.client.ReplicaInspection;
 import io.freshpipe.client.WriteOptions;
 import io.freshpipe.client.WriteResult;
+import io.freshpipe.client.routing.SequenceQuorum;
 import io.freshpipe.core.control.ClusterMetadata;
+import io.freshpipe.core.rejected.RejectedCommand;
+import io.freshpipe.core.rejected.RejectedResult;
 import io.freshpipe.protocol.catalog.StreamSchema;
-import io.freshpipe.server.http.RequestMetrics;
+import io.freshpipe.protocol.message.ProducerSequence;
+import io.freshpipe.protocol.message.RoutingTable;
+import io.freshpipe.server.http.ClusterRouting;
+import io.freshpipe.server.http.NodeGateway;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
-import org.apache.kafka.common.protocol.ApiKeys;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,7 +31,8 @@ public record ClientBackend(
     int nodeId,
     Supplier<@Nullable ClusterMetadata> metadata,
     FreshpipeClient client,
-    RequestMetrics metrics)
+    NodeGateway node,
+    KafkaMetrics metrics)
     implements KafkaBackend {
   private static final WriteOptions WRITE_OPTIONS =
       WriteOptions.DEFAULT.withTimeout(Duration.ofSeconds(5)).withWholeBatchRejection();
@@ -41,20 +48,54 @@ public record ClientBackend(
   }
 
   @Override
-  public EncodedEvent encodeEvent(StreamSchema schema, Map<String, @Nullable Object> properties) {
-    EncodedEvent event = client.encode(schema.name(), properties);
-    // The client's catalog can be older than the node's, so its own count can be wrong.
-    int unknownFieldCount =
-        event.isProvisional() ? schema.countUnknownProperties(properties.keySet()) : 0;
-    if (unknownFieldCount > 0) {
-      metrics.recordKafkaUnknownFields(schema.name(), unknownFieldCount);
-    }
-    return event;
+  public KafkaMetrics getMetrics() {
+    return metrics;
   }
 
   @Override
-  public void countRequest(ApiKeys api) {
-    metrics.recordKafkaRequest(api.name);
+  public @Nullable StreamSchema findStream(String name) {
+    ClusterMetadata current = metadata.get();
+    RoutingTable table = ClusterRouting.findCachedTable(client);
+    StreamSchema schema = current == null ? null : current.catalog().findStream(name);
+    return schema == null || table == null || table.catalog().findStream(schema.id()) == null
+        ? null
+        : schema;
+  }
+
+  @Override
+  public boolean isCatalogOutdated() {
+    ClusterMetadata current = metadata.get();
+    RoutingTable table = ClusterRouting.findCachedTable(client);
+    return current != null && (table == null || table.metadataVersion() < current.version());
+  }
+
+  @Override
+  public CompletableFuture<?> refreshCatalog() {
+    return client
+        .refreshRouting()
+        .copy()
+        .orTimeout(WRITE_OPTIONS.timeout().toMillis(), TimeUnit.MILLISECONDS)
+        .handle((_, _) -> true);
+  }
+
+  @Override
+  public EncodedEvent encodeEvent(StreamSchema schema, Map<String, @Nullable Object> properties) {
+    return client.encode(schema.name(), properties);
+  }
+
+  @Override
+  public CompletableFuture<RejectedResult> storeRejectedRecords(
+      List<RejectedCommand.Batch> batches) {
+    return node.submitRejectedCommand(new RejectedCommand.AddBatches(batches));
+  }
+
+  @Override
+  public CompletableFuture<SequenceQuorum.Result> advanceSequence(
+      ProducerSequence sequence, int position) {
+    // The call fails until the client has a routing table.
+    return client
+        .advanceSequence(sequence, position)
+        .exceptionally(_ -> new SequenceQuorum.Result(ProducerSequence.UNKNOWN_POSITION, false));
   }
 
   @Override

@@ -2,12 +2,15 @@ package io.freshpipe.server.kafka;
 
 import io.freshpipe.client.EncodedEvent;
 import io.freshpipe.client.WriteResult;
+import io.freshpipe.client.routing.SequenceQuorum;
 import io.freshpipe.core.control.ClusterMetadata;
+import io.freshpipe.core.rejected.RejectedCommand;
+import io.freshpipe.core.rejected.RejectedResult;
 import io.freshpipe.protocol.catalog.StreamSchema;
+import io.freshpipe.protocol.message.ProducerSequence;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import org.apache.kafka.common.protocol.ApiKeys;
 import org.jspecify.annotations.Nullable;
 
 /** What the Kafka listener needs from its node. Every method is thread-safe and does not block. */
@@ -17,13 +20,27 @@ public interface KafkaBackend {
   /** Returns null until the node has metadata. */
   @Nullable ClusterMetadata getMetadata();
 
-  /** Counts a request for the metrics. */
-  default void countRequest(ApiKeys api) {}
+  KafkaMetrics getMetrics();
+
+  /** Returns a stream whose events can be encoded, or null. */
+  @Nullable StreamSchema findStream(String name);
+
+  /** Returns whether events are encoded under older metadata than the node's. */
+  boolean isCatalogOutdated();
+
+  /** Completes when the encoder has the newest catalog, or after the write timeout. */
+  CompletableFuture<?> refreshCatalog();
 
   EncodedEvent encodeEvent(StreamSchema schema, Map<String, @Nullable Object> properties);
 
   /** Writes in order. If one event is invalid, all are {@code REJECTED} and none is sent. */
   CompletableFuture<List<WriteResult>> writeEvents(List<EncodedEvent> events);
+
+  /** The result is {@link RejectedResult.Added} or {@link RejectedResult.Unavailable}. */
+  CompletableFuture<RejectedResult> storeRejectedRecords(List<RejectedCommand.Batch> batches);
+
+  /** Advances a sequence on a quorum of nodes, or reads it if {@code position} is unknown. */
+  CompletableFuture<SequenceQuorum.Result> advanceSequence(ProducerSequence sequence, int position);
 
   /** Returns the ids of the partition's replicas that answer a probe. */
   CompletableFuture<List<Integer>> findReachableReplicas(int partition);

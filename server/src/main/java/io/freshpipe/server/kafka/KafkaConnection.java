@@ -1,9 +1,11 @@
 package io.freshpipe.server.kafka;
 
+import io.freshpipe.protocol.message.ProducerSequence;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.handler.ssl.NotSslRecordException;
 import io.netty.handler.timeout.IdleStateEvent;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -16,6 +18,7 @@ import java.util.concurrent.Future;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
+import javax.net.ssl.SSLException;
 import org.apache.kafka.common.message.ApiVersionsRequestData;
 import org.apache.kafka.common.message.FindCoordinatorRequestData;
 import org.apache.kafka.common.message.FindCoordinatorResponseData;
@@ -126,6 +129,12 @@ final class KafkaConnection extends ChannelInboundHandlerAdapter {
   public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
     if (cause instanceof IOException) {
       channel.close();
+    } else if (cause.getCause() instanceof NotSslRecordException) {
+      closeAfterError(
+          new ProtocolViolationException(
+              "it does not use TLS; set the producer's security.protocol to SASL_SSL"));
+    } else if (cause.getCause() instanceof SSLException failure) {
+      closeAfterError(new ProtocolViolationException("TLS failed: " + failure.getMessage()));
     } else {
       closeAfterError(cause);
     }
@@ -186,7 +195,7 @@ final class KafkaConnection extends ChannelInboundHandlerAdapter {
       }
       heldBytes += frame.length;
       KafkaRequest request = KafkaRequest.parseFrame(frame);
-      backend.countRequest(request.header().apiKey());
+      backend.getMetrics().countRequest(request.header().apiKey());
       queue.add(new QueuedRequest(request, frame.length));
     }
   }
@@ -202,6 +211,7 @@ final class KafkaConnection extends ChannelInboundHandlerAdapter {
       checkAuthorized();
       outcome =
           produceHandler.writeRequests(
+              Objects.requireNonNullElse(first.header().clientId(), ""),
               queue.stream()
                   .map(QueuedRequest::request)
                   .map(KafkaRequest::body)
@@ -217,6 +227,10 @@ final class KafkaConnection extends ChannelInboundHandlerAdapter {
                   first.header().apiVersion(),
                   remoteHost + "/" + first.header().clientId())
               .thenApply(response -> new Outcome(List.of(response), false));
+    } else if (first.body() instanceof InitProducerIdRequestData request) {
+      checkAuthorized();
+      outcome =
+          createProducerId(request).thenApply(response -> new Outcome(List.of(response), false));
     } else {
       outcome = CompletableFuture.completedFuture(answerLocally(first));
     }
@@ -234,13 +248,14 @@ final class KafkaConnection extends ChannelInboundHandlerAdapter {
           case SaslHandshakeRequestData handshake -> sasl.startHandshake(handshake);
           case SaslAuthenticateRequestData credentials -> sasl.authenticateClient(credentials);
           case FindCoordinatorRequestData _ -> refuseTransactions();
-          case InitProducerIdRequestData producer -> createProducerId(producer);
           default -> throw new IllegalStateException("no handler for " + request.header().apiKey());
         };
-    return new Outcome(
-        List.of(response),
-        response instanceof SaslAuthenticateResponseData result
-            && result.errorCode() != Errors.NONE.code());
+    if (response instanceof SaslAuthenticateResponseData result
+        && result.errorCode() != Errors.NONE.code()) {
+      LOGGER.warn("Refused the Kafka login from {}: {}", remoteHost, result.errorMessage());
+      return new Outcome(List.of(response), true);
+    }
+    return new Outcome(List.of(response), false);
   }
 
   /** librdkafka retries every error but the authorization failure, whose message Java discards. */
@@ -254,13 +269,20 @@ final class KafkaConnection extends ChannelInboundHandlerAdapter {
         .setPort(-1);
   }
 
-  /** The id needs no coordination: it only separates the producers of one connection. */
-  private InitProducerIdResponseData createProducerId(InitProducerIdRequestData request) {
-    checkAuthorized();
+  /**
+   * Issues a random id. A failed registration only leaves its sequences' first positions unknown.
+   */
+  private CompletableFuture<InitProducerIdResponseData> createProducerId(
+      InitProducerIdRequestData request) {
     InitProducerIdResponseData response = new InitProducerIdResponseData();
-    return request.transactionalId() == null
-        ? response.setProducerId(ThreadLocalRandom.current().nextLong(1L << 53))
-        : response.setErrorCode(Errors.TRANSACTIONAL_ID_AUTHORIZATION_FAILED.code());
+    if (request.transactionalId() != null) {
+      return CompletableFuture.completedFuture(
+          response.setErrorCode(Errors.TRANSACTIONAL_ID_AUTHORIZATION_FAILED.code()));
+    }
+    long producerId = ThreadLocalRandom.current().nextLong(1L << 53);
+    return backend
+        .advanceSequence(ProducerSequence.createRegistration(producerId), 0)
+        .thenApply(_ -> response.setProducerId(producerId));
   }
 
   private void checkAuthorized() {

@@ -56,16 +56,16 @@ final class RecordBatchReader {
   }
 
   /**
-   * Passes each record's value, or null for a tombstone, to {@code consumer}.
+   * Passes each record to {@code consumer}.
    *
    * @param serialized the bytes of {@code batch}
    */
-  void readValues(
-      DefaultRecordBatch batch, ByteBuffer serialized, Consumer<@Nullable ByteBuffer> consumer) {
+  void readRecords(
+      DefaultRecordBatch batch, ByteBuffer serialized, Consumer<DefaultRecord> consumer) {
     ByteBuffer records = readPayload(batch, serialized);
     int recordCount = 0;
     for (; records.hasRemaining(); recordCount++) {
-      consumer.accept(readValue(records));
+      consumer.accept(readRecord(records, batch.baseTimestamp()));
     }
     if (recordCount == 0 || recordCount != batch.countOrNull()) {
       throw new InvalidRecordException(
@@ -73,9 +73,9 @@ final class RecordBatchReader {
     }
   }
 
-  private static @Nullable ByteBuffer readValue(ByteBuffer records) {
+  private static DefaultRecord readRecord(ByteBuffer records, long baseTimestamp) {
     try {
-      return DefaultRecord.readFrom(records, 0, 0, RecordBatch.NO_SEQUENCE, null).value();
+      return DefaultRecord.readFrom(records, 0, baseTimestamp, RecordBatch.NO_SEQUENCE, null);
     } catch (RuntimeException e) {
       throw convertFailure(e);
     }

@@ -119,7 +119,8 @@ final class ClientConnection extends FrameHandler {
 
   private static @Nullable String findRefusal(Principal sender, Request request) {
     return switch (request) {
-      case Request.Write _, Request.ReportSource _ -> sender.findRefusal(Role.WRITE);
+      case Request.Write _, Request.ReportSource _, Request.AdvanceSequence _ ->
+          sender.findRefusal(Role.WRITE);
       case Request.Read _ -> sender.findRefusal(Role.READ);
       // Every client needs these to find leaders. They hold no keys or values.
       case Request.GetRouting _, Request.Inspect _ -> null;

@@ -67,6 +67,49 @@ paths:
                   event_time: {type: integer, format: int64}
         default: {$ref: "#/components/responses/Error"}
 
+  /v1/streams/{stream}/rejected:
+    get:
+      operationId: listRejectedRecords
+      summary: Lists about 1 MiB of the stream's invalid Kafka records, oldest first.
+      parameters:
+        - {name: stream, in: path, required: true, schema: {type: string}}
+        - {name: after_id, in: query, description: The last id of the previous page., schema: {type: integer, format: int64}}
+      responses:
+        "200":
+          description: One page. The count and the size cover all of the stream's records.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [records, has_more, record_count, size_bytes, limit_bytes]
+                properties:
+                  records:
+                    type: array
+                    items:
+                      type: object
+                      required: [id, rejected_at, client_id, reason, value]
+                      properties:
+                        id: {type: integer, format: int64}
+                        rejected_at: {type: integer, format: int64, description: Epoch milliseconds.}
+                        client_id: {type: string}
+                        reason: {type: string}
+                        value: {type: string}
+                        value_base64: {type: string, description: The exact bytes of a value that is not UTF-8.}
+                  has_more: {type: boolean}
+                  record_count: {type: integer}
+                  size_bytes: {type: integer}
+                  limit_bytes: {type: integer}
+        default: {$ref: "#/components/responses/Error"}
+    delete:
+      operationId: clearRejectedRecords
+      summary: Removes the stream's invalid Kafka records.
+      parameters:
+        - {name: stream, in: path, required: true, schema: {type: string}}
+        - {name: through_id, in: query, description: The last id to remove. The default is all., schema: {type: integer, format: int64}}
+      responses:
+        "200": {$ref: "#/components/responses/CommandResult"}
+        default: {$ref: "#/components/responses/Error"}
+
   /v1/sources:
     get:
       operationId: listSources

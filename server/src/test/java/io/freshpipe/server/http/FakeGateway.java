@@ -8,6 +8,8 @@ import io.freshpipe.core.control.NodeReport;
 import io.freshpipe.core.freshness.SourceWatermarks;
 import io.freshpipe.core.node.Fault;
 import io.freshpipe.core.node.NodeMetrics;
+import io.freshpipe.core.rejected.RejectedCommand;
+import io.freshpipe.core.rejected.RejectedResult;
 import io.freshpipe.protocol.message.Response;
 import java.util.List;
 import java.util.Map;
@@ -96,6 +98,12 @@ final class FakeGateway implements NodeGateway {
             0,
             List.of(),
             List.of(),
+            List.of(),
             null));
+  }
+
+  @Override
+  public CompletableFuture<RejectedResult> submitRejectedCommand(RejectedCommand command) {
+    return CompletableFuture.completedFuture(new RejectedResult.Unavailable("no leader"));
   }
 }

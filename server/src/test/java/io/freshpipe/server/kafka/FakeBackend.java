@@ -6,12 +6,21 @@ import io.freshpipe.client.EncodedEvent;
 import io.freshpipe.client.EventEncoder;
 import io.freshpipe.client.WriteResult;
 import io.freshpipe.client.WriteStatus;
+import io.freshpipe.client.routing.SequenceQuorum;
 import io.freshpipe.core.control.ClusterMetadata;
 import io.freshpipe.core.control.NodeInfo;
+import io.freshpipe.core.node.SequenceTable;
+import io.freshpipe.core.rejected.RejectedCommand;
+import io.freshpipe.core.rejected.RejectedRecord;
+import io.freshpipe.core.rejected.RejectedResult;
+import io.freshpipe.core.rejected.RejectedStore;
 import io.freshpipe.protocol.catalog.Catalog;
 import io.freshpipe.protocol.catalog.FieldType;
 import io.freshpipe.protocol.catalog.StreamSchema;
 import io.freshpipe.protocol.message.NodeAddress;
+import io.freshpipe.protocol.message.ProducerSequence;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.IdentityHashMap;
@@ -53,6 +62,14 @@ final class FakeBackend implements KafkaBackend {
   /** Selects, by their number, the writes that time out and apply nothing. */
   volatile IntPredicate timedOutWrites = _ -> false;
 
+  volatile boolean isRejectedStoreAvailable = true;
+  volatile boolean hasSequenceQuorum = true;
+
+  /** Replacing the table simulates a restart of all nodes. */
+  volatile SequenceTable sequences = new SequenceTable();
+
+  private final RejectedStore rejectedStore = new RejectedStore();
+  private final KafkaMetrics metrics = new KafkaMetrics(new PrometheusRegistry());
   private final IdentityHashMap<EncodedEvent, String> idsByEvent = new IdentityHashMap<>();
   private final Set<String> storedIds = new LinkedHashSet<>();
   private volatile ClusterMetadata metadata;
@@ -122,6 +139,65 @@ final class FakeBackend implements KafkaBackend {
         metadata.getPlacement(partition).hosts().stream()
             .filter(id -> !unreachableNodeIds.contains(id))
             .toList());
+  }
+
+  @Override
+  public KafkaMetrics getMetrics() {
+    return metrics;
+  }
+
+  @Override
+  public StreamSchema findStream(String name) {
+    return CATALOG.findStream(name);
+  }
+
+  @Override
+  public boolean isCatalogOutdated() {
+    return false;
+  }
+
+  @Override
+  public CompletableFuture<?> refreshCatalog() {
+    return completedFuture(null);
+  }
+
+  @Override
+  public synchronized CompletableFuture<RejectedResult> storeRejectedRecords(
+      List<RejectedCommand.Batch> batches) {
+    return completedFuture(
+        isRejectedStoreAvailable
+            ? rejectedStore.applyCommand(new RejectedCommand.AddBatches(batches), 1)
+            : new RejectedResult.Unavailable("no leader"));
+  }
+
+  @Override
+  public synchronized CompletableFuture<SequenceQuorum.Result> advanceSequence(
+      ProducerSequence sequence, int position) {
+    int newPosition =
+        hasSequenceQuorum
+            ? sequences.advanceSequence(sequence, position)
+            : ProducerSequence.UNKNOWN_POSITION;
+    return completedFuture(
+        new SequenceQuorum.Result(newPosition, newPosition != ProducerSequence.UNKNOWN_POSITION));
+  }
+
+  void fillRejectedStore() {
+    RejectedRecord largeRecord =
+        new RejectedRecord(1, "", "", new byte[RejectedStore.MAX_STREAM_BYTES - 100]);
+    storeRejectedRecords(List.of(new RejectedCommand.Batch(1, List.of(largeRecord)))).join();
+  }
+
+  synchronized long countDistinctRejectedValues() {
+    RejectedResult page = rejectedStore.applyCommand(new RejectedCommand.ListEntries(1, 0), 1);
+    return ((RejectedResult.Page) page)
+        .entries().stream()
+            .map(entry -> ByteBuffer.wrap(entry.record().value()))
+            .distinct()
+            .count();
+  }
+
+  synchronized int getRejectedCount() {
+    return rejectedStore.listUsages().stream().mapToInt(RejectedStore.Usage::recordCount).sum();
   }
 
   private synchronized WriteResult storeEvents(int writeNumber, List<EncodedEvent> events) {

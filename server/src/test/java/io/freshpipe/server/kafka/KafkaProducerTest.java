@@ -118,17 +118,17 @@ class KafkaProducerTest {
   }
 
   @Test
-  void failsTheWholeBatchOfAnInvalidEventAndContinues() throws Exception {
+  void reportsTheInvalidRecordOfAFailedBatchAndContinues() throws Exception {
+    backend.fillRejectedStore();
     try (Producer<String, String> producer = createProducer(Map.of("linger.ms", 20_000))) {
       List<Future<RecordMetadata>> results = sendEvents(producer, 0, 1);
       results.add(
           producer.send(new ProducerRecord<>("payments", createEvent("bad", "\"amount\":\"x\""))));
       producer.flush();
-      for (Future<RecordMetadata> result : results) {
-        assertThatThrownBy(result::get)
-            .hasCauseInstanceOf(InvalidRecordException.class)
-            .hasMessageContainingAll("event 1", "amount");
-      }
+      assertThatThrownBy(results.get(0)::get).hasMessageContaining("part of a batch");
+      assertThatThrownBy(results.get(1)::get)
+          .hasCauseInstanceOf(InvalidRecordException.class)
+          .hasMessageContaining("amount");
       results = sendEvents(producer, 5, 6);
       producer.flush();
       awaitAll(results);

@@ -6,6 +6,7 @@ import static io.freshpipe.server.kafka.TestRequests.createRequest;
 import static io.freshpipe.server.kafka.TestRequests.createSequencedBatch;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.freshpipe.protocol.message.ProducerSequence;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.Arrays;
@@ -13,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import java.util.zip.CRC32C;
 import org.apache.kafka.common.message.ProduceRequestData;
 import org.apache.kafka.common.message.ProduceResponseData;
@@ -30,7 +32,7 @@ class ProduceHandlerTest {
       new KafkaLimits(1 << 20, 1 << 16, 1 << 20, 1, Duration.ofSeconds(1), Duration.ofSeconds(1));
 
   private final FakeBackend backend = new FakeBackend();
-  private final ProduceHandler handler = new ProduceHandler(backend, LIMITS, Runnable::run, "test");
+  private ProduceHandler handler = createHandler();
 
   @BeforeEach
   void createCluster() {
@@ -38,42 +40,106 @@ class ProduceHandlerTest {
   }
 
   @Test
-  void failsOnlyTheInvalidBatchesOfASharedWrite() {
-    // The unknown field defers the verdict on the third batch to the write.
-    assertThat(
-            writeBatches(
-                createBatch("none", createEvent("a")),
-                createBatch("none", createEvent("b"), "{"),
-                createBatch(
-                    "none", createEvent("c"), createEvent("d", "\"extra\":1,\"amount\":true")),
-                createBatch("none", createEvent("e"), null),
-                createBatch("none", createEvent("f", "\"extra\":1"))))
-        .containsExactly(
-            Errors.NONE,
-            Errors.INVALID_RECORD,
-            Errors.INVALID_RECORD,
-            Errors.INVALID_RECORD,
-            Errors.NONE);
-    assertThat(backend.getStoredIds()).containsExactly("a", "f");
+  void appliesTheValidEventsOfABatchAndStoresItsInvalidRecordsOnce() {
+    MemoryRecords[] batches = {
+      createBatch("none", createEvent("a"), "{", "{"),
+      createBatch("none", createEvent("b"), createEvent("c", "\"extra\":1,\"amount\":true")),
+      createBatch("none", null, createEvent("d", "\"extra\":1")),
+      createBatch("none", (String) null)
+    };
+    assertThat(writeBatches(batches)).containsOnly(Errors.NONE);
+    assertThat(writeBatches(batches)).containsOnly(Errors.NONE);
+    assertThat(backend.getStoredIds()).containsExactly("a", "b", "d");
+    assertThat(backend.getRejectedCount()).isEqualTo(3);
+  }
+
+  @Test
+  void appliesNothingUntilTheInvalidRecordsAreStored() {
+    backend.isRejectedStoreAvailable = false;
+    assertThat(writeBatches(createBatch("none", createEvent("a"), "{")))
+        .containsExactly(Errors.REQUEST_TIMED_OUT);
+    assertThat(backend.getStoredIds()).isEmpty();
+  }
+
+  @Test
+  void failsTheWholeBatchAndItsSuccessorsWhileTheRejectedStoreIsFull() {
+    backend.fillRejectedStore();
+    Outcome outcome =
+        handler
+            .writeRequests(
+                "test",
+                List.of(
+                    createRequest(createSequencedBatch(0, createEvent("a"), "{")),
+                    createRequest(createSequencedBatch(2)),
+                    createRequest(createBatch("none", createEvent("b")))))
+            .join();
+    assertThat(listErrors(outcome))
+        .containsExactly(Errors.INVALID_RECORD, Errors.NOT_ENOUGH_REPLICAS, Errors.NONE);
+    assertThat(outcome.responses().getFirst().toString())
+        .contains("batchIndex=1", "invalid JSON", "store is full");
+    assertThat(backend.getStoredIds()).containsExactly("b");
   }
 
   @Test
   void closesTheConnectionAfterAnUnknownOutcome() {
     backend.timedOutWrites = _ -> true;
     Outcome outcome =
-        handler.writeRequests(List.of(createRequest(createBatch("none", createEvent("a"))))).join();
+        handler
+            .writeRequests("test", List.of(createRequest(createBatch("none", createEvent("a")))))
+            .join();
     assertThat(outcome.closesConnection()).isTrue();
     assertThat(listErrors(outcome)).containsExactly(Errors.REQUEST_TIMED_OUT);
   }
 
   @Test
-  void refusesABatchThatOvertakesItsPredecessor() {
-    assertThat(writeBatches(createSequencedBatch(6))).containsExactly(Errors.NOT_ENOUGH_REPLICAS);
-    assertThat(writeBatches(createSequencedBatch(5))).containsExactly(Errors.NOT_ENOUGH_REPLICAS);
-    for (int sequence = 5; sequence <= 7; sequence++) {
-      assertThat(writeBatches(createSequencedBatch(sequence))).containsExactly(Errors.NONE);
+  void refusesEveryCopyOfABatchAfterAGapOnAnyConnection() {
+    assertThat(writeSequence(0)).isEqualTo(Errors.NONE);
+    for (int connection = 0; connection < 2; connection++) {
+      for (int copy = 0; copy < 3; copy++) {
+        assertThat(writeSequence(2)).isEqualTo(Errors.NOT_ENOUGH_REPLICAS);
+      }
+      handler = createHandler();
     }
+    assertThat(IntStream.of(1, 0, 2).mapToObj(this::writeSequence)).containsOnly(Errors.NONE);
+    assertThat(backend.getStoredIds()).containsExactly("0", "1", "2");
+  }
+
+  @Test
+  void refusesARegisteredProducerThatSkipsItsFirstBatch() {
+    backend
+        .advanceSequence(ProducerSequence.createRegistration(TestRequests.PRODUCER_ID), 0)
+        .join();
+    assertThat(IntStream.of(1, 1).mapToObj(this::writeSequence))
+        .containsOnly(Errors.NOT_ENOUGH_REPLICAS);
+  }
+
+  @Test
+  void resumesALostSequenceOnlyAtTheLowestResentBatch() {
+    MemoryRecords damaged = createSequencedBatch(5);
+    damaged.buffer().put(damaged.sizeInBytes() - 3, (byte) '6');
+    for (int round = 0; round < 2; round++) {
+      assertThat(writeBatches(damaged)).containsExactly(Errors.CORRUPT_MESSAGE);
+      assertThat(writeSequence(6)).isEqualTo(Errors.NOT_ENOUGH_REPLICAS);
+    }
+    assertThat(IntStream.of(5, 6).mapToObj(this::writeSequence))
+        .containsOnly(Errors.NOT_ENOUGH_REPLICAS);
+    assertThat(IntStream.of(5, 6, 7).mapToObj(this::writeSequence)).containsOnly(Errors.NONE);
     assertThat(backend.getStoredIds()).containsExactly("5", "6", "7");
+  }
+
+  @Test
+  void acknowledgesOnlyAfterAQuorumHasTheSequence() {
+    backend.hasSequenceQuorum = false;
+    assertThat(writeSequence(0)).isEqualTo(Errors.REQUEST_TIMED_OUT);
+  }
+
+  @Test
+  void continuesASequenceThatWrapsToZero() {
+    backend
+        .advanceSequence(new ProducerSequence(TestRequests.PRODUCER_ID, 0, 1, 0), Integer.MAX_VALUE)
+        .join();
+    assertThat(IntStream.of(Integer.MAX_VALUE, 0, 2, 1).mapToObj(this::writeSequence))
+        .containsExactly(Errors.NONE, Errors.NONE, Errors.NOT_ENOUGH_REPLICAS, Errors.NONE);
   }
 
   @ParameterizedTest
@@ -94,7 +160,7 @@ class ProduceHandlerTest {
             new ProduceRequestData.TopicProduceData()
                 .setName("other")
                 .setPartitionData(List.of(new ProduceRequestData.PartitionProduceData())));
-    assertThat(listErrors(handler.writeRequests(List.of(request)).join()))
+    assertThat(listErrors(handler.writeRequests("test", List.of(request)).join()))
         .containsExactly(Errors.UNKNOWN_TOPIC_OR_PARTITION);
     MemoryRecords damaged = createBatch("none", createEvent("a"));
     damaged.buffer().put(damaged.sizeInBytes() - 3, (byte) '6');
@@ -102,7 +168,7 @@ class ProduceHandlerTest {
   }
 
   @Test
-  void appliesAMutatedRequestWhollyOrNotAtAll() {
+  void storesAMutatedRequestWhollyOrNotAtAll() {
     SplittableRandom random = new SplittableRandom(1);
     List<String> codecs = List.of("none", "gzip", "snappy", "lz4", "zstd");
     Map<String, Integer> outcomeCounts = new TreeMap<>();
@@ -124,11 +190,11 @@ class ProduceHandlerTest {
         frame = Arrays.copyOf(frame, random.nextInt(frame.length));
       }
       int writeCount = backend.writeCount.get();
-      int storedCount = backend.getStoredCount();
+      int storedCount = backend.getStoredCount() + backend.getRejectedCount();
       String outcome = handleFrame(frame);
       outcomeCounts.merge(outcome, 1, Integer::sum);
       boolean isAcknowledged = outcome.equals("[NONE]");
-      assertThat(backend.getStoredCount() - storedCount)
+      assertThat(backend.getStoredCount() + backend.getRejectedCount() - storedCount)
           .as("round %d, %s", round, outcome)
           .isEqualTo(isAcknowledged ? 2 : 0);
       assertThat(backend.writeCount.get() - writeCount).isLessThanOrEqualTo(1);
@@ -141,7 +207,7 @@ class ProduceHandlerTest {
   private String handleFrame(byte[] frame) {
     try {
       return KafkaRequest.parseFrame(frame).body() instanceof ProduceRequestData request
-          ? listErrors(handler.writeRequests(List.of(request)).join()).toString()
+          ? listErrors(handler.writeRequests("test", List.of(request)).join()).toString()
           : "other API";
     } catch (ProtocolViolationException e) {
       return "closed";
@@ -162,11 +228,21 @@ class ProduceHandlerTest {
     batch.putInt(CHECKSUM_OFFSET, (int) checksum.getValue());
   }
 
+  private ProduceHandler createHandler() {
+    return new ProduceHandler(backend, LIMITS, Runnable::run, "test");
+  }
+
+  private Errors writeSequence(int sequence) {
+    return writeBatches(createSequencedBatch(sequence)).getFirst();
+  }
+
   private List<Errors> writeBatches(MemoryRecords... batches) {
-    return listErrors(handler.writeRequests(List.of(createRequest(batches))).join());
+    return listErrors(handler.writeRequests("test", List.of(createRequest(batches))).join());
   }
 
   private static List<Errors> listErrors(Outcome outcome) {
-    return TestRequests.listErrors((ProduceResponseData) outcome.responses().getFirst());
+    return outcome.responses().stream()
+        .flatMap(response -> TestRequests.listErrors((ProduceResponseData) response).stream())
+        .toList();
   }
 }

@@ -19,6 +19,7 @@ import org.apache.kafka.common.utils.Utils;
 /** Builds events and produce requests. */
 final class TestRequests {
   static final short PRODUCE_VERSION = 8;
+  static final long PRODUCER_ID = 7;
 
   private TestRequests() {}
 
@@ -44,12 +45,18 @@ final class TestRequests {
   }
 
   static MemoryRecords createSequencedBatch(int sequence) {
+    return createSequencedBatch(sequence, createEvent(sequence));
+  }
+
+  static MemoryRecords createSequencedBatch(int sequence, String... values) {
     return MemoryRecords.withIdempotentRecords(
         Compression.NONE,
-        7,
+        PRODUCER_ID,
         (short) 0,
         sequence,
-        new SimpleRecord(createEvent(sequence).getBytes(UTF_8)));
+        Stream.of(values)
+            .map(value -> new SimpleRecord(value.getBytes(UTF_8)))
+            .toArray(SimpleRecord[]::new));
   }
 
   static ProduceRequestData createRequest(MemoryRecords... batches) {

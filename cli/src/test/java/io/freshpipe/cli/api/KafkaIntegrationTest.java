@@ -1,0 +1,120 @@
+package io.freshpipe.cli.api;
+
+import static io.freshpipe.cli.api.ClusterFixture.createPayment;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Future;
+import java.util.stream.Stream;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.clients.producer.RecordMetadata;
+import org.apache.kafka.common.serialization.StringSerializer;
+import org.junit.jupiter.api.Test;
+import tools.jackson.databind.JsonNode;
+
+/** Kafka producers against node processes. */
+class KafkaIntegrationTest extends SharedClusterTest {
+  @Test
+  void appliesValidEventsAndKeepsInvalidRecordsAcrossARestartOfAllNodes() throws Exception {
+    String poison =
+        createPayment("p-2", System.currentTimeMillis(), "mixed").put("amount", "x").toString();
+    try (KafkaProducer<String, String> producer = createProducer()) {
+      for (Future<RecordMetadata> result :
+          sendBatch(
+              producer,
+              "payments",
+              createEvent("p-1"),
+              poison,
+              null,
+              "\033[2J",
+              createEvent("p-3"))) {
+        result.get();
+      }
+      fixture.getCluster().killAllNodes();
+      fixture.startNodes();
+      sendBatch(producer, "payments", createEvent("p-4")).getFirst().get();
+    }
+    assertThat(fixture.readFeatures("mixed").path("count_1d").asInt()).isEqualTo(3);
+    JsonNode records = listRejected("payments");
+    assertThat(records.findValuesAsString("value")).containsExactly(poison, "\033[2J");
+    assertThat(records.get(0).path("reason").asString()).contains("amount");
+    await()
+        .untilAsserted(
+            () ->
+                assertThat(fixture.getText(1, "/metrics"))
+                    .contains("freshpipe_rejected_records{stream=\"payments\"} 2.0"));
+
+    assertThat(fixture.runSuccessfully("rejected", "payments", "--clear").output())
+        .contains("client checkout", poison)
+        .doesNotContain("\033");
+    assertThat(listRejected("payments")).isEmpty();
+    assertThat(fixture.runCommand("rejected", "paymnets").errors()).contains("unknown stream");
+  }
+
+  @Test
+  void failsTheWholeBatchOfAStreamThatRejectsBatches() throws Exception {
+    fixture.runSuccessfully(
+        "apply",
+        fixture.writeFile(
+            "strict.yaml",
+            """
+        streams:
+          strict: {retention: 1d, on_invalid: reject_batch, fields: {card_id: string}, keys: {card: card_id}}
+        views:
+          strict_cards: {version: 1, entity: card, features: {event_count: {stream: strict, function: count, window: 1h}}}
+        """),
+        "--wait");
+    try (KafkaProducer<String, String> producer = createProducer()) {
+      List<Future<RecordMetadata>> results =
+          sendBatch(producer, "strict", createEvent("s-1"), "{}");
+      assertThatThrownBy(results.get(0)::get).hasMessageContaining("part of a batch");
+      assertThatThrownBy(results.get(1)::get).hasMessageContaining("event_id");
+      sendBatch(producer, "strict", null, createEvent("s-2")).getLast().get();
+    }
+    assertThat(
+            fixture
+                .runSuccessfully("get", "strict_cards", "mixed", "--json")
+                .parseJson()
+                .findValue("event_count")
+                .asInt())
+        .isEqualTo(1);
+    assertThat(listRejected("strict")).isEmpty();
+  }
+
+  private static JsonNode listRejected(String stream) throws Exception {
+    ClusterFixture.Answer answer =
+        fixture.callRoute(2, "GET", "/v1/streams/" + stream + "/rejected", "");
+    assertThat(answer.status()).isEqualTo(200);
+    return answer.json().path("records");
+  }
+
+  private static String createEvent(String eventId) {
+    return createPayment(eventId, System.currentTimeMillis(), "mixed").toString();
+  }
+
+  private static List<Future<RecordMetadata>> sendBatch(
+      KafkaProducer<String, String> producer, String topic, String... values) {
+    List<Future<RecordMetadata>> results =
+        Stream.of(values).map(value -> producer.send(new ProducerRecord<>(topic, value))).toList();
+    producer.flush();
+    return results;
+  }
+
+  private static KafkaProducer<String, String> createProducer() throws IOException {
+    return new KafkaProducer<>(
+        Map.of(
+            "bootstrap.servers",
+            fixture.getCluster().getNode(1).kafkaAddress(),
+            "client.id",
+            "checkout",
+            "linger.ms",
+            20_000),
+        new StringSerializer(),
+        new StringSerializer());
+  }
+}

@@ -1,0 +1,117 @@
+package io.freshpipe.server.kafka;
+
+import io.freshpipe.client.EncodedEvent;
+import io.freshpipe.core.rejected.RejectedRecord;
+import io.freshpipe.protocol.catalog.StreamSchema;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.apache.kafka.common.message.ProduceResponseData.BatchIndexAndErrorMessage;
+import org.apache.kafka.common.message.ProduceResponseData.PartitionProduceResponse;
+import org.apache.kafka.common.protocol.Errors;
+import org.jspecify.annotations.Nullable;
+
+/** One record batch of a produce request, and its part of the response. */
+final class ProduceBatch {
+  private static final int MAX_RECORD_ERRORS = 1000;
+
+  private final String topic;
+  // Events have an offset for each key, so the topic has none to report.
+  private final PartitionProduceResponse response = new PartitionProduceResponse().setBaseOffset(0);
+  private final List<EncodedEvent> events = new ArrayList<>();
+  private final List<RejectedRecord> invalidRecords = new ArrayList<>();
+  private final List<BatchIndexAndErrorMessage> recordErrors = new ArrayList<>();
+  private @Nullable StreamSchema schema;
+  private SequenceGuard.@Nullable Range range;
+  private int tombstoneCount;
+
+  ProduceBatch(String topic, int topicPartition) {
+    this.topic = topic;
+    response.setIndex(topicPartition);
+  }
+
+  String getTopic() {
+    return topic;
+  }
+
+  PartitionProduceResponse getResponse() {
+    return response;
+  }
+
+  void identifyBatch(StreamSchema newSchema, SequenceGuard.@Nullable Range newRange) {
+    schema = newSchema;
+    range = newRange;
+  }
+
+  /** Returns the stream of a batch that has not failed. */
+  StreamSchema getSchema() {
+    return Objects.requireNonNull(schema);
+  }
+
+  /**
+   * Returns null if the producer is not idempotent, or the batch failed before it was identified.
+   */
+  SequenceGuard.@Nullable Range getRange() {
+    return range;
+  }
+
+  List<EncodedEvent> getEvents() {
+    return events;
+  }
+
+  List<RejectedRecord> getInvalidRecords() {
+    return invalidRecords;
+  }
+
+  int getTombstoneCount() {
+    return tombstoneCount;
+  }
+
+  int getRecordCount() {
+    return events.size() + invalidRecords.size() + tombstoneCount;
+  }
+
+  void addEvent(EncodedEvent event) {
+    events.add(event);
+  }
+
+  void addTombstone() {
+    tombstoneCount++;
+  }
+
+  void addInvalidRecord(RejectedRecord record) {
+    if (recordErrors.size() < MAX_RECORD_ERRORS) {
+      recordErrors.add(
+          new BatchIndexAndErrorMessage()
+              .setBatchIndex(getRecordCount())
+              .setBatchIndexErrorMessage(record.reason()));
+    }
+    invalidRecords.add(record);
+  }
+
+  boolean hasFailed() {
+    return getError() != Errors.NONE;
+  }
+
+  Errors getError() {
+    return Errors.forCode(response.errorCode());
+  }
+
+  void fail(Errors error, String reason) {
+    response.setBaseOffset(-1).setErrorCode(error.code()).setErrorMessage(reason);
+  }
+
+  /** Fails a batch that has invalid records. {@code cause} says why they are not stored. */
+  void failWithRecordErrors(String cause) {
+    BatchIndexAndErrorMessage first = recordErrors.getFirst();
+    fail(
+        Errors.INVALID_RECORD,
+        "event "
+            + first.batchIndex()
+            + " of the batch is invalid: "
+            + first.batchIndexErrorMessage()
+            + "; the whole batch failed because "
+            + cause);
+    response.setRecordErrors(recordErrors);
+  }
+}

@@ -1,0 +1,180 @@
+package io.freshpipe.server.kafka;
+
+import com.dynatrace.hash4j.hashing.Hashing;
+import io.freshpipe.client.EncodedEvent;
+import io.freshpipe.core.rejected.RejectedRecord;
+import io.freshpipe.core.rejected.RejectedStore;
+import io.freshpipe.protocol.catalog.StreamSchema;
+import io.freshpipe.protocol.message.ProducerSequence;
+import io.freshpipe.server.http.EventParser;
+import io.freshpipe.server.http.ParsedEvent;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import org.apache.kafka.common.InvalidRecordException;
+import org.apache.kafka.common.errors.ApiException;
+import org.apache.kafka.common.errors.InvalidRequiredAcksException;
+import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
+import org.apache.kafka.common.message.ProduceRequestData;
+import org.apache.kafka.common.message.ProduceRequestData.PartitionProduceData;
+import org.apache.kafka.common.message.ProduceRequestData.TopicProduceData;
+import org.apache.kafka.common.message.ProduceResponseData;
+import org.apache.kafka.common.message.ProduceResponseData.TopicProduceResponse;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.record.internal.DefaultRecord;
+import org.apache.kafka.common.record.internal.DefaultRecordBatch;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.RecordBatch;
+import org.apache.kafka.common.utils.Utils;
+import org.jspecify.annotations.Nullable;
+
+/** Decodes the produce requests of one write into batches of events and invalid records. */
+final class ProduceDecoder {
+  private final KafkaBackend backend;
+  private final KafkaLimits limits;
+  private final String clientId;
+  private final List<ProduceResponseData> responses = new ArrayList<>();
+  private final List<ProduceBatch> batches = new ArrayList<>();
+  private long decodedBytes;
+  private long invalidBytesOfRequest;
+
+  ProduceDecoder(KafkaBackend backend, KafkaLimits limits, String clientId) {
+    this.backend = backend;
+    this.limits = limits;
+    this.clientId = clientId;
+  }
+
+  /** Returns a response for each decoded request. It changes as the request's batches fail. */
+  List<ProduceResponseData> getResponses() {
+    return responses;
+  }
+
+  /** Returns the batches of a non-empty prefix of {@code requests}. */
+  List<ProduceBatch> decodeRequests(List<ProduceRequestData> requests) {
+    while (responses.size() < requests.size()
+        && decodedBytes < KafkaLimits.TARGET_BYTES_PER_CONNECTION) {
+      responses.add(decodeRequest(requests.get(responses.size())));
+    }
+    return batches;
+  }
+
+  private ProduceResponseData decodeRequest(ProduceRequestData request) {
+    if (request.topicData().stream()
+            .mapToLong(topic -> Math.max(1, topic.partitionData().size()))
+            .sum()
+        > KafkaLimits.MAX_BATCHES_PER_REQUEST) {
+      throw new ProtocolViolationException(
+          "the request has more than " + KafkaLimits.MAX_BATCHES_PER_REQUEST + " record batches");
+    }
+    RecordBatchReader reader = new RecordBatchReader(limits.maxDecompressedBytes());
+    invalidBytesOfRequest = 0;
+    ProduceResponseData response = new ProduceResponseData();
+    for (TopicProduceData topic : request.topicData()) {
+      TopicProduceResponse topicResponse = new TopicProduceResponse().setName(topic.name());
+      response.responses().add(topicResponse);
+      for (PartitionProduceData partition : topic.partitionData()) {
+        ProduceBatch batch = new ProduceBatch(topic.name(), partition.index());
+        topicResponse.partitionResponses().add(batch.getResponse());
+        batches.add(batch);
+        try {
+          checkRequest(request);
+          decodeBatch(batch, partition, reader);
+        } catch (ApiException e) {
+          batch.fail(Errors.forException(e), String.valueOf(e.getMessage()));
+        }
+      }
+    }
+    decodedBytes += reader.getDecompressedBytes() + invalidBytesOfRequest;
+    return response;
+  }
+
+  private static void checkRequest(ProduceRequestData request) {
+    if (request.acks() < -1 || request.acks() > 1) {
+      throw new InvalidRequiredAcksException("acks is " + request.acks() + ", expected -1, 0 or 1");
+    }
+    if (request.transactionalId() != null) {
+      throw new InvalidRecordException("freshpipe does not support transactions");
+    }
+  }
+
+  private void decodeBatch(
+      ProduceBatch batch, PartitionProduceData partition, RecordBatchReader reader) {
+    StreamSchema schema = backend.findStream(batch.getTopic());
+    if (schema == null) {
+      throw new UnknownTopicOrPartitionException("no stream has the topic's name");
+    }
+    DefaultRecordBatch header = RecordBatchReader.openBatch(partition.records());
+    batch.identifyBatch(schema, findRange(schema, partition.index(), header));
+    EventParser parser = new EventParser(schema);
+    reader.readRecords(
+        header,
+        ((MemoryRecords) partition.records()).buffer(),
+        record -> {
+          if (!record.hasValue()) {
+            batch.addTombstone();
+          } else if (!batch.hasFailed()) {
+            decodeRecord(batch, parser, record);
+          }
+        });
+    if (schema.rejectsInvalidBatch() && !batch.getInvalidRecords().isEmpty()) {
+      batch.failWithRecordErrors("the stream has 'on_invalid: reject_batch'");
+    }
+  }
+
+  private static SequenceGuard.@Nullable Range findRange(
+      StreamSchema schema, int topicPartition, DefaultRecordBatch header) {
+    if (!header.hasProducerId()) {
+      return null;
+    }
+    if (header.baseSequence() < 0) {
+      throw new InvalidRecordException(
+          "the batch has a producer id, but its base sequence is " + header.baseSequence());
+    }
+    return new SequenceGuard.Range(
+        new ProducerSequence(
+            header.producerId(), header.producerEpoch(), schema.id(), topicPartition),
+        header.baseSequence(),
+        DefaultRecordBatch.incrementSequence(header.baseSequence(), header.countOrNull()));
+  }
+
+  private void decodeRecord(ProduceBatch batch, EventParser parser, DefaultRecord record) {
+    ByteBuffer value = record.value();
+    EncodedEvent event =
+        switch (parser.parseEvent(
+            value.array(), value.arrayOffset() + value.position(), value.remaining())) {
+          case ParsedEvent.Valid valid ->
+              backend.encodeEvent(batch.getSchema(), valid.properties());
+          case ParsedEvent.Invalid invalid -> EncodedEvent.createInvalid(invalid.error());
+        };
+    String reason = event.getError();
+    if (reason == null) {
+      batch.addEvent(event);
+      return;
+    }
+    byte[] bytes = Utils.toArray(value);
+    RejectedRecord rejected =
+        new RejectedRecord(
+            computeIdentity(batch, record.timestamp(), bytes), clientId, reason, bytes);
+    batch.addInvalidRecord(rejected);
+    invalidBytesOfRequest += rejected.computeSizeBytes();
+    if (invalidBytesOfRequest > RejectedStore.MAX_STREAM_BYTES) {
+      batch.failWithRecordErrors(
+          "the request's invalid records exceed the limit of "
+              + RejectedStore.MAX_STREAM_BYTES
+              + " bytes");
+    }
+  }
+
+  /** Hashes what a resend keeps of the batch's next record, and what separates equal values. */
+  private long computeIdentity(ProduceBatch batch, long timestamp, byte[] value) {
+    SequenceGuard.Range range = batch.getRange();
+    return Hashing.komihash5_0()
+        .hashStream()
+        .putString(clientId)
+        .putLong(range == null ? RecordBatch.NO_PRODUCER_ID : range.sequence().producerId())
+        .putInt((range == null ? 0 : range.baseSequence()) + batch.getRecordCount())
+        .putLong(timestamp)
+        .putByteArray(value)
+        .getAsLong();
+  }
+}

@@ -1,0 +1,94 @@
+package io.freshpipe.server.kafka;
+
+import java.io.DataInputStream;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.nio.ByteBuffer;
+import java.util.function.Supplier;
+import org.apache.kafka.common.protocol.ApiKeys;
+
+/** A loopback proxy in front of a Kafka listener, which drops and damages produce requests. */
+final class FaultProxy implements AutoCloseable {
+  private final ServerSocket listener = new ServerSocket(0, 50, InetAddress.getLoopbackAddress());
+  private final int targetPort;
+  private final Supplier<Fault> faults;
+
+  /** What happens to one produce request. */
+  enum Fault {
+    NONE,
+    DROP,
+    FLIP_BIT,
+    DISCONNECT,
+    FORWARD_AND_DISCONNECT
+  }
+
+  FaultProxy(int targetPort, Supplier<Fault> faults) throws IOException {
+    this.targetPort = targetPort;
+    this.faults = faults;
+    runUntilClosed(
+        () -> {
+          while (!listener.isClosed()) {
+            Socket producer = listener.accept();
+            runUntilClosed(() -> forwardRequests(producer));
+          }
+        });
+  }
+
+  int getPort() {
+    return listener.getLocalPort();
+  }
+
+  @Override
+  public void close() throws IOException {
+    listener.close();
+  }
+
+  private void forwardRequests(Socket producer) throws IOException {
+    try (producer;
+        Socket node = new Socket(InetAddress.getLoopbackAddress(), targetPort)) {
+      producer.setTcpNoDelay(true);
+      node.setTcpNoDelay(true);
+      runUntilClosed(
+          () -> {
+            try (producer) {
+              node.getInputStream().transferTo(producer.getOutputStream());
+            }
+          });
+      DataInputStream input = new DataInputStream(producer.getInputStream());
+      Fault fault = Fault.NONE;
+      while (fault != Fault.DISCONNECT && fault != Fault.FORWARD_AND_DISCONNECT) {
+        byte[] frame = new byte[input.readInt()];
+        input.readFully(frame);
+        fault = ByteBuffer.wrap(frame).getShort() == ApiKeys.PRODUCE.id ? faults.get() : Fault.NONE;
+        if (fault == Fault.FLIP_BIT) {
+          frame[frame.length - 3] ^= 1;
+        }
+        if (fault != Fault.DROP && fault != Fault.DISCONNECT) {
+          node.getOutputStream()
+              .write(
+                  ByteBuffer.allocate(Integer.BYTES + frame.length)
+                      .putInt(frame.length)
+                      .put(frame)
+                      .array());
+        }
+      }
+    }
+  }
+
+  private interface SocketTask {
+    void run() throws IOException;
+  }
+
+  private static void runUntilClosed(SocketTask task) {
+    Thread.startVirtualThread(
+        () -> {
+          try {
+            task.run();
+          } catch (IOException _) {
+            // A closed socket is how every task ends.
+          }
+        });
+  }
+}
