@@ -145,7 +145,7 @@ final class ColumnEncoder {
     raw.truncate(0);
     raw.writeVarLong(count);
     raw.writeByte(tagDifferences == 0 ? valueTags[0] : SegmentFormat.MIXED_TAGS);
-    raw.writeEnum(encoding);
+    raw.writeCode(encoding);
     if (tagDifferences != 0 && encoding != ColumnEncoding.PLANES) {
       writeTags(valueTags, count);
     }

@@ -48,7 +48,7 @@ final class DecodedColumn {
     ByteReader reader = new ByteReader(page);
     int valueCount = reader.readVarInt();
     int commonTag = reader.readByte();
-    encoding = reader.readEnum(ColumnEncoding.CONSTANTS);
+    encoding = reader.readCode(ColumnEncoding.CONSTANTS);
     if (hasPlanes()) {
       decodePlanes(reader, valueCount, commonTag);
       return;
