@@ -27,6 +27,7 @@ HIGH_RATE_REPLAY_CAP = 6
 # Both throttles are approximate, and both windows cut through requests in flight.
 RATE_TOLERANCE = 0.98
 MAX_VISIBLE_MS = 2000
+MAX_NOT_FRESH_SHARE = 0.001
 PEER_WARM_UP_PHASE = "rate=60000,linger_ms=5,replay=max,warmup_s=40,duration_s=1"
 # Longer sink intervals and more replay threads raise the peer's highest rate, at a cost in latency.
 PEER_HIGH_RATE_OPTIONS = ["--flink-linger-ms=100", "--replay-linger-ms=1000", "--replay-parallelism=6"]
@@ -57,11 +58,13 @@ class Result:
     server_cores: float
     error_count: int
     notes: str
+    not_fresh_share: float = 0
 
     def is_valid(self) -> bool:
         min_rate = RATE_TOLERANCE * self.scenario.rate
         return (
             self.error_count == 0
+            and self.not_fresh_share < MAX_NOT_FRESH_SHARE
             and self.acknowledged_rate >= min_rate
             and self.visible_p999_ms < MAX_VISIBLE_MS
             and (not self.scenario.is_throttled or self.replay_rate >= REPLAY_MULTIPLE * min_rate)
@@ -112,7 +115,7 @@ def run_peer(options: argparse.Namespace, scenarios: list[Scenario]) -> list[Res
 def run_peer_stack(options: argparse.Namespace, scenarios: list[Scenario], stack_options: list[str]) -> list[Result]:
     cases = [(scenario, settings) for scenario in scenarios for settings in list_peer_settings(scenario)]
     phases = [
-        f"rate={scenario.rate},fsync=1,warmup_s=6,duration_s={options.duration},{settings}"
+        f"rate={scenario.rate},fsync=1,replay_idle=1,warmup_s=6,duration_s={options.duration},{settings}"
         for scenario, settings in cases
     ]
     report = run_json_command(
@@ -124,6 +127,7 @@ def run_peer_stack(options: argparse.Namespace, scenarios: list[Scenario], stack
             *stack_options,
             f"--server-cpus={options.server_cpus}",
             f"--load-cpus={options.load_cpus}",
+            f"--partitions={options.peer_partitions}",
             f"--small-history-events={options.small_history_events}",
             f"--large-history-events={options.large_history_events}",
         ]
@@ -169,7 +173,7 @@ def run_freshpipe(options: argparse.Namespace, scenario: Scenario) -> Result:
     return Result(
         "freshpipe",
         scenario,
-        report["acknowledged_event_count"] / options.duration,
+        report["arrived_acknowledgment_count"] / options.duration,
         report["replay_events_per_second"],
         report["send_to_visible_p999_ms"],
         report["read_p99_ms"],
@@ -177,6 +181,7 @@ def run_freshpipe(options: argparse.Namespace, scenario: Scenario) -> Result:
         report["server_cpu_cores"],
         report["violation_count"],
         f"not_fresh={report['not_fresh_count']},lateness_p99={report['generator_lateness_p99_ms']}",
+        report["not_fresh_count"] / report["decision_count"],
     )
 
 
@@ -200,6 +205,7 @@ def main() -> None:
     parser.add_argument("scenarios", nargs="*", default=["paced", "small", "large", "limit"])
     parser.add_argument("--limit-rates", default="160000,180000,200000,220000,240000,260000,280000,300000", help="ascending")
     parser.add_argument("--only", choices=("peer", "freshpipe"), help="runs one system")
+    parser.add_argument("--peer-partitions", type=int, default=60)
     parser.add_argument("--rounds", type=int, default=3)
     parser.add_argument("--server-cpus", default="0-5")
     parser.add_argument("--load-cpus", default="6-21")

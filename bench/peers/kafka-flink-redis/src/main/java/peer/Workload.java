@@ -10,7 +10,7 @@ import org.apache.kafka.clients.producer.ProducerRecord;
 final class Workload {
   static final String HOST = "127.0.0.1";
   static final int CARD_COUNT = 1_200_000;
-  static final int PARTITION_COUNT = 60;
+  static final int PARTITION_COUNT = Integer.getInteger("partition_count");
   private static final int VALUE_BYTES = 92;
   private static final double ZIPF_EXPONENT = 0.9;
 
