@@ -1,5 +1,6 @@
 package io.freshpipe.client;
 
+import io.freshpipe.protocol.catalog.Catalog;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
@@ -75,11 +76,16 @@ public final class EncodedEvent {
   }
 
   /**
-   * Returns whether the event names a stream or field that the client's catalog lacks. A write then
-   * refreshes the catalog and encodes the event again.
+   * Returns whether the event names a stream or field that the client's catalog lacks. A write
+   * encodes it again if the cluster's catalog is newer.
    */
   public boolean isProvisional() {
     return input != null;
+  }
+
+  /** Returns whether the event is provisional, and {@code catalog} lacks its stream. */
+  public boolean hasUnknownStream(Catalog catalog) {
+    return input != null && catalog.findStream(input.stream()) == null;
   }
 
   @Nullable Input getInput() {

@@ -5,6 +5,7 @@ import io.freshpipe.client.routing.RoutingCore;
 import io.freshpipe.client.routing.SequenceQuorum;
 import io.freshpipe.client.routing.SourceReporter;
 import io.freshpipe.client.routing.SourceTracker;
+import io.freshpipe.protocol.catalog.StreamSchema;
 import io.freshpipe.protocol.message.NodeAddress;
 import io.freshpipe.protocol.message.ProducerSequence;
 import io.freshpipe.protocol.message.Response;
@@ -28,6 +29,7 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -244,7 +246,7 @@ public final class FreshpipeClient implements AutoCloseable {
    * @throws IllegalArgumentException for an unknown stream
    */
   public EventBuilder newEventBuilder(String stream) {
-    awaitResult(refreshRouting());
+    awaitResult(refreshRouting(table -> table.catalog().findStream(stream) != null));
     return core.getEncoder().newEventBuilder(stream, OptionalLong.empty());
   }
 
@@ -295,7 +297,12 @@ public final class FreshpipeClient implements AutoCloseable {
    */
   public DeclaredSource openSource(String stream, String source, Duration maxDisorder) {
     SourceTracker tracker = new SourceTracker(maxDisorder);
-    awaitResult(refreshRouting());
+    awaitResult(
+        refreshRouting(
+            table -> {
+              StreamSchema schema = table.catalog().findStream(stream);
+              return schema != null && schema.sources().contains(source);
+            }));
     SourceReporter reporter =
         awaitResult(
             driver.submit(future -> future.complete(core.startReporter(stream, source, tracker))));
@@ -355,9 +362,18 @@ public final class FreshpipeClient implements AutoCloseable {
    * Fetches the routing table, or fails with {@link FreshpipeException} after the connect timeout.
    */
   public CompletableFuture<RoutingTable> refreshRouting() {
+    return refreshRouting(table -> true);
+  }
+
+  /**
+   * Fetches the routing table to look a name up. A result that fails {@code isSufficient} was
+   * confirmed by a metadata leader, so what it lacks does not exist.
+   */
+  public CompletableFuture<RoutingTable> refreshRouting(Predicate<RoutingTable> isSufficient) {
     return driver.submit(
         future ->
             core.refreshRouting(
+                isSufficient,
                 connectTimeout,
                 future::complete,
                 error -> future.completeExceptionally(new FreshpipeException(error))));

@@ -77,12 +77,16 @@ final class Decision {
   }
 
   void start() {
-    if (reads.stream().allMatch(read -> findView(read) != null)) {
+    if (areViewsKnown()) {
       startReads();
     } else {
-      context.routing().awaitRefresh(refreshWaiter);
+      context.routing().awaitRefresh(refreshWaiter, table -> areViewsKnown());
       advanceTimer.scheduleAt(deadline);
     }
+  }
+
+  private boolean areViewsKnown() {
+    return reads.stream().allMatch(read -> findView(read) != null);
   }
 
   private @Nullable ViewEntry findView(KeyRead read) {

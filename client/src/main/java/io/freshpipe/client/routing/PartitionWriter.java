@@ -11,15 +11,16 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Sends one partition's records in order, one batch at a time. A batch that may commit never
- * changes, so the acknowledgment of any attempt completes it; the log removes the other attempts'
- * copies.
+ * Sends one partition's records in order, one batch at a time. The acknowledgment of any attempt
+ * completes a batch; the log removes the other attempts' copies.
  *
  * <p>While a batch is unacknowledged, the writer probes the replicas for the leader. It never waits
  * for a silent node to fail.
@@ -42,6 +43,7 @@ final class PartitionWriter {
   private int leaderId;
   private long backoff;
   private boolean isActive;
+  private boolean isCatalogStale;
   private @Nullable Batch batch;
   private String lastError = NO_RESPONSE;
 
@@ -49,6 +51,8 @@ final class PartitionWriter {
     final List<PendingRecord> records;
     final byte[] bytes;
     final long formedAt;
+    // The oldest metadata version that encoded a provisional record.
+    final long provisionalVersion;
     final Set<Integer> pendingNodes = new HashSet<>();
     int abandonedPrefixLength;
     int attemptCount;
@@ -57,10 +61,11 @@ final class PartitionWriter {
     int ambiguousAttemptCount;
     long highestTerm;
 
-    Batch(List<PendingRecord> records, byte[] bytes, long formedAt) {
+    Batch(List<PendingRecord> records, byte[] bytes, long formedAt, long provisionalVersion) {
       this.records = records;
       this.bytes = bytes;
       this.formedAt = formedAt;
+      this.provisionalVersion = provisionalVersion;
     }
   }
 
@@ -73,7 +78,7 @@ final class PartitionWriter {
     sizer = new BatchSizer(profile.minBatchBytes(), profile.maxBatchBytes());
     leaderId = context.routing().getReplicas(partition).get(0);
     probeTimer = context.scheduler().createTimer(this::probeReplicas);
-    backoffTimer = context.scheduler().createTimer(() -> queueFor(leaderId));
+    backoffTimer = context.scheduler().createTimer(this::endBackoff);
   }
 
   String getLastError() {
@@ -115,14 +120,21 @@ final class PartitionWriter {
     }
     sentBatch.ambiguousAttemptCount++;
     sentBatch.pendingNodes.add(nodeId);
-    long metadataVersion = context.routing().getTable().metadataVersion();
+    boolean dropsFields = sentBatch.provisionalVersion != WriteOperation.NOT_PROVISIONAL;
+    long metadataVersion =
+        dropsFields ? sentBatch.provisionalVersion : context.routing().getTable().metadataVersion();
     context
         .pool()
         .getEndpoint(nodeId, profile.isBackfill())
         .send(
             id ->
                 new Request.Write(
-                    id, partition, metadataVersion, profile.isBackfill(), sentBatch.bytes),
+                    id,
+                    partition,
+                    metadataVersion,
+                    profile.isBackfill(),
+                    sentBatch.bytes,
+                    dropsFields),
             response -> onResponse(sentBatch, nodeId, response));
     return sentBatch.bytes.length;
   }
@@ -130,16 +142,18 @@ final class PartitionWriter {
   private Batch formBatch() {
     List<PendingRecord> records = new ArrayList<>();
     int byteCount = 0;
+    long provisionalVersion = WriteOperation.NOT_PROVISIONAL;
     while (!queuedRecords.isEmpty() && byteCount < sizer.getTargetBytes()) {
       PendingRecord record = queuedRecords.remove();
       if (!record.isAbandoned()) {
         records.add(record);
         byteCount += record.getBytes().length;
+        provisionalVersion = Math.min(provisionalVersion, record.getProvisionalVersion());
       }
     }
     ByteBuffer bytes = ByteBuffer.allocate(byteCount);
     records.forEach(record -> bytes.put(record.getBytes()));
-    return new Batch(records, bytes.array(), context.scheduler().getNow());
+    return new Batch(records, bytes.array(), context.scheduler().getNow(), provisionalVersion);
   }
 
   /** Keeps the queue's head awaited, so that a batch is never empty. */
@@ -232,17 +246,27 @@ final class PartitionWriter {
         startNextBatch();
         sentBatch.records.forEach(record -> record.fail(error, isNeverApplied));
       }
+      case STALE_CATALOG -> {
+        if (--sentBatch.ambiguousAttemptCount > 0) {
+          sentBatch.records.forEach(PendingRecord::recordAmbiguousAttempt);
+        }
+        setLeader(nodeId);
+        isCatalogStale = true;
+        // An awaited refresh starts sooner than a hinted one.
+        context.routing().awaitRefresh(() -> {}, table -> true);
+        startBackoff();
+        dissolveBatch(sentBatch);
+      }
       case OVERLOADED, THROTTLED -> {
         sentBatch.ambiguousAttemptCount--;
         if (profile.isBackfill()) {
           router.recordBackfillResponse();
         }
         if (nodeId == leaderId) {
-          probeTimer.cancel();
-          backoff = Math.min(MAX_BACKOFF, Math.max(MIN_BACKOFF, backoff * 2));
-          backoffTimer.scheduleAfter(backoff);
+          startBackoff();
           if (failure.code() == ErrorCode.OVERLOADED && sentBatch.ambiguousAttemptCount == 0) {
-            shrinkBatch(sentBatch);
+            sizer.recordRefusal(sentBatch.bytes.length);
+            dissolveBatch(sentBatch);
           }
         }
       }
@@ -259,9 +283,35 @@ final class PartitionWriter {
     }
   }
 
-  /** Returns the records of a batch to the queue, after every attempt was refused. */
-  private void shrinkBatch(Batch refusedBatch) {
-    sizer.recordRefusal(refusedBatch.bytes.length);
+  private void startBackoff() {
+    probeTimer.cancel();
+    backoff = Math.min(MAX_BACKOFF, Math.max(MIN_BACKOFF, backoff * 2));
+    backoffTimer.scheduleAfter(backoff);
+  }
+
+  private void endBackoff() {
+    queueFor(leaderId);
+    if (isCatalogStale) {
+      isCatalogStale = false;
+      encodeQueuedRecordsAgain();
+    }
+  }
+
+  private void encodeQueuedRecordsAgain() {
+    Map<PendingRecord, String> errors = new LinkedHashMap<>();
+    for (PendingRecord record : queuedRecords) {
+      String error = record.encodeAgain(context.routing().getTable());
+      if (error != null) {
+        errors.put(record, error);
+      }
+    }
+    queuedRecords.removeIf(errors::containsKey);
+    dropAbandonedRecords();
+    errors.forEach((record, error) -> record.fail(error, true));
+  }
+
+  /** Returns the records of a refused batch to the queue. */
+  private void dissolveBatch(Batch refusedBatch) {
     for (int i = refusedBatch.records.size() - 1; i >= 0; i--) {
       queuedRecords.addFirst(refusedBatch.records.get(i));
     }

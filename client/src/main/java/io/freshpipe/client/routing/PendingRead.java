@@ -232,7 +232,11 @@ final class PendingRead {
       errorsByNode.put(nodeId, Endpoint.describeFailure(response));
       if (response instanceof Response.Failure failure) {
         context.routing().observeVersion(nodeId, failure.metadataVersion());
-        onFailure(nodeId, failure.code(), now);
+        // A node whose metadata is older than the client's cannot show that a view is unknown.
+        boolean isOutdated =
+            failure.code() == ErrorCode.UNKNOWN_VIEW
+                && failure.metadataVersion() < context.routing().getTable().metadataVersion();
+        onFailure(nodeId, isOutdated ? ErrorCode.UNAVAILABLE : failure.code(), now);
       }
     }
     changeListener.run();

@@ -12,23 +12,26 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The routing table and cluster time. Refreshes run one at a time, and each serves all waiters that
- * registered before it began, so a waiter sees any change that preceded its registration.
+ * registered before it began. If the answering node is in contact with a metadata leader, a waiter
+ * therefore sees every command that was answered before its registration.
  */
 final class RoutingCache {
   private static final long PERIODIC_INTERVAL = 5 * SECOND;
   private static final long HINTED_INTERVAL = 100 * MILLISECOND;
   private static final long AWAITED_INTERVAL = 10 * MILLISECOND;
   private static final long NEXT_SOURCE_DELAY = 50 * MILLISECOND;
-  private static final long SECOND_RESPONSE_TIMEOUT = 10 * MILLISECOND;
   private static final long MAX_CLOCK_SAMPLE_ROUND_TRIP = SECOND;
   private static final int CLOCK_SAMPLE_COUNT = 3;
 
@@ -37,8 +40,8 @@ final class RoutingCache {
   private final RandomGenerator random;
   private final List<String> bootstrapAddresses;
   private final Scheduler.Timer startTimer;
-  private final Set<Runnable> nextWaiters = new LinkedHashSet<>();
-  private final Set<Runnable> currentWaiters = new LinkedHashSet<>();
+  private final Map<Runnable, Predicate<RoutingTable>> nextWaiters = new LinkedHashMap<>();
+  private final Map<Runnable, Predicate<RoutingTable>> currentWaiters = new LinkedHashMap<>();
   private final Deque<Long> clockOffsetSamples = new ArrayDeque<>();
   private volatile @Nullable RoutingTable table;
   private volatile long clockOffsetMillis;
@@ -82,9 +85,13 @@ final class RoutingCache {
     return lastError;
   }
 
-  /** Runs {@code waiter} after a refresh that begins after this call. */
-  void awaitRefresh(Runnable waiter) {
-    nextWaiters.add(waiter);
+  /**
+   * Runs {@code waiter} after a refresh that begins after this call. A table that no metadata
+   * leader has confirmed counts only if it passes {@code isSufficient}, since it cannot show that a
+   * name is unknown.
+   */
+  void awaitRefresh(Runnable waiter, Predicate<RoutingTable> isSufficient) {
+    nextWaiters.put(waiter, isSufficient);
     scheduleRefresh();
   }
 
@@ -114,15 +121,11 @@ final class RoutingCache {
   private void startRefresh() {
     isRefreshing = true;
     lastStartedAt = scheduler.getNow();
-    currentWaiters.addAll(nextWaiters);
+    currentWaiters.putAll(nextWaiters);
     nextWaiters.clear();
     Refresh refresh = new Refresh(listSources());
     hintSource = null;
     refresh.queryNextSource();
-    // One node may be cut off from the control plane, and a waiter acts on what is missing.
-    if (!currentWaiters.isEmpty()) {
-      refresh.queryNextSource();
-    }
   }
 
   /** Lists the hint's source first, then healthy endpoints, and among them the connected ones. */
@@ -168,9 +171,7 @@ final class RoutingCache {
     private final List<Endpoint> sources;
     private final Set<Endpoint> pendingSources = new HashSet<>();
     private final Scheduler.Timer queryTimer = scheduler.createTimer(this::queryNextSource);
-    private final Scheduler.Timer finishTimer = scheduler.createTimer(this::finish);
     private int queryCount;
-    private boolean hasSucceeded;
     private boolean isFinished;
 
     Refresh(List<Endpoint> sources) {
@@ -193,25 +194,34 @@ final class RoutingCache {
       pendingSources.remove(source);
       if (response instanceof Response.Routing routing) {
         applyRouting(routing, sentAt);
-        hasSucceeded = table != null;
       } else {
         lastError = Endpoint.describeFailure(response);
       }
       if (isFinished) {
         return;
       }
-      if (hasSucceeded) {
-        queryTimer.cancel();
-        finishTimer.scheduleAfter(pendingSources.isEmpty() ? 0 : SECOND_RESPONSE_TIMEOUT);
+      if (response instanceof Response.Routing routing && table != null) {
+        finish(routing.confirmed());
       } else if (queryCount < sources.size()) {
         queryNextSource();
       }
     }
 
-    private void finish() {
+    private void finish(boolean isConfirmed) {
+      queryTimer.cancel();
       isFinished = true;
       isRefreshing = false;
-      List<Runnable> waiters = List.copyOf(currentWaiters);
+      List<Runnable> waiters = new ArrayList<>();
+      currentWaiters.forEach(
+          (waiter, isSufficient) -> {
+            if (isConfirmed || isSufficient.test(getTable())) {
+              waiters.add(waiter);
+            } else {
+              lastError =
+                  "no reachable node is in contact with a metadata leader, so the catalog may be outdated";
+              nextWaiters.put(waiter, isSufficient);
+            }
+          });
       currentWaiters.clear();
       waiters.forEach(Runnable::run);
       scheduleRefresh();

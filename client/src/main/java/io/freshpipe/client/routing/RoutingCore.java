@@ -20,6 +20,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 
 /**
@@ -210,10 +211,22 @@ public final class RoutingCore {
   /** Fetches a table that is at least as new as the queried nodes' tables were at this call. */
   public void refreshRouting(
       Duration timeout, Consumer<RoutingTable> onSuccess, Consumer<String> onFailure) {
+    refreshRouting(table -> true, timeout, onSuccess, onFailure);
+  }
+
+  /**
+   * Fetches a table that passes {@code isSufficient}, or else one that a metadata leader has
+   * confirmed.
+   */
+  public void refreshRouting(
+      Predicate<RoutingTable> isSufficient,
+      Duration timeout,
+      Consumer<RoutingTable> onSuccess,
+      Consumer<String> onFailure) {
     checkOpen();
     RefreshRequest request = new RefreshRequest(timeout, onSuccess, onFailure);
     request.timeoutTimer.scheduleAfter(timeout.toNanos());
-    routing.awaitRefresh(request);
+    routing.awaitRefresh(request, isSufficient);
   }
 
   /** Throws {@link FreshpipeException} until the first table has arrived. Thread-safe. */

@@ -6,20 +6,28 @@ import io.freshpipe.client.Session;
 import io.freshpipe.client.WriteOptions;
 import io.freshpipe.client.WriteResult;
 import io.freshpipe.client.WriteStatus;
+import io.freshpipe.protocol.catalog.Catalog;
+import io.freshpipe.protocol.message.RoutingTable;
+import io.freshpipe.protocol.record.RecordCursor;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /** One call's events, from submission until each has a result. */
 final class WriteOperation {
+  static final long NOT_PROVISIONAL = Long.MAX_VALUE;
+
   private final List<EncodedEvent> events;
   private final WriteOptions options;
+  private final Counters counters;
+  private final EventEncoder encoder;
   private final Consumer<List<WriteResult>> callback;
   private final Scheduler.Timer timeoutTimer;
   private final List<PendingRecord> records = new ArrayList<>();
@@ -29,7 +37,10 @@ final class WriteOperation {
 
   /** One record of the operation, and its outcome. */
   final class PendingRecord {
-    private final EncodedEvent.KeyRecord record;
+    private final int eventIndex;
+    private EncodedEvent.KeyRecord record;
+    private long provisionalVersion;
+    private boolean hasAmbiguousAttempt;
     private boolean isAcknowledged;
     private boolean isDuplicate;
     private boolean isNeverApplied;
@@ -37,8 +48,53 @@ final class WriteOperation {
     private long sourceTime;
     private @Nullable String error;
 
-    private PendingRecord(EncodedEvent.KeyRecord record) {
+    private PendingRecord(int eventIndex, EncodedEvent.KeyRecord record, long metadataVersion) {
+      this.eventIndex = eventIndex;
       this.record = record;
+      provisionalVersion =
+          events.get(eventIndex).isProvisional() ? metadataVersion : NOT_PROVISIONAL;
+    }
+
+    /**
+     * Returns the metadata version that encoded a provisional event, or else {@link
+     * #NOT_PROVISIONAL}.
+     */
+    long getProvisionalVersion() {
+      return provisionalVersion;
+    }
+
+    /**
+     * Encodes a provisional event under the current {@code table}. Returns why the record is now
+     * invalid, or null.
+     */
+    @Nullable String encodeAgain(RoutingTable table) {
+      long metadataVersion = table.metadataVersion();
+      if (provisionalVersion >= metadataVersion) {
+        RecordCursor cursor = new RecordCursor();
+        cursor.reset(record.bytes(), 0, record.bytes().length);
+        return cursor.next() && table.catalog().findStream(cursor.getStreamId()) == null
+            ? "the event was encoded for a stream that has since been dropped"
+            : null;
+      }
+      EncodedEvent event = encoder.encodeAgain(events.get(eventIndex));
+      for (EncodedEvent.KeyRecord newRecord : event.getRecords()) {
+        if (event.getRecords().size() == events.get(eventIndex).getRecords().size()
+            && newRecord.entity().equals(record.entity())
+            && newRecord.partition() == record.partition()) {
+          events.set(eventIndex, event);
+          record = newRecord;
+          provisionalVersion = event.isProvisional() ? metadataVersion : NOT_PROVISIONAL;
+          return null;
+        }
+      }
+      return Objects.requireNonNullElse(
+          event.getError(),
+          "a new field of the stream changed the event's keys during the write; send it again");
+    }
+
+    /** Records that an attempt of an earlier batch may still commit. */
+    void recordAmbiguousAttempt() {
+      hasAmbiguousAttempt = true;
     }
 
     int getPartition() {
@@ -64,7 +120,7 @@ final class WriteOperation {
 
     void fail(String reason, boolean neverApplied) {
       error = reason;
-      isNeverApplied = neverApplied;
+      isNeverApplied = neverApplied && !hasAmbiguousAttempt;
       countResolvedRecord();
     }
   }
@@ -72,13 +128,16 @@ final class WriteOperation {
   WriteOperation(
       List<EncodedEvent> events,
       WriteOptions options,
-      Scheduler scheduler,
+      CoreContext context,
+      EventEncoder encoder,
       Consumer<WriteOperation> timeoutHandler,
       Consumer<List<WriteResult>> callback) {
     this.events = new ArrayList<>(events);
     this.options = options;
     this.callback = callback;
-    timeoutTimer = scheduler.createTimeout(() -> timeoutHandler.accept(this));
+    this.encoder = encoder;
+    counters = context.counters();
+    timeoutTimer = context.scheduler().createTimeout(() -> timeoutHandler.accept(this));
   }
 
   Duration getTimeout() {
@@ -93,13 +152,21 @@ final class WriteOperation {
     return isComplete;
   }
 
-  boolean hasProvisionalEvent() {
+  /**
+   * Returns whether a newer catalog could change which events are sent. Otherwise the partitions'
+   * leaders check the catalog of provisional events.
+   */
+  boolean needsRefresh() {
     for (EncodedEvent event : events) {
-      if (event.isProvisional()) {
+      if (event.isProvisional() && (event.getError() != null || options.rejectsWholeBatch())) {
         return true;
       }
     }
     return false;
+  }
+
+  boolean hasUnknownStream(Catalog catalog) {
+    return events.stream().anyMatch(event -> event.hasUnknownStream(catalog));
   }
 
   List<PendingRecord> getRecords() {
@@ -107,17 +174,16 @@ final class WriteOperation {
   }
 
   /** Settles which events are valid, and passes their records to {@code sink} in order. */
-  void dispatch(EventEncoder encoder, Counters counters, Consumer<PendingRecord> sink) {
+  void dispatch(long metadataVersion, Consumer<PendingRecord> sink) {
     isDispatched = true;
     events.replaceAll(encoder::encodeAgain);
     if (options.rejectsWholeBatch()) {
       rejectAllIfAnyIsInvalid();
     }
-    for (EncodedEvent event : events) {
-      if (event.getError() == null && event.getUnknownFieldCount() > 0) {
-        counters.unknownFieldCount.add(event.getUnknownFieldCount());
+    for (int i = 0; i < events.size(); i++) {
+      for (EncodedEvent.KeyRecord record : events.get(i).getRecords()) {
+        records.add(new PendingRecord(i, record, metadataVersion));
       }
-      event.getRecords().forEach(record -> records.add(new PendingRecord(record)));
     }
     unresolvedCount = records.size() + 1;
     records.forEach(sink);
@@ -159,6 +225,11 @@ final class WriteOperation {
   private void complete(List<WriteResult> results) {
     isComplete = true;
     timeoutTimer.cancel();
+    for (EncodedEvent event : events) {
+      if (event.getError() == null && event.getUnknownFieldCount() > 0) {
+        counters.unknownFieldCount.add(event.getUnknownFieldCount());
+      }
+    }
     Session session = options.session();
     if (session != null) {
       for (PendingRecord record : records) {

@@ -67,7 +67,7 @@ final class WriteRouter {
 
     QueuedOperation(WriteOperation operation) {
       this.operation = operation;
-      awaitsRefresh = operation.hasProvisionalEvent();
+      awaitsRefresh = operation.needsRefresh();
     }
 
     @Override
@@ -145,13 +145,13 @@ final class WriteRouter {
   void write(
       List<EncodedEvent> events, WriteOptions options, Consumer<List<WriteResult>> callback) {
     WriteOperation operation =
-        new WriteOperation(events, options, context.scheduler(), this::onTimeout, callback);
+        new WriteOperation(events, options, context, encoder, this::onTimeout, callback);
     operation.startTimeout(context.scheduler().getNow());
     QueuedOperation queued = new QueuedOperation(operation);
     queued.awaitsRefresh |= context.routing().findTable() == null;
     queuedOperations.add(queued);
     if (queued.awaitsRefresh) {
-      context.routing().awaitRefresh(queued);
+      context.routing().awaitRefresh(queued, table -> !operation.hasUnknownStream(table.catalog()));
     }
     dispatchQueuedOperations();
   }
@@ -176,8 +176,7 @@ final class WriteRouter {
         context.routing().cancelWaiter(head);
       } else {
         head.operation.dispatch(
-            encoder,
-            context.counters(),
+            context.routing().getTable().metadataVersion(),
             record -> getWriter(record.getPartition()).addRecord(record));
       }
     }

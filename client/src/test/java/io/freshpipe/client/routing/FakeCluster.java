@@ -199,6 +199,9 @@ final class FakeCluster implements ClientTransport {
               null,
               new byte[] {ValueTag.LONG, 6});
     } else if (request instanceof Request.Write write) {
+      if (write.dropsFields() && write.metadataVersion() < table.metadataVersion()) {
+        return createFailure(id, ErrorCode.STALE_CATALOG);
+      }
       writes.add(write);
       ErrorCode error =
           node.id == leaderId

@@ -215,13 +215,13 @@ class WritePathTest {
   }
 
   @Test
-  void unknownFieldsShareRefreshes() {
+  void unknownFieldsNeedNoRefresh() {
     for (int i = 0; i < 1000; i++) {
       cluster.core.write(List.of(encode("e" + i, "extra", 1)), WriteOptions.DEFAULT, results -> {});
       cluster.runFor(1);
     }
     assertThat(cluster.nodes.stream().mapToInt(node -> node.routingRequestCount).sum())
-        .isBetween(2, 210);
+        .isEqualTo(1);
     assertThat(write(50, cluster.core.getEncoder().encode("typo", createEvent("x"))).error())
         .isEqualTo("unknown stream 'typo'");
   }

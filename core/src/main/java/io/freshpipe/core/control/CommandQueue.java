@@ -56,6 +56,14 @@ final class CommandQueue {
     }
   }
 
+  /** Returns whether a change of the catalog would make a pipeline file compile again. */
+  boolean isApplyInProgress(Catalog catalog) {
+    return isCompiling
+        || commands.values().stream()
+            .anyMatch(
+                command -> command.committedNanos == 0 && catalog.equals(command.compiledCatalog));
+  }
+
   /** Answers each committed command whose version every running node has. */
   void sendReplies(ClusterMetadata metadata, long nowNanos) {
     commands.values().removeIf(command -> finishCommand(command, metadata, nowNanos));
@@ -93,9 +101,34 @@ final class CommandQueue {
             || nowNanos - command.committedNanos > PROPAGATION_TIMEOUT_NANOS
             || tracker.findNodesBelowVersion(metadata, outcome.version(), nowNanos).isEmpty();
     if (isFinished) {
-      sendReply(command, outcome.result());
+      sendReply(command, checkPropagation(command.request.command(), outcome, metadata));
     }
     return isFinished;
+  }
+
+  /**
+   * Withholds the success of an {@code apply} while two replicas of a partition lack it, since they
+   * could acknowledge events without a new field.
+   */
+  private AdminResult checkPropagation(
+      AdminCommand command, CommandOutcome outcome, ClusterMetadata metadata) {
+    if (!(command instanceof AdminCommand.Apply) || outcome.result().status() != Status.OK) {
+      return outcome.result();
+    }
+    for (int partition = 0; partition < metadata.getPartitionCount(); partition++) {
+      List<Integer> outdatedIds =
+          metadata.getPlacement(partition).hosts().stream()
+              .filter(nodeId -> !tracker.hasVersion(nodeId, outcome.version()))
+              .toList();
+      if (outdatedIds.size() > 1) {
+        return AdminResult.of(
+            Status.UNAVAILABLE,
+            ("the command is committed, but nodes %s, which hold partition %d, have not received it;"
+                    + " send new fields only after apply succeeds")
+                .formatted(outdatedIds, partition));
+      }
+    }
+    return outcome.result();
   }
 
   private void sendReply(PendingCommand command, AdminResult result) {

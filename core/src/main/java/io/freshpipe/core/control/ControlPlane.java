@@ -154,6 +154,11 @@ public final class ControlPlane {
     return isSynchronized;
   }
 
+  /** Returns whether the heartbeats of a metadata leader are arriving. */
+  public boolean hasLeaderContact() {
+    return reporter.getLeaderId() != NodeAddress.NO_NODE;
+  }
+
   /** Returns, by view id, the event count of each replay whose size the leader has announced. */
   public Map<Integer, Long> getReplayTotals() {
     return replayTotals;
@@ -270,7 +275,7 @@ public final class ControlPlane {
               replacementDelayNanos,
               nowNanos);
     }
-    controller.onTick(group, nowNanos);
+    controller.onTick(group, host.getTrustedTimeMillis(), nowNanos);
   }
 
   /** Handles a message from {@code senderId}, which arrived from {@code hopId}. */

@@ -10,7 +10,9 @@ import io.freshpipe.core.control.ControlMessage.StatusRequest;
 import io.freshpipe.core.control.ControlMessage.VersionAck;
 import io.freshpipe.core.raft.RaftGroup;
 import io.freshpipe.core.runtime.TaskExecutor;
+import io.freshpipe.protocol.catalog.Catalog;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -39,6 +41,7 @@ final class Controller {
   private final ReadinessTracker readiness;
   private final ViewEvictor evictor;
   private final TopologyManager topology;
+  private final RetentionHorizons horizons = new RetentionHorizons();
   private long round = FIRST_ROUND;
   private long announcedRound;
   private long announcementNanos;
@@ -107,7 +110,7 @@ final class Controller {
     }
   }
 
-  void onTick(RaftGroup group, long nowNanos) {
+  void onTick(RaftGroup group, long timeMillis, long nowNanos) {
     ClusterMetadata metadata = Objects.requireNonNull(store.getMetadata());
     if (nowNanos - lastTickNanos > STALL_THRESHOLD_NANOS) {
       tracker.skipPeriod(nowNanos - lastTickNanos, nowNanos);
@@ -132,7 +135,9 @@ final class Controller {
     boolean isProposalPending =
         proposedVersion > metadata.version() && nowNanos < proposalDeadlineNanos;
     MetadataDelta delta =
-        isProposalPending || !group.canPropose() ? null : createDelta(metadata, group, nowNanos);
+        isProposalPending || !group.canPropose()
+            ? null
+            : createDelta(metadata, group, timeMillis, nowNanos);
     if (delta != null) {
       group.propose(MetadataCodec.encodeDelta(delta));
       proposedVersion = delta.version();
@@ -142,7 +147,7 @@ final class Controller {
   }
 
   private @Nullable MetadataDelta createDelta(
-      ClusterMetadata metadata, RaftGroup group, long nowNanos) {
+      ClusterMetadata metadata, RaftGroup group, long timeMillis, long nowNanos) {
     MetadataDelta delta = readiness.createReadyDelta(metadata, nowNanos);
     if (delta == null && nowNanos >= scanDeadlineNanos) {
       // Every delta costs two messages for each node, so large clusters batch more changes.
@@ -156,6 +161,14 @@ final class Controller {
       }
       if (delta == null) {
         delta = topology.createDelta(metadata, group, nowNanos);
+      }
+    }
+    // Horizons precede commands, so that an apply after an upgrade finds one.
+    if (delta == null && !commands.isApplyInProgress(metadata.catalog())) {
+      Catalog catalog = horizons.raiseHorizons(metadata.catalog(), timeMillis, nowNanos);
+      if (catalog != null) {
+        delta =
+            new MetadataDelta(metadata.version() + 1, List.of(), Map.of(), catalog, Map.of(), null);
       }
     }
     return delta == null ? commands.createDelta(metadata) : delta;

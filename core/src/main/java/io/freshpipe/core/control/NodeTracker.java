@@ -82,6 +82,11 @@ final class NodeTracker {
         && getSilenceNanos(node.id(), nowNanos) <= silenceTimeoutNanos;
   }
 
+  boolean hasVersion(int nodeId, long version) {
+    Contact contact = contacts.get(nodeId);
+    return contact != null && contact.metadataVersion >= version;
+  }
+
   /** Returns the running nodes that have not confirmed {@code version}. */
   List<Integer> findNodesBelowVersion(ClusterMetadata metadata, long version, long nowNanos) {
     return findRunningNodes(metadata, contact -> contact.metadataVersion < version, nowNanos);

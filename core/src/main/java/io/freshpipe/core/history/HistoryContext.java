@@ -9,7 +9,7 @@ import java.util.List;
  * @param sealedOffset offsets from 1 to this one must be in history
  * @param urgentAfterOffset missing offsets above this one keep the replica from serving
  * @param peerIds the other nodes that hold the partition
- * @param logTimeMillis the source time of the committed log, which retention follows
+ * @param logTimeMillis the time against which live segments count as recent
  */
 public record HistoryContext(
     long sealedOffset,

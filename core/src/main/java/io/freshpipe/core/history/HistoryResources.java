@@ -1,6 +1,7 @@
 package io.freshpipe.core.history;
 
 import io.freshpipe.core.runtime.TaskExecutor;
+import io.freshpipe.protocol.catalog.Catalog;
 
 /**
  * What the partitions of one node share, so that memory and open files do not grow with their
@@ -17,6 +18,7 @@ public final class HistoryResources {
   private final TaskExecutor scrubExecutor;
   private final LookupCache cache;
   private final long minFreeBytes;
+  private RetentionRules retentionRules = new RetentionRules(Catalog.EMPTY);
   private int partitionCount;
 
   public HistoryResources(TaskExecutor executor) {
@@ -66,6 +68,13 @@ public final class HistoryResources {
 
   LookupCache getCache() {
     return cache;
+  }
+
+  RetentionRules getRetentionRules(Catalog catalog) {
+    if (!catalog.equals(retentionRules.getCatalog())) {
+      retentionRules = new RetentionRules(catalog);
+    }
+    return retentionRules;
   }
 
   long getMinFreeBytes() {

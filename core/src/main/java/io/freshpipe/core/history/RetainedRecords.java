@@ -4,6 +4,7 @@ import io.freshpipe.protocol.ByteReader;
 import io.freshpipe.protocol.ByteWriter;
 import java.io.IOException;
 import java.util.Arrays;
+import java.util.stream.IntStream;
 
 /**
  * Finds the expired records that hold a key's newest non-null value of a retained field, in a first
@@ -12,6 +13,8 @@ import java.util.Arrays;
 final class RetainedRecords {
   private static final int RECORDS_PER_STEP = 2048;
   private static final long NO_OFFSET = 0;
+  // In fieldIndexes, selects a key's newest record whatever its values.
+  private static final int ANY_RECORD = -1;
 
   private final long cutoffTime;
   private final int[] fieldIndexes;
@@ -25,7 +28,11 @@ final class RetainedRecords {
 
   RetainedRecords(RetentionRule rule) {
     cutoffTime = rule.cutoffTime();
-    fieldIndexes = rule.retainedFields().stream().toArray();
+    fieldIndexes =
+        IntStream.concat(
+                rule.retainedFields().stream(),
+                rule.keepsNewestRecord() ? IntStream.of(ANY_RECORD) : IntStream.empty())
+            .toArray();
     newestOffsets = new long[fieldIndexes.length];
     newestTimes = new long[fieldIndexes.length];
     newestIsBackfill = new boolean[fieldIndexes.length];
@@ -62,15 +69,15 @@ final class RetainedRecords {
     return record.getTimeMillis() >= cutoffTime;
   }
 
-  /** The order is that of {@code last}: event time, then backfilled before live, then offset. */
+  /** The order is that of {@code last}: order time, then backfilled before live, then offset. */
   private void updateNewest(SortedRecords record) {
-    long time = record.getTimeMillis();
+    long time = record.getOrderTimeMillis();
     for (int i = 0; i < fieldIndexes.length; i++) {
       boolean isNewer =
           newestOffsets[i] == NO_OFFSET
               || time > newestTimes[i]
               || (time == newestTimes[i] && (newestIsBackfill[i] || !record.isBackfill()));
-      if (isNewer && !record.isNull(fieldIndexes[i])) {
+      if (isNewer && (fieldIndexes[i] == ANY_RECORD || !record.isNull(fieldIndexes[i]))) {
         newestOffsets[i] = record.getOffset();
         newestTimes[i] = time;
         newestIsBackfill[i] = record.isBackfill();

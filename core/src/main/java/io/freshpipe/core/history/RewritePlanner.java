@@ -23,24 +23,19 @@ final class RewritePlanner {
   private static final int MIN_SPANS_PER_RETENTION = 16;
 
   private final List<SegmentRange> ranges;
-  private final List<RetentionRule> rules;
+  private final RetentionRules rules;
   private final long logTimeMillis;
   private final long maxSpanMillis;
   // In an idle partition, scans for recent records count back from the last record, not from now.
   private final long sealedSourceTime;
 
-  RewritePlanner(List<SegmentRange> ranges, List<RetentionRule> rules, long logTimeMillis) {
+  RewritePlanner(List<SegmentRange> ranges, RetentionRules rules, long logTimeMillis) {
     this.ranges = ranges;
     this.rules = rules;
     this.logTimeMillis = logTimeMillis;
     sealedSourceTime =
         ranges.isEmpty() ? 0 : ranges.getLast().getSegment().getSummary().maxSourceTime();
-    maxSpanMillis =
-        rules.stream()
-            .filter(rule -> rule.retentionMillis() > 0)
-            .mapToLong(rule -> rule.retentionMillis() / MIN_SPANS_PER_RETENTION)
-            .min()
-            .orElse(Long.MAX_VALUE);
+    maxSpanMillis = rules.getShortestRetentionMillis() / MIN_SPANS_PER_RETENTION;
   }
 
   /** Returns the oldest range that has expired records and whose output fits, or an empty list. */
@@ -49,9 +44,9 @@ final class RewritePlanner {
       boolean isDue = false;
       boolean isOutputEmpty = true;
       for (SectionSummary section : range.getSegment().getSummary().sections()) {
-        RetentionRule rule = RetentionRule.selectRule(rules, section.sectionId());
+        RetentionRule rule = rules.selectRule(section.sectionId());
         isDue |= rule.requiresRewrite(section);
-        isOutputEmpty &= section.maxTime() < rule.cutoffTime() && rule.retainedFields().isEmpty();
+        isOutputEmpty &= section.maxTime() < rule.cutoffTime() && !rule.keepsExpiredRecords();
       }
       boolean fits = isOutputEmpty || range.getSegment().getSizeBytes() * 2 < freeBytes;
       if (isDue && fits && !isRecent(range, logTimeMillis)) {

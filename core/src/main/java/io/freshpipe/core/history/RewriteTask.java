@@ -14,7 +14,7 @@ final class RewriteTask implements SlicedTask<Segment> {
   private final SegmentDirectory directory;
   private final SegmentName name;
   private final HistorySnapshot inputs;
-  private final List<RetentionRule> rules;
+  private final RetentionRules rules;
   private final TreeSet<Long> remainingSectionIds = new TreeSet<>();
   private final List<SegmentScanner> scanners = new ArrayList<>();
   private long maxSourceTime = Long.MIN_VALUE;
@@ -25,10 +25,7 @@ final class RewriteTask implements SlicedTask<Segment> {
   private record RetentionSearch(long sectionId, RetainedRecords retained, MergingCursor records) {}
 
   RewriteTask(
-      SegmentDirectory directory,
-      List<SegmentRange> ranges,
-      List<RetentionRule> rules,
-      long sequence) {
+      SegmentDirectory directory, List<SegmentRange> ranges, RetentionRules rules, long sequence) {
     this.directory = directory;
     this.rules = rules;
     inputs = new HistorySnapshot(ranges);
@@ -73,11 +70,11 @@ final class RewriteTask implements SlicedTask<Segment> {
   }
 
   private void startSection(SegmentWriter output, long sectionId) throws IOException {
-    RetentionRule rule = RetentionRule.selectRule(rules, sectionId);
+    RetentionRule rule = rules.selectRule(sectionId);
     RetainedRecords retained = new RetainedRecords(rule);
     boolean hasExpiredRecords =
         findSections(sectionId).anyMatch(section -> section.minTime() < rule.cutoffTime());
-    if (hasExpiredRecords && !rule.retainedFields().isEmpty()) {
+    if (hasExpiredRecords && rule.keepsExpiredRecords()) {
       openScanners(sectionId, rule.retainedFields().stream().toArray(), false, Long.MIN_VALUE);
       search = new RetentionSearch(sectionId, retained, new MergingCursor(scanners));
     } else {
@@ -90,7 +87,7 @@ final class RewriteTask implements SlicedTask<Segment> {
       throws IOException {
     int fieldCount = findSections(sectionId).mapToInt(SectionSummary::fieldCount).max().orElse(0);
     openScanners(sectionId, IntStream.range(0, fieldCount).toArray(), true, minEventTime);
-    RetentionRule rule = RetentionRule.selectRule(rules, sectionId);
+    RetentionRule rule = rules.selectRule(sectionId);
     output.startSection(sectionId, rule, scanners, retained::isKept);
   }
 

@@ -89,7 +89,7 @@ final class SegmentMaintenance {
 
   private void startRewrite(HistoryContext context) {
     long logTimeMillis = context.logTimeMillis();
-    List<RetentionRule> rules = RetentionRule.createRules(context.catalog(), logTimeMillis);
+    RetentionRules rules = resources.getRetentionRules(context.catalog());
     RewritePlanner planner =
         new RewritePlanner(segments.refreshCoverage().ranges(), rules, logTimeMillis);
     List<SegmentRange> inputs = planner.planRetention(runtime.files().getFreeBytes());

@@ -2,6 +2,7 @@ package io.freshpipe.core.history;
 
 import io.freshpipe.core.runtime.SlicedTask;
 import io.freshpipe.protocol.MalformedDataException;
+import io.freshpipe.protocol.catalog.Catalog;
 import java.io.Closeable;
 import java.io.IOException;
 import java.util.ArrayDeque;
@@ -61,7 +62,10 @@ final class TruncateTask implements SlicedTask<Boolean> {
       OffsetRange offsets = new OffsetRange(segment.getName().firstOffset() - 1, maxOffset);
       rewrite =
           new RewriteTask(
-              directory, List.of(new SegmentRange(segment, offsets)), List.of(), nextSequence++);
+              directory,
+              List.of(new SegmentRange(segment, offsets)),
+              new RetentionRules(Catalog.EMPTY),
+              nextSequence++);
     }
     try {
       return rewrite.runSlice() != null;

@@ -63,6 +63,7 @@ public final class Node {
   private final ReplicaSet replicaSet;
   private final AdmissionController admission;
   private final ControlPlane control;
+  private final RoutingService routing;
   private final SourceGossip sources;
   private final SequenceTable sequences = new SequenceTable();
   private final PeerNetwork.Receiver receiver = new FrameReceiver();
@@ -101,6 +102,7 @@ public final class Node {
             context.getScheduler(),
             new ControlAdapter(),
             Duration.ofMillis(settings.replacementDelayMillis()));
+    routing = new RoutingService(context, control);
     ClusterMetadata metadata = control.getMetadata();
     if (metadata != null) {
       applyMetadata(metadata);
@@ -139,7 +141,7 @@ public final class Node {
       return;
     }
     switch (request) {
-      case Request.GetRouting routing -> reply.accept(describeRouting(routing));
+      case Request.GetRouting getRouting -> routing.onRequest(getRouting, reply);
       case Request.ReportSource report -> sources.onReport(report, reply);
       case Request.AdvanceSequence advance ->
           reply.accept(
@@ -351,6 +353,7 @@ public final class Node {
     }
     sources.onTick(nowNanos);
     control.onTick();
+    routing.onTick(nowNanos);
     views.onTick();
     if (control.isSynchronized()) {
       replicaSet.confirmMetadata();
@@ -387,20 +390,6 @@ public final class Node {
     sources.setPeerIds(peerIds.isEmpty() ? metadata.metadataPlacement().target() : peerIds);
   }
 
-  private Response describeRouting(Request.GetRouting request) {
-    ClusterMetadata metadata = context.getMetadata();
-    if (metadata == null || !context.getClusterClock().isTrusted()) {
-      return context.createFailure(
-          request,
-          ErrorCode.UNAVAILABLE,
-          "node " + context.getNodeId() + " has not yet heard from the cluster");
-    }
-    return new Response.Routing(
-        request.requestId(),
-        context.getClusterClock().getTimeMillis(),
-        metadata.version() > request.knownMetadataVersion() ? metadata.toRoutingTable() : null);
-  }
-
   private void withReplica(
       Request request, int partition, Consumer<Response> reply, Consumer<Replica> action) {
     Replica replica = replicaSet.findReplica(partition);
@@ -424,8 +413,9 @@ public final class Node {
     }
 
     @Override
-    public void onPeerMetadataVersion(int peerId, long metadataVersion) {
-      control.onPeerVersion(peerId, metadataVersion);
+    public void onPeerMetadataVersion(FrameStamp stamp, long metadataVersion) {
+      context.getPeerVersions().recordFrame(stamp, metadataVersion, context.getMetadataVersion());
+      control.onPeerVersion(stamp.senderId(), metadataVersion);
     }
 
     @Override

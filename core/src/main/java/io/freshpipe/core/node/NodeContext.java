@@ -22,6 +22,7 @@ import io.freshpipe.core.runtime.WorkClass;
 import io.freshpipe.core.serving.UpdateBatchPool;
 import io.freshpipe.core.transport.ClusterClock;
 import io.freshpipe.core.transport.PeerChannel;
+import io.freshpipe.core.transport.PeerMetadataVersions;
 import io.freshpipe.core.transport.PeerNetwork;
 import io.freshpipe.protocol.ByteWriter;
 import io.freshpipe.protocol.catalog.Catalog;
@@ -59,6 +60,7 @@ final class NodeContext implements RaftHost, ServingHost {
   private final SourceWatermarks sourceWatermarks = new SourceWatermarks();
   private final IngestStatistics ingestStatistics = new IngestStatistics();
   private final ViewUsage viewUsage = new ViewUsage();
+  private final PeerMetadataVersions peerVersions = new PeerMetadataVersions();
   private final ByteWriter scratchBuffer = new ByteWriter();
   private final List<RaftGroup> unflushedGroups = new ArrayList<>();
   private final Queue<Runnable> stagedAppends = new ArrayDeque<>();
@@ -192,6 +194,15 @@ final class NodeContext implements RaftHost, ServingHost {
   @Override
   public long getMetadataVersion() {
     return metadata == null ? 0 : metadata.version();
+  }
+
+  @Override
+  public boolean hasNewerMetadataSince(long sinceNanos) {
+    return peerVersions.hasNewerVersionSince(sinceNanos, getMetadataVersion());
+  }
+
+  PeerMetadataVersions getPeerVersions() {
+    return peerVersions;
   }
 
   @Override

@@ -28,6 +28,11 @@ public interface PartitionHost {
 
   long getMetadataVersion();
 
+  /**
+   * Returns whether a peer frame since {@code sinceNanos} has named metadata that this node lacks.
+   */
+  boolean hasNewerMetadataSince(long sinceNanos);
+
   int getPartitionCount();
 
   HistoryResources getHistoryResources();

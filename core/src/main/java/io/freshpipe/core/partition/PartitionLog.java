@@ -221,6 +221,7 @@ public final class PartitionLog implements RaftListener {
 
   @Override
   public void onProgress() {
+    writes.checkCatalogs();
     long nowNanos = host.getNowNanos();
     Commit commit =
         gate.pass(

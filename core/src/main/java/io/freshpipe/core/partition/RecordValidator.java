@@ -16,14 +16,27 @@ final class RecordValidator {
   // The client judges times once for all keys of an event. This limit only stops a broken client.
   private static final long MAX_LEAD_MILLIS = TimeUnit.HOURS.toMillis(1);
 
+  /** A write has a record of a dropped stream. Its other records may be valid. */
+  static final class DroppedStreamException extends Exception {
+    private static final long serialVersionUID = 1;
+
+    DroppedStreamException(int streamId) {
+      super("the stream with id " + streamId + " was dropped");
+    }
+  }
+
   private RecordValidator() {}
 
   /** Returns the number of records, or throws {@link MalformedDataException}. */
   static int validateRecords(
-      RecordCursor record, Catalog catalog, int partition, int partitionCount, long nowMillis) {
+      RecordCursor record, Catalog catalog, int partition, int partitionCount, long nowMillis)
+      throws DroppedStreamException {
     int recordCount = 0;
     while (record.next()) {
       StreamSchema stream = catalog.findStream(record.getStreamId());
+      if (stream == null && catalog.isStreamDropped(record.getStreamId())) {
+        throw new DroppedStreamException(record.getStreamId());
+      }
       String problem =
           stream == null
               ? "unknown stream id " + record.getStreamId()

@@ -3,6 +3,7 @@ package io.freshpipe.core.partition;
 import io.freshpipe.core.history.StoredCopy;
 import io.freshpipe.protocol.ByteWriter;
 import io.freshpipe.protocol.MalformedDataException;
+import io.freshpipe.protocol.catalog.StreamSchema;
 import io.freshpipe.protocol.message.ErrorCode;
 import io.freshpipe.protocol.message.Request.Write;
 import io.freshpipe.protocol.message.Response;
@@ -34,7 +35,7 @@ final class WriteQueue {
   private static final int MAX_WAITING_WRITES = 1024;
   private static final long MAX_UNCOMMITTED_BYTES = 8 << 20;
   private static final long MAX_BACKFILL_UNCOMMITTED_BYTES = 256 << 10;
-  private static final long BACKFILL_WAIT_NANOS = TimeUnit.SECONDS.toNanos(1);
+  private static final long MAX_WAIT_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   /**
    * One replica's CPU time to store, fold and seal a record (journal/http-and-backfill-input.md).
@@ -49,6 +50,7 @@ final class WriteQueue {
   private final PartitionLog log;
   private final PartitionHost host;
   private final RecordCursor cursor = new RecordCursor();
+  private final ArrayDeque<PendingWrite> catalogQueue = new ArrayDeque<>();
   private final ArrayDeque<PendingWrite> admissionQueue = new ArrayDeque<>();
   // Each lookup keeps in memory the recent ids that it does not cover.
   private final Map<PendingWrite, RecentIds.EvictionLimit> lookups = new LinkedHashMap<>();
@@ -56,6 +58,7 @@ final class WriteQueue {
 
   private final ArrayDeque<PendingWrite> stagedWrites = new ArrayDeque<>();
   private final Runnable appendTask = this::appendStagedWrites;
+  private long catalogQueueBytes;
   private long stagedBytes;
   private long slowLookupExpiryNanos;
 
@@ -149,6 +152,9 @@ final class WriteQueue {
               request.partition(),
               host.getPartitionCount(),
               host.getClusterClock().getTimeMillis());
+    } catch (RecordValidator.DroppedStreamException e) {
+      fail(write, ErrorCode.STALE_CATALOG, String.valueOf(e.getMessage()));
+      return;
     } catch (MalformedDataException e) {
       // The records may use a stream or field that this node has yet to learn of.
       boolean isCatalogOlder = request.metadataVersion() > host.getMetadataVersion();
@@ -158,15 +164,57 @@ final class WriteQueue {
           String.valueOf(e.getMessage()));
       return;
     }
-    if (request.backfill()) {
-      admissionQueue.addLast(write);
+    if (request.dropsFields()) {
+      catalogQueue.addLast(write);
+      catalogQueueBytes += request.records().length;
+      log.getGroup().requestProof();
+    } else {
+      enqueueWrite(write);
       admitBackfill();
+    }
+  }
+
+  /** Passes on or refuses the writes whose {@link CatalogCheck} can be made. It appends nothing. */
+  void checkCatalogs() {
+    while (!catalogQueue.isEmpty()) {
+      PendingWrite write = catalogQueue.getFirst();
+      boolean isCurrent =
+          CatalogCheck.isCatalogCurrent(host, log.getGroup().getProofNanos(), write.arrivalNanos);
+      if (!isCurrent && host.getNowNanos() - write.arrivalNanos <= MAX_WAIT_NANOS) {
+        return;
+      }
+      catalogQueue.removeFirst();
+      catalogQueueBytes -= write.request.records().length;
+      StreamSchema extendedStream = CatalogCheck.findExtendedStream(host, write.request);
+      if (!isCurrent) {
+        fail(
+            write,
+            ErrorCode.UNAVAILABLE,
+            "no majority of the replicas has confirmed the leader's catalog");
+      } else if (extendedStream != null) {
+        fail(
+            write,
+            ErrorCode.STALE_CATALOG,
+            "stream "
+                + extendedStream.name()
+                + " has fields that metadata version "
+                + write.request.metadataVersion()
+                + " lacks");
+      } else {
+        enqueueWrite(write);
+      }
+    }
+  }
+
+  private void enqueueWrite(PendingWrite write) {
+    if (write.request.backfill()) {
+      admissionQueue.addLast(write);
     } else {
       if (stagedWrites.isEmpty()) {
         host.scheduleAppend(appendTask);
       }
       stagedWrites.addLast(write);
-      stagedBytes += request.records().length;
+      stagedBytes += write.request.records().length;
     }
   }
 
@@ -193,7 +241,7 @@ final class WriteQueue {
         if (!tryStartLookup(admissionQueue.removeFirst())) {
           appendWrite(write);
         }
-      } else if (host.getNowNanos() - write.arrivalNanos > BACKFILL_WAIT_NANOS) {
+      } else if (host.getNowNanos() - write.arrivalNanos > MAX_WAIT_NANOS) {
         fail(admissionQueue.removeFirst(), ErrorCode.THROTTLED, shortage);
       } else {
         return;
@@ -229,10 +277,11 @@ final class WriteQueue {
 
   void failAll() {
     for (Collection<PendingWrite> writes :
-        List.of(admissionQueue, stagedWrites, lookups.keySet(), commitQueue)) {
+        List.of(catalogQueue, admissionQueue, stagedWrites, lookups.keySet(), commitQueue)) {
       writes.forEach(write -> fail(write, ErrorCode.NOT_LEADER, "the leadership changed"));
       writes.clear();
     }
+    catalogQueueBytes = 0;
     stagedBytes = 0;
   }
 
@@ -244,8 +293,12 @@ final class WriteQueue {
   /** Returns whether the write may go on; otherwise fails it. */
   private boolean checkWritable(PendingWrite write) {
     String shortage =
-        getUncommittedBytes() + stagedBytes > MAX_UNCOMMITTED_BYTES
-                || admissionQueue.size() + stagedWrites.size() + lookups.size() + commitQueue.size()
+        getUncommittedBytes() + catalogQueueBytes + stagedBytes > MAX_UNCOMMITTED_BYTES
+                || catalogQueue.size()
+                        + admissionQueue.size()
+                        + stagedWrites.size()
+                        + lookups.size()
+                        + commitQueue.size()
                     >= MAX_WAITING_WRITES
             ? "too many writes wait for a quorum"
             : findExceededMemoryLimit();

@@ -34,7 +34,7 @@ public final class PeerNetwork {
     /** Reports a peer's new incarnation, before any of its messages. */
     void onPeerRestarted(int peerId);
 
-    void onPeerMetadataVersion(int peerId, long metadataVersion);
+    void onPeerMetadataVersion(FrameStamp stamp, long metadataVersion);
 
     /** Reads exactly one message, changes no state, and returns the action that applies it. */
     Consumer<FrameStamp> decodeMessage(PeerChannel channel, ByteReader reader);
@@ -160,7 +160,7 @@ public final class PeerNetwork {
     }
     FrameStamp stamp = new FrameStamp(peerId, header.senderNanos(), header.echoNanos(), nowNanos);
     clusterClock.addSample(stamp, header.wallMillis());
-    receiver.onPeerMetadataVersion(peerId, header.metadataVersion());
+    receiver.onPeerMetadataVersion(stamp, header.metadataVersion());
     messages.forEach(message -> message.accept(stamp));
   }
 

@@ -115,7 +115,7 @@ class HistoryRewriteTest {
             new TestEvent(2, 1, "a", "unknown stream", time, List.of())));
     log.appendBatch(time, true, List.of(TestEvent.create("b", "6", time, "backfilled", 6L)));
     replica.sealBatches(log.batches);
-    replica.catalog = createCatalog(LAST_STATUS);
+    replica.catalog = createCatalog(time + RETENTION_MILLIS, LAST_STATUS);
     replica.runTicks(3, 7, time + 2 * RETENTION_MILLIS);
     assertThat(replica.scanRows(7, 0, 1))
         .extracting(TestLog.Row::offset, TestLog.Row::fields)
@@ -126,29 +126,14 @@ class HistoryRewriteTest {
     replica.runTicks(3, 7, time + 4 * RETENTION_MILLIS);
     assertThat(replica.files.getWrittenBytes()).isEqualTo(writtenBytes);
 
-    replica.catalog = createCatalog();
+    replica.catalog = createCatalog(time + RETENTION_MILLIS);
     replica.runTicks(3, 7, time + 4 * RETENTION_MILLIS);
     assertThat(replica.scanRows(7)).isEmpty();
     assertThat(replica.findDuplicates(log.events).stream()).containsExactly(5);
   }
 
   @Test
-  void keepsOneResolutionBeyondRetention() throws IOException {
-    replica.catalog =
-        createCatalog(
-            new ViewDefinition.Feature(
-                "f", 1, FeatureFunction.COUNT, null, null, RETENTION_MILLIS, 5 * HOUR_MILLIS, 0));
-    replica.sealBatches(
-        log.appendBatch(START_MILLIS, false, List.of(TestEvent.create("a", "1", START_MILLIS))));
-    replica.runTicks(3, 1, START_MILLIS + 35 * HOUR_MILLIS);
-    assertThat(replica.scanRows(1)).hasSize(1);
-    replica.runTicks(3, 1, START_MILLIS + 35 * HOUR_MILLIS + 1);
-    assertThat(replica.scanRows(1)).isEmpty();
-  }
-
-  @Test
   void keepsDiskUseFlatAndAllUnexpiredRecords() throws IOException {
-    replica.catalog = createCatalog(LAST_STATUS);
     long[] peakBytes = new long[4];
     long time = START_MILLIS;
     for (int hour = 0; hour < 400; hour++) {
@@ -160,6 +145,7 @@ class HistoryRewriteTest {
         events.add(TestEvent.create(key, "e" + random.nextLong(), eventTime, "s" + hour, 1L));
       }
       replica.sealBatches(log.appendBatch(time, false, events));
+      replica.catalog = createCatalog(time - RETENTION_MILLIS - HOUR_MILLIS, LAST_STATUS);
       replica.runTicks(3, log.getLastOffset(), time);
       peakBytes[hour / 100] = Math.max(peakBytes[hour / 100], replica.files.getUsedBytes());
     }
@@ -184,7 +170,7 @@ class HistoryRewriteTest {
     TestReplica peer = new TestReplica();
     peer.sealBatches(log.batches);
     replica.peers.put(1, peer.files);
-    replica.catalog = createCatalog();
+    replica.catalog = createCatalog(START_MILLIS + RETENTION_MILLIS);
 
     replica.runTicks(5, 2, START_MILLIS + 2 * RETENTION_MILLIS);
     long writtenBytes = replica.files.getWrittenBytes();
@@ -203,7 +189,7 @@ class HistoryRewriteTest {
     }
   }
 
-  private static Catalog createCatalog(ViewDefinition.Feature... features) {
+  private static Catalog createCatalog(long horizon, ViewDefinition.Feature... features) {
     List<StreamSchema.Field> fields =
         List.of(
             new StreamSchema.Field("status", FieldType.STRING),
@@ -212,6 +198,8 @@ class HistoryRewriteTest {
         new StreamSchema(1, "s", RETENTION_MILLIS, fields, List.of(), "id", "time", List.of());
     ViewDefinition view = new ViewDefinition(1, "v", 1, 1, "card", List.of(features), List.of());
     return new Catalog(
-        List.of(stream), List.of(new ViewEntry(view, ViewState.READY, true, 0, null)), 2);
+        List.of(stream.withRetentionHorizon(horizon)),
+        List.of(new ViewEntry(view, ViewState.READY, true, 0, null)),
+        2);
   }
 }

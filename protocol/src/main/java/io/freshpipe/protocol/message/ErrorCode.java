@@ -29,8 +29,8 @@ public enum ErrorCode implements CodedEnum {
   /** The connection's token lacks the role that the request needs. */
   FORBIDDEN(9),
   /**
-   * A newer catalog may have a field for a property that the write dropped. Nothing was appended;
-   * refresh the routing table, and encode the events again.
+   * A newer catalog may have a field for a property that the write dropped, or lacks one of its
+   * streams. Nothing was appended; refresh the routing table, and encode the events again.
    */
   STALE_CATALOG(10, UNAVAILABLE);
 

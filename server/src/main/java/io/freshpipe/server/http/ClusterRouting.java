@@ -28,7 +28,7 @@ public final class ClusterRouting {
       return CompletableFuture.completedFuture(cached);
     }
     return client
-        .refreshRouting()
+        .refreshRouting(isSufficient)
         .copy()
         .orTimeout(REFRESH_TIMEOUT_SECONDS, TimeUnit.SECONDS)
         .exceptionally(

@@ -1,0 +1,82 @@
+package io.freshpipe.core.control;
+
+import io.freshpipe.protocol.catalog.Catalog;
+import io.freshpipe.protocol.catalog.StreamSchema;
+import io.freshpipe.protocol.catalog.ViewDefinition;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Raises the streams' retention horizons, on the metadata leader. A horizon is committed in order
+ * with every {@code apply}, and is the only way in which a clock deletes events. See
+ * journal/outdated-catalogs.md.
+ */
+final class RetentionHorizons {
+  // Each step is a metadata version, which every node and client fetches.
+  private static final long SCAN_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(2);
+  private static final long MAX_STEP_MILLIS = TimeUnit.MINUTES.toMillis(30);
+  private static final int STEPS_PER_RETENTION = 240;
+
+  /**
+   * How far a replica's cluster time may be behind the leader's, and its windows still be complete.
+   */
+  private static final long CLOCK_ERROR_MILLIS = 1000;
+
+  /** Relative to the monotonic clock, so that wall clocks that all jump ahead delete slowly. */
+  private static final int MAX_SPEED = 10;
+
+  private final Map<Integer, Long> raisedNanosByStreamId = new HashMap<>();
+  private long scanDeadlineNanos = Long.MIN_VALUE;
+
+  /**
+   * Returns {@code catalog} with the horizons that are due at {@code timeMillis}, or null if none
+   * is. A time of 0 is unknown.
+   */
+  @Nullable Catalog raiseHorizons(Catalog catalog, long timeMillis, long nowNanos) {
+    if (nowNanos < scanDeadlineNanos || timeMillis == 0) {
+      return null;
+    }
+    scanDeadlineNanos = nowNanos + SCAN_INTERVAL_NANOS;
+    raisedNanosByStreamId.keySet().removeIf(catalog::isStreamDropped);
+    List<StreamSchema> streams = new ArrayList<>();
+    for (StreamSchema stream : catalog.streams()) {
+      long elapsedMillis =
+          TimeUnit.NANOSECONDS.toMillis(
+              nowNanos - raisedNanosByStreamId.computeIfAbsent(stream.id(), _ -> nowNanos));
+      long stepMillis =
+          Math.clamp(stream.retentionMillis() / STEPS_PER_RETENTION, 1, MAX_STEP_MILLIS);
+      long horizon = computeHorizon(catalog, stream, timeMillis);
+      if (stream.retentionHorizon() != 0) {
+        horizon =
+            Math.min(
+                horizon,
+                stream.retentionHorizon() + MAX_SPEED * Math.min(elapsedMillis, MAX_STEP_MILLIS));
+      }
+      if (horizon >= stream.retentionHorizon() + stepMillis) {
+        raisedNanosByStreamId.put(stream.id(), nowNanos);
+        streams.add(stream.withRetentionHorizon(horizon));
+      } else {
+        streams.add(stream);
+      }
+    }
+    return streams.equals(catalog.streams()) ? null : catalog.withStreams(streams);
+  }
+
+  /** Returns an event time before every window's oldest bucket at {@code timeMillis}. */
+  private static long computeHorizon(Catalog catalog, StreamSchema stream, long timeMillis) {
+    if (stream.retentionMillis() >= timeMillis) {
+      return 0;
+    }
+    long marginMillis =
+        catalog.views().stream()
+            .flatMap(view -> view.definition().features().stream())
+            .filter(feature -> feature.streamId() == stream.id())
+            .mapToLong(ViewDefinition.Feature::resolutionMillis)
+            .reduce(stream.retentionMillis() / 30, Math::max);
+    return timeMillis - CLOCK_ERROR_MILLIS - stream.retentionMillis() - marginMillis;
+  }
+}

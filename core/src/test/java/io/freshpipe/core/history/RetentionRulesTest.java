@@ -1,0 +1,74 @@
+package io.freshpipe.core.history;
+
+import static io.freshpipe.core.history.TestLog.START_MILLIS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.freshpipe.core.pipeline.PipelineCompiler;
+import io.freshpipe.protocol.catalog.Catalog;
+import java.io.IOException;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class RetentionRulesTest {
+  private static final long DAY_MILLIS = 86_400_000;
+
+  private final TestLog log = new TestLog();
+  private final TestReplica replica = new TestReplica();
+
+  @Test
+  void onlyTheCatalogsHorizonDeletesRecords() throws IOException {
+    sealEvents(TestEvent.create("a", "1", START_MILLIS, "open"));
+
+    assertThat(purgeRecords(createCatalog("function: count, window: 1h", START_MILLIS)))
+        .containsExactly(1L);
+    assertThat(purgeRecords(createCatalog("function: count, window: 1h", START_MILLIS + 1)))
+        .isEmpty();
+  }
+
+  @Test
+  void futureDatedRecordDoesNotDisplaceALaterWrite() throws IOException {
+    log.appendBatch(
+        START_MILLIS - 1000,
+        false,
+        List.of(TestEvent.create("a", "1", START_MILLIS + 240_000, "open")));
+    sealEvents(TestEvent.create("a", "2", START_MILLIS, "blocked"));
+
+    assertThat(
+            purgeRecords(createCatalog("function: last, value: status", START_MILLIS + DAY_MILLIS)))
+        .containsExactly(2L);
+  }
+
+  @Test
+  void deletesADroppedStreamButNotOneThatIsNewerThanTheCatalog() throws IOException {
+    sealEvents(
+        TestEvent.create("a", "1", START_MILLIS, "open"),
+        new TestEvent(2, 1, "a", "2", START_MILLIS, List.of()));
+    Catalog catalog = createCatalog("function: last, value: status", 0);
+
+    assertThat(purgeRecords(catalog.withViews(List.of()).withStreams(List.of()))).isEmpty();
+    assertThat(replica.history.getRecordCount()).isEqualTo(1);
+  }
+
+  private void sealEvents(TestEvent... events) {
+    log.appendBatch(START_MILLIS, false, List.of(events));
+    replica.sealBatches(log.batches);
+  }
+
+  /** Runs retention with a clock far past it, and returns the offsets that remain in stream 1. */
+  private List<Long> purgeRecords(Catalog catalog) throws IOException {
+    replica.catalog = catalog;
+    replica.runTicks(3, log.getLastOffset(), START_MILLIS + 100 * DAY_MILLIS);
+    return replica.scanRows(log.getLastOffset()).stream().map(TestLog.Row::offset).toList();
+  }
+
+  private static Catalog createCatalog(String feature, long horizon) {
+    String yaml =
+        """
+        streams: {accounts: {retention: 1h, fields: {status: string, card: string}, keys: {card: card}}}
+        views: {account: {version: 1, entity: card, features: {result: {stream: accounts, %s}}}}
+        """
+            .formatted(feature);
+    Catalog catalog = PipelineCompiler.apply(Catalog.EMPTY, yaml, 0).catalog();
+    return catalog.withStreams(List.of(catalog.findStream(1).withRetentionHorizon(horizon)));
+  }
+}

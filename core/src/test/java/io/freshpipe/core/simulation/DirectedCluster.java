@@ -1,0 +1,160 @@
+package io.freshpipe.core.simulation;
+
+import static io.freshpipe.core.simulation.Timeline.MILLISECOND;
+import static io.freshpipe.core.simulation.Timeline.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.freshpipe.client.Consistency;
+import io.freshpipe.client.DecisionContext;
+import io.freshpipe.client.KeyRead;
+import io.freshpipe.client.ReadOptions;
+import io.freshpipe.client.ReadResult;
+import io.freshpipe.client.WriteOptions;
+import io.freshpipe.client.WriteResult;
+import io.freshpipe.core.control.AdminCommand;
+import io.freshpipe.core.control.AdminResult;
+import io.freshpipe.core.partition.LogTuning;
+import io.freshpipe.core.simulation.SimulatedNetwork.Link;
+import io.freshpipe.protocol.catalog.ViewState;
+import io.freshpipe.protocol.message.Request;
+import io.freshpipe.protocol.message.Response;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+
+/** A simulated cluster with blocking operations, for tests that script each step. */
+final class DirectedCluster implements AutoCloseable {
+  final SimulatedCluster cluster;
+  final Timeline timeline;
+  private final List<Link> cutLinks = new ArrayList<>();
+  private int nextClientId = 101;
+
+  DirectedCluster(int nodeCount, int partitionCount) {
+    this(nodeCount, partitionCount, 1L << 30);
+  }
+
+  DirectedCluster(int nodeCount, int partitionCount, long heapBytes) {
+    cluster =
+        new SimulatedCluster(
+            new SplittableRandom(1),
+            new SimulatedCluster.Shape(
+                nodeCount,
+                0,
+                partitionCount,
+                MILLISECOND,
+                1L << 30,
+                heapBytes,
+                3_600_000,
+                LogTuning.DEFAULT));
+    timeline = cluster.getTimeline();
+    timeline.runFor(3 * SECOND);
+  }
+
+  /** Returns a client that has the current routing table. */
+  SimulatedClient connectClient() {
+    SimulatedClient client = new SimulatedClient(cluster, nextClientId++);
+    timeline.runFor(100 * MILLISECOND);
+    return client;
+  }
+
+  List<Integer> listNodesExcept(Collection<Integer> excludedIds) {
+    return cluster.getMachines().stream()
+        .map(SimulatedMachine::getId)
+        .filter(id -> !excludedIds.contains(id))
+        .toList();
+  }
+
+  void cutLinks(Collection<Integer> firstIds, Collection<Integer> secondIds) {
+    for (int firstId : firstIds) {
+      for (int secondId : secondIds) {
+        for (Link link : List.of(new Link(firstId, secondId), new Link(secondId, firstId))) {
+          cutLinks.add(link);
+          cluster.getNetwork().cutLink(link);
+        }
+      }
+    }
+  }
+
+  void restoreLinks() {
+    cutLinks.forEach(cluster.getNetwork()::restoreLink);
+    cutLinks.clear();
+  }
+
+  AdminResult runCommand(int nodeId, AdminCommand command) {
+    return awaitResult(
+        reply -> cluster.sendAdminCommand(cluster.getMachines().get(nodeId - 1), command, reply));
+  }
+
+  void applyPipeline(int nodeId, String yaml) {
+    AdminResult result = runCommand(nodeId, new AdminCommand.Apply(yaml, 0));
+    assertThat(result.status()).as(result.message()).isEqualTo(AdminResult.Status.OK);
+  }
+
+  void waitUntilReady(String view, int version) {
+    waitUntil(
+        () ->
+            cluster.getNewestMetadata().catalog().findView(view, version).state()
+                == ViewState.READY);
+    timeline.runFor(100 * MILLISECOND);
+  }
+
+  /** Starts a write, and returns the list that receives its results. */
+  List<WriteResult> startWrite(
+      SimulatedClient client, String stream, List<? extends Map<String, ?>> events) {
+    List<WriteResult> results = new ArrayList<>();
+    client.runOnLoop(
+        () ->
+            client
+                .getCore()
+                .write(
+                    events.stream()
+                        .map(event -> client.getCore().getEncoder().encode(stream, event))
+                        .toList(),
+                    WriteOptions.DEFAULT,
+                    results::addAll));
+    return results;
+  }
+
+  List<WriteResult> writeEvents(
+      SimulatedClient client, String stream, List<? extends Map<String, ?>> events) {
+    List<WriteResult> results = startWrite(client, stream, events);
+    waitUntil(() -> !results.isEmpty());
+    return results;
+  }
+
+  ReadResult readKey(SimulatedClient client, KeyRead read) {
+    ReadOptions options = ReadOptions.DEFAULT.withConsistency(Consistency.LATEST);
+    DecisionContext context =
+        awaitResult(
+            reply -> client.runOnLoop(() -> client.getCore().read(List.of(read), options, reply)));
+    return context.results().getFirst();
+  }
+
+  Response sendRequest(int nodeId, Request request) {
+    SimulatedProcess process = cluster.findProcess(nodeId);
+    return awaitResult(
+        reply -> process.runOnLoop(() -> process.getNode().onClientRequest(request, reply)));
+  }
+
+  void waitUntil(BooleanSupplier condition) {
+    assertThat(timeline.runUntil(condition, 30 * SECOND))
+        .as("the condition holds within 30 s")
+        .isTrue();
+  }
+
+  @Override
+  public void close() {
+    cluster.close();
+  }
+
+  private <T> T awaitResult(Consumer<Consumer<T>> operation) {
+    List<T> results = new ArrayList<>();
+    operation.accept(results::add);
+    waitUntil(() -> !results.isEmpty());
+    return results.getFirst();
+  }
+}

@@ -1,0 +1,241 @@
+package io.freshpipe.core.simulation;
+
+import static io.freshpipe.core.simulation.Timeline.MILLISECOND;
+import static io.freshpipe.core.simulation.Timeline.SECOND;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.freshpipe.client.KeyRead;
+import io.freshpipe.client.ReadCause;
+import io.freshpipe.client.WriteResult;
+import io.freshpipe.client.WriteStatus;
+import io.freshpipe.core.control.AdminCommand;
+import io.freshpipe.core.control.AdminResult;
+import io.freshpipe.core.control.ClusterMetadata;
+import io.freshpipe.core.node.NodeInspector;
+import io.freshpipe.protocol.Partitioner;
+import io.freshpipe.protocol.message.ErrorCode;
+import io.freshpipe.protocol.message.Request;
+import io.freshpipe.protocol.message.Response;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** An outdated catalog, in a client or a node, loses no field and denies no name. */
+class OutdatedCatalogTest {
+  private static final int PARTITION_COUNT = 9;
+  private static final String STREAM =
+      "streams: {payments: {retention: 35d, fields: {fee: long, card: string}, keys: {card: card}}}";
+  private static final String NEW_FIELD =
+      """
+      streams: {payments: {fields: {amount: long}}}
+      views:
+        totals:
+          version: 1
+          entity: card
+          features: {total: {stream: payments, function: sum, value: amount, window: 1h}}
+      """;
+
+  private final DirectedCluster test = new DirectedCluster(9, PARTITION_COUNT);
+  private List<Integer> metadataIds;
+  // The replicas of the key's partition, none of which is in the metadata group.
+  private List<Integer> replicaIds;
+  private int partition;
+  private String key;
+  private SimulatedClient client;
+
+  @BeforeEach
+  void createStream() {
+    test.applyPipeline(1, STREAM);
+    ClusterMetadata metadata = test.cluster.getNewestMetadata();
+    metadataIds = metadata.metadataPlacement().hosts();
+    partition =
+        IntStream.range(0, PARTITION_COUNT)
+            .filter(
+                each ->
+                    metadata.getPlacement(each).hosts().stream().noneMatch(metadataIds::contains))
+            .findFirst()
+            .orElseThrow();
+    replicaIds = metadata.getPlacement(partition).hosts();
+    key =
+        IntStream.range(0, 1000)
+            .mapToObj(index -> "c-" + index)
+            .filter(
+                each ->
+                    Partitioner.computePartition(1, each.getBytes(UTF_8), PARTITION_COUNT)
+                        == partition)
+            .findFirst()
+            .orElseThrow();
+    client = test.connectClient();
+  }
+
+  @AfterEach
+  void closeCluster() {
+    test.close();
+  }
+
+  @Test
+  void clientEncodesAgainWhenTheLeaderHasANewField() {
+    test.applyPipeline(1, NEW_FIELD);
+
+    List<WriteResult> results =
+        test.writeEvents(
+            client,
+            "payments",
+            List.of(createEvent("a", 500), createEvent("b", "text"), createEvent("c", 7)));
+
+    assertThat(results)
+        .extracting(WriteResult::status)
+        .containsExactly(WriteStatus.ACCEPTED, WriteStatus.REJECTED, WriteStatus.ACCEPTED);
+    assertThat(results.get(1).error()).contains("amount");
+    assertThat(results.get(2).offsets()).containsEntry("card", 2L);
+    assertThat(readTotal()).isEqualTo(507L);
+  }
+
+  @Test
+  void queuedWriteNamesTheVersionThatEncodedIt() {
+    test.applyPipeline(1, NEW_FIELD);
+    test.cutLinks(List.of(client.getId()), replicaIds);
+    test.startWrite(
+        client,
+        "payments",
+        List.of(Map.of("event_id", "a", "event_time", test.timeline.getWallMillis(), "card", key)));
+    test.timeline.runFor(20 * MILLISECOND);
+    List<WriteResult> results = test.startWrite(client, "payments", List.of(createEvent("b", 500)));
+    client.runOnLoop(
+        () -> client.getCore().refreshRouting(Duration.ofSeconds(1), _ -> {}, _ -> {}));
+    test.timeline.runFor(SECOND);
+    test.restoreLinks();
+    test.waitUntil(() -> !results.isEmpty());
+
+    assertThat(readTotal()).isEqualTo(500L);
+  }
+
+  @Test
+  void leaderLearnsOfANewFieldFromItsFollowersBeforeItAppends() {
+    int leaderId =
+        NodeInspector.findGroup(
+                test.cluster.findProcess(replicaIds.getFirst()).getNode(), partition)
+            .getLeaderId();
+    long oldVersion = test.cluster.getNewestMetadata().version();
+    test.cutLinks(List.of(leaderId), test.listNodesExcept(List.of(leaderId)));
+    test.cluster.sendAdminCommand(
+        test.cluster.getMachines().get(metadataIds.getFirst() - 1),
+        new AdminCommand.Apply(NEW_FIELD, 0),
+        _ -> {});
+    test.waitUntil(
+        () -> replicaIds.stream().filter(id -> getVersion(id) > oldVersion).count() == 2);
+    byte[] record =
+        client
+            .getCore()
+            .getEncoder()
+            .encode("payments", createEvent("a", 500))
+            .getRecords()
+            .getFirst()
+            .bytes();
+    List<Response> responses = new ArrayList<>();
+    SimulatedProcess leader = test.cluster.findProcess(leaderId);
+    leader.runOnLoop(
+        () ->
+            leader
+                .getNode()
+                .onClientRequest(
+                    new Request.Write(1, partition, oldVersion, false, record, true),
+                    responses::add));
+    test.timeline.runFor(30 * MILLISECOND);
+    test.restoreLinks();
+    test.cutLinks(List.of(leaderId), metadataIds);
+    test.waitUntil(() -> !responses.isEmpty());
+
+    assertFailure(responses.getFirst(), ErrorCode.STALE_CATALOG);
+  }
+
+  @Test
+  void applyDoesNotSucceedWhileAPartitionsMajorityLacksIt() {
+    List<Integer> isolatedIds = replicaIds.subList(0, 2);
+    test.cutLinks(isolatedIds, test.listNodesExcept(isolatedIds));
+
+    AdminResult result =
+        test.runCommand(metadataIds.getFirst(), new AdminCommand.Apply(NEW_FIELD, 0));
+
+    assertThat(result.status()).isEqualTo(AdminResult.Status.UNAVAILABLE);
+    assertThat(result.message()).contains("is committed", "have not received it");
+    test.restoreLinks();
+    test.timeline.runFor(2 * SECOND);
+    test.applyPipeline(1, NEW_FIELD);
+  }
+
+  @Test
+  void writesWithUnknownPropertiesContinueWithoutTheMetadataGroup() {
+    metadataIds.forEach(id -> test.cluster.getMachines().get(id - 1).killProcess());
+    test.timeline.runFor(10 * SECOND);
+
+    assertThat(test.writeEvents(client, "payments", List.of(createEvent("a", 500))))
+        .extracting(WriteResult::status)
+        .containsExactly(WriteStatus.ACCEPTED);
+    assertThat(test.sendRequest(replicaIds.getFirst(), new Request.GetRouting(1, 1)))
+        .isInstanceOfSatisfying(
+            Response.Routing.class, routing -> assertThat(routing.confirmed()).isFalse());
+  }
+
+  @Test
+  void isolatedNodeServesOnlyAClientsFirstTable() {
+    int nodeId = replicaIds.getFirst();
+    test.cutLinks(List.of(nodeId), test.listNodesExcept(List.of(nodeId)));
+    test.applyPipeline(metadataIds.getFirst(), NEW_FIELD);
+
+    assertFailure(
+        test.sendRequest(nodeId, new Request.GetRouting(1, getVersion(nodeId))),
+        ErrorCode.UNAVAILABLE);
+    assertThat(test.sendRequest(nodeId, new Request.GetRouting(1, -1)))
+        .isInstanceOf(Response.Routing.class);
+  }
+
+  @Test
+  void nodesWithoutAMetadataLeaderDoNotDenyANewView() {
+    test.cutLinks(replicaIds, test.listNodesExcept(replicaIds));
+    test.cutLinks(List.of(client.getId()), test.listNodesExcept(replicaIds));
+    test.runCommand(metadataIds.getFirst(), new AdminCommand.Apply(NEW_FIELD, 0));
+
+    assertThat(test.readKey(client, new KeyRead("totals", 1, key)).cause())
+        .isEqualTo(ReadCause.UNAVAILABLE);
+    test.restoreLinks();
+    test.waitUntilReady("totals", 1);
+    assertThat(test.readKey(client, new KeyRead("totals", 1, key)).cause()).isNull();
+    assertThat(test.readKey(client, new KeyRead("totals", 2, key)).cause())
+        .isEqualTo(ReadCause.UNKNOWN_VIEW);
+  }
+
+  private Map<String, Object> createEvent(String eventId, Object amount) {
+    return Map.of(
+        "event_id",
+        eventId,
+        "event_time",
+        test.timeline.getWallMillis(),
+        "card",
+        key,
+        "amount",
+        amount);
+  }
+
+  private Object readTotal() {
+    test.waitUntilReady("totals", 1);
+    return test.readKey(client, new KeyRead("totals", 1, key)).features().getValue("total");
+  }
+
+  private long getVersion(int nodeId) {
+    return test.cluster.findProcess(nodeId).getNode().getMetadata().version();
+  }
+
+  private static void assertFailure(Response response, ErrorCode expectedCode) {
+    assertThat(response)
+        .isInstanceOfSatisfying(
+            Response.Failure.class,
+            failure -> assertThat(failure.code()).as(failure.message()).isEqualTo(expectedCode));
+  }
+}
