@@ -1,12 +1,13 @@
 package io.freshpipe.core.simulation;
 
+import java.util.Objects;
 import io.freshpipe.client.EncodedEvent;
 import io.freshpipe.client.ReadCause;
 import io.freshpipe.client.ReadResult;
 import io.freshpipe.client.ReadStatus;
 import io.freshpipe.client.WriteResult;
 import io.freshpipe.client.WriteStatus;
-import io.freshpipe.core.simulation.LogObserver.TrueRecord;
+
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -20,6 +21,7 @@ final class ClientHistory {
 
   private final LogObserver observer;
   private final Timeline timeline;
+private final FeatureChecker features;
   private final List<Acknowledgment> acknowledgments = new ArrayList<>();
   private final List<Answer> answers = new ArrayList<>();
   private final Map<String, Long> acknowledgedOffsetByKey = new HashMap<>();
@@ -36,8 +38,9 @@ final class ClientHistory {
 
   ClientHistory(LogObserver observer, Timeline timeline) {
     this.observer = observer;
-    this.timeline = timeline;
-  }
+    this.timeline = timeline; features = new FeatureChecker(observer.getViews()); }
+
+FeatureChecker getFeatureChecker() { return features; }
 
   int getAcknowledgmentCount() {
     return acknowledgments.size();
@@ -127,6 +130,7 @@ final class ClientHistory {
             "acknowledged after the commit", acknowledgments.getLast() + " is not committed");
       }
       if (result.status() == WriteStatus.ACCEPTED) {
+checkFields(event, observer.getRecords(record.partition()).get((int) offset - 1));
         Long precedingOffset = precedingOffsets.put(key, offset);
         if (precedingOffset != null && offset <= precedingOffset) {
           throw new InvariantViolation(
@@ -173,6 +177,7 @@ final class ClientHistory {
     }
     lastAnsweringNodeByClient.put(clientId, result.nodeId());
     answers.add(new Answer(result, timeline.getNowNanos()));
+features.addAnswer(result.view(), result.version(), new FeatureChecker.Answer(result.nodeId(), result.key(), result.offset(), result.evaluatedAt(), result.features().getValues()));
   }
 
   /** Checks everything that needs the final log. */
@@ -201,11 +206,19 @@ final class ClientHistory {
         throw new InvariantViolation("durable", acknowledgment + " is in the log as " + record);
       }
     }
-    answers.forEach(
-        answer -> checkAnswer(answer, recordsByKey.getOrDefault(answer.result().key(), List.of())));
-  }
+    answers.forEach(this::checkBound);
+features.checkAnswers(recordsByKey);
+}
 
-  private void checkAnswer(Answer answer, List<TrueRecord> keyRecords) {
+/** Producers send a field only once its {@code apply} has succeeded, so none may be missing. */
+private static void checkFields(Map<String, Object> event, TrueRecord record) {
+List<String> fields = SimulatedPipeline.listFields(SimulatedPipeline.getStream(record));
+for (int index = 0; index < fields.size(); index++) {
+if (!Objects.equals(event.get(fields.get(index)), record.getValue(index))) {
+throw new InvariantViolation("accepted events keep their fields", event + " is stored as " + record);
+}}}
+
+  private void checkBound(Answer answer) {
     ReadResult result = answer.result();
     List<TrueRecord> log = observer.getRecords(result.partition());
     long coveredNanos =
@@ -217,14 +230,6 @@ final class ClientHistory {
       throw new InvariantViolation(
           "true bound", answer + " lacks " + log.get((int) result.offset()));
     }
-    Map<String, Object> expected =
-        SimulatedPipeline.computeFeatures(
-            result.view(),
-            keyRecords.stream().filter(record -> record.offset() <= result.offset()).toList(),
-            result.evaluatedAt());
-    if (!expected.equals(result.features().getValues())) {
-      throw new InvariantViolation(
-          "features match the prefix", "expected " + expected + " in " + result);
-    }
+    
   }
 }

@@ -57,8 +57,7 @@ final class FaultInjector {
     DELAY_LINKS,
     LOSSY_NETWORK,
     SLOW_DISK,
-    FULL_DISK,
-    SLOW_STAGE,
+    FULL_DISK, IO_ERRORS, LOST_ROW_FILES, SLOW_STAGE,
     SLOW_CLIENT,
     CONGESTION,
     BLOCKED_FILE_TRANSFER,
@@ -194,7 +193,12 @@ final class FaultInjector {
         timeline.schedule(durationNanos, () -> machine.setExtraDiskNanos(0));
       }
       case FULL_DISK -> fillDisk(machine, durationNanos);
-      case SLOW_CLIENT -> {
+      case IO_ERRORS -> {
+machine.setIoErrorProbability(cluster.pickOne(List.of(0.02, 0.2, 1.0)));
+timeline.schedule(durationNanos, () -> machine.setIoErrorProbability(0));
+}
+case LOST_ROW_FILES -> { restartAfter(machine, durationNanos); machine.getDisk().deleteRowFiles(); }
+case SLOW_CLIENT -> {
         Link link = new Link(cluster.pickOne(clientIds), machine.getId());
         cluster
             .getNetwork()

@@ -34,7 +34,8 @@ final class LogObserver {
   private final Map<Integer, GroupTruth> groups = new TreeMap<>();
   private final Map<Object, Progress> progressByReplica = new HashMap<>();
   private final Map<Milestone, IntConsumer> triggers = new EnumMap<>(Milestone.class);
-  private ClusterMetadata newestMetadata;
+  private final ViewHistory views = new ViewHistory();
+private ClusterMetadata newestMetadata;
   private int partitionStride = 1;
 
   /** A step of the protocol just after which a fault is most likely to expose a bug. */
@@ -45,16 +46,7 @@ final class LogObserver {
     BASE_CHANGE
   }
 
-  /** A committed record. */
-  record TrueRecord(
-      long offset,
-      long acceptedNanos,
-      boolean backfill,
-      int streamId,
-      String key,
-      String eventId,
-      long eventTime,
-      Long amount) {}
+  
 
   private static final class GroupTruth {
     final Map<Long, Integer> leaderByTerm = new HashMap<>();
@@ -91,7 +83,9 @@ final class LogObserver {
     return groupId == ClusterMetadata.METADATA_GROUP || groupId % partitionStride == 0;
   }
 
-  ClusterMetadata getNewestMetadata() {
+  ViewHistory getViews() { return views; }
+
+ClusterMetadata getNewestMetadata() {
     return newestMetadata;
   }
 
@@ -131,6 +125,7 @@ final class LogObserver {
     if (metadata != null
         && (newestMetadata == null || metadata.version() > newestMetadata.version())) {
       newestMetadata = metadata;
+views.observeCatalog(metadata.catalog(), timeline.getWallMillis());
     }
     for (IndexCopy copy : NodeInspector.getIndexCopies(process.getNode())) {
       observeWatermark(
@@ -266,26 +261,11 @@ final class LogObserver {
     if (first == null && entry.kind() == LogEntry.Kind.DATA && group.getGroupId() >= 0) {
       RecordBatch batch = RecordBatch.decode(entry.payload());
       long acceptedNanos = truth.acceptedNanos.get(new LogPosition(entry.term(), entry.index()));
-      RecordCursor cursor = new RecordCursor();
-      batch.resetCursor(cursor);
-      while (cursor.next()) {
-        truth.records.add(
-            new TrueRecord(
-                truth.records.size() + 1L,
-                acceptedNanos,
-                batch.backfill(),
-                cursor.getStreamId(),
-                decodeText(cursor, cursor.getKeyStart(), cursor.getKeyLength()),
-                decodeText(cursor, cursor.getEventIdStart(), cursor.getEventIdLength()),
-                cursor.getTimeMillis(),
-                cursor.isNull(0) ? null : cursor.getLong(0)));
-      }
+      truth.records.addAll(TrueRecord.decodeBatch(batch, truth.records.size() + 1L, acceptedNanos));
     }
   }
 
-  private static String decodeText(RecordCursor cursor, int start, int length) {
-    return new String(cursor.getArray(), start, length, StandardCharsets.UTF_8);
-  }
+  
 
   private void fireTrigger(Milestone milestone, int nodeId) {
     IntConsumer trigger = triggers.remove(milestone);

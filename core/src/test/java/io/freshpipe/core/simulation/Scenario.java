@@ -1,5 +1,6 @@
 package io.freshpipe.core.simulation;
 
+import java.util.EnumSet;
 import static io.freshpipe.core.simulation.Timeline.MILLISECOND;
 import static io.freshpipe.core.simulation.Timeline.SECOND;
 
@@ -30,9 +31,12 @@ enum Scenario {
   RETURNING_LEADER(3, 1, WatermarkScenarios::reelectLeaderWithOldEntries),
   ISOLATED_LEARNER(4, 1, WatermarkScenarios::isolateLeaderWithLearner),
   SUSPENDED_MACHINE(3, 1, WatermarkScenarios::suspendMachine),
-  // These two simulate several minutes.
+  OUTDATED_CATALOG(3, 2, RetentionScenarios::isolateNodeWithClient),
+BACKFILL_RETENTION(0, 0, RetentionScenarios::expireBackfilledEvents),
+// The remaining scenarios simulate several minutes.
   ID_EVICTION(3, 1, AvailabilityScenarios::resendAfterEviction),
-  LIVE_OVERLOAD(3, 1, AvailabilityScenarios::overloadSmallHeap);
+  LIVE_OVERLOAD(3, 1, AvailabilityScenarios::overloadSmallHeap),
+LIVE_RETENTION(3, 1, RetentionScenarios::expireLiveEvents);
 
   private static final int SLOW_SCENARIO_PERIOD = 200;
   private static final long LARGE_LIMIT_BYTES = 1L << 30;
@@ -52,15 +56,14 @@ enum Scenario {
 
   /** Gives the odd seeds random faults, and the even ones the other scenarios in turn. */
   static Scenario selectForSeed(long seed) {
-    if (seed % SLOW_SCENARIO_PERIOD == 0) {
-      return seed / SLOW_SCENARIO_PERIOD % 2 == 0 ? LIVE_OVERLOAD : ID_EVICTION;
-    }
+    List<Scenario> slow = List.copyOf(EnumSet.range(ID_EVICTION, LIVE_RETENTION));
+if (seed % SLOW_SCENARIO_PERIOD == 0) { return slow.get(Math.floorMod(seed / SLOW_SCENARIO_PERIOD - 1, slow.size())); }
     if (seed % 2 != 0) {
       return RANDOM_FAULTS;
     }
     List<Scenario> directed = List.of(values()).subList(1, values().length);
     Scenario scenario = directed.get(Math.floorMod(seed / 2, directed.size()));
-    return scenario == ID_EVICTION || scenario == LIVE_OVERLOAD ? SINGLE_FAULT : scenario;
+    return slow.contains(scenario) ? SINGLE_FAULT : scenario;
   }
 
   /** Only the scenarios that direct no fault at a role follow {@code prefersIndexNodes}. */
@@ -91,7 +94,8 @@ enum Scenario {
       case RETURNING_LEADER -> new LogTuning(1 << 20, 60 * SECOND, checkpointRecords, 1);
       case LAST_COPY_IN_LOG, ALL_WALS_DAMAGED ->
           new LogTuning(300, 300 * MILLISECOND, checkpointRecords, maxAppendBytes);
-      default ->
+      case OUTDATED_CATALOG, BACKFILL_RETENTION -> new LogTuning(random.nextLong(300, 3000), random.nextLong(300, 1500) * MILLISECOND, checkpointRecords, maxAppendBytes);
+default ->
           new LogTuning(
               random.nextLong(300, 10_000),
               random.nextLong(300, 8000) * MILLISECOND,

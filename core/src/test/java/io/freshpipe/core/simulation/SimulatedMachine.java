@@ -1,5 +1,7 @@
 package io.freshpipe.core.simulation;
 
+import io.freshpipe.core.runtime.FileStore;
+
 /** A node's disk and wall clock, and the process that runs on them, if any. */
 final class SimulatedMachine {
   private final SimulatedCluster cluster;
@@ -8,7 +10,8 @@ final class SimulatedMachine {
   private SimulatedProcess process;
   private long wallErrorMillis;
   private long extraDiskNanos;
-  private boolean isCongested;
+  private double ioErrorProbability;
+private boolean isCongested;
   private boolean isFileTransferBlocked;
 
   SimulatedMachine(SimulatedCluster cluster, int id) {
@@ -63,7 +66,15 @@ final class SimulatedMachine {
     isFileTransferBlocked = blocked;
   }
 
-  long drawDiskNanos() {
+  /** Sets the probability that one file operation of a running process fails. */
+void setIoErrorProbability(double probability) { ioErrorProbability = probability; }
+
+/** Returns the disk's files, with I/O errors. An error during start-up would only end the process. */
+FileStore openFiles() {
+return new FaultyFileStore(disk.getFiles(), () -> process != null && ioErrorProbability > 0 && cluster.getRandom().nextDouble() < ioErrorProbability);
+}
+
+long drawDiskNanos() {
     return cluster.getRandom().nextLong(200_000, 3 * Timeline.MILLISECOND) + extraDiskNanos;
   }
 

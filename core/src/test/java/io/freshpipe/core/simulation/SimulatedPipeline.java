@@ -1,23 +1,49 @@
 package io.freshpipe.core.simulation;
 
-import io.freshpipe.core.simulation.LogObserver.TrueRecord;
-import java.util.Comparator;
-import java.util.LinkedHashMap;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
+import java.util.random.RandomGenerator;
+import java.util.Set;
+import java.util.stream.Stream;
 
-/** The simulator's pipeline, and what its features must be for a prefix of the true log. */
+/** The simulator's streams and views. */
 final class SimulatedPipeline {
   static final List<String> ENTITIES = List.of("card", "merchant");
   static final String PAYMENTS = "payments";
 
-  /** A stream whose retention ends within a run. */
+  /** A stream whose retention ends within a run, and which gains fields. */
   static final String PINGS = "pings";
+
+  static final long PING_RETENTION_MILLIS = 3000;
+
+  /** The fields that an operator adds to {@link #PINGS}, in this order. */
+  static final List<String> ADDED_FIELDS = IntStream.range(0, 8).mapToObj(index -> "added_" + index).toList();
 
   private static final int PAYMENTS_ID = 1;
   private static final long HOUR_MILLIS = 3_600_000;
-  private static final String STREAMS =
-      """
+  private static final List<String> PAYMENT_FIELDS = List.of("amount", "card", "merchant");
+  private static final List<String> PING_FIELDS = Stream.concat(Stream.of("amount", "card", "tier"), ADDED_FIELDS.stream()).toList();
+  private static final List<String> NUMERIC_FUNCTIONS = List.of("sum", "avg", "stddev");
+  private static final List<String> FUNCTIONS =
+      List.of("count", "count_distinct", "sum", "avg", "stddev", "min", "max", "first", "last", "last_n");
+
+  private SimulatedPipeline() {}
+
+  /** Returns a pipeline file with one version of the view that is named after {@code entity}. */
+  static String createFile(String entity, int version) {
+    return createFile(entity, version, listBaseFeatures(entity), 0);
+  }
+
+  static String createFile(String entity, int version, List<FeatureModel> features, int addedFieldCount) {
+    return formatStreams(addedFieldCount)
+        + "views:\n  %s:\n    version: %d\n    entity: %s\n    features:\n".formatted(entity, version, entity)
+        + features.stream().map(feature -> "      " + feature.name() + ": " + feature.formatDefinition() + "\n").collect(Collectors.joining());
+  }
+
+  static String formatStreams(int addedFieldCount) {
+    return """
       streams:
         payments:
           retention: 2h
@@ -25,77 +51,65 @@ final class SimulatedPipeline {
           keys: {card: card, merchant: merchant}
         pings:
           retention: 3s
-          fields: {amount: long, card: string}
+          fields: {amount: long, card: string, tier: string%s}
           keys: {card: card}
-      views:
-      """;
-  private static final String CARD_FEATURES =
-      """
-            ping_count: {stream: pings, function: count, window: 2s, resolution: 50ms}
-            last_ping: {stream: pings, function: last, value: amount}
-      """;
-
-  private SimulatedPipeline() {}
-
-  /** Returns a pipeline file with one version of the view that is named after {@code entity}. */
-  static String createFile(String entity, int version) {
-    return STREAMS
-        + """
-        %s:
-          version: %d
-          entity: %s
-          features:
-            payment_count: {stream: payments, function: count, window: 1h, resolution: 1m}
-            recent_sum: {stream: payments, function: sum, value: amount, window: 5s, resolution: 1ms}
-            last_amounts: {stream: payments, function: last_n, n: 3, value: amount, window: 1h, resolution: 1m}
-      """
-            .formatted(entity, version, entity)
-        + (entity.equals("card") ? CARD_FEATURES : "");
+      """.formatted(ADDED_FIELDS.stream().limit(addedFieldCount).map(field -> ", " + field + ": long").collect(Collectors.joining()));
   }
 
-  /** Computes a view's features from one key's records, in log order. */
-  static Map<String, Object> computeFeatures(
-      String entity, List<TrueRecord> records, long evaluatedAt) {
-    List<TrueRecord> payments =
-        records.stream().filter(record -> record.streamId() == PAYMENTS_ID).toList();
-    List<TrueRecord> pings =
-        records.stream().filter(record -> record.streamId() != PAYMENTS_ID).toList();
-    Map<String, Object> features = new LinkedHashMap<>();
-    List<TrueRecord> hourPayments = selectWindow(payments, evaluatedAt, HOUR_MILLIS, 60_000);
-    features.put("payment_count", (long) hourPayments.size());
-    features.put(
-        "recent_sum",
-        listNewestAmounts(selectWindow(payments, evaluatedAt, 5000, 1)).stream()
-            .mapToLong(Long::longValue)
-            .sum());
-    features.put("last_amounts", listNewestAmounts(hourPayments).stream().limit(3).toList());
-    if (entity.equals("card")) {
-      features.put("ping_count", (long) selectWindow(pings, evaluatedAt, 2000, 50).size());
-      features.put("last_ping", listNewestAmounts(pings).stream().findFirst().orElse(null));
+  /** Returns the features that every version of an entity's view has. */
+  static List<FeatureModel> listBaseFeatures(String entity) {
+    List<FeatureModel> features =
+        List.of(
+            new FeatureModel("payment_count", PAYMENTS, "count", null, false, HOUR_MILLIS, 60_000),
+            new FeatureModel("recent_sum", PAYMENTS, "sum", "amount", false, 5000, 1),
+            new FeatureModel("last_amounts", PAYMENTS, "last_n", "amount", false, HOUR_MILLIS, 60_000),
+            new FeatureModel("ping_count", PINGS, "count", null, false, 2000, 50),
+            new FeatureModel("last_ping", PINGS, "last", "amount", false, 0, 0));
+    return entity.equals("card") ? features : features.subList(0, 3);
+  }
+
+  /** Returns the base features and some random ones. Equal names mean equal definitions. */
+  static List<FeatureModel> drawFeatures(SimulatedCluster cluster, String entity, int addedFieldCount) {
+    RandomGenerator random = cluster.getRandom();
+    Set<FeatureModel> features = new LinkedHashSet<>(listBaseFeatures(entity));
+    for (int count = random.nextInt(7); count > 0; count--) {
+      features.add(entity.equals("card") && random.nextInt(4) > 0
+          ? drawFeature(cluster, PINGS, PING_FIELDS.subList(0, 3 + addedFieldCount))
+          : drawFeature(cluster, PAYMENTS, PAYMENT_FIELDS));
     }
-    return features;
+    return List.copyOf(features);
+  }
+
+  static List<String> listFields(String stream) {
+    return stream.equals(PAYMENTS) ? PAYMENT_FIELDS : PING_FIELDS;
+  }
+
+  static long getRetentionMillis(String stream) {
+    return stream.equals(PAYMENTS) ? 2 * HOUR_MILLIS : PING_RETENTION_MILLIS;
+  }
+
+  static String getStream(TrueRecord record) {
+    return isPayment(record) ? PAYMENTS : PINGS;
   }
 
   static boolean isPayment(TrueRecord record) {
     return record.streamId() == PAYMENTS_ID;
   }
 
-  private static List<TrueRecord> selectWindow(
-      List<TrueRecord> records, long evaluatedAt, long windowMillis, long resolutionMillis) {
-    long startMillis =
-        Math.floorDiv(evaluatedAt - windowMillis + 1, resolutionMillis) * resolutionMillis;
-    return records.stream().filter(record -> record.eventTime() >= startMillis).toList();
-  }
-
-  private static List<Long> listNewestAmounts(List<TrueRecord> records) {
-    return records.stream()
-        .filter(record -> record.amount() != null)
-        .sorted(
-            Comparator.comparingLong(TrueRecord::eventTime)
-                .thenComparing(record -> !record.backfill())
-                .thenComparingLong(TrueRecord::offset)
-                .reversed())
-        .map(TrueRecord::amount)
-        .toList();
+  private static FeatureModel drawFeature(SimulatedCluster cluster, String stream, List<String> fields) {
+    RandomGenerator random = cluster.getRandom();
+    String value = random.nextInt(8) == 0 ? "event_time" : cluster.pickOne(fields);
+    if (random.nextInt(3) == 0) {
+      return new FeatureModel("last_" + stream + "_" + value, stream, "last", value, false, 0, 0);
+    }
+    String function = cluster.pickOne(FUNCTIONS);
+    boolean isFailing = random.nextInt(8) == 0;
+    boolean isFiltered = random.nextInt(4) == 0;
+    value = NUMERIC_FUNCTIONS.contains(function) ? "amount" : value;
+    // A coarse resolution makes a window reach beyond the retention.
+    long windowMillis = cluster.pickOne(List.of(1000L, Math.min(HOUR_MILLIS, getRetentionMillis(stream))));
+    long resolutionMillis = cluster.pickOne(List.of(1L, windowMillis / 20, windowMillis));
+    String name = "%s_%s_%s_%b_%d_%d".formatted(function, stream, isFailing ? "failing" : value, isFiltered, windowMillis, resolutionMillis);
+    return new FeatureModel(name, stream, function, isFailing ? FeatureModel.FAILING_VALUE : value, isFiltered, windowMillis, resolutionMillis);
   }
 }

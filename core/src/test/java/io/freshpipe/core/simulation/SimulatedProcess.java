@@ -1,5 +1,7 @@
 package io.freshpipe.core.simulation;
 
+import java.util.EnumSet;
+import java.util.Set;
 import io.freshpipe.core.node.Node;
 import io.freshpipe.core.runtime.FileStore;
 import io.freshpipe.core.runtime.NodeRuntime;
@@ -26,7 +28,7 @@ final class SimulatedProcess implements PeerTransport, RemoteFiles {
   private PeerTraffic traffic = new PeerTraffic();
   private boolean isAlive = true;
   private boolean isPaused;
-  private boolean isReplayStalled;
+  private final Set<WorkClass> stalledClasses = EnumSet.noneOf(WorkClass.class);
   private long timerDueNanos = Long.MAX_VALUE;
   private long workerDueNanos = Long.MAX_VALUE;
   private long lastSyncNanos;
@@ -44,8 +46,7 @@ final class SimulatedProcess implements PeerTransport, RemoteFiles {
             action -> timeline.schedule(0, () -> runOnLoop(action)),
             this,
             machine.getDisk().openWal(this::scheduleSync),
-            machine.getDisk().getFiles(),
-            this,
+            machine.openFiles(), this,
             _ -> scheduleWorker(0));
     try {
       node = new Node(cluster.createSettings(machine.getId(), WORKER_COUNT), runtime);
@@ -97,7 +98,9 @@ final class SimulatedProcess implements PeerTransport, RemoteFiles {
 
   /** Keeps the replay workers from running, while the rest of the process goes on. */
   void setReplayStalled(boolean stalled) {
-    isReplayStalled = stalled;
+    setWorkersStalled(WorkClass.REPLAY, stalled); }
+
+void setWorkersStalled(WorkClass workClass, boolean stalled) { if (stalled) { stalledClasses.add(workClass); } else { stalledClasses.remove(workClass); }
     scheduleWorker(0);
   }
 
@@ -192,7 +195,7 @@ final class SimulatedProcess implements PeerTransport, RemoteFiles {
         || cluster.getNetwork().isCut(nodeId, getNodeId())) {
       throw new IOException("node " + nodeId + " is unreachable");
     }
-    return peer.machine.getDisk().getFiles();
+    return peer.machine.openFiles();
   }
 
   private void runInProcess(Runnable action) {
@@ -220,7 +223,7 @@ final class SimulatedProcess implements PeerTransport, RemoteFiles {
                   () -> {
                     workerDueNanos = Long.MAX_VALUE;
                     for (WorkClass workClass : WorkClass.values()) {
-                      if (workClass != WorkClass.REPLAY || !isReplayStalled) {
+                      if (!stalledClasses.contains(workClass)) {
                         scheduleWorker(node.getScheduler().runNextSlice(workClass));
                       }
                     }

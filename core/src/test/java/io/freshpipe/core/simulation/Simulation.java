@@ -122,6 +122,7 @@ final class Simulation {
                   successCount[0]++;
                 }));
     requireProgress("reads are answered", () -> successCount[0] == reads.size());
+workload.probeAllReplicas();
   }
 
   private boolean isHealthy(SimulatedMachine machine) {

@@ -9,10 +9,8 @@ import org.junit.jupiter.params.provider.MethodSource;
 
 class SimulationTest {
   static LongStream listSeeds() {
-    // Every quick scenario twice, ID_EVICTION once, and seeds that have found bugs.
-    return LongStream.concat(
-        LongStream.rangeClosed(1, 72),
-        LongStream.of(200, 1580, 12800, 30361, 36385, 64580, 73724, 56925, 58373, 83985));
+    // Every quick scenario twice, and each slow one once.
+return LongStream.concat(LongStream.rangeClosed(1, 4L * Scenario.values().length), LongStream.of(200, 400, 600));
   }
 
   @ParameterizedTest

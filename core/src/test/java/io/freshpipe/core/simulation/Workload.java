@@ -40,11 +40,12 @@ final class Workload {
   private final RandomGenerator random;
   private final List<SimulatedClient> clients;
   private final ClientHistory history;
+private final Operator operator;
   private final List<Map<String, Object>> sentPayments = new ArrayList<>();
   // Live payments whose resend may carry a new event time, oldest first.
   private final ArrayDeque<SentPayment> restampablePayments = new ArrayDeque<>();
   private int eventCount;
-  private int versionCount = 1;
+  private boolean isPingBackfillOnly;
   private int pendingWriteCount;
   private boolean isStopped;
   private boolean isPaused;
@@ -57,6 +58,7 @@ final class Workload {
     this.random = cluster.getRandom();
     this.clients = clients;
     this.history = history;
+operator = new Operator(cluster);
   }
 
   void start() {
@@ -66,7 +68,10 @@ final class Workload {
         () -> readKeys(cluster.pickOne(clients), pickDecision(), random.nextInt(3) == 0, _ -> {}));
     repeatAction(random.nextLong(100, 500) * MILLISECOND, this::writeRestampedPayment);
     repeatAction(random.nextLong(300, 3000) * MILLISECOND, this::backfillEvents);
-    repeatAction(random.nextLong(200, 1500) * MILLISECOND, this::operateViews);
+    repeatAction(random.nextLong(200, 1500) * MILLISECOND, operator::operateViews);
+repeatAction(random.nextLong(1000, 4000) * MILLISECOND, operator::addField);
+repeatAction(random.nextLong(100, 600) * MILLISECOND, this::backfillPings);
+repeatAction(100 * MILLISECOND, () -> probeReplicas(cluster.pickOne(listAllReads())));
   }
 
   void stop() {
@@ -77,7 +82,12 @@ final class Workload {
     isPaused = paused;
   }
 
-  /** Writes one live batch of new payments. */
+  /** Stops live writes, which delay a segment's retention by 3 minutes, and backfills pings. */
+void setPingBackfillOnly(boolean pingBackfillOnly) { isPingBackfillOnly = pingBackfillOnly; }
+
+void probeAllReplicas() { listAllReads().forEach(this::probeReplicas); }
+
+/** Writes one live batch of new payments. */
   void writePayments(int paymentCount) {
     writeEvents(
         SimulatedPipeline.PAYMENTS,
@@ -185,7 +195,7 @@ final class Workload {
   private KeyRead pickRead() {
     KeyRead read = cluster.pickOne(listAllReads());
     List<ViewEntry> versions =
-        listVersions(read.view()).stream().filter(view -> view.state() == ViewState.READY).toList();
+        operator.listVersions(read.view()).stream().filter(view -> view.state() == ViewState.READY).toList();
     return versions.isEmpty() || random.nextBoolean()
         ? read
         : new KeyRead(read.view(), cluster.pickOne(versions).definition().version(), read.key());
@@ -204,13 +214,30 @@ final class Workload {
         });
   }
 
-  private void writeLiveEvents() {
-    if (random.nextInt(5) == 0) {
-      Map<String, Object> ping = createEvent(timeline.getWallMillis() - random.nextInt(1000));
-      ping.remove("merchant");
-      writeEvents(SimulatedPipeline.PINGS, List.of(ping), false, _ -> {});
-      return;
-    }
+  private void probeReplicas(KeyRead read) { ReplicaProbe.readAllReplicas(cluster, read, history.getFeatureChecker()); }
+
+private void backfillPings() {
+if (isPingBackfillOnly || random.nextInt(5) == 0) {
+writeEvents(SimulatedPipeline.PINGS, Stream.generate(() -> createPing(SimulatedPipeline.PING_RETENTION_MILLIS)).limit(random.nextInt(1, 10)).toList(), true, _ -> {});
+}}
+
+/** Most fields are rarely set, so that a key's last value is often near the end of retention. */
+private Map<String, Object> createPing(long maxAgeMillis) {
+Map<String, Object> ping = createEvent(timeline.getWallMillis() - random.nextLong(-500, maxAgeMillis));
+ping.remove("merchant");
+ping.put("tier", random.nextInt(6) == 0 ? "tier-" + random.nextInt(20) : null);
+for (int index = 0; index < operator.getConfirmedFieldCount(); index++) {
+if (random.nextInt(index + 1 == operator.getConfirmedFieldCount() ? 2 : 12) == 0) {
+ping.put(SimulatedPipeline.ADDED_FIELDS.get(index), (long) eventCount);
+}}
+return ping;
+}
+
+private void writeLiveEvents() {
+if (isPingBackfillOnly) { return; }
+if (random.nextInt(5) == 0) {
+writeEvents(SimulatedPipeline.PINGS, List.of(createPing(1000)), false, _ -> {});
+return; }
     List<Map<String, Object>> events = new ArrayList<>();
     for (int count = random.nextInt(1, 4); count > 0; count--) {
       long lagMillis =
@@ -225,7 +252,7 @@ final class Workload {
   }
 
   /** Writes a new payment, or resends a recent one with a new event time. */
-  private void writeRestampedPayment() {
+  private void writeRestampedPayment() { if (isPingBackfillOnly) { return; }
     restampablePayments.removeIf(
         payment -> timeline.getNowNanos() - payment.sentNanos() > MAX_RESTAMP_AGE_NANOS);
     Map<String, Object> event;
@@ -309,42 +336,5 @@ final class Workload {
         });
   }
 
-  private void operateViews() {
-    String entity = cluster.pickOne(SimulatedPipeline.ENTITIES);
-    List<ViewEntry> inactiveVersions =
-        listVersions(entity).stream().filter(view -> !view.active()).toList();
-    AdminCommand command;
-    if (inactiveVersions.isEmpty()) {
-      command =
-          new AdminCommand.Apply(
-              SimulatedPipeline.createFile(entity, ++versionCount),
-              random.nextBoolean() ? 0 : random.nextInt(200, 2000));
-    } else {
-      ViewEntry view = cluster.pickOne(inactiveVersions);
-      int version = view.definition().version();
-      command =
-          switch (view.state()) {
-            case READY ->
-                version == versionCount || random.nextInt(3) == 0
-                    ? new AdminCommand.Promote(entity, version)
-                    : new AdminCommand.Drop(entity, version);
-            case REPLAYING ->
-                random.nextInt(4) == 0
-                    ? new AdminCommand.Pause(entity, version)
-                    : new AdminCommand.Resume(entity, version);
-            case PAUSED ->
-                random.nextInt(4) == 0
-                    ? new AdminCommand.Cancel(entity, version)
-                    : new AdminCommand.Resume(entity, version);
-            case FAILED -> new AdminCommand.Cancel(entity, version);
-          };
-    }
-    cluster.sendAdminCommand(cluster.pickMachine(), command, _ -> {});
-  }
-
-  private List<ViewEntry> listVersions(String view) {
-    return cluster.getNewestMetadata().catalog().views().stream()
-        .filter(entry -> entry.definition().name().equals(view))
-        .toList();
-  }
+  
 }

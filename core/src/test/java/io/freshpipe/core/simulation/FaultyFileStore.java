@@ -1,0 +1,98 @@
+package io.freshpipe.core.simulation;
+
+import java.util.function.BooleanSupplier;
+import io.freshpipe.core.runtime.FileStore;
+import java.io.IOException;
+import java.util.List;
+
+/** Fails operations with I/O errors. A publication or a deletion may fail after it has taken effect. */
+final class FaultyFileStore implements FileStore {
+  private final FileStore files;
+  private final BooleanSupplier shouldFail;
+
+  FaultyFileStore(FileStore files, BooleanSupplier shouldFail) {
+    this.files = files;
+    this.shouldFail = shouldFail;
+  }
+
+  @Override
+  public List<FileInfo> listFiles(String directory) throws IOException {
+    injectError(directory);
+    return files.listFiles(directory);
+  }
+
+  @Override
+  public Reader openFile(String name) throws IOException {
+    injectError(name);
+    Reader reader = files.openFile(name);
+    return new Reader() {
+      @Override
+      public long getSizeBytes() {
+        return reader.getSizeBytes();
+      }
+
+      @Override
+      public void readFully(long position, byte[] destination, int start, int length) throws IOException {
+        injectError(name);
+        reader.readFully(position, destination, start, length);
+      }
+
+      @Override
+      public void close() throws IOException {
+        reader.close();
+      }
+    };
+  }
+
+  @Override
+  public Writer createFile(String name) throws IOException {
+    injectError(name);
+    return wrapWriter(name, files.createFile(name));
+  }
+
+  @Override
+  public Writer createTransientFile(String name) throws IOException {
+    injectError(name);
+    return wrapWriter(name, files.createTransientFile(name));
+  }
+
+  @Override
+  public void deletePath(String name) throws IOException {
+    injectError(name);
+    files.deletePath(name);
+    injectError(name);
+  }
+
+  @Override
+  public long getFreeBytes() {
+    return files.getFreeBytes();
+  }
+
+  private Writer wrapWriter(String name, Writer writer) {
+    return new Writer() {
+      @Override
+      public void write(byte[] source, int start, int length) throws IOException {
+        injectError(name);
+        writer.write(source, start, length);
+      }
+
+      @Override
+      public void publish() throws IOException {
+        injectError(name);
+        writer.publish();
+        injectError(name);
+      }
+
+      @Override
+      public void close() throws IOException {
+        writer.close();
+      }
+    };
+  }
+
+  private void injectError(String name) throws IOException {
+    if (shouldFail.getAsBoolean()) {
+      throw new IOException("injected I/O error in " + name);
+    }
+  }
+}

@@ -1,0 +1,94 @@
+package io.freshpipe.core.simulation;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableSet;
+import java.util.Set;
+import java.util.TreeSet;
+
+/**
+ * Checks that feature values are a function of the log.
+ *
+ * <p>A new feature may omit events that had left the retention when it was defined. So for each
+ * feature of a version, there must be one such cutoff time that explains all of its answers, from
+ * every replica, before and after every restart.
+ */
+final class FeatureChecker {
+  /** The error of cluster time, which is estimated from delayed frames while one clock is wrong. */
+  private static final long CLOCK_TOLERANCE_MILLIS = 500;
+
+  private final ViewHistory views;
+  private final Map<ViewHistory.Version, List<Answer>> answersByVersion = new LinkedHashMap<>();
+
+  record Answer(int nodeId, String key, long offset, long evaluatedAt, Map<String, Object> values) {}
+
+  private record Question(String key, long offset, long windowStart) {}
+
+  FeatureChecker(ViewHistory views) {
+    this.views = views;
+  }
+
+  void addAnswer(String view, int version, Answer answer) {
+    answersByVersion.computeIfAbsent(new ViewHistory.Version(view, version), _ -> new ArrayList<>()).add(answer);
+  }
+
+  void checkAnswers(Map<String, List<TrueRecord>> recordsByKey) {
+    recordsByKey.values().forEach(records -> records.sort(TrueRecord.ORDER));
+    answersByVersion.forEach(
+        (version, answers) -> {
+          for (FeatureModel feature : views.getFeatures(version)) {
+            compareReplicas(version, feature, answers);
+            compareWithLog(version, feature, answers, recordsByKey);
+          }
+        });
+  }
+
+  private static void compareReplicas(ViewHistory.Version version, FeatureModel feature, List<Answer> answers) {
+    Map<Question, Answer> firstAnswers = new HashMap<>();
+    for (Answer answer : answers) {
+      Answer first = firstAnswers.putIfAbsent(new Question(answer.key(), answer.offset(), feature.computeWindowStart(answer.evaluatedAt())), answer);
+      if (first != null && !feature.areEqual(first.values().get(feature.name()), answer.values().get(feature.name()))) {
+        throw new InvariantViolation("replicas agree", "%s of %s is %s, but %s".formatted(feature.name(), version, describeValue(feature, first), describeValue(feature, answer)));
+      }
+    }
+  }
+
+  private void compareWithLog(ViewHistory.Version version, FeatureModel feature, List<Answer> answers, Map<String, List<TrueRecord>> recordsByKey) {
+    Map<String, List<FeatureModel.Input>> inputsByKey = new HashMap<>();
+    answers.forEach(answer -> inputsByKey.computeIfAbsent(answer.key(), key -> feature.selectInputs(recordsByKey.getOrDefault(key, List.of()))));
+    long maxCutoff = views.getDefinedSinceMillis(version, feature) - SimulatedPipeline.getRetentionMillis(feature.stream()) + CLOCK_TOLERANCE_MILLIS;
+    NavigableSet<Long> cutoffs = new TreeSet<>(Set.of(maxCutoff));
+    inputsByKey.values().forEach(inputs -> inputs.forEach(input -> cutoffs.add(Math.min(input.time(), maxCutoff))));
+    // The answer that refutes one cutoff usually refutes the next, so each pass starts with it.
+    int index = 0;
+    String mismatch = null;
+    int maxMatchCount = -1;
+    for (long cutoff : cutoffs) {
+      int matchCount = 0;
+      for (; matchCount < answers.size(); matchCount++) {
+        Answer answer = answers.get(index);
+        long minTime = Math.max(cutoff, feature.computeWindowStart(answer.evaluatedAt()));
+        Object expected = feature.computeValue(inputsByKey.get(answer.key()), answer.offset(), minTime);
+        if (!answer.values().containsKey(feature.name()) || !feature.areEqual(expected, answer.values().get(feature.name()))) {
+          if (matchCount > maxMatchCount) {
+            maxMatchCount = matchCount;
+            mismatch = "%s, but expected %s with the best cutoff, %d; the highest allowed is %d".formatted(describeValue(feature, answer), expected, cutoff, maxCutoff);
+          }
+          break;
+        }
+        index = (index + 1) % answers.size();
+      }
+      if (matchCount == answers.size()) {
+        return;
+      }
+    }
+    throw new InvariantViolation("features match the prefix", "%s of %s is %s".formatted(feature.name(), version, mismatch));
+  }
+
+  private static String describeValue(FeatureModel feature, Answer answer) {
+    return "%s for %s at offset %d and time %d on node %d".formatted(answer.values().get(feature.name()), answer.key(), answer.offset(), answer.evaluatedAt(), answer.nodeId());
+  }
+}

@@ -1,0 +1,111 @@
+package io.freshpipe.core.simulation;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+
+/**
+ * A feature as a pipeline file defines it, and its value by the manual's rules. It shares no code
+ * with the compiler or the aggregates.
+ *
+ * @param value a field, {@code event_time}, {@link #FAILING_VALUE}, or null
+ * @param isFiltered whether only events with an even {@code amount} count
+ * @param windowMillis 0 for a {@code last} with no window
+ */
+record FeatureModel(String name, String stream, String function, String value, boolean isFiltered, long windowMillis, long resolutionMillis) {
+  /** An expression that cannot be evaluated for a fifth of the events. */
+  static final String FAILING_VALUE = "amount % (amount % 5)";
+
+  private static final int LIST_LENGTH = 3;
+private static final int MAX_EXACT_DISTINCT_COUNT = 256;
+
+  String formatDefinition() {
+    return "{stream: %s, function: %s".formatted(stream, function)
+        + (value == null ? "" : ", value: \"" + value + "\"")
+        + (isFiltered ? ", where: \"amount % 2 = 0\"" : "")
+        + (function.equals("last_n") ? ", n: " + LIST_LENGTH : "")
+        + (windowMillis == 0 ? "" : ", window: %dms, resolution: %dms".formatted(windowMillis, resolutionMillis))
+        + "}";
+  }
+
+  long computeWindowStart(long evaluatedAt) {
+    return windowMillis == 0 ? Long.MIN_VALUE : Math.floorDiv(evaluatedAt - windowMillis + 1, resolutionMillis) * resolutionMillis;
+  }
+
+  /** Returns the time that decides whether {@code record} is too old for this feature. */
+  long getTime(TrueRecord record) {
+    return windowMillis == 0 ? record.getOrderTime() : record.eventTime();
+  }
+
+  /** A record that the feature aggregates if it is recent enough, and its value. */
+  record Input(long offset, long time, Object value) {}
+
+  /** Returns the inputs among one key's {@code records}, in the same order. */
+  List<Input> selectInputs(List<TrueRecord> records) {
+    List<Input> inputs = new ArrayList<>();
+    for (TrueRecord record : records) {
+      if (SimulatedPipeline.getStream(record).equals(stream)
+          && (!isFiltered || (record.getValue(0) instanceof Long amount && amount % 2 == 0))) {
+        Object input = evaluateValue(record);
+        if (input != null) {
+          inputs.add(new Input(record.offset(), getTime(record), input));
+        }
+      }
+    }
+    return inputs;
+  }
+
+  /** Aggregates the inputs from {@code minTime} up to {@code offset}. They are in {@link TrueRecord#ORDER}. */
+  Object computeValue(List<Input> inputs, long offset, long minTime) {
+    List<Object> values = new ArrayList<>();
+    for (Input input : inputs) {
+      if (input.offset() <= offset && input.time() >= minTime) {
+        values.add(input.value());
+      }
+    }
+    return switch (function) {
+      case "count" -> (long) values.size();
+      case "count_distinct" -> values.stream().distinct().count();
+      case "sum" -> computeSum(values);
+      case "avg" -> values.isEmpty() ? null : (double) computeSum(values) / values.size();
+      case "stddev" -> values.size() < 2 ? null : computeStandardDeviation(values);
+      case "min" -> values.stream().min(FeatureModel::compareValues).orElse(null);
+      case "max" -> values.stream().max(FeatureModel::compareValues).orElse(null);
+      case "first" -> values.isEmpty() ? null : values.getFirst();
+      case "last" -> values.isEmpty() ? null : values.getLast();
+      case "last_n" -> values.reversed().stream().limit(LIST_LENGTH).toList();
+      default -> throw new IllegalArgumentException("unknown function " + function);
+    };
+  }
+
+  /** Compares two values, and allows for the rounding of doubles and the error of a sketch. */
+boolean areEqual(Object first, Object second) {
+if (function.equals("count_distinct") && first instanceof Long expected && second instanceof Long actual && expected > MAX_EXACT_DISTINCT_COUNT) {
+return Math.abs(expected - actual) <= 0.03 * expected; }
+    return first instanceof Double expected && second instanceof Double actual
+        ? Math.abs(expected - actual) <= 1e-9 * Math.max(1, Math.abs(expected))
+        : Objects.equals(first, second);
+  }
+
+  private Object evaluateValue(TrueRecord record) {
+    return switch (value) {
+      case null -> true;
+      case "event_time" -> record.eventTime();
+      case FAILING_VALUE -> record.getValue(0) instanceof Long amount && amount % 5 != 0 ? amount % (amount % 5) : null;
+      default -> record.getValue(SimulatedPipeline.listFields(stream).indexOf(value));
+    };
+  }
+
+  private static long computeSum(List<Object> values) {
+    return values.stream().mapToLong(Long.class::cast).sum();
+  }
+
+  private static double computeStandardDeviation(List<Object> values) {
+    double mean = (double) computeSum(values) / values.size();
+    return Math.sqrt(values.stream().mapToDouble(each -> Math.pow((Long) each - mean, 2)).sum() / (values.size() - 1));
+  }
+
+  private static int compareValues(Object first, Object second) {
+    return first instanceof Long number ? number.compareTo((Long) second) : ((String) first).compareTo((String) second);
+  }
+}

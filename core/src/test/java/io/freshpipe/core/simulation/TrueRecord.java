@@ -1,0 +1,58 @@
+package io.freshpipe.core.simulation;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.stream.IntStream;
+import java.util.List;
+import io.freshpipe.protocol.record.RecordBatch;
+import io.freshpipe.protocol.record.RecordCursor;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import io.freshpipe.protocol.record.ValueTag;
+
+/** A committed record. {@code values} has one element for each field that the producer encoded. */
+record TrueRecord(
+    long offset, long acceptedNanos, long sourceTime, boolean backfill, int streamId, String key, String eventId, long eventTime, List<Object> values) {
+  /** The order of {@code first}, {@code last} and {@code last_n}, oldest first. */
+  static final Comparator<TrueRecord> ORDER =
+      Comparator.comparingLong(TrueRecord::getOrderTime)
+          .thenComparing(record -> !record.backfill())
+          .thenComparingLong(TrueRecord::offset);
+
+  static List<TrueRecord> decodeBatch(RecordBatch batch, long firstOffset, long acceptedNanos) {
+    List<TrueRecord> records = new ArrayList<>();
+    RecordCursor cursor = new RecordCursor();
+    batch.resetCursor(cursor);
+    while (cursor.next()) {
+      records.add(
+          new TrueRecord(
+              firstOffset + records.size(),
+              acceptedNanos,
+              batch.sourceTime(),
+              batch.backfill(),
+              cursor.getStreamId(),
+              new String(cursor.getArray(), cursor.getKeyStart(), cursor.getKeyLength(), UTF_8),
+              new String(cursor.getArray(), cursor.getEventIdStart(), cursor.getEventIdLength(), UTF_8),
+              cursor.getTimeMillis(),
+              IntStream.range(0, cursor.getFieldCount()).mapToObj(index -> decodeValue(cursor, index)).toList()));
+    }
+    return records;
+  }
+
+  long getOrderTime() {
+    return eventTime;
+  }
+
+  Object getValue(int fieldIndex) {
+    return fieldIndex < values.size() ? values.get(fieldIndex) : null;
+  }
+
+  private static Object decodeValue(RecordCursor cursor, int index) {
+    return switch (cursor.getTag(index)) {
+      case ValueTag.NULL -> null;
+      case ValueTag.LONG -> cursor.getLong(index);
+      case ValueTag.DOUBLE -> cursor.getDouble(index);
+      case ValueTag.STRING -> new String(cursor.getStringArray(index), cursor.getStringStart(index), cursor.getStringLength(index), UTF_8);
+      default -> cursor.getBoolean(index);
+    };
+  }
+}
