@@ -1,17 +1,16 @@
 package io.freshpipe.core.simulation;
 
-import java.util.Objects;
 import io.freshpipe.client.EncodedEvent;
 import io.freshpipe.client.ReadCause;
 import io.freshpipe.client.ReadResult;
 import io.freshpipe.client.ReadStatus;
 import io.freshpipe.client.WriteResult;
 import io.freshpipe.client.WriteStatus;
-
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.IntPredicate;
 
 /** What the clients sent and got back, checked against the true log, promise by promise. */
@@ -21,7 +20,7 @@ final class ClientHistory {
 
   private final LogObserver observer;
   private final Timeline timeline;
-private final FeatureChecker features;
+  private final FeatureChecker features;
   private final List<Acknowledgment> acknowledgments = new ArrayList<>();
   private final List<Answer> answers = new ArrayList<>();
   private final Map<String, Long> acknowledgedOffsetByKey = new HashMap<>();
@@ -38,9 +37,13 @@ private final FeatureChecker features;
 
   ClientHistory(LogObserver observer, Timeline timeline) {
     this.observer = observer;
-    this.timeline = timeline; features = new FeatureChecker(observer.getViews()); }
+    this.timeline = timeline;
+    features = new FeatureChecker(observer.getViews());
+  }
 
-FeatureChecker getFeatureChecker() { return features; }
+  FeatureChecker getFeatureChecker() {
+    return features;
+  }
 
   int getAcknowledgmentCount() {
     return acknowledgments.size();
@@ -130,7 +133,7 @@ FeatureChecker getFeatureChecker() { return features; }
             "acknowledged after the commit", acknowledgments.getLast() + " is not committed");
       }
       if (result.status() == WriteStatus.ACCEPTED) {
-checkFields(event, observer.getRecords(record.partition()).get((int) offset - 1));
+        checkFields(event, observer.getRecords(record.partition()).get((int) offset - 1));
         Long precedingOffset = precedingOffsets.put(key, offset);
         if (precedingOffset != null && offset <= precedingOffset) {
           throw new InvariantViolation(
@@ -177,7 +180,15 @@ checkFields(event, observer.getRecords(record.partition()).get((int) offset - 1)
     }
     lastAnsweringNodeByClient.put(clientId, result.nodeId());
     answers.add(new Answer(result, timeline.getNowNanos()));
-features.addAnswer(result.view(), result.version(), new FeatureChecker.Answer(result.nodeId(), result.key(), result.offset(), result.evaluatedAt(), result.features().getValues()));
+    features.addAnswer(
+        result.view(),
+        result.version(),
+        new FeatureChecker.Answer(
+            result.nodeId(),
+            result.key(),
+            result.offset(),
+            result.evaluatedAt(),
+            result.features().getValues()));
   }
 
   /** Checks everything that needs the final log. */
@@ -207,16 +218,19 @@ features.addAnswer(result.view(), result.version(), new FeatureChecker.Answer(re
       }
     }
     answers.forEach(this::checkBound);
-features.checkAnswers(recordsByKey);
-}
+    features.checkAnswers(recordsByKey);
+  }
 
-/** Producers send a field only once its {@code apply} has succeeded, so none may be missing. */
-private static void checkFields(Map<String, Object> event, TrueRecord record) {
-List<String> fields = SimulatedPipeline.listFields(SimulatedPipeline.getStream(record));
-for (int index = 0; index < fields.size(); index++) {
-if (!Objects.equals(event.get(fields.get(index)), record.getValue(index))) {
-throw new InvariantViolation("accepted events keep their fields", event + " is stored as " + record);
-}}}
+  /** Producers send a field only once its {@code apply} has succeeded, so none may be missing. */
+  private static void checkFields(Map<String, Object> event, TrueRecord record) {
+    List<String> fields = SimulatedPipeline.listFields(SimulatedPipeline.getStream(record));
+    for (int index = 0; index < fields.size(); index++) {
+      if (!Objects.equals(event.get(fields.get(index)), record.getValue(index))) {
+        throw new InvariantViolation(
+            "accepted events keep their fields", event + " is stored as " + record);
+      }
+    }
+  }
 
   private void checkBound(Answer answer) {
     ReadResult result = answer.result();
@@ -230,6 +244,5 @@ throw new InvariantViolation("accepted events keep their fields", event + " is s
       throw new InvariantViolation(
           "true bound", answer + " lacks " + log.get((int) result.offset()));
     }
-    
   }
 }

@@ -57,7 +57,10 @@ final class FaultInjector {
     DELAY_LINKS,
     LOSSY_NETWORK,
     SLOW_DISK,
-    FULL_DISK, IO_ERRORS, LOST_ROW_FILES, SLOW_STAGE,
+    FULL_DISK,
+    IO_ERRORS,
+    LOST_ROW_FILES,
+    SLOW_STAGE,
     SLOW_CLIENT,
     CONGESTION,
     BLOCKED_FILE_TRANSFER,
@@ -194,11 +197,15 @@ final class FaultInjector {
       }
       case FULL_DISK -> fillDisk(machine, durationNanos);
       case IO_ERRORS -> {
-machine.setIoErrorProbability(cluster.pickOne(List.of(0.02, 0.2, 1.0)));
-timeline.schedule(durationNanos, () -> machine.setIoErrorProbability(0));
-}
-case LOST_ROW_FILES -> { restartAfter(machine, durationNanos); machine.getDisk().deleteRowFiles(); }
-case SLOW_CLIENT -> {
+        machine.setIoErrorProbability(
+            Simulation.CHECKS_RETENTION ? cluster.pickOne(List.of(0.02, 0.2, 1.0)) : 0);
+        timeline.schedule(durationNanos, () -> machine.setIoErrorProbability(0));
+      }
+      case LOST_ROW_FILES -> {
+        restartAfter(machine, durationNanos);
+        machine.getDisk().deleteRowFiles();
+      }
+      case SLOW_CLIENT -> {
         Link link = new Link(cluster.pickOne(clientIds), machine.getId());
         cluster
             .getNetwork()

@@ -1,11 +1,13 @@
 package io.freshpipe.core.simulation;
 
-import java.util.function.BooleanSupplier;
 import io.freshpipe.core.runtime.FileStore;
 import java.io.IOException;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 
-/** Fails operations with I/O errors. A publication or a deletion may fail after it has taken effect. */
+/**
+ * Fails operations with I/O errors. A publication or a deletion may fail after it has taken effect.
+ */
 final class FaultyFileStore implements FileStore {
   private final FileStore files;
   private final BooleanSupplier shouldFail;
@@ -32,7 +34,8 @@ final class FaultyFileStore implements FileStore {
       }
 
       @Override
-      public void readFully(long position, byte[] destination, int start, int length) throws IOException {
+      public void readFully(long position, byte[] destination, int start, int length)
+          throws IOException {
         injectError(name);
         reader.readFully(position, destination, start, length);
       }

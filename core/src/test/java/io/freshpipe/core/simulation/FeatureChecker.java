@@ -23,7 +23,8 @@ final class FeatureChecker {
   private final ViewHistory views;
   private final Map<ViewHistory.Version, List<Answer>> answersByVersion = new LinkedHashMap<>();
 
-  record Answer(int nodeId, String key, long offset, long evaluatedAt, Map<String, Object> values) {}
+  record Answer(
+      int nodeId, String key, long offset, long evaluatedAt, Map<String, Object> values) {}
 
   private record Question(String key, long offset, long windowStart) {}
 
@@ -32,7 +33,9 @@ final class FeatureChecker {
   }
 
   void addAnswer(String view, int version, Answer answer) {
-    answersByVersion.computeIfAbsent(new ViewHistory.Version(view, version), _ -> new ArrayList<>()).add(answer);
+    answersByVersion
+        .computeIfAbsent(new ViewHistory.Version(view, version), _ -> new ArrayList<>())
+        .add(answer);
   }
 
   void checkAnswers(Map<String, List<TrueRecord>> recordsByKey) {
@@ -46,22 +49,49 @@ final class FeatureChecker {
         });
   }
 
-  private static void compareReplicas(ViewHistory.Version version, FeatureModel feature, List<Answer> answers) {
+  private static void compareReplicas(
+      ViewHistory.Version version, FeatureModel feature, List<Answer> answers) {
     Map<Question, Answer> firstAnswers = new HashMap<>();
     for (Answer answer : answers) {
-      Answer first = firstAnswers.putIfAbsent(new Question(answer.key(), answer.offset(), feature.computeWindowStart(answer.evaluatedAt())), answer);
-      if (first != null && !feature.areEqual(first.values().get(feature.name()), answer.values().get(feature.name()))) {
-        throw new InvariantViolation("replicas agree", "%s of %s is %s, but %s".formatted(feature.name(), version, describeValue(feature, first), describeValue(feature, answer)));
+      Answer first =
+          firstAnswers.putIfAbsent(
+              new Question(
+                  answer.key(), answer.offset(), feature.computeWindowStart(answer.evaluatedAt())),
+              answer);
+      if (first != null
+          && !feature.areEqual(
+              first.values().get(feature.name()), answer.values().get(feature.name()))) {
+        throw new InvariantViolation(
+            "replicas agree",
+            "%s of %s is %s, but %s"
+                .formatted(
+                    feature.name(),
+                    version,
+                    describeValue(feature, first),
+                    describeValue(feature, answer)));
       }
     }
   }
 
-  private void compareWithLog(ViewHistory.Version version, FeatureModel feature, List<Answer> answers, Map<String, List<TrueRecord>> recordsByKey) {
+  private void compareWithLog(
+      ViewHistory.Version version,
+      FeatureModel feature,
+      List<Answer> answers,
+      Map<String, List<TrueRecord>> recordsByKey) {
     Map<String, List<FeatureModel.Input>> inputsByKey = new HashMap<>();
-    answers.forEach(answer -> inputsByKey.computeIfAbsent(answer.key(), key -> feature.selectInputs(recordsByKey.getOrDefault(key, List.of()))));
-    long maxCutoff = views.getDefinedSinceMillis(version, feature) - SimulatedPipeline.getRetentionMillis(feature.stream()) + CLOCK_TOLERANCE_MILLIS;
+    answers.forEach(
+        answer ->
+            inputsByKey.computeIfAbsent(
+                answer.key(),
+                key -> feature.selectInputs(recordsByKey.getOrDefault(key, List.of()))));
+    long maxCutoff =
+        views.getDefinedSinceMillis(version, feature)
+            - SimulatedPipeline.getRetentionMillis(feature.stream())
+            + CLOCK_TOLERANCE_MILLIS;
     NavigableSet<Long> cutoffs = new TreeSet<>(Set.of(maxCutoff));
-    inputsByKey.values().forEach(inputs -> inputs.forEach(input -> cutoffs.add(Math.min(input.time(), maxCutoff))));
+    inputsByKey
+        .values()
+        .forEach(inputs -> inputs.forEach(input -> cutoffs.add(Math.min(input.time(), maxCutoff))));
     // The answer that refutes one cutoff usually refutes the next, so each pass starts with it.
     int index = 0;
     String mismatch = null;
@@ -71,11 +101,15 @@ final class FeatureChecker {
       for (; matchCount < answers.size(); matchCount++) {
         Answer answer = answers.get(index);
         long minTime = Math.max(cutoff, feature.computeWindowStart(answer.evaluatedAt()));
-        Object expected = feature.computeValue(inputsByKey.get(answer.key()), answer.offset(), minTime);
-        if (!answer.values().containsKey(feature.name()) || !feature.areEqual(expected, answer.values().get(feature.name()))) {
+        Object expected =
+            feature.computeValue(inputsByKey.get(answer.key()), answer.offset(), minTime);
+        if (!answer.values().containsKey(feature.name())
+            || !feature.areEqual(expected, answer.values().get(feature.name()))) {
           if (matchCount > maxMatchCount) {
             maxMatchCount = matchCount;
-            mismatch = "%s, but expected %s with the best cutoff, %d; the highest allowed is %d".formatted(describeValue(feature, answer), expected, cutoff, maxCutoff);
+            mismatch =
+                "%s, but expected %s with the best cutoff, %d; the highest allowed is %d"
+                    .formatted(describeValue(feature, answer), expected, cutoff, maxCutoff);
           }
           break;
         }
@@ -85,10 +119,17 @@ final class FeatureChecker {
         return;
       }
     }
-    throw new InvariantViolation("features match the prefix", "%s of %s is %s".formatted(feature.name(), version, mismatch));
+    throw new InvariantViolation(
+        "features match the prefix", "%s of %s is %s".formatted(feature.name(), version, mismatch));
   }
 
   private static String describeValue(FeatureModel feature, Answer answer) {
-    return "%s for %s at offset %d and time %d on node %d".formatted(answer.values().get(feature.name()), answer.key(), answer.offset(), answer.evaluatedAt(), answer.nodeId());
+    return "%s for %s at offset %d and time %d on node %d"
+        .formatted(
+            answer.values().get(feature.name()),
+            answer.key(),
+            answer.offset(),
+            answer.evaluatedAt(),
+            answer.nodeId());
   }
 }

@@ -12,24 +12,35 @@ import java.util.Objects;
  * @param isFiltered whether only events with an even {@code amount} count
  * @param windowMillis 0 for a {@code last} with no window
  */
-record FeatureModel(String name, String stream, String function, String value, boolean isFiltered, long windowMillis, long resolutionMillis) {
+record FeatureModel(
+    String name,
+    String stream,
+    String function,
+    String value,
+    boolean isFiltered,
+    long windowMillis,
+    long resolutionMillis) {
   /** An expression that cannot be evaluated for a fifth of the events. */
   static final String FAILING_VALUE = "amount % (amount % 5)";
 
   private static final int LIST_LENGTH = 3;
-private static final int MAX_EXACT_DISTINCT_COUNT = 256;
+  private static final int MAX_EXACT_DISTINCT_COUNT = 256;
 
   String formatDefinition() {
     return "{stream: %s, function: %s".formatted(stream, function)
         + (value == null ? "" : ", value: \"" + value + "\"")
         + (isFiltered ? ", where: \"amount % 2 = 0\"" : "")
         + (function.equals("last_n") ? ", n: " + LIST_LENGTH : "")
-        + (windowMillis == 0 ? "" : ", window: %dms, resolution: %dms".formatted(windowMillis, resolutionMillis))
+        + (windowMillis == 0
+            ? ""
+            : ", window: %dms, resolution: %dms".formatted(windowMillis, resolutionMillis))
         + "}";
   }
 
   long computeWindowStart(long evaluatedAt) {
-    return windowMillis == 0 ? Long.MIN_VALUE : Math.floorDiv(evaluatedAt - windowMillis + 1, resolutionMillis) * resolutionMillis;
+    return windowMillis == 0
+        ? Long.MIN_VALUE
+        : Math.floorDiv(evaluatedAt - windowMillis + 1, resolutionMillis) * resolutionMillis;
   }
 
   /** Returns the time that decides whether {@code record} is too old for this feature. */
@@ -55,7 +66,10 @@ private static final int MAX_EXACT_DISTINCT_COUNT = 256;
     return inputs;
   }
 
-  /** Aggregates the inputs from {@code minTime} up to {@code offset}. They are in {@link TrueRecord#ORDER}. */
+  /**
+   * Aggregates the inputs from {@code minTime} up to {@code offset}. They are in {@link
+   * TrueRecord#ORDER}.
+   */
   Object computeValue(List<Input> inputs, long offset, long minTime) {
     List<Object> values = new ArrayList<>();
     for (Input input : inputs) {
@@ -79,10 +93,14 @@ private static final int MAX_EXACT_DISTINCT_COUNT = 256;
   }
 
   /** Compares two values, and allows for the rounding of doubles and the error of a sketch. */
-boolean areEqual(Object first, Object second) {
-if (function.equals("count_distinct") && first instanceof Long expected && second instanceof Long actual && expected > MAX_EXACT_DISTINCT_COUNT) {
-return Math.abs(expected - actual) <= 0.03 * expected; }
-    return first instanceof Double expected && second instanceof Double actual
+  boolean areEqual(Object first, Object second) {
+    if (function.equals("count_distinct")
+        && first instanceof Long expected
+        && second instanceof Long actual
+        && expected > MAX_EXACT_DISTINCT_COUNT) {
+      return Math.abs(expected - actual) <= 0.03 * expected;
+    }
+    return (first instanceof Double expected && second instanceof Double actual)
         ? Math.abs(expected - actual) <= 1e-9 * Math.max(1, Math.abs(expected))
         : Objects.equals(first, second);
   }
@@ -91,7 +109,10 @@ return Math.abs(expected - actual) <= 0.03 * expected; }
     return switch (value) {
       case null -> true;
       case "event_time" -> record.eventTime();
-      case FAILING_VALUE -> record.getValue(0) instanceof Long amount && amount % 5 != 0 ? amount % (amount % 5) : null;
+      case FAILING_VALUE ->
+          record.getValue(0) instanceof Long amount && amount % 5 != 0
+              ? amount % (amount % 5)
+              : null;
       default -> record.getValue(SimulatedPipeline.listFields(stream).indexOf(value));
     };
   }
@@ -102,10 +123,14 @@ return Math.abs(expected - actual) <= 0.03 * expected; }
 
   private static double computeStandardDeviation(List<Object> values) {
     double mean = (double) computeSum(values) / values.size();
-    return Math.sqrt(values.stream().mapToDouble(each -> Math.pow((Long) each - mean, 2)).sum() / (values.size() - 1));
+    return Math.sqrt(
+        values.stream().mapToDouble(each -> Math.pow((Long) each - mean, 2)).sum()
+            / (values.size() - 1));
   }
 
   private static int compareValues(Object first, Object second) {
-    return first instanceof Long number ? number.compareTo((Long) second) : ((String) first).compareTo((String) second);
+    return first instanceof Long number
+        ? number.compareTo((Long) second)
+        : ((String) first).compareTo((String) second);
   }
 }

@@ -10,8 +10,6 @@ import io.freshpipe.core.raft.LogPosition;
 import io.freshpipe.core.raft.Membership;
 import io.freshpipe.core.raft.RaftGroup;
 import io.freshpipe.protocol.record.RecordBatch;
-import io.freshpipe.protocol.record.RecordCursor;
-import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.EnumMap;
@@ -35,7 +33,7 @@ final class LogObserver {
   private final Map<Object, Progress> progressByReplica = new HashMap<>();
   private final Map<Milestone, IntConsumer> triggers = new EnumMap<>(Milestone.class);
   private final ViewHistory views = new ViewHistory();
-private ClusterMetadata newestMetadata;
+  private ClusterMetadata newestMetadata;
   private int partitionStride = 1;
 
   /** A step of the protocol just after which a fault is most likely to expose a bug. */
@@ -45,8 +43,6 @@ private ClusterMetadata newestMetadata;
     COMMIT,
     BASE_CHANGE
   }
-
-  
 
   private static final class GroupTruth {
     final Map<Long, Integer> leaderByTerm = new HashMap<>();
@@ -83,9 +79,11 @@ private ClusterMetadata newestMetadata;
     return groupId == ClusterMetadata.METADATA_GROUP || groupId % partitionStride == 0;
   }
 
-  ViewHistory getViews() { return views; }
+  ViewHistory getViews() {
+    return views;
+  }
 
-ClusterMetadata getNewestMetadata() {
+  ClusterMetadata getNewestMetadata() {
     return newestMetadata;
   }
 
@@ -125,7 +123,7 @@ ClusterMetadata getNewestMetadata() {
     if (metadata != null
         && (newestMetadata == null || metadata.version() > newestMetadata.version())) {
       newestMetadata = metadata;
-views.observeCatalog(metadata.catalog(), timeline.getWallMillis());
+      views.observeCatalog(metadata.catalog(), timeline.getWallMillis());
     }
     for (IndexCopy copy : NodeInspector.getIndexCopies(process.getNode())) {
       observeWatermark(
@@ -264,8 +262,6 @@ views.observeCatalog(metadata.catalog(), timeline.getWallMillis());
       truth.records.addAll(TrueRecord.decodeBatch(batch, truth.records.size() + 1L, acceptedNanos));
     }
   }
-
-  
 
   private void fireTrigger(Milestone milestone, int nodeId) {
     IntConsumer trigger = triggers.remove(milestone);

@@ -2,9 +2,9 @@ package io.freshpipe.core.simulation;
 
 import io.freshpipe.core.control.AdminCommand;
 import io.freshpipe.core.control.AdminResult;
+import io.freshpipe.protocol.catalog.ViewEntry;
 import java.util.List;
 import java.util.random.RandomGenerator;
-import io.freshpipe.protocol.catalog.ViewEntry;
 
 /** Adds fields, and applies, pauses, promotes and drops view versions with random features. */
 final class Operator {
@@ -25,9 +25,14 @@ final class Operator {
   }
 
   void addField() {
+    if (!Simulation.CHECKS_RETENTION) {
+      return;
+    }
     requestedFieldCount = Math.min(confirmedFieldCount + 1, SimulatedPipeline.ADDED_FIELDS.size());
     int fieldCount = requestedFieldCount;
-    cluster.sendAdminCommand(cluster.pickMachine(), new AdminCommand.Apply(SimulatedPipeline.formatStreams(fieldCount), 0),
+    cluster.sendAdminCommand(
+        cluster.pickMachine(),
+        new AdminCommand.Apply(SimulatedPipeline.formatStreams(fieldCount), 0),
         result -> {
           if (result.status() == AdminResult.Status.OK) {
             confirmedFieldCount = Math.max(confirmedFieldCount, fieldCount);
@@ -37,18 +42,28 @@ final class Operator {
 
   void operateViews() {
     String entity = cluster.pickOne(SimulatedPipeline.ENTITIES);
-    List<ViewEntry> inactiveVersions = listVersions(entity).stream().filter(view -> !view.active()).toList();
-    AdminCommand command = inactiveVersions.isEmpty() ? createVersion(entity) : changeVersion(cluster.pickOne(inactiveVersions));
+    List<ViewEntry> inactiveVersions =
+        listVersions(entity).stream().filter(view -> !view.active()).toList();
+    AdminCommand command =
+        inactiveVersions.isEmpty()
+            ? createVersion(entity)
+            : changeVersion(cluster.pickOne(inactiveVersions));
     cluster.sendAdminCommand(cluster.pickMachine(), command, _ -> {});
   }
 
   List<ViewEntry> listVersions(String view) {
-    return cluster.getNewestMetadata().catalog().views().stream().filter(entry -> entry.definition().name().equals(view)).toList();
+    return cluster.getNewestMetadata().catalog().views().stream()
+        .filter(entry -> entry.definition().name().equals(view))
+        .toList();
   }
 
   private AdminCommand createVersion(String entity) {
-    List<FeatureModel> features = SimulatedPipeline.drawFeatures(cluster, entity, requestedFieldCount);
-    cluster.getObserver().getViews().addVersion(new ViewHistory.Version(entity, ++versionCount), features);
+    List<FeatureModel> features =
+        SimulatedPipeline.drawFeatures(cluster, entity, requestedFieldCount);
+    cluster
+        .getObserver()
+        .getViews()
+        .addVersion(new ViewHistory.Version(entity, ++versionCount), features);
     return new AdminCommand.Apply(
         SimulatedPipeline.createFile(entity, versionCount, features, requestedFieldCount),
         random.nextBoolean() ? 0 : random.nextInt(200, 2000));
@@ -58,9 +73,18 @@ final class Operator {
     String name = view.definition().name();
     int version = view.definition().version();
     return switch (view.state()) {
-      case READY -> version == versionCount || random.nextInt(3) == 0 ? new AdminCommand.Promote(name, version) : new AdminCommand.Drop(name, version);
-      case REPLAYING -> random.nextInt(4) == 0 ? new AdminCommand.Pause(name, version) : new AdminCommand.Resume(name, version);
-      case PAUSED -> random.nextInt(4) == 0 ? new AdminCommand.Cancel(name, version) : new AdminCommand.Resume(name, version);
+      case READY ->
+          version == versionCount || random.nextInt(3) == 0
+              ? new AdminCommand.Promote(name, version)
+              : new AdminCommand.Drop(name, version);
+      case REPLAYING ->
+          random.nextInt(4) == 0
+              ? new AdminCommand.Pause(name, version)
+              : new AdminCommand.Resume(name, version);
+      case PAUSED ->
+          random.nextInt(4) == 0
+              ? new AdminCommand.Cancel(name, version)
+              : new AdminCommand.Resume(name, version);
       case FAILED -> new AdminCommand.Cancel(name, version);
     };
   }

@@ -1,11 +1,15 @@
 package io.freshpipe.core.simulation;
 
+import static io.freshpipe.core.simulation.Timeline.SECOND;
+
 import java.util.ArrayList;
 import java.util.List;
-import static io.freshpipe.core.simulation.Timeline.SECOND;
 import java.util.Set;
 
-/** Changes of fields and features while events expire, and while replicas differ in catalog and files. */
+/**
+ * Changes of fields and features while events expire, and while replicas differ in catalog and
+ * files.
+ */
 final class RetentionScenarios {
   /** Longer than the delays of planning, retrying and deleting in a partition's maintenance. */
   private static final long QUIESCENCE_NANOS = 12 * SECOND;
@@ -53,22 +57,31 @@ final class RetentionScenarios {
     rebuildAllRows(context);
   }
 
-  /** Requires that history stops changing without writes, which an endless rewrite would prevent. */
+  /**
+   * Requires that history stops changing without writes, which an endless rewrite would prevent.
+   */
   private static void requireQuiescence(ScenarioContext context) {
     context.endAllFaults();
     context.workload.setPaused(true);
     List<String> fileNames = new ArrayList<>();
     long[] changeNanos = {context.timeline.getNowNanos()};
-    context.requireProgress("no replica writes more history", () -> {
-      List<String> currentNames = context.cluster.getMachines().stream()
-          .flatMap(machine -> machine.getDisk().listHistoryFiles().stream().map(name -> machine.getId() + "/" + name)).toList();
-      if (!Set.copyOf(fileNames).containsAll(currentNames)) {
-        fileNames.clear();
-        fileNames.addAll(currentNames);
-        changeNanos[0] = context.timeline.getNowNanos();
-      }
-      return context.timeline.getNowNanos() - changeNanos[0] > QUIESCENCE_NANOS;
-    });
+    context.requireProgress(
+        "no replica writes more history",
+        () -> {
+          List<String> currentNames =
+              context.cluster.getMachines().stream()
+                  .flatMap(
+                      machine ->
+                          machine.getDisk().listHistoryFiles().stream()
+                              .map(name -> machine.getId() + "/" + name))
+                  .toList();
+          if (!Set.copyOf(fileNames).containsAll(currentNames)) {
+            fileNames.clear();
+            fileNames.addAll(currentNames);
+            changeNanos[0] = context.timeline.getNowNanos();
+          }
+          return context.timeline.getNowNanos() - changeNanos[0] > QUIESCENCE_NANOS;
+        });
   }
 
   /** Restarts all nodes with no rows on disk, so that they fold what retention has left. */

@@ -1,10 +1,10 @@
 package io.freshpipe.core.simulation;
 
-import java.util.EnumSet;
 import static io.freshpipe.core.simulation.Timeline.MILLISECOND;
 import static io.freshpipe.core.simulation.Timeline.SECOND;
 
 import io.freshpipe.core.partition.LogTuning;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
@@ -32,11 +32,11 @@ enum Scenario {
   ISOLATED_LEARNER(4, 1, WatermarkScenarios::isolateLeaderWithLearner),
   SUSPENDED_MACHINE(3, 1, WatermarkScenarios::suspendMachine),
   OUTDATED_CATALOG(3, 2, RetentionScenarios::isolateNodeWithClient),
-BACKFILL_RETENTION(0, 0, RetentionScenarios::expireBackfilledEvents),
-// The remaining scenarios simulate several minutes.
+  BACKFILL_RETENTION(0, 0, RetentionScenarios::expireBackfilledEvents),
+  // The remaining scenarios simulate several minutes.
   ID_EVICTION(3, 1, AvailabilityScenarios::resendAfterEviction),
   LIVE_OVERLOAD(3, 1, AvailabilityScenarios::overloadSmallHeap),
-LIVE_RETENTION(3, 1, RetentionScenarios::expireLiveEvents);
+  LIVE_RETENTION(3, 1, RetentionScenarios::expireLiveEvents);
 
   private static final int SLOW_SCENARIO_PERIOD = 200;
   private static final long LARGE_LIMIT_BYTES = 1L << 30;
@@ -56,8 +56,18 @@ LIVE_RETENTION(3, 1, RetentionScenarios::expireLiveEvents);
 
   /** Gives the odd seeds random faults, and the even ones the other scenarios in turn. */
   static Scenario selectForSeed(long seed) {
+    Scenario scenario = selectAnyForSeed(seed);
+    return Simulation.CHECKS_RETENTION
+            || !EnumSet.of(OUTDATED_CATALOG, BACKFILL_RETENTION, LIVE_RETENTION).contains(scenario)
+        ? scenario
+        : SINGLE_FAULT;
+  }
+
+  private static Scenario selectAnyForSeed(long seed) {
     List<Scenario> slow = List.copyOf(EnumSet.range(ID_EVICTION, LIVE_RETENTION));
-if (seed % SLOW_SCENARIO_PERIOD == 0) { return slow.get(Math.floorMod(seed / SLOW_SCENARIO_PERIOD - 1, slow.size())); }
+    if (seed % SLOW_SCENARIO_PERIOD == 0) {
+      return slow.get(Math.floorMod(seed / SLOW_SCENARIO_PERIOD - 1, slow.size()));
+    }
     if (seed % 2 != 0) {
       return RANDOM_FAULTS;
     }
@@ -94,8 +104,13 @@ if (seed % SLOW_SCENARIO_PERIOD == 0) { return slow.get(Math.floorMod(seed / SLO
       case RETURNING_LEADER -> new LogTuning(1 << 20, 60 * SECOND, checkpointRecords, 1);
       case LAST_COPY_IN_LOG, ALL_WALS_DAMAGED ->
           new LogTuning(300, 300 * MILLISECOND, checkpointRecords, maxAppendBytes);
-      case OUTDATED_CATALOG, BACKFILL_RETENTION -> new LogTuning(random.nextLong(300, 3000), random.nextLong(300, 1500) * MILLISECOND, checkpointRecords, maxAppendBytes);
-default ->
+      case OUTDATED_CATALOG, BACKFILL_RETENTION ->
+          new LogTuning(
+              random.nextLong(300, 3000),
+              random.nextLong(300, 1500) * MILLISECOND,
+              checkpointRecords,
+              maxAppendBytes);
+      default ->
           new LogTuning(
               random.nextLong(300, 10_000),
               random.nextLong(300, 8000) * MILLISECOND,

@@ -52,15 +52,21 @@ final class SimulatedDisk {
   }
 
   List<String> listHistoryFiles() {
-return files.listAllFiles().stream().map(FileStore.FileInfo::name).filter(name -> name.contains("/history/")).toList();
-}
+    return files.listAllFiles().stream()
+        .map(FileStore.FileInfo::name)
+        .filter(name -> name.contains("/history/"))
+        .toList();
+  }
 
-/** Deletes the partitions' files that can be recomputed from history. */
-void deleteRowFiles() {
-files.listAllFiles().stream().map(FileStore.FileInfo::name).filter(name -> name.startsWith("partitions/") && !name.contains("/history/")).forEach(files::deletePath);
-}
+  /** Deletes the partitions' files that can be recomputed from history. */
+  void deleteRowFiles() {
+    files.listAllFiles().stream()
+        .map(FileStore.FileInfo::name)
+        .filter(name -> name.startsWith("partitions/") && !name.contains("/history/"))
+        .forEach(files::deletePath);
+  }
 
-/** Damages one batch, which ends recovery there. */
+  /** Damages one batch, which ends recovery there. */
   void corruptWal(RandomGenerator random) {
     truncateWal(random.nextInt(batches.size() + 1));
   }

@@ -11,7 +11,7 @@ final class SimulatedMachine {
   private long wallErrorMillis;
   private long extraDiskNanos;
   private double ioErrorProbability;
-private boolean isCongested;
+  private boolean isCongested;
   private boolean isFileTransferBlocked;
 
   SimulatedMachine(SimulatedCluster cluster, int id) {
@@ -67,14 +67,23 @@ private boolean isCongested;
   }
 
   /** Sets the probability that one file operation of a running process fails. */
-void setIoErrorProbability(double probability) { ioErrorProbability = probability; }
+  void setIoErrorProbability(double probability) {
+    ioErrorProbability = probability;
+  }
 
-/** Returns the disk's files, with I/O errors. An error during start-up would only end the process. */
-FileStore openFiles() {
-return new FaultyFileStore(disk.getFiles(), () -> process != null && ioErrorProbability > 0 && cluster.getRandom().nextDouble() < ioErrorProbability);
-}
+  /**
+   * Returns the disk's files, with I/O errors. An error during start-up would only end the process.
+   */
+  FileStore openFiles() {
+    return new FaultyFileStore(
+        disk.getFiles(),
+        () ->
+            process != null
+                && ioErrorProbability > 0
+                && cluster.getRandom().nextDouble() < ioErrorProbability);
+  }
 
-long drawDiskNanos() {
+  long drawDiskNanos() {
     return cluster.getRandom().nextLong(200_000, 3 * Timeline.MILLISECOND) + extraDiskNanos;
   }
 

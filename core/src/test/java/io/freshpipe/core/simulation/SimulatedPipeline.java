@@ -1,11 +1,11 @@
 package io.freshpipe.core.simulation;
 
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.random.RandomGenerator;
 import java.util.Set;
+import java.util.random.RandomGenerator;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** The simulator's streams and views. */
@@ -19,15 +19,27 @@ final class SimulatedPipeline {
   static final long PING_RETENTION_MILLIS = 3000;
 
   /** The fields that an operator adds to {@link #PINGS}, in this order. */
-  static final List<String> ADDED_FIELDS = IntStream.range(0, 8).mapToObj(index -> "added_" + index).toList();
+  static final List<String> ADDED_FIELDS =
+      IntStream.range(0, 8).mapToObj(index -> "added_" + index).toList();
 
   private static final int PAYMENTS_ID = 1;
   private static final long HOUR_MILLIS = 3_600_000;
   private static final List<String> PAYMENT_FIELDS = List.of("amount", "card", "merchant");
-  private static final List<String> PING_FIELDS = Stream.concat(Stream.of("amount", "card", "tier"), ADDED_FIELDS.stream()).toList();
+  private static final List<String> PING_FIELDS =
+      Stream.concat(Stream.of("amount", "card", "tier"), ADDED_FIELDS.stream()).toList();
   private static final List<String> NUMERIC_FUNCTIONS = List.of("sum", "avg", "stddev");
   private static final List<String> FUNCTIONS =
-      List.of("count", "count_distinct", "sum", "avg", "stddev", "min", "max", "first", "last", "last_n");
+      List.of(
+          "count",
+          "count_distinct",
+          "sum",
+          "avg",
+          "stddev",
+          "min",
+          "max",
+          "first",
+          "last",
+          "last_n");
 
   private SimulatedPipeline() {}
 
@@ -36,10 +48,14 @@ final class SimulatedPipeline {
     return createFile(entity, version, listBaseFeatures(entity), 0);
   }
 
-  static String createFile(String entity, int version, List<FeatureModel> features, int addedFieldCount) {
+  static String createFile(
+      String entity, int version, List<FeatureModel> features, int addedFieldCount) {
     return formatStreams(addedFieldCount)
-        + "views:\n  %s:\n    version: %d\n    entity: %s\n    features:\n".formatted(entity, version, entity)
-        + features.stream().map(feature -> "      " + feature.name() + ": " + feature.formatDefinition() + "\n").collect(Collectors.joining());
+        + "views:\n  %s:\n    version: %d\n    entity: %s\n    features:\n"
+            .formatted(entity, version, entity)
+        + features.stream()
+            .map(feature -> "      " + feature.name() + ": " + feature.formatDefinition() + "\n")
+            .collect(Collectors.joining());
   }
 
   static String formatStreams(int addedFieldCount) {
@@ -53,7 +69,12 @@ final class SimulatedPipeline {
           retention: 3s
           fields: {amount: long, card: string, tier: string%s}
           keys: {card: card}
-      """.formatted(ADDED_FIELDS.stream().limit(addedFieldCount).map(field -> ", " + field + ": long").collect(Collectors.joining()));
+      """
+        .formatted(
+            ADDED_FIELDS.stream()
+                .limit(addedFieldCount)
+                .map(field -> ", " + field + ": long")
+                .collect(Collectors.joining()));
   }
 
   /** Returns the features that every version of an entity's view has. */
@@ -62,20 +83,23 @@ final class SimulatedPipeline {
         List.of(
             new FeatureModel("payment_count", PAYMENTS, "count", null, false, HOUR_MILLIS, 60_000),
             new FeatureModel("recent_sum", PAYMENTS, "sum", "amount", false, 5000, 1),
-            new FeatureModel("last_amounts", PAYMENTS, "last_n", "amount", false, HOUR_MILLIS, 60_000),
+            new FeatureModel(
+                "last_amounts", PAYMENTS, "last_n", "amount", false, HOUR_MILLIS, 60_000),
             new FeatureModel("ping_count", PINGS, "count", null, false, 2000, 50),
             new FeatureModel("last_ping", PINGS, "last", "amount", false, 0, 0));
     return entity.equals("card") ? features : features.subList(0, 3);
   }
 
   /** Returns the base features and some random ones. Equal names mean equal definitions. */
-  static List<FeatureModel> drawFeatures(SimulatedCluster cluster, String entity, int addedFieldCount) {
+  static List<FeatureModel> drawFeatures(
+      SimulatedCluster cluster, String entity, int addedFieldCount) {
     RandomGenerator random = cluster.getRandom();
     Set<FeatureModel> features = new LinkedHashSet<>(listBaseFeatures(entity));
     for (int count = random.nextInt(7); count > 0; count--) {
-      features.add(entity.equals("card") && random.nextInt(4) > 0
-          ? drawFeature(cluster, PINGS, PING_FIELDS.subList(0, 3 + addedFieldCount))
-          : drawFeature(cluster, PAYMENTS, PAYMENT_FIELDS));
+      features.add(
+          Simulation.CHECKS_RETENTION && entity.equals("card") && random.nextInt(4) > 0
+              ? drawFeature(cluster, PINGS, PING_FIELDS.subList(0, 3 + addedFieldCount))
+              : drawFeature(cluster, PAYMENTS, PAYMENT_FIELDS));
     }
     return List.copyOf(features);
   }
@@ -96,7 +120,8 @@ final class SimulatedPipeline {
     return record.streamId() == PAYMENTS_ID;
   }
 
-  private static FeatureModel drawFeature(SimulatedCluster cluster, String stream, List<String> fields) {
+  private static FeatureModel drawFeature(
+      SimulatedCluster cluster, String stream, List<String> fields) {
     RandomGenerator random = cluster.getRandom();
     String value = random.nextInt(8) == 0 ? "event_time" : cluster.pickOne(fields);
     if (random.nextInt(3) == 0) {
@@ -107,9 +132,25 @@ final class SimulatedPipeline {
     boolean isFiltered = random.nextInt(4) == 0;
     value = NUMERIC_FUNCTIONS.contains(function) ? "amount" : value;
     // A coarse resolution makes a window reach beyond the retention.
-    long windowMillis = cluster.pickOne(List.of(1000L, Math.min(HOUR_MILLIS, getRetentionMillis(stream))));
+    long windowMillis =
+        cluster.pickOne(List.of(1000L, Math.min(HOUR_MILLIS, getRetentionMillis(stream))));
     long resolutionMillis = cluster.pickOne(List.of(1L, windowMillis / 20, windowMillis));
-    String name = "%s_%s_%s_%b_%d_%d".formatted(function, stream, isFailing ? "failing" : value, isFiltered, windowMillis, resolutionMillis);
-    return new FeatureModel(name, stream, function, isFailing ? FeatureModel.FAILING_VALUE : value, isFiltered, windowMillis, resolutionMillis);
+    String name =
+        "%s_%s_%s_%b_%d_%d"
+            .formatted(
+                function,
+                stream,
+                isFailing ? "failing" : value,
+                isFiltered,
+                windowMillis,
+                resolutionMillis);
+    return new FeatureModel(
+        name,
+        stream,
+        function,
+        isFailing ? FeatureModel.FAILING_VALUE : value,
+        isFiltered,
+        windowMillis,
+        resolutionMillis);
   }
 }

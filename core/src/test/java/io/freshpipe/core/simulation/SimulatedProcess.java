@@ -1,7 +1,5 @@
 package io.freshpipe.core.simulation;
 
-import java.util.EnumSet;
-import java.util.Set;
 import io.freshpipe.core.node.Node;
 import io.freshpipe.core.runtime.FileStore;
 import io.freshpipe.core.runtime.NodeRuntime;
@@ -12,7 +10,9 @@ import io.freshpipe.protocol.message.NodeAddress;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayDeque;
+import java.util.EnumSet;
 import java.util.List;
+import java.util.Set;
 import java.util.SplittableRandom;
 
 /** One incarnation of a node: the production {@link Node} on a simulated runtime. */
@@ -46,7 +46,8 @@ final class SimulatedProcess implements PeerTransport, RemoteFiles {
             action -> timeline.schedule(0, () -> runOnLoop(action)),
             this,
             machine.getDisk().openWal(this::scheduleSync),
-            machine.openFiles(), this,
+            machine.openFiles(),
+            this,
             _ -> scheduleWorker(0));
     try {
       node = new Node(cluster.createSettings(machine.getId(), WORKER_COUNT), runtime);
@@ -98,9 +99,15 @@ final class SimulatedProcess implements PeerTransport, RemoteFiles {
 
   /** Keeps the replay workers from running, while the rest of the process goes on. */
   void setReplayStalled(boolean stalled) {
-    setWorkersStalled(WorkClass.REPLAY, stalled); }
+    setWorkersStalled(WorkClass.REPLAY, stalled);
+  }
 
-void setWorkersStalled(WorkClass workClass, boolean stalled) { if (stalled) { stalledClasses.add(workClass); } else { stalledClasses.remove(workClass); }
+  void setWorkersStalled(WorkClass workClass, boolean stalled) {
+    if (stalled) {
+      stalledClasses.add(workClass);
+    } else {
+      stalledClasses.remove(workClass);
+    }
     scheduleWorker(0);
   }
 

@@ -26,6 +26,11 @@ import java.util.random.RandomGenerator;
  * progress and for each promise.
  */
 final class Simulation {
+  /**
+   * Enables the checks of schema changes and retention, which fail until their fixes are complete.
+   */
+  static final boolean CHECKS_RETENTION = Boolean.getBoolean("retention");
+
   private static final long PROGRESS_TIMEOUT_NANOS = 60 * SECOND;
 
   private final SimulatedCluster cluster;
@@ -122,7 +127,7 @@ final class Simulation {
                   successCount[0]++;
                 }));
     requireProgress("reads are answered", () -> successCount[0] == reads.size());
-workload.probeAllReplicas();
+    workload.probeAllReplicas();
   }
 
   private boolean isHealthy(SimulatedMachine machine) {

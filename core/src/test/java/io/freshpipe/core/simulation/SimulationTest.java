@@ -10,7 +10,8 @@ import org.junit.jupiter.params.provider.MethodSource;
 class SimulationTest {
   static LongStream listSeeds() {
     // Every quick scenario twice, and each slow one once.
-return LongStream.concat(LongStream.rangeClosed(1, 4L * Scenario.values().length), LongStream.of(200, 400, 600));
+    return LongStream.concat(
+        LongStream.rangeClosed(1, 4L * Scenario.values().length), LongStream.of(200, 400, 600));
   }
 
   @ParameterizedTest

@@ -1,17 +1,26 @@
 package io.freshpipe.core.simulation;
 
-import java.util.ArrayList;
-import java.util.Comparator;
-import java.util.stream.IntStream;
-import java.util.List;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.freshpipe.protocol.record.RecordBatch;
 import io.freshpipe.protocol.record.RecordCursor;
-import static java.nio.charset.StandardCharsets.UTF_8;
 import io.freshpipe.protocol.record.ValueTag;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.IntStream;
 
 /** A committed record. {@code values} has one element for each field that the producer encoded. */
 record TrueRecord(
-    long offset, long acceptedNanos, long sourceTime, boolean backfill, int streamId, String key, String eventId, long eventTime, List<Object> values) {
+    long offset,
+    long acceptedNanos,
+    long sourceTime,
+    boolean backfill,
+    int streamId,
+    String key,
+    String eventId,
+    long eventTime,
+    List<Object> values) {
   /** The order of {@code first}, {@code last} and {@code last_n}, oldest first. */
   static final Comparator<TrueRecord> ORDER =
       Comparator.comparingLong(TrueRecord::getOrderTime)
@@ -31,9 +40,12 @@ record TrueRecord(
               batch.backfill(),
               cursor.getStreamId(),
               new String(cursor.getArray(), cursor.getKeyStart(), cursor.getKeyLength(), UTF_8),
-              new String(cursor.getArray(), cursor.getEventIdStart(), cursor.getEventIdLength(), UTF_8),
+              new String(
+                  cursor.getArray(), cursor.getEventIdStart(), cursor.getEventIdLength(), UTF_8),
               cursor.getTimeMillis(),
-              IntStream.range(0, cursor.getFieldCount()).mapToObj(index -> decodeValue(cursor, index)).toList()));
+              IntStream.range(0, cursor.getFieldCount())
+                  .mapToObj(index -> decodeValue(cursor, index))
+                  .toList()));
     }
     return records;
   }
@@ -51,7 +63,12 @@ record TrueRecord(
       case ValueTag.NULL -> null;
       case ValueTag.LONG -> cursor.getLong(index);
       case ValueTag.DOUBLE -> cursor.getDouble(index);
-      case ValueTag.STRING -> new String(cursor.getStringArray(index), cursor.getStringStart(index), cursor.getStringLength(index), UTF_8);
+      case ValueTag.STRING ->
+          new String(
+              cursor.getStringArray(index),
+              cursor.getStringStart(index),
+              cursor.getStringLength(index),
+              UTF_8);
       default -> cursor.getBoolean(index);
     };
   }

@@ -5,7 +5,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 
-/** What the operator defined in each view version, and since when the cluster has had each feature. */
+/**
+ * What the operator defined in each view version, and since when the cluster has had each feature.
+ */
 final class ViewHistory {
   private final Map<Version, List<FeatureModel>> featuresByVersion = new HashMap<>();
   private final Map<Version, Map<FeatureModel, Long>> definedSinceByVersion = new HashMap<>();
@@ -17,7 +19,8 @@ final class ViewHistory {
   }
 
   List<FeatureModel> getFeatures(Version version) {
-    return featuresByVersion.computeIfAbsent(version, _ -> SimulatedPipeline.listBaseFeatures(version.view()));
+    return featuresByVersion.computeIfAbsent(
+        version, _ -> SimulatedPipeline.listBaseFeatures(version.view()));
   }
 
   /** Returns the wall time since which some version of the view has always had {@code feature}. */
@@ -26,7 +29,10 @@ final class ViewHistory {
   }
 
   void observeCatalog(Catalog catalog, long wallMillis) {
-    List<Version> versions = catalog.views().stream().map(view -> new Version(view.definition().name(), view.definition().version())).toList();
+    List<Version> versions =
+        catalog.views().stream()
+            .map(view -> new Version(view.definition().name(), view.definition().version()))
+            .toList();
     for (Version version : versions) {
       if (definedSinceByVersion.containsKey(version)) {
         continue;
@@ -35,7 +41,12 @@ final class ViewHistory {
       getFeatures(version).forEach(feature -> definedSince.put(feature, wallMillis));
       for (Version other : versions) {
         if (other.view().equals(version.view())) {
-          definedSinceByVersion.getOrDefault(other, Map.of()).forEach((feature, sinceMillis) -> definedSince.computeIfPresent(feature, (_, millis) -> Math.min(millis, sinceMillis)));
+          definedSinceByVersion
+              .getOrDefault(other, Map.of())
+              .forEach(
+                  (feature, sinceMillis) ->
+                      definedSince.computeIfPresent(
+                          feature, (_, millis) -> Math.min(millis, sinceMillis)));
         }
       }
       definedSinceByVersion.put(version, definedSince);

@@ -12,7 +12,6 @@ import io.freshpipe.client.ReadResult;
 import io.freshpipe.client.WriteOptions;
 import io.freshpipe.client.WriteResult;
 import io.freshpipe.client.routing.RoutingCore;
-import io.freshpipe.core.control.AdminCommand;
 import io.freshpipe.protocol.catalog.ViewEntry;
 import io.freshpipe.protocol.catalog.ViewState;
 import java.time.Duration;
@@ -40,7 +39,7 @@ final class Workload {
   private final RandomGenerator random;
   private final List<SimulatedClient> clients;
   private final ClientHistory history;
-private final Operator operator;
+  private final Operator operator;
   private final List<Map<String, Object>> sentPayments = new ArrayList<>();
   // Live payments whose resend may carry a new event time, oldest first.
   private final ArrayDeque<SentPayment> restampablePayments = new ArrayDeque<>();
@@ -58,7 +57,7 @@ private final Operator operator;
     this.random = cluster.getRandom();
     this.clients = clients;
     this.history = history;
-operator = new Operator(cluster);
+    operator = new Operator(cluster);
   }
 
   void start() {
@@ -69,9 +68,9 @@ operator = new Operator(cluster);
     repeatAction(random.nextLong(100, 500) * MILLISECOND, this::writeRestampedPayment);
     repeatAction(random.nextLong(300, 3000) * MILLISECOND, this::backfillEvents);
     repeatAction(random.nextLong(200, 1500) * MILLISECOND, operator::operateViews);
-repeatAction(random.nextLong(1000, 4000) * MILLISECOND, operator::addField);
-repeatAction(random.nextLong(100, 600) * MILLISECOND, this::backfillPings);
-repeatAction(100 * MILLISECOND, () -> probeReplicas(cluster.pickOne(listAllReads())));
+    repeatAction(random.nextLong(1000, 4000) * MILLISECOND, operator::addField);
+    repeatAction(random.nextLong(100, 600) * MILLISECOND, this::backfillPings);
+    repeatAction(100 * MILLISECOND, () -> probeReplicas(cluster.pickOne(listAllReads())));
   }
 
   void stop() {
@@ -83,11 +82,15 @@ repeatAction(100 * MILLISECOND, () -> probeReplicas(cluster.pickOne(listAllReads
   }
 
   /** Stops live writes, which delay a segment's retention by 3 minutes, and backfills pings. */
-void setPingBackfillOnly(boolean pingBackfillOnly) { isPingBackfillOnly = pingBackfillOnly; }
+  void setPingBackfillOnly(boolean pingBackfillOnly) {
+    isPingBackfillOnly = pingBackfillOnly;
+  }
 
-void probeAllReplicas() { listAllReads().forEach(this::probeReplicas); }
+  void probeAllReplicas() {
+    listAllReads().forEach(this::probeReplicas);
+  }
 
-/** Writes one live batch of new payments. */
+  /** Writes one live batch of new payments. */
   void writePayments(int paymentCount) {
     writeEvents(
         SimulatedPipeline.PAYMENTS,
@@ -195,7 +198,9 @@ void probeAllReplicas() { listAllReads().forEach(this::probeReplicas); }
   private KeyRead pickRead() {
     KeyRead read = cluster.pickOne(listAllReads());
     List<ViewEntry> versions =
-        operator.listVersions(read.view()).stream().filter(view -> view.state() == ViewState.READY).toList();
+        operator.listVersions(read.view()).stream()
+            .filter(view -> view.state() == ViewState.READY)
+            .toList();
     return versions.isEmpty() || random.nextBoolean()
         ? read
         : new KeyRead(read.view(), cluster.pickOne(versions).definition().version(), read.key());
@@ -214,30 +219,44 @@ void probeAllReplicas() { listAllReads().forEach(this::probeReplicas); }
         });
   }
 
-  private void probeReplicas(KeyRead read) { ReplicaProbe.readAllReplicas(cluster, read, history.getFeatureChecker()); }
+  private void probeReplicas(KeyRead read) {
+    ReplicaProbe.readAllReplicas(cluster, read, history.getFeatureChecker());
+  }
 
-private void backfillPings() {
-if (isPingBackfillOnly || random.nextInt(5) == 0) {
-writeEvents(SimulatedPipeline.PINGS, Stream.generate(() -> createPing(SimulatedPipeline.PING_RETENTION_MILLIS)).limit(random.nextInt(1, 10)).toList(), true, _ -> {});
-}}
+  private void backfillPings() {
+    if (isPingBackfillOnly || random.nextInt(5) == 0) {
+      writeEvents(
+          SimulatedPipeline.PINGS,
+          Stream.generate(() -> createPing(SimulatedPipeline.PING_RETENTION_MILLIS))
+              .limit(random.nextInt(1, 10))
+              .toList(),
+          true,
+          _ -> {});
+    }
+  }
 
-/** Most fields are rarely set, so that a key's last value is often near the end of retention. */
-private Map<String, Object> createPing(long maxAgeMillis) {
-Map<String, Object> ping = createEvent(timeline.getWallMillis() - random.nextLong(-500, maxAgeMillis));
-ping.remove("merchant");
-ping.put("tier", random.nextInt(6) == 0 ? "tier-" + random.nextInt(20) : null);
-for (int index = 0; index < operator.getConfirmedFieldCount(); index++) {
-if (random.nextInt(index + 1 == operator.getConfirmedFieldCount() ? 2 : 12) == 0) {
-ping.put(SimulatedPipeline.ADDED_FIELDS.get(index), (long) eventCount);
-}}
-return ping;
-}
+  /** Most fields are rarely set, so that a key's last value is often near the end of retention. */
+  private Map<String, Object> createPing(long maxAgeMillis) {
+    Map<String, Object> ping =
+        createEvent(timeline.getWallMillis() - random.nextLong(-500, maxAgeMillis));
+    ping.remove("merchant");
+    ping.put("tier", random.nextInt(6) == 0 ? "tier-" + random.nextInt(20) : null);
+    for (int index = 0; index < operator.getConfirmedFieldCount(); index++) {
+      if (random.nextInt(index + 1 == operator.getConfirmedFieldCount() ? 2 : 12) == 0) {
+        ping.put(SimulatedPipeline.ADDED_FIELDS.get(index), (long) eventCount);
+      }
+    }
+    return ping;
+  }
 
-private void writeLiveEvents() {
-if (isPingBackfillOnly) { return; }
-if (random.nextInt(5) == 0) {
-writeEvents(SimulatedPipeline.PINGS, List.of(createPing(1000)), false, _ -> {});
-return; }
+  private void writeLiveEvents() {
+    if (isPingBackfillOnly) {
+      return;
+    }
+    if (random.nextInt(5) == 0) {
+      writeEvents(SimulatedPipeline.PINGS, List.of(createPing(1000)), false, _ -> {});
+      return;
+    }
     List<Map<String, Object>> events = new ArrayList<>();
     for (int count = random.nextInt(1, 4); count > 0; count--) {
       long lagMillis =
@@ -252,7 +271,10 @@ return; }
   }
 
   /** Writes a new payment, or resends a recent one with a new event time. */
-  private void writeRestampedPayment() { if (isPingBackfillOnly) { return; }
+  private void writeRestampedPayment() {
+    if (isPingBackfillOnly) {
+      return;
+    }
     restampablePayments.removeIf(
         payment -> timeline.getNowNanos() - payment.sentNanos() > MAX_RESTAMP_AGE_NANOS);
     Map<String, Object> event;
@@ -335,6 +357,4 @@ return; }
           }
         });
   }
-
-  
 }

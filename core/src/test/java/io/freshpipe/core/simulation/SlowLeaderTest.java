@@ -1,0 +1,56 @@
+package io.freshpipe.core.simulation;
+
+import static io.freshpipe.core.simulation.Timeline.MILLISECOND;
+import static io.freshpipe.core.simulation.Timeline.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.freshpipe.core.node.Fault;
+import io.freshpipe.core.partition.LogTuning;
+import io.freshpipe.core.runtime.WorkClass;
+import io.freshpipe.protocol.message.Stage;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+/** A leader must detect its own delay by measuring it, and then transfer its leadership. */
+class SlowLeaderTest {
+  private static final SimulatedCluster.Shape SHAPE =
+      new SimulatedCluster.Shape(
+          3, 0, 1, MILLISECOND, 1L << 30, 1L << 30, 60_000, new LogTuning(1, SECOND, 1000));
+
+  private final ClusterFixture fixture = new ClusterFixture(SHAPE);
+  private final int leaderId = fixture.getGroup(1).getLeaderId();
+  private final SimulatedProcess leader = fixture.cluster.findProcess(leaderId);
+
+  @AfterEach
+  void closeCluster() {
+    fixture.close();
+  }
+
+  @Test
+  void slowLogStageCausesTransferOnlyAfterItsDelayHasElapsed() {
+    leader.runOnLoop(
+        () -> leader.getNode().injectFault(new Fault.SlowStage(Stage.LOG, null, 3000, 20_000)));
+
+    fixture.timeline.runFor(180 * MILLISECOND);
+    assertThat(fixture.getGroup(leaderId).canPropose()).isTrue();
+
+    assertThat(fixture.measureWriteMillis(0)).isLessThan(300);
+    long term = fixture.getGroup(leaderId).getTerm();
+    fixture.timeline.runFor(15 * SECOND);
+    assertThat(fixture.getGroup(leaderId).isLeader()).isFalse();
+    assertThat(fixture.getGroup(leaderId).getTerm()).isEqualTo(term);
+  }
+
+  @Test
+  void slowHistoryLookupCausesTransfer() {
+    long ageMillis = 600_000;
+    fixture.measureWriteMillis(ageMillis);
+    fixture.measureWriteMillis(0);
+    // Once these ids have left the table of recent ids, a late event needs a lookup.
+    fixture.timeline.runFor(140 * SECOND);
+    leader.setWorkersStalled(WorkClass.LIVE, true);
+
+    assertThat(fixture.measureWriteMillis(ageMillis)).isBetween(250L, 1000L);
+    assertThat(fixture.getGroup(leaderId).isLeader()).isFalse();
+  }
+}
