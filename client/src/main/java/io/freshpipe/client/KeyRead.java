@@ -13,6 +13,11 @@ public record KeyRead(String view, int version, String key) {
     if (version < 0) {
       throw new IllegalArgumentException("version must not be negative, but is " + version);
     }
+    if (view == null || key == null) {
+      throw new IllegalArgumentException(
+          "view and key must not be null, but view is %s and key is %s; omit the read of a null key"
+              .formatted(view, key));
+    }
     Limits.checkText("view", view, Limits.MAX_KEY_BYTES);
     Limits.checkText("key", key, Limits.MAX_KEY_BYTES);
   }

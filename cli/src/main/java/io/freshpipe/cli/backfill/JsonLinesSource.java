@@ -21,7 +21,6 @@ final class JsonLinesSource implements RowSource {
   private final DoubleSupplier progress;
   private final InputOptions options;
   private final Consumer<String> warningSink;
-  private final EventParser eventParser;
   private final InputMapping mapping;
   private final RowMapper rowMapper;
   private final Set<String> ignoredNames = ConcurrentHashMap.newKeySet();
@@ -38,7 +37,6 @@ final class JsonLinesSource implements RowSource {
     this.options = file.options();
     this.warningSink = file.warningSink();
     this.mapping = file.mapping();
-    this.eventParser = new EventParser(mapping.getSchema());
     this.rowMapper = new RowMapper(file, true);
   }
 
@@ -103,7 +101,7 @@ final class JsonLinesSource implements RowSource {
     }
     RowSources.checkDecoded(text, options);
     Map<String, @Nullable Object> properties =
-        switch (eventParser.parseEvent(text)) {
+        switch (EventParser.parseEvent(text)) {
           case ParsedEvent.Valid valid -> valid.properties();
           case ParsedEvent.Invalid invalid -> throw new InvalidInputException(invalid.error());
         };

@@ -1,7 +1,6 @@
 package io.freshpipe.protocol.catalog;
 
 import java.util.List;
-import java.util.Set;
 
 /**
  * A stream's definition. Ids start at 1. Fields are only appended, so a field's index is stable.
@@ -67,19 +66,4 @@ public record StreamSchema(
 
   /** Names the field that holds an entity's key. Entity ids are cluster-wide and start at 1. */
   public record KeyBinding(int entityId, String entity, int fieldIndex) {}
-
-  /** Returns how many of an event's {@code names} are not its id, its time or a field. */
-  public int countUnknownProperties(Set<String> names) {
-    int knownCount = names.contains(eventIdField) ? 1 : 0;
-    if (!eventTimeField.equals(eventIdField) && names.contains(eventTimeField)) {
-      knownCount++;
-    }
-    for (Field field : fields) {
-      String name = field.name();
-      if (names.contains(name) && !name.equals(eventIdField) && !name.equals(eventTimeField)) {
-        knownCount++;
-      }
-    }
-    return names.size() - knownCount;
-  }
 }

@@ -52,7 +52,8 @@ final class ConnectionHandler extends ChannelInboundHandlerAdapter {
       Executor workers,
       RequestMetrics metrics,
       ConnectionLimiter connections,
-      AtomicLong bufferedBytes) {}
+      AtomicLong bufferedBytes,
+      AtomicLong unsentBytes) {}
 
   private enum State {
     IDLE,
@@ -206,9 +207,9 @@ final class ConnectionHandler extends ChannelInboundHandlerAdapter {
             response -> finishExchange(context, current, response), context.executor());
   }
 
-  private void finishExchange(
-      ChannelHandlerContext context, Exchange current, ApiResponse response) {
+  private void finishExchange(ChannelHandlerContext context, Exchange current, ApiResponse result) {
     current.body().releaseBytes();
+    ApiResponse response = limitUnsentBytes(result);
     shared
         .metrics()
         .recordRequest(
@@ -219,14 +220,13 @@ final class ConnectionHandler extends ChannelInboundHandlerAdapter {
     boolean isKeepAlive = HttpUtil.isKeepAlive(request);
     FullHttpResponse encoded = encodeResponse(response, !request.method().equals(HttpMethod.HEAD));
     HttpUtil.setKeepAlive(encoded.headers(), request.protocolVersion(), isKeepAlive);
-    // Responses that clients do not read count toward the limit that refuses large requests.
     int responseBytes = response.body().length;
-    shared.bufferedBytes().addAndGet(responseBytes);
+    shared.unsentBytes().addAndGet(responseBytes);
     context
         .writeAndFlush(encoded)
         .addListener(
             write -> {
-              shared.bufferedBytes().addAndGet(-responseBytes);
+              shared.unsentBytes().addAndGet(-responseBytes);
               if (write.isSuccess() && isKeepAlive && state == State.SERVING) {
                 state = State.IDLE;
                 processBacklog(context);
@@ -234,6 +234,20 @@ final class ConnectionHandler extends ChannelInboundHandlerAdapter {
                 context.close();
               }
             });
+  }
+
+  /** Replaces a large response while clients have not read their earlier ones. */
+  private ApiResponse limitUnsentBytes(ApiResponse response) {
+    long maxBytes = shared.limits().maxBufferedBytes();
+    if (response.body().length <= RequestBody.SMALL_BODY_BYTES
+        || shared.unsentBytes().get() < maxBytes) {
+      return response;
+    }
+    return ApiException.unavailable(
+            "the node holds its limit of "
+                + maxBytes
+                + " bytes of unsent responses; resend the request")
+        .toResponse();
   }
 
   /**

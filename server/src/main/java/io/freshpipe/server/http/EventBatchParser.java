@@ -1,9 +1,9 @@
 package io.freshpipe.server.http;
 
-import io.freshpipe.protocol.catalog.StreamSchema;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Function;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
@@ -12,18 +12,19 @@ import tools.jackson.core.JsonToken;
  * Splits a write request's body into events: a JSON array, JSON Lines, or one object on several
  * lines.
  */
-final class EventBatchParser {
-  private final EventParser eventParser;
+final class EventBatchParser<T> {
   private final byte[] body;
-  private final List<ParsedEvent> events = new ArrayList<>();
+  private final Function<ParsedEvent, T> converter;
+  private final List<T> events = new ArrayList<>();
 
-  private EventBatchParser(StreamSchema schema, byte[] body) {
-    this.eventParser = new EventParser(schema);
+  private EventBatchParser(byte[] body, Function<ParsedEvent, T> converter) {
+    this.converter = converter;
     this.body = body;
   }
 
-  static List<ParsedEvent> parseBatch(StreamSchema schema, byte[] body) {
-    EventBatchParser parser = new EventBatchParser(schema, body);
+  /** Converts each event as soon as it is parsed, so that its map is short-lived. */
+  static <T> List<T> parseBatch(byte[] body, Function<ParsedEvent, T> converter) {
+    EventBatchParser<T> parser = new EventBatchParser<>(body, converter);
     int start = parser.skipWhitespace(Json.skipByteOrderMark(body), body.length);
     if (start == body.length) {
       throw ApiException.badRequest(
@@ -41,7 +42,7 @@ final class EventBatchParser {
     try (JsonParser parser = Json.MAPPER.createParser(body, start, body.length - start)) {
       parser.nextToken();
       while (parser.nextToken() != JsonToken.END_ARRAY) {
-        addEvent(eventParser.readEvent(parser));
+        addEvent(EventParser.readEvent(parser));
       }
       if (parser.nextToken() != null) {
         throw ApiException.badRequest(
@@ -61,7 +62,7 @@ final class EventBatchParser {
     boolean isComplete;
     try (JsonParser parser = Json.MAPPER.createParser(body, start, body.length - start)) {
       while (parser.nextToken() == JsonToken.START_OBJECT) {
-        addEvent(eventParser.readEvent(parser));
+        addEvent(EventParser.readEvent(parser));
       }
       isComplete = parser.currentToken() == null;
     } catch (JacksonException e) {
@@ -81,7 +82,7 @@ final class EventBatchParser {
         lineEnd++;
       }
       if (skipWhitespace(lineStart, lineEnd) < lineEnd) {
-        addEvent(eventParser.parseEvent(body, lineStart, lineEnd - lineStart));
+        addEvent(EventParser.parseEvent(body, lineStart, lineEnd - lineStart));
       }
       lineStart = lineEnd + 1;
     }
@@ -107,6 +108,6 @@ final class EventBatchParser {
               + HttpLimits.MAX_EVENTS_PER_REQUEST
               + " events; no event was applied");
     }
-    events.add(event);
+    events.add(converter.apply(event));
   }
 }

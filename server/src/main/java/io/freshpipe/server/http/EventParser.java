@@ -1,7 +1,6 @@
 package io.freshpipe.server.http;
 
 import io.freshpipe.client.NumberLiteral;
-import io.freshpipe.protocol.catalog.StreamSchema;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -23,17 +22,17 @@ public final class EventParser {
     }
   }
 
-  public EventParser(StreamSchema schema) {}
+  private EventParser() {}
 
   /** Parses text that holds exactly one JSON object. */
-  public ParsedEvent parseEvent(String text) {
+  public static ParsedEvent parseEvent(String text) {
     try (JsonParser parser = Json.MAPPER.createParser(text)) {
       return readOnlyEvent(parser);
     }
   }
 
   /** Parses UTF-8 bytes that hold exactly one JSON object. */
-  public ParsedEvent parseEvent(byte[] bytes, int start, int length) {
+  public static ParsedEvent parseEvent(byte[] bytes, int start, int length) {
     try (JsonParser parser = Json.MAPPER.createParser(bytes, start, length)) {
       return readOnlyEvent(parser);
     }
@@ -51,7 +50,7 @@ public final class EventParser {
   }
 
   /** Reads the value that starts at the parser's current token. A syntax error is thrown. */
-  ParsedEvent readEvent(JsonParser parser) {
+  static ParsedEvent readEvent(JsonParser parser) {
     if (parser.currentToken() != JsonToken.START_OBJECT) {
       parser.skipChildren();
       return new ParsedEvent.Invalid("an event must be a JSON object");
@@ -69,7 +68,7 @@ public final class EventParser {
     return error == null ? new ParsedEvent.Valid(properties) : new ParsedEvent.Invalid(error);
   }
 
-  private ParsedEvent readOnlyEvent(JsonParser parser) {
+  private static ParsedEvent readOnlyEvent(JsonParser parser) {
     try {
       parser.nextToken();
       ParsedEvent event = readEvent(parser);

@@ -14,16 +14,19 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonGenerator;
 
 /** The route that writes events. */
 final class EventRoutes {
   private static final Duration WRITE_TIMEOUT = Duration.ofSeconds(5);
+  private static final int MAX_ACTIVE_BODY_BYTES = 2 << 20;
 
   private final NodeGateway node;
   private final FreshpipeClient client;
   private final RequestMetrics metrics;
+  private final WriteAdmission admission = new WriteAdmission(MAX_ACTIVE_BODY_BYTES, WRITE_TIMEOUT);
 
   EventRoutes(NodeGateway node, FreshpipeClient client, RequestMetrics metrics) {
     this.node = node;
@@ -47,9 +50,19 @@ final class EventRoutes {
         .thenCompose(
             schema ->
                 findWatermark(schema, source)
-                    .thenComposeAsync(
-                        watermark -> writeBatch(schema, watermark, request, session),
-                        request.executor()));
+                    .thenCompose(
+                        watermark ->
+                            admitWrite(
+                                request, () -> writeBatch(schema, watermark, request, session))));
+  }
+
+  /** The connection limit already bounds the small requests, so they never wait. */
+  private CompletableFuture<ApiResponse> admitWrite(
+      ApiRequest request, Supplier<CompletableFuture<ApiResponse>> write) {
+    return request.body().length > RequestBody.SMALL_BODY_BYTES
+        ? admission.submitWrite(request.body().length, request.executor(), write)
+        : CompletableFuture.completedFuture(write)
+            .thenComposeAsync(Supplier::get, request.executor());
   }
 
   private CompletableFuture<OptionalLong> findWatermark(
@@ -78,17 +91,16 @@ final class EventRoutes {
 
   private CompletableFuture<ApiResponse> writeBatch(
       StreamSchema schema, OptionalLong watermark, ApiRequest request, Session session) {
-    List<EncodedEvent> events = new ArrayList<>();
-    long unknownFieldCount = 0;
-    for (ParsedEvent parsed : EventBatchParser.parseBatch(schema, request.body())) {
-      events.add(
-          switch (parsed) {
-            case ParsedEvent.Invalid invalid -> EncodedEvent.createInvalid(invalid.error());
-            case ParsedEvent.Valid valid -> client.encode(schema.name(), valid.properties());
-          });
-      unknownFieldCount += events.getLast().getUnknownFieldCount();
-    }
-    metrics.recordUnknownFields(schema.name(), unknownFieldCount);
+    List<EncodedEvent> events =
+        EventBatchParser.parseBatch(
+            request.body(),
+            parsed ->
+                switch (parsed) {
+                  case ParsedEvent.Invalid invalid -> EncodedEvent.createInvalid(invalid.error());
+                  case ParsedEvent.Valid valid -> client.encode(schema.name(), valid.properties());
+                });
+    metrics.recordUnknownFields(
+        schema.name(), events.stream().mapToLong(EncodedEvent::getUnknownFieldCount).sum());
     return client
         .write(events, WriteOptions.DEFAULT.withTimeout(WRITE_TIMEOUT).withSession(session))
         .thenApplyAsync(

@@ -6,8 +6,8 @@ import java.time.Duration;
  * The resource limits of the HTTP server.
  *
  * @param maxBodyBytes the largest request body, before and after gzip decompression
- * @param maxBufferedBytes the total size of the request and unsent response bodies that one node
- *     holds
+ * @param maxBufferedBytes the limit on the request bodies that one node holds, and that on its
+ *     unsent responses
  * @param requestTimeout the time in which a request's body must arrive after its headers
  * @param idleTimeout the time after which a connection with no traffic is closed
  */

@@ -43,6 +43,7 @@ final class HttpListener implements AutoCloseable {
             workers,
             metrics,
             new ConnectionLimiter(limits.maxConnections()),
+            new AtomicLong(),
             new AtomicLong());
     try {
       Channel listener =

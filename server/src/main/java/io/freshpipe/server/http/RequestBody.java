@@ -20,7 +20,7 @@ final class RequestBody {
   /**
    * A body up to this size is cheap to parse, and is admitted even when the total is at its limit.
    */
-  private static final int SMALL_BODY_BYTES = 32 << 10;
+  static final int SMALL_BODY_BYTES = 32 << 10;
 
   private final HttpLimits limits;
   private final AtomicLong bufferedBytes;

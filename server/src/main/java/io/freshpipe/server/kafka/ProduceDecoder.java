@@ -105,7 +105,6 @@ final class ProduceDecoder {
     }
     DefaultRecordBatch header = RecordBatchReader.openBatch(partition.records());
     batch.identifyBatch(schema, findRange(schema, partition.index(), header));
-    EventParser parser = new EventParser(schema);
     reader.readRecords(
         header,
         ((MemoryRecords) partition.records()).buffer(),
@@ -113,7 +112,7 @@ final class ProduceDecoder {
           if (!record.hasValue()) {
             batch.addTombstone();
           } else if (!batch.hasFailed()) {
-            decodeRecord(batch, parser, record);
+            decodeRecord(batch, record);
           }
         });
     if (schema.rejectsInvalidBatch() && !batch.getInvalidRecords().isEmpty()) {
@@ -137,10 +136,10 @@ final class ProduceDecoder {
         DefaultRecordBatch.incrementSequence(header.baseSequence(), header.countOrNull()));
   }
 
-  private void decodeRecord(ProduceBatch batch, EventParser parser, DefaultRecord record) {
+  private void decodeRecord(ProduceBatch batch, DefaultRecord record) {
     ByteBuffer value = record.value();
     EncodedEvent event =
-        switch (parser.parseEvent(
+        switch (EventParser.parseEvent(
             value.array(), value.arrayOffset() + value.position(), value.remaining())) {
           case ParsedEvent.Valid valid ->
               backend.encodeEvent(batch.getSchema(), valid.properties());

@@ -29,13 +29,8 @@ paths:
           description: One result for each event. Check every status.
           content: {application/json: {schema: {$ref: "#/components/schemas/WriteAnswer"}}}
         "503":
-          description: An event is UNKNOWN, so resend it; or the node cannot serve the request.
-          content:
-            application/json:
-              schema:
-                oneOf:
-                  - {$ref: "#/components/schemas/WriteAnswer"}
-                  - {$ref: "#/components/schemas/Error"}
+          description: An event is UNKNOWN, so resend it. A node at one of its limits answers with only an `error`.
+          content: {application/json: {schema: {$ref: "#/components/schemas/WriteAnswer"}}}
         default: {$ref: "#/components/responses/Error"}
 
   /v1/streams/{stream}/sources/{source}/watermark:

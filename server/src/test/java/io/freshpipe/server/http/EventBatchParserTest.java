@@ -4,8 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.freshpipe.client.NumberLiteral;
-import io.freshpipe.protocol.catalog.FieldType;
-import io.freshpipe.protocol.catalog.StreamSchema;
 import io.freshpipe.server.security.ByteMutator;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
@@ -18,20 +16,6 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 final class EventBatchParserTest {
-  private static final StreamSchema SCHEMA =
-      new StreamSchema(
-          1,
-          "payments",
-          86_400_000,
-          List.of(
-              new StreamSchema.Field("card_id", FieldType.STRING),
-              new StreamSchema.Field("amount", FieldType.LONG),
-              new StreamSchema.Field("rate", FieldType.DOUBLE)),
-          List.of(new StreamSchema.KeyBinding(1, "card", 0)),
-          "event_id",
-          "event_time",
-          List.of());
-
   @ParameterizedTest
   @ValueSource(
       strings = {
@@ -93,7 +77,7 @@ final class EventBatchParserTest {
     byte[] body =
         ("{\"card_id\":\"é\"}\n{\"other\":" + "[".repeat(100_000) + "\n{\"amount\":2}")
             .getBytes(StandardCharsets.ISO_8859_1);
-    List<ParsedEvent> events = EventBatchParser.parseBatch(SCHEMA, body);
+    List<ParsedEvent> events = parseBytes(body);
 
     assertThat(events).hasSize(3).endsWith(createEvent("amount", 2L));
     assertThat(((ParsedEvent.Invalid) events.get(0)).error()).contains("UTF-8");
@@ -120,7 +104,7 @@ final class EventBatchParserTest {
   }
 
   private static List<ParsedEvent> parseBody(String body) {
-    return EventBatchParser.parseBatch(SCHEMA, body.getBytes(StandardCharsets.UTF_8));
+    return parseBytes(body.getBytes(StandardCharsets.UTF_8));
   }
 
   @Test
@@ -132,8 +116,7 @@ final class EventBatchParserTest {
     for (int index = 0; index < 20_000; index++) {
       String body = index % 2 == 0 ? "[" + event + "," + event + "]" : event + "\n" + event;
       try {
-        EventBatchParser.parseBatch(
-                SCHEMA, mutator.mutateBytes(body.getBytes(StandardCharsets.UTF_8)))
+        parseBytes(mutator.mutateBytes(body.getBytes(StandardCharsets.UTF_8)))
             .forEach(parsed -> outcomes.add(parsed.getClass().getSimpleName()));
       } catch (ApiException refusal) {
         outcomes.add(refusal.toResponse().status().reasonPhrase());
@@ -144,5 +127,9 @@ final class EventBatchParserTest {
 
   private static ParsedEvent createEvent(String name, Object value) {
     return new ParsedEvent.Valid(Map.of(name, value));
+  }
+
+  private static List<ParsedEvent> parseBytes(byte[] body) {
+    return EventBatchParser.parseBatch(body, event -> event);
   }
 }

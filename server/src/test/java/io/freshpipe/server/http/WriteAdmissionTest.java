@@ -1,0 +1,68 @@
+package io.freshpipe.server.http;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+final class WriteAdmissionTest {
+  private final Deque<CompletableFuture<String>> activeWrites = new ArrayDeque<>();
+  private final Map<Integer, Integer> admittedBytesBySize = new HashMap<>();
+
+  @Test
+  void sharesBytesAmongProducersOfDifferentBatchSizes() {
+    WriteAdmission admission = new WriteAdmission(1, Duration.ofHours(1));
+    List.of(1000, 100, 101).forEach(byteCount -> runProducer(admission, byteCount));
+    for (int index = 0; index < 2100; index++) {
+      assertThat(activeWrites).hasSize(1);
+      activeWrites.remove().complete("");
+    }
+    assertThat(admittedBytesBySize.values())
+        .hasSize(3)
+        .allSatisfy(byteCount -> assertThat(byteCount).isBetween(80_000, 120_000));
+  }
+
+  @Test
+  void stalledWriteReleasesItsBytes() {
+    WriteAdmission admission = new WriteAdmission(1, Duration.ofMillis(100));
+    var _ = admission.submitWrite(1, Runnable::run, CompletableFuture::new);
+    assertThat(
+            admission
+                .submitWrite(1, Runnable::run, () -> CompletableFuture.completedFuture("done"))
+                .join())
+        .isEqualTo("done");
+  }
+
+  @Test
+  void refusesWriteAfterTheMaximumWait() {
+    WriteAdmission admission = new WriteAdmission(1, Duration.ofMillis(100));
+    CompletableFuture<?>[] writes =
+        Stream.generate(() -> admission.submitWrite(1, Runnable::run, CompletableFuture::new))
+            .limit(1000)
+            .toArray(CompletableFuture<?>[]::new);
+    assertThatThrownBy(CompletableFuture.anyOf(writes)::join)
+        .hasMessageContaining("nothing was applied");
+  }
+
+  private void runProducer(WriteAdmission admission, int byteCount) {
+    var _ =
+        admission
+            .submitWrite(
+                byteCount,
+                Runnable::run,
+                () -> {
+                  admittedBytesBySize.merge(byteCount, byteCount, Integer::sum);
+                  activeWrites.add(new CompletableFuture<>());
+                  return activeWrites.getLast();
+                })
+            .thenRun(() -> runProducer(admission, byteCount));
+  }
+}
