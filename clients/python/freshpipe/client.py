@@ -257,6 +257,7 @@ def _classify_freshness(
         offset=served.get("offset"),
         features=served.get("features", {}),
         feature_errors=served.get("feature_errors", {}),
+        incomplete_features=tuple(served.get("incomplete_features", ())),
         error=error,
     )
 

@@ -60,6 +60,7 @@ class ReadResult:
     features: Mapping[str, Any] = field(default_factory=dict)
     feature_errors: Mapping[str, str] = field(default_factory=dict)
     error: str | None = None
+    incomplete_features: tuple[str, ...] = ()
 
 
 @dataclass(frozen=True)

@@ -2,6 +2,7 @@ package io.freshpipe.cli;
 
 import io.freshpipe.cli.admin.ApplyCommand;
 import io.freshpipe.cli.admin.DrainCommand;
+import io.freshpipe.cli.admin.DropCommand;
 import io.freshpipe.cli.admin.GetCommand;
 import io.freshpipe.cli.admin.RecoverCommand;
 import io.freshpipe.cli.admin.RejectedRecordsCommand;
@@ -50,7 +51,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
       ApplyCommand.class,
       ReplayCommand.class,
       ViewCommand.Promote.class,
-      ViewCommand.Drop.class,
+      DropCommand.class,
       BackfillCommand.class,
       GetCommand.class,
       StatusCommand.class,

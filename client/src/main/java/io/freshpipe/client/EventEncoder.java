@@ -95,7 +95,7 @@ public final class EventEncoder {
   /** Returns the stream's current retention, which may have changed since {@code schema}. */
   long getRetentionMillis(StreamSchema schema) {
     Catalog catalog = Objects.requireNonNull(tableSupplier.get()).catalog();
-    return Objects.requireNonNull(catalog.findStream(schema.id())).retentionMillis();
+    return Objects.requireNonNullElse(catalog.findStream(schema.id()), schema).retentionMillis();
   }
 
   private @Nullable StreamSchema findStream(String name) {

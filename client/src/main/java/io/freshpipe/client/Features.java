@@ -24,7 +24,10 @@ public final class Features {
   private final byte[] encodedValues;
   private volatile @Nullable Decoded decoded;
 
-  private record Decoded(Map<String, @Nullable Object> values, Map<String, String> errors) {}
+  private record Decoded(
+      Map<String, @Nullable Object> values,
+      Map<String, String> errors,
+      List<String> incompleteFeatures) {}
 
   private record FeatureError(String reason) {}
 
@@ -62,9 +65,19 @@ public final class Features {
     return decode().errors();
   }
 
+  /**
+   * Returns the features whose window has an event that was left out, because its {@code value} or
+   * {@code where} could not be evaluated, and the derived features that use them.
+   */
+  public List<String> getIncompleteFeatures() {
+    return decode().incompleteFeatures();
+  }
+
   @Override
   public String toString() {
-    return getErrors().isEmpty() ? getValues().toString() : getValues() + " errors=" + getErrors();
+    return getValues()
+        + (getErrors().isEmpty() ? "" : " errors=" + getErrors())
+        + (getIncompleteFeatures().isEmpty() ? "" : " incomplete=" + getIncompleteFeatures());
   }
 
   private Decoded decode() {
@@ -84,8 +97,15 @@ public final class Features {
         }
         values.put(name, value);
       }
+      List<String> incompleteFeatures =
+          reader.hasRemaining() && reader.readByte() == ValueTag.INCOMPLETE_FEATURES
+              ? reader.readList(() -> names.get(reader.readVarInt()))
+              : List.of();
       result =
-          new Decoded(Collections.unmodifiableMap(values), Collections.unmodifiableMap(errors));
+          new Decoded(
+              Collections.unmodifiableMap(values),
+              Collections.unmodifiableMap(errors),
+              incompleteFeatures);
       decoded = result;
     }
     return result;

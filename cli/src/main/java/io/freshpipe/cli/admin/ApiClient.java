@@ -41,10 +41,11 @@ public final class ApiClient implements AutoCloseable {
   }
 
   static String getVersionPath(String view, int version) {
-    return "/v1/views/"
-        + URLEncoder.encode(view, StandardCharsets.UTF_8).replace("+", "%20")
-        + "/versions/"
-        + version;
+    return "/v1/views/" + encodePathSegment(view) + "/versions/" + version;
+  }
+
+  static String encodePathSegment(String text) {
+    return URLEncoder.encode(text, StandardCharsets.UTF_8).replace("+", "%20");
   }
 
   /** Returns the credentials with which the Java client can use {@link #getClientAddresses}. */

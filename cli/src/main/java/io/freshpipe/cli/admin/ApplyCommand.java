@@ -44,6 +44,17 @@ public final class ApplyCommand implements Callable<Integer> {
       description = "Caps each new replay at N events a second.")
   private @Nullable Long maxRate;
 
+  @Option(
+      names = "--rebuild",
+      description = "Replays every feature of a new version, instead of reusing unchanged ones.")
+  private boolean shouldRebuild;
+
+  @Option(
+      names = "--dry-run",
+      description =
+          "Prints the changes, the reused features and what would be replayed. Changes nothing.")
+  private boolean isDryRun;
+
   @Override
   public Integer call() throws IOException, InterruptedException {
     if (Files.isDirectory(file)) {
@@ -54,11 +65,17 @@ public final class ApplyCommand implements Callable<Integer> {
       ObjectNode result =
           (ObjectNode)
               api.callRoute(
-                  "POST", "/v1/pipeline" + (maxRate == null ? "" : "?max_rate=" + maxRate), yaml);
+                  "POST",
+                  "/v1/pipeline?rebuild="
+                      + shouldRebuild
+                      + "&dry_run="
+                      + isDryRun
+                      + (maxRate == null ? "" : "&max_rate=" + maxRate),
+                  yaml);
       if (!options.isJson()) {
         options.printResult(result, () -> formatChanges(result));
       }
-      if (shouldWait) {
+      if (shouldWait && !isDryRun) {
         List<ViewProgress> views = waitUntilReady(api, result.path("views"));
         result.putArray("views").addAll(views.stream().map(ViewProgress::view).toList());
         if (!options.isJson()) {
@@ -72,11 +89,12 @@ public final class ApplyCommand implements Callable<Integer> {
     return 0;
   }
 
-  private static String formatChanges(JsonNode result) {
+  private String formatChanges(JsonNode result) {
     JsonNode changes = result.path("changes");
     return changes.isEmpty()
         ? result.path("message").asString()
-        : String.join("\n", changes.valueStream().map(JsonNode::asString).toList());
+        : String.join("\n", changes.valueStream().map(JsonNode::asString).toList())
+            + (isDryRun ? "\n" + result.path("message").asString() : "");
   }
 
   private List<ViewProgress> waitUntilReady(ApiClient api, JsonNode versions)

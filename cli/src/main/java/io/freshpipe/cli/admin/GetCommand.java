@@ -75,9 +75,19 @@ public final class GetCommand implements Runnable {
 
   private String formatResult(JsonNode result) {
     List<List<String>> rows = new ArrayList<>();
+    List<String> incompleteFeatures =
+        result.path("incomplete_features").valueStream().map(JsonNode::asString).toList();
     result
         .path("features")
-        .forEachEntry((name, value) -> rows.add(List.of("  " + name, value.toString())));
+        .forEachEntry(
+            (name, value) ->
+                rows.add(
+                    List.of(
+                        "  " + name,
+                        value
+                            + (incompleteFeatures.contains(name)
+                                ? " (incomplete: an event could not be evaluated)"
+                                : ""))));
     return "%s version %d, key %s: %s, at most %d ms old, offset %d\n%s"
         .formatted(
             view,

@@ -2,12 +2,12 @@ package io.freshpipe.cli.admin;
 
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** A command that changes the state of one view version. */
 @SuppressWarnings("NullAway.Init") // picocli sets the fields.
 public abstract class ViewCommand implements Runnable {
-  private final String method;
   private final String pathSuffix;
 
   @Mixin private ClientOptions options;
@@ -18,8 +18,7 @@ public abstract class ViewCommand implements Runnable {
   @Parameters(index = "1", paramLabel = "VERSION", description = "The version number.")
   private int version;
 
-  private ViewCommand(String method, String pathSuffix) {
-    this.method = method;
+  private ViewCommand(String pathSuffix) {
     this.pathSuffix = pathSuffix;
   }
 
@@ -27,8 +26,12 @@ public abstract class ViewCommand implements Runnable {
   public void run() {
     try (ApiClient api = options.createApiClient()) {
       options.printMessage(
-          api.callRoute(method, ApiClient.getVersionPath(view, version) + pathSuffix));
+          api.callRoute("POST", ApiClient.getVersionPath(view, version) + pathSuffix + getQuery()));
     }
+  }
+
+  String getQuery() {
+    return "";
   }
 
   /** Makes a version active. */
@@ -37,19 +40,18 @@ public abstract class ViewCommand implements Runnable {
       description = "Makes a READY version the one that reads use by default.",
       footer = {"%nExample:", "  freshpipe promote card_activity 2"})
   public static final class Promote extends ViewCommand {
-    Promote() {
-      super("POST", "/promote");
-    }
-  }
+    @Option(
+        names = "--force",
+        description = "Allows a version that removes or retypes a feature, or has less history.")
+    private boolean isForced;
 
-  /** Deletes a version. */
-  @Command(
-      name = "drop",
-      description = "Deletes an inactive version and frees its memory.",
-      footer = {"%nExample:", "  freshpipe drop card_activity 1"})
-  public static final class Drop extends ViewCommand {
-    Drop() {
-      super("DELETE", "");
+    Promote() {
+      super("/promote");
+    }
+
+    @Override
+    String getQuery() {
+      return isForced ? "?force=true" : "";
     }
   }
 
@@ -59,7 +61,7 @@ public abstract class ViewCommand implements Runnable {
       footer = {"%nExample:", "  freshpipe replay pause card_activity 2"})
   static final class Pause extends ViewCommand {
     Pause() {
-      super("POST", "/pause");
+      super("/pause");
     }
   }
 
@@ -69,7 +71,7 @@ public abstract class ViewCommand implements Runnable {
       footer = {"%nExample:", "  freshpipe replay resume card_activity 2"})
   static final class Resume extends ViewCommand {
     Resume() {
-      super("POST", "/resume");
+      super("/resume");
     }
   }
 
@@ -79,7 +81,7 @@ public abstract class ViewCommand implements Runnable {
       footer = {"%nExample:", "  freshpipe replay cancel card_activity 2"})
   static final class Cancel extends ViewCommand {
     Cancel() {
-      super("POST", "/cancel");
+      super("/cancel");
     }
   }
 }

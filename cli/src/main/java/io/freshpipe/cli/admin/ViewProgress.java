@@ -46,8 +46,20 @@ record ViewProgress(JsonNode view) {
         + (note.isEmpty() ? "" : "; " + note);
   }
 
-  /** Returns why the version failed, or what holds its replay back. */
+  /**
+   * Returns why the version failed, or what throttles its replay, and the number of failed events.
+   */
   String formatNote() {
+    String note = formatStateNote();
+    long failedCount = view.path("failed_event_count").asLong(0);
+    return failedCount == 0
+        ? note
+        : (note.isEmpty() ? "" : note + "; ")
+            + "events that could not be evaluated: "
+            + TextFormats.formatCount(failedCount);
+  }
+
+  private String formatStateNote() {
     if (view.hasNonNull("error")) {
       return view.path("error").asString();
     }

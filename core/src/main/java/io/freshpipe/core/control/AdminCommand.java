@@ -9,8 +9,14 @@ public sealed interface AdminCommand {
    * Adds what a pipeline file defines.
    *
    * @param maxRate the cap on each new replay in events a second, or 0 for none
+   * @param rebuild whether new versions replay all features, instead of reusing stored ones
+   * @param dryRun whether to report the changes without making them
    */
-  record Apply(String yaml, long maxRate) implements AdminCommand {}
+  record Apply(String yaml, long maxRate, boolean rebuild, boolean dryRun) implements AdminCommand {
+    public Apply(String yaml, long maxRate) {
+      this(yaml, maxRate, false, false);
+    }
+  }
 
   /** A command for one version of a view. */
   sealed interface ViewCommand extends AdminCommand {
@@ -28,11 +34,21 @@ public sealed interface AdminCommand {
   /** Removes a version that is not {@code READY}. */
   record Cancel(String view, int version) implements ViewCommand {}
 
-  /** Makes a {@code READY} version active. */
-  record Promote(String view, int version) implements ViewCommand {}
+  /** Makes a {@code READY} version active. {@code force} allows changes that break readers. */
+  record Promote(String view, int version, boolean force) implements ViewCommand {
+    public Promote(String view, int version) {
+      this(view, version, false);
+    }
+  }
 
   /** Removes an inactive version. */
   record Drop(String view, int version) implements ViewCommand {}
+
+  /** Removes all versions of a view. */
+  record DropView(String view) implements AdminCommand {}
+
+  /** Removes a stream that no view uses, and its events. */
+  record DropStream(String stream) implements AdminCommand {}
 
   /** Starts to move all replicas off a node, which then becomes {@code REMOVED}. */
   record Drain(int nodeId) implements AdminCommand {}

@@ -4,6 +4,8 @@ import io.freshpipe.core.control.AdminCommand.Apply;
 import io.freshpipe.core.control.AdminCommand.Cancel;
 import io.freshpipe.core.control.AdminCommand.Drain;
 import io.freshpipe.core.control.AdminCommand.Drop;
+import io.freshpipe.core.control.AdminCommand.DropStream;
+import io.freshpipe.core.control.AdminCommand.DropView;
 import io.freshpipe.core.control.AdminCommand.Pause;
 import io.freshpipe.core.control.AdminCommand.Promote;
 import io.freshpipe.core.control.AdminCommand.Resume;
@@ -12,17 +14,23 @@ import io.freshpipe.core.control.AdminResult.Status;
 import io.freshpipe.core.control.AdminResult.ViewVersion;
 import io.freshpipe.core.pipeline.ApplyOptions;
 import io.freshpipe.core.pipeline.ApplyResult;
+import io.freshpipe.core.pipeline.DefinitionHashes;
 import io.freshpipe.core.pipeline.PipelineCompiler;
 import io.freshpipe.core.pipeline.PipelineException;
+import io.freshpipe.core.pipeline.PromotionCheck;
 import io.freshpipe.protocol.catalog.Catalog;
+import io.freshpipe.protocol.catalog.Catalog.DroppedVersion;
+import io.freshpipe.protocol.catalog.StreamSchema;
 import io.freshpipe.protocol.catalog.ViewDefinition;
 import io.freshpipe.protocol.catalog.ViewEntry;
 import io.freshpipe.protocol.catalog.ViewState;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,6 +44,8 @@ record CommandEffect(AdminResult result, @Nullable Catalog catalog, List<NodeEnt
     return switch (command) {
       case Apply apply -> applyPipeline(apply, metadata.catalog());
       case ViewCommand viewCommand -> changeView(viewCommand, metadata.catalog());
+      case DropView drop -> dropView(drop.view(), metadata.catalog());
+      case DropStream drop -> dropStream(drop.stream(), metadata.catalog());
       case Drain drain -> drainNode(drain.nodeId(), metadata);
     };
   }
@@ -62,7 +72,8 @@ record CommandEffect(AdminResult result, @Nullable Catalog catalog, List<NodeEnt
     ApplyResult applied;
     try {
       applied =
-          PipelineCompiler.apply(catalog, apply.yaml(), new ApplyOptions(apply.maxRate(), false));
+          PipelineCompiler.apply(
+              catalog, apply.yaml(), new ApplyOptions(apply.maxRate(), apply.rebuild()));
     } catch (PipelineException e) {
       return changeNothing(Status.BAD_REQUEST, String.valueOf(e.getMessage()));
     }
@@ -73,10 +84,14 @@ record CommandEffect(AdminResult result, @Nullable Catalog catalog, List<NodeEnt
     }
     boolean isChanged = !applied.catalog().equals(catalog);
     String message =
-        isChanged ? "the pipeline file is applied" : "the pipeline file changes nothing";
+        !isChanged
+            ? "the pipeline file changes nothing"
+            : apply.dryRun()
+                ? "this was a dry run; nothing is changed"
+                : "the pipeline file is applied";
     return new CommandEffect(
         new AdminResult(Status.OK, message, applied.changes(), List.copyOf(views)),
-        isChanged ? applied.catalog() : null,
+        isChanged && !apply.dryRun() ? applied.catalog() : null,
         List.of());
   }
 
@@ -101,9 +116,75 @@ record CommandEffect(AdminResult result, @Nullable Catalog catalog, List<NodeEnt
           changeCatalog(
               subject + " is replaying", changeViewState(catalog, view, ViewState.REPLAYING, null));
       case Cancel _ -> changeCatalog(subject + " is cancelled", removeView(catalog, view));
-      case Promote _ -> changeCatalog(subject + " is active", activateView(catalog, view));
+      case Promote promote -> promoteView(subject, view, promote.force(), catalog);
       case Drop _ -> changeCatalog(subject + " is dropped", removeView(catalog, view));
     };
+  }
+
+  private static CommandEffect promoteView(
+      String subject, ViewEntry view, boolean isForced, Catalog catalog) {
+    ViewEntry active = catalog.findView(view.definition().name(), Catalog.ACTIVE_VERSION);
+    if (!isForced && active != null && active.state() == ViewState.READY) {
+      List<String> changes =
+          PromotionCheck.findBreakingChanges(active.definition(), view.definition(), catalog);
+      if (!changes.isEmpty()) {
+        return changeNothing(
+            Status.CONFLICT,
+            "%s may break the readers of version %d: %s; to promote it anyway, use --force (?force=true in HTTP)"
+                .formatted(subject, active.definition().version(), String.join("; ", changes)));
+      }
+    }
+    return changeCatalog(subject + " is active", activateView(catalog, view));
+  }
+
+  private static CommandEffect dropView(String name, Catalog catalog) {
+    List<ViewEntry> versions =
+        catalog.views().stream().filter(view -> view.definition().name().equals(name)).toList();
+    return versions.isEmpty()
+        ? changeNothing(Status.BAD_REQUEST, "view " + name + " does not exist")
+        : changeCatalog(
+            "all versions of view " + name + " are dropped", removeVersions(catalog, versions));
+  }
+
+  private static CommandEffect dropStream(String name, Catalog catalog) {
+    StreamSchema stream = catalog.findStream(name);
+    if (stream == null) {
+      return changeNothing(Status.BAD_REQUEST, "stream " + name + " does not exist");
+    }
+    List<String> readers =
+        catalog.views().stream()
+            .map(ViewEntry::definition)
+            .filter(
+                view ->
+                    view.features().stream().anyMatch(feature -> feature.streamId() == stream.id()))
+            .map(view -> view.name() + " version " + view.version())
+            .toList();
+    if (!readers.isEmpty()) {
+      return changeNothing(
+          Status.CONFLICT,
+          "stream "
+              + name
+              + " is used by "
+              + String.join(", ", readers)
+              + "; drop those versions first");
+    }
+    return changeCatalog(
+        "stream " + name + " is dropped",
+        catalog.withStreams(
+            catalog.streams().stream().filter(other -> other.id() != stream.id()).toList()));
+  }
+
+  /** Removes versions, and reserves their numbers for their definitions. */
+  private static Catalog removeVersions(Catalog catalog, List<ViewEntry> removedViews) {
+    Set<DroppedVersion> droppedVersions = new LinkedHashSet<>(catalog.droppedVersions());
+    for (ViewEntry removed : removedViews) {
+      ViewDefinition view = removed.definition();
+      droppedVersions.add(
+          new DroppedVersion(view.name(), view.version(), DefinitionHashes.computeHash(view)));
+    }
+    return catalog
+        .withViews(catalog.views().stream().filter(view -> !removedViews.contains(view)).toList())
+        .withDroppedVersions(List.copyOf(droppedVersions));
   }
 
   /** Returns why the view's state forbids the command, or null. */
@@ -128,9 +209,8 @@ record CommandEffect(AdminResult result, @Nullable Catalog catalog, List<NodeEnt
 
   /** Removes a version. If it was active, the newest remaining one takes over, READY ones first. */
   private static Catalog removeView(Catalog catalog, ViewEntry removed) {
-    List<ViewEntry> views = catalog.views().stream().filter(view -> !view.equals(removed)).toList();
-    Catalog remaining = catalog.withViews(views);
-    return views.stream()
+    Catalog remaining = removeVersions(catalog, List.of(removed));
+    return remaining.views().stream()
         .filter(view -> removed.active() && haveSameName(view, removed))
         .max(
             Comparator.comparing((ViewEntry view) -> view.state() == ViewState.READY)

@@ -135,11 +135,11 @@ final class CommandQueue {
     channel.sendMessage(command.originId, new AdminReply(command.request.requestId(), result));
   }
 
-  /** Evaluates a command. A pipeline file is compiled off the event loop; null means "not yet". */
+  /** Evaluates a command. SQL is parsed off the event loop; null means "not yet". */
   private @Nullable CommandEffect evaluateCommand(
       PendingCommand pending, ClusterMetadata metadata) {
     AdminCommand command = pending.request.command();
-    if (!(command instanceof AdminCommand.Apply)) {
+    if (!(command instanceof AdminCommand.Apply || command instanceof AdminCommand.Promote)) {
       return CommandEffect.evaluateCommand(command, metadata);
     }
     if (metadata.catalog().equals(pending.compiledCatalog)) {

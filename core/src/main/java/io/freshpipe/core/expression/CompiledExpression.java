@@ -12,6 +12,7 @@ public final class CompiledExpression {
 
   public static final int NO_INPUT = -1;
   public static final int TIME_INPUT = -2;
+  public static final int MAX_COMPUTED_STRING_BYTES = 8192;
 
   private final FieldType type;
   private final int[] inputIndexes;
@@ -42,8 +43,22 @@ public final class CompiledExpression {
     return plainInputIndex;
   }
 
-  /** Evaluates the expression. An overflow or an invalid argument sets the error state. */
+  /**
+   * Evaluates the expression. An overflow, an invalid argument or a computed string above {@link
+   * #MAX_COMPUTED_STRING_BYTES} sets the error state.
+   */
   public void evaluate(FieldValues input, Value result) {
     evaluator.evaluate(input, result);
+    if (type == FieldType.STRING
+        && plainInputIndex == NO_INPUT
+        && !result.isNull()
+        && !result.isError()
+        && result.getStringLength() > MAX_COMPUTED_STRING_BYTES) {
+      result.setError(
+          "the result has "
+              + result.getStringLength()
+              + " bytes; the limit is "
+              + MAX_COMPUTED_STRING_BYTES);
+    }
   }
 }

@@ -1,6 +1,7 @@
 package io.freshpipe.core.expression;
 
 import io.freshpipe.core.expression.Scope.Variable;
+import io.freshpipe.protocol.catalog.Catalog;
 import io.freshpipe.protocol.catalog.FeatureFunction;
 import io.freshpipe.protocol.catalog.FieldType;
 import io.freshpipe.protocol.catalog.StreamSchema;
@@ -9,6 +10,7 @@ import io.freshpipe.protocol.catalog.ViewDefinition.Feature;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** The scopes of a view's expressions, and the types of its features. */
@@ -69,6 +71,21 @@ public final class ViewScopes {
       scope = scope.addVariable(derived.name(), expression.getType());
     }
     return List.copyOf(expressions);
+  }
+
+  /** Returns each feature's {@link #getResultType}. This parses SQL. */
+  public static List<FieldType> analyzeResultTypes(ViewDefinition view, Catalog catalog) {
+    List<FieldType> types = new ArrayList<>();
+    for (Feature feature : view.features()) {
+      String value = feature.value();
+      Scope scope =
+          createStreamScope(Objects.requireNonNull(catalog.findStream(feature.streamId())));
+      types.add(
+          getResultType(
+              feature.function(),
+              value == null ? null : ExpressionCompiler.analyze(value, scope).type()));
+    }
+    return types;
   }
 
   /**

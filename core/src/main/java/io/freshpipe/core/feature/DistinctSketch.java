@@ -27,7 +27,17 @@ final class DistinctSketch {
   private static final Hasher64 HASHER = Hashing.komihash5_0();
   private static final BucketLayout COUNT_LAYOUT = new BucketLayout();
   private static final int COUNT_COLUMN =
-      COUNT_LAYOUT.addGroup(new Input(0, Input.NONE, Input.NONE, FieldType.LONG, 0)).countColumn;
+      COUNT_LAYOUT.addGroup(
+              new Input(
+                  0,
+                  Input.NONE,
+                  Input.NONE,
+                  FieldType.LONG,
+                  0,
+                  Long.MIN_VALUE,
+                  Long.MIN_VALUE,
+                  false))
+          .countColumn;
 
   private final Window window;
   private final List<BucketMap> levels = new ArrayList<>();

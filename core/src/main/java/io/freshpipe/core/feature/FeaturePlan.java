@@ -16,10 +16,21 @@ sealed interface FeaturePlan {
       implements FeaturePlan {}
 
   /** A {@code last}, or with {@code isList} a {@code last_n}, over {@link RecentValues}. */
-  record Recent(int sectionIndex, boolean isList) implements FeaturePlan {}
+  record Recent(int sectionIndex, boolean isList, int limit) implements FeaturePlan {}
 
   /** A {@code count_distinct} over a {@link DistinctCounter}. */
   record Distinct(int sectionIndex, Window window) implements FeaturePlan {}
+
+  /**
+   * Where a feature finds the effects of {@link UpdateExtension}s.
+   *
+   * @param cappedSectionIndex its {@link CappedValues}, or {@link #NO_SECTION}
+   * @param failureSectionIndex its stream's {@link FailureTimes}, or {@link #NO_SECTION}
+   */
+  record ExtensionPlan(
+      Input input, Window window, int cappedSectionIndex, int failureSectionIndex) {
+    static final int NO_SECTION = -1;
+  }
 
   /** The merge of a series' buckets in one window, which the window's features share. */
   record TotalPlan(int sectionIndex, Window window, BucketLayout layout) {}

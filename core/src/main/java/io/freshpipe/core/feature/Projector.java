@@ -8,7 +8,6 @@ public final class Projector {
   private final ViewProgram program;
   private final StreamProjector[] streams;
   private long evictionTime = Long.MIN_VALUE;
-  private long errorCount;
 
   Projector(ViewProgram program) {
     this.program = program;
@@ -25,8 +24,8 @@ public final class Projector {
   }
 
   /**
-   * Appends the event's update to {@code output}, unless it affects no feature. An expression that
-   * fails counts as null.
+   * Appends the event's update to {@code output}, unless it affects no feature. An event for which
+   * an expression fails is left out of its features, which become incomplete.
    *
    * @param offset must ascend for each key and stream. It is not stored, because the order of the
    *     updates already encodes it.
@@ -43,15 +42,15 @@ public final class Projector {
     StreamPlan plan = program.findStream(streamId);
     if (plan != null) {
       StreamProjector stream = streams[plan.index];
-      errorCount += stream.projectEvent(event, backfill, evictionTime);
+      stream.projectEvent(event, backfill, evictionTime);
       if (stream.updates.hasAnyInput(0)) {
         stream.updates.writeUpdate(0, output.beginUpdate(keyArray, keyStart, keyLength));
       }
     }
   }
 
-  /** Returns the number of failed evaluations. A value that its condition excludes is not one. */
-  public long getErrorCount() {
-    return errorCount;
+  /** Returns the number of events that were left out of a feature because an evaluation failed. */
+  public long getFailedEventCount() {
+    return Arrays.stream(streams).mapToLong(StreamProjector::getFailedEventCount).sum();
   }
 }

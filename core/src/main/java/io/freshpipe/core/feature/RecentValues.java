@@ -8,10 +8,12 @@ import java.util.Arrays;
 
 /**
  * The {@code limit} values with the highest ranks, for {@code last} and {@code last_n}. A window
- * has no upper edge, so these include the newest values of the window at any time.
+ * has no upper edge, so these include the newest values of the window at any time. Values with a
+ * capped order time are in {@link CappedValues} instead.
  */
 final class RecentValues extends RowSection {
   private static final int STRING_OVERHEAD_BYTES = 24;
+  private static final byte[] NO_BYTES = new byte[0];
 
   private final Input input;
   private final Window window;
@@ -24,6 +26,8 @@ final class RecentValues extends RowSection {
   private int start;
   private int end;
   private long minEventTime;
+  // Whether the only entry of a last is a kept null.
+  private boolean isNull;
 
   RecentValues(Input input, Window window, int limit) {
     this.input = input;
@@ -36,6 +40,7 @@ final class RecentValues extends RowSection {
   void reset(long evictionTime) {
     start = 0;
     end = 0;
+    isNull = false;
     setEvictionTime(evictionTime);
   }
 
@@ -50,9 +55,14 @@ final class RecentValues extends RowSection {
     int newest = -1;
     long newestRank = Long.MIN_VALUE;
     for (int i = updateStart; i < updateEnd; i++) {
-      if (presence[i] != 0 && limit > 1) {
+      UpdateExtension extension = updates.extensions[i];
+      boolean isCandidate =
+          extension == null
+              ? presence[i] != 0
+              : !extension.isOrderTimeCapped && updates.hasValueOrNull(input, i);
+      if (isCandidate && limit > 1) {
         addUpdate(updates, i);
-      } else if (presence[i] != 0 && updates.ranks[i] >= newestRank) {
+      } else if (isCandidate && updates.ranks[i] >= newestRank) {
         newest = i;
         newestRank = updates.ranks[i];
       }
@@ -74,7 +84,10 @@ final class RecentValues extends RowSection {
       start++;
     }
     int index = insertEntry(rank);
-    if (isString) {
+    isNull = updates.presence[input.index()][update] == 0;
+    if (isNull) {
+      strings[index] = NO_BYTES;
+    } else if (isString) {
       strings[index] = updates.copyString(input, update, strings[index]);
     } else {
       values[index] = updates.values[input.valueIndex()][update];
@@ -86,10 +99,17 @@ final class RecentValues extends RowSection {
     return end - findFirstIndex(window.computeMinEventTime(evaluatedAt));
   }
 
+  /** Returns the rank of a value. The newest has {@code position} 0. */
+  long getRank(int position) {
+    return ranks[end - 1 - position];
+  }
+
   /** Loads a value into {@code result}. The newest has {@code position} 0. */
   void loadValue(int position, Value result) {
     int index = end - 1 - position;
-    if (isString) {
+    if (isNull) {
+      result.setNull();
+    } else if (isString) {
       result.setString(strings[index], 0, strings[index].length);
     } else {
       result.setLong(values[index]);
@@ -110,7 +130,10 @@ final class RecentValues extends RowSection {
   void writeTo(ByteWriter output, SectionScratch scratch) {
     for (int i = start; i < end; i++) {
       output.writeVarLong(ranks[i] - (i == start ? 0 : ranks[i - 1]));
-      if (isString) {
+      if (isNull) {
+        // A kept null is a rank without a value.
+        return;
+      } else if (isString) {
         output.writeBytes(strings[i]);
       } else {
         ValueCodec.writeBits(input.type(), values[i], output);
@@ -124,7 +147,10 @@ final class RecentValues extends RowSection {
     while (source.hasRemaining()) {
       rank += source.readVarLong();
       int index = insertEntry(rank);
-      if (isString) {
+      isNull = input.keepsNulls() && !source.hasRemaining();
+      if (isNull) {
+        strings[index] = NO_BYTES;
+      } else if (isString) {
         strings[index] = source.readBytes();
       } else {
         values[index] = ValueCodec.readBits(input.type(), source);

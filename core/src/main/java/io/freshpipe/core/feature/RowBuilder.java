@@ -57,7 +57,20 @@ public final class RowBuilder {
 
   /** Adds the records from {@code start} to {@code end - 1}. Offsets ascend in each stream. */
   public void addRun(int sourceIndex, int start, int end) {
-    Updates updates = sources.get(sourceIndex).updates;
+    StreamProjector source = sources.get(sourceIndex);
+    for (int rangeStart = start; rangeStart < end; ) {
+      int rangeEnd = source.projectRecords(rangeStart, end);
+      addUpdates(source.updates, rangeStart, rangeEnd);
+      rangeStart = rangeEnd;
+    }
+  }
+
+  /** See {@link Projector#getFailedEventCount}. */
+  public long getFailedEventCount() {
+    return sources.stream().mapToLong(StreamProjector::getFailedEventCount).sum();
+  }
+
+  private void addUpdates(Updates updates, int start, int end) {
     if (row != null || end - start > MAX_APPENDED_RECORD_COUNT) {
       (row == null ? openRow() : row).addUpdates(updates, start, end, workspace.scratch);
       return;

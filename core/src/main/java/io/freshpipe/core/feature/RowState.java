@@ -84,6 +84,11 @@ final class RowState {
 
   /** See {@link RowSection#addUpdates}. Sections that all updates are too old for stay encoded. */
   void addUpdates(Updates updates, int start, int end, SectionScratch scratch) {
+    if (updates.hasExtension(start, end)) {
+      for (int index : updates.stream.extensionSectionIndexes) {
+        openSection(index).addUpdates(updates, start, end, scratch);
+      }
+    }
     long maxRank = updates.ranks[start];
     for (int i = start + 1; i < end; i++) {
       maxRank = Math.max(maxRank, updates.ranks[i]);

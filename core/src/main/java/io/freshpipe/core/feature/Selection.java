@@ -64,6 +64,9 @@ final class Selection extends Accumulator {
   }
 
   private void mergeValue(BucketPage total, boolean isEmpty, BucketPage page, int index) {
+    if (isFirst && isEmpty) {
+      total.cells[column + 1] = page.cells[index + 1];
+    }
     if (isString) {
       byte[] candidate = page.strings[index];
       if (isEmpty
@@ -110,6 +113,11 @@ final class Selection extends Accumulator {
     } else {
       result.setLong(total.cells[column]);
     }
+  }
+
+  /** Returns the rank of the {@code first} value in a {@code total} that is not empty. */
+  long getFirstRank(BucketPage total) {
+    return total.cells[column + 1];
   }
 
   /** Returns a lower bound of the bucket's ranks, relative to which a rank takes fewer bytes. */

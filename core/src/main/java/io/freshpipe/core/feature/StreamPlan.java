@@ -28,6 +28,9 @@ final class StreamPlan {
   final Input[] inputs;
   final int[] sectionIndexes;
 
+  /** The sections that only updates with an {@link UpdateExtension} affect, in any order. */
+  final int[] extensionSectionIndexes;
+
   /** For each operand, the inputs that need its value and not only its presence. */
   final int[][] consumerInputs;
 
@@ -40,12 +43,14 @@ final class StreamPlan {
       List<Operand> operands,
       List<Input> inputs,
       BitSet valueInputs,
-      BitSet sectionIndexes) {
+      BitSet sectionIndexes,
+      BitSet extensionSectionIndexes) {
     this.streamId = streamId;
     this.index = index;
     this.operands = operands.toArray(Operand[]::new);
     this.inputs = inputs.toArray(Input[]::new);
     this.sectionIndexes = sectionIndexes.stream().toArray();
+    this.extensionSectionIndexes = extensionSectionIndexes.stream().toArray();
     consumerInputs = new int[operands.size()][];
     Arrays.setAll(
         consumerInputs,

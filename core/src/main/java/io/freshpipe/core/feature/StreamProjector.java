@@ -5,9 +5,12 @@ import io.freshpipe.protocol.ByteWriter;
 import io.freshpipe.protocol.catalog.FieldType;
 import io.freshpipe.protocol.record.FieldValues;
 import io.freshpipe.protocol.record.RecordBlock;
+import io.freshpipe.protocol.record.RecordTimes;
 import io.freshpipe.protocol.record.ValueTag;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** Evaluates a view's operands and inputs on events of one stream, into {@link #updates}. */
 final class StreamProjector {
@@ -17,12 +20,27 @@ final class StreamProjector {
   private static final byte NONZERO_VALUE = 3;
   private static final byte ERROR = 4;
 
+  /** A block's strings are evaluated in ranges of records that end once they reach this size. */
+  private static final int TARGET_STRING_BYTES = 256 * 1024;
+
   final Updates updates;
   private final StreamPlan stream;
   private final Value result = new Value();
   // Indexed by an operand's index plus 1. The first element stands for Input.NONE.
   private final byte[][] states;
   private final ByteWriter computedStrings = new ByteWriter(0);
+  // The string operands of the block that have no column.
+  private final BitSet computedOperands = new BitSet();
+  private final long maxMinOrderTime;
+  private final boolean hasKeptNulls;
+  private @Nullable RecordBlock block;
+  private long evictionTime;
+  private long minBlockTime;
+  private long maxBlockTime;
+  private int projectedEnd;
+  // Whether an evaluation has failed in the current event or block.
+  private boolean hasError;
+  private long failedEventCount;
 
   StreamProjector(StreamPlan stream, int capacity) {
     this.stream = stream;
@@ -30,76 +48,158 @@ final class StreamProjector {
     states = new byte[stream.operands.length + 1][];
     Arrays.setAll(states, _ -> new byte[capacity]);
     Arrays.fill(states[0], NONZERO_VALUE);
+    maxMinOrderTime =
+        Arrays.stream(stream.inputs).mapToLong(Input::minOrderTime).max().orElseThrow();
+    hasKeptNulls = Arrays.stream(stream.inputs).anyMatch(Input::keepsNulls);
   }
 
-  /** Makes the event update 0, and returns the number of expressions that failed and were used. */
-  int projectEvent(FieldValues event, boolean backfill, long evictionTime) {
+  /** Returns the number of events that were left out of a feature because an evaluation failed. */
+  long getFailedEventCount() {
+    return failedEventCount;
+  }
+
+  /** Makes the event update 0. */
+  void projectEvent(FieldValues event, boolean backfill, long newEvictionTime) {
+    evictionTime = newEvictionTime;
+    hasError = false;
     long eventTime = event.getTimeMillis();
     long age = Window.computeAge(eventTime, evictionTime);
-    updates.ranks[0] = Updates.computeRank(eventTime, backfill);
-    int combinedStates = 0;
+    setTimes(0, eventTime, event.getSourceTimeMillis(), backfill);
     for (int i = 0; i < stream.operands.length; i++) {
       states[i + 1][0] = age <= stream.operands[i].maxAge() ? evaluateOperand(i, event, 0) : NULL;
-      combinedStates |= states[i + 1][0];
     }
     for (Input input : stream.inputs) {
       byte isPresent =
           combineStates(states[input.whereIndex() + 1][0], states[input.valueIndex() + 1][0]);
-      updates.presence[input.index()][0] = age <= input.maxAge() ? isPresent : 0;
+      updates.presence[input.index()][0] = isInTimeRange(input, eventTime) ? isPresent : 0;
     }
-    return (combinedStates & ERROR) == 0 ? 0 : countErrors();
+    completeExtensions(0, 1);
   }
 
-  /** Makes each record of the block the update with the same index. */
-  void projectBlock(RecordBlock block, long evictionTime) {
-    int count = block.getRecordCount();
-    long[] times = block.getEventTimes();
-    long minTime = Long.MAX_VALUE;
-    long maxTime = Long.MIN_VALUE;
+  /** Starts a block, which must not change while {@link #projectRecords} is called for it. */
+  void projectBlock(RecordBlock newBlock, long newEvictionTime) {
+    block = newBlock;
+    evictionTime = newEvictionTime;
+    hasError = false;
+    projectedEnd = 0;
+    int count = newBlock.getRecordCount();
+    long[] times = newBlock.getEventTimes();
+    minBlockTime = Long.MAX_VALUE;
+    maxBlockTime = Long.MIN_VALUE;
     for (int i = 0; i < count; i++) {
-      updates.ranks[i] = Updates.computeRank(times[i], block.isBackfill(i));
-      minTime = Math.min(minTime, times[i]);
-      maxTime = Math.max(maxTime, times[i]);
+      setTimes(i, times[i], newBlock.getSourceTime(i), newBlock.isBackfill(i));
+      minBlockTime = Math.min(minBlockTime, times[i]);
+      maxBlockTime = Math.max(maxBlockTime, times[i]);
     }
-    computedStrings.truncate(0);
+    computedOperands.clear();
     for (int i = 0; i < stream.operands.length; i++) {
       StreamPlan.Operand operand = stream.operands[i];
-      if (Window.computeAge(maxTime, evictionTime) <= operand.maxAge()) {
-        RecordBlock.Column column =
-            operand.fieldIndex() < 0 ? null : block.findColumn(operand.fieldIndex());
-        if (column == null) {
-          evaluateRecords(i, block, evictionTime);
-        } else {
-          copyColumn(i, column, count);
+      if (Window.computeAge(maxBlockTime, evictionTime) > operand.maxAge()) {
+        continue;
+      }
+      RecordBlock.Column column =
+          operand.fieldIndex() < 0 ? null : newBlock.findColumn(operand.fieldIndex());
+      if (column != null) {
+        copyColumn(i, column, count);
+      } else if (operand.type() == FieldType.STRING) {
+        computedOperands.set(i);
+      } else {
+        for (int record = 0; record < count; record++) {
+          evaluateRecord(i, newBlock, record);
         }
       }
     }
+  }
+
+  /**
+   * Makes records of the block, from {@code start} on, the updates with the same indexes. Earlier
+   * updates become invalid, so {@code start} must not decrease.
+   *
+   * @return the end of the projected records: above {@code start}, and at most {@code end}
+   */
+  int projectRecords(int start, int end) {
+    if (start >= projectedEnd) {
+      RecordBlock records = Objects.requireNonNull(block);
+      projectedEnd =
+          computedOperands.isEmpty() ? records.getRecordCount() : evaluateStrings(records, start);
+      computePresence(records.getEventTimes(), start, projectedEnd);
+      completeExtensions(start, projectedEnd);
+    }
+    return Math.min(end, projectedEnd);
+  }
+
+  private void setTimes(int update, long eventTime, long sourceTime, boolean backfill) {
+    updates.ranks[update] = Updates.computeRank(eventTime, backfill);
+    updates.extensions[update] = null;
+    long maxOrderTime = RecordTimes.computeOrderTime(Long.MAX_VALUE, sourceTime, backfill);
+    if (eventTime >= maxOrderTime) {
+      UpdateExtension extension = updates.openExtension(update);
+      extension.isOrderTimeCapped = true;
+      extension.skewMillis = eventTime - maxOrderTime;
+    }
+  }
+
+  private boolean isInTimeRange(Input input, long eventTime) {
+    return Window.computeAge(eventTime, evictionTime) <= input.maxAge()
+        && eventTime >= input.minEventTime();
+  }
+
+  private void computePresence(long[] times, int start, int end) {
     for (Input input : stream.inputs) {
       byte[] presence = updates.presence[input.index()];
-      if (Window.computeAge(maxTime, evictionTime) > input.maxAge()) {
-        Arrays.fill(presence, 0, count, (byte) 0);
+      if (!isInTimeRange(input, maxBlockTime)) {
+        Arrays.fill(presence, start, end, (byte) 0);
         continue;
       }
-      combineColumns(
-          states[input.whereIndex() + 1], states[input.valueIndex() + 1], presence, count);
-      if (Window.computeAge(minTime, evictionTime) > input.maxAge()) {
-        clearBefore(evictionTime - input.maxAge(), times, presence, count);
+      byte[] where = states[input.whereIndex() + 1];
+      byte[] value = states[input.valueIndex() + 1];
+      for (int i = start; i < end; i++) {
+        presence[i] = combineStates(where[i], value[i]);
+      }
+      if (Window.computeAge(minBlockTime, evictionTime) > input.maxAge()) {
+        clearBefore(evictionTime - input.maxAge(), times, presence, start, end);
+      }
+      if (minBlockTime < input.minEventTime()) {
+        clearBefore(input.minEventTime(), times, presence, start, end);
       }
     }
+  }
+
+  /** Applies the minimum order times, and records failures and kept nulls. */
+  private void completeExtensions(int start, int end) {
+    for (int i = start; i < end; i++) {
+      UpdateExtension extension = updates.extensions[i];
+      long eventTime = Updates.extractEventTime(updates.ranks[i]);
+      long orderTime = extension == null ? eventTime : eventTime - extension.skewMillis;
+      if (hasError || hasKeptNulls || orderTime < maxMinOrderTime) {
+        completeExtension(i, eventTime, orderTime);
+      }
+    }
+  }
+
+  private void completeExtension(int update, long eventTime, long orderTime) {
+    boolean hasFailed = false;
+    for (Input input : stream.inputs) {
+      byte where = states[input.whereIndex() + 1][update];
+      byte value = states[input.valueIndex() + 1][update];
+      if (!isInTimeRange(input, eventTime) || orderTime < input.minOrderTime()) {
+        updates.presence[input.index()][update] = 0;
+      } else if (where == ERROR || (where == NONZERO_VALUE && value == ERROR)) {
+        updates.openExtension(update).failedInputs.set(input.index());
+        hasFailed = true;
+      } else if (where == NONZERO_VALUE && value == NULL && input.keepsNulls()) {
+        updates.openExtension(update).nullInputs.set(input.index());
+      }
+    }
+    failedEventCount += hasFailed ? 1 : 0;
   }
 
   private static byte combineStates(byte whereState, byte valueState) {
     return (byte) ((whereState >> 1) & valueState & 1);
   }
 
-  private static void combineColumns(byte[] where, byte[] value, byte[] presence, int count) {
-    for (int i = 0; i < count; i++) {
-      presence[i] = combineStates(where[i], value[i]);
-    }
-  }
-
-  private static void clearBefore(long minTime, long[] times, byte[] presence, int count) {
-    for (int i = 0; i < count; i++) {
+  private static void clearBefore(long minTime, long[] times, byte[] presence, int start, int end) {
+    for (int i = start; i < end; i++) {
       presence[i] &= (byte) ((minTime - 1 - times[i]) >>> (Long.SIZE - 1));
     }
   }
@@ -136,29 +236,40 @@ final class StreamProjector {
     }
   }
 
-  /** Evaluates an operand record by record, and copies its strings into one array. */
-  private void evaluateRecords(int operandIndex, RecordBlock block, long evictionTime) {
-    StreamPlan.Operand operand = stream.operands[operandIndex];
-    long[] times = block.getEventTimes();
-    byte[] operandStates = states[operandIndex + 1];
-    for (int i = 0; i < block.getRecordCount(); i++) {
-      if (Window.computeAge(times[i], evictionTime) <= operand.maxAge()) {
-        operandStates[i] = evaluateOperand(operandIndex, block.selectRecord(i), i);
-        if (operand.type() == FieldType.STRING && (operandStates[i] & VALUE) != 0) {
-          updates.values[operandIndex][i] =
+  /** Evaluates strings from record {@code start} on into one array, and returns the end record. */
+  private int evaluateStrings(RecordBlock records, int start) {
+    computedStrings.truncate(0);
+    int end = start;
+    for (;
+        end < records.getRecordCount() && computedStrings.getSize() < TARGET_STRING_BYTES;
+        end++) {
+      for (int i = computedOperands.nextSetBit(0); i >= 0; i = computedOperands.nextSetBit(i + 1)) {
+        evaluateRecord(i, records, end);
+        if ((states[i + 1][end] & VALUE) != 0) {
+          updates.values[i][end] =
               Updates.packString(computedStrings.getSize(), result.getStringLength());
           computedStrings.writeRaw(
               result.getStringArray(), result.getStringStart(), result.getStringLength());
         }
       }
     }
-    updates.stringArrays[operandIndex] = computedStrings.getArray();
+    computedOperands.stream().forEach(i -> updates.stringArrays[i] = computedStrings.getArray());
+    return end;
+  }
+
+  private void evaluateRecord(int operandIndex, RecordBlock records, int record) {
+    long age = Window.computeAge(Updates.extractEventTime(updates.ranks[record]), evictionTime);
+    states[operandIndex + 1][record] =
+        age <= stream.operands[operandIndex].maxAge()
+            ? evaluateOperand(operandIndex, records.selectRecord(record), record)
+            : NULL;
   }
 
   private byte evaluateOperand(int operandIndex, FieldValues event, int updateIndex) {
     StreamPlan.Operand operand = stream.operands[operandIndex];
     if (operand.fieldIndex() < 0) {
       operand.expression().evaluate(event, result);
+      hasError |= result.isError();
     } else {
       loadField(operand.fieldIndex(), operand.type(), event);
     }
@@ -188,18 +299,5 @@ final class StreamProjector {
     } else {
       result.setDouble(event.getDouble(field));
     }
-  }
-
-  /** Counts the failed operands of update 0, except values that their conditions exclude. */
-  private int countErrors() {
-    BitSet failedOperands = new BitSet();
-    for (Input input : stream.inputs) {
-      boolean isSelected = states[input.whereIndex() + 1][0] == NONZERO_VALUE;
-      int operandIndex = isSelected ? input.valueIndex() : input.whereIndex();
-      if (states[operandIndex + 1][0] == ERROR) {
-        failedOperands.set(operandIndex);
-      }
-    }
-    return failedOperands.cardinality();
   }
 }

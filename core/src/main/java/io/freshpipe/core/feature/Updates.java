@@ -1,9 +1,11 @@
 package io.freshpipe.core.feature;
 
+import io.freshpipe.core.expression.Value;
 import io.freshpipe.protocol.ByteReader;
 import io.freshpipe.protocol.ByteWriter;
 import io.freshpipe.protocol.catalog.FieldType;
 import java.util.Arrays;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,7 +14,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <pre>
  * varint  the stream's position in the view
- * int64   rank: 2 * event time, plus 1 for a live event
+ * int64   rank: 2 * event time, plus 1 for a live event; with bit 62 inverted if an extension follows
+ * byte*   the {@link UpdateExtension}, if any
  * byte*   one presence bit for each input
  * value*  each value that a present input needs, in operand order
  * </pre>
@@ -21,9 +24,11 @@ import org.jspecify.annotations.Nullable;
  */
 final class Updates {
   private static final byte[] NO_BYTES = new byte[0];
+  private static final long EXTENSION_BIT = 1L << 62;
 
   final StreamPlan stream;
   final long[] ranks;
+  final @Nullable UpdateExtension[] extensions;
 
   /** For each input, 1 for the updates in which it is present, and otherwise 0. */
   final byte[][] presence;
@@ -37,6 +42,7 @@ final class Updates {
   Updates(StreamPlan stream, int capacity) {
     this.stream = stream;
     ranks = new long[capacity];
+    extensions = new UpdateExtension[capacity];
     presence = new byte[stream.inputs.length][];
     Arrays.setAll(presence, _ -> new byte[capacity]);
     values = new long[stream.operands.length][];
@@ -72,12 +78,57 @@ final class Updates {
         return true;
       }
     }
+    UpdateExtension extension = extensions[index];
+    return extension != null
+        && !(extension.failedInputs.isEmpty() && extension.nullInputs.isEmpty());
+  }
+
+  /** Returns whether {@code input} is present in update {@code index}, or is a kept null. */
+  boolean hasValueOrNull(Input input, int index) {
+    UpdateExtension extension = extensions[index];
+    return presence[input.index()][index] != 0
+        || (extension != null && extension.nullInputs.get(input.index()));
+  }
+
+  boolean hasExtension(int start, int end) {
+    for (int i = start; i < end; i++) {
+      if (extensions[i] != null) {
+        return true;
+      }
+    }
     return false;
+  }
+
+  /** Returns the extension of update {@code index}, and adds one if it has none. */
+  UpdateExtension openExtension(int index) {
+    UpdateExtension extension =
+        Objects.requireNonNullElseGet(extensions[index], UpdateExtension::new);
+    extensions[index] = extension;
+    return extension;
+  }
+
+  /** Loads the value of {@code input} in update {@code index}, or null if it is not present. */
+  void loadValue(Input input, int index, Value result) {
+    long value = values[input.valueIndex()][index];
+    if (presence[input.index()][index] == 0) {
+      result.setNull();
+    } else if (input.type() == FieldType.STRING) {
+      result.setString(
+          stringArrays[input.valueIndex()], extractStringStart(value), extractStringLength(value));
+    } else {
+      result.setLong(value);
+    }
   }
 
   void writeUpdate(int index, ByteWriter output) {
     output.writeVarLong(stream.index);
-    output.writeLong(ranks[index]);
+    UpdateExtension extension = extensions[index];
+    if (extension == null) {
+      output.writeLong(ranks[index]);
+    } else {
+      output.writeLong(ranks[index] ^ EXTENSION_BIT);
+      extension.writeTo(output);
+    }
     int mask = 0;
     for (int i = 0; i < presence.length; i++) {
       mask |= presence[i][index] << (i % Byte.SIZE);
@@ -102,7 +153,11 @@ final class Updates {
 
   /** Decodes an update after its stream position. Strings refer to the array of {@code input}. */
   void readUpdate(int index, ByteReader input) {
-    ranks[index] = input.readLong();
+    long encodedRank = input.readLong();
+    // Bit 62 of a rank equals its sign bit.
+    boolean isExtended = (encodedRank ^ (encodedRank << 1)) < 0;
+    ranks[index] = isExtended ? encodedRank ^ EXTENSION_BIT : encodedRank;
+    extensions[index] = isExtended ? UpdateExtension.readFrom(input) : null;
     int mask = 0;
     for (int i = 0; i < presence.length; i++) {
       mask = i % Byte.SIZE == 0 ? input.readByte() : mask >>> 1;

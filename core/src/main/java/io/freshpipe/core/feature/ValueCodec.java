@@ -5,6 +5,7 @@ import io.freshpipe.protocol.ByteReader;
 import io.freshpipe.protocol.ByteWriter;
 import io.freshpipe.protocol.catalog.FieldType;
 import io.freshpipe.protocol.record.ValueTag;
+import java.math.BigInteger;
 
 /** Encodes values. The bits of a value are a long, a boolean as 0 or 1, or the bits of a double. */
 final class ValueCodec {
@@ -29,6 +30,36 @@ final class ValueCodec {
 
   static long readShortDouble(ByteReader input) {
     return Long.reverse(input.readVarLong());
+  }
+
+  /**
+   * Reads a value of an answer. A string refers to the array of {@code input}. A list is skipped
+   * and gives null, and an integer outside the long range gives an error.
+   */
+  static void readTagged(ByteReader input, Value result) {
+    int tag = input.readByte();
+    switch (tag) {
+      case ValueTag.NULL -> result.setNull();
+      case ValueTag.FALSE, ValueTag.TRUE -> result.setBoolean(tag == ValueTag.TRUE);
+      case ValueTag.LONG -> result.setLong(readBits(FieldType.LONG, input));
+      case ValueTag.DOUBLE -> result.setLong(readBits(FieldType.DOUBLE, input));
+      case ValueTag.STRING -> {
+        int length = input.readVarInt();
+        result.setString(input.getArray(), input.skipBytes(length), length);
+      }
+      case ValueTag.LIST -> {
+        for (int remainingCount = input.readVarInt(); remainingCount > 0; remainingCount--) {
+          readTagged(input, result);
+        }
+        result.setNull();
+      }
+      case ValueTag.BIG_INTEGER ->
+          result.setError(
+              "the sum "
+                  + new BigInteger(input.readBytes())
+                  + " is outside the 64-bit integer range");
+      default -> throw new IllegalArgumentException("a feature has the value tag " + tag);
+    }
   }
 
   /** Writes a value of an answer, with its {@link ValueTag}. */

@@ -1,8 +1,10 @@
 package io.freshpipe.core.feature;
 
+import io.freshpipe.core.expression.CompiledExpression;
 import io.freshpipe.core.expression.ExpressionCompiler;
 import io.freshpipe.core.expression.Scope;
 import io.freshpipe.core.expression.ViewScopes;
+import io.freshpipe.core.feature.FeaturePlan.ExtensionPlan;
 import io.freshpipe.core.feature.FeaturePlan.TotalPlan;
 import io.freshpipe.core.feature.ViewProgram.SectionPlan;
 import io.freshpipe.protocol.catalog.Catalog;
@@ -33,6 +35,7 @@ final class ViewPlanner {
   final List<TotalPlan> totals = new ArrayList<>();
   final FeaturePlan[] features;
   final FieldType[] resultTypes;
+  final List<ExtensionPlan> extensions = new ArrayList<>();
 
   private final ViewDefinition view;
   private final Catalog catalog;
@@ -43,6 +46,9 @@ final class ViewPlanner {
   /** Identifies a shared section: a distinct counter, or with a null input a bucket series. */
   private record SectionKey(int streamId, long resolutionMillis, @Nullable Input input) {}
 
+  private record InputKey(
+      int whereIndex, int valueIndex, long minEventTime, long minOrderTime, boolean keepsNulls) {}
+
   private static final class StreamPlanner {
     final int streamId;
     final int index;
@@ -51,7 +57,10 @@ final class ViewPlanner {
     final List<StreamPlan.Operand> operands = new ArrayList<>();
     final BitSet sectionIndexes = new BitSet();
     final List<Input> inputs = new ArrayList<>();
+    final Map<InputKey, Input> inputsByKey = new HashMap<>();
     final BitSet valueInputs = new BitSet();
+    final BitSet extensionSectionIndexes = new BitSet();
+    int failureSectionIndex = ExtensionPlan.NO_SECTION;
 
     StreamPlanner(StreamSchema schema, int index) {
       streamId = schema.id();
@@ -75,14 +84,33 @@ final class ViewPlanner {
       long maxAge = Window.of(feature).computeMaxAge();
       int whereIndex = addOperand(feature.where(), maxAge);
       int valueIndex = addOperand(feature.value(), maxAge);
-      for (Input input : inputs) {
-        if (input.whereIndex() == whereIndex && input.valueIndex() == valueIndex) {
-          return input;
-        }
-      }
       FieldType type = valueIndex == Input.NONE ? FieldType.LONG : operands.get(valueIndex).type();
-      inputs.add(new Input(inputs.size(), whereIndex, valueIndex, type, maxAge));
-      return inputs.getLast();
+      long minEventTime =
+          feature.minEventTime() == ViewDefinition.NO_MIN_EVENT_TIME
+              ? Long.MIN_VALUE
+              : feature.minEventTime();
+      // Retention selects the value that it keeps for a windowless last by order time.
+      long minOrderTime = Window.of(feature).isUnbounded() ? minEventTime : Long.MIN_VALUE;
+      return inputsByKey.computeIfAbsent(
+          new InputKey(whereIndex, valueIndex, minEventTime, minOrderTime, feature.keepsNulls()),
+          _ -> {
+            inputs.add(
+                new Input(
+                    inputs.size(),
+                    whereIndex,
+                    valueIndex,
+                    type,
+                    maxAge,
+                    minEventTime,
+                    minOrderTime,
+                    feature.keepsNulls()));
+            return inputs.getLast();
+          });
+    }
+
+    boolean canFail(int operandIndex) {
+      return operandIndex != Input.NONE
+          && operands.get(operandIndex).fieldIndex() == CompiledExpression.NO_INPUT;
     }
   }
 
@@ -96,6 +124,8 @@ final class ViewPlanner {
         .boxed()
         .sorted(Comparator.comparingLong(i -> -Window.of(definitions.get(i)).computeMaxAge()))
         .forEachOrdered(i -> features[i] = planFeature(i, definitions.get(i)));
+    // These sections come last, so a row without extensions has no bytes for them.
+    definitions.forEach(feature -> extensions.add(planExtensions(feature)));
   }
 
   StreamPlan[] createStreamPlans() {
@@ -108,7 +138,8 @@ final class ViewPlanner {
                     stream.operands,
                     stream.inputs,
                     stream.valueInputs,
-                    stream.sectionIndexes))
+                    stream.sectionIndexes,
+                    stream.extensionSectionIndexes))
         .toArray(StreamPlan[]::new);
   }
 
@@ -128,7 +159,7 @@ final class ViewPlanner {
         boolean isList = function == FeatureFunction.LAST_N;
         int limit = isList ? feature.limit() : 1;
         int index = addSection(stream, window, () -> new RecentValues(input, window, limit));
-        yield new FeaturePlan.Recent(index, isList);
+        yield new FeaturePlan.Recent(index, isList, limit);
       }
       case COUNT_DISTINCT -> {
         int index =
@@ -138,6 +169,37 @@ final class ViewPlanner {
         yield new FeaturePlan.Distinct(index, window);
       }
     };
+  }
+
+  private ExtensionPlan planExtensions(Feature feature) {
+    StreamPlanner stream = Objects.requireNonNull(streams.get(feature.streamId()));
+    Input input = stream.addInput(feature);
+    Window window = Window.of(feature);
+    boolean canFail = stream.canFail(input.whereIndex()) || stream.canFail(input.valueIndex());
+    if (canFail && stream.failureSectionIndex == ExtensionPlan.NO_SECTION) {
+      Input[] inputs = stream.inputs.toArray(Input[]::new);
+      stream.failureSectionIndex = addExtensionSection(stream, () -> new FailureTimes(inputs));
+    }
+    int cappedSectionIndex =
+        switch (feature.function()) {
+          case FIRST -> addExtensionSection(stream, () -> new CappedValues(input, window, 1, true));
+          case LAST -> addExtensionSection(stream, () -> new CappedValues(input, window, 1, false));
+          case LAST_N ->
+              addExtensionSection(
+                  stream, () -> new CappedValues(input, window, feature.limit(), false));
+          default -> ExtensionPlan.NO_SECTION;
+        };
+    return new ExtensionPlan(
+        input,
+        window,
+        cappedSectionIndex,
+        canFail ? stream.failureSectionIndex : ExtensionPlan.NO_SECTION);
+  }
+
+  private int addExtensionSection(StreamPlanner stream, Supplier<RowSection> factory) {
+    stream.extensionSectionIndexes.set(sections.size());
+    sections.add(new SectionPlan(Long.MAX_VALUE, factory));
+    return sections.size() - 1;
   }
 
   private FeaturePlan planBucketed(

@@ -22,6 +22,7 @@ public final class ViewProgram {
   final List<SectionPlan> sections;
   final List<FeaturePlan.TotalPlan> totals;
   final List<FeaturePlan> features;
+  final List<FeaturePlan.ExtensionPlan> extensions;
   final List<FieldType> resultTypes;
   final List<CompiledExpression> derived;
 
@@ -36,6 +37,7 @@ public final class ViewProgram {
     sections = List.copyOf(planner.sections);
     totals = List.copyOf(planner.totals);
     features = List.of(planner.features);
+    extensions = List.copyOf(planner.extensions);
     resultTypes = List.of(planner.resultTypes);
     derived = ViewScopes.compileDerived(definition, resultTypes);
   }

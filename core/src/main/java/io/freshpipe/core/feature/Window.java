@@ -18,9 +18,11 @@ record Window(long windowMillis, long resolutionMillis) {
 
   /** Returns an age above which an event is outside the window, whatever the buckets' phase. */
   long computeMaxAge() {
-    return windowMillis == ViewDefinition.UNBOUNDED_WINDOW
-        ? Long.MAX_VALUE
-        : windowMillis + resolutionMillis;
+    return isUnbounded() ? Long.MAX_VALUE : windowMillis + resolutionMillis;
+  }
+
+  boolean isUnbounded() {
+    return windowMillis == ViewDefinition.UNBOUNDED_WINDOW;
   }
 
   long computeBucket(long eventTime) {
@@ -34,8 +36,6 @@ record Window(long windowMillis, long resolutionMillis) {
 
   /** Returns the lowest event time that is in the window at {@code time}. */
   long computeMinEventTime(long time) {
-    return windowMillis == ViewDefinition.UNBOUNDED_WINDOW
-        ? Long.MIN_VALUE
-        : computeFirstBucket(time) * resolutionMillis;
+    return isUnbounded() ? Long.MIN_VALUE : computeFirstBucket(time) * resolutionMillis;
   }
 }

@@ -1,10 +1,13 @@
 package io.freshpipe.core.pipeline;
 
+import io.freshpipe.core.expression.ViewScopes;
 import io.freshpipe.protocol.ByteWriter;
 import io.freshpipe.protocol.catalog.Catalog;
+import io.freshpipe.protocol.catalog.Catalog.DroppedVersion;
 import io.freshpipe.protocol.catalog.CatalogCodec;
 import io.freshpipe.protocol.catalog.StreamSchema;
 import io.freshpipe.protocol.catalog.ViewDefinition;
+import io.freshpipe.protocol.catalog.ViewDefinition.Feature;
 import io.freshpipe.protocol.catalog.ViewEntry;
 import io.freshpipe.protocol.catalog.ViewState;
 import java.util.ArrayList;
@@ -15,6 +18,8 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Applies a pipeline file to a catalog. Pure and deterministic. */
 public final class PipelineCompiler {
@@ -139,6 +144,7 @@ public final class PipelineCompiler {
     String label = "view " + view.name() + " version " + view.version();
     ViewEntry existing = catalog.findView(view.name(), view.version());
     if (existing == null) {
+      requireUnreserved(value, view);
       views.add(startReplay(view, active == null));
       changes.add("added " + label);
       return;
@@ -171,24 +177,64 @@ public final class PipelineCompiler {
     Set<String> changedNames = new TreeSet<>(previous.keySet());
     changedNames.addAll(current.keySet());
     changedNames.removeIf(name -> Objects.equals(previous.get(name), current.get(name)));
+    changedNames.removeIf(name -> isBoundedLastEventTime(previous.get(name), current.get(name)));
     if (!changedNames.isEmpty()) {
-      long nextVersion =
-          1L
-              + views.stream()
-                  .map(ViewEntry::definition)
-                  .filter(other -> other.name().equals(view.name()))
-                  .mapToInt(ViewDefinition::version)
-                  .max()
-                  .orElseThrow();
-      throw value.createError(
-          "version "
-              + view.version()
-              + " already exists and is immutable, but the file changes "
-              + String.join(", ", changedNames)
-              + "; use 'version: "
-              + nextVersion
-              + "'");
+      throw createVersionError(
+          value,
+          view,
+          "already exists and is immutable, but the file changes "
+              + String.join(", ", changedNames));
     }
+  }
+
+  /**
+   * Release 0.1.0 stored a windowless {@code last(event_time)} with the retention as its window.
+   */
+  private boolean isBoundedLastEventTime(@Nullable Object stored, @Nullable Object applied) {
+    if (!(applied instanceof Feature feature)) {
+      return false;
+    }
+    StreamSchema stream = Objects.requireNonNull(buildCatalog().findStream(feature.streamId()));
+    long windowMillis = stream.retentionMillis();
+    return ViewScopes.findRetainedField(feature, stream) == ViewScopes.RETAINED_EVENT_TIME
+        && new Feature(
+                "",
+                stream.id(),
+                feature.function(),
+                feature.value(),
+                null,
+                windowMillis,
+                ViewCompiler.computeDefaultResolution(windowMillis),
+                0)
+            .equals(stored);
+  }
+
+  private void requireUnreserved(YamlValue value, ViewDefinition view) {
+    for (DroppedVersion dropped : original.droppedVersions()) {
+      if (dropped.name().equals(view.name())
+          && dropped.version() == view.version()
+          && dropped.definitionHash() != DefinitionHashes.computeHash(view)) {
+        throw createVersionError(
+            value,
+            view,
+            "was dropped with another definition, and a version number keeps its meaning");
+      }
+    }
+  }
+
+  private RuntimeException createVersionError(YamlValue value, ViewDefinition view, String reason) {
+    IntStream currentVersions =
+        views.stream()
+            .map(ViewEntry::definition)
+            .filter(other -> other.name().equals(view.name()))
+            .mapToInt(ViewDefinition::version);
+    IntStream droppedVersions =
+        original.droppedVersions().stream()
+            .filter(dropped -> dropped.name().equals(view.name()))
+            .mapToInt(DroppedVersion::version);
+    long nextVersion = 1L + IntStream.concat(currentVersions, droppedVersions).max().orElseThrow();
+    return value.createError(
+        "version " + view.version() + " " + reason + "; use 'version: " + nextVersion + "'");
   }
 
   /** Returns all features by name, since the order of a YAML mapping has no meaning. */

@@ -4,6 +4,7 @@ import static io.freshpipe.core.expression.Suggestions.quoteText;
 import static io.freshpipe.core.expression.Suggestions.suggestName;
 import static io.freshpipe.core.pipeline.PipelineCompiler.formatDuration;
 
+import io.freshpipe.core.expression.CompiledExpression;
 import io.freshpipe.core.expression.ExpressionCompiler;
 import io.freshpipe.core.expression.ExpressionCompiler.Analysis;
 import io.freshpipe.core.expression.ExpressionException;
@@ -35,6 +36,11 @@ final class ViewCompiler {
   private final Set<String> names = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
   private final List<Feature> features = new ArrayList<>();
   private final List<FieldType> resultTypes = new ArrayList<>();
+
+  private enum NullPolicy {
+    SKIP,
+    KEEP
+  }
 
   ViewCompiler(Catalog catalog, YamlValue view, Diagnostics diagnostics) {
     this.catalog = catalog;
@@ -99,7 +105,8 @@ final class ViewCompiler {
     String name = reserveName(entry);
     int previousErrorCount = diagnostics.getErrorCount();
     YamlValue.Section feature =
-        entry.readSection("stream", "function", "value", "where", "window", "resolution", "n");
+        entry.readSection(
+            "stream", "function", "value", "where", "window", "resolution", "n", "nulls");
     if (diagnostics.getErrorCount() > previousErrorCount) {
       return;
     }
@@ -117,7 +124,10 @@ final class ViewCompiler {
         locateErrors(
             entry,
             () -> ViewScopes.getResultType(function, analysis == null ? null : analysis.type()));
-    boolean isPlainField = where == null && analysis != null && analysis.plainInputIndex() >= 0;
+    boolean isPlainField =
+        where == null
+            && analysis != null
+            && analysis.plainInputIndex() != CompiledExpression.NO_INPUT;
     long windowMillis = resolveWindow(feature, function, stream, isPlainField);
     features.add(
         new Feature(
@@ -128,7 +138,9 @@ final class ViewCompiler {
             where == null ? null : where.readText(),
             windowMillis,
             resolveResolution(feature, windowMillis),
-            resolveLimit(feature, function)));
+            resolveLimit(feature, function),
+            resolveKeepsNulls(feature, function),
+            ViewDefinition.NO_MIN_EVENT_TIME));
     resultTypes.add(resultType);
   }
 
@@ -159,10 +171,14 @@ final class ViewCompiler {
     return windowMillis;
   }
 
+  static long computeDefaultResolution(long windowMillis) {
+    return Math.max(1, windowMillis / DEFAULT_BUCKET_COUNT);
+  }
+
   private static long resolveResolution(YamlValue.Section feature, long windowMillis) {
     YamlValue resolution = feature.findValue("resolution");
     if (resolution == null) {
-      return Math.max(1, windowMillis / DEFAULT_BUCKET_COUNT);
+      return computeDefaultResolution(windowMillis);
     }
     long resolutionMillis = resolution.readDurationMillis();
     if (windowMillis == ViewDefinition.UNBOUNDED_WINDOW) {
@@ -186,6 +202,14 @@ final class ViewCompiler {
       throw feature.getValue("n").createError("only the function last_n takes 'n'");
     }
     return 0;
+  }
+
+  private static boolean resolveKeepsNulls(YamlValue.Section feature, FeatureFunction function) {
+    YamlValue nulls = feature.findValue("nulls");
+    if (nulls != null && function != FeatureFunction.LAST) {
+      throw nulls.createError("only the function last takes 'nulls'");
+    }
+    return nulls != null && nulls.readEnum("nulls", NullPolicy.values()) == NullPolicy.KEEP;
   }
 
   /** Stops at the first error, since each derived feature depends on the types before it. */

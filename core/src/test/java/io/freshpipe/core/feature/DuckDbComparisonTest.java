@@ -95,7 +95,11 @@ class DuckDbComparisonTest {
         TestEvent event = events.get(i);
         batches.add(
             RecordBatch.create(
-                afterOffset + i + 1, 1, time, event.backfill(), event.encodeRecord()));
+                afterOffset + i + 1,
+                1,
+                Math.max(time, event.sourceTime()),
+                event.backfill(),
+                event.encodeRecord()));
       }
       segments.sealSegment(batches);
     }

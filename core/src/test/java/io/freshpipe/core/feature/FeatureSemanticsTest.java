@@ -139,15 +139,16 @@ class FeatureSemanticsTest {
   }
 
   @Test
-  void failedExpressionIsNullAndCountedOnce() {
+  void failedEventIsLeftOutAndCountedOnce() {
     try (TestView view =
         new TestView(
             createFeature(COUNT, null, HOUR),
             createFeature(SUM, "amount * 2", HOUR),
             createFeature(MAX, "amount * 2", HOUR))) {
       view.applyEvents(NOW, createLive("k", NOW, Long.MAX_VALUE), createLive("k", NOW, 4));
-      assertThat(view.readFeatures("k", NOW)).containsExactly(2L, 8L, 8L);
-      assertThat(view.projector.getErrorCount()).isEqualTo(1);
+      assertThat(view.readFeatures("k", NOW))
+          .containsExactly(2L, 8L, 8L, new TestView.IncompleteFeatures(List.of(1, 2)));
+      assertThat(view.projector.getFailedEventCount()).isEqualTo(1);
     }
   }
 

@@ -8,8 +8,18 @@ import java.util.Arrays;
 import java.util.List;
 
 /** An event of either test stream. Both have the fields of {@link TestView#FIELDS}. */
-record TestEvent(int streamId, String key, long eventTime, boolean backfill, List<Object> fields)
+record TestEvent(
+    int streamId,
+    String key,
+    long eventTime,
+    boolean backfill,
+    List<Object> fields,
+    long sourceTime)
     implements FieldValues {
+  TestEvent(int streamId, String key, long eventTime, boolean backfill, List<Object> fields) {
+    this(streamId, key, eventTime, backfill, fields, eventTime);
+  }
+
   /** Creates a live event of stream 1. Omitted trailing fields are null. */
   static TestEvent createLive(String key, long eventTime, Object... fields) {
     return new TestEvent(1, key, eventTime, false, Arrays.asList(fields));
@@ -40,6 +50,11 @@ record TestEvent(int streamId, String key, long eventTime, boolean backfill, Lis
   @Override
   public long getTimeMillis() {
     return eventTime;
+  }
+
+  @Override
+  public long getSourceTimeMillis() {
+    return sourceTime;
   }
 
   @Override

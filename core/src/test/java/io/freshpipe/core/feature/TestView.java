@@ -32,6 +32,9 @@ final class TestView implements AutoCloseable {
   /** A decoded {@link ValueTag#ERROR}. */
   record FeatureError(String reason) {}
 
+  /** A decoded {@link ValueTag#INCOMPLETE_FEATURES}. */
+  record IncompleteFeatures(List<Integer> indexes) {}
+
   final RowMemory memory;
   final ViewProgram program;
   final Projector projector;
@@ -40,6 +43,10 @@ final class TestView implements AutoCloseable {
 
   TestView(Feature... features) {
     this(compileView(List.of(features), List.of()));
+  }
+
+  TestView(List<Feature> features, List<Derived> derived) {
+    this(compileView(features, derived));
   }
 
   TestView(ViewProgram program) {
@@ -139,6 +146,8 @@ final class TestView implements AutoCloseable {
       case ValueTag.LIST -> input.readList(() -> readValue(input));
       case ValueTag.BIG_INTEGER -> new BigInteger(input.readBytes());
       case ValueTag.ERROR -> new FeatureError(input.readString());
+      case ValueTag.INCOMPLETE_FEATURES ->
+          new IncompleteFeatures(input.readList(input::readVarInt));
       default -> throw new AssertionError("unknown value tag " + tag);
     };
   }

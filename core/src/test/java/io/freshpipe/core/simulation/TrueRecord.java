@@ -51,7 +51,7 @@ record TrueRecord(
   }
 
   long getOrderTime() {
-    return eventTime;
+    return backfill ? eventTime : Math.min(eventTime, sourceTime + 100);
   }
 
   Object getValue(int fieldIndex) {

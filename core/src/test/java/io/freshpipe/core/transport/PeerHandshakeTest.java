@@ -74,7 +74,7 @@ class PeerHandshakeTest {
     }
 
     @Override
-    public void onPeerMetadataVersion(int peerId, long metadataVersion) {}
+    public void onPeerMetadataVersion(FrameStamp stamp, long metadataVersion) {}
 
     @Override
     public Consumer<FrameStamp> decodeMessage(PeerChannel channel, ByteReader reader) {

@@ -41,6 +41,10 @@ public record Catalog(
         List.copyOf(newStreams), views, nextViewId, nextStreamId, groups, droppedVersions);
   }
 
+  public Catalog withDroppedVersions(List<DroppedVersion> newVersions) {
+    return new Catalog(streams, views, nextViewId, nextStreamId, groups, newVersions);
+  }
+
   public Catalog withViews(List<ViewEntry> newViews) {
     return new Catalog(
         streams, List.copyOf(newViews), nextViewId, nextStreamId, groups, droppedVersions);

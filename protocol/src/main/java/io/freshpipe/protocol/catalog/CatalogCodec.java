@@ -8,6 +8,8 @@ import io.freshpipe.protocol.catalog.StreamSchema.KeyBinding;
 import io.freshpipe.protocol.catalog.ViewDefinition.Derived;
 import io.freshpipe.protocol.catalog.ViewDefinition.Feature;
 import java.util.List;
+import java.util.Objects;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,11 +34,19 @@ public final class CatalogCodec {
           FeatureFunction.LAST_N,
           FeatureFunction.COUNT_DISTINCT);
 
+  private static final StreamSchema DROPPED_STREAM =
+      new StreamSchema(0, "", 0, List.of(), List.of(), "", "", List.of());
+
   private CatalogCodec() {}
 
   public static void write(Catalog catalog, ByteWriter output) {
     output.writeByte(FORMAT_VERSION);
-    output.writeList(catalog.streams(), stream -> writeStream(stream, output));
+    // Released clients find a stream at the index id - 1, so a dropped one leaves a placeholder.
+    output.writeList(
+        IntStream.range(1, catalog.nextStreamId()).boxed().toList(),
+        id ->
+            writeStream(
+                Objects.requireNonNullElse(catalog.findStream(id), DROPPED_STREAM), output));
     output.writeList(catalog.views(), view -> writeView(view, output));
     output.writeVarLong(catalog.nextViewId());
   }
@@ -49,7 +59,9 @@ public final class CatalogCodec {
           "catalog format version is " + formatVersion + "; expected " + FORMAT_VERSION);
     }
     return new Catalog(
-        input.readList(() -> readStream(input)),
+        input.readList(() -> readStream(input)).stream()
+            .filter(stream -> !stream.equals(DROPPED_STREAM))
+            .toList(),
         input.readList(() -> readView(input)),
         input.readVarInt());
   }

@@ -3,7 +3,7 @@ package io.freshpipe.protocol.record;
 /**
  * The tags of self-describing values, in records and in answers. A tag takes one byte. {@code LONG}
  * is followed by a zigzag varint, {@code DOUBLE} by 8 bytes, and {@code STRING} by a length and
- * UTF-8 bytes. The last three occur only in answers.
+ * UTF-8 bytes. The last four occur only in answers.
  */
 public final class ValueTag {
   public static final int NULL = 0;
@@ -21,6 +21,12 @@ public final class ValueTag {
 
   /** A feature that could not be evaluated: a length and the UTF-8 reason. */
   public static final int ERROR = 8;
+
+  /**
+   * Follows an answer's last value if events were left out of some features: their number, and
+   * their indexes in the answer.
+   */
+  public static final int INCOMPLETE_FEATURES = 9;
 
   private ValueTag() {}
 }

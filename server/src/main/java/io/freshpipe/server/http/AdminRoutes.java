@@ -24,7 +24,8 @@ final class AdminRoutes {
   }
 
   void addRoutes(Router router) {
-    router.addRoute(HttpMethod.POST, "/v1/pipeline", this::applyPipeline, "max_rate");
+    router.addRoute(
+        HttpMethod.POST, "/v1/pipeline", this::applyPipeline, "max_rate", "rebuild", "dry_run");
     router.addRoute(
         HttpMethod.POST, VERSION_PATH + "/pause", createViewHandler(AdminCommand.Pause::new));
     router.addRoute(
@@ -32,7 +33,21 @@ final class AdminRoutes {
     router.addRoute(
         HttpMethod.POST, VERSION_PATH + "/cancel", createViewHandler(AdminCommand.Cancel::new));
     router.addRoute(
-        HttpMethod.POST, VERSION_PATH + "/promote", createViewHandler(AdminCommand.Promote::new));
+        HttpMethod.POST,
+        VERSION_PATH + "/promote",
+        request ->
+            submitCommand(
+                new AdminCommand.Promote(
+                    request.getString("view"), getVersion(request), getFlag(request, "force"))),
+        "force");
+    router.addRoute(
+        HttpMethod.DELETE,
+        "/v1/views/{view}",
+        request -> submitCommand(new AdminCommand.DropView(request.getString("view"))));
+    router.addRoute(
+        HttpMethod.DELETE,
+        "/v1/streams/{stream}",
+        request -> submitCommand(new AdminCommand.DropStream(request.getString("stream"))));
     router.addRoute(HttpMethod.DELETE, VERSION_PATH, createViewHandler(AdminCommand.Drop::new));
     router.addRoute(
         HttpMethod.POST,
@@ -53,7 +68,9 @@ final class AdminRoutes {
               .newDecoder()
               .decode(ByteBuffer.wrap(body, start, body.length - start))
               .toString();
-      return submitCommand(new AdminCommand.Apply(yaml, maxRate));
+      return submitCommand(
+          new AdminCommand.Apply(
+              yaml, maxRate, getFlag(request, "rebuild"), getFlag(request, "dry_run")));
     } catch (CharacterCodingException e) {
       throw ApiException.badRequest(
           "the pipeline file is not valid UTF-8; save it in that encoding");
@@ -63,9 +80,21 @@ final class AdminRoutes {
   private Router.Handler createViewHandler(
       BiFunction<String, Integer, AdminCommand> createCommand) {
     return request ->
-        submitCommand(
-            createCommand.apply(
-                request.getString("view"), request.getInt("version", 1, Integer.MAX_VALUE)));
+        submitCommand(createCommand.apply(request.getString("view"), getVersion(request)));
+  }
+
+  private static int getVersion(ApiRequest request) {
+    return request.getInt("version", 1, Integer.MAX_VALUE);
+  }
+
+  private static boolean getFlag(ApiRequest request, String name) {
+    return switch (request.findString(name)) {
+      case null -> false;
+      case "false" -> false;
+      case "true" -> true;
+      case String value ->
+          throw ApiException.badRequest(name + " is '" + value + "'; expected true or false");
+    };
   }
 
   private CompletableFuture<ApiResponse> submitCommand(AdminCommand command) {

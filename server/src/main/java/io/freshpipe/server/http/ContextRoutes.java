@@ -159,6 +159,9 @@ final class ContextRoutes {
       json.writeNumberProperty("evaluated_at", result.evaluatedAt());
       json.writeNumberProperty("offset", result.offset());
       json.writePOJOProperty("features", result.features().getValues());
+      if (!result.features().getIncompleteFeatures().isEmpty()) {
+        json.writePOJOProperty("incomplete_features", result.features().getIncompleteFeatures());
+      }
       if (!result.features().getErrors().isEmpty()) {
         json.writePOJOProperty("feature_errors", result.features().getErrors());
       }

@@ -249,9 +249,31 @@ paths:
       summary: Adds the streams, fields and view versions of a pipeline file.
       parameters:
         - {name: max_rate, in: query, schema: {type: integer, format: int64, minimum: 1}, description: The cap on each new replay in events a second.}
+        - {name: rebuild, in: query, schema: {type: boolean}, description: Replays every feature instead of reusing unchanged ones.}
+        - {name: dry_run, in: query, schema: {type: boolean}, description: Reports the changes without making them.}
       requestBody:
         required: true
         content: {application/yaml: {schema: {type: string}}}
+      responses:
+        "200": {$ref: "#/components/responses/CommandResult"}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/streams/{stream}:
+    delete:
+      operationId: dropStream
+      summary: Deletes a stream that no view uses, and its events.
+      parameters:
+        - {name: stream, in: path, required: true, schema: {type: string}}
+      responses:
+        "200": {$ref: "#/components/responses/CommandResult"}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/views/{view}:
+    delete:
+      operationId: dropView
+      summary: Deletes every version of a view.
+      parameters:
+        - {$ref: "#/components/parameters/View"}
       responses:
         "200": {$ref: "#/components/responses/CommandResult"}
         default: {$ref: "#/components/responses/Error"}
@@ -305,6 +327,7 @@ paths:
       operationId: promoteVersion
       summary: Makes a READY version active.
       parameters:
+        - {name: force, in: query, schema: {type: boolean}, description: Allows changes that may break readers.}
         - {$ref: "#/components/parameters/View"}
         - {$ref: "#/components/parameters/Version"}
       responses:
@@ -490,6 +513,10 @@ components:
           description: A non-finite double is the string NaN, Infinity or -Infinity.
           type: object
           additionalProperties: true
+        incomplete_features:
+          description: The features that lack an event because their value or where failed for it.
+          type: array
+          items: {type: string}
         feature_errors:
           description: The reason for each feature that is null because it could not be evaluated.
           type: object

@@ -1,0 +1,175 @@
+package io.freshpipe.core.control;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.freshpipe.core.control.AdminResult.Status;
+import io.freshpipe.protocol.ByteReader;
+import io.freshpipe.protocol.ByteWriter;
+import io.freshpipe.protocol.catalog.Catalog;
+import io.freshpipe.protocol.catalog.CatalogCodec;
+import io.freshpipe.protocol.catalog.ViewDefinition;
+import io.freshpipe.protocol.catalog.ViewDefinition.Feature;
+import io.freshpipe.protocol.catalog.ViewState;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** What apply, promote and drop may do to versions and streams. */
+final class VersionRulesTest {
+  private static final String STREAM =
+      "{retention: 30d, fields: {id: string, amount: long}, keys: {card: id}}";
+  private static final String TOTAL =
+      "total: {stream: payments, function: sum, value: amount, window: 1h}";
+  private static final String LAST_AMOUNT =
+      "amount: {stream: payments, function: last, value: amount}";
+
+  private ClusterMetadata metadata = TestNodes.createMetadata(4, 3, 2, 2);
+
+  @BeforeEach
+  void applyFirstVersion() {
+    runCommand(
+        new AdminCommand.Apply(
+            "streams: {refunds: %s, payments: %s}".formatted(STREAM, STREAM), 0));
+    applyVersion(1, TOTAL + ", " + LAST_AMOUNT);
+  }
+
+  @Test
+  void droppedVersionNumberKeepsItsDefinition() {
+    runCommand(new AdminCommand.DropView("cards"));
+    assertThat(metadata.catalog().views()).isEmpty();
+    assertThat(metadata.catalog().groups()).isEmpty();
+
+    assertThat(applyVersion(1, TOTAL).message())
+        .contains("version 1 was dropped with another definition", "use 'version: 2'");
+    assertThat(applyVersion(1, LAST_AMOUNT + ", " + TOTAL).status()).isEqualTo(Status.OK);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+      total:           | spend:               | it removes total
+      sum              | avg                  | it changes total from long to double
+      sum              | last_n, n: 2         | it changes total from long to a list of long
+      payments         | refunds              | it reads total from stream refunds
+      value: amount}   | value: event_time}   | its amount lacks the values from before 1970-01-01T00:00:05Z
+      """)
+  void breakingPromotionRequiresForce(String original, String replacement, String expectedReason) {
+    raiseHorizon(5000);
+    applyVersion(2, (TOTAL + ", " + LAST_AMOUNT).replace(original, replacement));
+
+    AdminResult refusal = runCommand(new AdminCommand.Promote("cards", 2));
+    assertThat(refusal.status()).isEqualTo(Status.CONFLICT);
+    assertThat(refusal.message()).contains(expectedReason, "--force");
+    assertThat(findVersion(Catalog.ACTIVE_VERSION).version()).isEqualTo(1);
+
+    runCommand(new AdminCommand.Promote("cards", 2, true));
+    assertThat(findVersion(Catalog.ACTIVE_VERSION).version()).isEqualTo(2);
+  }
+
+  @Test
+  void compatiblePromotionRequiresNoForce() {
+    raiseHorizon(5000);
+    applyVersion(2, TOTAL.replace("1h", "2h") + ", " + LAST_AMOUNT + ", new_" + TOTAL);
+
+    assertThat(runCommand(new AdminCommand.Promote("cards", 2)).status()).isEqualTo(Status.OK);
+  }
+
+  @Test
+  void newFeatureStartsAtTheHorizonUnlessItsValuesAreRetained() {
+    raiseHorizon(5000);
+    applyVersion(
+        2,
+        "same: {stream: payments, function: last, value: (AMOUNT)}, "
+            + "cleared: {stream: payments, function: last, value: amount, nulls: keep}, "
+            + "seen: {stream: payments, function: last, value: event_time}");
+
+    assertThat(findVersion(2).features())
+        .extracting(Feature::minEventTime)
+        .containsExactly(0L, 5000L, 5000L);
+    assertThat(findVersion(2).features())
+        .extracting(Feature::windowMillis)
+        .containsOnly(ViewDefinition.UNBOUNDED_WINDOW);
+  }
+
+  @Test
+  void releasedLastEventTimeCanBeAppliedAgain() {
+    applyVersion(2, "seen: {stream: payments, function: last, value: event_time, window: 30d}");
+
+    assertThat(
+            applyVersion(2, "seen: {stream: payments, function: last, value: event_time}")
+                .message())
+        .contains("changes nothing");
+  }
+
+  @Test
+  void unusedStreamCanBeDroppedAndDefinedAgain() {
+    assertThat(runCommand(new AdminCommand.DropStream("payments")).message())
+        .contains("is used by cards version 1");
+    for (int expectedId : new int[] {3, 4}) {
+      runCommand(new AdminCommand.DropStream("refunds"));
+      runCommand(
+          new AdminCommand.Apply(
+              "streams: {refunds: %s}".formatted(STREAM.replace("long", "double")), 0));
+      assertThat(metadata.catalog().findStream("refunds").id()).isEqualTo(expectedId);
+    }
+
+    ByteWriter encoded = new ByteWriter();
+    CatalogCodec.write(metadata.catalog(), encoded);
+    Catalog clientCatalog = CatalogCodec.read(new ByteReader(encoded.toByteArray()));
+    assertThat(clientCatalog.findStream(2).name()).isEqualTo("payments");
+    assertThat(clientCatalog.findStream(3)).isNull();
+    // Released clients index the list by id.
+    assertThat(encoded.toByteArray()[1]).isEqualTo((byte) 4);
+  }
+
+  @Test
+  void dryRunReportsChangesWithoutMakingThem() {
+    AdminResult result =
+        runCommand(new AdminCommand.Apply("streams: {fees: " + STREAM + "}", 0, false, true));
+
+    assertThat(result.changes()).containsExactly("added stream fees");
+    assertThat(metadata.catalog().findStream("fees")).isNull();
+  }
+
+  private ViewDefinition findVersion(int version) {
+    return metadata.catalog().findView("cards", version).definition();
+  }
+
+  private void raiseHorizon(long horizon) {
+    Catalog catalog = metadata.catalog();
+    setCatalog(
+        catalog.withStreams(
+            catalog.streams().stream()
+                .map(stream -> stream.withRetentionHorizon(horizon))
+                .toList()));
+  }
+
+  /** Applies a version, and makes it {@code READY}. */
+  private AdminResult applyVersion(int version, String features) {
+    String yaml =
+        "views: {cards: {version: %d, entity: card, features: {%s}}}".formatted(version, features);
+    AdminResult result = runCommand(new AdminCommand.Apply(yaml, 0));
+    Catalog catalog = metadata.catalog();
+    setCatalog(
+        catalog.withViews(
+            catalog.views().stream().map(view -> view.withState(ViewState.READY, null)).toList()));
+    return result;
+  }
+
+  private AdminResult runCommand(AdminCommand command) {
+    CommandEffect effect = CommandEffect.evaluateCommand(command, metadata);
+    setCatalog(effect.catalog());
+    return effect.result();
+  }
+
+  private void setCatalog(Catalog catalog) {
+    metadata =
+        new MetadataDelta(metadata.version() + 1, List.of(), Map.of(), catalog, Map.of(), null)
+            .applyTo(metadata);
+  }
+}

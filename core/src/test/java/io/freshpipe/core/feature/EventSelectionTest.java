@@ -1,0 +1,189 @@
+package io.freshpipe.core.feature;
+
+import static io.freshpipe.core.feature.TestView.MINUTE;
+import static io.freshpipe.core.feature.TestView.NOW;
+import static io.freshpipe.protocol.catalog.FeatureFunction.FIRST;
+import static io.freshpipe.protocol.catalog.FeatureFunction.LAST;
+import static io.freshpipe.protocol.catalog.FeatureFunction.LAST_N;
+import static io.freshpipe.protocol.catalog.FeatureFunction.SUM;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.freshpipe.core.expression.CompiledExpression;
+import io.freshpipe.core.feature.TestView.IncompleteFeatures;
+import io.freshpipe.core.view.SegmentReplay;
+import io.freshpipe.protocol.catalog.ViewDefinition.Derived;
+import io.freshpipe.protocol.catalog.ViewDefinition.Feature;
+import io.freshpipe.protocol.record.RecordBatch;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Order times, kept nulls, minimum event times and failed evaluations, live and in a replay. */
+final class EventSelectionTest {
+  private static final Feature LAST_STATUS =
+      new Feature("status", 1, LAST, "merchant", null, 0, 1, 0);
+
+  @Test
+  void futureDatedValueDoesNotHideALaterOne() throws IOException {
+    List<TestEvent> events =
+        List.of(
+            createEvent(NOW + 4 * MINUTE, NOW, "active"),
+            createEvent(NOW + 1000, NOW + 1000, "blocked"));
+
+    assertAnswer(List.of(LAST_STATUS), events, NOW + 1000, "blocked");
+  }
+
+  @Test
+  void keptNullClearsTheLastValue() throws IOException {
+    Feature cleared = new Feature("cleared", 1, LAST, "merchant", null, 0, 1, 0, true, 0);
+    List<TestEvent> events =
+        List.of(createEvent(NOW, NOW, "blocked"), createEvent(NOW + 1, NOW + 1, null));
+
+    assertAnswer(List.of(LAST_STATUS, cleared), events, NOW + 1, "blocked", null);
+  }
+
+  @Test
+  void windowlessLastIgnoresOrderTimesBeforeItsMinimum() throws IOException {
+    List<Feature> features =
+        List.of(LAST_STATUS.withMinEventTime(NOW + 100), LAST_STATUS.withMinEventTime(NOW + 101));
+
+    assertAnswer(features, List.of(createEvent(NOW + MINUTE, NOW, "old")), NOW, "old", null);
+  }
+
+  @Test
+  void failedEventMarksItsFeaturesWhileItIsInTheWindow() {
+    Feature total = new Feature("total", 1, SUM, "CAST(merchant AS DOUBLE)", null, 1000, 1, 0);
+    Feature excluded =
+        new Feature("excluded", 1, SUM, total.value(), "merchant = '5.00'", 1000, 1, 0);
+    List<Derived> derived =
+        List.of(new Derived("doubled", "total * 2"), new Derived("other", "excluded * 2"));
+    try (TestView view = new TestView(List.of(total, excluded), derived)) {
+      view.applyEvents(NOW, createEvent(NOW, NOW, "9,000.00"), createEvent(NOW + 1, NOW, "5.00"));
+
+      assertThat(view.readFeatures("a", NOW + 999))
+          .containsExactly(5.0, 5.0, 10.0, 10.0, new IncompleteFeatures(List.of(0, 2)));
+      assertThat(view.readFeatures("a", NOW + 1000)).containsExactly(5.0, 5.0, 10.0, 10.0);
+      assertThat(view.projector.getFailedEventCount()).isEqualTo(1);
+    }
+  }
+
+  @Test
+  void computedStringAboveTheLimitIsAFailedEvaluation() throws IOException {
+    Feature doubled = new Feature("doubled", 1, LAST, "merchant || merchant", null, MINUTE, 1, 0);
+    String longest = "x".repeat(CompiledExpression.MAX_COMPUTED_STRING_BYTES / 2);
+    List<TestEvent> events = new ArrayList<>();
+    // These strings exceed what a replay evaluates at once.
+    IntStream.range(0, 100)
+        .forEach(
+            i ->
+                events.add(
+                    createEvent(
+                        NOW - Math.abs(i - 70),
+                        NOW,
+                        (i + longest).substring(0, longest.length()))));
+    events.add(createEvent(NOW + 1, NOW, longest + "x"));
+
+    assertAnswer(
+        List.of(doubled),
+        events,
+        NOW,
+        ((String) events.get(70).fields().get(1)).repeat(2),
+        new IncompleteFeatures(List.of(0)));
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 8})
+  void orderedFeaturesEqualASortOfTheLog(long seed) throws IOException {
+    List<Feature> features =
+        List.of(
+            LAST_STATUS,
+            new Feature("first", 1, FIRST, "merchant", null, 60, 1, 0),
+            new Feature("coarse_first", 1, FIRST, "merchant", null, 200, 20, 0, false, NOW + 150),
+            new Feature("last", 1, LAST, "merchant", null, 30, 1, 0),
+            new Feature("cleared", 1, LAST, "merchant", null, 50, 10, 0, true, 0),
+            new Feature("recent", 1, LAST_N, "merchant", null, 40, 5, 3));
+    SplittableRandom random = new SplittableRandom(seed);
+    List<TestEvent> events = new ArrayList<>();
+    long sourceTime = NOW;
+    try (TestView view = new TestView(features, List.of())) {
+      for (int i = 0; i < 400; i++) {
+        sourceTime += 10L * random.nextInt(2);
+        events.add(
+            createEvent(
+                sourceTime + 10L * random.nextInt(-2, 20),
+                sourceTime,
+                random.nextInt(4) == 0 ? null : "v" + i));
+        view.applyEvents(sourceTime, events.getLast());
+        long evaluatedAt = sourceTime + random.nextInt(260);
+        Object[] expected =
+            features.stream()
+                .map(feature -> evaluateBySorting(feature, events, evaluatedAt))
+                .toArray();
+        assertThat(view.readFeatures("a", evaluatedAt)).containsExactly(expected);
+        if (i % 40 == 0) {
+          assertAnswer(features, events, evaluatedAt, expected);
+        }
+      }
+    }
+  }
+
+  private static Object evaluateBySorting(Feature feature, List<TestEvent> events, long time) {
+    long resolution = feature.resolutionMillis();
+    long windowStart =
+        feature.windowMillis() == 0
+            ? 0
+            : (time - feature.windowMillis() + 1) / resolution * resolution;
+    List<Object> values =
+        events.stream()
+            .filter(event -> event.eventTime() >= Math.max(windowStart, feature.minEventTime()))
+            .sorted(
+                Comparator.comparingLong(
+                    event -> Math.min(event.eventTime(), event.sourceTime() + 100)))
+            .map(event -> event.fields().get(1))
+            .filter(value -> value != null || feature.keepsNulls())
+            .toList();
+    if (feature.function() == LAST_N) {
+      return values.reversed().stream().limit(feature.limit()).toList();
+    }
+    return values.isEmpty()
+        ? null
+        : values.get(feature.function() == FIRST ? 0 : values.size() - 1);
+  }
+
+  private static TestEvent createEvent(long eventTime, long sourceTime, String merchant) {
+    return new TestEvent(1, "a", eventTime, false, Arrays.asList(null, merchant), sourceTime);
+  }
+
+  /** Checks the answer after live updates, and after a replay from a segment. */
+  private static void assertAnswer(
+      List<Feature> features, List<TestEvent> events, long evaluatedAt, Object... expected)
+      throws IOException {
+    try (TestView live = new TestView(features, List.of());
+        TestView replayed = new TestView(features, List.of())) {
+      live.applyEvents(NOW, events);
+      SegmentReplay replay = new SegmentReplay();
+      replay.sealSegment(
+          IntStream.range(0, events.size())
+              .mapToObj(
+                  i ->
+                      RecordBatch.create(
+                          i + 1,
+                          1,
+                          events.get(i).sourceTime(),
+                          false,
+                          events.get(i).encodeRecord()))
+              .toList());
+      replay.foldOffsets(replayed.program, replayed.rows, 0, events.size(), NOW);
+
+      assertThat(live.readFeatures("a", evaluatedAt)).containsExactly(expected);
+      assertThat(replayed.readFeatures("a", evaluatedAt)).containsExactly(expected);
+    }
+  }
+}
