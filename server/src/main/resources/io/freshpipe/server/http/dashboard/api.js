@@ -25,7 +25,9 @@ async function sendRequest(path, options) {
   for (;;) {
     const token = sessionStorage.getItem(TOKEN_KEY);
     const headers = token ? { Authorization: `Bearer ${token}` } : {};
-    const response = await fetch(path, { ...options, headers, signal: AbortSignal.timeout(TIMEOUT_MS) });
+    const response = await fetch(path, { ...options, headers, signal: AbortSignal.timeout(TIMEOUT_MS) }).catch((cause) => {
+      throw new Error(`The node at ${location.host} does not answer. Open another node's URL.`, { cause });
+    });
     if (response.status !== 401 && !(response.status === 403 && token)) return response;
     if (token === sessionStorage.getItem(TOKEN_KEY)) {
       await promptForToken(token ? "That token was refused. Enter one with the read role." : "Enter a token with the read role.");

@@ -1,8 +1,9 @@
 // Context age over time, on a logarithmic axis.
-import { getElement } from "./dom.js";
+import { getElement, updateChildren } from "./dom.js";
 import { BUDGET_MS, formatDuration } from "./format.js";
 
 const WINDOWS_MS = [60e3, 120e3, 300e3, 600e3];
+const MAX_AGES_MS = [5000, 100e3, 600e3];
 const MAX_GAP_MS = 5000;
 const MIN_AGE_MS = 5;
 const MARGIN = { left: 50, right: 8, top: 8, bottom: 22 };
@@ -25,7 +26,8 @@ export function addSample(sample) {
 function createScales(svg) {
   const now = performance.now();
   const windowMs = WINDOWS_MS.find((millis) => now - (samples[0]?.time ?? now) <= millis) ?? WINDOWS_MS.at(-1);
-  const maxAge = samples.some((sample) => Math.max(sample.worst, sample.source) > 5000) ? 100e3 : 5000;
+  const ages = samples.flatMap((sample) => [sample.worst, sample.source]).filter(Number.isFinite);
+  const maxAge = MAX_AGES_MS.find((limit) => ages.every((age) => age <= limit)) ?? MAX_AGES_MS.at(-1);
   const right = svg.clientWidth - MARGIN.right;
   const bottom = svg.clientHeight - MARGIN.bottom;
   const scaleX = (time) => right - Math.min(1, (now - time) / windowMs) * (right - MARGIN.left);
@@ -74,5 +76,5 @@ export function renderChart() {
   const svg = getElement("age-chart");
   const scales = createScales(svg);
   const series = ["source", "median", "worst"].map((name) => createSeries(name, scales));
-  svg.replaceChildren(...createReplayBands(scales), ...createAxes(scales), ...series);
+  updateChildren(svg, ...createReplayBands(scales), ...createAxes(scales), ...series);
 }

@@ -25,3 +25,32 @@ export function createBar(segments) {
   });
   return createElement("div", { className: "bar" }, ...spans);
 }
+
+/**
+ * Makes the children of parent equal to newChildren, and keeps every node that it can. A refresh thus preserves the
+ * focus, the text selection and a click in progress. It copies no listeners, so containers handle their children's events.
+ */
+export function updateChildren(parent, ...newChildren) {
+  newChildren.forEach((child, index) => {
+    const source = child instanceof Node ? child : new Text(child);
+    const target = parent.childNodes[index];
+    if (!target) parent.append(source);
+    else if (target.nodeName !== source.nodeName) target.replaceWith(source);
+    else if (!target.isEqualNode(source)) updateNode(target, source);
+  });
+  while (parent.childNodes.length > newChildren.length) parent.lastChild.remove();
+}
+
+function updateNode(target, source) {
+  if (target instanceof Text) {
+    target.data = source.data;
+    return;
+  }
+  target.getAttributeNames().filter((name) => !source.hasAttribute(name)).forEach((name) => target.removeAttribute(name));
+  for (const { name, value } of source.attributes) {
+    // The content security policy forbids the style attribute, but not its property.
+    if (name === "style") target.style.cssText = value;
+    else target.setAttribute(name, value);
+  }
+  updateChildren(target, ...source.childNodes);
+}

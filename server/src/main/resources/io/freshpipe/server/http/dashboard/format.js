@@ -3,13 +3,15 @@ const UNKNOWN = "–";
 
 export const formatCount = (count) => (count == null ? UNKNOWN : count.toLocaleString("en-US"));
 
+/** Rounds up, so that an age or a bound is never understated. */
 export function formatDuration(millis) {
   if (millis == null) return UNKNOWN;
   if (!Number.isFinite(millis)) return "unknown";
-  if (millis < 1000) return `${Math.round(millis)} ms`;
-  if (millis < 120e3) return `${Number((millis / 1000).toFixed(millis < 10e3 ? 2 : 0))} s`;
-  if (millis < 7200e3) return `${Math.round(millis / 60e3)} min`;
-  return millis < 172800e3 ? `${Math.round(millis / 3600e3)} h` : `${formatCount(Math.round(millis / 86400e3))} d`;
+  if (millis <= 999) return `${Math.ceil(millis)} ms`;
+  if (millis <= 10e3) return `${Math.ceil(millis / 10) / 100} s`;
+  if (millis <= 600e3) return `${Math.ceil(millis / 1000)} s`;
+  if (millis <= 7200e3) return `${Math.ceil(millis / 60e3)} min`;
+  return millis <= 172800e3 ? `${Math.ceil(millis / 3600e3)} h` : `${formatCount(Math.ceil(millis / 86400e3))} d`;
 }
 
 export function formatBytes(byteCount) {

@@ -1,8 +1,9 @@
 import { readContext } from "./api.js";
-import { createBadge, createElement, createNote, createTable, getElement } from "./dom.js";
-import { formatDuration } from "./format.js";
+import { createBadge, createElement, createNote, createTable, getElement, updateChildren } from "./dom.js";
+import { BUDGET_MS, formatDuration } from "./format.js";
 
-const STATUS_TONES = { FRESH: "good", STALE: "caution", REFUSED: "bad" };
+const AGE_INTERVAL_MS = 250;
+let currentLookup = null;
 
 export function renderViewChoices(views) {
   const select = getElement("lookup-view");
@@ -11,23 +12,43 @@ export function renderViewChoices(views) {
   select.replaceChildren(...names.map((name) => new Option(name, name, false, name === select.value)));
 }
 
-function describeAnswer(answer) {
-  const result = answer.results?.[0];
-  if (!result) return [createNote(answer.error)];
-  const badge = createBadge(result.status, STATUS_TONES[result.status]);
-  if (!result.features) return [createElement("p", {}, badge), createNote(result.error)];
-  const facts = `${result.key} · bound ${formatDuration(result.staleness_bound_ms)} · v${result.version} · offset ${result.offset}`;
-  const rows = Object.entries(result.features).map(([name, value]) => [name, result.feature_errors?.[name] ?? JSON.stringify(value)]);
+/** The displayed values are as old as their bound plus the time since the request. */
+function createAgeBadge(result, sentTime) {
+  const ageMs = result.staleness_bound_ms + performance.now() - sentTime;
+  if (result.status !== "FRESH") return createBadge(result.status, "caution");
+  if (ageMs + AGE_INTERVAL_MS <= BUDGET_MS) return createBadge("FRESH", "good");
+  return createBadge(`up to ${formatDuration(1000 * Math.ceil((ageMs + AGE_INTERVAL_MS) / 1000))} old`, "");
+}
+
+function describeLookup({ read, sentTime, sentDate, answer }) {
+  const key = createElement("code", {}, JSON.stringify(read.key));
+  if (!answer) return [createElement("p", {}, createBadge("Reading", ""), key)];
+  const result = answer.results?.[0] ?? { status: "FAILED", error: answer.error };
+  if (!result.features) return [createElement("p", {}, createBadge(result.status, "bad"), key), createNote(result.error)];
+  const bound = formatDuration(result.staleness_bound_ms);
+  const rows = Object.entries(result.features).map(([name, value]) => [
+    result.incomplete_features?.includes(name) ? `${name} (incomplete)` : name,
+    result.feature_errors?.[name] ?? JSON.stringify(value),
+  ]);
   return [
-    createElement("p", {}, badge, createElement("small", {}, facts)),
+    createElement("p", { ariaLive: "off" }, createAgeBadge(result, sentTime), key),
+    createNote(`Read at ${sentDate.toLocaleTimeString()} · bound ${bound} · v${result.version} · offset ${result.offset}`),
     result.warning ? createNote(result.warning) : "",
     createTable(["Feature", "Value"], rows),
   ];
 }
 
-export async function submitLookup(event) {
+function renderLookup() {
+  if (currentLookup) updateChildren(getElement("lookup-result"), ...describeLookup(currentLookup));
+}
+
+getElement("lookup-form").addEventListener("submit", async (event) => {
   event.preventDefault();
   const read = { view: getElement("lookup-view").value, key: getElement("lookup-key").value };
-  const content = await readContext(read).then(describeAnswer, (error) => [createNote(error.message)]);
-  getElement("lookup-result").replaceChildren(...content);
-}
+  const lookup = { read, sentTime: performance.now(), sentDate: new Date(), answer: null };
+  currentLookup = lookup;
+  renderLookup();
+  lookup.answer = await readContext(read).catch((error) => ({ error: error.message }));
+  renderLookup();
+});
+setInterval(renderLookup, AGE_INTERVAL_MS);

@@ -1,39 +1,31 @@
 import { fetchJson, fetchText } from "./api.js";
 import { addSample, renderChart } from "./chart.js";
-import { createElement, getElement } from "./dom.js";
+import { createElement, getElement, updateChildren } from "./dom.js";
 import { BUDGET_MS, formatCount, formatDuration, selectTone } from "./format.js";
-import { renderViewChoices, submitLookup } from "./lookup.js";
+import { renderViewChoices } from "./lookup.js";
 import { getAge, renderHeatMap, renderStages, sortOldestFirst } from "./partitions.js";
 import { getSourceAge, renderNodes, renderSources, renderViews } from "./tables.js";
 
 const POLL_INTERVAL_MS = 1000;
 const OUTDATED_AFTER_MS = 3000;
+const SEVERITY_TONES = { critical: "bad", warning: "caution" };
 
 function createTile(label, value, detail, tone = "") {
   const description = createElement("dd", {}, createElement("strong", { className: tone }, value), detail);
   return createElement("div", {}, createElement("dt", {}, label), description);
 }
 
-function showVerdict(text, tone, warning) {
-  Object.assign(getElement("verdict"), { textContent: text, className: `badge ${tone}` });
-  Object.assign(getElement("warning"), { textContent: warning ?? "", hidden: !warning });
+/** Shows problems, which are sorted by severity, above all figures. */
+function showVerdict(text, problems) {
+  getElement("verdict").className = `badge ${SEVERITY_TONES[problems[0]?.severity] ?? "good"}`;
+  updateChildren(getElement("verdict"), text);
+  updateChildren(getElement("problems"), ...problems.map(({ severity, message }) => createElement("li", { className: SEVERITY_TONES[severity] }, message)));
 }
 
 function showOutdated(reason) {
   document.querySelector("main").classList.add("outdated");
-  showVerdict("No current status", "bad", `The figures below are outdated: ${reason}`);
-}
-
-function renderVerdict(status, sources, staleCount) {
-  const staleSource = sources.find((source) => getSourceAge(source) > BUDGET_MS);
-  if (staleCount > 0) {
-    showVerdict(`${formatCount(staleCount)} of ${formatCount(status.partitions.length)} partitions have a stale replica`, "bad", status.warning);
-  } else if (staleSource) {
-    showVerdict(`Source ${staleSource.stream}/${staleSource.source} ${staleSource.age_ms == null ? "has not reported" : "is behind"}`, "bad", status.warning);
-  } else {
-    showVerdict("Within budget", "good", status.warning);
-  }
-  document.querySelector("main").classList.remove("outdated");
+  if (getElement("token-dialog").open) return;
+  showVerdict("No current status", [{ severity: "critical", message: `The figures below are outdated. ${reason}` }]);
 }
 
 function renderSummary(status, sources, metrics) {
@@ -41,28 +33,39 @@ function renderSummary(status, sources, metrics) {
   const partitions = sortOldestFirst(status.partitions);
   const worst = getAge(partitions[0]);
   const median = getAge(partitions[partitions.length >> 1]);
+  const source = sources.length ? Math.max(...sources.map(getSourceAge)) : null;
+  const limitingSource = source > worst && sources.find((candidate) => getSourceAge(candidate) === source);
+  const oldest = Math.max(worst, source);
+  const oldestDetail = limitingSource ? `source ${limitingSource.stream}/${limitingSource.source}` : `median ${formatDuration(median)}`;
   const staleCount = partitions.filter((partition) => getAge(partition) > BUDGET_MS).length;
   const replays = status.views.filter((view) => view.state === "REPLAYING");
   const replayRate = replays.reduce((sum, view) => sum + (view.events_per_second ?? 0), 0);
-  const nodes = status.nodes.filter((node) => node.state !== "REMOVED");
-  const downCount = nodes.filter((node) => node.state === "DOWN").length;
+  const countNodes = (...states) => status.nodes.filter((node) => states.includes(node.state)).length;
+  const nodeCount = status.nodes.length - countNodes("REMOVED");
+  const upCount = countNodes("UP", "DRAINING");
+  const unknownDetail = countNodes("UNKNOWN") ? `, ${formatCount(countNodes("UNKNOWN"))} unknown` : "";
   const permits = `permits ${getGauge("replay_permit_workers").toFixed(1)} replay workers`;
-  getElement("summary").replaceChildren(
-    createTile("Oldest context", formatDuration(worst), `median ${formatDuration(median)}, budget ${formatDuration(BUDGET_MS)}`, selectTone(worst)),
+  updateChildren(
+    getElement("summary"),
+    createTile("Oldest context", formatDuration(oldest), `${oldestDetail}, budget ${formatDuration(BUDGET_MS)}`, selectTone(oldest)),
     createTile("Partitions within budget", formatCount(partitions.length - staleCount), `of ${formatCount(partitions.length)}, on every serving replica`, staleCount ? "bad" : ""),
     createTile("Slack on this node", formatDuration(Math.max(0, 1000 * getGauge("slack_seconds"))), permits),
     createTile("Replays", formatCount(replays.length), `${formatCount(replayRate)} events a second`),
-    createTile("Nodes up", formatCount(nodes.length - downCount), `of ${formatCount(nodes.length)}`, downCount ? "bad" : ""),
+    createTile("Nodes up", formatCount(upCount), `of ${formatCount(nodeCount)}${unknownDetail}`, upCount < nodeCount ? "bad" : ""),
   );
-  getElement("cluster").textContent = `cluster ${status.cluster_id}`;
-  renderVerdict(status, sources, staleCount);
-  addSample({ worst, median, source: sources.length ? Math.max(...sources.map(getSourceAge)) : null, isReplaying: replays.length > 0 });
+  updateChildren(getElement("cluster"), `cluster ${status.cluster_id}`);
+  const problemCount = status.problems.length;
+  showVerdict(problemCount ? `${problemCount} problem${problemCount > 1 ? "s" : ""}` : "Within budget", status.problems);
+  getElement("next-step").hidden = status.views.length > 0;
+  document.querySelector("main").classList.remove("outdated");
+  addSample({ worst, median, source, isReplaying: replays.length > 0 });
 }
 
 async function refreshPage() {
-  const timer = setTimeout(() => showOutdated("this node has not answered."), OUTDATED_AFTER_MS);
+  const timer = setTimeout(() => showOutdated("This node has not answered."), OUTDATED_AFTER_MS);
   try {
     const [status, { sources }, metrics] = await Promise.all([fetchJson("v1/status"), fetchJson("v1/sources"), fetchText("metrics")]);
+    if (status.partitions.length === 0) throw new Error(`This node has no metadata: ${status.warning}`);
     renderSummary(status, sources, metrics);
     renderHeatMap(status.partitions);
     renderViews(status.views);
@@ -78,10 +81,16 @@ async function refreshPage() {
   renderChart();
 }
 
-getElement("lookup-form").addEventListener("submit", submitLookup);
+// A navigation would not carry the token.
+getElement("metrics-link").addEventListener("click", async (event) => {
+  event.preventDefault();
+  getElement("metrics-text").textContent = await fetchText("metrics").catch((error) => error.message);
+  getElement("metrics-dialog").showModal();
+});
 addEventListener("resize", renderChart);
 for (;;) {
   const interval = new Promise((resolve) => setTimeout(resolve, POLL_INTERVAL_MS));
-  if (!document.hidden) await refreshPage();
+  if (document.hidden) showOutdated("The page was in the background.");
+  else await refreshPage();
   await interval;
 }

@@ -1,6 +1,6 @@
 // The heat map, and the stages of one partition.
 import { fetchJson } from "./api.js";
-import { createBar, createElement, createNote, getElement } from "./dom.js";
+import { createBar, createElement, createNote, getElement, updateChildren } from "./dom.js";
 import { BUDGET_MS, formatDuration, selectTone } from "./format.js";
 
 const LEVELS = [
@@ -16,6 +16,7 @@ const LISTED_PARTITION_COUNT = 5;
 const MAX_LABELED_CELL_COUNT = 250;
 let partitions = [];
 let selectedId = null;
+let tabStopId = 0;
 
 export const getAge = (partition) => partition.watermark_age_ms ?? Infinity;
 export const sortOldestFirst = (list) => list.toSorted((left, right) => getAge(right) - getAge(left) || left.id - right.id);
@@ -36,8 +37,9 @@ function createCells(map) {
   const cellSize = Math.min(52, Math.max(7, Math.sqrt((map.clientWidth * 260) / partitions.length) - 3));
   map.style.setProperty("--cell-size", `${Math.floor(cellSize)}px`);
   const hasLabels = partitions.length <= MAX_LABELED_CELL_COUNT && cellSize >= 22;
-  map.replaceChildren(...partitions.map(({ id }) => createElement("div", { onclick: () => toggleSelection(id) }, hasLabels ? id : "")));
-  getElement("heat-legend").replaceChildren(
+  map.replaceChildren(...partitions.map(({ id }) => createElement("button", { value: id }, hasLabels ? id : "")));
+  updateChildren(
+    getElement("heat-legend"),
     ...LEVELS.map(([, label], level) => createElement("span", { className: `level-${level}` }, label)),
   );
 }
@@ -48,20 +50,42 @@ export function renderHeatMap(newPartitions) {
   if (map.childElementCount !== partitions.length) createCells(map);
   partitions.forEach((partition, index) => {
     const level = LEVELS.findIndex(([maxAge]) => getAge(partition) <= maxAge);
-    map.children[index].className = `level-${level}${partition.id === selectedId ? " selected" : ""}`;
-    map.children[index].title = describePartition(partition);
+    const description = describePartition(partition);
+    Object.assign(map.children[index], {
+      className: `level-${level}`,
+      title: description,
+      ariaLabel: description,
+      ariaPressed: partition.id === selectedId,
+      tabIndex: partition.id === tabStopId ? 0 : -1,
+    });
   });
+  renderOldestPartitions();
+}
+
+/** A button that has the focus or the pointer keeps its partition, with the current age. */
+function renderOldestPartitions() {
   const list = getElement("oldest-partitions");
-  // Replacing a button would take the keyboard focus from it.
-  if (list.querySelector(":focus-visible")) return;
-  const buttons = sortOldestFirst(partitions).slice(0, LISTED_PARTITION_COUNT).map((partition) =>
-    createElement(
-      "button",
-      { className: selectTone(getAge(partition)), title: describePartition(partition), onclick: () => toggleSelection(partition.id) },
-      `#${partition.id} · ${formatDuration(getAge(partition))}`,
-    ),
-  );
-  list.replaceChildren("Oldest:", ...buttons);
+  const pinned = [...list.children].map((button) => button.matches(":focus-visible, :hover") && partitions[button.value]);
+  const others = sortOldestFirst(partitions).filter((partition) => !pinned.includes(partition));
+  const buttons = partitions.slice(0, LISTED_PARTITION_COUNT).map((_, index) => {
+    const partition = pinned[index] || others.shift();
+    const properties = { className: selectTone(getAge(partition)), title: describePartition(partition), value: partition.id };
+    return createElement("button", properties, `#${partition.id} · ${formatDuration(getAge(partition))}`);
+  });
+  updateChildren(list, "Oldest:", ...buttons);
+}
+
+/** The heat map is one tab stop, in which the arrow keys move the focus. */
+function moveFocus(event) {
+  const map = event.currentTarget;
+  const columnCount = getComputedStyle(map).gridTemplateColumns.split(" ").length;
+  const step = { ArrowLeft: -1, ArrowRight: 1, ArrowUp: -columnCount, ArrowDown: columnCount }[event.key];
+  const cell = map.children[Number(event.target.value) + step];
+  if (!cell) return;
+  event.preventDefault();
+  tabStopId = Number(cell.value);
+  cell.focus();
+  renderHeatMap(partitions);
 }
 
 function createReplica(replica, leaderId) {
@@ -94,5 +118,10 @@ export async function renderStages() {
   );
   if (requestedId !== selectedId) return;
   getElement("stage-subject").textContent = `partition ${id}, ${requestedId === null ? "the oldest" : "selected"}`;
-  getElement("stages").replaceChildren(...content);
+  updateChildren(getElement("stages"), ...content);
 }
+
+getElement("heat-map").addEventListener("keydown", moveFocus);
+getElement("partition-section").addEventListener("click", ({ target }) => {
+  if (target instanceof HTMLButtonElement) toggleSelection(Number(target.value));
+});

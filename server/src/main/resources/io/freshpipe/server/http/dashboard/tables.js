@@ -1,7 +1,7 @@
-import { createBadge, createBar, createElement, createNote, createTable, getElement } from "./dom.js";
-import { formatBytes, formatCount, formatDuration, selectTone } from "./format.js";
+import { createBadge, createBar, createElement, createNote, createTable, getElement, updateChildren } from "./dom.js";
+import { BUDGET_MS, formatBytes, formatCount, formatDuration, selectTone } from "./format.js";
 
-const STATE_TONES = { READY: "good", UP: "good", REPLAYING: "worst", PAUSED: "caution", DRAINING: "caution", FAILED: "bad", DOWN: "bad" };
+const STATE_TONES = { READY: "good", UP: "good", REPLAYING: "worst", PAUSED: "caution", DRAINING: "caution", FAILED: "bad", DOWN: "bad", UNKNOWN: "bad", STARTING: "caution" };
 const createState = (state) => createBadge(state, STATE_TONES[state] ?? "");
 
 function createViewRow(view) {
@@ -23,7 +23,8 @@ function createViewRow(view) {
 
 export function renderViews(views) {
   const rows = views.toSorted((left, right) => (left.state === "READY") - (right.state === "READY")).map(createViewRow);
-  getElement("views").replaceChildren(
+  updateChildren(
+    getElement("views"),
     rows.length
       ? createTable(["View", "State", "Progress", "Events replayed", "Events/s", "Time left", "Note"], rows)
       : createNote("No views yet. Add some with: freshpipe apply pipeline.yaml"),
@@ -38,7 +39,7 @@ export function renderNodes(nodes) {
     createElement("span", { title: `limit ${formatBytes(node.memory_limit_bytes)}` }, formatBytes(node.used_memory_bytes)),
     formatBytes(node.free_disk_bytes),
   ]);
-  getElement("nodes").replaceChildren(createTable(["Id", "State", "Leads", "Row memory", "Free disk"], rows));
+  updateChildren(getElement("nodes"), createTable(["Id", "State", "Leads", "Row memory", "Free disk"], rows));
 }
 
 export const getSourceAge = (source) => source.age_ms ?? Infinity;
@@ -49,6 +50,7 @@ export function renderSources(sources) {
     source.stream,
     source.source,
     createBadge(source.age_ms == null ? "no report" : formatDuration(source.age_ms), selectTone(getSourceAge(source))),
+    source.lagging_partitions.length ? source.lagging_partitions.join(", ") : getSourceAge(source) > BUDGET_MS ? "all" : "none",
   ]);
-  getElement("sources").replaceChildren(createTable(["Stream", "Source", "Watermark age"], rows));
+  updateChildren(getElement("sources"), createTable(["Stream", "Source", "Watermark age", "Stale partitions"], rows));
 }
