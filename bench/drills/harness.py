@@ -166,16 +166,16 @@ def run_cluster(drill: Drill, *options: object, node_java_options: str = "") -> 
 
 
 class Load:
-    """`freshpipe bench` with the kestrel workload and its checker, beside the drill."""
+    """`freshpipe bench` with a workload and its checker, beside the drill."""
 
-    def __init__(self, cluster: Cluster, duration_seconds: int, options: tuple[object, ...]) -> None:
+    def __init__(self, cluster: Cluster, duration_seconds: int, options: tuple[object, ...], workload: str) -> None:
         self.drill = cluster.drill
         self.output_file = self.drill.directory / "bench.log"
         self.timeline_file = self.drill.directory / "timeline.csv"
         self.phase_starts: dict[str, float] = {}
         self.start = 0.0
         command = [
-            LAUNCHER, "bench", "--workload", REPOSITORY_ROOT / "bench/workloads/kestrel.yaml", "--json",
+            LAUNCHER, "bench", "--workload", REPOSITORY_ROOT / "bench/workloads" / workload, "--json",
             "--url", cluster.get_node(1)["http_url"], "--history-events", self.drill.history_event_count,
             "--warm-up", f"{WARM_UP_SECONDS}s", "--duration", f"{duration_seconds}s",
             "--timeline", self.timeline_file, *options]
@@ -224,9 +224,9 @@ class Load:
 
 
 @contextmanager
-def run_load(cluster: Cluster, duration_seconds: int, *options: object) -> Iterator[Load]:
+def run_load(cluster: Cluster, duration_seconds: int, *options: object, workload: str = "kestrel.yaml") -> Iterator[Load]:
     """Starts the load with options of `bench`, and yields after its warm-up."""
-    load = Load(cluster, duration_seconds, options)
+    load = Load(cluster, duration_seconds, options, workload)
     try:
         load.wait_for_warm_up()
         yield load

@@ -11,9 +11,10 @@ import membership
 import recovery
 import resources
 import scale
+import sources
 from harness import Drill
 
-DRILLS = {**scale.DRILLS, **recovery.DRILLS, **membership.DRILLS, **resources.DRILLS}
+DRILLS = {**scale.DRILLS, **recovery.DRILLS, **membership.DRILLS, **resources.DRILLS, **sources.DRILLS}
 
 
 def main() -> int:

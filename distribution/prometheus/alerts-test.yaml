@@ -214,3 +214,21 @@ tests:
         exp_alerts:
           - exp_labels: {severity: critical, error: INVALID_RECORD}
             exp_annotations: {summary: "Kafka batches fail with INVALID_RECORD, which producers may not retry."}
+
+  - interval: 1m
+    input_series:
+      - {series: 'freshpipe_producer_blocked_seconds{protocol="kafka"}', values: 5x30}
+      - {series: 'freshpipe_producer_blocked_seconds{protocol="java"}', values: 0x24 3}
+      - {series: 'freshpipe_stream_conflicts_total{stream="s"}', values: 0+1x30}
+      - {series: 'freshpipe_stream_conflicts_total{stream="t"}', values: 4x30}
+    alert_rule_test:
+      - eval_time: 25m
+        alertname: FreshpipeProducerBlocked
+        exp_alerts:
+          - exp_labels: {severity: critical, protocol: kafka}
+            exp_annotations: {summary: "Writes through the kafka interface fail or wait."}
+      - eval_time: 25m
+        alertname: FreshpipeDuplicatesConflict
+        exp_alerts:
+          - exp_labels: {severity: warning, stream: s}
+            exp_annotations: {summary: "Events of s reuse an id with other fields, and are discarded."}

@@ -30,6 +30,19 @@ groups:
         annotations:
           summary: "HTTP writes to {{ $labels.stream }} end as UNKNOWN."
 
+      - alert: FreshpipeProducerBlocked
+        expr: max by (job, protocol) (freshpipe_producer_blocked_seconds) > 0
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: "Writes through the {{ $labels.protocol }} interface fail or wait."
+
+      - alert: FreshpipeDuplicatesConflict
+        expr: sum by (job, stream) (increase(freshpipe_stream_conflicts_total[10m])) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "Events of {{ $labels.stream }} reuse an id with other fields, and are discarded."
+
       - alert: FreshpipeRecordsRejected
         expr: max by (job, stream) (freshpipe_rejected_records) > 0
         labels: {severity: warning}

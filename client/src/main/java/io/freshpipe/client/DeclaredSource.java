@@ -15,8 +15,8 @@ import org.jspecify.annotations.Nullable;
  * Thread-safe. Only one instance at a time may use a source's name.
  *
  * <p>The watermark follows the written events' times, less the {@code maxDisorder} of {@link
- * FreshpipeClient#openSource}, and never passes an unacknowledged event. It does not follow the
- * clock: an idle producer calls {@link #advanceTo}, or the stream's views become stale.
+ * FreshpipeClient#openSource}, and in no partition passes an unacknowledged event. It does not
+ * follow the clock: an idle producer calls {@link #advanceTo}, or the stream's views become stale.
  */
 public final class DeclaredSource implements AutoCloseable {
   private final FreshpipeClient client;
@@ -38,16 +38,10 @@ public final class DeclaredSource implements AutoCloseable {
    */
   public CompletableFuture<List<WriteResult>> write(
       List<EncodedEvent> events, WriteOptions options) {
-    // The client could encode an invalid event again and send it, with no hold on the watermark.
-    List<EncodedEvent> copy =
-        events.stream()
-            .map(
-                event ->
-                    event.getError() == null ? event : EncodedEvent.createInvalid(event.getError()))
-            .toList();
+    List<EncodedEvent> copy = SourceTracker.finalizeErrors(events);
     BitSet lateIndexes = tracker.addEvents(copy);
     return client
-        .write(copy, options)
+        .write(copy, options.withKeyListener(tracker.createKeyListener(copy)))
         .thenApply(
             results -> {
               tracker.recordResults(copy, results);

@@ -7,6 +7,7 @@ import io.freshpipe.client.routing.SourceReporter;
 import io.freshpipe.client.routing.SourceTracker;
 import io.freshpipe.protocol.catalog.StreamSchema;
 import io.freshpipe.protocol.message.NodeAddress;
+import io.freshpipe.protocol.message.PartitionedWatermark;
 import io.freshpipe.protocol.message.ProducerSequence;
 import io.freshpipe.protocol.message.Response;
 import io.freshpipe.protocol.message.RoutingTable;
@@ -314,10 +315,16 @@ public final class FreshpipeClient implements AutoCloseable {
    * result is a {@link Response.SourceWatermark}, or a {@link Response.Failure} after at most 2 s.
    */
   public CompletableFuture<Response> reportSource(int streamId, String source, long eventTime) {
+    return reportSource(streamId, source, PartitionedWatermark.of(eventTime));
+  }
+
+  /** Reports a watermark that is lower in the partitions with unacknowledged events. */
+  public CompletableFuture<Response> reportSource(
+      int streamId, String source, PartitionedWatermark<Long> watermark) {
     return driver.submit(
         future ->
             core.reportSource(
-                streamId, source, eventTime, Limits.STALENESS_BUDGET, future::complete));
+                streamId, source, watermark, Limits.STALENESS_BUDGET, future::complete));
   }
 
   /** Refreshes the catalog, blocking, and begins an import at the current cluster time. */

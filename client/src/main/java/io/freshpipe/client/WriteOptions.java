@@ -10,7 +10,11 @@ import org.jspecify.annotations.Nullable;
  * @param session a session whose later reads must include the acknowledged events
  * @param rejectsWholeBatch whether one invalid event rejects all events, before any is sent
  */
-public record WriteOptions(Duration timeout, @Nullable Session session, boolean rejectsWholeBatch) {
+public record WriteOptions(
+    Duration timeout,
+    @Nullable Session session,
+    boolean rejectsWholeBatch,
+    @Nullable KeyListener keyListener) {
   /** The timeout leaves 10 s of the 2 minutes in which a resend may carry a new event time. */
   public static final WriteOptions DEFAULT = new WriteOptions(Duration.ofSeconds(110), null, false);
 
@@ -18,15 +22,34 @@ public record WriteOptions(Duration timeout, @Nullable Session session, boolean 
     Limits.checkTimeout(timeout);
   }
 
+  public WriteOptions(Duration timeout, @Nullable Session session, boolean rejectsWholeBatch) {
+    this(timeout, session, rejectsWholeBatch, null);
+  }
+
   public WriteOptions withTimeout(Duration newTimeout) {
-    return new WriteOptions(newTimeout, session, rejectsWholeBatch);
+    return new WriteOptions(newTimeout, session, rejectsWholeBatch, keyListener);
   }
 
   public WriteOptions withSession(Session newSession) {
-    return new WriteOptions(timeout, newSession, rejectsWholeBatch);
+    return new WriteOptions(timeout, newSession, rejectsWholeBatch, keyListener);
   }
 
   public WriteOptions withWholeBatchRejection() {
-    return new WriteOptions(timeout, session, true);
+    return new WriteOptions(timeout, session, true, keyListener);
+  }
+
+  /** Adds a listener, which runs after any earlier one. */
+  public WriteOptions withKeyListener(KeyListener listener) {
+    KeyListener earlier = keyListener;
+    return new WriteOptions(
+        timeout,
+        session,
+        rejectsWholeBatch,
+        earlier == null
+            ? listener
+            : (eventIndex, entity) -> {
+              earlier.onKeyAcknowledged(eventIndex, entity);
+              listener.onKeyAcknowledged(eventIndex, entity);
+            });
   }
 }

@@ -5,7 +5,9 @@ import static io.freshpipe.cli.admin.TextFormats.formatValue;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.OptionalLong;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -15,7 +17,7 @@ import tools.jackson.databind.JsonNode;
 /** Shows the nodes, the partitions that need attention, the declared sources and the views. */
 @Command(
     name = "status",
-    description = "Shows nodes, partitions, declared sources and views.",
+    description = "Shows problems, nodes, partitions, declared sources and views.",
     footer = {
       "%nExamples:",
       "  freshpipe status",
@@ -37,12 +39,12 @@ public final class StatusCommand implements Runnable {
   public void run() {
     try (ApiClient api = options.createApiClient()) {
       JsonNode status = api.getJson("/v1/status");
-      printWarning(options, status);
       options.printResult(
           status,
           () ->
               String.join(
                   "\n",
+                  formatProblems(status.path("problems")),
                   formatNodes(status.path("nodes")),
                   formatPartitions(status.path("partitions"))
                       + formatSources(api.getJson("/v1/sources").path("sources")),
@@ -54,6 +56,20 @@ public final class StatusCommand implements Runnable {
     if (status.hasNonNull("warning")) {
       options.getErr().println("warning: " + status.path("warning").asString());
     }
+  }
+
+  private static String formatProblems(JsonNode problems) {
+    return problems.isEmpty()
+        ? "No problems.\n"
+        : problems
+            .valueStream()
+            .map(
+                problem ->
+                    problem.path("severity").asString().toUpperCase(Locale.ROOT)
+                        + ": "
+                        + problem.path("message").asString()
+                        + "\n")
+            .collect(Collectors.joining());
   }
 
   private static String formatNodes(JsonNode nodes) {
@@ -138,7 +154,12 @@ public final class StatusCommand implements Runnable {
     for (JsonNode source : sources) {
       JsonNode age = source.path("age_ms");
       String reportedState =
-          age.asLong(0) > BUDGET_MILLIS ? "behind; its views are stale" : "on time";
+          age.asLong(0) > BUDGET_MILLIS
+              ? "behind; its views are stale"
+                  + (source.path("lagging_partitions").isEmpty()
+                      ? ""
+                      : " in partitions " + source.path("lagging_partitions"))
+              : "on time";
       rows.add(
           List.of(
               formatValue(source.path("stream")),

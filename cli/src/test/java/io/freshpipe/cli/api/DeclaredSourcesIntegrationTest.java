@@ -51,7 +51,93 @@ class DeclaredSourcesIntegrationTest {
       assertThat(fixture.callRoute(3, "GET", "/v1/sources", "").json().findValuesAsString("source"))
           .isEmpty();
       assertThat(fixture.readFeatures("c-1").path("count_1d").asInt()).isEqualTo(4);
+      checkStalledPartition();
     }
+  }
+
+  /** Each source writes one event whose device's partition is stalled, and whose card's is not. */
+  private void checkStalledPartition() throws Exception {
+    applyToPayments("sources: [east, west]");
+    int stalledPartition = locateKey("device", "d-1");
+    String cardId = "c-2";
+    while (locateKey("card", cardId) == stalledPartition) {
+      cardId += "0";
+    }
+    String healthyCardId = cardId;
+    for (int nodeId = 1; nodeId <= 3; nodeId++) {
+      fixture.callRoute(
+          nodeId,
+          "POST",
+          "/v1/faults",
+          "{\"stage\":\"log\",\"partition\":"
+              + stalledPartition
+              + ",\"delay_ms\":60000,\"duration_ms\":60000}");
+    }
+    long eventTime = System.currentTimeMillis() - 10_000;
+    String event = createPayment("s-1", eventTime, cardId).put("device_id", "d-1").toString();
+    assertThat(
+            fixture
+                .callRoute(
+                    1, "POST", "/v1/streams/payments/events?source=east&timeout_ms=2000", event)
+                .json()
+                .at("/results/0/pending_partitions"))
+        .hasToString("[" + stalledPartition + "]");
+    String heldPartitions =
+        ",\"partitions\":[{\"partition\":%d,\"event_time\":" + (eventTime - 1) + "}]";
+    assertThat(
+            reportWatermark(
+                    "east", eventTime + heldPartitions.formatted(ClusterFixture.PARTITION_COUNT))
+                .status())
+        .isEqualTo(400);
+    try (FreshpipeClient client =
+            FreshpipeClient.builder()
+                .bootstrap(fixture.getCluster().getNode(1).httpUrl())
+                .maxBlock(Duration.ZERO)
+                .connect();
+        DeclaredSource west = client.openSource("payments", "west", Duration.ZERO)) {
+      var result =
+          west.write(
+              Map.of(
+                  "event_id",
+                  "s-2",
+                  "event_time",
+                  eventTime,
+                  "card_id",
+                  cardId,
+                  "device_id",
+                  "d-1"));
+      await()
+          .atMost(TIMEOUT)
+          .untilAsserted(
+              () -> {
+                west.advanceTo(System.currentTimeMillis());
+                reportWatermark(
+                    "east",
+                    System.currentTimeMillis() + heldPartitions.formatted(stalledPartition));
+                assertThat(
+                        fixture
+                            .readCard(3, healthyCardId, "")
+                            .json()
+                            .at("/results/0/features/count_1d")
+                            .asInt(0))
+                    .isEqualTo(2);
+                assertThat(
+                        fixture
+                            .callRoute(2, "GET", "/v1/sources", "")
+                            .json()
+                            .findValues("lagging_partitions"))
+                    .hasToString("[[%d], [%d]]", stalledPartition, stalledPartition);
+              });
+      assertThat(result).isNotDone();
+    }
+  }
+
+  private int locateKey(String entity, String key) throws Exception {
+    return fixture
+        .callRoute(1, "GET", "/v1/locate?entity=" + entity + "&key=" + key, "")
+        .json()
+        .path("partition")
+        .asInt();
   }
 
   private void checkBadReports() throws Exception {

@@ -13,6 +13,7 @@ import io.freshpipe.client.Session;
 import io.freshpipe.client.WriteOptions;
 import io.freshpipe.client.WriteResult;
 import io.freshpipe.protocol.catalog.StreamSchema;
+import io.freshpipe.protocol.message.PartitionedWatermark;
 import io.freshpipe.protocol.message.ProducerSequence;
 import io.freshpipe.protocol.message.Response;
 import io.freshpipe.protocol.message.RoutingTable;
@@ -186,10 +187,14 @@ public final class RoutingCore {
    * until the first table has arrived.
    */
   public void reportSource(
-      int streamId, String source, long eventTime, Duration timeout, Consumer<Response> callback) {
+      int streamId,
+      String source,
+      PartitionedWatermark<Long> watermark,
+      Duration timeout,
+      Consumer<Response> callback) {
     checkOpen();
     getRoutingTable();
-    new SourceReport(context, streamId, source, eventTime, callback)
+    new SourceReport(context, streamId, source, watermark, callback)
         .start(preferredNodeId, random, timeout.toNanos());
   }
 

@@ -2,6 +2,7 @@ package io.freshpipe.client.routing;
 
 import io.freshpipe.protocol.message.ErrorCode;
 import io.freshpipe.protocol.message.NodeAddress;
+import io.freshpipe.protocol.message.PartitionedWatermark;
 import io.freshpipe.protocol.message.Request;
 import io.freshpipe.protocol.message.Response;
 import java.util.List;
@@ -31,12 +32,12 @@ final class SourceReport {
       CoreContext context,
       int streamId,
       String source,
-      long eventTime,
+      PartitionedWatermark<Long> watermark,
       Consumer<Response> callback) {
     this.context = context;
     this.callback = callback;
     nodes = context.routing().getTable().nodes();
-    requestFactory = id -> new Request.ReportSource(id, streamId, source, eventTime);
+    requestFactory = id -> new Request.ReportSource(id, streamId, source, watermark);
     resendTimer = context.scheduler().createTimer(this::sendToNextNode);
     timeoutTimer = context.scheduler().createTimeout(this::expire);
   }

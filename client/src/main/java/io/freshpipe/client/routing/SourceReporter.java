@@ -1,8 +1,8 @@
 package io.freshpipe.client.routing;
 
+import io.freshpipe.protocol.message.PartitionedWatermark;
 import io.freshpipe.protocol.message.Response;
 import java.time.Duration;
-import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /** Reports a {@link SourceTracker}'s watermark at a fixed interval. */
@@ -18,7 +18,7 @@ public final class SourceReporter {
   private final String source;
   private final SourceTracker tracker;
   private final Scheduler.Timer timer;
-  private OptionalLong sentWatermark = OptionalLong.empty();
+  private @Nullable PartitionedWatermark<Long> sentWatermark;
   private long intervalCount;
   private volatile @Nullable String lastError;
   private volatile boolean isStopped;
@@ -47,14 +47,14 @@ public final class SourceReporter {
     if (!isStopped) {
       timer.scheduleAfter(INTERVAL);
     }
-    OptionalLong watermark = tracker.publishWatermark();
+    PartitionedWatermark<Long> watermark = tracker.publishWatermark();
     boolean isRepeatDue = ++intervalCount % REPEAT_INTERVAL_COUNT == 0;
-    if (watermark.isPresent() && (isRepeatDue || !watermark.equals(sentWatermark))) {
+    if (watermark != null && (isRepeatDue || !watermark.equals(sentWatermark))) {
       sentWatermark = watermark;
       core.reportSource(
           streamId,
           source,
-          watermark.getAsLong(),
+          watermark,
           TIMEOUT,
           response ->
               lastError = response instanceof Response.Failure failure ? failure.message() : null);

@@ -1,34 +1,47 @@
 package io.freshpipe.client.routing;
 
 import io.freshpipe.client.EncodedEvent;
+import io.freshpipe.client.EncodedEvent.KeyRecord;
 import io.freshpipe.client.FreshpipeException;
+import io.freshpipe.client.KeyListener;
 import io.freshpipe.client.WriteResult;
 import io.freshpipe.client.WriteStatus;
+import io.freshpipe.protocol.message.PartitionedWatermark;
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
-import java.util.OptionalLong;
+import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Computes a declared source's watermark from its writes. Thread-safe, with no I/O.
  *
- * <p>The watermark is the event time up to which the producer has finished, held below the oldest
- * event that is neither acknowledged nor rejected. It never decreases.
+ * <p>A partition's watermark is the event time up to which the producer has finished, held below
+ * that partition's oldest record that is neither acknowledged nor rejected. It never decreases.
  */
 public final class SourceTracker {
   static final int MAX_UNACKNOWLEDGED_COUNT = 2_000_000;
+
+  /**
+   * A partition that lags less than this lowers the common watermark, so most reports list none.
+   */
+  private static final long MIN_LISTED_LAG_MILLIS = 250;
+
   private static final long NONE = Long.MIN_VALUE;
 
   private final long maxDisorderMillis;
-  // An event is identified by its encoded content, so that a resend matches its first copy.
-  private final TreeMap<Long, Set<ByteBuffer>> unacknowledgedByTime = new TreeMap<>();
+  // By partition and event time. A record is identified by its content, so that a resend matches.
+  private final Map<Integer, TreeMap<Long, Set<ByteBuffer>>> unacknowledgedRecords =
+      new HashMap<>();
   private int unacknowledgedCount;
   private long finishedTime = NONE;
-  private long watermark = NONE;
+  private PartitionedWatermark<Long> watermark = PartitionedWatermark.of(NONE);
 
   /** {@code maxDisorder} is how much older than an earlier event a later event may be. */
   public SourceTracker(Duration maxDisorder) {
@@ -38,31 +51,62 @@ public final class SourceTracker {
     maxDisorderMillis = maxDisorder.toMillis();
   }
 
+  /**
+   * Returns events whose errors are final. A write could otherwise encode one again and send it,
+   * with no hold on the watermark.
+   */
+  public static List<EncodedEvent> finalizeErrors(List<EncodedEvent> events) {
+    return events.stream()
+        .map(
+            event ->
+                event.getError() == null ? event : EncodedEvent.createInvalid(event.getError()))
+        .toList();
+  }
+
+  /**
+   * Returns whether {@code watermark} has reached a valid event's time in all of its partitions.
+   */
+  public static boolean isLate(EncodedEvent event, PartitionedWatermark<Long> watermark) {
+    for (KeyRecord record : event.getRecords()) {
+      if (event.getEventTime() > watermark.getValue(record.partition())) {
+        return false;
+      }
+    }
+    return event.getError() == null;
+  }
+
   /** Registers events before they are sent, and returns the indexes of the late ones. */
   public synchronized BitSet addEvents(List<EncodedEvent> events) {
-    BitSet lateIndexes = new BitSet();
     if (unacknowledgedCount > MAX_UNACKNOWLEDGED_COUNT
         && !events.stream().allMatch(this::isTracked)) {
       throw new FreshpipeException(
           "the source has over "
               + MAX_UNACKNOWLEDGED_COUNT
-              + " unacknowledged events; write them again or abandon them before new events");
+              + " unacknowledged records; write their events again or abandon them before new events");
     }
+    BitSet lateIndexes = new BitSet();
     for (int index = 0; index < events.size(); index++) {
       EncodedEvent event = events.get(index);
-      if (event.getError() != null) {
-        continue;
-      }
-      if (event.getEventTime() <= watermark) {
-        lateIndexes.set(index);
-      } else if (unacknowledgedByTime
-          .computeIfAbsent(event.getEventTime(), time -> new HashSet<>())
-          .add(identifyEvent(event))) {
-        unacknowledgedCount++;
-        advanceTo(event.getEventTime() - maxDisorderMillis - 1);
+      lateIndexes.set(index, isLate(event, watermark));
+      for (KeyRecord record : event.getRecords()) {
+        addRecord(event.getEventTime(), record);
       }
     }
     return lateIndexes;
+  }
+
+  /**
+   * Returns the listener for a write of {@code events}, so that a stalled key holds back no other.
+   */
+  public KeyListener createKeyListener(List<EncodedEvent> events) {
+    return (eventIndex, entity) -> {
+      EncodedEvent event = events.get(eventIndex);
+      for (KeyRecord record : event.getRecords()) {
+        if (record.entity().equals(entity)) {
+          releaseRecord(event.getEventTime(), record);
+        }
+      }
+    };
   }
 
   /**
@@ -77,13 +121,7 @@ public final class SourceTracker {
   }
 
   public synchronized void releaseEvent(EncodedEvent event) {
-    Set<ByteBuffer> sameTime = unacknowledgedByTime.get(event.getEventTime());
-    if (event.getError() == null && sameTime != null && sameTime.remove(identifyEvent(event))) {
-      unacknowledgedCount--;
-      if (sameTime.isEmpty()) {
-        unacknowledgedByTime.remove(event.getEventTime());
-      }
-    }
+    event.getRecords().forEach(record -> releaseRecord(event.getEventTime(), record));
   }
 
   /** Records that every event up to and including {@code eventTime} has been registered. */
@@ -91,22 +129,67 @@ public final class SourceTracker {
     finishedTime = Math.max(finishedTime, eventTime);
   }
 
-  /** Returns the watermark to report, if any. Later events at or below it are late. */
-  public synchronized OptionalLong publishWatermark() {
-    long heldTime =
-        unacknowledgedByTime.isEmpty() ? Long.MAX_VALUE : unacknowledgedByTime.firstKey() - 1;
-    watermark = Math.max(watermark, Math.min(finishedTime, heldTime));
-    return watermark == NONE ? OptionalLong.empty() : OptionalLong.of(watermark);
+  /** Returns the watermark to report, or null. Later events at or below it are late. */
+  public synchronized @Nullable PartitionedWatermark<Long> publishWatermark() {
+    if (finishedTime == NONE) {
+      return null;
+    }
+    List<Map.Entry<Integer, Long>> heldTimes = new ArrayList<>();
+    unacknowledgedRecords.forEach(
+        (partition, records) -> heldTimes.add(Map.entry(partition, records.firstKey() - 1)));
+    heldTimes.sort(Map.Entry.comparingByValue());
+    long commonTime = finishedTime;
+    Map<Integer, Long> listedTimes = new HashMap<>();
+    for (Map.Entry<Integer, Long> held : heldTimes) {
+      if (held.getValue() + MIN_LISTED_LAG_MILLIS < finishedTime
+          && listedTimes.size() < PartitionedWatermark.MAX_LISTED_PARTITIONS) {
+        listedTimes.put(held.getKey(), held.getValue());
+      } else {
+        commonTime = Math.min(commonTime, held.getValue());
+      }
+    }
+    watermark = watermark.mergeWith(new PartitionedWatermark<>(commonTime, listedTimes));
+    return watermark;
+  }
+
+  private void addRecord(long eventTime, KeyRecord record) {
+    if (eventTime > watermark.getValue(record.partition())
+        && unacknowledgedRecords
+            .computeIfAbsent(record.partition(), partition -> new TreeMap<>())
+            .computeIfAbsent(eventTime, time -> new HashSet<>())
+            .add(ByteBuffer.wrap(record.bytes()))) {
+      unacknowledgedCount++;
+      advanceTo(eventTime - maxDisorderMillis - 1);
+    }
+  }
+
+  private synchronized void releaseRecord(long eventTime, KeyRecord record) {
+    Set<ByteBuffer> sameTime = findRecords(eventTime, record.partition());
+    if (sameTime == null || !sameTime.remove(ByteBuffer.wrap(record.bytes()))) {
+      return;
+    }
+    unacknowledgedCount--;
+    if (sameTime.isEmpty()) {
+      unacknowledgedRecords.computeIfPresent(
+          record.partition(),
+          (partition, records) -> {
+            records.remove(eventTime);
+            return records.isEmpty() ? null : records;
+          });
+    }
   }
 
   private boolean isTracked(EncodedEvent event) {
-    return event.getError() == null
-        && unacknowledgedByTime
-            .getOrDefault(event.getEventTime(), Set.of())
-            .contains(identifyEvent(event));
+    return event.getRecords().stream()
+        .anyMatch(
+            record -> {
+              Set<ByteBuffer> sameTime = findRecords(event.getEventTime(), record.partition());
+              return sameTime != null && sameTime.contains(ByteBuffer.wrap(record.bytes()));
+            });
   }
 
-  private static ByteBuffer identifyEvent(EncodedEvent event) {
-    return ByteBuffer.wrap(event.getRecords().get(0).bytes());
+  private @Nullable Set<ByteBuffer> findRecords(long eventTime, int partition) {
+    TreeMap<Long, Set<ByteBuffer>> records = unacknowledgedRecords.get(partition);
+    return records == null ? null : records.get(eventTime);
   }
 }

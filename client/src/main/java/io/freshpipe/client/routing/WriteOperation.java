@@ -2,6 +2,7 @@ package io.freshpipe.client.routing;
 
 import io.freshpipe.client.EncodedEvent;
 import io.freshpipe.client.EventEncoder;
+import io.freshpipe.client.KeyListener;
 import io.freshpipe.client.Session;
 import io.freshpipe.client.WriteOptions;
 import io.freshpipe.client.WriteResult;
@@ -111,6 +112,10 @@ final class WriteOperation {
     }
 
     void acknowledge(long newOffset, long newSourceTime, boolean duplicate) {
+      KeyListener listener = options.keyListener();
+      if (listener != null && !isComplete) {
+        listener.onKeyAcknowledged(eventIndex, record.entity());
+      }
       isAcknowledged = true;
       offset = newOffset;
       sourceTime = newSourceTime;

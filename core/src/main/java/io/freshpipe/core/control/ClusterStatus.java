@@ -37,7 +37,9 @@ public record ClusterStatus(
         views);
   }
 
-  /** A node. Its byte counts may be {@link #UNKNOWN}. */
+  /**
+   * A node. Without a current report, its byte counts are {@link #UNKNOWN} and its health is null.
+   */
   public record Node(
       NodeInfo info,
       NodeState state,
@@ -45,7 +47,8 @@ public record ClusterStatus(
       int leaderCount,
       long usedMemoryBytes,
       long memoryLimitBytes,
-      long freeDiskBytes) {
+      long freeDiskBytes,
+      @Nullable NodeHealth health) {
     public int id() {
       return info.id();
     }

@@ -17,7 +17,8 @@ public record NodeReport(
     long memoryLimitBytes,
     long freeDiskBytes,
     boolean isMemoryCritical,
-    List<Integer> usedViewIds) {
+    List<Integer> usedViewIds,
+    NodeHealth health) {
   /** The {@code watermarkAgeMillis} of a replica that has no watermark. */
   public static final long UNKNOWN_AGE = -1;
 

@@ -207,7 +207,8 @@ final class NodeReporter {
         report.memoryLimitBytes(),
         report.freeDiskBytes(),
         report.isMemoryCritical(),
-        report.usedViewIds());
+        report.usedViewIds(),
+        report.health());
   }
 
   /** Hashes the facts whose change is reported without waiting for the interval. */
@@ -215,6 +216,7 @@ final class NodeReporter {
     var stream = Hashing.komihash5_0().hashStream();
     stream.putBoolean(report.isMemoryCritical());
     report.usedViewIds().forEach(stream::putInt);
+    stream.putBoolean(report.health().startingReason() == null);
     BitSet servingPartitions = new BitSet();
     for (NodeReport.Replica replica : report.replicas()) {
       stream.putInt(replica.partition()).putBoolean(replica.isLeader());

@@ -100,7 +100,8 @@ final class StatusBuilder {
         leaderCounts.getOrDefault(node.id(), 0),
         report == null ? ClusterStatus.UNKNOWN : report.usedMemoryBytes(),
         report == null ? ClusterStatus.UNKNOWN : report.memoryLimitBytes(),
-        report == null ? ClusterStatus.UNKNOWN : report.freeDiskBytes());
+        report == null ? ClusterStatus.UNKNOWN : report.freeDiskBytes(),
+        report == null ? null : report.health());
   }
 
   private ClusterStatus.Partition buildPartition(int partition) {

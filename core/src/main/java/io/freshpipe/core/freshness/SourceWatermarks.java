@@ -5,6 +5,7 @@ import io.freshpipe.protocol.ByteWriter;
 import io.freshpipe.protocol.catalog.Catalog;
 import io.freshpipe.protocol.catalog.StreamSchema;
 import io.freshpipe.protocol.catalog.ViewDefinition;
+import io.freshpipe.protocol.message.PartitionedWatermark;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -28,29 +29,42 @@ public final class SourceWatermarks {
   public record SourceId(int streamId, String source) {}
 
   /**
-   * A source's claim.
+   * How far a source has come in a partition. Of two equal event times, the earlier receipt wins.
    *
-   * @param agedFromMillis the earlier of {@code eventTime} and the cluster time of the claim's
-   *     first receipt, so that a fast producer clock cannot hide silence
+   * @param agedFromMillis the earlier of {@code eventTime} and the cluster time of its first
+   *     receipt, so that a fast producer clock cannot hide silence
    */
-  public record Claim(SourceId id, long eventTime, long agedFromMillis) {
+  public record Progress(long eventTime, long agedFromMillis) implements Comparable<Progress> {
+    @Override
+    public int compareTo(Progress other) {
+      return eventTime == other.eventTime
+          ? Long.compare(other.agedFromMillis, agedFromMillis)
+          : Long.compare(eventTime, other.eventTime);
+    }
+
+    private long computeAgeMillis(long clusterMillis) {
+      return Math.max(0, clusterMillis - Math.max(0, agedFromMillis));
+    }
+  }
+
+  /** A source's claim. */
+  public record Claim(SourceId id, PartitionedWatermark<Progress> progress) {
     public void writeTo(ByteWriter writer) {
       writer.writeVarLong(id.streamId());
       writer.writeString(id.source());
-      writer.writeLong(eventTime);
-      writer.writeLong(agedFromMillis);
+      progress.writeTo(
+          writer,
+          value -> {
+            writer.writeLong(value.eventTime());
+            writer.writeLong(value.agedFromMillis());
+          });
     }
 
     public static Claim readFrom(ByteReader reader) {
       return new Claim(
           new SourceId(reader.readVarInt(), reader.readString()),
-          reader.readLong(),
-          reader.readLong());
-    }
-
-    private boolean supersedes(Claim other) {
-      return eventTime > other.eventTime
-          || (eventTime == other.eventTime && agedFromMillis < other.agedFromMillis);
+          PartitionedWatermark.readFrom(
+              reader, () -> new Progress(reader.readLong(), reader.readLong())));
     }
   }
 
@@ -62,18 +76,32 @@ public final class SourceWatermarks {
    */
   public record OldestSource(String name, long agedFromMillis) {}
 
-  /** A declared source's newest watermark and its age. Both are null before its first report. */
+  /**
+   * A declared source's watermark and its age, in the partition where it is lowest. Both are null
+   * before its first report.
+   *
+   * @param laggingPartitions the partitions over the budget, unless all of them are
+   */
   public record Status(
-      String stream, String source, @Nullable Long eventTime, @Nullable Long ageMillis) {}
+      String stream,
+      String source,
+      @Nullable Long eventTime,
+      @Nullable Long ageMillis,
+      List<Integer> laggingPartitions) {}
 
   private record Receipt(Claim claim, long receivedNanos) {}
 
-  /** Records a claim, and returns whether it is news that peers need. */
-  public boolean addClaim(Claim claim, long nowNanos) {
-    List<Receipt> receipts = receiptsBySource.computeIfAbsent(claim.id(), _ -> new ArrayList<>());
-    if (!receipts.isEmpty() && !claim.supersedes(receipts.getLast().claim())) {
-      return false;
+  /** Merges a claim with the earlier ones, and returns the result if it is news that peers need. */
+  public @Nullable Claim addClaim(Claim received, long nowNanos) {
+    Claim newest = findNewestClaim(received.id());
+    Claim claim =
+        newest == null
+            ? received
+            : new Claim(received.id(), newest.progress().mergeWith(received.progress()));
+    if (claim.equals(newest)) {
+      return null;
     }
+    List<Receipt> receipts = receiptsBySource.computeIfAbsent(claim.id(), _ -> new ArrayList<>());
     if (receipts.size() == MAX_RECEIPTS) {
       // Only a stalled index needs the older half, and an earlier claim merely overstates its age.
       for (int i = MAX_RECEIPTS / 2 - 1; i > 0; i -= 2) {
@@ -81,7 +109,7 @@ public final class SourceWatermarks {
       }
     }
     receipts.add(new Receipt(claim, nowNanos));
-    return true;
+    return claim;
   }
 
   public @Nullable Claim findNewestClaim(SourceId id) {
@@ -89,19 +117,33 @@ public final class SourceWatermarks {
     return receipts == null ? null : receipts.getLast().claim();
   }
 
-  public List<Status> listStatuses(Catalog catalog, long clusterMillis) {
+  public List<Status> listStatuses(Catalog catalog, long clusterMillis, long budgetMillis) {
     List<Status> statuses = new ArrayList<>();
     for (StreamSchema stream : catalog.streams()) {
       for (String source : stream.sources()) {
         Claim claim = findNewestClaim(new SourceId(stream.id(), source));
+        if (claim == null) {
+          statuses.add(new Status(stream.name(), source, null, null, List.of()));
+          continue;
+        }
+        PartitionedWatermark<Progress> progress = claim.progress();
+        List<Integer> laggingPartitions =
+            progress.commonValue().computeAgeMillis(clusterMillis) > budgetMillis
+                ? List.of()
+                : progress.lowerValues().keySet().stream()
+                    .filter(
+                        partition ->
+                            progress.getValue(partition).computeAgeMillis(clusterMillis)
+                                > budgetMillis)
+                    .toList();
+        Progress lowest = progress.getMinimum();
         statuses.add(
-            claim == null
-                ? new Status(stream.name(), source, null, null)
-                : new Status(
-                    stream.name(),
-                    source,
-                    claim.eventTime(),
-                    Math.max(0, clusterMillis - Math.max(0, claim.agedFromMillis()))));
+            new Status(
+                stream.name(),
+                source,
+                lowest.eventTime(),
+                lowest.computeAgeMillis(clusterMillis),
+                laggingPartitions));
       }
     }
     return statuses;
@@ -123,7 +165,7 @@ public final class SourceWatermarks {
 
   /** Returns the least watermark among a view's sources at a proof instant; null if it has none. */
   public @Nullable OldestSource findOldestSource(
-      ViewDefinition view, Catalog catalog, long proofNanos) {
+      ViewDefinition view, Catalog catalog, int partition, long proofNanos) {
     OldestSource oldestSource = null;
     for (StreamSchema stream : catalog.streams()) {
       if (stream.sources().isEmpty()
@@ -131,7 +173,8 @@ public final class SourceWatermarks {
         continue;
       }
       for (String source : stream.sources()) {
-        long agedFromMillis = findCoveredMillis(new SourceId(stream.id(), source), proofNanos);
+        long agedFromMillis =
+            findCoveredMillis(new SourceId(stream.id(), source), partition, proofNanos);
         if (oldestSource == null || agedFromMillis < oldestSource.agedFromMillis()) {
           oldestSource = new OldestSource(stream.name() + "/" + source, agedFromMillis);
         }
@@ -140,10 +183,10 @@ public final class SourceWatermarks {
     return oldestSource;
   }
 
-  private long findCoveredMillis(SourceId id, long proofNanos) {
+  private long findCoveredMillis(SourceId id, int partition, long proofNanos) {
     for (Receipt receipt : receiptsBySource.getOrDefault(id, List.of()).reversed()) {
       if (receipt.receivedNanos() < proofNanos) {
-        return Math.max(0, receipt.claim().agedFromMillis());
+        return Math.max(0, receipt.claim().progress().getValue(partition).agedFromMillis());
       }
     }
     return 0;

@@ -6,6 +6,7 @@ import io.freshpipe.core.admission.BackgroundScheduler;
 import io.freshpipe.core.admission.WatermarkAggregator;
 import io.freshpipe.core.control.AdminCommand;
 import io.freshpipe.core.control.AdminResult;
+import io.freshpipe.core.control.BlockedProducer;
 import io.freshpipe.core.control.ClusterMetadata;
 import io.freshpipe.core.control.ClusterStatus;
 import io.freshpipe.core.control.ControlHost;
@@ -25,6 +26,7 @@ import io.freshpipe.core.raft.RaftMessage;
 import io.freshpipe.core.raft.RaftMessageCodec;
 import io.freshpipe.core.rejected.RejectedCommand;
 import io.freshpipe.core.rejected.RejectedResult;
+import io.freshpipe.core.rejected.RejectedStore;
 import io.freshpipe.core.runtime.NodeRuntime;
 import io.freshpipe.core.transport.PeerChannel;
 import io.freshpipe.core.transport.PeerNetwork;
@@ -33,6 +35,7 @@ import io.freshpipe.core.view.ViewManager;
 import io.freshpipe.protocol.ByteReader;
 import io.freshpipe.protocol.MalformedDataException;
 import io.freshpipe.protocol.message.ErrorCode;
+import io.freshpipe.protocol.message.PartitionedWatermark;
 import io.freshpipe.protocol.message.Request;
 import io.freshpipe.protocol.message.Response;
 import io.freshpipe.protocol.message.Stage;
@@ -40,7 +43,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.OptionalLong;
+import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
@@ -91,7 +94,15 @@ public final class Node {
     admission =
         new AdmissionController(
             settings.admissionPolicy(), context.getScheduler(), settings.workerCount());
-    monitor = new NodeMonitor(context, settings.self(), replicaSet, views, indexes, admission);
+    monitor =
+        new NodeMonitor(
+            context,
+            settings.self(),
+            replicaSet,
+            views,
+            indexes,
+            admission,
+            this::listRejectedUsages);
     context.getWal().recoverGroups().forEach(replicaSet::openGroup);
     control =
         new ControlPlane(
@@ -153,7 +164,10 @@ public final class Node {
               write,
               write.partition(),
               reply,
-              replica -> replica.getLog().submitWrite(write, reply));
+              replica ->
+                  replica
+                      .getLog()
+                      .submitWrite(write, monitor.getProducers().observeWrite(write, reply)));
       case Request.Read read ->
           withReplica(
               read, read.partition(), reply, replica -> replica.getReads().submitRead(read, reply));
@@ -250,12 +264,17 @@ public final class Node {
   }
 
   /** Returns the highest watermark that a declared source has reported, if this node knows one. */
-  public OptionalLong findSourceWatermark(int streamId, String source) {
+  public Optional<PartitionedWatermark<Long>> findSourceWatermark(int streamId, String source) {
     SourceWatermarks.Claim claim =
         context
             .getSourceWatermarks()
             .findNewestClaim(new SourceWatermarks.SourceId(streamId, source));
-    return claim == null ? OptionalLong.empty() : OptionalLong.of(claim.eventTime());
+    return Optional.ofNullable(claim)
+        .map(newest -> newest.progress().mapValues(SourceWatermarks.Progress::eventTime));
+  }
+
+  public void recordBlockedProducer(BlockedProducer producer) {
+    monitor.getProducers().recordBlockedProducer(producer);
   }
 
   public List<SourceWatermarks.Status> listSources() {
@@ -272,7 +291,7 @@ public final class Node {
   }
 
   public NodeMetrics collectMetrics() {
-    return monitor.collectMetrics(control.getRejectedRecords().listUsages());
+    return monitor.collectMetrics();
   }
 
   /** Frees all row memory. No worker may be running, and the node is not used afterwards. */
@@ -294,6 +313,10 @@ public final class Node {
 
   ViewManager getViews() {
     return views;
+  }
+
+  private List<RejectedStore.Usage> listRejectedUsages() {
+    return control.getRejectedRecords().listUsages();
   }
 
   private void sendBuildStatus(int peerId, BuildStatus status) {

@@ -2,6 +2,7 @@ package io.freshpipe.core.node;
 
 import io.freshpipe.core.admission.AdmissionController;
 import io.freshpipe.core.control.ClusterMetadata;
+import io.freshpipe.core.control.NodeHealth;
 import io.freshpipe.core.control.NodeInfo;
 import io.freshpipe.core.control.NodeReport;
 import io.freshpipe.core.control.NodeRole;
@@ -12,10 +13,14 @@ import io.freshpipe.core.rejected.RejectedStore;
 import io.freshpipe.core.runtime.WorkClass;
 import io.freshpipe.core.transport.PeerNetwork;
 import io.freshpipe.core.view.ViewManager;
+import io.freshpipe.protocol.catalog.StreamSchema;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -27,6 +32,9 @@ final class NodeMonitor {
   private final ViewManager views;
   private final IndexService indexes;
   private final AdmissionController admission;
+  private final Supplier<List<RejectedStore.Usage>> rejectedUsages;
+  private final ProducerMonitor producers;
+  private boolean hasBeenReady;
 
   NodeMonitor(
       NodeContext context,
@@ -34,13 +42,20 @@ final class NodeMonitor {
       ReplicaSet replicaSet,
       ViewManager views,
       IndexService indexes,
-      AdmissionController admission) {
+      AdmissionController admission,
+      Supplier<List<RejectedStore.Usage>> rejectedUsages) {
     this.context = context;
     this.self = self;
     this.replicaSet = replicaSet;
     this.views = views;
     this.indexes = indexes;
     this.admission = admission;
+    this.rejectedUsages = rejectedUsages;
+    producers = new ProducerMonitor(context.getRuntime().clock());
+  }
+
+  ProducerMonitor getProducers() {
+    return producers;
   }
 
   @Nullable String findUnreadyReason() {
@@ -74,7 +89,7 @@ final class NodeMonitor {
     return indexes.findUnreadyReason();
   }
 
-  NodeMetrics collectMetrics(List<RejectedStore.Usage> rejectedUsages) {
+  NodeMetrics collectMetrics() {
     Map<WorkClass, Long> backgroundNanos = new EnumMap<>(WorkClass.class);
     for (WorkClass workClass : WorkClass.values()) {
       backgroundNanos.put(workClass, context.getScheduler().getUsedNanos(workClass));
@@ -106,7 +121,7 @@ final class NodeMonitor {
         context.getClusterClock().getOwnErrorMillis(),
         context.getIngestStatistics().getSamples(),
         listSources(),
-        rejectedUsages,
+        rejectedUsages.get(),
         context
             .getIngestStatistics()
             .getHotKeys()
@@ -116,7 +131,10 @@ final class NodeMonitor {
   List<SourceWatermarks.Status> listSources() {
     return context
         .getSourceWatermarks()
-        .listStatuses(context.getCatalog(), context.getClusterClock().getTimeMillis());
+        .listStatuses(
+            context.getCatalog(),
+            context.getClusterClock().getTimeMillis(),
+            TimeUnit.NANOSECONDS.toMillis(AdmissionController.BUDGET_NANOS));
   }
 
   NodeReport createReport() {
@@ -134,6 +152,20 @@ final class NodeMonitor {
         limits.getRowLimitBytes(),
         context.getRuntime().files().getFreeBytes(),
         limits.isRowMemoryCritical(),
-        context.getViewUsage().listUsedViewIds(nowNanos));
+        context.getViewUsage().listUsedViewIds(nowNanos),
+        describeHealth());
+  }
+
+  private NodeHealth describeHealth() {
+    String startingReason = hasBeenReady ? null : findUnreadyReason();
+    hasBeenReady = startingReason == null;
+    Map<String, Integer> rejectedCounts = new TreeMap<>();
+    for (RejectedStore.Usage usage : rejectedUsages.get()) {
+      StreamSchema stream = context.getCatalog().findStream(usage.streamId());
+      if (stream != null) {
+        rejectedCounts.put(stream.name(), usage.recordCount());
+      }
+    }
+    return new NodeHealth(startingReason, producers.listBlockedProducers(), rejectedCounts);
   }
 }

@@ -171,7 +171,8 @@ final class ReadQueue implements ReadHandler {
     SourceWatermarks.OldestSource oldestSource =
         context
             .getSourceWatermarks()
-            .findOldestSource(view, context.getCatalog(), watermark.proofNanos());
+            .findOldestSource(
+                view, context.getCatalog(), stages.partition(), watermark.proofNanos());
     // Cluster time is rounded down to a millisecond.
     long sourceAgeNanos =
         oldestSource == null

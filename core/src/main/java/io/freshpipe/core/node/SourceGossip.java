@@ -62,22 +62,31 @@ final class SourceGossip {
                   + " does not yet know source "
                   + report.source()
                   + " or the cluster time"));
-    } else if (report.eventTime() > nowMillis + MAX_LEAD_MILLIS) {
+    } else if (report.watermark().commonValue() > nowMillis + MAX_LEAD_MILLIS) {
       reply.accept(
           context.createFailure(
               report,
               ErrorCode.INVALID_REQUEST,
               "event_time "
-                  + report.eventTime()
+                  + report.watermark().commonValue()
                   + " is more than 5 minutes ahead of cluster time "
                   + nowMillis));
     } else {
       SourceId id = new SourceId(stream.id(), report.source());
-      addClaim(new Claim(id, report.eventTime(), Math.min(report.eventTime(), nowMillis)));
+      addClaim(
+          new Claim(
+              id,
+              report
+                  .watermark()
+                  .mapValues(
+                      time -> new SourceWatermarks.Progress(time, Math.min(time, nowMillis)))));
       Response response =
           new Response.SourceWatermark(
               report.requestId(),
-              Objects.requireNonNull(watermarks.findNewestClaim(id)).eventTime());
+              Objects.requireNonNull(watermarks.findNewestClaim(id))
+                  .progress()
+                  .commonValue()
+                  .eventTime());
       delayedReplies.addLast(
           new DelayedReply(
               context.getNowNanos() + REPLY_DELAY_NANOS, () -> reply.accept(response)));
@@ -85,9 +94,12 @@ final class SourceGossip {
   }
 
   void addClaim(Claim claim) {
-    if (SourceWatermarks.isDeclared(claim.id(), context.getCatalog())
-        && watermarks.addClaim(claim, context.getNowNanos())) {
-      unsentClaims.put(claim.id(), claim);
+    Claim merged =
+        SourceWatermarks.isDeclared(claim.id(), context.getCatalog())
+            ? watermarks.addClaim(claim, context.getNowNanos())
+            : null;
+    if (merged != null) {
+      unsentClaims.put(claim.id(), merged);
     }
   }
 

@@ -40,7 +40,8 @@ class ControlMessageCodecTest {
             9,
             10,
             true,
-            List.of(1, 3));
+            List.of(1, 3),
+            NodeHealth.HEALTHY);
     Map<Integer, IndexedReport> reports = Map.of(2, new IndexedReport(report));
     ClusterStatus.Topology topology = StatusBuilder.buildTopology(metadata, reports);
     assertThat(ControlMessageCodec.decodeTopology(ControlMessageCodec.encodeTopology(topology)))

@@ -224,7 +224,8 @@ final class TestNode implements ControlHost, RaftHost, NodeClock, PeerTransport,
         2,
         3,
         isMemoryCritical,
-        usedViewIds);
+        usedViewIds,
+        NodeHealth.HEALTHY);
   }
 
   /** Models a partition: its first running target node leads, and a move needs all three. */

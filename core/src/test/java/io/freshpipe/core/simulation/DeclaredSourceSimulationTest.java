@@ -16,19 +16,24 @@ import io.freshpipe.client.WriteStatus;
 import io.freshpipe.client.routing.SourceTracker;
 import io.freshpipe.core.control.AdminCommand;
 import io.freshpipe.core.partition.LogTuning;
+import io.freshpipe.protocol.Partitioner;
 import io.freshpipe.protocol.catalog.ViewEntry;
 import io.freshpipe.protocol.catalog.ViewState;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.function.BooleanSupplier;
+import java.util.function.ToIntFunction;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Two declared sources and a reader, on the production client and nodes. */
 class DeclaredSourceSimulationTest {
@@ -56,6 +61,7 @@ class DeclaredSourceSimulationTest {
     long delayMillis;
     long overstatementMillis;
     boolean isSilent;
+    boolean withholdsWrites;
 
     Producer(String name, int clientId, long delayMillis) {
       this.delayMillis = delayMillis;
@@ -93,13 +99,19 @@ class DeclaredSourceSimulationTest {
     void writeEvent(EncodedEvent event) {
       List<EncodedEvent> events = List.of(event);
       tracker.addEvents(events);
+      if (withholdsWrites) {
+        timeline.schedule(200 * MILLISECOND, () -> writeEvent(event));
+        return;
+      }
       client.runOnLoop(
           () ->
               client
                   .getCore()
                   .write(
                       events,
-                      WriteOptions.DEFAULT.withTimeout(Duration.ofSeconds(1)),
+                      WriteOptions.DEFAULT
+                          .withTimeout(Duration.ofSeconds(1))
+                          .withKeyListener(tracker.createKeyListener(events)),
                       results -> {
                         tracker.recordResults(events, results);
                         WriteResult result = results.getFirst();
@@ -176,6 +188,52 @@ class DeclaredSourceSimulationTest {
     applyPipeline("streams: {payments: {retired_sources: [east]}}");
     timeline.runFor(SECOND);
     assertThat(getLastResult().status()).isEqualTo(ReadStatus.FRESH);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {2, 3})
+  void unacknowledgedEventsMakeOnlyTheirPartitionStale(long seed) {
+    startScenario(seed, 0);
+    producers.getFirst().withholdsWrites = true;
+    timeline.runFor(5 * SECOND);
+    assertThat(getLastResult().error()).contains("payments/east");
+    assertThat(readOtherPartition().status()).isEqualTo(ReadStatus.FRESH);
+    producers.getFirst().withholdsWrites = false;
+    waitUntil(() -> getLastResult().status() == ReadStatus.FRESH);
+    assertThat(findFalseBounds()).isEmpty();
+  }
+
+  @Test
+  void fastProducerClockDoesNotHideAHeldPartition() {
+    startScenario(2, -60_000);
+    producers.getLast().withholdsWrites = true;
+    timeline.runFor(3 * SECOND);
+    assertThat(getLastResult().status()).isEqualTo(ReadStatus.STALE);
+    assertThat(readOtherPartition().status()).isEqualTo(ReadStatus.FRESH);
+  }
+
+  private ReadResult readOtherPartition() {
+    int entityId =
+        cluster.getNewestMetadata().catalog().findView("merchant", 1).definition().entityId();
+    ToIntFunction<String> locateKey =
+        key -> Partitioner.computePartition(entityId, key.getBytes(StandardCharsets.UTF_8), 2);
+    String otherKey =
+        IntStream.range(2, 100)
+            .mapToObj(index -> "m-" + index)
+            .filter(key -> locateKey.applyAsInt(key) != locateKey.applyAsInt("m-1"))
+            .findFirst()
+            .orElseThrow();
+    List<ReadResult> results = new ArrayList<>();
+    reader.runOnLoop(
+        () ->
+            reader
+                .getCore()
+                .read(
+                    List.of(new KeyRead("merchant", otherKey)),
+                    ReadOptions.DEFAULT,
+                    context -> results.addAll(context.results())));
+    waitUntil(() -> !results.isEmpty());
+    return results.getFirst();
   }
 
   private void startScenario(long seed, long westDelayMillis) {

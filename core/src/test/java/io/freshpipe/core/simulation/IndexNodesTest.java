@@ -21,6 +21,7 @@ import io.freshpipe.core.partition.LogTuning;
 import io.freshpipe.core.runtime.WorkClass;
 import io.freshpipe.protocol.catalog.ViewEntry;
 import io.freshpipe.protocol.catalog.ViewState;
+import io.freshpipe.protocol.message.PartitionedWatermark;
 import io.freshpipe.protocol.message.Request;
 import io.freshpipe.protocol.message.Response;
 import io.freshpipe.protocol.message.Stage;
@@ -181,7 +182,8 @@ class IndexNodesTest {
             0));
     assertThat(readNode(4).limitingSource()).isEqualTo("payments/east");
 
-    Request report = new Request.ReportSource(1, 1, "east", timeline.getWallMillis());
+    Request report =
+        new Request.ReportSource(1, 1, "east", PartitionedWatermark.of(timeline.getWallMillis()));
     cluster.findProcess(5).runOnLoop(() -> getNode(5).onClientRequest(report, _ -> {}));
     timeline.runFor(300 * MILLISECOND);
 

@@ -11,6 +11,7 @@ import io.freshpipe.core.partition.LogTuning;
 import io.freshpipe.protocol.ByteReader;
 import io.freshpipe.protocol.ByteWriter;
 import io.freshpipe.protocol.MalformedDataException;
+import io.freshpipe.protocol.message.PartitionedWatermark;
 import io.freshpipe.protocol.message.Request;
 import io.freshpipe.protocol.message.Response;
 import io.freshpipe.protocol.message.WireCodec;
@@ -74,7 +75,8 @@ class NodeFuzzTest {
             new Request.Read(1, 0, "card", 1, new byte[] {'c'}, 0, true, 100),
             new Request.Inspect(1, 0),
             new Request.GetRouting(1, -1),
-            new Request.ReportSource(1, 0, "east", timeline.getWallMillis()));
+            new Request.ReportSource(
+                1, 0, "east", new PartitionedWatermark<>(timeline.getWallMillis(), Map.of(0, 1L))));
     List<Response> responses = new ArrayList<>();
     int requestCount = 0;
     for (int index = 0; index < 20_000; index++) {

@@ -56,9 +56,10 @@ public sealed interface Request {
   record Inspect(long requestId, int partition) implements Request {}
 
   /**
-   * Tells any node that all of a declared source's events up to {@code eventTime} are acknowledged.
+   * Tells any node that all of a declared source's events up to {@code watermark} are acknowledged.
    */
-  record ReportSource(long requestId, int streamId, String source, long eventTime)
+  record ReportSource(
+      long requestId, int streamId, String source, PartitionedWatermark<Long> watermark)
       implements Request {}
 
   /**

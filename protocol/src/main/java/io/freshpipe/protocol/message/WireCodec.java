@@ -45,6 +45,7 @@ public final class WireCodec {
   // The tags of optional fields. Each message type numbers its own, from 1.
   private static final int WRITTEN_DUPLICATE_DETAILS_TAG = 1;
   private static final int FAILURE_SPECIFIC_CODE_TAG = 1;
+  private static final int REPORT_SOURCE_PARTITIONS_TAG = 1;
   private static final int WRITE_DROPS_FIELDS_TAG = 1;
   private static final int ROUTING_UNCONFIRMED_TAG = 1;
 
@@ -84,7 +85,7 @@ public final class WireCodec {
       writeHeader(REPORT_SOURCE, report.requestId(), writer);
       writer.writeVarLong(report.streamId());
       writer.writeString(report.source());
-      writer.writeLong(report.eventTime());
+      writeSourceWatermark(report.watermark(), writer);
     } else if (request instanceof Request.AdvanceSequence advance) {
       writeHeader(ADVANCE_SEQUENCE, advance.requestId(), writer);
       writer.writeLong(advance.sequence().producerId());
@@ -145,7 +146,10 @@ public final class WireCodec {
       case INSPECT -> new Request.Inspect(requestId, reader.readVarInt());
       case REPORT_SOURCE ->
           new Request.ReportSource(
-              requestId, reader.readVarInt(), reader.readString(), reader.readLong());
+              requestId,
+              reader.readVarInt(),
+              reader.readString(),
+              readSourceWatermark(reader, seekField));
       case ADVANCE_SEQUENCE ->
           new Request.AdvanceSequence(
               requestId,
@@ -313,6 +317,24 @@ public final class WireCodec {
 
   static @Nullable String readOptionalString(ByteReader reader) {
     return reader.readBoolean() ? reader.readString() : null;
+  }
+
+  /** The required field is the minimum, which is true for a node that skips the partitions. */
+  private static void writeSourceWatermark(
+      PartitionedWatermark<Long> watermark, ByteWriter writer) {
+    writer.writeLong(watermark.getMinimum());
+    if (!watermark.lowerValues().isEmpty()) {
+      writer.writeField(
+          REPORT_SOURCE_PARTITIONS_TAG, () -> watermark.writeTo(writer, writer::writeLong));
+    }
+  }
+
+  private static PartitionedWatermark<Long> readSourceWatermark(
+      ByteReader reader, IntPredicate seekField) {
+    long minimum = reader.readLong();
+    return seekField.test(REPORT_SOURCE_PARTITIONS_TAG)
+        ? PartitionedWatermark.readFrom(reader, reader::readLong)
+        : PartitionedWatermark.of(minimum);
   }
 
   private static void writeHeader(int type, long requestId, ByteWriter writer) {

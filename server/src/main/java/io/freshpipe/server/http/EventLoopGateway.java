@@ -2,6 +2,7 @@ package io.freshpipe.server.http;
 
 import io.freshpipe.core.control.AdminCommand;
 import io.freshpipe.core.control.AdminResult;
+import io.freshpipe.core.control.BlockedProducer;
 import io.freshpipe.core.control.ClusterMetadata;
 import io.freshpipe.core.control.ClusterStatus;
 import io.freshpipe.core.control.NodeEntry;
@@ -12,9 +13,9 @@ import io.freshpipe.core.node.Node;
 import io.freshpipe.core.node.NodeMetrics;
 import io.freshpipe.core.rejected.RejectedCommand;
 import io.freshpipe.core.rejected.RejectedResult;
+import io.freshpipe.protocol.message.PartitionedWatermark;
 import java.util.List;
 import java.util.Optional;
-import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
@@ -88,9 +89,15 @@ public final class EventLoopGateway implements NodeGateway {
   }
 
   @Override
-  public CompletableFuture<OptionalLong> findSourceWatermark(int streamId, String source) {
+  public CompletableFuture<Optional<PartitionedWatermark<Long>>> findSourceWatermark(
+      int streamId, String source) {
     return callNode(
         LOCAL_TIMEOUT_SECONDS, reply -> reply.accept(node.findSourceWatermark(streamId, source)));
+  }
+
+  @Override
+  public void recordBlockedProducer(BlockedProducer producer) {
+    eventLoop.execute(() -> node.recordBlockedProducer(producer));
   }
 
   @Override

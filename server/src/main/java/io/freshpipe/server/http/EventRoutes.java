@@ -6,14 +6,18 @@ import io.freshpipe.client.Session;
 import io.freshpipe.client.WriteOptions;
 import io.freshpipe.client.WriteResult;
 import io.freshpipe.client.WriteStatus;
+import io.freshpipe.client.routing.SourceTracker;
+import io.freshpipe.core.control.BlockedProducer;
 import io.freshpipe.protocol.catalog.StreamSchema;
+import io.freshpipe.protocol.message.PartitionedWatermark;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.OptionalLong;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonGenerator;
@@ -40,7 +44,8 @@ final class EventRoutes {
         "/v1/streams/{stream}/events",
         this::writeEvents,
         "session_token",
-        "source");
+        "source",
+        "timeout_ms");
   }
 
   private CompletableFuture<ApiResponse> writeEvents(ApiRequest request) {
@@ -65,32 +70,43 @@ final class EventRoutes {
             .thenComposeAsync(Supplier::get, request.executor());
   }
 
-  private CompletableFuture<OptionalLong> findWatermark(
+  private CompletableFuture<Optional<PartitionedWatermark<Long>>> findWatermark(
       StreamSchema schema, @Nullable String source) {
     return source == null
-        ? CompletableFuture.completedFuture(OptionalLong.empty())
+        ? CompletableFuture.completedFuture(Optional.empty())
         : node.findSourceWatermark(schema.id(), source);
   }
 
-  private List<WriteResult> markLateEvents(
-      ApiRequest request, long watermark, List<EncodedEvent> events, List<WriteResult> results) {
-    List<WriteResult> marked = new ArrayList<>(results);
-    for (int index = 0; index < events.size(); index++) {
-      if (events.get(index).getEventTime() <= watermark) {
-        marked.set(index, results.get(index).markLate());
-      }
+  private void recordResults(ApiRequest request, List<WriteResult> results, long startNanos) {
+    String stream = request.getString("stream");
+    String source = request.findString("source");
+    if (source != null) {
+      metrics.recordLateEvents(
+          stream,
+          source,
+          results.stream()
+              .filter(result -> result.late() && result.status() == WriteStatus.ACCEPTED)
+              .count());
     }
-    metrics.recordLateEvents(
-        request.getString("stream"),
-        request.getString("source"),
-        marked.stream()
-            .filter(result -> result.late() && result.status() == WriteStatus.ACCEPTED)
-            .count());
-    return marked;
+    results.stream()
+        .filter(result -> result.status() == WriteStatus.UNKNOWN)
+        .findFirst()
+        .ifPresent(
+            result ->
+                node.recordBlockedProducer(
+                    new BlockedProducer(
+                        BlockedProducer.Protocol.HTTP,
+                        Objects.requireNonNullElse(source, ""),
+                        stream,
+                        TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos),
+                        String.valueOf(result.error()))));
   }
 
   private CompletableFuture<ApiResponse> writeBatch(
-      StreamSchema schema, OptionalLong watermark, ApiRequest request, Session session) {
+      StreamSchema schema,
+      Optional<PartitionedWatermark<Long>> watermark,
+      ApiRequest request,
+      Session session) {
     List<EncodedEvent> events =
         EventBatchParser.parseBatch(
             request.body(),
@@ -101,36 +117,61 @@ final class EventRoutes {
                 });
     metrics.recordUnknownFields(
         schema.name(), events.stream().mapToLong(EncodedEvent::getUnknownFieldCount).sum());
-    return client
-        .write(events, WriteOptions.DEFAULT.withTimeout(WRITE_TIMEOUT).withSession(session))
+    WriteOptions options =
+        WriteOptions.DEFAULT
+            .withSession(session)
+            .withTimeout(
+                request.findString("timeout_ms") == null
+                    ? WRITE_TIMEOUT
+                    : Duration.ofMillis(
+                        request.getLong("timeout_ms", 1, WRITE_TIMEOUT.toMillis())));
+    SourceWrite sourceWrite =
+        request.findString("source") == null
+            ? null
+            : new SourceWrite(events, watermark.orElse(null));
+    long startNanos = System.nanoTime();
+    return (sourceWrite == null
+            ? client.write(events, options)
+            : client.write(
+                SourceTracker.finalizeErrors(events), options.withKeyListener(sourceWrite)))
         .thenApplyAsync(
             results -> {
               List<WriteResult> marked =
-                  watermark.isEmpty()
-                      ? results
-                      : markLateEvents(request, watermark.getAsLong(), events, results);
-              return encodeResults(schema.name(), marked, session);
+                  sourceWrite == null ? results : sourceWrite.markLateEvents(results);
+              recordResults(request, marked, startNanos);
+              return encodeResults(schema.name(), marked, session, sourceWrite);
             },
             request.executor());
   }
 
-  private ApiResponse encodeResults(String stream, List<WriteResult> results, Session session) {
+  private ApiResponse encodeResults(
+      String stream,
+      List<WriteResult> results,
+      Session session,
+      @Nullable SourceWrite sourceWrite) {
     boolean needsResend =
         results.stream().anyMatch(result -> result.status() == WriteStatus.UNKNOWN);
     return ApiResponse.createJson(
         needsResend ? HttpResponseStatus.SERVICE_UNAVAILABLE : HttpResponseStatus.OK,
         json -> {
           json.writeArrayPropertyStart("results");
-          for (WriteResult result : results) {
+          for (int index = 0; index < results.size(); index++) {
+            WriteResult result = results.get(index);
             metrics.recordEvent(stream, result.status().name());
-            writeResult(json, result);
+            writeResult(
+                json,
+                result,
+                sourceWrite != null && result.status() == WriteStatus.UNKNOWN
+                    ? sourceWrite.listPendingPartitions(index)
+                    : null);
           }
           json.writeEndArray();
           json.writeStringProperty("session_token", session.toToken());
         });
   }
 
-  private static void writeResult(JsonGenerator json, WriteResult result) {
+  private static void writeResult(
+      JsonGenerator json, WriteResult result, @Nullable List<Integer> pendingPartitions) {
     json.writeStartObject();
     json.writeStringProperty("status", result.status().name());
     if (result.isAcknowledged()) {
@@ -146,6 +187,9 @@ final class EventRoutes {
       }
     } else {
       json.writeStringProperty("error", result.error());
+      if (pendingPartitions != null) {
+        json.writePOJOProperty("pending_partitions", pendingPartitions);
+      }
     }
     json.writeEndObject();
   }

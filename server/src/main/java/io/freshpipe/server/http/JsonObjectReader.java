@@ -126,6 +126,13 @@ final class JsonObjectReader {
     return objects;
   }
 
+  /** Reads an array that may be absent or empty. */
+  List<JsonObjectReader> getOptionalObjects(String name, int maxCount, List<String> properties) {
+    return !hasProperty(name) || (object.get(name).isArray() && object.get(name).isEmpty())
+        ? List.of()
+        : getObjects(name, maxCount, properties);
+  }
+
   private JsonNode getArray(String name, int maxCount) {
     JsonNode value = getValue(name);
     if (!value.isArray() || value.isEmpty() || value.size() > maxCount) {

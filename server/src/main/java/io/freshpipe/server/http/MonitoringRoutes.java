@@ -43,9 +43,11 @@ final class MonitoringRoutes {
         "/v1/status",
         _ ->
             node.getClusterStatus(true)
-                .thenApplyAsync(
-                    status ->
-                        ApiResponse.createJson(json -> StatusEncoder.writeStatus(json, status)),
+                .thenCombineAsync(
+                    node.listSources(),
+                    (status, sources) ->
+                        ApiResponse.createJson(
+                            json -> StatusEncoder.writeStatus(json, status, sources)),
                     workers));
     router.addRoute(
         HttpMethod.GET,

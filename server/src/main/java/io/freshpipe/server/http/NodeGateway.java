@@ -2,15 +2,16 @@ package io.freshpipe.server.http;
 
 import io.freshpipe.core.control.AdminCommand;
 import io.freshpipe.core.control.AdminResult;
+import io.freshpipe.core.control.BlockedProducer;
 import io.freshpipe.core.control.ClusterStatus;
 import io.freshpipe.core.freshness.SourceWatermarks;
 import io.freshpipe.core.node.Fault;
 import io.freshpipe.core.node.NodeMetrics;
 import io.freshpipe.core.rejected.RejectedCommand;
 import io.freshpipe.core.rejected.RejectedResult;
+import io.freshpipe.protocol.message.PartitionedWatermark;
 import java.util.List;
 import java.util.Optional;
-import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntPredicate;
 
@@ -39,5 +40,9 @@ public interface NodeGateway {
   CompletableFuture<List<SourceWatermarks.Status>> listSources();
 
   /** Returns the highest watermark that a declared source has reported, if the node knows one. */
-  CompletableFuture<OptionalLong> findSourceWatermark(int streamId, String source);
+  CompletableFuture<Optional<PartitionedWatermark<Long>>> findSourceWatermark(
+      int streamId, String source);
+
+  /** Shows a producer in the status and the metrics for a few seconds. */
+  void recordBlockedProducer(BlockedProducer producer);
 }

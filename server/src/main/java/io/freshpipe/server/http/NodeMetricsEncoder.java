@@ -1,6 +1,7 @@
 package io.freshpipe.server.http;
 
 import io.freshpipe.client.Limits;
+import io.freshpipe.core.control.BlockedProducer;
 import io.freshpipe.core.control.NodeReport;
 import io.freshpipe.core.freshness.SourceWatermarks;
 import io.freshpipe.core.node.NodeMetrics;
@@ -51,6 +52,7 @@ final class NodeMetricsEncoder {
     encoder.addReplays(catalog);
     encoder.addStreams(catalog);
     encoder.addSources();
+    encoder.addBlockedProducers();
     encoder.addRejectedRecords(catalog);
     encoder.addHottestKey();
     encoder.addViewStates(catalog);
@@ -260,6 +262,24 @@ final class NodeMetricsEncoder {
         "rejected_store_used_ratio",
         "The used share of the stream's or the cluster's limit, whichever is greater.",
         usedRatios);
+  }
+
+  private void addBlockedProducers() {
+    Map<Labels, Double> blockedSeconds = new HashMap<>();
+    for (BlockedProducer.Protocol protocol : BlockedProducer.Protocol.values()) {
+      blockedSeconds.put(
+          Labels.of("protocol", protocol.name().toLowerCase(Locale.ROOT)),
+          sample.report().health().blockedProducers().stream()
+                  .filter(producer -> producer.protocol() == protocol)
+                  .mapToDouble(BlockedProducer::blockedMillis)
+                  .max()
+                  .orElse(0)
+              / MILLIS_PER_SECOND);
+    }
+    addGauges(
+        "producer_blocked_seconds",
+        "The longest time for which a producer's live writes have failed or waited; 0 if none have lately.",
+        blockedSeconds);
   }
 
   private void addHottestKey() {

@@ -3,10 +3,13 @@ package io.freshpipe.server.http;
 import io.freshpipe.client.FreshpipeClient;
 import io.freshpipe.core.freshness.SourceWatermarks;
 import io.freshpipe.protocol.message.ErrorCode;
+import io.freshpipe.protocol.message.PartitionedWatermark;
 import io.freshpipe.protocol.message.Response;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpResponseStatus;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 
 /** The routes that take and list declared sources' watermarks. */
@@ -27,11 +30,25 @@ final class SourceRoutes {
 
   private CompletableFuture<ApiResponse> reportWatermark(ApiRequest request) {
     String source = request.getString("source");
-    long eventTime =
-        JsonObjectReader.parseBody(request.body(), List.of("event_time")).getTime("event_time");
+    JsonObjectReader body =
+        JsonObjectReader.parseBody(request.body(), List.of("event_time", "partitions"));
     return ClusterRouting.getStream(client, request.getString("stream"), source)
-        .thenCompose(stream -> client.reportSource(stream.id(), source, eventTime))
+        .thenCompose(stream -> client.reportSource(stream.id(), source, readWatermark(body)))
         .thenApply(SourceRoutes::encodeReport);
+  }
+
+  private PartitionedWatermark<Long> readWatermark(JsonObjectReader body) {
+    Map<Integer, Long> lowerTimes = new HashMap<>();
+    int lastPartition = client.getRoutingTable().replicas().size() - 1;
+    for (JsonObjectReader entry :
+        body.getOptionalObjects(
+            "partitions",
+            PartitionedWatermark.MAX_LISTED_PARTITIONS,
+            List.of("partition", "event_time"))) {
+      lowerTimes.merge(
+          entry.getInt("partition", 0, lastPartition), entry.getTime("event_time"), Math::min);
+    }
+    return new PartitionedWatermark<>(body.getTime("event_time"), lowerTimes);
   }
 
   private static ApiResponse encodeReport(Response response) {
@@ -59,6 +76,7 @@ final class SourceRoutes {
                         json.writeStringProperty("source", source.source());
                         json.writePOJOProperty("event_time", source.eventTime());
                         json.writePOJOProperty("age_ms", source.ageMillis());
+                        json.writePOJOProperty("lagging_partitions", source.laggingPartitions());
                         json.writeEndObject();
                       }
                       json.writeEndArray();

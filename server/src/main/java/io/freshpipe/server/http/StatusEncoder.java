@@ -1,6 +1,9 @@
 package io.freshpipe.server.http;
 
+import io.freshpipe.core.control.BlockedProducer;
 import io.freshpipe.core.control.ClusterStatus;
+import io.freshpipe.core.control.NodeHealth;
+import io.freshpipe.core.freshness.SourceWatermarks;
 import io.freshpipe.protocol.message.NodeAddress;
 import io.freshpipe.protocol.message.Response;
 import io.freshpipe.protocol.message.Stage;
@@ -10,13 +13,23 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import tools.jackson.core.JsonGenerator;
 
 /** Writes the cluster status as JSON. A quantity or node that is unknown is null. */
 final class StatusEncoder {
   private StatusEncoder() {}
 
-  static void writeStatus(JsonGenerator json, ClusterStatus status) {
+  static void writeStatus(
+      JsonGenerator json, ClusterStatus status, List<SourceWatermarks.Status> sources) {
+    json.writeArrayPropertyStart("problems");
+    for (StatusProblems.Problem problem : StatusProblems.listProblems(status, sources)) {
+      json.writeStartObject();
+      json.writeStringProperty("severity", problem.severity().name().toLowerCase(Locale.ROOT));
+      json.writeStringProperty("message", problem.message());
+      json.writeEndObject();
+    }
+    json.writeEndArray();
     json.writeStringProperty("cluster_id", status.clusterId());
     json.writeNumberProperty("metadata_version", status.metadataVersion());
     writeNodeId(json, "metadata_leader", status.metadataLeaderId());
@@ -63,7 +76,7 @@ final class StatusEncoder {
   private static void writeNode(JsonGenerator json, ClusterStatus.Node node) {
     json.writeStartObject();
     json.writeNumberProperty("id", node.id());
-    json.writeStringProperty("state", node.state().name());
+    json.writeStringProperty("state", StatusProblems.describeState(node));
     json.writeStringProperty("role", node.info().role().name().toLowerCase(Locale.ROOT));
     json.writeStringProperty("http_url", node.info().address().httpUrl());
     json.writeStringProperty("kafka_address", node.info().address().kafkaAddress());
@@ -72,6 +85,18 @@ final class StatusEncoder {
     writeQuantity(json, "used_memory_bytes", node.usedMemoryBytes());
     writeQuantity(json, "memory_limit_bytes", node.memoryLimitBytes());
     writeQuantity(json, "free_disk_bytes", node.freeDiskBytes());
+    json.writeArrayPropertyStart("blocked_producers");
+    for (BlockedProducer producer :
+        Objects.requireNonNullElse(node.health(), NodeHealth.HEALTHY).blockedProducers()) {
+      json.writeStartObject();
+      json.writeStringProperty("protocol", producer.protocol().name().toLowerCase(Locale.ROOT));
+      json.writeStringProperty("name", producer.name());
+      json.writeStringProperty("stream", producer.stream());
+      json.writeNumberProperty("blocked_ms", producer.blockedMillis());
+      json.writeStringProperty("reason", producer.reason());
+      json.writeEndObject();
+    }
+    json.writeEndArray();
     json.writeEndObject();
   }
 

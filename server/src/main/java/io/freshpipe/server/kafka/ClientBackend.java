@@ -6,7 +6,9 @@ import io.freshpipe.client.ReplicaInspection;
 import io.freshpipe.client.WriteOptions;
 import io.freshpipe.client.WriteResult;
 import io.freshpipe.client.routing.SequenceQuorum;
+import io.freshpipe.core.control.BlockedProducer;
 import io.freshpipe.core.control.ClusterMetadata;
+import io.freshpipe.core.freshness.SourceWatermarks;
 import io.freshpipe.core.rejected.RejectedCommand;
 import io.freshpipe.core.rejected.RejectedResult;
 import io.freshpipe.protocol.catalog.StreamSchema;
@@ -35,7 +37,7 @@ public record ClientBackend(
     KafkaMetrics metrics)
     implements KafkaBackend {
   private static final WriteOptions WRITE_OPTIONS =
-      WriteOptions.DEFAULT.withTimeout(Duration.ofSeconds(5)).withWholeBatchRejection();
+      WriteOptions.DEFAULT.withTimeout(Duration.ofSeconds(5));
 
   @Override
   public int getNodeId() {
@@ -99,8 +101,10 @@ public record ClientBackend(
   }
 
   @Override
-  public CompletableFuture<List<WriteResult>> writeEvents(List<EncodedEvent> events) {
-    return client.write(events, WRITE_OPTIONS);
+  public CompletableFuture<List<WriteResult>> writeEvents(
+      List<EncodedEvent> events, boolean rejectsWholeBatch) {
+    return client.write(
+        events, rejectsWholeBatch ? WRITE_OPTIONS.withWholeBatchRejection() : WRITE_OPTIONS);
   }
 
   @Override
@@ -113,5 +117,15 @@ public record ClientBackend(
                     .filter(replica -> replica.status() != null)
                     .map(ReplicaInspection::nodeId)
                     .toList());
+  }
+
+  @Override
+  public CompletableFuture<?> reportSource(SourceWatermarks.SourceId id, long eventTime) {
+    return client.reportSource(id.streamId(), id.source(), eventTime);
+  }
+
+  @Override
+  public void recordBlockedProducer(BlockedProducer producer) {
+    node.recordBlockedProducer(producer);
   }
 }

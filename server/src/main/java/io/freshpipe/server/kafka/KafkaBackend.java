@@ -3,7 +3,9 @@ package io.freshpipe.server.kafka;
 import io.freshpipe.client.EncodedEvent;
 import io.freshpipe.client.WriteResult;
 import io.freshpipe.client.routing.SequenceQuorum;
+import io.freshpipe.core.control.BlockedProducer;
 import io.freshpipe.core.control.ClusterMetadata;
+import io.freshpipe.core.freshness.SourceWatermarks;
 import io.freshpipe.core.rejected.RejectedCommand;
 import io.freshpipe.core.rejected.RejectedResult;
 import io.freshpipe.protocol.catalog.StreamSchema;
@@ -33,8 +35,12 @@ public interface KafkaBackend {
 
   EncodedEvent encodeEvent(StreamSchema schema, Map<String, @Nullable Object> properties);
 
-  /** Writes in order. If one event is invalid, all are {@code REJECTED} and none is sent. */
-  CompletableFuture<List<WriteResult>> writeEvents(List<EncodedEvent> events);
+  /**
+   * Writes in order. With {@code rejectsWholeBatch}, one invalid event rejects all before any is
+   * sent.
+   */
+  CompletableFuture<List<WriteResult>> writeEvents(
+      List<EncodedEvent> events, boolean rejectsWholeBatch);
 
   /** The result is {@link RejectedResult.Added} or {@link RejectedResult.Unavailable}. */
   CompletableFuture<RejectedResult> storeRejectedRecords(List<RejectedCommand.Batch> batches);
@@ -44,4 +50,9 @@ public interface KafkaBackend {
 
   /** Returns the ids of the partition's replicas that answer a probe. */
   CompletableFuture<List<Integer>> findReachableReplicas(int partition);
+
+  /** Reports a declared source's watermark, and completes whether or not a node took it. */
+  CompletableFuture<?> reportSource(SourceWatermarks.SourceId id, long eventTime);
+
+  void recordBlockedProducer(BlockedProducer producer);
 }

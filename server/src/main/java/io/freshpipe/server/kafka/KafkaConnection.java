@@ -1,5 +1,6 @@
 package io.freshpipe.server.kafka;
 
+import io.freshpipe.client.Limits;
 import io.freshpipe.protocol.message.ProducerSequence;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
@@ -88,12 +89,13 @@ final class KafkaConnection extends ChannelInboundHandlerAdapter {
 
   @Override
   public void channelActive(ChannelHandlerContext context) {
-    long periodMillis = limits.requestTimeout().toMillis() / 2;
+    long periodMillis =
+        Math.min(limits.requestTimeout().toMillis(), Limits.STALENESS_BUDGET.toMillis()) / 2;
     Future<?> timer =
         channel
             .eventLoop()
             .scheduleWithFixedDelay(
-                this::checkRequestTimeout, periodMillis, periodMillis, TimeUnit.MILLISECONDS);
+                this::checkTimeouts, periodMillis, periodMillis, TimeUnit.MILLISECONDS);
     channel.closeFuture().addListener(_ -> timer.cancel(false));
   }
 
@@ -140,7 +142,8 @@ final class KafkaConnection extends ChannelInboundHandlerAdapter {
     }
   }
 
-  private void checkRequestTimeout() {
+  private void checkTimeouts() {
+    produceHandler.checkRunningWrite();
     if (frameReader.hasFrameOlderThan(limits.requestTimeout())) {
       closeAfterError(
           new ProtocolViolationException(

@@ -24,6 +24,7 @@ final class ProduceBatch {
   private @Nullable StreamSchema schema;
   private SequenceGuard.@Nullable Range range;
   private int tombstoneCount;
+  private long watermark = ProducerSource.NO_WATERMARK;
 
   ProduceBatch(String topic, int topicPartition) {
     this.topic = topic;
@@ -73,6 +74,16 @@ final class ProduceBatch {
 
   void addEvent(EncodedEvent event) {
     events.add(event);
+  }
+
+  /** Returns the event time up to which a declared source has finished with this batch. */
+  long getWatermark() {
+    return watermark;
+  }
+
+  /** Records that the producer sends no more events before {@code eventTime}. */
+  void advanceWatermark(long eventTime) {
+    watermark = Math.max(watermark, Math.max(0, eventTime) - 1);
   }
 
   void addTombstone() {

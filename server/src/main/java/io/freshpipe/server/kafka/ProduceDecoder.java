@@ -2,6 +2,7 @@ package io.freshpipe.server.kafka;
 
 import com.dynatrace.hash4j.hashing.Hashing;
 import io.freshpipe.client.EncodedEvent;
+import io.freshpipe.client.Limits;
 import io.freshpipe.core.rejected.RejectedRecord;
 import io.freshpipe.core.rejected.RejectedStore;
 import io.freshpipe.protocol.catalog.StreamSchema;
@@ -111,6 +112,11 @@ final class ProduceDecoder {
         record -> {
           if (!record.hasValue()) {
             batch.addTombstone();
+            if (ProducerSource.HEARTBEAT_KEY.equals(record.key())
+                && record.timestamp()
+                    <= System.currentTimeMillis() + Limits.MAX_EVENT_TIME_LEAD_MILLIS) {
+              batch.advanceWatermark(record.timestamp());
+            }
           } else if (!batch.hasFailed()) {
             decodeRecord(batch, record);
           }
@@ -148,6 +154,11 @@ final class ProduceDecoder {
     String reason = event.getError();
     if (reason == null) {
       batch.addEvent(event);
+      // One event that is dated in the future must not make its successors late.
+      batch.advanceWatermark(
+          record.timestamp() > 0
+              ? Math.min(event.getEventTime(), record.timestamp())
+              : event.getEventTime());
       return;
     }
     byte[] bytes = Utils.toArray(value);

@@ -1,17 +1,23 @@
 package io.freshpipe.server.kafka;
 
 import io.freshpipe.client.EncodedEvent;
+import io.freshpipe.client.Limits;
 import io.freshpipe.client.WriteResult;
 import io.freshpipe.client.WriteStatus;
+import io.freshpipe.core.control.BlockedProducer;
+import io.freshpipe.core.freshness.SourceWatermarks;
 import io.freshpipe.core.rejected.RejectedCommand;
 import io.freshpipe.core.rejected.RejectedResult;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import org.apache.kafka.common.message.ProduceRequestData;
 import org.apache.kafka.common.protocol.Errors;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -25,12 +31,16 @@ import org.slf4j.LoggerFactory;
 final class ProduceHandler {
   private static final Logger LOGGER = LoggerFactory.getLogger(ProduceHandler.class);
   private static final long WARNING_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
+  private static final int MAX_DISPLAYED_ID_LENGTH = 100;
 
   private final KafkaBackend backend;
   private final KafkaLimits limits;
   private final Executor eventLoop;
   private final String remoteHost;
   private final SequenceGuard sequenceGuard;
+  private final Map<SourceWatermarks.SourceId, ProducerSource> sources = new HashMap<>();
+  private @Nullable Attempt runningAttempt;
+  private long writeStartNanos;
   private long lastWarningNanos = System.nanoTime() - WARNING_INTERVAL_NANOS;
 
   ProduceHandler(KafkaBackend backend, KafkaLimits limits, Executor eventLoop, String remoteHost) {
@@ -43,7 +53,17 @@ final class ProduceHandler {
 
   /** Writes a non-empty prefix of {@code requests}. */
   CompletableFuture<Outcome> writeRequests(String clientId, List<ProduceRequestData> requests) {
+    writeStartNanos = System.nanoTime();
     return new Attempt(clientId, requests, true).start();
+  }
+
+  /** Records the producer as blocked if its write has already taken longer than the budget. */
+  void checkRunningWrite() {
+    if (runningAttempt != null
+        && System.nanoTime() - writeStartNanos > Limits.STALENESS_BUDGET.toNanos()) {
+      runningAttempt.recordBlockedProducer(
+          "a batch is not yet acknowledged, and all later ones wait for it");
+    }
   }
 
   /** One decoding of the requests, and its write. */
@@ -63,6 +83,7 @@ final class ProduceHandler {
     }
 
     CompletableFuture<Outcome> start() {
+      runningAttempt = this;
       if (isFirst
           && batches.stream()
               .anyMatch(batch -> batch.hasFailed() || !batch.getInvalidRecords().isEmpty())
@@ -120,7 +141,9 @@ final class ProduceHandler {
         return publishPositions(admittedBatches);
       }
       return backend
-          .writeEvents(events)
+          .writeEvents(
+              events,
+              admittedBatches.stream().anyMatch(batch -> batch.getSchema().rejectsInvalidBatch()))
           .thenComposeAsync(
               results -> {
                 WriteResult failure =
@@ -155,12 +178,44 @@ final class ProduceHandler {
       return batches.stream().filter(batch -> !batch.hasFailed()).toList();
     }
 
+    private void recordBlockedProducer(String reason) {
+      String name =
+          clientId
+              .substring(0, Math.min(clientId.length(), MAX_DISPLAYED_ID_LENGTH))
+              .replaceAll("\\p{C}", "?");
+      long blockedMillis = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - writeStartNanos);
+      batches.stream()
+          .filter(batch -> !batch.hasFailed())
+          .map(ProduceBatch::getTopic)
+          .distinct()
+          .forEach(
+              stream ->
+                  backend.recordBlockedProducer(
+                      new BlockedProducer(
+                          BlockedProducer.Protocol.KAFKA, name, stream, blockedMillis, reason)));
+    }
+
+    private void advanceSources() {
+      for (ProduceBatch batch : batches) {
+        if (!batch.hasFailed() && batch.getSchema().sources().contains(clientId)) {
+          sources
+              .computeIfAbsent(
+                  new SourceWatermarks.SourceId(batch.getSchema().id(), clientId),
+                  id -> new ProducerSource(backend, eventLoop, id))
+              .addStoredBatch(batch);
+        }
+      }
+    }
+
     private CompletableFuture<Outcome> failWithTimeout(String reason) {
+      recordBlockedProducer(reason);
       admitBatches().forEach(batch -> batch.fail(Errors.REQUEST_TIMED_OUT, reason));
       return finish(true);
     }
 
     private CompletableFuture<Outcome> finish(boolean closesConnection) {
+      runningAttempt = null;
+      advanceSources();
       batches.forEach(backend.getMetrics()::countBatch);
       batches.stream()
           .filter(ProduceBatch::hasFailed)

@@ -17,6 +17,7 @@ paths:
         - {name: stream, in: path, required: true, schema: {type: string}}
         - {name: session_token, in: query, schema: {type: string}, description: A token that the reply's token must cover.}
         - {name: source, in: query, schema: {type: string}, description: The declared source that sends the events.}
+        - {name: timeout_ms, in: query, schema: {type: integer, minimum: 1, maximum: 5000, default: 5000}, description: The time after which an event is UNKNOWN.}
       requestBody:
         required: true
         content:
@@ -50,6 +51,16 @@ paths:
               additionalProperties: false
               properties:
                 event_time: {type: [string, integer], description: RFC 3339 or epoch milliseconds.}
+                partitions:
+                  type: array
+                  maxItems: 256
+                  description: Lower watermarks for the partitions that have unacknowledged events.
+                  items:
+                    type: object
+                    required: [partition, event_time]
+                    properties:
+                      partition: {type: integer}
+                      event_time: {type: [string, integer]}
       responses:
         "200":
           description: The highest watermark that the source has reported.
@@ -128,6 +139,7 @@ paths:
                         source: {type: string}
                         event_time: {type: [integer, "null"], format: int64}
                         age_ms: {type: [integer, "null"], format: int64}
+                        lagging_partitions: {type: array, items: {type: integer}, description: The partitions in which the source is over the budget. Empty if it is in all or none.}
         default: {$ref: "#/components/responses/Error"}
 
   /:
@@ -460,6 +472,7 @@ components:
               source_time: {type: integer, format: int64}
               offsets: {type: object, additionalProperties: {type: integer, format: int64}}
               conflict: {type: boolean, description: True if a DUPLICATE's fields differ from the stored copy's; otherwise absent.}
+              pending_partitions: {type: array, items: {type: integer}, description: The partitions that have not acknowledged a declared source's UNKNOWN event.}
               late: {type: boolean, description: True if the event is at or below its source's watermark; otherwise absent.}
               error: {type: string}
 
@@ -537,6 +550,15 @@ components:
         metadata_version: {type: integer, format: int64}
         metadata_leader: {type: [integer, "null"]}
         warning: {$ref: "#/components/schemas/StatusWarning"}
+        problems:
+          type: array
+          description: Everything that needs attention, critical problems first. Empty for a healthy cluster.
+          items:
+            type: object
+            required: [severity, message]
+            properties:
+              severity: {type: string, enum: [critical, warning]}
+              message: {type: string}
         nodes: {type: array, items: {$ref: "#/components/schemas/Node"}}
         partitions: {type: array, items: {$ref: "#/components/schemas/Partition"}}
         views: {type: array, items: {$ref: "#/components/schemas/View"}}
@@ -546,7 +568,19 @@ components:
       required: [id, state]
       properties:
         id: {type: integer}
-        state: {type: string, enum: [UP, DOWN, DRAINING, REMOVED]}
+        state: {type: string, enum: [STARTING, UP, UNKNOWN, DOWN, DRAINING, REMOVED]}
+        blocked_producers:
+          type: array
+          description: The producers whose live writes failed or waited on this node within the last 10 s.
+          items:
+            type: object
+            required: [protocol, name, stream, blocked_ms, reason]
+            properties:
+              protocol: {type: string, enum: [java, http, kafka]}
+              name: {type: string, description: The Kafka client.id or the declared source. May be empty.}
+              stream: {type: string, description: Empty for the Java client's protocol.}
+              blocked_ms: {type: integer, format: int64}
+              reason: {type: string}
         role: {type: string, enum: [replica, index]}
         http_url: {type: string}
         kafka_address: {type: string}

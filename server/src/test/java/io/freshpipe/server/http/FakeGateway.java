@@ -2,19 +2,21 @@ package io.freshpipe.server.http;
 
 import io.freshpipe.core.control.AdminCommand;
 import io.freshpipe.core.control.AdminResult;
+import io.freshpipe.core.control.BlockedProducer;
 import io.freshpipe.core.control.ClusterMetadata;
 import io.freshpipe.core.control.ClusterStatus;
+import io.freshpipe.core.control.NodeHealth;
 import io.freshpipe.core.control.NodeReport;
 import io.freshpipe.core.freshness.SourceWatermarks;
 import io.freshpipe.core.node.Fault;
 import io.freshpipe.core.node.NodeMetrics;
 import io.freshpipe.core.rejected.RejectedCommand;
 import io.freshpipe.core.rejected.RejectedResult;
+import io.freshpipe.protocol.message.PartitionedWatermark;
 import io.freshpipe.protocol.message.Response;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.IntPredicate;
@@ -61,8 +63,9 @@ final class FakeGateway implements NodeGateway {
   }
 
   @Override
-  public CompletableFuture<OptionalLong> findSourceWatermark(int streamId, String source) {
-    return CompletableFuture.completedFuture(OptionalLong.empty());
+  public CompletableFuture<Optional<PartitionedWatermark<Long>>> findSourceWatermark(
+      int streamId, String source) {
+    return CompletableFuture.completedFuture(Optional.empty());
   }
 
   /** Gives each partition an index watermark age of twice its id, in milliseconds. */
@@ -83,7 +86,8 @@ final class FakeGateway implements NodeGateway {
                         1,
                         0))
             .toList();
-    NodeReport report = new NodeReport(List.of(), List.of(), 1, 2, 3, false, List.of());
+    NodeReport report =
+        new NodeReport(List.of(), List.of(), 1, 2, 3, false, List.of(), NodeHealth.HEALTHY);
     return CompletableFuture.completedFuture(
         new NodeMetrics(
             partitions,
@@ -106,4 +110,7 @@ final class FakeGateway implements NodeGateway {
   public CompletableFuture<RejectedResult> submitRejectedCommand(RejectedCommand command) {
     return CompletableFuture.completedFuture(new RejectedResult.Unavailable("no leader"));
   }
+
+  @Override
+  public void recordBlockedProducer(BlockedProducer producer) {}
 }

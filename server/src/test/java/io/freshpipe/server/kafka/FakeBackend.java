@@ -7,8 +7,10 @@ import io.freshpipe.client.EventEncoder;
 import io.freshpipe.client.WriteResult;
 import io.freshpipe.client.WriteStatus;
 import io.freshpipe.client.routing.SequenceQuorum;
+import io.freshpipe.core.control.BlockedProducer;
 import io.freshpipe.core.control.ClusterMetadata;
 import io.freshpipe.core.control.NodeInfo;
+import io.freshpipe.core.freshness.SourceWatermarks;
 import io.freshpipe.core.node.SequenceTable;
 import io.freshpipe.core.rejected.RejectedCommand;
 import io.freshpipe.core.rejected.RejectedRecord;
@@ -30,6 +32,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
@@ -49,12 +52,14 @@ final class FakeBackend implements KafkaBackend {
                   List.of(new StreamSchema.KeyBinding(1, "card", 0)),
                   "event_id",
                   "event_time",
-                  List.of())),
+                  List.of("switch"))),
           List.of(),
           1);
 
   final Set<Integer> unreachableNodeIds = ConcurrentHashMap.newKeySet();
   final AtomicInteger writeCount = new AtomicInteger();
+  final List<Long> reportedWatermarks = new CopyOnWriteArrayList<>();
+  final List<BlockedProducer> blockedProducers = new CopyOnWriteArrayList<>();
 
   /** Each write completes after this future. */
   volatile CompletableFuture<Void> writeGate = completedFuture(null);
@@ -127,7 +132,8 @@ final class FakeBackend implements KafkaBackend {
   }
 
   @Override
-  public CompletableFuture<List<WriteResult>> writeEvents(List<EncodedEvent> events) {
+  public CompletableFuture<List<WriteResult>> writeEvents(
+      List<EncodedEvent> events, boolean rejectsWholeBatch) {
     int writeNumber = writeCount.incrementAndGet();
     return writeGate.thenApply(
         _ -> Collections.nCopies(events.size(), storeEvents(writeNumber, events)));
@@ -211,5 +217,15 @@ final class FakeBackend implements KafkaBackend {
     }
     events.forEach(event -> storedIds.add(idsByEvent.get(event)));
     return new WriteResult(WriteStatus.ACCEPTED, 1, Map.of(), null);
+  }
+
+  @Override
+  public CompletableFuture<?> reportSource(SourceWatermarks.SourceId id, long eventTime) {
+    return completedFuture(reportedWatermarks.add(eventTime));
+  }
+
+  @Override
+  public void recordBlockedProducer(BlockedProducer producer) {
+    blockedProducers.add(producer);
   }
 }

@@ -50,31 +50,39 @@ final class FaultProxy implements AutoCloseable {
         Socket node = new Socket(InetAddress.getLoopbackAddress(), targetPort)) {
       producer.setTcpNoDelay(true);
       node.setTcpNoDelay(true);
-      runUntilClosed(
-          () -> {
-            try (producer) {
-              node.getInputStream().transferTo(producer.getOutputStream());
-            }
-          });
-      DataInputStream input = new DataInputStream(producer.getInputStream());
       Fault fault = Fault.NONE;
       while (fault != Fault.DISCONNECT && fault != Fault.FORWARD_AND_DISCONNECT) {
-        byte[] frame = new byte[input.readInt()];
-        input.readFully(frame);
+        byte[] frame = readFrame(producer);
         fault = ByteBuffer.wrap(frame).getShort() == ApiKeys.PRODUCE.id ? faults.get() : Fault.NONE;
         if (fault == Fault.FLIP_BIT) {
           frame[frame.length - 3] ^= 1;
         }
         if (fault != Fault.DROP && fault != Fault.DISCONNECT) {
-          node.getOutputStream()
-              .write(
-                  ByteBuffer.allocate(Integer.BYTES + frame.length)
-                      .putInt(frame.length)
-                      .put(frame)
-                      .array());
+          writeFrame(node, frame);
+        }
+        // Each response precedes the next fault, so a disconnect loses only the selected requests.
+        if (fault == Fault.NONE || fault == Fault.FLIP_BIT) {
+          writeFrame(producer, readFrame(node));
         }
       }
     }
+  }
+
+  private static byte[] readFrame(Socket socket) throws IOException {
+    DataInputStream input = new DataInputStream(socket.getInputStream());
+    byte[] frame = new byte[input.readInt()];
+    input.readFully(frame);
+    return frame;
+  }
+
+  private static void writeFrame(Socket socket, byte[] frame) throws IOException {
+    socket
+        .getOutputStream()
+        .write(
+            ByteBuffer.allocate(Integer.BYTES + frame.length)
+                .putInt(frame.length)
+                .put(frame)
+                .array());
   }
 
   private interface SocketTask {

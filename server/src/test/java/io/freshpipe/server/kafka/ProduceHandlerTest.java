@@ -4,8 +4,10 @@ import static io.freshpipe.server.kafka.TestRequests.createBatch;
 import static io.freshpipe.server.kafka.TestRequests.createEvent;
 import static io.freshpipe.server.kafka.TestRequests.createRequest;
 import static io.freshpipe.server.kafka.TestRequests.createSequencedBatch;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.freshpipe.core.control.BlockedProducer;
 import io.freshpipe.protocol.message.ProducerSequence;
 import java.nio.ByteBuffer;
 import java.time.Duration;
@@ -16,10 +18,12 @@ import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import java.util.zip.CRC32C;
+import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.message.ProduceRequestData;
 import org.apache.kafka.common.message.ProduceResponseData;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -134,6 +138,24 @@ class ProduceHandlerTest {
   }
 
   @Test
+  void reportsADeclaredSourcesWatermarkOnlyForStoredBatches() {
+    long now = System.currentTimeMillis();
+    String event = "{\"event_id\":\"a\",\"event_time\":%d,\"card_id\":\"c\"}";
+    writeRecord("other", now, "key", event.formatted(now));
+    writeRecord("switch", now, "key", event.formatted(now - 1000));
+    writeRecord("switch", now, "deleted-key", null);
+    writeRecord("switch", now + 10, "key", event.formatted(now + 60_000));
+    writeRecord("switch", now + 20, "freshpipe-watermark", null);
+    assertThat(backend.blockedProducers).isEmpty();
+    backend.timedOutWrites = _ -> true;
+    writeRecord("switch", now + 30, "key", event.formatted(now + 30));
+    assertThat(backend.reportedWatermarks).containsExactly(now - 1001, now + 9, now + 19);
+    assertThat(backend.blockedProducers)
+        .extracting(BlockedProducer::name)
+        .containsExactly("switch");
+  }
+
+  @Test
   void continuesASequenceThatWrapsToZero() {
     backend
         .advanceSequence(new ProducerSequence(TestRequests.PRODUCER_ID, 0, 1, 0), Integer.MAX_VALUE)
@@ -230,6 +252,16 @@ class ProduceHandlerTest {
 
   private ProduceHandler createHandler() {
     return new ProduceHandler(backend, LIMITS, Runnable::run, "test");
+  }
+
+  private void writeRecord(String clientId, long timestamp, String key, String value) {
+    SimpleRecord record =
+        new SimpleRecord(
+            timestamp, key.getBytes(UTF_8), value == null ? null : value.getBytes(UTF_8));
+    handler
+        .writeRequests(
+            clientId, List.of(createRequest(MemoryRecords.withRecords(Compression.NONE, record))))
+        .join();
   }
 
   private Errors writeSequence(int sequence) {

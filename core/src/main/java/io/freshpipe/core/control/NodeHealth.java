@@ -1,0 +1,18 @@
+package io.freshpipe.core.control;
+
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a node knows of its own faults, beyond those of single replicas.
+ *
+ * @param startingReason why the node has not yet been ready since its start, or null
+ * @param rejectedRecordCounts by stream name; empty outside the metadata group
+ */
+public record NodeHealth(
+    @Nullable String startingReason,
+    List<BlockedProducer> blockedProducers,
+    Map<String, Integer> rejectedRecordCounts) {
+  public static final NodeHealth HEALTHY = new NodeHealth(null, List.of(), Map.of());
+}

@@ -1,0 +1,94 @@
+package io.freshpipe.core.node;
+
+import io.freshpipe.core.control.BlockedProducer;
+import io.freshpipe.core.runtime.NodeClock;
+import io.freshpipe.protocol.message.ErrorCode;
+import io.freshpipe.protocol.message.Request;
+import io.freshpipe.protocol.message.Response;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+
+/** Remembers the producers that were recently blocked on this node, and since when. */
+final class ProducerMonitor {
+  /** Longer than a write's timeout, so that a producer that retries stays listed. */
+  private static final long RETENTION_NANOS = TimeUnit.SECONDS.toNanos(10);
+
+  /** Clients resend the writes that a change of leader refuses. */
+  private static final long MIN_BLOCKED_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  private static final int MAX_PRODUCER_COUNT = 32;
+
+  private final NodeClock clock;
+  private final LinkedHashMap<ProducerKey, Period> periods = new LinkedHashMap<>();
+
+  private record ProducerKey(BlockedProducer.Protocol protocol, String name, String stream) {}
+
+  private record Period(long startNanos, long endNanos, String reason) {}
+
+  ProducerMonitor(NodeClock clock) {
+    this.clock = clock;
+  }
+
+  void recordBlockedProducer(BlockedProducer producer) {
+    long nowNanos = clock.getMonotonicNanos();
+    removeEndedPeriods(nowNanos);
+    periods.merge(
+        new ProducerKey(producer.protocol(), producer.name(), producer.stream()),
+        new Period(
+            nowNanos - TimeUnit.MILLISECONDS.toNanos(producer.blockedMillis()),
+            nowNanos,
+            producer.reason()),
+        (earlier, later) ->
+            new Period(
+                Math.min(earlier.startNanos(), later.startNanos()), nowNanos, later.reason()));
+    if (periods.size() > MAX_PRODUCER_COUNT) {
+      periods.pollLastEntry();
+    }
+  }
+
+  /** Returns {@code reply}, extended to record the refusal of a live write. */
+  Consumer<Response> observeWrite(Request.Write write, Consumer<Response> reply) {
+    return write.backfill()
+        ? reply
+        : response -> {
+          if (response instanceof Response.Failure failure
+              && (failure.code() == ErrorCode.OVERLOADED
+                  || failure.code() == ErrorCode.UNAVAILABLE)) {
+            recordBlockedProducer(
+                new BlockedProducer(
+                    BlockedProducer.Protocol.JAVA,
+                    "",
+                    "",
+                    0,
+                    "partition " + write.partition() + ": " + failure.message()));
+          }
+          reply.accept(response);
+        };
+  }
+
+  List<BlockedProducer> listBlockedProducers() {
+    removeEndedPeriods(clock.getMonotonicNanos());
+    List<BlockedProducer> producers = new ArrayList<>();
+    periods.forEach(
+        (key, period) -> {
+          long blockedNanos = period.endNanos() - period.startNanos();
+          if (blockedNanos >= MIN_BLOCKED_NANOS) {
+            producers.add(
+                new BlockedProducer(
+                    key.protocol(),
+                    key.name(),
+                    key.stream(),
+                    TimeUnit.NANOSECONDS.toMillis(blockedNanos),
+                    period.reason()));
+          }
+        });
+    return producers;
+  }
+
+  private void removeEndedPeriods(long nowNanos) {
+    periods.values().removeIf(period -> nowNanos - period.endNanos() > RETENTION_NANOS);
+  }
+}

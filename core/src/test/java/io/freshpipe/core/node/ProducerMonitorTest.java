@@ -1,0 +1,44 @@
+package io.freshpipe.core.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.freshpipe.core.control.BlockedProducer;
+import io.freshpipe.core.runtime.ManualClock;
+import io.freshpipe.protocol.message.ErrorCode;
+import io.freshpipe.protocol.message.Request;
+import io.freshpipe.protocol.message.Response;
+import org.junit.jupiter.api.Test;
+
+class ProducerMonitorTest {
+  private final ManualClock clock = new ManualClock();
+  private final ProducerMonitor monitor = new ProducerMonitor(clock);
+
+  @Test
+  void listsRepeatedRefusalsOfLiveWritesUntilTheyEnd() {
+    refuseWrite(false, ErrorCode.OVERLOADED);
+    assertThat(monitor.listBlockedProducers()).isEmpty();
+    refuseWrite(false, ErrorCode.OVERLOADED);
+    assertThat(monitor.listBlockedProducers())
+        .containsExactly(
+            new BlockedProducer(
+                BlockedProducer.Protocol.JAVA, "", "", 2000, "partition 3: the disk is full"));
+    clock.advanceMillis(10_000);
+    assertThat(monitor.listBlockedProducers()).isEmpty();
+  }
+
+  @Test
+  void ignoresBackfillAndRedirects() {
+    for (int round = 0; round < 2; round++) {
+      refuseWrite(true, ErrorCode.UNAVAILABLE);
+      refuseWrite(false, ErrorCode.NOT_LEADER);
+    }
+    assertThat(monitor.listBlockedProducers()).isEmpty();
+  }
+
+  private void refuseWrite(boolean isBackfill, ErrorCode code) {
+    monitor
+        .observeWrite(new Request.Write(1, 3, 1, isBackfill, new byte[0]), _ -> {})
+        .accept(new Response.Failure(1, code, 1, 1, "the disk is full"));
+    clock.advanceMillis(2000);
+  }
+}

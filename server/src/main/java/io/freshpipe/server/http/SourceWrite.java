@@ -1,0 +1,57 @@
+package io.freshpipe.server.http;
+
+import io.freshpipe.client.EncodedEvent;
+import io.freshpipe.client.KeyListener;
+import io.freshpipe.client.WriteResult;
+import io.freshpipe.client.routing.SourceTracker;
+import io.freshpipe.protocol.message.PartitionedWatermark;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One HTTP write of a declared source. It finds the late events, and the partitions that have not
+ * acknowledged.
+ */
+final class SourceWrite implements KeyListener {
+  private final List<EncodedEvent> events;
+  private final @Nullable PartitionedWatermark<Long> watermark;
+  // By entity, the indexes of the events whose key is acknowledged.
+  private final Map<String, BitSet> acknowledgedIndexes = new HashMap<>();
+
+  /** {@code watermark} is null before the source's first report. */
+  SourceWrite(List<EncodedEvent> events, @Nullable PartitionedWatermark<Long> watermark) {
+    this.events = events;
+    this.watermark = watermark;
+  }
+
+  @Override
+  public void onKeyAcknowledged(int eventIndex, String entity) {
+    getAcknowledgedIndexes(entity).set(eventIndex);
+  }
+
+  List<WriteResult> markLateEvents(List<WriteResult> results) {
+    List<WriteResult> marked = new ArrayList<>(results);
+    for (int index = 0; watermark != null && index < events.size(); index++) {
+      if (SourceTracker.isLate(events.get(index), watermark)) {
+        marked.set(index, results.get(index).markLate());
+      }
+    }
+    return marked;
+  }
+
+  List<Integer> listPendingPartitions(int eventIndex) {
+    return events.get(eventIndex).getRecords().stream()
+        .filter(record -> !getAcknowledgedIndexes(record.entity()).get(eventIndex))
+        .map(EncodedEvent.KeyRecord::partition)
+        .distinct()
+        .toList();
+  }
+
+  private BitSet getAcknowledgedIndexes(String entity) {
+    return acknowledgedIndexes.computeIfAbsent(entity, _ -> new BitSet());
+  }
+}

@@ -1,0 +1,213 @@
+package io.freshpipe.server.http;
+
+import io.freshpipe.client.Limits;
+import io.freshpipe.core.control.BlockedProducer;
+import io.freshpipe.core.control.ClusterStatus;
+import io.freshpipe.core.control.NodeHealth;
+import io.freshpipe.core.control.NodeState;
+import io.freshpipe.core.freshness.SourceWatermarks;
+import io.freshpipe.protocol.catalog.ViewState;
+import io.freshpipe.protocol.message.NodeAddress;
+import io.freshpipe.protocol.message.Stage;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.function.Function;
+import java.util.function.ToIntFunction;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Derives from a status everything that needs attention, for the dashboard and the command line.
+ */
+final class StatusProblems {
+  private static final long BUDGET_MILLIS = Limits.STALENESS_BUDGET.toMillis();
+  private static final int MAX_LISTED_IDS = 8;
+
+  private final List<Problem> problems = new ArrayList<>();
+
+  /** {@code CRITICAL} if reads or writes may fail now, and otherwise {@code WARNING}. */
+  enum Severity {
+    CRITICAL,
+    WARNING
+  }
+
+  record Problem(Severity severity, String message) {}
+
+  private StatusProblems() {}
+
+  /** Returns the problems, the critical ones first. */
+  static List<Problem> listProblems(ClusterStatus status, List<SourceWatermarks.Status> sources) {
+    StatusProblems collector = new StatusProblems();
+    if (status.warning() != null) {
+      collector.addProblem(Severity.CRITICAL, "The status is incomplete: " + status.warning());
+    }
+    collector.addNodes(status.nodes());
+    collector.addPartitions(status.partitions());
+    status.views().forEach(collector::addView);
+    sources.forEach(collector::addSource);
+    collector.problems.sort(Comparator.comparing(Problem::severity));
+    return collector.problems;
+  }
+
+  /**
+   * Returns a node's state. The metadata can say {@code UP} only as long as it has a leader to
+   * change it.
+   */
+  static String describeState(ClusterStatus.Node node) {
+    NodeHealth health = node.health();
+    if (health == null) {
+      return node.state() == NodeState.UP ? "UNKNOWN" : node.state().name();
+    }
+    return switch (node.state()) {
+      case UP, DOWN -> health.startingReason() == null ? "UP" : "STARTING";
+      case DRAINING, REMOVED -> node.state().name();
+    };
+  }
+
+  private void addNodes(List<ClusterStatus.Node> nodes) {
+    addGroups("Node", nodes, ClusterStatus.Node::id, StatusProblems::findNodeProblem);
+    Map<String, Integer> rejectedCounts = new TreeMap<>();
+    for (ClusterStatus.Node node : nodes) {
+      NodeHealth health = Objects.requireNonNullElse(node.health(), NodeHealth.HEALTHY);
+      health.blockedProducers().forEach(producer -> addProducer(node.id(), producer));
+      health
+          .rejectedRecordCounts()
+          .forEach((stream, count) -> rejectedCounts.merge(stream, count, Math::max));
+    }
+    rejectedCounts.forEach(
+        (stream, count) ->
+            addProblem(
+                Severity.WARNING,
+                "Invalid Kafka records of stream %s: %d; see 'freshpipe rejected %s'"
+                    .formatted(stream, count, stream)));
+  }
+
+  private static @Nullable Problem findNodeProblem(ClusterStatus.Node node) {
+    NodeHealth health = node.health();
+    if (node.state() == NodeState.REMOVED) {
+      return null;
+    }
+    if (health == null) {
+      return new Problem(
+          Severity.WARNING, node.state() == NodeState.DOWN ? "down" : "no current report");
+    }
+    return health.startingReason() == null
+        ? null
+        : new Problem(Severity.WARNING, "starting; " + health.startingReason());
+  }
+
+  private void addProducer(int nodeId, BlockedProducer producer) {
+    String subject =
+        switch (producer.protocol()) {
+          case JAVA -> "Writes";
+          case HTTP -> "HTTP writes to " + producer.stream();
+          case KAFKA -> "Kafka writes to " + producer.stream();
+        };
+    addProblem(
+        Severity.CRITICAL,
+        "%s%s have been blocked for %d s on node %d: %s"
+            .formatted(
+                subject,
+                producer.name().isEmpty() ? "" : " from " + producer.name(),
+                Math.ceilDiv(producer.blockedMillis(), 1000),
+                nodeId,
+                producer.reason()));
+  }
+
+  private void addPartitions(List<ClusterStatus.Partition> partitions) {
+    addGroups(
+        "Partition", partitions, ClusterStatus.Partition::id, StatusProblems::findPartitionProblem);
+    addGroups(
+        "Partition",
+        partitions,
+        ClusterStatus.Partition::id,
+        partition ->
+            partition.blockedReason() == null
+                ? null
+                : new Problem(Severity.WARNING, partition.blockedReason()));
+  }
+
+  private static @Nullable Problem findPartitionProblem(ClusterStatus.Partition partition) {
+    Stage stage = partition.slowestStage();
+    if (partition.leaderId() == NodeAddress.NO_NODE) {
+      return new Problem(Severity.CRITICAL, "no leader is known, so writes wait");
+    }
+    if (stage == null) {
+      return new Problem(Severity.CRITICAL, "no replica is known to serve reads");
+    }
+    return partition.watermarkAgeMillis() > BUDGET_MILLIS
+        ? new Problem(
+            Severity.CRITICAL,
+            "over budget in the "
+                + StatusEncoder.formatStage(stage)
+                + " of node "
+                + partition.slowestNodeId())
+        : null;
+  }
+
+  private void addView(ClusterStatus.View view) {
+    if (view.state() == ViewState.FAILED || (view.active() && view.state() != ViewState.READY)) {
+      addProblem(
+          view.active() && view.state() == ViewState.FAILED ? Severity.CRITICAL : Severity.WARNING,
+          "View %s version %d is %s%s%s"
+              .formatted(
+                  view.name(),
+                  view.version(),
+                  view.state(),
+                  view.active() ? ", so the view's reads are refused" : "",
+                  view.failure() == null ? "" : ": " + view.failure()));
+    }
+  }
+
+  private void addSource(SourceWatermarks.Status source) {
+    String subject = "Source " + source.stream() + "/" + source.source();
+    Long ageMillis = source.ageMillis();
+    if (ageMillis == null) {
+      addProblem(Severity.CRITICAL, subject + " has not reported, so its stream's views are stale");
+    } else if (ageMillis > BUDGET_MILLIS) {
+      addProblem(
+          Severity.CRITICAL,
+          subject
+              + " is "
+              + Math.ceilDiv(ageMillis, 1000)
+              + " s behind in "
+              + (source.laggingPartitions().isEmpty()
+                  ? "all partitions"
+                  : formatIds("partition", source.laggingPartitions())));
+    }
+  }
+
+  /** Adds one problem for all items that have the same one. */
+  private <T> void addGroups(
+      String noun,
+      List<T> items,
+      ToIntFunction<T> getId,
+      Function<T, @Nullable Problem> findProblem) {
+    Map<Problem, List<Integer>> idsByProblem = new LinkedHashMap<>();
+    for (T item : items) {
+      Problem problem = findProblem.apply(item);
+      if (problem != null) {
+        idsByProblem.computeIfAbsent(problem, _ -> new ArrayList<>()).add(getId.applyAsInt(item));
+      }
+    }
+    idsByProblem.forEach(
+        (problem, ids) ->
+            addProblem(problem.severity(), formatIds(noun, ids) + ": " + problem.message()));
+  }
+
+  private static String formatIds(String noun, List<Integer> ids) {
+    return noun
+        + (ids.size() > 1 ? "s " : " ")
+        + ids.stream().limit(MAX_LISTED_IDS).map(String::valueOf).collect(Collectors.joining(", "))
+        + (ids.size() > MAX_LISTED_IDS ? " and " + (ids.size() - MAX_LISTED_IDS) + " more" : "");
+  }
+
+  private void addProblem(Severity severity, String message) {
+    problems.add(new Problem(severity, message));
+  }
+}

@@ -1,0 +1,68 @@
+package io.freshpipe.server.http;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.freshpipe.core.control.ClusterStatus;
+import io.freshpipe.core.control.NodeHealth;
+import io.freshpipe.core.control.NodeInfo;
+import io.freshpipe.core.control.NodeState;
+import io.freshpipe.protocol.catalog.ViewState;
+import io.freshpipe.protocol.message.NodeAddress;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+class StatusProblemsTest {
+  @Test
+  void failedActiveViewIsCriticalAndPrecedesWarnings() {
+    ClusterStatus status =
+        new ClusterStatus(
+            "test",
+            1,
+            1,
+            null,
+            List.of(),
+            List.of(),
+            List.of(
+                createView(3, ViewState.REPLAYING, false),
+                createView(2, ViewState.FAILED, false),
+                createView(1, ViewState.FAILED, true)));
+    assertThat(StatusProblems.listProblems(status, List.of()))
+        .containsExactly(
+            new StatusProblems.Problem(
+                StatusProblems.Severity.CRITICAL,
+                "View cards version 1 is FAILED, so the view's reads are refused: no memory"),
+            new StatusProblems.Problem(
+                StatusProblems.Severity.WARNING, "View cards version 2 is FAILED: no memory"));
+  }
+
+  @Test
+  void nodeIsUpOnlyWithAReportThatItHasServed() {
+    assertThat(describeState(NodeState.UP, null)).isEqualTo("UNKNOWN");
+    assertThat(describeState(NodeState.DOWN, null)).isEqualTo("DOWN");
+    assertThat(describeState(NodeState.UP, new NodeHealth("catching up", List.of(), Map.of())))
+        .isEqualTo("STARTING");
+    assertThat(describeState(NodeState.UP, NodeHealth.HEALTHY)).isEqualTo("UP");
+  }
+
+  private static ClusterStatus.View createView(int version, ViewState state, boolean isActive) {
+    return new ClusterStatus.View(
+        version,
+        "cards",
+        version,
+        state,
+        isActive,
+        0,
+        0,
+        0,
+        0,
+        0,
+        null,
+        state == ViewState.FAILED ? "no memory" : null);
+  }
+
+  private static String describeState(NodeState state, NodeHealth health) {
+    NodeInfo info = new NodeInfo(new NodeAddress(1, "", "", "", ""), "machine", "zone");
+    return StatusProblems.describeState(new ClusterStatus.Node(info, state, 0, 0, 0, 0, 0, health));
+  }
+}
