@@ -6,6 +6,7 @@ import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.util.function.Supplier;
 import org.apache.kafka.common.protocol.ApiKeys;
 
@@ -20,6 +21,7 @@ final class FaultProxy implements AutoCloseable {
     NONE,
     DROP,
     FLIP_BIT,
+    FLIP_TOPIC_BIT,
     DISCONNECT,
     FORWARD_AND_DISCONNECT
   }
@@ -56,12 +58,14 @@ final class FaultProxy implements AutoCloseable {
         fault = ByteBuffer.wrap(frame).getShort() == ApiKeys.PRODUCE.id ? faults.get() : Fault.NONE;
         if (fault == Fault.FLIP_BIT) {
           frame[frame.length - 3] ^= 1;
+        } else if (fault == Fault.FLIP_TOPIC_BIT) {
+          frame[new String(frame, StandardCharsets.ISO_8859_1).indexOf("payments")] ^= 1;
         }
         if (fault != Fault.DROP && fault != Fault.DISCONNECT) {
           writeFrame(node, frame);
         }
         // Each response precedes the next fault, so a disconnect loses only the selected requests.
-        if (fault == Fault.NONE || fault == Fault.FLIP_BIT) {
+        if (fault == Fault.NONE || fault == Fault.FLIP_BIT || fault == Fault.FLIP_TOPIC_BIT) {
           writeFrame(producer, readFrame(node));
         }
       }

@@ -31,6 +31,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /** Runs librdkafka and the Java producer through proxies that drop, damage and disconnect. */
@@ -56,14 +57,17 @@ class ProducerFaultTest {
     }
   }
 
+  /**
+   * Older versions of librdkafka resend after a damaged topic name, but not after a damaged batch.
+   */
   @ParameterizedTest
-  @EnumSource
-  void storesEveryAcknowledgedEventWhenTheFirstResentBatchIsDamaged(Client client)
+  @CsvSource({"JAVA, FLIP_BIT", "LIBRDKAFKA, FLIP_BIT", "LIBRDKAFKA, FLIP_TOPIC_BIT"})
+  void storesEveryAcknowledgedEventWhenTheFirstResentBatchIsDamaged(Client client, Fault damage)
       throws Exception {
     Queue<Fault> faults = new ConcurrentLinkedQueue<>();
     for (int round = 0; round < 5; round++) {
       faults.addAll(Collections.nCopies(15, Fault.NONE));
-      faults.addAll(List.of(Fault.DROP, Fault.DROP, Fault.DISCONNECT, Fault.FLIP_BIT));
+      faults.addAll(List.of(Fault.DROP, Fault.DROP, Fault.DISCONNECT, damage));
     }
     produceAndCheck(client, () -> Objects.requireNonNullElse(faults.poll(), Fault.NONE));
     assertThat(faults).isEmpty();
@@ -154,7 +158,7 @@ class ProducerFaultTest {
     }
   }
 
-  /** Returns the number of reported failures, since librdkafka does not resend a damaged batch. */
+  /** Returns the number of reported failures, since librdkafka may not resend a damaged batch. */
   private long produceWithKcat(String address, List<String> values) throws Exception {
     assumeTrue(
         Stream.of(System.getenv("PATH").split(File.pathSeparator, -1))
