@@ -112,7 +112,9 @@ final class CommandQueue {
    */
   private AdminResult checkPropagation(
       AdminCommand command, CommandOutcome outcome, ClusterMetadata metadata) {
-    if (!(command instanceof AdminCommand.Apply) || outcome.result().status() != Status.OK) {
+    if (!(command instanceof AdminCommand.Apply apply)
+        || apply.dryRun()
+        || outcome.result().status() != Status.OK) {
       return outcome.result();
     }
     for (int partition = 0; partition < metadata.getPartitionCount(); partition++) {

@@ -147,7 +147,7 @@ public final class PartitionLog implements RaftListener {
 
   public void onTick(long nowNanos) {
     group.onTick(nowNanos);
-    writes.admitBackfill();
+    writes.onTick();
     onProgress();
   }
 
@@ -360,7 +360,7 @@ public final class PartitionLog implements RaftListener {
     if (recentIds.getTable() == null && history.isLoaded()) {
       urgentAfterOffset = Math.min(urgentAfterOffset, recentIds.findLoadAfterOffset());
     }
-    // Retention and the expiry of recent ids follow the log's time. Cluster time advances it while
+    // The expiry of recent ids follows the log's time. Cluster time advances it while
     // the partition is idle or refuses writes, or a full id table would refuse them forever.
     logTime = Math.max(mark.getSourceTime(), host.getTrustedTimeMillis());
     history.onTick(

@@ -6,14 +6,16 @@ import java.util.concurrent.TimeUnit;
  * Slows a node's live writes before their ids fill its tables. An id cannot be evicted within the
  * resend window, so tables that a burst had filled would refuse every write until the window ended.
  *
- * <p>The ids of the last {@code t} seconds may take half of the capacity, and of the other half the
- * share that {@code t} is of the window. So any steady rate that fits passes, and at least half of
- * the highest such rate passes at all times.
+ * <p>Most of the capacity is released evenly over the window, and the rest is for bursts. So any
+ * steady rate that fits passes, and {@link #STEADY_SHARE} of the highest such rate passes at all
+ * times. Each of the node's partitions is guaranteed an equal part of that; see {@link
+ * LiveAdmission}.
  */
 final class RecentIdPacer {
   static final String REASON =
       "the event rate is above what the memory for recent event ids can sustain";
 
+  private static final double STEADY_SHARE = 0.85;
   private static final long SECOND = TimeUnit.SECONDS.toNanos(1);
   private static final long UPDATE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
   private static final int WINDOW_SECONDS = (int) (RecentIds.RESEND_WINDOW_MILLIS / 1000) + 1;
@@ -43,12 +45,23 @@ final class RecentIdPacer {
     return countsBySecond[Math.floorMod(currentSecond - 1, WINDOW_SECONDS)];
   }
 
-  boolean allowsWrite(long nowNanos) {
+  /**
+   * Takes {@code idCount} ids from the allowance that all partitions share, if it has that many.
+   */
+  boolean tryReserveIds(int idCount, long nowNanos) {
     advanceTime(nowNanos);
-    if (allowedCount <= 0) {
+    if (allowedCount < idCount) {
       limitingUntilNanos = nowNanos + SECOND;
+      return false;
     }
-    return allowedCount > 0;
+    // addIds subtracts them again, until the next update.
+    allowedCount -= idCount;
+    return true;
+  }
+
+  /** Returns the ids a second that the node's partitions together may add at all times. */
+  double getGuaranteedRate() {
+    return capacity * STEADY_SHARE / WINDOW_SECONDS;
   }
 
   /** Returns whether a write was not allowed within the last second. */
@@ -71,7 +84,8 @@ final class RecentIdPacer {
     for (long start = second; start > second - WINDOW_SECONDS; start--) {
       idCount += countsBySecond[Math.floorMod(start, WINDOW_SECONDS)];
       double windowShare = (double) (nowNanos - start * SECOND) / SECOND / WINDOW_SECONDS;
-      allowedCount = Math.min(allowedCount, capacity * (1 + windowShare) / 2 - idCount);
+      allowedCount =
+          Math.min(allowedCount, capacity * (1 - STEADY_SHARE * (1 - windowShare)) - idCount);
     }
   }
 }

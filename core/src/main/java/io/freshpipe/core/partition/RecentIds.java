@@ -14,11 +14,11 @@ import org.jspecify.annotations.Nullable;
 /**
  * The identities of a partition's recent records, for finding duplicates without reading history.
  *
- * <p>A record stays until it is sealed and, if live, until both its source time and its event time
- * are older than the resend window. The horizon rises before a record becomes evictable, so an
- * absent record's event time is at or below it. An identity is a 76-bit hash of stream, entity, key
- * and event id. The table is sharded so that no rebuild pauses the event loop for long. See
- * journal/live-path.md.
+ * <p>A record stays until it is sealed and, if live, until its source time is older than the resend
+ * window. The horizon rises before a record becomes evictable, so an absent record's event time is
+ * at or below it, or else is in {@link FutureEventTimes}. An identity is a 76-bit hash of stream,
+ * entity, key and event id. The table is sharded so that no rebuild pauses the event loop for long.
+ * See journal/live-path.md.
  */
 final class RecentIds {
   /** The promised 2 minutes, and a margin for rounding and for clock error between leaders. */
@@ -55,6 +55,7 @@ final class RecentIds {
   private final int[][] fieldsHashes = new int[SHARD_COUNT][];
   private final int[] usedSlotCounts = new int[SHARD_COUNT];
   private final ByteWriter identity = new ByteWriter();
+  private final FutureEventTimes futureTimes = new FutureEventTimes();
   private long hashHigh;
   private long hashLow;
   private int fieldsHash;
@@ -181,7 +182,7 @@ final class RecentIds {
     if (usedSlotCounts[shardIndex] + 1 > shards[shardIndex].length * (FULL_LOAD / SLOT_LONGS)) {
       rebuildShard(shardIndex, Integer.MAX_VALUE);
     }
-    long seconds = (isLive ? Math.max(sourceTime, eventTime) : sourceTime) / 1000;
+    long seconds = sourceTime / 1000;
     newestSeconds = Math.max(newestSeconds, seconds);
     int slot =
         insertSlot(
@@ -195,7 +196,15 @@ final class RecentIds {
     usedSlotCounts[shardIndex]++;
     if (!isLive) {
       raiseHorizon(eventTime);
+    } else if (eventTime / 1000 > seconds) {
+      futureTimes.addRecord(eventTime, sourceTime);
     }
+  }
+
+  /** Accounts for a sealed live record whose resend window has ended, without storing its id. */
+  void addExpiredRecord(long eventTime, long sourceTime) {
+    raiseHorizon(sourceTime);
+    futureTimes.addRecord(eventTime, sourceTime);
   }
 
   /** Removes the selected record, whose entry has left the log. */
@@ -220,8 +229,10 @@ final class RecentIds {
   }
 
   /** Returns whether a copy of a record with this event time could be in history only. */
-  boolean needsHistoryLookup(long eventTime) {
-    return eventTime <= horizonMillis;
+  boolean needsHistoryLookup(long eventTime, boolean isLive) {
+    return eventTime <= horizonMillis
+        || futureTimes.mayContain(
+            eventTime, RecordTimes.computeMaxLiveCopyTime(eventTime, !isLive), horizonMillis);
   }
 
   void raiseHorizon(long eventTime) {
@@ -231,6 +242,7 @@ final class RecentIds {
   void setEvictionLimit(EvictionLimit limit) {
     evictionLimit = limit;
     raiseHorizon(limit.logTimeMillis() - RESEND_WINDOW_MILLIS);
+    futureTimes.removeBefore(horizonMillis);
   }
 
   /**
@@ -312,8 +324,8 @@ final class RecentIds {
   }
 
   /**
-   * Returns the source time, or a live record's event time if that is later, rounded up to the last
-   * millisecond of its second. An age above 194 days wraps, which can only delay the eviction.
+   * Returns the source time, rounded up to the last millisecond of its second. An age above 194
+   * days wraps, which can only delay the eviction.
    */
   private long getTimeMillis(long fields) {
     return (newestSeconds - ((newestSeconds - fields) & SECONDS_MASK)) * 1000 + 999;

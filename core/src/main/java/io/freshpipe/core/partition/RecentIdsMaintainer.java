@@ -94,8 +94,9 @@ final class RecentIdsMaintainer {
     }
     RecentIds ids = new RecentIds();
     loadingTable = ids;
+    long minSourceTime = computeRecentMinTime();
     history.scanRecentRecords(
-        computeRecentMinTime(),
+        minSourceTime,
         (streamId,
             entityId,
             keyArray,
@@ -107,6 +108,10 @@ final class RecentIdsMaintainer {
             fieldsHash,
             eventTime,
             sourceTime) -> {
+          if (sourceTime < minSourceTime) {
+            ids.addExpiredRecord(eventTime, sourceTime);
+            return;
+          }
           ids.selectIdentity(
               streamId,
               entityId,

@@ -95,6 +95,11 @@ public final class ResourceLimits {
     return idPacer;
   }
 
+  /** Returns the live records a second that each partition may add whatever the others do. */
+  double getGuaranteedRecordRate() {
+    return idPacer.getGuaranteedRate() / Math.max(1, replicaCount);
+  }
+
   void addUsage(long tailDeltaBytes, long recentIdDeltaBytes) {
     tailBytes += tailDeltaBytes;
     recentIdBytes += recentIdDeltaBytes;

@@ -51,15 +51,17 @@ final class WriteQueue {
   private final PartitionHost host;
   private final RecordCursor cursor = new RecordCursor();
   private final ArrayDeque<PendingWrite> catalogQueue = new ArrayDeque<>();
-  private final ArrayDeque<PendingWrite> admissionQueue = new ArrayDeque<>();
+  private final LiveAdmission liveAdmission;
+  private final ArrayDeque<PendingWrite> liveQueue = new ArrayDeque<>();
+  private final ArrayDeque<PendingWrite> backfillQueue = new ArrayDeque<>();
   // Each lookup keeps in memory the recent ids that it does not cover.
   private final Map<PendingWrite, RecentIds.EvictionLimit> lookups = new LinkedHashMap<>();
   private final ArrayDeque<PendingWrite> commitQueue = new ArrayDeque<>();
 
   private final ArrayDeque<PendingWrite> stagedWrites = new ArrayDeque<>();
   private final Runnable appendTask = this::appendStagedWrites;
-  private long catalogQueueBytes;
-  private long stagedBytes;
+  // The size of the writes in catalogQueue, liveQueue and stagedWrites.
+  private long waitingBytes;
   private long slowLookupExpiryNanos;
 
   /**
@@ -111,27 +113,10 @@ final class WriteQueue {
     }
   }
 
-  private static final class PendingWrite {
-    final Write request;
-    final Consumer<Response> reply;
-    final long arrivalNanos;
-    final DuplicateSet duplicates = new DuplicateSet();
-    int recordCount;
-    // The log's end after the append.
-    long index;
-    long lastOffset;
-    long sourceTime;
-
-    PendingWrite(Write request, Consumer<Response> reply, long arrivalNanos) {
-      this.request = request;
-      this.reply = reply;
-      this.arrivalNanos = arrivalNanos;
-    }
-  }
-
   WriteQueue(PartitionLog log, PartitionHost host) {
     this.log = log;
     this.host = host;
+    liveAdmission = new LiveAdmission(host.getLimits(), host.getNowNanos());
   }
 
   void submitWrite(Write request, Consumer<Response> reply) {
@@ -139,8 +124,8 @@ final class WriteQueue {
     if (!checkWritable(write)) {
       return;
     }
-    if (!request.backfill() && !host.getLimits().getIdPacer().allowsWrite(write.arrivalNanos)) {
-      fail(write, ErrorCode.OVERLOADED, RecentIdPacer.REASON);
+    if (isQueueFull(write)) {
+      refuseForLoad(write, "too many writes wait for a quorum");
       return;
     }
     try {
@@ -166,7 +151,7 @@ final class WriteQueue {
     }
     if (request.dropsFields()) {
       catalogQueue.addLast(write);
-      catalogQueueBytes += request.records().length;
+      waitingBytes += request.records().length;
       log.getGroup().requestProof();
     } else {
       enqueueWrite(write);
@@ -184,7 +169,7 @@ final class WriteQueue {
         return;
       }
       catalogQueue.removeFirst();
-      catalogQueueBytes -= write.request.records().length;
+      waitingBytes -= write.getByteCount();
       StreamSchema extendedStream = CatalogCheck.findExtendedStream(host, write.request);
       if (!isCurrent) {
         fail(
@@ -208,21 +193,50 @@ final class WriteQueue {
 
   private void enqueueWrite(PendingWrite write) {
     if (write.request.backfill()) {
-      admissionQueue.addLast(write);
+      backfillQueue.addLast(write);
     } else {
-      if (stagedWrites.isEmpty()) {
-        host.scheduleAppend(appendTask);
-      }
-      stagedWrites.addLast(write);
-      stagedBytes += write.request.records().length;
+      liveQueue.addLast(write);
+      waitingBytes += write.getByteCount();
+      admitLiveWrites();
     }
   }
 
+  /**
+   * Stages the live writes that {@link LiveAdmission} admits, and fails those that have waited too
+   * long.
+   */
+  private void admitLiveWrites() {
+    while (!liveQueue.isEmpty()) {
+      PendingWrite write = liveQueue.getFirst();
+      long nowNanos = host.getNowNanos();
+      LiveAdmission.Verdict verdict = liveAdmission.judgeWrite(write, nowNanos);
+      if (verdict == LiveAdmission.Verdict.WAIT
+          && nowNanos - write.arrivalNanos <= MAX_WAIT_NANOS) {
+        return;
+      }
+      liveQueue.removeFirst();
+      if (verdict == LiveAdmission.Verdict.ADMIT) {
+        if (stagedWrites.isEmpty()) {
+          host.scheduleAppend(appendTask);
+        }
+        stagedWrites.addLast(write);
+      } else {
+        waitingBytes -= write.getByteCount();
+        fail(write, ErrorCode.OVERLOADED, RecentIdPacer.REASON);
+      }
+    }
+  }
+
+  void onTick() {
+    admitLiveWrites();
+    admitBackfill();
+  }
+
   private void appendStagedWrites() {
-    OpenEntry entry = new OpenEntry(false, stagedBytes);
+    OpenEntry entry = new OpenEntry(false, waitingBytes);
     while (!stagedWrites.isEmpty()) {
       PendingWrite write = stagedWrites.removeFirst();
-      stagedBytes -= write.request.records().length;
+      waitingBytes -= write.getByteCount();
       if (checkWritable(write) && !tryStartLookup(write)) {
         addRecords(write, entry);
       }
@@ -233,16 +247,16 @@ final class WriteQueue {
   /**
    * Starts the next backfill write if there is slack, and fails those that have waited too long.
    */
-  void admitBackfill() {
-    while (!admissionQueue.isEmpty()) {
-      PendingWrite write = admissionQueue.getFirst();
+  private void admitBackfill() {
+    while (!backfillQueue.isEmpty()) {
+      PendingWrite write = backfillQueue.getFirst();
       String shortage = findExceededBackfillLimit(write);
       if (shortage == null) {
-        if (!tryStartLookup(admissionQueue.removeFirst())) {
+        if (!tryStartLookup(backfillQueue.removeFirst())) {
           appendWrite(write);
         }
       } else if (host.getNowNanos() - write.arrivalNanos > MAX_WAIT_NANOS) {
-        fail(admissionQueue.removeFirst(), ErrorCode.THROTTLED, shortage);
+        fail(backfillQueue.removeFirst(), ErrorCode.THROTTLED, shortage);
       } else {
         return;
       }
@@ -264,25 +278,18 @@ final class WriteQueue {
 
   void acknowledgeThrough(long commitIndex) {
     while (!commitQueue.isEmpty() && commitQueue.getFirst().index <= commitIndex) {
-      PendingWrite write = commitQueue.removeFirst();
-      write.reply.accept(
-          new Response.Written(
-              write.request.requestId(),
-              write.lastOffset,
-              write.sourceTime,
-              write.duplicates.getIndexes(),
-              write.duplicates.getDetails()));
+      commitQueue.removeFirst().sendAcknowledgment();
     }
   }
 
   void failAll() {
     for (Collection<PendingWrite> writes :
-        List.of(catalogQueue, admissionQueue, stagedWrites, lookups.keySet(), commitQueue)) {
+        List.of(
+            catalogQueue, liveQueue, backfillQueue, stagedWrites, lookups.keySet(), commitQueue)) {
       writes.forEach(write -> fail(write, ErrorCode.NOT_LEADER, "the leadership changed"));
       writes.clear();
     }
-    catalogQueueBytes = 0;
-    stagedBytes = 0;
+    waitingBytes = 0;
   }
 
   /** Returns how far recent ids may be evicted without hiding a copy from a pending lookup. */
@@ -292,16 +299,7 @@ final class WriteQueue {
 
   /** Returns whether the write may go on; otherwise fails it. */
   private boolean checkWritable(PendingWrite write) {
-    String shortage =
-        getUncommittedBytes() + catalogQueueBytes + stagedBytes > MAX_UNCOMMITTED_BYTES
-                || catalogQueue.size()
-                        + admissionQueue.size()
-                        + stagedWrites.size()
-                        + lookups.size()
-                        + commitQueue.size()
-                    >= MAX_WAITING_WRITES
-            ? "too many writes wait for a quorum"
-            : findExceededMemoryLimit();
+    String shortage = findExceededMemoryLimit();
     if (!log.getGroup().canPropose()) {
       fail(write, ErrorCode.NOT_LEADER, "this replica does not lead");
     } else if (log.getRecentIds() == null || !host.getClusterClock().isTrusted()) {
@@ -310,11 +308,32 @@ final class WriteQueue {
           ErrorCode.UNAVAILABLE,
           "the leader is still loading recent event ids or the cluster time");
     } else if (shortage != null) {
-      fail(write, write.request.backfill() ? ErrorCode.THROTTLED : ErrorCode.OVERLOADED, shortage);
+      refuseForLoad(write, shortage);
     } else {
       return true;
     }
     return false;
+  }
+
+  /**
+   * A write within an equal share of the queue's bytes is limited only by the count, so large ones
+   * cannot displace it.
+   */
+  private boolean isQueueFull(PendingWrite write) {
+    int writeCount =
+        catalogQueue.size()
+            + liveQueue.size()
+            + backfillQueue.size()
+            + stagedWrites.size()
+            + lookups.size()
+            + commitQueue.size();
+    return writeCount >= MAX_WAITING_WRITES
+        || (write.getByteCount() > MAX_UNCOMMITTED_BYTES / MAX_WAITING_WRITES
+            && getUncommittedBytes() + waitingBytes > MAX_UNCOMMITTED_BYTES);
+  }
+
+  private void refuseForLoad(PendingWrite write, String reason) {
+    fail(write, write.request.backfill() ? ErrorCode.THROTTLED : ErrorCode.OVERLOADED, reason);
   }
 
   private @Nullable String findExceededMemoryLimit() {
@@ -340,7 +359,7 @@ final class WriteQueue {
     return host.getScheduler()
             .tryTakePermit(
                 replicaCount * write.recordCount * BACKFILL_RECORD_COST_NANOS,
-                replicaCount * write.request.records().length)
+                replicaCount * write.getByteCount())
         ? null
         : "waiting for a permit";
   }
@@ -356,7 +375,7 @@ final class WriteQueue {
     BitSet candidates = new BitSet();
     resetCursor(write);
     for (int i = 0; recentIds != null && cursor.next(); i++) {
-      if (recentIds.needsHistoryLookup(cursor.getTimeMillis())) {
+      if (recentIds.needsHistoryLookup(cursor.getTimeMillis(), !write.request.backfill())) {
         candidates.set(i);
       }
     }
@@ -387,7 +406,7 @@ final class WriteQueue {
 
   private void appendWrite(PendingWrite write) {
     if (checkWritable(write)) {
-      OpenEntry entry = new OpenEntry(write.request.backfill(), write.request.records().length);
+      OpenEntry entry = new OpenEntry(write.request.backfill(), write.getByteCount());
       addRecords(write, entry);
       entry.close();
     }
@@ -426,7 +445,7 @@ final class WriteQueue {
   }
 
   private void resetCursor(PendingWrite write) {
-    cursor.reset(write.request.records(), 0, write.request.records().length);
+    cursor.reset(write.request.records(), 0, write.getByteCount());
   }
 
   private void fail(PendingWrite write, ErrorCode code, String message) {

@@ -26,6 +26,36 @@ class RetentionRulesTest {
   }
 
   @Test
+  void keepsTheRecordThatClearsAValue() throws IOException {
+    sealEvents(
+        TestEvent.create("a", "1", START_MILLIS - 2, "open"),
+        TestEvent.create("a", "2", START_MILLIS - 1, "blocked"),
+        TestEvent.create("a", "3", START_MILLIS));
+
+    assertThat(
+            purgeRecords(
+                createCatalog(
+                    "function: last, value: status, nulls: keep", START_MILLIS + DAY_MILLIS)))
+        .containsExactly(2L, 3L);
+    assertThat(
+            purgeRecords(
+                createCatalog("function: last, value: (STATUS)", START_MILLIS + DAY_MILLIS)))
+        .containsExactly(2L);
+  }
+
+  @Test
+  void keepsTheNewestEventTime() throws IOException {
+    sealEvents(
+        TestEvent.create("a", "1", START_MILLIS),
+        TestEvent.create("a", "2", START_MILLIS - 1, "open"));
+
+    assertThat(
+            purgeRecords(
+                createCatalog("function: last, value: event_time", START_MILLIS + DAY_MILLIS)))
+        .containsExactly(1L);
+  }
+
+  @Test
   void futureDatedRecordDoesNotDisplaceALaterWrite() throws IOException {
     log.appendBatch(
         START_MILLIS - 1000,

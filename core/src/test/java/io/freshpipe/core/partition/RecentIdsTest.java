@@ -76,7 +76,7 @@ class RecentIdsTest {
       selectIdentity("c-" + i % 100, "p-" + i);
       if (!containsCopy(eventTimes[i], true, sourceTime)) {
         evictedCount++;
-        assertThat(ids.needsHistoryLookup(eventTimes[i])).isTrue();
+        assertThat(ids.needsHistoryLookup(eventTimes[i], true)).isTrue();
         assertThat(NOW + i * 20L).isLessThan(sourceTime - 30_000);
       }
     }
@@ -115,6 +115,27 @@ class RecentIdsTest {
     }
 
     assertThat(ids.getMemoryBytes()).isLessThan(windowCount * RecentIds.BYTES_PER_ID);
+  }
+
+  @Test
+  void futureDatedIdsExpireWithTheirSourceTimeAndCostOtherTimesNoLookup() {
+    long futureTime = NOW + 290_500;
+    for (int i = 0; i < 5000; i++) {
+      selectIdentity("c-1", "p-" + i);
+      ids.addRecord(futureTime, true, NOW);
+    }
+    assertThat(ids.needsHistoryLookup(futureTime, true)).isFalse();
+
+    ids.setEvictionLimit(new RecentIds.EvictionLimit(NOW + 100_000, NOW + 130_000));
+    for (int i = 0; i < 32; i++) {
+      ids.sweepNextShard();
+    }
+
+    assertThat(containsCopy(futureTime, true, NOW + 130_000)).isFalse();
+    assertThat(ids.needsHistoryLookup(futureTime, true)).isTrue();
+    assertThat(ids.needsHistoryLookup(futureTime - 500, false)).isTrue();
+    assertThat(ids.needsHistoryLookup(futureTime - 500, true)).isFalse();
+    assertThat(ids.needsHistoryLookup(futureTime + 1, true)).isFalse();
   }
 
   @Test

@@ -141,7 +141,7 @@ final class DirectedCluster implements AutoCloseable {
   }
 
   void waitUntil(BooleanSupplier condition) {
-    assertThat(timeline.runUntil(condition, 30 * SECOND))
+    assertThat(timeline.runUntil(condition, 30 * SECOND, MILLISECOND))
         .as("the condition holds within 30 s")
         .isTrue();
   }

@@ -5,8 +5,10 @@ import static io.freshpipe.core.simulation.Timeline.SECOND;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.freshpipe.client.EncodedEvent;
 import io.freshpipe.client.KeyRead;
 import io.freshpipe.client.ReadCause;
+import io.freshpipe.client.WriteOptions;
 import io.freshpipe.client.WriteResult;
 import io.freshpipe.client.WriteStatus;
 import io.freshpipe.core.control.AdminCommand;
@@ -22,6 +24,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -209,6 +212,39 @@ class OutdatedCatalogTest {
     assertThat(test.readKey(client, new KeyRead("totals", 1, key)).cause()).isNull();
     assertThat(test.readKey(client, new KeyRead("totals", 2, key)).cause())
         .isEqualTo(ReadCause.UNKNOWN_VIEW);
+  }
+
+  @Test
+  void droppedStreamCostsNoOtherEventOfItsBatch() {
+    test.applyPipeline(1, STREAM.replace("payments", "logins"));
+    SimulatedClient producer = test.connectClient();
+    List<EncodedEvent> events =
+        Stream.of("logins", "payments")
+            .map(
+                stream ->
+                    producer
+                        .getCore()
+                        .getEncoder()
+                        .encode(
+                            stream,
+                            Map.of(
+                                "event_id",
+                                "a",
+                                "event_time",
+                                test.timeline.getWallMillis(),
+                                "card",
+                                key)))
+            .toList();
+    test.runCommand(1, new AdminCommand.DropStream("logins"));
+
+    List<WriteResult> results = new ArrayList<>();
+    producer.runOnLoop(
+        () -> producer.getCore().write(events, WriteOptions.DEFAULT, results::addAll));
+    test.waitUntil(() -> !results.isEmpty());
+
+    assertThat(results)
+        .extracting(WriteResult::status)
+        .containsExactly(WriteStatus.REJECTED, WriteStatus.ACCEPTED);
   }
 
   private Map<String, Object> createEvent(String eventId, Object amount) {

@@ -81,43 +81,6 @@ class OverloadTest {
     assertThat(writeBatch(0, startMillis).status()).isEqualTo(WriteStatus.DUPLICATE);
   }
 
-  /** Ids with future event times outlast the window that the pacing allows for. */
-  @Test
-  void fullIdTableRefusesWritesKeepsReadsFreshAndEmptiesByItself() {
-    startCluster(1L << 30, HEAP_BYTES, SimulatedPipeline.createFile("card", 1));
-    long eventTime = timeline.getWallMillis() + 290_000;
-    int batchCount = 0;
-    WriteResult result = writeBatch(batchCount, eventTime);
-    while (result.isAcknowledged() && batchCount < 1000) {
-      result = writeBatch(++batchCount, eventTime);
-    }
-
-    assertThat(result.status()).isEqualTo(WriteStatus.UNKNOWN);
-    assertThat(result.error()).contains("memory limit");
-    assertThat(cluster.getMachines())
-        .anySatisfy(
-            machine ->
-                assertThat(
-                        machine
-                            .getProcess()
-                            .getNode()
-                            .collectMetrics()
-                            .report()
-                            .replicas()
-                            .getFirst()
-                            .blockedReason())
-                    .contains("recent event ids"));
-    timeline.runFor(Math.max(0, eventTime - timeline.getWallMillis()) * MILLISECOND);
-    ReadResult read = readCard();
-    assertThat(read.status()).isEqualTo(ReadStatus.FRESH);
-    assertThat(read.features().getValues())
-        .containsEntry("payment_count", (long) batchCount * BATCH_EVENT_COUNT);
-
-    timeline.runFor(140 * SECOND);
-    assertThat(writeBatch(batchCount, eventTime).status()).isEqualTo(WriteStatus.ACCEPTED);
-    assertThat(writeBatch(0, eventTime).status()).isEqualTo(WriteStatus.DUPLICATE);
-  }
-
   @Test
   void fullRowMemoryRefusesWritesAndFreesExpiredRowsByItself() {
     startCluster(128 << 10, 1L << 30, SHORT_WINDOW_PIPELINE);

@@ -58,6 +58,16 @@ class RetentionAgreementTest {
   }
 
   @Test
+  void newFeatureIgnoresExpiredRecordsThatAreNotYetPurged() {
+    test.timeline.runFor(100 * SECOND);
+    test.applyPipeline(1, VIEW);
+    test.waitUntilReady("account", 1);
+
+    assertThat(NODE_IDS).map(this::getRecordCount).containsOnly(1L);
+    assertThat(NODE_IDS).noneMatch(this::hasValue);
+  }
+
+  @Test
   void everyReplicaPurgesWhatNoFeatureNeeds() {
     test.timeline.runFor(200 * SECOND);
 

@@ -1,0 +1,41 @@
+package io.freshpipe.core.partition;
+
+import java.util.BitSet;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+
+/**
+ * The event times of records that were dated after their source time. Such a record leaves {@link
+ * RecentIds} like any other, while its event time is still above the horizon. Only an event with
+ * the same millisecond then needs a history lookup. The size depends on the clock error, not on the
+ * event rate.
+ */
+final class FutureEventTimes {
+  private final NavigableMap<Long, Second> seconds = new TreeMap<>();
+
+  private static final class Second {
+    final BitSet millis = new BitSet();
+    long minSourceTime = Long.MAX_VALUE;
+  }
+
+  void addRecord(long eventTime, long sourceTime) {
+    Second second = seconds.computeIfAbsent(eventTime / 1000, _ -> new Second());
+    second.millis.set((int) (eventTime % 1000));
+    second.minSourceTime = Math.min(second.minSourceTime, sourceTime);
+  }
+
+  /**
+   * Returns whether a record with a source time up to {@code horizon} may have an event time from
+   * {@code minTime} to {@code maxTime}, which lie in one second.
+   */
+  boolean mayContain(long minTime, long maxTime, long horizon) {
+    Second second = seconds.isEmpty() ? null : seconds.get(minTime / 1000);
+    return second != null
+        && second.minSourceTime <= horizon
+        && second.millis.previousSetBit((int) (maxTime % 1000)) >= minTime % 1000;
+  }
+
+  void removeBefore(long horizon) {
+    seconds.headMap(horizon / 1000).clear();
+  }
+}

@@ -1,0 +1,134 @@
+package io.freshpipe.core.simulation;
+
+import static io.freshpipe.core.simulation.Timeline.SECOND;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.freshpipe.client.WriteOptions;
+import io.freshpipe.client.WriteResult;
+import io.freshpipe.client.WriteStatus;
+import io.freshpipe.core.node.NodeInspector;
+import io.freshpipe.protocol.Partitioner;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** No producer or partition takes the others' share of the memory for recent ids. */
+class WriteFairnessTest {
+  private static final int PARTITION_COUNT = 3;
+
+  /** What the ids' share of a 32 MiB heap sustains. */
+  private static final int MAX_RECORDS_PER_SECOND = 639;
+
+  private final DirectedCluster test = new DirectedCluster(3, PARTITION_COUNT, 32 << 20);
+  private int eventCount;
+
+  @BeforeEach
+  void createStream() {
+    test.applyPipeline(
+        1,
+        "streams: {payments: {retention: 35d, fields: {fee: long, card: string}, keys: {card: card}}}");
+  }
+
+  @AfterEach
+  void closeCluster() {
+    test.close();
+  }
+
+  @Test
+  void smallWritesPassBesideProducersThatFloodOnePartition() {
+    startFlood(test.connectClient(), 0);
+    startFlood(test.connectClient(), 0);
+    SimulatedClient client = test.connectClient();
+    test.timeline.runFor(10 * SECOND);
+
+    long startCount = countStoredRecords();
+    long startMillis = test.timeline.getWallMillis();
+    for (int round = 0; round < 20; round++) {
+      assertThat(measureWriteMillis(client, 0, 1)).as("the flooded partition").isLessThan(2000);
+      assertThat(measureWriteMillis(client, 1, 80)).as("another partition").isLessThan(100);
+      test.timeline.runFor(SECOND);
+    }
+    assertThat(
+            (countStoredRecords() - startCount)
+                * 1000.0
+                / (test.timeline.getWallMillis() - startMillis))
+        .isBetween(0.8 * MAX_RECORDS_PER_SECOND, 1.0 * MAX_RECORDS_PER_SECOND);
+  }
+
+  @Test
+  void fastProducerClockBlocksNoWriteAndItsResendsStillCountOnce() {
+    SimulatedClient client = test.connectClient();
+    List<Map<String, Object>> firstEvents = createEvents(0, 10, 290_000);
+    test.writeEvents(client, "payments", firstEvents);
+    startFlood(test.connectClient(), 290_000);
+
+    for (int round = 0; round < 27; round++) {
+      test.timeline.runFor(10 * SECOND);
+      assertThat(measureWriteMillis(client, 1, 1)).isLessThan(100);
+    }
+    assertThat(test.writeEvents(client, "payments", firstEvents))
+        .extracting(WriteResult::status)
+        .containsOnly(WriteStatus.DUPLICATE);
+
+    test.cluster.getMachines().forEach(SimulatedMachine::killProcess);
+    test.cluster.getMachines().forEach(SimulatedMachine::startProcess);
+    test.timeline.runFor(10 * SECOND);
+    assertThat(test.writeEvents(client, "payments", firstEvents))
+        .extracting(WriteResult::status)
+        .containsOnly(WriteStatus.DUPLICATE);
+  }
+
+  /** Writes large batches to partition 0 without pause. */
+  private void startFlood(SimulatedClient client, long clockErrorMillis) {
+    client.runOnLoop(
+        () ->
+            client
+                .getCore()
+                .write(
+                    createEvents(0, 2000, clockErrorMillis).stream()
+                        .map(client::encodePayment)
+                        .toList(),
+                    WriteOptions.DEFAULT,
+                    _ -> test.timeline.schedule(1, () -> startFlood(client, clockErrorMillis))));
+  }
+
+  private long measureWriteMillis(SimulatedClient client, int partition, int count) {
+    long startMillis = test.timeline.getWallMillis();
+    assertThat(test.writeEvents(client, "payments", createEvents(partition, count, 0)))
+        .extracting(WriteResult::status)
+        .containsOnly(WriteStatus.ACCEPTED);
+    return test.timeline.getWallMillis() - startMillis;
+  }
+
+  private long countStoredRecords() {
+    return IntStream.range(0, PARTITION_COUNT)
+        .mapToLong(
+            partition ->
+                NodeInspector.findIndexWatermark(test.cluster.findProcess(1).getNode(), partition)
+                    .offset())
+        .sum();
+  }
+
+  private List<Map<String, Object>> createEvents(int partition, int count, long clockErrorMillis) {
+    String key =
+        IntStream.range(0, 100)
+            .mapToObj(index -> "c-" + index)
+            .filter(
+                each ->
+                    Partitioner.computePartition(1, each.getBytes(UTF_8), PARTITION_COUNT)
+                        == partition)
+            .findFirst()
+            .orElseThrow();
+    long eventTime = test.timeline.getWallMillis() + clockErrorMillis;
+    return IntStream.range(0, count)
+        .mapToObj(
+            _ ->
+                Map.<String, Object>of(
+                    "event_id", "e-" + eventCount++, "event_time", eventTime, "card", key))
+        .toList();
+  }
+}
