@@ -86,7 +86,7 @@ final class GapFetcher {
     failureCount = 0;
     backoffNanos = MIN_BACKOFF_NANOS;
     listing = result.remainingListing();
-    segments.addSegments(List.of(result.segment()));
+    segments.addSegment(result.segment());
     startFetch();
   }
 

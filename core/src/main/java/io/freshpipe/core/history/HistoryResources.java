@@ -19,7 +19,7 @@ public final class HistoryResources {
   private final LookupCache cache;
   private final long minFreeBytes;
   private RetentionRules retentionRules = new RetentionRules(Catalog.EMPTY);
-  private int partitionCount;
+  private final Scrubber scrubber;
 
   public HistoryResources(TaskExecutor executor) {
     this(executor, DEFAULT_CACHE_BYTES, DEFAULT_MIN_FREE_BYTES);
@@ -38,6 +38,7 @@ public final class HistoryResources {
     urgentFetchExecutor = new LimitedExecutor(executor, 8);
     backgroundFetchExecutor = new LimitedExecutor(executor, 8);
     scrubExecutor = new LimitedExecutor(executor, 1);
+    scrubber = new Scrubber(scrubExecutor);
     cache = new LookupCache(cacheBytes);
   }
 
@@ -81,11 +82,7 @@ public final class HistoryResources {
     return minFreeBytes;
   }
 
-  int getPartitionCount() {
-    return partitionCount;
-  }
-
-  void adjustPartitionCount(int difference) {
-    partitionCount += difference;
+  Scrubber getScrubber() {
+    return scrubber;
   }
 }

@@ -70,7 +70,7 @@ public final class PartitionHistory {
         new GapFetcher(
             segments, runtime, tasks, resources.getBackgroundFetchExecutor(), WorkClass.REPAIR);
     maintenance = new SegmentMaintenance(segments, runtime, tasks, resources);
-    resources.adjustPartitionCount(1);
+    resources.getScrubber().addPartition(segments, tasks);
     startLoad();
   }
 
@@ -102,7 +102,7 @@ public final class PartitionHistory {
                     segments.allocateSequence(),
                     segments.getCoverage()),
                 segment -> {
-                  segments.addSegments(List.of(segment));
+                  segments.addSegment(segment);
                   onSealed.run();
                 },
                 onFailure));
@@ -111,6 +111,7 @@ public final class PartitionHistory {
   /** Drives repair, retention, merging and scrubbing. Call it about every 100 ms. */
   public void onTick(HistoryContext context) {
     sealedOffset = context.sealedOffset();
+    segments.setTimeMillis(context.logTimeMillis());
     if (closed) {
       return;
     }
@@ -240,7 +241,7 @@ public final class PartitionHistory {
       closed = true;
       actionsAfterLoad.clear();
       tasks.cancelAll();
-      resources.adjustPartitionCount(-1);
+      resources.getScrubber().removePartition(segments);
     }
   }
 
@@ -276,7 +277,7 @@ public final class PartitionHistory {
   private void onSegmentsListed(List<Segment> found) {
     long maxOffset = recoveredLog.lastOffset();
     if (found.stream().allMatch(segment -> segment.getName().lastOffset() <= maxOffset)) {
-      segments.addSegments(found);
+      segments.addLoadedSegments(found, runtime.random());
       loaded = true;
       actionsAfterLoad.forEach(Runnable::run);
       actionsAfterLoad.clear();

@@ -87,6 +87,24 @@ record SectionSummary(
     writer.writeList(filters, filter -> filter.writeTo(writer));
   }
 
+  SectionSummary withVersion(int fileVersion) {
+    return new SectionSummary(
+        sectionId,
+        recordCount,
+        fieldCount,
+        minTime,
+        maxTime,
+        maxLiveTime,
+        purgedBeforeTime,
+        retainedFieldsHash,
+        dataPosition,
+        indexPosition,
+        indexLength,
+        fileVersion,
+        hasFutureDatedRecords,
+        filters);
+  }
+
   boolean hasSourceTimes() {
     return version >= SegmentFormat.FIRST_SOURCE_TIME_VERSION;
   }

@@ -25,6 +25,7 @@ final class Segment {
   private final AtomicInteger pinCount = new AtomicInteger();
   private volatile SegmentSummary summary;
   private volatile Health health = Health.INTACT;
+  private volatile long verifiedMillis;
 
   Segment(SegmentDirectory directory, SegmentName name, long sizeBytes, SegmentSummary summary) {
     this.directory = directory;
@@ -57,6 +58,15 @@ final class Segment {
 
   SegmentSummary getSummary() {
     return summary;
+  }
+
+  /** Returns the log time at which the file was written or last scrubbed, or 0 if it is unknown. */
+  long getVerifiedMillis() {
+    return verifiedMillis;
+  }
+
+  void setVerifiedMillis(long timeMillis) {
+    verifiedMillis = timeMillis;
   }
 
   Health getHealth() {

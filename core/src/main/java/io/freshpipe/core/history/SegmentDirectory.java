@@ -32,11 +32,19 @@ final class SegmentDirectory {
     return getPath() + "/" + name.formatFileName();
   }
 
+  String getManifestPath() {
+    return partitionPath + "/history.manifest";
+  }
+
   FileStore.Writer createFile(SegmentName name) throws IOException {
+    return createFile(getPath(name));
+  }
+
+  FileStore.Writer createFile(String path) throws IOException {
     deletionLock.readLock().lock();
     try {
       requireNotDeleted();
-      return files.createFile(getPath(name));
+      return files.createFile(path);
     } finally {
       deletionLock.readLock().unlock();
     }

@@ -12,23 +12,27 @@ final class SegmentMaintenance {
   private static final Logger LOGGER = LoggerFactory.getLogger(SegmentMaintenance.class);
   private static final long PLANNING_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(2);
   private static final long RETRY_DELAY_NANOS = TimeUnit.SECONDS.toNanos(5);
-  private static final long MIN_SCRUB_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(60);
 
-  /** Limits the scrubbing of all of a node's partitions to 4 MB/s. */
-  private static final long SCRUB_NANOS_PER_BYTE = 250;
+  /** Fewer segments are loaded and scrubbed quickly enough without a manifest. */
+  private static final int MIN_MANIFEST_SEGMENT_COUNT = 64;
+
+  /**
+   * The manifest is rewritten once this fraction of it is outdated, at a constant cost a change.
+   */
+  private static final double MAX_OUTDATED_MANIFEST_FRACTION = 0.05;
 
   private final SegmentSet segments;
   private final NodeRuntime runtime;
   private final TaskGroup tasks;
   private final HistoryResources resources;
   private boolean rewriting;
-  private boolean scrubbing;
+  private boolean rechecking;
+  private boolean writingManifest;
   private boolean deleting;
   private long nextPlanningNanos;
   private long nextDeletionNanos;
   private long nextRecheckNanos;
-  private long nextScrubNanos;
-  private long scrubbedOffset;
+  private long manifestChangeCount;
   private int recheckCount;
 
   SegmentMaintenance(
@@ -37,7 +41,6 @@ final class SegmentMaintenance {
     this.runtime = runtime;
     this.tasks = tasks;
     this.resources = resources;
-    nextScrubNanos = getNanos() + MIN_SCRUB_INTERVAL_NANOS;
   }
 
   void onTick(HistoryContext context) {
@@ -49,13 +52,12 @@ final class SegmentMaintenance {
       nextPlanningNanos = nowNanos + PLANNING_INTERVAL_NANOS;
       startRewrite(context);
     }
-    if (!scrubbing && nowNanos >= nextRecheckNanos) {
+    if (!rechecking && nowNanos >= nextRecheckNanos) {
       nextRecheckNanos = nowNanos + RETRY_DELAY_NANOS;
       startRecheck();
     }
-    if (!scrubbing && nowNanos >= nextScrubNanos) {
-      startPeriodicScrub(nowNanos);
-    }
+    resources.getScrubber().startIfDue(nowNanos, context.logTimeMillis());
+    writeManifestIfDue();
   }
 
   boolean isDiskShort() {
@@ -107,7 +109,7 @@ final class SegmentMaintenance {
         segment -> {
           rewriting = false;
           nextPlanningNanos = 0;
-          segments.addSegments(List.of(segment));
+          segments.addSegment(segment);
         },
         cause -> {
           LOGGER.warn("Cannot rewrite {}: {}", segments.getDirectory().getPath(), cause.toString());
@@ -123,39 +125,37 @@ final class SegmentMaintenance {
             .filter(segment -> segment.getHealth() == Segment.Health.UNREADABLE)
             .toList();
     if (!unreadable.isEmpty()) {
-      startScrub(unreadable.get(Math.floorMod(recheckCount++, unreadable.size())));
+      rechecking = true;
+      tasks.submitTask(
+          resources.getScrubExecutor(),
+          WorkClass.MAINTENANCE,
+          new ScrubTask(unreadable.get(Math.floorMod(recheckCount++, unreadable.size()))),
+          _ -> rechecking = false,
+          _ -> rechecking = false);
     }
   }
 
-  private void startPeriodicScrub(long nowNanos) {
-    List<SegmentRange> ranges = segments.refreshCoverage().ranges();
-    nextScrubNanos = nowNanos + MIN_SCRUB_INTERVAL_NANOS;
-    if (ranges.isEmpty()) {
+  private void writeManifestIfDue() {
+    int segmentCount = segments.getSegments().size();
+    if (writingManifest
+        || segmentCount < MIN_MANIFEST_SEGMENT_COUNT
+        || segments.getChangeCount() - manifestChangeCount
+            < segmentCount * MAX_OUTDATED_MANIFEST_FRACTION
+        || isDiskShort()) {
       return;
     }
-    if (scrubbedOffset == 0) {
-      // A random start keeps frequent restarts from scrubbing only the oldest segments.
-      scrubbedOffset = ranges.get(runtime.random().nextInt(ranges.size())).getFirstOffset() - 1;
-    }
-    SegmentRange next =
-        ranges.stream()
-            .filter(range -> range.getLastOffset() > scrubbedOffset)
-            .findFirst()
-            .orElse(ranges.getFirst());
-    scrubbedOffset = next.getLastOffset();
-    nextScrubNanos +=
-        next.getSegment().getSizeBytes() * SCRUB_NANOS_PER_BYTE * resources.getPartitionCount();
-    startScrub(next.getSegment());
-  }
-
-  private void startScrub(Segment segment) {
-    scrubbing = true;
+    writingManifest = true;
+    manifestChangeCount = segments.getChangeCount();
     tasks.submitTask(
-        resources.getScrubExecutor(),
+        resources.getExecutor(),
         WorkClass.MAINTENANCE,
-        new ScrubTask(segment),
-        _ -> scrubbing = false,
-        _ -> scrubbing = false);
+        new SegmentManifest.WriteTask(segments.getDirectory(), segments.getCoverage().ranges()),
+        _ -> writingManifest = false,
+        cause -> {
+          LOGGER.warn(
+              "Cannot write {}: {}", segments.getDirectory().getManifestPath(), cause.toString());
+          writingManifest = false;
+        });
   }
 
   private long getNanos() {

@@ -1,10 +1,13 @@
 package io.freshpipe.core.history;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -18,7 +21,10 @@ final class SegmentSet {
   private final List<Segment> segments = new ArrayList<>();
   private final List<Segment> superseded = new ArrayList<>();
   private Coverage coverage = Coverage.resolve(List.of());
+  private final LinkedHashSet<Segment> verificationOrder = new LinkedHashSet<>();
   private long nextSequence = 1;
+  private long changeCount;
+  private long timeMillis;
 
   SegmentSet(SegmentDirectory directory) {
     this.directory = directory;
@@ -32,7 +38,47 @@ final class SegmentSet {
     return nextSequence++;
   }
 
-  void addSegments(List<Segment> added) {
+  void setTimeMillis(long logTimeMillis) {
+    timeMillis = logTimeMillis;
+  }
+
+  /** Adds a file that has just been written or verified. */
+  void addSegment(Segment segment) {
+    segment.setVerifiedMillis(timeMillis);
+    changeCount++;
+    addSegments(List.of(segment));
+  }
+
+  /**
+   * Adds the files on the disk. Those of unknown verification time are scrubbed in random order.
+   */
+  void addLoadedSegments(List<Segment> loaded, RandomGenerator random) {
+    Collections.shuffle(loaded, random);
+    loaded.sort(Comparator.comparingLong(Segment::getVerifiedMillis));
+    changeCount += loaded.stream().filter(segment -> segment.getVerifiedMillis() == 0).count();
+    addSegments(loaded);
+  }
+
+  @Nullable Segment findLeastRecentlyVerified() {
+    return verificationOrder.isEmpty() ? null : verificationOrder.getFirst();
+  }
+
+  /** Returns the least recently verified segment, which becomes the most recently verified. */
+  Segment rotateLeastRecentlyVerified(long nowMillis) {
+    Segment segment = verificationOrder.getFirst();
+    segment.setVerifiedMillis(nowMillis);
+    verificationOrder.addLast(segment);
+    changeCount++;
+    return segment;
+  }
+
+  /** Returns how many manifest entries have been added or changed since the start. */
+  long getChangeCount() {
+    return changeCount;
+  }
+
+  private void addSegments(List<Segment> added) {
+    verificationOrder.addAll(added);
     for (Segment segment : added) {
       nextSequence = Math.max(nextSequence, segment.getName().sequence() + 1);
       segments.add(segment);
@@ -86,6 +132,7 @@ final class SegmentSet {
         segment ->
             !used.contains(segment)
                 && coverage.covers(segment.getName().getOffsets())
-                && superseded.add(segment));
+                && superseded.add(segment)
+                && verificationOrder.remove(segment));
   }
 }

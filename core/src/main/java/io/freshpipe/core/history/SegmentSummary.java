@@ -3,6 +3,7 @@ package io.freshpipe.core.history;
 import io.freshpipe.protocol.ByteReader;
 import io.freshpipe.protocol.ByteWriter;
 import java.util.List;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,6 +39,16 @@ record SegmentSummary(
     writer.writeLong(maxLiveSourceTime);
     writer.writeLong(maxPrefixTime);
     writer.writeList(sections, section -> section.writeTo(writer));
+  }
+
+  SegmentSummary mapSections(Function<SectionSummary, SectionSummary> mapper) {
+    return new SegmentSummary(
+        firstOffset,
+        lastOffset,
+        maxSourceTime,
+        maxLiveSourceTime,
+        maxPrefixTime,
+        sections.stream().map(mapper).toList());
   }
 
   @Nullable SectionSummary findSection(long sectionId) {

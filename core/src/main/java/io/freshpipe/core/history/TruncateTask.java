@@ -44,6 +44,8 @@ final class TruncateTask implements SlicedTask<Boolean> {
         || !segment.isIntact()
         || runRewriteSlice(segment)) {
       close();
+      // A later file may take the name of this one.
+      directory.getFiles().deletePath(directory.getManifestPath());
       directory.getFiles().deletePath(remainingSegments.removeFirst().getPath());
     }
     return null;
