@@ -270,7 +270,7 @@ public final class NodeServer {
             LogTuning.DEFAULT.sealAgeNanos(),
             // scripts/write-data-archive lowers this, so that a few events make a checkpoint.
             Long.getLong(
-                "freshpipe.checkpoint.min_records", LogTuning.DEFAULT.minCheckpointRecords())));
+                "freshpipe.checkpoint.min_records", LogTuning.DEFAULT.minCopiedRecords())));
   }
 
   /** Creates the client that carries the events and reads of other protocols. It never blocks. */

@@ -9,14 +9,18 @@ import io.freshpipe.bench.workload.Scale;
 import io.freshpipe.bench.workload.Workload;
 import io.freshpipe.bench.workload.WorkloadFile;
 import io.freshpipe.core.feature.Projector;
-import io.freshpipe.core.feature.RowMemory;
 import io.freshpipe.core.feature.UpdateBatch;
 import io.freshpipe.core.feature.ViewProgram;
-import io.freshpipe.core.feature.ViewRows;
+import io.freshpipe.core.rowstore.BaseDirectory;
+import io.freshpipe.core.rowstore.LayeredRows;
+import io.freshpipe.core.rowstore.RowBase;
+import io.freshpipe.core.rowstore.RowMemory;
+import io.freshpipe.core.runtime.SlicedTask;
 import io.freshpipe.protocol.ByteWriter;
 import io.freshpipe.protocol.catalog.Catalog;
 import io.freshpipe.protocol.record.FieldValues;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.SplittableRandom;
@@ -28,15 +32,15 @@ import org.jspecify.annotations.Nullable;
  * nodes. The cards are taken at equal steps of rank, so their mean is that of all 40 million. See
  * journal/row-store.md.
  *
- * <p>Arguments: the card count, which is 20,000 in a partition, and optionally the word {@code
- * uuid} to replace the ids of merchants and devices by UUIDs.
+ * <p>Arguments: an empty directory, the card count, which is 20,000 in a partition, and optionally
+ * the word {@code uuid} to replace the ids of merchants and devices by UUIDs.
  */
 final class CardRowBenchmark implements FieldValues {
   private static final int CLUSTER_SIZE = 100;
   private static final int POOL_SIZE = 2_000_000;
   private static final int READ_COUNT = 100_000;
   private static final long DAY_MILLIS = Duration.ofDays(1).toMillis();
-  private static final long SWEEP_MILLIS = Duration.ofMinutes(10).toMillis();
+  private static final long MERGE_MILLIS = Duration.ofMinutes(10).toMillis();
   private static final long STEP_MILLIS = Duration.ofSeconds(10).toMillis();
 
   @SuppressWarnings("ArrayRecordComponent") // Never compared or hashed.
@@ -50,20 +54,24 @@ final class CardRowBenchmark implements FieldValues {
   private final byte[][] deviceKeys;
   private final double[] cumulativeRates;
   private final Projector projector;
-  private final ViewRows rows;
+  private final LayeredRows rows;
   private final UpdateBatch batch = new UpdateBatch();
   private @Nullable Object[] values = new Object[0];
   private long eventTime;
   private long applyNanos;
 
-  private CardRowBenchmark(int cardCount, boolean usesUuids, RowMemory memory) throws IOException {
+  private CardRowBenchmark(Path directory, int cardCount, boolean usesUuids, RowMemory memory)
+      throws IOException {
     this.usesUuids = usesUuids;
     file = WorkloadFile.loadBundled("kestrel.yaml");
     Workload workload = new Workload(file, new Scale(CLUSTER_SIZE, 1, 0, 1, "", 1, 1));
     Catalog catalog = BenchmarkHistory.compileCatalog(file);
     ViewProgram program = ViewProgram.compile(catalog.views().getFirst().definition(), catalog);
     projector = program.createProjector();
-    rows = new ViewRows(program, memory);
+    BaseDirectory bases =
+        BaseDirectory.forReplica(new BenchmarkHistory(file, directory, 1).runtime.files(), 0);
+    rows =
+        new LayeredRows(program, RowBase.createEmpty(bases, program.getDefinition().id(), memory));
     EventGenerator generator = new EventGenerator(workload, "pool");
     Arrays.setAll(pool, i -> convertEvent(generator.createHistoricalEvent(0, i), catalog));
 
@@ -88,14 +96,15 @@ final class CardRowBenchmark implements FieldValues {
   }
 
   public static void main(String[] arguments) throws IOException {
-    try (RowMemory memory = new RowMemory(Long.MAX_VALUE)) {
-      int cardCount = Integer.parseInt(arguments[0]);
-      CardRowBenchmark benchmark = new CardRowBenchmark(cardCount, arguments.length > 1, memory);
+    try (RowMemory memory = new RowMemory(16L << 30, Runtime.getRuntime().maxMemory())) {
+      int cardCount = Integer.parseInt(arguments[1]);
+      CardRowBenchmark benchmark =
+          new CardRowBenchmark(Path.of(arguments[0]), cardCount, arguments.length > 2, memory);
       benchmark.applyEvents(END_MILLIS - 31 * DAY_MILLIS, END_MILLIS - DAY_MILLIS, false);
       benchmark.applyNanos = 0;
       long eventCount = benchmark.applyEvents(END_MILLIS - DAY_MILLIS, END_MILLIS, true);
       System.out.printf(
-          "%d B/row (%d on the heap); %d events a card a day; update %d ns, with sweeps%n",
+          "%d B/row (%d on the heap); %d events a card a day; update %d ns, with merges%n",
           memory.getUsedBytes() / cardCount,
           memory.getHeapBytes() / cardCount,
           eventCount / cardCount,
@@ -121,8 +130,9 @@ final class CardRowBenchmark implements FieldValues {
     return usesUuids && isId ? UUID.nameUUIDFromBytes(bytes).toString().getBytes(UTF_8) : bytes;
   }
 
-  /** Applies live events in time order, sweeps as a node does, and returns the event count. */
-  private long applyEvents(long startMillis, long endMillis, boolean sweeps) {
+  /** Applies live events in time order, merges as a node does, and returns the event count. */
+  private long applyEvents(long startMillis, long endMillis, boolean isMeasured)
+      throws IOException {
     double ratePerMilli = cumulativeRates[cumulativeRates.length - 1];
     double affinity = file.entities().get("device").affinity();
     long eventCount = 0;
@@ -148,10 +158,8 @@ final class CardRowBenchmark implements FieldValues {
       }
       applyNanos -= System.nanoTime();
       rows.applyUpdates(batch, stepEnd);
-      for (long i = sweeps ? Math.ceilDiv(cardKeys.length * STEP_MILLIS, SWEEP_MILLIS) : 0;
-          i > 0;
-          i--) {
-        rows.sweepExpiredRows(stepEnd, 1);
+      if ((endMillis - stepEnd) % (isMeasured ? MERGE_MILLIS : DAY_MILLIS / 24) == 0) {
+        rows.replaceBase(SlicedTask.runToCompletion(rows.startMerge(1, isMeasured)));
       }
       applyNanos += System.nanoTime();
       batch.clear();

@@ -7,11 +7,14 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.freshpipe.bench.workload.EventGenerator;
 import io.freshpipe.bench.workload.GeneratedEvent;
 import io.freshpipe.bench.workload.WorkloadFile;
-import io.freshpipe.core.feature.RowMemory;
 import io.freshpipe.core.feature.UpdateBatch;
 import io.freshpipe.core.feature.ViewProgram;
-import io.freshpipe.core.feature.ViewRows;
 import io.freshpipe.core.processor.ViewProjection;
+import io.freshpipe.core.rowstore.BaseDirectory;
+import io.freshpipe.core.rowstore.LayeredRows;
+import io.freshpipe.core.rowstore.RowBase;
+import io.freshpipe.core.rowstore.RowMemory;
+import io.freshpipe.core.runtime.SlicedTask;
 import io.freshpipe.protocol.ByteWriter;
 import io.freshpipe.protocol.Partitioner;
 import io.freshpipe.protocol.record.RecordBatch;
@@ -27,7 +30,7 @@ import java.util.stream.Stream;
 
 /**
  * Measures the CPU time that one replica of all 60 partitions of card-only.yaml takes to project,
- * apply, read and seal live events, on one thread. See journal/live-path.md.
+ * apply, read, merge and seal live events, on one thread. See journal/live-path.md.
  *
  * <p>The argument is an empty directory.
  */
@@ -44,7 +47,7 @@ final class LivePathBenchmark {
   private final EventGenerator generator;
   private final ViewProgram program;
   private final ViewProjection projection;
-  private final List<ViewRows> rows;
+  private final List<LayeredRows> rows;
   private final List<UpdateBatch> updates =
       Stream.generate(UpdateBatch::new).limit(PARTITION_COUNT).toList();
   private final long[] offsets = new long[PARTITION_COUNT];
@@ -61,11 +64,16 @@ final class LivePathBenchmark {
     generator = new EventGenerator(history.workload, "live");
     program = ViewProgram.compile(history.catalog.views().getFirst().definition(), history.catalog);
     projection = new ViewProjection(program);
-    rows = Stream.generate(() -> new ViewRows(program, memory)).limit(PARTITION_COUNT).toList();
+    rows =
+        IntStream.range(0, PARTITION_COUNT)
+            .mapToObj(partition -> BaseDirectory.forReplica(history.runtime.files(), partition))
+            .map(bases -> RowBase.createEmpty(bases, program.getDefinition().id(), memory))
+            .map(base -> new LayeredRows(program, base))
+            .toList();
   }
 
   public static void main(String[] arguments) throws IOException {
-    try (RowMemory memory = new RowMemory(Long.MAX_VALUE)) {
+    try (RowMemory memory = new RowMemory(16L << 30, Runtime.getRuntime().maxMemory())) {
       LivePathBenchmark benchmark = new LivePathBenchmark(Path.of(arguments[0]), memory);
       benchmark.runRounds(
           round -> END_MILLIS - SPAN_MILLIS + SPAN_MILLIS * round / ROUNDS_PER_SEAL);
@@ -76,7 +84,7 @@ final class LivePathBenchmark {
     }
   }
 
-  private void runRounds(IntFunction<Long> computeTime) {
+  private void runRounds(IntFunction<Long> computeTime) throws IOException {
     projectNanos = 0;
     applyNanos = 0;
     readNanos = 0;
@@ -101,6 +109,11 @@ final class LivePathBenchmark {
       runRound(
           rounds.get(round), readKeys.get(round), Math.max(END_MILLIS, computeTime.apply(round)));
     }
+    long mergeStartNanos = getCpuNanos();
+    for (int i = 0; i < PARTITION_COUNT; i++) {
+      rows.get(i)
+          .replaceBase(SlicedTask.runToCompletion(rows.get(i).startMerge(offsets[i], false)));
+    }
     long sealStartNanos = getCpuNanos();
     for (int i = 0; i < PARTITION_COUNT; i++) {
       int partition = i;
@@ -110,10 +123,11 @@ final class LivePathBenchmark {
     }
     long eventCount = (long) ROUNDS_PER_SEAL * ROUND_EVENT_COUNT;
     System.out.printf(
-        "ns an event: project %d, apply %d, read %d, seal %d%n",
+        "ns an event: project %d, apply %d, read %d, merge %d, seal %d%n",
         projectNanos / eventCount,
         applyNanos / eventCount,
         readNanos / eventCount,
+        (sealStartNanos - mergeStartNanos) / eventCount,
         (getCpuNanos() - sealStartNanos) / eventCount);
   }
 

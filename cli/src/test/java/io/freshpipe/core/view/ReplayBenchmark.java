@@ -7,11 +7,14 @@ import io.freshpipe.bench.workload.EventGenerator;
 import io.freshpipe.bench.workload.GeneratedEvent;
 import io.freshpipe.bench.workload.KeySpace;
 import io.freshpipe.bench.workload.WorkloadFile;
-import io.freshpipe.core.feature.RowMemory;
 import io.freshpipe.core.feature.ViewProgram;
-import io.freshpipe.core.feature.ViewRows;
 import io.freshpipe.core.history.HistorySnapshot;
 import io.freshpipe.core.history.PartitionHistory;
+import io.freshpipe.core.rowstore.BaseDirectory;
+import io.freshpipe.core.rowstore.LayeredRows;
+import io.freshpipe.core.rowstore.RowBase;
+import io.freshpipe.core.rowstore.RowMemory;
+import io.freshpipe.core.runtime.SlicedTask;
 import io.freshpipe.protocol.ByteWriter;
 import io.freshpipe.protocol.Partitioner;
 import io.freshpipe.protocol.catalog.ViewEntry;
@@ -27,9 +30,8 @@ import java.util.zip.CRC32C;
 import org.HdrHistogram.Histogram;
 
 /**
- * Measures replay, checkpoints, live updates and reads of a workload's views on one thread, in its
- * CPU time. The checksum of the answers shows whether two builds agree. See
- * journal/replay-roofline.md.
+ * Measures replay, merges, live updates and reads of a workload's views on one thread, in its CPU
+ * time. The checksum of the answers shows whether two builds agree. See journal/replay-roofline.md.
  *
  * <p>Arguments: workload file, data directory, event count, partition count, segments for each
  * partition, repetitions, and optionally a regular expression for view names and the word {@code
@@ -51,7 +53,7 @@ final class ReplayBenchmark {
     this.history = history;
     this.memory = memory;
     program = ViewProgram.compile(view.definition(), history.catalog);
-    job = new ReplayJob(view.definition().id(), null);
+    job = new ReplayJob(view.definition().id());
   }
 
   public static void main(String[] arguments) throws IOException {
@@ -63,16 +65,17 @@ final class ReplayBenchmark {
     boolean isReplayOnly = arguments.length > 7;
     List<List<RecordBatch>> live =
         isReplayOnly ? List.of() : generateLiveBatches(history, eventCount);
-    try (RowMemory memory = new RowMemory(Long.MAX_VALUE)) {
+    try (RowMemory memory = new RowMemory(16L << 30, Runtime.getRuntime().maxMemory())) {
       for (int repetition = Integer.parseInt(arguments[5]); repetition > 0; repetition--) {
         for (ViewEntry view : history.catalog.views()) {
           if (arguments.length == 6 || view.definition().name().matches(arguments[6])) {
             ReplayBenchmark benchmark = new ReplayBenchmark(history, view, memory);
             List<ViewBuild> builds = benchmark.measureReplay();
             if (!isReplayOnly) {
-              benchmark.measureCheckpoints(builds);
+
               benchmark.measureLiveUpdates(builds, live);
               benchmark.measureReads(builds);
+              measureMerges(builds);
             }
             builds.forEach(ViewBuild::close);
             System.out.println();
@@ -106,11 +109,12 @@ final class ReplayBenchmark {
     long startNanos = getCpuNanos();
     long wallStartNanos = System.nanoTime();
     for (int partition = 0; partition < history.partitions.size(); partition++) {
-      builds.add(runBuild(partition, createEmptyBuild(), 0, false));
+      builds.add(runBuild(partition));
     }
     long nanos = getCpuNanos() - startNanos;
     long recordCount = countFoldedRecords(builds);
-    long rowCount = builds.stream().mapToLong(build -> build.getRows().getRowCount()).sum();
+    long rowCount =
+        builds.stream().mapToLong(build -> build.getRows().getBase().getRowCount()).sum();
     System.out.printf(
         "%s: replay %d ns (%d elapsed, %.1f/row), slice p50 %d p99 %d us, %d B/row",
         program.getDefinition().name(),
@@ -121,30 +125,6 @@ final class ReplayBenchmark {
         sliceNanos.getValueAtPercentile(99) / 1000,
         memory.getUsedBytes() / rowCount);
     return builds;
-  }
-
-  private void measureCheckpoints(List<ViewBuild> builds) throws IOException {
-    long writeNanos = 0;
-    long loadNanos = 0;
-    long byteCount = 0;
-    for (int partition = 0; partition < builds.size(); partition++) {
-      long offset = builds.get(partition).getOffset();
-      writeNanos -= getCpuNanos();
-      runBuild(partition, builds.get(partition), 0, true);
-      writeNanos += getCpuNanos();
-      loadNanos -= getCpuNanos();
-      ViewBuild loaded = runBuild(partition, createEmptyBuild(), offset, false);
-      loadNanos += getCpuNanos();
-      loaded.close();
-      String name = new CheckpointFile(partition, job.getViewId(), offset).getName();
-      try (var file = history.runtime.files().openFile(name)) {
-        byteCount += file.getSizeBytes();
-      }
-      history.runtime.files().deletePath(name);
-    }
-    System.out.printf(
-        "; checkpoint %d KB, write %.1f load %.1f ms",
-        byteCount / 1000, writeNanos / 1e6, loadNanos / 1e6);
   }
 
   private void measureLiveUpdates(List<ViewBuild> builds, List<List<RecordBatch>> rounds) {
@@ -159,7 +139,7 @@ final class ReplayBenchmark {
         "; live %d ns, %d B/row",
         (getCpuNanos() - startNanos) / (countFoldedRecords(builds) - previousCount),
         memory.getUsedBytes()
-            / builds.stream().mapToLong(build -> build.getRows().getRowCount()).sum());
+            / builds.stream().mapToLong(build -> build.getRows().getBase().getRowCount()).sum());
   }
 
   private void measureReads(List<ViewBuild> builds) {
@@ -178,7 +158,7 @@ final class ReplayBenchmark {
     long startNanos = getCpuNanos();
     for (byte[] key : keys) {
       int entityId = program.getDefinition().entityId();
-      ViewRows rows =
+      LayeredRows rows =
           builds.get(Partitioner.computePartition(entityId, key, builds.size())).getRows();
       answer.truncate(0);
       rows.writeFeatures(key, rows.getEvictionTime(), answer);
@@ -189,26 +169,31 @@ final class ReplayBenchmark {
         (getCpuNanos() - startNanos) / READ_COUNT, checksum.getValue());
   }
 
-  private ViewBuild runBuild(
-      int partition, ViewBuild build, long checkpointOffset, boolean writesCheckpoint) {
+  private static void measureMerges(List<ViewBuild> builds) throws IOException {
+    long startNanos = getCpuNanos();
+    long byteCount = 0;
+    for (ViewBuild build : builds) {
+      LayeredRows rows = build.getRows();
+      rows.replaceBase(SlicedTask.runToCompletion(rows.startMerge(build.getOffset(), true)));
+      byteCount += rows.getBase().getSizeBytes();
+    }
+    System.out.printf(
+        "; merge %d KB, %.1f ms", byteCount / 1000, (getCpuNanos() - startNanos) / 1e6);
+  }
+
+  private ViewBuild runBuild(int partition) {
     HistorySnapshot snapshot = history.partitions.get(partition).pinSnapshot();
     long lastOffset = history.partitions.get(partition).getRecordCount();
     BuildTask.Plan plan =
         new BuildTask.Plan(
-            partition,
-            checkpointOffset,
-            snapshot,
-            snapshot.getRanges(Math.max(build.getOffset(), checkpointOffset), lastOffset),
-            List.of(),
-            END_MILLIS,
-            0,
-            Long.MAX_VALUE,
-            writesCheckpoint
-                ? BuildTask.FinalCheckpoint.ALWAYS
-                : BuildTask.FinalCheckpoint.FOR_RESTART);
+            snapshot::close, snapshot.getRanges(0, lastOffset), List.of(), END_MILLIS, 0, 0, true);
+    BaseDirectory directory = BaseDirectory.forReplica(history.runtime.files(), partition);
+    LayeredRows rows =
+        new LayeredRows(program, RowBase.createEmpty(directory, job.getViewId(), memory));
     sliceStartNanos = System.nanoTime();
-    BuildTask task = new BuildTask(history.runtime, job, build, plan);
-    return BenchmarkHistory.runTask(task, this::recordSlice).build();
+    return BenchmarkHistory.runTask(
+        new BuildTask(history.runtime.clock(), job, new ViewBuild(rows, 0), plan),
+        this::recordSlice);
   }
 
   private void recordSlice() {
@@ -217,12 +202,8 @@ final class ReplayBenchmark {
     sliceStartNanos = nowNanos;
   }
 
-  private ViewBuild createEmptyBuild() {
-    return new ViewBuild(program, new ViewRows(program, memory), 0, 0);
-  }
-
   private static long countFoldedRecords(List<ViewBuild> builds) {
-    return builds.stream().mapToLong(ViewBuild::getFoldedCount).sum();
+    return builds.stream().mapToLong(build -> build.getRows().getFoldedCount()).sum();
   }
 
   private static long getCpuNanos() {

@@ -62,6 +62,7 @@ final class PendingRead {
   private final Set<Integer> triedNodes = new HashSet<>();
   private final Set<Integer> respondedNodes = new HashSet<>();
   private @Nullable Answer bestAnswer;
+  private boolean isRowTooLarge;
   private ReadCause failureCause = ReadCause.UNAVAILABLE;
   private long previousReadOffset;
   private int attemptCount;
@@ -126,7 +127,7 @@ final class PendingRead {
         case FORBIDDEN, INVALID_REQUEST -> true;
         case UNKNOWN_VIEW, VIEW_NOT_READY ->
             !isViewReady() && (haveAllResponded() || now >= graceEndsAt);
-        case UNAVAILABLE, BOUND_EXCEEDED -> false;
+        case UNAVAILABLE, BOUND_EXCEEDED -> isRowTooLarge && haveAllResponded();
       };
     }
     if (isFresh(bestAnswer, now)) {
@@ -296,6 +297,7 @@ final class PendingRead {
             code == ErrorCode.UNKNOWN_VIEW ? ReadCause.UNKNOWN_VIEW : ReadCause.VIEW_NOT_READY;
         graceEndsAt = Math.min(graceEndsAt, now + GRACE_PERIOD);
       }
+      case ROW_TOO_LARGE -> isRowTooLarge = true;
       case BEHIND -> {
         // No penalty: the offset may come from a forged token, and other sessions share the
         // ranking.

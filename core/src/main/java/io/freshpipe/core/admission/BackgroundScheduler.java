@@ -46,7 +46,7 @@ public final class BackgroundScheduler implements TaskExecutor {
     for (WorkClass workClass : WorkClass.values()) {
       Allowance minimum =
           switch (workClass) {
-            case LIVE, RECOVERY, SEALING -> Allowance.UNLIMITED;
+            case LIVE, ROW_LOAD, RECOVERY, SEALING -> Allowance.UNLIMITED;
             case REPAIR -> REPAIR_MINIMUM;
             case MAINTENANCE -> MAINTENANCE_MINIMUM;
             case REPLAY_COPY, REPLAY -> Allowance.NONE;

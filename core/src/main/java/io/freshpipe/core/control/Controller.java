@@ -39,7 +39,7 @@ final class Controller {
   private final NodeTracker tracker;
   private final CommandQueue commands;
   private final ReadinessTracker readiness;
-  private final ViewEvictor evictor;
+
   private final TopologyManager topology;
   private final RetentionHorizons horizons = new RetentionHorizons();
   private long round = FIRST_ROUND;
@@ -77,7 +77,7 @@ final class Controller {
     commands = new CommandQueue(channel, executor, tracker);
     readiness = new ReadinessTracker(tracker, progress, () -> ++round);
     statuses = new StatusService(channel, executor, tracker, progress);
-    evictor = new ViewEvictor(tracker);
+
     topology = new TopologyManager(tracker, executor, replacementDelayNanos);
     progress.clearSamples();
   }
@@ -156,9 +156,7 @@ final class Controller {
               + Math.max(
                   SCAN_INTERVAL_NANOS, metadata.nodes().size() * SCAN_INTERVAL_PER_NODE_NANOS);
       delta = readiness.createFailureDelta(metadata);
-      if (delta == null) {
-        delta = evictor.createDelta(metadata, nowNanos);
-      }
+
       if (delta == null) {
         delta = topology.createDelta(metadata, group, nowNanos);
       }

@@ -4,20 +4,13 @@ import io.freshpipe.protocol.message.Stage;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/**
- * What a node tells the metadata leader about itself. Each report replaces the previous one.
- *
- * @param isMemoryCritical whether the node will soon refuse writes unless a version is removed
- * @param usedViewIds the versions that count as recently read on this node
- */
+/** What a node tells the metadata leader about itself. Each report replaces the previous one. */
 public record NodeReport(
     List<Replica> replicas,
     List<View> views,
     long usedMemoryBytes,
     long memoryLimitBytes,
     long freeDiskBytes,
-    boolean isMemoryCritical,
-    List<Integer> usedViewIds,
     NodeHealth health) {
   /** The {@code watermarkAgeMillis} of a replica that has no watermark. */
   public static final long UNKNOWN_AGE = -1;

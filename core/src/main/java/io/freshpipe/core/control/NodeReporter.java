@@ -206,16 +206,12 @@ final class NodeReporter {
         report.usedMemoryBytes(),
         report.memoryLimitBytes(),
         report.freeDiskBytes(),
-        report.isMemoryCritical(),
-        report.usedViewIds(),
         report.health());
   }
 
   /** Hashes the facts whose change is reported without waiting for the interval. */
   private static long computeDigest(NodeReport report) {
     var stream = Hashing.komihash5_0().hashStream();
-    stream.putBoolean(report.isMemoryCritical());
-    report.usedViewIds().forEach(stream::putInt);
     stream.putBoolean(report.health().startingReason() == null);
     BitSet servingPartitions = new BitSet();
     for (NodeReport.Replica replica : report.replicas()) {

@@ -151,9 +151,12 @@ final class BucketList {
     return bucketCount;
   }
 
-  /** Assumes that all pages but the last have the maximum capacity, as the first then has. */
   long estimateHeapBytes() {
-    return (pages.size() - 1) * pages.getFirst().estimateHeapBytes() + lastPage.estimateHeapBytes();
+    long byteCount = 0;
+    for (BucketPage page : pages) {
+      byteCount += page.estimateHeapBytes();
+    }
+    return byteCount;
   }
 
   private BucketPage insertBucket(int pageIndex, int base, long bucket) {

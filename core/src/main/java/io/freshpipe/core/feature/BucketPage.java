@@ -8,7 +8,7 @@ import java.util.Arrays;
  */
 final class BucketPage {
   private static final int INITIAL_BUCKET_CAPACITY = 4;
-  private static final int ESTIMATED_STRING_BYTES = 16;
+  private static final int STRING_OVERHEAD_BYTES = 24;
 
   long[] cells;
 
@@ -73,7 +73,11 @@ final class BucketPage {
   }
 
   long estimateHeapBytes() {
-    return (long) cells.length * Long.BYTES + (long) strings.length * ESTIMATED_STRING_BYTES;
+    long byteCount = (long) cells.length * Long.BYTES + (long) strings.length * Integer.BYTES;
+    for (int i = 0; i < Math.min(limit, strings.length); i++) {
+      byteCount += strings[i] == null ? 0 : STRING_OVERHEAD_BYTES + strings[i].length;
+    }
+    return byteCount;
   }
 
   void ensureCapacity(int cellCount) {

@@ -158,11 +158,13 @@ final class RecentValues extends RowSection {
     }
   }
 
-  /** Takes the newest string's length for that of all strings. */
   @Override
   long estimateHeapBytes() {
-    int stringBytes = isString && end > start ? STRING_OVERHEAD_BYTES + strings[end - 1].length : 0;
-    return (long) ranks.length * (2 * Long.BYTES + Integer.BYTES + stringBytes);
+    long byteCount = (long) ranks.length * (2 * Long.BYTES + Integer.BYTES);
+    for (int i = start; isString && i < end; i++) {
+      byteCount += STRING_OVERHEAD_BYTES + strings[i].length;
+    }
+    return byteCount;
   }
 
   private int findFirstIndex(long firstEventTime) {

@@ -2,12 +2,31 @@ package io.freshpipe.core.feature;
 
 import io.freshpipe.protocol.ByteReader;
 import io.freshpipe.protocol.ByteWriter;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
 
 /**
  * A row whose sections are decoded on demand, so that an update costs nothing in the others. Its
  * encoding is the length and the bytes of each section, up to the last one that is not empty.
+ *
+ * <p>A row that outgrows its size limit loses its largest sections. It is then oversized until
+ * their events have left their windows, and its encoding starts with that time.
  */
-final class RowState {
+public final class RowState {
+  /** Changes whenever stored rows or updates can no longer be decoded. */
+  public static final int FORMAT_VERSION = 4;
+
+  /** A row is measured whenever it may have grown by this much, or by an eighth of its size. */
+  static final int LARGE_ROW_BYTES = 1 << 20;
+
+  /** Takes the place of the first section's length, which is always lower. */
+  private static final int OVERSIZED_TAG = Integer.MAX_VALUE;
+
+  /** The log accepts no event that is further ahead of its source time. */
+  private static final long MAX_EVENT_LEAD_MILLIS = TimeUnit.HOURS.toMillis(1);
+
+  private static final int MAX_GROWTH_BYTES_PER_FEATURE = 64;
   private static final int SECTION_OVERHEAD_BYTES = 200;
   private static final byte[] NO_BYTES = new byte[0];
 
@@ -16,7 +35,9 @@ final class RowState {
   private static final byte OUTDATED = 1;
   private static final byte CURRENT = 2;
 
+  private final List<ViewProgram.SectionPlan> plans;
   private final RowSection[] sections;
+  private final int featureCount;
   private final long[] maxAges;
   private final byte[] states;
   private final int[] encodedStarts;
@@ -26,31 +47,58 @@ final class RowState {
   // The sections from this index on are empty, and their elements of the arrays are not set.
   private int sectionLimit;
   private long evictionTime;
+  private long oversizedThrough;
+  private long maxBytes;
+  private long growthAllowanceBytes;
+  private boolean wasEverLarge;
 
   RowState(ViewProgram program) {
+    plans = program.sections;
     sections =
         program.sections.stream().map(plan -> plan.factory().get()).toArray(RowSection[]::new);
     maxAges = program.sections.stream().mapToLong(ViewProgram.SectionPlan::maxAge).toArray();
+    featureCount = program.features.size();
     states = new byte[sections.length];
     encodedStarts = new int[sections.length];
     encodedLengths = new int[sections.length];
   }
 
   /**
-   * Replaces the content with the encoding at the start of {@code array}, which must not change
-   * until the next call or {@link #decodeAllSections}.
+   * Replaces the content with an encoding in {@code array}, which must not change until the next
+   * call or {@link #decodeAllSections}.
    */
-  void load(byte[] array, int length, long newEvictionTime) {
+  void load(byte[] array, int start, int length, long newEvictionTime, long newMaxBytes) {
+    oversizedThrough = Long.MIN_VALUE;
+    maxBytes = newMaxBytes;
+    // Buckets that equal their neighbors take almost no space, so a short encoding can be a large
+    // row.
+    growthAllowanceBytes = LARGE_ROW_BYTES - (long) length * BucketList.MAX_PAGE_BUCKET_COUNT;
     evictionTime = newEvictionTime;
     sectionLimit = 0;
     if (length > 0) {
       encoding = array;
-      for (reader.reset(array, 0, length); reader.hasRemaining(); sectionLimit++) {
+      reader.reset(array, start, length);
+      if (reader.readVarInt() == OVERSIZED_TAG) {
+        oversizedThrough = reader.readLong();
+      } else {
+        reader.reset(array, start, length);
+      }
+      for (; reader.hasRemaining(); sectionLimit++) {
         states[sectionLimit] = ENCODED;
         encodedLengths[sectionLimit] = reader.readVarInt();
         encodedStarts[sectionLimit] = reader.skipBytes(encodedLengths[sectionLimit]);
       }
     }
+  }
+
+  /** Returns whether the row lacks events that an answer at {@code evaluatedAt} may need. */
+  public boolean isOversized(long evaluatedAt) {
+    return oversizedThrough != Long.MIN_VALUE && evaluatedAt <= oversizedThrough;
+  }
+
+  /** Returns whether the sections may hold much memory, even after another {@link #load}. */
+  public boolean wasEverLarge() {
+    return wasEverLarge || (growthAllowanceBytes < 0 && estimateHeapBytes() > LARGE_ROW_BYTES);
   }
 
   /** Returns a section in decoded form. */
@@ -62,7 +110,7 @@ final class RowState {
   }
 
   /** Makes the row independent of the array that it was loaded from. */
-  void decodeAllSections() {
+  public void decodeAllSections() {
     for (int i = 0; i < sectionLimit; i++) {
       if (states[i] == ENCODED && encodedLengths[i] > 0) {
         prepareSection(i);
@@ -73,7 +121,7 @@ final class RowState {
   }
 
   /** Raises the eviction time. */
-  void setEvictionTime(long newEvictionTime) {
+  public void setEvictionTime(long newEvictionTime) {
     if (newEvictionTime != evictionTime) {
       evictionTime = newEvictionTime;
       for (int i = 0; i < sectionLimit; i++) {
@@ -82,8 +130,57 @@ final class RowState {
     }
   }
 
-  /** See {@link RowSection#addUpdates}. Sections that all updates are too old for stay encoded. */
+  /** See {@link RowSection#addUpdates}. It takes small steps, and checks the size between them. */
   void addUpdates(Updates updates, int start, int end, SectionScratch scratch) {
+    long maxGrowthBytes =
+        featureCount
+            * ((long) (end - start) * MAX_GROWTH_BYTES_PER_FEATURE
+                + updates.countStringBytes(start, end));
+    if (maxGrowthBytes > maxBytes / 2 && end - start > 1) {
+      int middle = (start + end) >>> 1;
+      addUpdates(updates, start, middle, scratch);
+      addUpdates(updates, middle, end, scratch);
+      return;
+    }
+    addToSections(updates, start, end, scratch);
+    growthAllowanceBytes -= maxGrowthBytes;
+    if (growthAllowanceBytes < 0) {
+      enforceSizeLimit();
+    }
+  }
+
+  /** Records that a section whose events count up to {@code maxAge} lacks some of them. */
+  void markOversized(long maxAge) {
+    oversizedThrough =
+        Math.max(
+            oversizedThrough,
+            maxAge == Long.MAX_VALUE ? maxAge : evictionTime + MAX_EVENT_LEAD_MILLIS + maxAge);
+  }
+
+  private void enforceSizeLimit() {
+    long byteCount = estimateHeapBytes();
+    wasEverLarge |= byteCount > LARGE_ROW_BYTES;
+    // Sections that are not decoded still hold an earlier row's content.
+    long[] sectionBytes = new long[sectionLimit];
+    if (byteCount > maxBytes) {
+      Arrays.setAll(sectionBytes, i -> states[i] == ENCODED ? 0 : sections[i].estimateHeapBytes());
+    }
+    while (Arrays.stream(sectionBytes).sum() > maxBytes) {
+      int largest = 0;
+      for (int i = 1; i < sectionLimit; i++) {
+        largest = sectionBytes[i] > sectionBytes[largest] ? i : largest;
+      }
+      sections[largest] = plans.get(largest).factory().get();
+      states[largest] = ENCODED;
+      encodedLengths[largest] = 0;
+      sectionBytes[largest] = 0;
+      markOversized(maxAges[largest]);
+    }
+    growthAllowanceBytes = Math.max(LARGE_ROW_BYTES, Math.min(byteCount, maxBytes) / 8);
+  }
+
+  /** Sections that all updates are too old for stay encoded. */
+  private void addToSections(Updates updates, int start, int end, SectionScratch scratch) {
     if (updates.hasExtension(start, end)) {
       for (int index : updates.stream.extensionSectionIndexes) {
         openSection(index).addUpdates(updates, start, end, scratch);
@@ -113,6 +210,10 @@ final class RowState {
 
   /** Appends the encoding to {@code output}, and overwrites {@code buffer}. */
   void writeTo(ByteWriter output, ByteWriter buffer, SectionScratch scratch) {
+    if (isOversized(evictionTime)) {
+      output.writeVarLong(OVERSIZED_TAG);
+      output.writeLong(oversizedThrough);
+    }
     int end = output.getSize();
     for (int i = 0; i < sectionLimit; i++) {
       int length;
@@ -140,7 +241,7 @@ final class RowState {
     }
   }
 
-  long estimateHeapBytes() {
+  public long estimateHeapBytes() {
     long byteCount = 0;
     for (RowSection section : sections) {
       byteCount += SECTION_OVERHEAD_BYTES + section.estimateHeapBytes();

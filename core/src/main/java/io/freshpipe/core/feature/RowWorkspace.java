@@ -3,14 +3,12 @@ package io.freshpipe.core.feature;
 import io.freshpipe.protocol.ByteReader;
 import io.freshpipe.protocol.ByteWriter;
 import io.freshpipe.protocol.MalformedDataException;
+import io.freshpipe.protocol.record.ValueTag;
 import java.util.Arrays;
 
 /** The scratch space in which one thread decodes, updates, encodes and evaluates rows. */
-final class RowWorkspace {
-  final AnswerWriter answerWriter;
-
-  /** The key hashes of the runs whose rows are prefetched together. */
-  final int[] keyHashes = new int[32];
+public final class RowWorkspace {
+  private final AnswerWriter answerWriter;
 
   final SectionScratch scratch = new SectionScratch();
 
@@ -23,6 +21,7 @@ final class RowWorkspace {
   private byte[] buffer = new byte[256];
   private final ByteReader reader = new ByteReader(buffer);
   private RowState row;
+  private boolean hasHeldLargeRow;
 
   RowWorkspace(ViewProgram program) {
     this.program = program;
@@ -33,31 +32,60 @@ final class RowWorkspace {
     row = new RowState(program);
   }
 
-  /** Decodes a row and folds its pending updates. The result is valid until the next call. */
-  RowState decodeRow(RowTable table, int location, long evictionTime) {
-    if (location == RowIndex.NO_LOCATION) {
-      row.load(buffer, 0, evictionTime);
-      return row;
+  /** Returns an array of at least {@code length} bytes, which is valid until the next call. */
+  public byte[] getBuffer(int length) {
+    if (buffer.length < length) {
+      buffer = new byte[2 * length];
     }
-    int stateLength = table.getStateLength(location);
-    int dataLength = table.getDataLength(location);
-    if (buffer.length < dataLength) {
-      buffer = new byte[2 * dataLength];
-    }
-    table.copyData(location, buffer);
-    row.load(buffer, stateLength, evictionTime);
-    addUpdates(row, buffer, stateLength, dataLength - stateLength);
+    return buffer;
+  }
+
+  /**
+   * Decodes a row's state and folds the updates that follow it. The result is valid until the next
+   * call, and while {@code array} does not change.
+   *
+   * @param maxRowBytes see {@link RowState#isOversized}
+   */
+  public RowState decodeRow(
+      byte[] array,
+      int start,
+      int stateLength,
+      int dataLength,
+      long evictionTime,
+      long maxRowBytes) {
+    hasHeldLargeRow |= row.wasEverLarge() || array.length > RowState.LARGE_ROW_BYTES;
+    row.load(array, start, stateLength, evictionTime, maxRowBytes);
+    addUpdates(row, array, start + stateLength, dataLength - stateLength);
     return row;
   }
 
-  /** Gives up the result of the last {@link #decodeRow}, so that the caller can keep it. */
-  void detachRow() {
-    row.decodeAllSections();
-    row = new RowState(program);
+  /** Makes {@code decoded} independent of this workspace, so that the caller can keep it. */
+  @SuppressWarnings("ReferenceEquality")
+  public void detachRow(RowState decoded) {
+    decoded.decodeAllSections();
+    decoded.releaseSpareMemory();
+    row = decoded == row ? new RowState(program) : row;
+  }
+
+  /** Removes a row's expired entries, and returns the cost of decoding the rest, in bytes. */
+  public long removeExpired(RowState target) {
+    return target.removeExpired(scratch);
+  }
+
+  /** Writes one {@link ValueTag} value for each feature, then for each derived feature. */
+  public void writeAnswer(RowState source, long evaluatedAt, ByteWriter output) {
+    answerWriter.writeAnswer(source, evaluatedAt, output);
+  }
+
+  /** Returns false if keeping the workspace would keep the memory of a large row. */
+  boolean isReusable() {
+    return !hasHeldLargeRow
+        && !row.wasEverLarge()
+        && encoding.getArray().length <= RowState.LARGE_ROW_BYTES;
   }
 
   /** Folds encoded updates. Streams share no section, so only the order within each matters. */
-  void addUpdates(RowState target, byte[] array, int start, int length) {
+  public void addUpdates(RowState target, byte[] array, int start, int length) {
     if (length == 0) {
       return;
     }
@@ -88,7 +116,7 @@ final class RowWorkspace {
   }
 
   /** Returns the encoding of {@code source}, which is valid until the next call. */
-  ByteWriter encodeRow(RowState source) {
+  public ByteWriter encodeRow(RowState source) {
     encoding.truncate(0);
     source.writeTo(encoding, sectionEncoding, scratch);
     return encoding;

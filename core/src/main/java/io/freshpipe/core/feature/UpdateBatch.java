@@ -78,27 +78,27 @@ public final class UpdateBatch {
     return bytes;
   }
 
-  int getRunCount() {
+  public int getRunCount() {
     return runCount;
   }
 
-  byte[] getArray() {
+  public byte[] getArray() {
     return bytes.getArray();
   }
 
-  int getKeyStart(int run) {
+  public int getKeyStart(int run) {
     return positions[2 * run];
   }
 
-  int getKeyLength(int run) {
+  public int getKeyLength(int run) {
     return getUpdatesStart(run) - getKeyStart(run);
   }
 
-  int getUpdatesStart(int run) {
+  public int getUpdatesStart(int run) {
     return positions[2 * run + 1];
   }
 
-  int getUpdatesLength(int run) {
+  public int getUpdatesLength(int run) {
     return (run + 1 < runCount ? getKeyStart(run + 1) : bytes.getSize()) - getUpdatesStart(run);
   }
 

@@ -177,6 +177,23 @@ final class Updates {
     }
   }
 
+  /**
+   * Returns an upper bound on the size of the strings in the updates from {@code start} to {@code
+   * end - 1}.
+   */
+  long countStringBytes(int start, int end) {
+    long byteCount = 0;
+    for (int operand : stream.storedOperands) {
+      if (stream.operands[operand].type() == FieldType.STRING) {
+        for (int i = start; i < end; i++) {
+          // An absent value has the length of an earlier one, or of a null's arbitrary bits.
+          byteCount += Math.max(0, extractStringLength(values[operand][i]));
+        }
+      }
+    }
+    return byteCount;
+  }
+
   /** Returns a copy of a string, in {@code reusable} if that has the right length. */
   byte[] copyString(Input input, int index, byte @Nullable [] reusable) {
     long value = values[input.valueIndex()][index];

@@ -101,12 +101,14 @@ public final class ViewProgram {
     return null;
   }
 
-  RowWorkspace acquireWorkspace() {
+  public RowWorkspace acquireWorkspace() {
     RowWorkspace workspace = idleWorkspaces.pollLast();
     return workspace == null ? new RowWorkspace(this) : workspace;
   }
 
-  void releaseWorkspace(RowWorkspace workspace) {
-    idleWorkspaces.addLast(workspace);
+  public void releaseWorkspace(RowWorkspace workspace) {
+    if (workspace.isReusable()) {
+      idleWorkspaces.addLast(workspace);
+    }
   }
 }

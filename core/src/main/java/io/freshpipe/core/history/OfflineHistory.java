@@ -17,4 +17,11 @@ public final class OfflineHistory {
         new SealTask(
             new SegmentDirectory(files, partition), batches, 1, Coverage.resolve(List.of())));
   }
+
+  /** Returns the offsets of the intact segments, in order. */
+  public static List<SegmentRange> listRanges(FileStore files, int partition) throws IOException {
+    return Coverage.resolve(
+            SlicedTask.runToCompletion(new LoadTask(new SegmentDirectory(files, partition))))
+        .ranges();
+  }
 }

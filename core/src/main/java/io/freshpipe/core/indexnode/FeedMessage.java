@@ -4,7 +4,6 @@ import io.freshpipe.core.feature.UpdateBatch;
 import io.freshpipe.core.freshness.IndexedWatermark;
 import io.freshpipe.core.freshness.Watermark;
 import io.freshpipe.core.serving.IndexBatch;
-import io.freshpipe.core.view.CheckpointOffer;
 import java.util.List;
 
 /** A message between an index node and a replica. Messages arrive in order, with losses. */
@@ -54,11 +53,11 @@ public sealed interface FeedMessage {
   /** Asks for a quorum round now, because a {@code latest} read waits. */
   record ProofRequest(int partition) implements Upstream {}
 
-  /** Asks for a {@link CheckpointStatus}. It is repeated until the version is on the live path. */
-  record CheckpointRequest(int partition, int viewId, boolean hasLoadFailed) implements Upstream {}
+  /** Asks for a {@link BaseStatus}. It is repeated until the version is on the live path. */
+  record BaseRequest(int partition, int viewId, boolean hasLoadFailed) implements Upstream {}
 
-  /** The answer to a {@link CheckpointRequest}. */
-  record CheckpointStatus(int partition, int viewId, CheckpointOffer offer) implements Downstream {}
+  /** The answer to a {@link BaseRequest}. */
+  record BaseStatus(int partition, int viewId, BaseOffer offer) implements Downstream {}
 
   /** One element of a subscription. {@code sequence} counts from 1, so a loss shows as a gap. */
   record Delivery(int partition, long subscriptionId, long sequence, Payload payload)
@@ -88,7 +87,7 @@ public sealed interface FeedMessage {
   record CatchUp(int viewId, long offset, int inputCount, boolean isJoined, UpdateBatch updates)
       implements Payload {}
 
-  /** The log no longer continues a joining view's rows, so it needs a newer checkpoint. */
+  /** The log no longer continues a joining view's rows, so it needs a newer base. */
   record ViewBehind(int viewId) implements Payload {}
 
   /** The log does not continue the copy, which must start over at {@code position}. */

@@ -4,10 +4,10 @@ import io.freshpipe.core.feature.UpdateBatch;
 import io.freshpipe.core.freshness.IndexedWatermark;
 import io.freshpipe.core.freshness.Watermark;
 import io.freshpipe.core.indexnode.FeedMessage.Acknowledgment;
+import io.freshpipe.core.indexnode.FeedMessage.BaseRequest;
+import io.freshpipe.core.indexnode.FeedMessage.BaseStatus;
 import io.freshpipe.core.indexnode.FeedMessage.Batch;
 import io.freshpipe.core.indexnode.FeedMessage.CatchUp;
-import io.freshpipe.core.indexnode.FeedMessage.CheckpointRequest;
-import io.freshpipe.core.indexnode.FeedMessage.CheckpointStatus;
 import io.freshpipe.core.indexnode.FeedMessage.Delivery;
 import io.freshpipe.core.indexnode.FeedMessage.JoiningView;
 import io.freshpipe.core.indexnode.FeedMessage.Payload;
@@ -19,7 +19,6 @@ import io.freshpipe.core.indexnode.FeedMessage.Subscribe;
 import io.freshpipe.core.indexnode.FeedMessage.ViewBehind;
 import io.freshpipe.core.serving.IndexBatch;
 import io.freshpipe.core.serving.UpdateBatchPool;
-import io.freshpipe.core.view.CheckpointOffer;
 import io.freshpipe.protocol.ByteReader;
 import io.freshpipe.protocol.ByteWriter;
 import io.freshpipe.protocol.MalformedDataException;
@@ -33,8 +32,8 @@ public final class FeedMessageCodec {
   private static final int SUBSCRIBE = 1;
   private static final int PROGRESS = 2;
   private static final int PROOF_REQUEST = 3;
-  private static final int CHECKPOINT_REQUEST = 4;
-  private static final int CHECKPOINT_STATUS = 5;
+  private static final int BASE_REQUEST = 4;
+  private static final int BASE_STATUS = 5;
   private static final int DELIVERY = 6;
 
   private static final int BATCH = 1;
@@ -60,12 +59,12 @@ public final class FeedMessageCodec {
             each -> writeFields(output, each.partition(), each.committedIndex()));
       }
       case ProofRequest request -> writeFields(output, PROOF_REQUEST, request.partition());
-      case CheckpointRequest request -> {
-        writeFields(output, CHECKPOINT_REQUEST, request.partition(), request.viewId());
+      case BaseRequest request -> {
+        writeFields(output, BASE_REQUEST, request.partition(), request.viewId());
         output.writeBoolean(request.hasLoadFailed());
       }
-      case CheckpointStatus(int partition, int viewId, CheckpointOffer offer) -> {
-        writeFields(output, CHECKPOINT_STATUS, partition, viewId);
+      case BaseStatus(int partition, int viewId, BaseOffer offer) -> {
+        writeFields(output, BASE_STATUS, partition, viewId);
         output.writeSignedVarLong(offer.offset());
         writeFields(output, offer.foldedCount(), offer.totalCount());
         output.writeString(Objects.requireNonNullElse(offer.throttleReason(), ""));
@@ -93,10 +92,9 @@ public final class FeedMessageCodec {
               input.readVarLong(),
               input.readList(() -> new Acknowledgment(input.readVarInt(), input.readVarLong())));
       case PROOF_REQUEST -> new ProofRequest(input.readVarInt());
-      case CHECKPOINT_REQUEST ->
-          new CheckpointRequest(input.readVarInt(), input.readVarInt(), input.readBoolean());
-      case CHECKPOINT_STATUS ->
-          new CheckpointStatus(input.readVarInt(), input.readVarInt(), readOffer(input));
+      case BASE_REQUEST ->
+          new BaseRequest(input.readVarInt(), input.readVarInt(), input.readBoolean());
+      case BASE_STATUS -> new BaseStatus(input.readVarInt(), input.readVarInt(), readOffer(input));
       case DELIVERY ->
           new Delivery(
               input.readVarInt(),
@@ -176,12 +174,12 @@ public final class FeedMessageCodec {
     return updates;
   }
 
-  private static CheckpointOffer readOffer(ByteReader input) {
+  private static BaseOffer readOffer(ByteReader input) {
     long offset = input.readSignedVarLong();
     long foldedCount = input.readVarLong();
     long totalCount = input.readVarLong();
     String throttleReason = input.readString();
-    return new CheckpointOffer(
+    return new BaseOffer(
         offset, foldedCount, totalCount, throttleReason.isEmpty() ? null : throttleReason);
   }
 

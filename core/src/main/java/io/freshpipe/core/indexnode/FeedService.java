@@ -1,8 +1,8 @@
 package io.freshpipe.core.indexnode;
 
 import io.freshpipe.core.raft.FrameStamp;
-import io.freshpipe.core.view.CheckpointExporter;
 import io.freshpipe.core.view.PartitionStages;
+import io.freshpipe.core.view.ViewManager;
 import io.freshpipe.core.view.ViewPrograms;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -22,32 +22,26 @@ public final class FeedService {
 
   private final ServingHost host;
   private final ViewPrograms programs;
-  private final CheckpointExporter exporter;
+  private final BaseExporter exporter;
   private final Map<Integer, Source> sources = new HashMap<>();
   private final Map<Integer, Subscriber> subscribers = new TreeMap<>();
 
   private record Source(PartitionStages stages, Runnable scheduleStages) {}
 
-  public FeedService(ServingHost host, int workerCount) {
+  public FeedService(ServingHost host, ViewManager views) {
     this.host = host;
-    programs = new ViewPrograms(host);
-    exporter = new CheckpointExporter(host, programs, workerCount);
+    programs = views.getPrograms();
+    exporter = new BaseExporter(views);
   }
 
   /** Adds a replica. {@code scheduleStages} must lead to calls of {@link #sendBatches}. */
   public void addPartition(PartitionStages stages, Runnable scheduleStages) {
     sources.put(stages.partition(), new Source(stages, scheduleStages));
-    exporter.addPartition(stages.partition(), stages.log());
   }
 
   public void removePartition(int partition) {
     sources.remove(partition);
     subscribers.values().forEach(subscriber -> subscriber.getSubscriptions().remove(partition));
-    exporter.removePartition(partition);
-  }
-
-  public void applyCatalog() {
-    exporter.applyCatalog();
   }
 
   /** Forgets an earlier incarnation, whose clock readings mean nothing to the new one. */
@@ -82,18 +76,17 @@ public final class FeedService {
           source.stages().log().getGroup().requestProof();
         }
       }
-      case FeedMessage.CheckpointRequest(int partition, int viewId, boolean hasLoadFailed) ->
-          host.sendFeedMessage(
-              stamp.senderId(),
-              new FeedMessage.CheckpointStatus(
-                  partition,
-                  viewId,
-                  exporter.handleRequest(
-                      partition,
-                      viewId,
-                      hasLoadFailed,
-                      isServed(partition, viewId),
-                      admissionThrottleReason)));
+      case FeedMessage.BaseRequest request -> {
+        Source source = sources.get(request.partition());
+        BaseOffer offer =
+            source == null
+                ? BaseOffer.NONE
+                : exporter.handleRequest(
+                    request, source.stages().log(), admissionThrottleReason, host.getNowNanos());
+        host.sendFeedMessage(
+            stamp.senderId(),
+            new FeedMessage.BaseStatus(request.partition(), request.viewId(), offer));
+      }
     }
   }
 
@@ -119,10 +112,6 @@ public final class FeedService {
     return index;
   }
 
-  public long getUrgentAfterOffset(int partition) {
-    return exporter.getUrgentAfterOffset(partition);
-  }
-
   /** Returns the worst delay among the index nodes that this node feeds; 0 if there are none. */
   public long computeWorstDelayNanos(long nowNanos) {
     long worstNanos = 0;
@@ -137,13 +126,7 @@ public final class FeedService {
     subscribers
         .values()
         .removeIf(subscriber -> subscriber.getSilenceNanos(nowNanos) > SUBSCRIBER_TIMEOUT_NANOS);
-    exporter.runHousekeeping();
-  }
-
-  private boolean isServed(int partition, int viewId) {
-    return subscribers.values().stream()
-        .map(subscriber -> subscriber.getSubscriptions().get(partition))
-        .anyMatch(subscription -> subscription != null && subscription.hasAttachedView(viewId));
+    exporter.removeExpiredRequests(nowNanos);
   }
 
   private void onProgress(Subscriber subscriber, FeedMessage.Progress progress) {

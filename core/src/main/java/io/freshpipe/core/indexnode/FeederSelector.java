@@ -6,8 +6,8 @@ import java.util.concurrent.TimeUnit;
 
 /**
  * Chooses the replica that feeds one index copy. It prefers the leader, which learns of commits
- * first, and which then builds one checkpoint for both copies. It moves to the next replica when
- * the proof instant stops advancing.
+ * first, and which then builds one base for both copies. It moves to the next replica when the
+ * proof instant stops advancing.
  */
 final class FeederSelector {
   private static final long MIN_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(150);

@@ -9,7 +9,7 @@ import io.freshpipe.core.serving.IndexBatch;
 import io.freshpipe.core.serving.ReadHandler;
 import io.freshpipe.core.serving.ReadSource;
 import io.freshpipe.core.view.ViewPrograms;
-import io.freshpipe.protocol.catalog.ViewEntry;
+import io.freshpipe.protocol.catalog.FeatureGroup;
 import io.freshpipe.protocol.catalog.ViewState;
 import io.freshpipe.protocol.message.NodeAddress;
 import java.util.List;
@@ -26,8 +26,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * One partition on an index node: the same {@link Index} as on a replica, fed over the network. It
- * stores nothing on disk. After a lost message or a change of feeder, it subscribes again from the
- * last batch that it received, so it applies each entry once.
+ * uses no file of an earlier process. After a lost message or a change of feeder, it subscribes
+ * again from the last batch that it received, so it applies each entry once.
  */
 public final class IndexCopy implements ReadSource {
   private static final Logger LOGGER = LoggerFactory.getLogger(IndexCopy.class);
@@ -96,13 +96,11 @@ public final class IndexCopy implements ReadSource {
 
   @Override
   public @Nullable String getBlockedReason() {
-    if (host.getLimits().isRowMemoryFull()) {
-      return "feature rows have reached the index node's memory limit";
-    }
+
     if (!index.getMark().watermark().hasProof()) {
       return "the index copy is catching up with a replica";
     }
-    for (ViewEntry entry : host.getCatalog().views()) {
+    for (FeatureGroup entry : host.getCatalog().groups()) {
       if (entry.state() == ViewState.READY && index.findRows(entry.definition().id()) == null) {
         return "the index copy is loading its views";
       }
@@ -141,20 +139,28 @@ public final class IndexCopy implements ReadSource {
   void setViewIds(Set<Integer> viewIds) {
     for (ViewLoad view : List.copyOf(views.values())) {
       if (!viewIds.contains(view.getViewId())) {
-        view.release(index);
+        view.delete();
         views.remove(view.getViewId());
         renewSubscription();
       }
     }
     for (int viewId : viewIds) {
       views.computeIfAbsent(
-          viewId, _ -> new ViewLoad(host, partition, viewId, () -> hasUnlistedJoiner = true));
+          viewId,
+          _ ->
+              new ViewLoad(
+                  host,
+                  partition,
+                  index,
+                  viewId,
+                  () -> hasUnlistedJoiner = true,
+                  this::renewSubscription));
     }
   }
 
   void delete() {
     reads.failAll();
-    views.values().forEach(view -> view.release(index));
+    views.values().forEach(ViewLoad::delete);
   }
 
   void onFeederRestarted() {
@@ -164,13 +170,13 @@ public final class IndexCopy implements ReadSource {
   void onTick(long nowNanos, long listenedNanos) {
     commitBatches(nowNanos);
     // A copy that is behind on its own commits closes the window, which is not the feeder's fault.
-    if (feeder.selectFeeder(index.isQueueEmpty() && canAcceptBatch() ? listenedNanos : 0)
+    if (feeder.selectFeeder(index.isQueueEmpty() && index.hasQueueSpace() ? listenedNanos : 0)
         || !isSubscribed
         || (hasUnlistedJoiner && index.isQueueEmpty())) {
       renewSubscription();
     }
     for (ViewLoad view : views.values()) {
-      view.requestCheckpoint(feeder.getFeederId(), nowNanos);
+      view.requestBase(feeder.getFeederId(), nowNanos);
     }
   }
 
@@ -179,7 +185,7 @@ public final class IndexCopy implements ReadSource {
       return;
     }
     switch (message) {
-      case FeedMessage.CheckpointStatus status -> {
+      case FeedMessage.BaseStatus status -> {
         ViewLoad view = views.get(status.viewId());
         if (view != null) {
           view.onOffer(senderId, status.offer(), programs.findProgram(status.viewId()));
@@ -189,7 +195,7 @@ public final class IndexCopy implements ReadSource {
         if (!isSubscribed || delivery.subscriptionId() != subscriptionId) {
           return;
         }
-        if (delivery.sequence() == ++receivedSequence && canAcceptBatch()) {
+        if (delivery.sequence() == ++receivedSequence && index.hasQueueSpace()) {
           applyPayload(delivery.payload());
         } else {
           renewSubscription();
@@ -203,16 +209,16 @@ public final class IndexCopy implements ReadSource {
       case FeedMessage.Batch batch -> receiveBatch(batch);
       case FeedMessage.CatchUp catchUp -> {
         ViewLoad view = Objects.requireNonNull(views.get(catchUp.viewId()));
-        view.applyCatchUp(catchUp, index.getMark().getSourceTime());
+        view.applyCatchUp(catchUp);
         host.getUpdatePool().returnBatch(catchUp.updates());
         if (catchUp.isJoined() && index.isQueueEmpty()) {
-          view.attachRows(index);
+          view.attachRows();
         } else if (catchUp.isJoined()) {
           renewSubscription();
         }
       }
       case FeedMessage.ViewBehind behind ->
-          Objects.requireNonNull(views.get(behind.viewId())).release(index);
+          Objects.requireNonNull(views.get(behind.viewId())).release();
       case FeedMessage.Restart restart -> {
         if (views.values().stream().anyMatch(ViewLoad::isAttached)) {
           LOGGER.warn(
@@ -221,7 +227,7 @@ public final class IndexCopy implements ReadSource {
               feeder.getFeederId(),
               position.mark().getOffset());
         }
-        views.values().forEach(view -> view.release(index));
+        views.values().forEach(ViewLoad::release);
         position = restart.position();
         logWatermark = position.mark().watermark();
         index.skipTo(position.mark());
@@ -256,13 +262,9 @@ public final class IndexCopy implements ReadSource {
     reads.answerWaitingReads(nowNanos);
   }
 
-  private boolean canAcceptBatch() {
-    return index.hasQueueSpace() && !host.getLimits().isRowMemoryFull();
-  }
-
   /** Ends the current subscription, and starts another unless the index can take no batch. */
   private void renewSubscription() {
-    isSubscribed = canAcceptBatch();
+    isSubscribed = index.hasQueueSpace();
     if (!isSubscribed) {
       return;
     }

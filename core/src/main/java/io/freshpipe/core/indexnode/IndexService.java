@@ -9,30 +9,23 @@ import io.freshpipe.core.raft.FrameStamp;
 import io.freshpipe.core.serving.ReadHandler;
 import io.freshpipe.core.serving.ReadSource;
 import io.freshpipe.core.view.ViewPrograms;
-import io.freshpipe.protocol.catalog.ViewEntry;
-import io.freshpipe.protocol.catalog.ViewState;
 import io.freshpipe.protocol.message.NodeAddress;
 import io.freshpipe.protocol.message.Request;
 import io.freshpipe.protocol.message.Response;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
-import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** The index node's end of the hop: the copies that the placement gives this node. */
 public final class IndexService {
-  private static final Logger LOGGER = LoggerFactory.getLogger(IndexService.class);
-  private static final long MEMORY_HOLD_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
   /** How long a former feeder is told that its subscriptions have ended, in case of a loss. */
   private static final long FORMER_FEEDER_NANOS = TimeUnit.SECONDS.toNanos(1);
@@ -42,8 +35,7 @@ public final class IndexService {
   private final ViewPrograms programs;
   private final Map<Integer, IndexCopy> copies = new TreeMap<>();
   private final Map<Integer, Feed> feedsByNodeId = new TreeMap<>();
-  // The versions that gave up their memory, with the reason.
-  private final Map<Integer, String> failures = new TreeMap<>();
+
   private long subscriptionCount;
 
   /** What the next {@link FeedMessage.Progress} tells one feeder. */
@@ -53,10 +45,14 @@ public final class IndexService {
     long usedNanos;
   }
 
-  public IndexService(ServingHost host, Function<ReadSource, ReadHandler> readHandlerFactory) {
+  /** Deletes the bases of an earlier process, which blocks. */
+  public IndexService(
+      ServingHost host, ViewPrograms programs, Function<ReadSource, ReadHandler> readHandlerFactory)
+      throws IOException {
     this.host = host;
     this.readHandlerFactory = readHandlerFactory;
-    programs = new ViewPrograms(host);
+    this.programs = programs;
+    host.getRuntime().files().deletePath(ViewLoad.ROOT_DIRECTORY);
   }
 
   public Collection<IndexCopy> getCopies() {
@@ -101,14 +97,7 @@ public final class IndexService {
 
   /** Creates and deletes copies and view versions to match {@code metadata}. */
   public void applyMetadata(ClusterMetadata metadata) {
-    programs.getViewIds().forEach(viewId -> host.getScheduler().setReplayThrottle(viewId, null));
     programs.applyCatalog();
-    for (int viewId : programs.getViewIds()) {
-      host.getScheduler()
-          .setReplayThrottle(
-              viewId, _ -> host.getLimits().isUnderRowMemoryPressure() ? MEMORY_HOLD_NANOS : 0);
-    }
-    failures.keySet().removeIf(viewId -> !isUnfinished(viewId));
     int nodeId = host.getRaftHost().getNodeId();
     for (int partition = 0; partition < metadata.getPartitionCount(); partition++) {
       Placement placement = metadata.getPlacement(partition);
@@ -130,7 +119,7 @@ public final class IndexService {
         copies.remove(partition).delete();
       }
     }
-    updateViews();
+    copies.values().forEach(copy -> copy.setViewIds(programs.getViewIds()));
   }
 
   public void onPeerRestarted(int peerId) {
@@ -167,9 +156,9 @@ public final class IndexService {
     long worstAgeNanos = 0;
     for (Map.Entry<Integer, Feed> entry : feedsByNodeId.entrySet()) {
       Feed feed = entry.getValue();
-      // Reporting no slack also stops backfill, before it takes the memory that live events need.
+      // Reporting no slack stops backfill until the merges have caught up.
       long delayNanos =
-          host.getLimits().isUnderRowMemoryPressure()
+          host.getRowStores().getMemory().hasChainBacklog()
               ? AdmissionController.BUDGET_NANOS
               : Math.min(AdmissionController.BUDGET_NANOS, feed.worstAgeNanos) + latenessNanos;
       host.sendFeedMessage(
@@ -179,15 +168,6 @@ public final class IndexService {
       feed.worstAgeNanos = 0;
     }
     return worstAgeNanos;
-  }
-
-  /** Called about every 100 ms. */
-  public void runHousekeeping() {
-    long minEvictionTime = host.getMinRowEvictionTime();
-    copies.values().forEach(copy -> copy.index().sweepRows(minEvictionTime));
-    if (host.getLimits().isRowMemoryCritical()) {
-      releaseNewestReplay();
-    }
   }
 
   /** Describes each version's progress, with what the admission controller says holds it back. */
@@ -203,7 +183,7 @@ public final class IndexService {
               viewId,
               loads.stream().map(ViewLoad::createReport).toList(),
               findThrottleReason(loads, admissionThrottleReason),
-              failures.getOrDefault(viewId, programs.findFailure(viewId))));
+              programs.findFailure(viewId)));
     }
     return reports;
   }
@@ -213,39 +193,12 @@ public final class IndexService {
     if (loads.stream().allMatch(ViewLoad::isAttached)) {
       return null;
     }
-    if (host.getLimits().isUnderRowMemoryPressure()) {
-      return "free memory is down to the reserve for live traffic";
-    }
+
     return admissionThrottleReason != null
         ? admissionThrottleReason
         : loads.stream()
             .flatMap(load -> Stream.ofNullable(load.getThrottleReason()))
             .findFirst()
             .orElse(null);
-  }
-
-  private void releaseNewestReplay() {
-    for (int viewId : List.copyOf(programs.getViewIds()).reversed()) {
-      if (isUnfinished(viewId) && !failures.containsKey(viewId)) {
-        String failure =
-            "the index node needs the replay's memory for live traffic; raise memory_limit, add index nodes or drop a version";
-        LOGGER.warn("view {}: {}", viewId, failure);
-        failures.put(viewId, failure);
-        updateViews();
-        return;
-      }
-    }
-  }
-
-  private boolean isUnfinished(int viewId) {
-    ViewEntry view = host.getCatalog().findView(viewId);
-    return view != null
-        && (view.state() == ViewState.REPLAYING || view.state() == ViewState.PAUSED);
-  }
-
-  private void updateViews() {
-    Set<Integer> viewIds = new TreeSet<>(programs.getViewIds());
-    viewIds.removeAll(failures.keySet());
-    copies.values().forEach(copy -> copy.setViewIds(viewIds));
   }
 }

@@ -12,7 +12,7 @@ import io.freshpipe.core.raft.LogSnapshot;
 import io.freshpipe.core.serving.IndexBatch;
 import io.freshpipe.core.view.PartitionStages;
 import io.freshpipe.core.view.ViewPrograms;
-import io.freshpipe.protocol.catalog.ViewEntry;
+import io.freshpipe.protocol.catalog.FeatureGroup;
 import io.freshpipe.protocol.catalog.ViewState;
 import io.freshpipe.protocol.record.RecordBatch;
 import io.freshpipe.protocol.record.RecordCursor;
@@ -46,7 +46,7 @@ final class Subscription {
   private long committedIndex;
   private boolean isEnded;
 
-  /** A view on its way from a checkpoint to the processor's offset. */
+  /** A view on its way from a base to the processor's offset. */
   private static final class Joiner {
     final int viewId;
     final ArrayDeque<RecordBatch> batches = new ArrayDeque<>();
@@ -180,7 +180,7 @@ final class Subscription {
 
   /** A version that is not yet {@code READY} catches up on the replay's permits. */
   private boolean tryAdmitStep(int viewId, long gapCount) {
-    ViewEntry view = host.getCatalog().findView(viewId);
+    FeatureGroup view = host.getCatalog().findGroup(viewId);
     return view != null
         && (view.state() == ViewState.READY
             || (view.state() == ViewState.REPLAYING

@@ -2,13 +2,15 @@ package io.freshpipe.core.indexnode;
 
 import io.freshpipe.core.control.NodeReport;
 import io.freshpipe.core.feature.ViewProgram;
-import io.freshpipe.core.feature.ViewRows;
+import io.freshpipe.core.rowstore.BaseDirectory;
+import io.freshpipe.core.rowstore.CopyBaseTask;
+import io.freshpipe.core.rowstore.LayeredRows;
+import io.freshpipe.core.rowstore.LiveRows;
+import io.freshpipe.core.rowstore.RowBase;
+import io.freshpipe.core.rowstore.RowMemory;
 import io.freshpipe.core.runtime.TaskExecutor;
 import io.freshpipe.core.runtime.WorkClass;
 import io.freshpipe.core.serving.Index;
-import io.freshpipe.core.view.CheckpointLoadTask;
-import io.freshpipe.core.view.CheckpointOffer;
-import io.freshpipe.core.view.RowDisposal;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -16,34 +18,75 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Brings one view version into one index copy: it asks the feeder for a checkpoint, loads it in the
- * background, and holds the rows while they catch up with the index.
+ * Brings one program's rows into one index copy: it copies a base from the feeder, and holds the
+ * rows while they catch up with the index. From then on they are merged and cached as on a replica.
  */
-final class ViewLoad {
+final class ViewLoad implements LiveRows.Owner {
+  /** The directory of an index node's bases, which no later process uses. */
+  static final String ROOT_DIRECTORY = "index";
+
   private static final Logger LOGGER = LoggerFactory.getLogger(ViewLoad.class);
   private static final long REQUEST_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
   private static final long RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
   private final ServingHost host;
-  private final int partition;
+  private final Index index;
+  private final BaseDirectory directory;
   private final int viewId;
   private final Runnable onLoaded;
-  private CheckpointOffer offer = CheckpointOffer.NONE;
-  private TaskExecutor.@Nullable Handle task;
-  private @Nullable WorkClass taskClass;
-  // The loaded rows, until the index takes them over.
-  private @Nullable ViewRows rows;
-  private long offset;
+  private final Runnable onLost;
+  private State state = new Requesting();
+  private BaseOffer offer = BaseOffer.NONE;
   private long foldedCount;
   private long requestDeadlineNanos;
-  private boolean isAttached;
   private boolean hasLoadFailed;
 
-  ViewLoad(ServingHost host, int partition, int viewId, Runnable onLoaded) {
+  private sealed interface State {}
+
+  private record Requesting() implements State {}
+
+  private record Copying(TaskExecutor.Handle task, WorkClass workClass) implements State {}
+
+  private record Joining(LayeredRows rows, long offset) implements State {}
+
+  private record Live(LiveRows rows) implements State {}
+
+  ViewLoad(
+      ServingHost host,
+      int partition,
+      Index index,
+      int viewId,
+      Runnable onLoaded,
+      Runnable onLost) {
     this.host = host;
-    this.partition = partition;
+    this.index = index;
     this.viewId = viewId;
     this.onLoaded = onLoaded;
+    this.onLost = onLost;
+    directory =
+        new BaseDirectory(host.getRuntime().files(), ROOT_DIRECTORY + "/" + partition, partition);
+  }
+
+  @Override
+  public long getAppliedOffset() {
+    return index.getMark().getOffset();
+  }
+
+  @Override
+  public boolean isActive() {
+    return Objects.requireNonNull(host.getCatalog().findGroup(viewId)).active();
+  }
+
+  @Override
+  public void onBaseWritten(long offset) {
+    directory.submitDeletion(
+        host.getScheduler(), file -> file.programId() == viewId && file.offset() < offset);
+  }
+
+  @Override
+  public void onRowsLost() {
+    release();
+    onLost.run();
   }
 
   int getViewId() {
@@ -51,122 +94,144 @@ final class ViewLoad {
   }
 
   boolean isAttached() {
-    return isAttached;
+    return state instanceof Live;
   }
 
   /** Returns the loaded rows' offset, or null unless they wait to join the live path. */
   FeedMessage.@Nullable JoiningView describeJoin() {
-    return rows == null ? null : new FeedMessage.JoiningView(viewId, offset);
+    return state instanceof Joining joining
+        ? new FeedMessage.JoiningView(viewId, joining.offset())
+        : null;
   }
 
-  /** Returns what the feeder says holds the replay back. */
+  /** Returns what holds the replay back, here or on the feeder. */
   @Nullable String getThrottleReason() {
-    return isAttached ? null : offer.throttleReason();
+    if (isAttached()) {
+      return null;
+    }
+    return directory.hasFreeSpace() ? offer.throttleReason() : BaseDirectory.NO_SPACE_REASON;
   }
 
   NodeReport.ViewPartition createReport() {
     return new NodeReport.ViewPartition(
-        partition,
-        isAttached,
+        directory.partition(),
+        isAttached(),
         foldedCount,
-        isAttached ? foldedCount : Math.max(foldedCount, offer.totalCount()));
+        isAttached() ? foldedCount : Math.max(foldedCount, offer.totalCount()));
   }
 
-  /** Repeats the request, which also keeps the entries after the checkpoint in the feeder's log. */
-  void requestCheckpoint(int feederId, long nowNanos) {
-    if (isAttached || nowNanos < requestDeadlineNanos) {
+  /** Repeats the request, which also keeps the entries after the base in the feeder's log. */
+  void requestBase(int feederId, long nowNanos) {
+    if (isAttached() || nowNanos < requestDeadlineNanos) {
       return;
     }
-    if (task != null && taskClass != findWorkClass()) {
-      cancelTask();
+    if (state instanceof Copying copying && copying.workClass() != findWorkClass()) {
+      release();
     }
     requestDeadlineNanos = nowNanos + REQUEST_INTERVAL_NANOS;
     host.sendFeedMessage(
-        feederId, new FeedMessage.CheckpointRequest(partition, viewId, hasLoadFailed));
+        feederId, new FeedMessage.BaseRequest(directory.partition(), viewId, hasLoadFailed));
     hasLoadFailed = false;
   }
 
-  void onOffer(int feederId, CheckpointOffer newOffer, @Nullable ViewProgram program) {
-    if (isAttached || rows != null || task != null) {
+  void onOffer(int feederId, BaseOffer newOffer, @Nullable ViewProgram program) {
+    if (!(state instanceof Requesting)) {
       return;
     }
     offer = newOffer;
     foldedCount = newOffer.foldedCount();
     WorkClass workClass = findWorkClass();
-    if (newOffer.offset() == CheckpointOffer.NOT_READY
-        || program == null
-        || workClass == null
-        || host.getLimits().isRowMemoryFull()) {
+    if (newOffer.offset() == BaseOffer.NOT_READY || program == null || workClass == null) {
       return;
     }
-    taskClass = workClass;
-    task =
-        host.getScheduler()
-            .submitTask(
-                workClass,
-                viewId,
-                new CheckpointLoadTask(host, feederId, partition, program, newOffer.offset()),
-                loadedRows -> {
-                  task = null;
-                  rows = loadedRows;
-                  offset = newOffer.offset();
-                  onLoaded.run();
-                },
-                failure -> {
-                  LOGGER.warn(
-                      "partition {}: loading view {} from node {} failed, and will be retried: {}",
-                      partition,
-                      viewId,
-                      feederId,
-                      failure.toString());
-                  task = null;
-                  hasLoadFailed = true;
-                  requestDeadlineNanos = host.getNowNanos() + RETRY_NANOS;
-                });
+    RowMemory memory = host.getRowStores().getMemory();
+    if (newOffer.offset() == 0) {
+      startJoin(program, RowBase.createEmpty(directory, viewId, memory));
+    } else if (directory.hasFreeSpace()) {
+      CopyBaseTask copy =
+          new CopyBaseTask(
+              host.getRuntime().remoteFiles(),
+              feederId,
+              directory,
+              viewId,
+              newOffer.offset(),
+              memory);
+      TaskExecutor.Handle task =
+          host.getScheduler()
+              .submitTask(
+                  workClass,
+                  viewId,
+                  copy,
+                  base -> startJoin(program, base),
+                  failure -> handleCopyFailure(feederId, failure));
+      state = new Copying(task, workClass);
+    }
   }
 
-  void applyCatchUp(FeedMessage.CatchUp catchUp, long evictionTime) {
-    Objects.requireNonNull(rows).applyUpdates(catchUp.updates(), evictionTime);
-    offset = catchUp.offset();
+  void applyCatchUp(FeedMessage.CatchUp catchUp) {
+    LayeredRows rows = ((Joining) state).rows();
+    rows.applyUpdates(catchUp.updates(), index.getMark().getSourceTime());
+    state = new Joining(rows, catchUp.offset());
     foldedCount += catchUp.inputCount();
   }
 
-  /** Hands the rows to {@code index}, which must be at their offset. */
-  void attachRows(Index index) {
-    if (offset != index.getMark().getOffset()) {
+  /** Hands the rows to the index, which must be at their offset. */
+  void attachRows() {
+    Joining joining = (Joining) state;
+    if (joining.offset() != getAppliedOffset()) {
       throw new IllegalStateException(
           "partition %d: view %d is at offset %d, but the index at %d"
-              .formatted(partition, viewId, offset, index.getMark().getOffset()));
+              .formatted(directory.partition(), viewId, joining.offset(), getAppliedOffset()));
     }
-    index.attachRows(viewId, Objects.requireNonNull(rows));
-    rows = null;
-    isAttached = true;
+    LiveRows rows = host.getRowStores().addStore(joining.rows(), this);
+    index.attachRows(viewId, rows);
+    state = new Live(rows);
   }
 
   /** Frees the rows, wherever they are. The version can be loaded again afterwards. */
-  void release(Index index) {
-    cancelTask();
-    ViewRows heldRows = isAttached ? index.detachRows(viewId) : rows;
-    if (heldRows != null) {
-      RowDisposal.closeInBackground(host, viewId, heldRows);
+  void release() {
+    switch (state) {
+      case Requesting _ -> {}
+      case Copying copying -> copying.task().cancel();
+      case Joining joining -> joining.rows().close();
+      case Live live -> {
+        index.detachRows(viewId);
+        live.rows().close();
+      }
     }
-    rows = null;
-    isAttached = false;
+    state = new Requesting();
+  }
+
+  /** Frees the rows, and deletes their files. */
+  void delete() {
+    release();
+    directory.submitDeletion(host.getScheduler(), file -> file.programId() == viewId);
+  }
+
+  private void startJoin(ViewProgram program, RowBase base) {
+    state = new Joining(new LayeredRows(program, base), base.getOffset());
+    onBaseWritten(base.getOffset());
+    onLoaded.run();
+  }
+
+  private void handleCopyFailure(int feederId, Exception failure) {
+    LOGGER.warn(
+        "partition {}: copying view {} from node {} failed, and will be retried: {}",
+        directory.partition(),
+        viewId,
+        feederId,
+        failure.toString());
+    state = new Requesting();
+    hasLoadFailed = true;
+    requestDeadlineNanos = host.getNowNanos() + RETRY_NANOS;
   }
 
   /** Loading a new version needs permits, like any replay work. Returns null while it is paused. */
   private @Nullable WorkClass findWorkClass() {
-    return switch (Objects.requireNonNull(host.getCatalog().findView(viewId)).state()) {
+    return switch (Objects.requireNonNull(host.getCatalog().findGroup(viewId)).state()) {
       case READY -> WorkClass.RECOVERY;
-      case REPLAYING -> WorkClass.REPLAY;
+      case REPLAYING -> WorkClass.REPLAY_COPY;
       case PAUSED, FAILED -> null;
     };
-  }
-
-  private void cancelTask() {
-    if (task != null) {
-      task.cancel();
-      task = null;
-    }
   }
 }

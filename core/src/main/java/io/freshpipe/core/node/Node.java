@@ -86,9 +86,10 @@ public final class Node {
             runtime.clock(),
             runtime.stageRunner(),
             settings.admissionPolicy() == AdmissionPolicy.NONE ? context.getScheduler() : null);
-    views = new ViewManager(context, this::sendBuildStatus, settings.workerCount());
-    feeds = new FeedService(context, settings.workerCount());
-    indexes = new IndexService(context, source -> new ReadQueue(context, source));
+    views = new ViewManager(context, this::sendBuildStatus, settings.computeMaxFoldCount());
+    feeds = new FeedService(context, views);
+    indexes =
+        new IndexService(context, views.getPrograms(), source -> new ReadQueue(context, source));
     role = settings.self().role();
     replicaSet = new ReplicaSet(context, views, feeds, liveScheduler);
     admission =
@@ -296,7 +297,7 @@ public final class Node {
 
   /** Frees all row memory. No worker may be running, and the node is not used afterwards. */
   public void releaseMemory() {
-    context.getLimits().getRowMemory().close();
+    context.getRowStores().getMemory().close();
   }
 
   IndexService getIndexService() {
@@ -368,7 +369,7 @@ public final class Node {
       views.divideRateCaps(control.getReplayTotals());
       views.runHousekeeping(admission.getAllowedWorkers() > 0);
       feeds.runHousekeeping(nowNanos);
-      indexes.runHousekeeping();
+      context.getRowStores().runHousekeeping();
     }
     RaftGroup metadataGroup = replicaSet.findGroup(ClusterMetadata.METADATA_GROUP);
     if (metadataGroup != null) {

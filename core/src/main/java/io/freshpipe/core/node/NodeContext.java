@@ -4,7 +4,6 @@ import io.freshpipe.core.admission.BackgroundScheduler;
 import io.freshpipe.core.admission.IoMeter;
 import io.freshpipe.core.control.ClusterMetadata;
 import io.freshpipe.core.control.ControlPlane;
-import io.freshpipe.core.feature.RowMemory;
 import io.freshpipe.core.freshness.SourceWatermarks;
 import io.freshpipe.core.history.HistoryResources;
 import io.freshpipe.core.indexnode.ServingHost;
@@ -17,6 +16,8 @@ import io.freshpipe.core.raft.RaftMessage;
 import io.freshpipe.core.raft.RaftMessageCodec;
 import io.freshpipe.core.raft.RoundTripMonitor;
 import io.freshpipe.core.raft.SharedWal;
+import io.freshpipe.core.rowstore.RowMemory;
+import io.freshpipe.core.rowstore.RowStoreManager;
 import io.freshpipe.core.runtime.NodeRuntime;
 import io.freshpipe.core.runtime.WorkClass;
 import io.freshpipe.core.serving.UpdateBatchPool;
@@ -59,8 +60,8 @@ final class NodeContext implements RaftHost, ServingHost {
   private final UpdateBatchPool updatePool = new UpdateBatchPool();
   private final SourceWatermarks sourceWatermarks = new SourceWatermarks();
   private final IngestStatistics ingestStatistics = new IngestStatistics();
-  private final ViewUsage viewUsage = new ViewUsage();
   private final PeerMetadataVersions peerVersions = new PeerMetadataVersions();
+  private final RowStoreManager rowStores;
   private final ByteWriter scratchBuffer = new ByteWriter();
   private final List<RaftGroup> unflushedGroups = new ArrayList<>();
   private final Queue<Runnable> stagedAppends = new ArrayDeque<>();
@@ -83,14 +84,17 @@ final class NodeContext implements RaftHost, ServingHost {
             scheduler,
             Math.min(HistoryResources.DEFAULT_CACHE_BYTES, settings.heapBytes() / 16),
             HistoryResources.DEFAULT_MIN_FREE_BYTES);
+    RowMemory rowMemory = new RowMemory(settings.rowMemoryLimitBytes(), settings.heapBytes());
+    rowStores =
+        new RowStoreManager(
+            rowMemory,
+            scheduler,
+            runtime.clock(),
+            runtime.random(),
+            settings.tuning().deriveMergeTuning(Math.ceilDiv(settings.computeMaxFoldCount(), 2)));
     limits =
         new ResourceLimits(
-            settings.rowMemoryLimitBytes(),
-            settings.heapBytes(),
-            settings.tuning(),
-            new RowMemory(settings.heapBytes() / 5),
-            wal,
-            runtime.files());
+            settings.heapBytes(), settings.tuning(), rowMemory, wal, runtime.files());
   }
 
   @Override
@@ -182,6 +186,11 @@ final class NodeContext implements RaftHost, ServingHost {
   }
 
   @Override
+  public RowStoreManager getRowStores() {
+    return rowStores;
+  }
+
+  @Override
   public HistoryResources getHistoryResources() {
     return historyResources;
   }
@@ -225,12 +234,8 @@ final class NodeContext implements RaftHost, ServingHost {
   }
 
   void setMetadata(ClusterMetadata metadata) {
-    viewUsage.applyCatalog(getCatalog(), metadata.catalog(), getNowNanos());
-    this.metadata = metadata;
-  }
 
-  ViewUsage getViewUsage() {
-    return viewUsage;
+    this.metadata = metadata;
   }
 
   @Override

@@ -10,6 +10,7 @@ import io.freshpipe.core.freshness.SourceWatermarks;
 import io.freshpipe.core.indexnode.IndexService;
 import io.freshpipe.core.partition.ResourceLimits;
 import io.freshpipe.core.rejected.RejectedStore;
+import io.freshpipe.core.rowstore.RowMemory;
 import io.freshpipe.core.runtime.WorkClass;
 import io.freshpipe.core.transport.PeerNetwork;
 import io.freshpipe.core.view.ViewManager;
@@ -139,20 +140,16 @@ final class NodeMonitor {
 
   NodeReport createReport() {
     long nowNanos = context.getNowNanos();
-    ResourceLimits limits = context.getLimits();
+    RowMemory rowMemory = context.getRowStores().getMemory();
     return new NodeReport(
         Stream.concat(
                 replicaSet.getReplicas().stream().map(replica -> replica.createReport(nowNanos)),
                 indexes.getCopies().stream().map(copy -> copy.createReport(nowNanos)))
             .toList(),
-        self.role() == NodeRole.INDEX
-            ? indexes.createViewReports(admission.getThrottleReason())
-            : views.createReports(admission.getThrottleReason()),
-        limits.getRowMemory().getUsedBytes(),
-        limits.getRowLimitBytes(),
+        createViewReports(),
+        rowMemory.getUsedBytes(),
+        rowMemory.getLimitBytes(),
         context.getRuntime().files().getFreeBytes(),
-        limits.isRowMemoryCritical(),
-        context.getViewUsage().listUsedViewIds(nowNanos),
         describeHealth());
   }
 
@@ -167,5 +164,13 @@ final class NodeMonitor {
       }
     }
     return new NodeHealth(startingReason, producers.listBlockedProducers(), rejectedCounts);
+  }
+
+  /** With index nodes, those report on the views, since they answer the reads. */
+  private List<NodeReport.View> createViewReports() {
+    if (self.role() == NodeRole.INDEX) {
+      return indexes.createViewReports(admission.getThrottleReason());
+    }
+    return context.hasIndexNodes() ? List.of() : views.createReports(admission.getThrottleReason());
   }
 }

@@ -1,8 +1,8 @@
 package io.freshpipe.core.node;
 
-import io.freshpipe.core.feature.ViewRows;
 import io.freshpipe.core.freshness.SourceWatermarks;
 import io.freshpipe.core.freshness.Watermark;
+import io.freshpipe.core.rowstore.RowStore;
 import io.freshpipe.core.serving.ReadHandler;
 import io.freshpipe.core.serving.ReadSource;
 import io.freshpipe.protocol.ByteWriter;
@@ -26,9 +26,13 @@ final class ReadQueue implements ReadHandler {
   private static final int MAX_WAITING_READS = 8192;
   private static final int MAX_WAIT_MILLIS = 60_000;
 
+  /** Added to a read's own timeout, which covers only the wait for the index. */
+  private static final long ROW_LOAD_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
+
   private final NodeContext context;
   private final ReadSource stages;
   private final List<PendingRead> waitingReads = new ArrayList<>();
+  private final Runnable onRowLoaded;
 
   /** A read whose answer needs a proof instant after {@code minProofNanos}. */
   private record PendingRead(
@@ -37,6 +41,7 @@ final class ReadQueue implements ReadHandler {
   ReadQueue(NodeContext context, ReadSource stages) {
     this.context = context;
     this.stages = stages;
+    onRowLoaded = () -> answerWaitingReads(context.getNowNanos());
   }
 
   @Override
@@ -92,11 +97,9 @@ final class ReadQueue implements ReadHandler {
   private boolean tryAnswer(PendingRead read, long nowNanos) {
     Read request = read.request();
     ViewEntry view = context.getCatalog().findView(request.view(), request.version());
-    ViewRows rows = view == null ? null : stages.index().findRows(view.definition().id());
+    RowStore rows = view == null ? null : stages.index().findRows(view.definition().id());
     Watermark watermark = stages.index().getMark().watermark();
-    if (view != null) {
-      context.getViewUsage().recordUse(view.definition().id(), nowNanos);
-    }
+
     if (view == null) {
       fail(
           read,
@@ -139,7 +142,7 @@ final class ReadQueue implements ReadHandler {
               stages.getBlockedReason(), "the replica is still building view " + request.view()));
     } else if (watermark.proofNanos() > read.minProofNanos()
         && watermark.offset() >= request.minOffset()) {
-      read.reply().accept(createAnswer(request, view.definition(), rows, nowNanos));
+      return tryAnswerFromRows(read, view.definition(), rows, nowNanos);
     } else if (nowNanos >= read.deadlineNanos()) {
       String need =
           watermark.offset() < request.minOffset()
@@ -160,13 +163,38 @@ final class ReadQueue implements ReadHandler {
     return true;
   }
 
-  private Response createAnswer(Read request, ViewDefinition view, ViewRows rows, long nowNanos) {
-    Watermark watermark = stages.index().getMark().watermark();
-    long clusterMillis = context.getClusterClock().getTimeMillis();
+  private boolean tryAnswerFromRows(
+      PendingRead read, ViewDefinition view, RowStore rows, long nowNanos) {
+    if (!rows.prepareRow(read.request().key(), onRowLoaded)) {
+      boolean isExpired = nowNanos - read.deadlineNanos() >= ROW_LOAD_TIMEOUT_NANOS;
+      if (isExpired) {
+        fail(
+            read,
+            ErrorCode.UNAVAILABLE,
+            "loading a row of view " + view.name() + " timed out; the disk is slow");
+      }
+      return isExpired;
+    }
     long evaluatedAt =
-        Math.max(clusterMillis, Math.max(watermark.sourceTime(), rows.getEvictionTime()));
+        Math.max(
+            context.getClusterClock().getTimeMillis(),
+            Math.max(stages.index().getMark().getSourceTime(), rows.getEvictionTime()));
     ByteWriter features = context.takeScratchBuffer();
-    rows.writeFeatures(request.key(), evaluatedAt, features);
+    if (rows.writeFeatures(read.request().key(), evaluatedAt, features)) {
+      read.reply().accept(createAnswer(read.request(), view, evaluatedAt, features, nowNanos));
+    } else {
+      fail(
+          read,
+          ErrorCode.ROW_TOO_LARGE,
+          "the key's row in view %s has exceeded the limit of %d bytes; use a coarser resolution or shorter values, or raise the nodes' heap size"
+              .formatted(view.name(), context.getRowStores().getMemory().getMaxRowBytes()));
+    }
+    return true;
+  }
+
+  private Response createAnswer(
+      Read request, ViewDefinition view, long evaluatedAt, ByteWriter features, long nowNanos) {
+    Watermark watermark = stages.index().getMark().watermark();
     long boundNanos = watermark.computeBoundNanos(nowNanos);
     SourceWatermarks.OldestSource oldestSource =
         context

@@ -109,13 +109,13 @@ final class Replica implements PartitionLog.Downstream {
   }
 
   @Override
-  public SlicedTask<?> createCheckpointDeletion(long afterOffset) {
-    return views.createCheckpointDeletion(partition, afterOffset);
+  public SlicedTask<?> createBaseDeletion(long afterOffset) {
+    return views.createBaseDeletion(partition, afterOffset);
   }
 
   @Override
   public long getUrgentAfterOffset() {
-    return Math.min(views.getUrgentAfterOffset(partition), feeds.getUrgentAfterOffset(partition));
+    return views.getUrgentAfterOffset(partition);
   }
 
   /** Returns about how many records the next {@link #advanceStages} takes. */
@@ -183,7 +183,6 @@ final class Replica implements PartitionLog.Downstream {
 
   void runHousekeeping(long nowNanos) {
     log.runHousekeeping(nowNanos);
-    index.sweepRows(context.getMinRowEvictionTime());
   }
 
   void delete(Runnable onDeleted) {

@@ -134,10 +134,8 @@ final class ReplicaSet {
     }
     context.getLimits().setReplicaCount(replicas.size());
     NodeEntry self = metadata.findNode(nodeId);
-    if (!metadata.hasIndexNodes()) {
+    if (!metadata.hasIndexNodes() || (self != null && self.info().role() == NodeRole.REPLICA)) {
       views.applyCatalog();
-    } else if (self != null && self.info().role() == NodeRole.REPLICA) {
-      feeds.applyCatalog();
     }
   }
 

@@ -3,6 +3,7 @@ package io.freshpipe.core.partition;
 import io.freshpipe.core.admission.BackgroundScheduler;
 import io.freshpipe.core.history.HistoryResources;
 import io.freshpipe.core.raft.RaftHost;
+import io.freshpipe.core.rowstore.RowStoreManager;
 import io.freshpipe.core.runtime.NodeRuntime;
 import io.freshpipe.core.transport.ClusterClock;
 import io.freshpipe.protocol.catalog.Catalog;
@@ -21,6 +22,8 @@ public interface PartitionHost {
   ClusterClock getClusterClock();
 
   ResourceLimits getLimits();
+
+  RowStoreManager getRowStores();
 
   IngestStatistics getIngestStatistics();
 
@@ -50,13 +53,5 @@ public interface PartitionHost {
   /** Returns cluster time, or 0 while one wrong clock could set it. */
   default long getTrustedTimeMillis() {
     return getClusterClock().isTrusted() ? getClusterClock().getTimeMillis() : 0;
-  }
-
-  /**
-   * Returns the time by which rows expire even if their log's time is earlier. A log that refuses
-   * writes for lack of row memory stops advancing, so cluster time applies while memory is short.
-   */
-  default long getMinRowEvictionTime() {
-    return getLimits().isUnderRowMemoryPressure() ? getTrustedTimeMillis() : 0;
   }
 }

@@ -66,8 +66,8 @@ public final class PartitionLog implements RaftListener {
     /** Returns the offset after which a view needs history before it can serve. */
     long getUrgentAfterOffset();
 
-    /** Returns a repeatable task that deletes the checkpoints beyond {@code afterOffset}. */
-    SlicedTask<?> createCheckpointDeletion(long afterOffset);
+    /** Returns a repeatable task that deletes the row bases beyond {@code afterOffset}. */
+    SlicedTask<?> createBaseDeletion(long afterOffset);
   }
 
   private record Commit(long commitIndex, long readableIndex, long proofNanos, long sampledNanos) {}
@@ -99,7 +99,7 @@ public final class PartitionLog implements RaftListener {
             host.getHistoryResources(),
             new RecoveredLog(
                 committedOffset,
-                downstream.createCheckpointDeletion(committedOffset),
+                downstream.createBaseDeletion(committedOffset),
                 () -> group.getBlockedReason() == null));
   }
 

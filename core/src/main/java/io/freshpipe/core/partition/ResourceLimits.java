@@ -1,17 +1,17 @@
 package io.freshpipe.core.partition;
 
-import io.freshpipe.core.feature.RowMemory;
 import io.freshpipe.core.raft.SharedWal;
+import io.freshpipe.core.rowstore.RowMemory;
 import io.freshpipe.core.runtime.FileStore;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A node's use of memory and disk against its limits. As a resource runs short, backfill stops
- * first, then replay, and live writes last.
+ * first, and live writes last. Rows never stop a live write.
  */
 public final class ResourceLimits {
   private static final double BACKGROUND_STOP_FRACTION = 0.85;
-  private static final double REPLAY_RELEASE_FRACTION = 0.92;
+
   // Leaders stop before followers do. An entry that no follower stores would stall the watermark.
   static final double LIVE_STOP_FRACTION = 0.96;
 
@@ -23,7 +23,6 @@ public final class ResourceLimits {
   private static final long MAX_BACKFILL_WAL_BACKLOG_BYTES = 2 << 20;
   private static final long BACKFILL_DISK_RESERVE_BYTES = 2L << 30;
 
-  private final long rowLimitBytes;
   private final long tailLimitBytes;
   private final long recentIdLimitBytes;
   private final RecentIdPacer idPacer;
@@ -38,13 +37,8 @@ public final class ResourceLimits {
   private boolean hasSlack;
 
   public ResourceLimits(
-      long rowLimitBytes,
-      long heapBytes,
-      LogTuning tuning,
-      RowMemory rowMemory,
-      SharedWal wal,
-      FileStore files) {
-    this.rowLimitBytes = rowLimitBytes;
+      long heapBytes, LogTuning tuning, RowMemory rowMemory, SharedWal wal, FileStore files) {
+
     long sharedHeapBytes = Math.max(heapBytes / 4, heapBytes - FIXED_HEAP_BYTES);
     this.tailLimitBytes = Math.min(MAX_TAIL_BYTES, sharedHeapBytes / 5);
     this.recentIdLimitBytes = sharedHeapBytes * 2 / 5;
@@ -59,14 +53,6 @@ public final class ResourceLimits {
 
   public LogTuning getTuning() {
     return tuning;
-  }
-
-  public RowMemory getRowMemory() {
-    return rowMemory;
-  }
-
-  public long getRowLimitBytes() {
-    return rowLimitBytes;
   }
 
   public long getTailBytes() {
@@ -126,32 +112,6 @@ public final class ResourceLimits {
     this.replicaCount = replicaCount;
   }
 
-  /** Returns whether replays must pause for lack of memory. Any thread may call it. */
-  public boolean isUnderRowMemoryPressure() {
-    return computeRowMemoryFraction() > BACKGROUND_STOP_FRACTION;
-  }
-
-  /** Returns whether background work may hold a second copy of rows of {@code byteCount}. */
-  public boolean hasRoomForRows(long byteCount) {
-    long usedBytes = Math.max(1, rowMemory.getUsedBytes());
-    return computeRowMemoryFraction() * (usedBytes + byteCount) / usedBytes
-        <= BACKGROUND_STOP_FRACTION;
-  }
-
-  /** Returns whether replays must give up their memory. */
-  public boolean isRowMemoryCritical() {
-    return computeRowMemoryFraction() > REPLAY_RELEASE_FRACTION;
-  }
-
-  public boolean isRowMemoryFull() {
-    return computeRowMemoryFraction() > 1;
-  }
-
-  /** Returns the use of the limit on all rows or of that on their heap, whichever is higher. */
-  private double computeRowMemoryFraction() {
-    return Math.max((double) rowMemory.getUsedBytes() / rowLimitBytes, rowMemory.getHeapFraction());
-  }
-
   /** Returns why the node admits no more writes, or null. */
   public @Nullable String findExceededLiveLimit() {
     return findShortageAbove(LIVE_STOP_FRACTION);
@@ -176,9 +136,7 @@ public final class ResourceLimits {
     if (recentIdBytes > recentIdLimitBytes * fraction) {
       return "recent event ids have reached their memory limit; the event rate is too high";
     }
-    return computeRowMemoryFraction() > fraction
-        ? "feature rows have reached the node's memory limit"
-        : null;
+    return null;
   }
 
   /** Returns why the node takes no backfill now, or null. */
@@ -186,7 +144,10 @@ public final class ResourceLimits {
     if (files.getFreeBytes() < BACKFILL_DISK_RESERVE_BYTES) {
       return "free disk space is down to the reserve for live writes";
     }
-    if (isUnderRowMemoryPressure() || isUnderRecentIdMemoryPressure()) {
+    if (rowMemory.hasChainBacklog()) {
+      return "merges of feature rows are behind";
+    }
+    if (isUnderRecentIdMemoryPressure()) {
       return "free memory is down to the reserve for live writes";
     }
     if (tailBytes > tailLimitBytes * 2 / 3

@@ -4,15 +4,17 @@ package io.freshpipe.core.runtime;
 public enum WorkClass {
   /** A live request waits for it, such as a duplicate lookup. Needs no permit. */
   LIVE,
-  /** A replica needs it before it can serve, such as loading a checkpoint. Needs no permit. */
+  /** A read waits for it: loading a row that is not in memory. Needs no permit. */
+  ROW_LOAD,
+  /** A replica needs it before it can serve, such as loading a base. Needs no permit. */
   RECOVERY,
-  /** Sealing and other work whose delay would block live writes. Needs no permit. */
+  /** Sealing, merging of rows, and other work that frees memory. Needs no permit. */
   SEALING,
   /** Copying history that no read waits for from a peer. It has a guaranteed minimum byte rate. */
   REPAIR,
-  /** Merging, retention, scrubbing and checkpoints. It has a guaranteed minimum share. */
+  /** Merging, retention and scrubbing of history. It has a guaranteed minimum share. */
   MAINTENANCE,
-  /** Copying a replay's checkpoint from a peer. Its slices block, so it has its own workers. */
+  /** Copying a replay's base from a peer. Its slices block, so it has its own workers. */
   REPLAY_COPY,
   /** Replay and backfill, which run only on slack. */
   REPLAY

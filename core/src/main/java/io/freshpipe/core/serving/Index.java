@@ -1,8 +1,8 @@
 package io.freshpipe.core.serving;
 
-import io.freshpipe.core.feature.ViewRows;
 import io.freshpipe.core.freshness.IndexedWatermark;
 import io.freshpipe.core.freshness.StageGate;
+import io.freshpipe.core.rowstore.RowStore;
 import java.util.ArrayDeque;
 import java.util.Map;
 import java.util.TreeMap;
@@ -17,15 +17,12 @@ public final class Index {
   private static final int MAX_QUEUED_BATCHES = 2048;
   private static final int MAX_QUEUED_RECORDS = 1 << 17;
 
-  /** At ten calls a second, a pass over all rows takes ten minutes. */
-  private static final int CALLS_PER_SWEEP = 6000;
-
   private final UpdateBatchPool pool;
-  private final Map<Integer, ViewRows> rowsByViewId = new TreeMap<>();
+  private final Map<Integer, RowStore> rowsByViewId = new TreeMap<>();
   private final ArrayDeque<IndexBatch> queue = new ArrayDeque<>();
   private final StageGate<Long> gate = new StageGate<>();
   private IndexedWatermark mark;
-  private long sweepCallCount;
+
   private long releasedSequence;
   private int queuedRecordCount;
 
@@ -69,7 +66,7 @@ public final class Index {
     IndexBatch batch = queue.removeFirst();
     queuedRecordCount -= batch.recordCount();
     for (IndexBatch.ViewUpdates view : batch.views()) {
-      ViewRows rows = rowsByViewId.get(view.viewId());
+      RowStore rows = rowsByViewId.get(view.viewId());
       if (rows != null) {
         rows.applyUpdates(view.updates(), batch.mark().getSourceTime());
       }
@@ -79,12 +76,12 @@ public final class Index {
     return batch;
   }
 
-  public @Nullable ViewRows findRows(int viewId) {
+  public @Nullable RowStore findRows(int viewId) {
     return rowsByViewId.get(viewId);
   }
 
   /** Takes over rows that are at exactly the index's offset. The queue must be empty. */
-  public void attachRows(int viewId, ViewRows rows) {
+  public void attachRows(int viewId, RowStore rows) {
     if (!queue.isEmpty()) {
       throw new IllegalStateException(
           "view " + viewId + " cannot attach while " + queue.size() + " batches are queued");
@@ -93,7 +90,7 @@ public final class Index {
   }
 
   /** Gives up a view's rows, which are at the index's offset; or returns null. */
-  public @Nullable ViewRows detachRows(int viewId) {
+  public @Nullable RowStore detachRows(int viewId) {
     return rowsByViewId.remove(viewId);
   }
 
@@ -105,23 +102,5 @@ public final class Index {
     queue.clear();
     queuedRecordCount = 0;
     mark = newMark;
-  }
-
-  /**
-   * Frees what has expired in a few rows of each view, by the watermark's source time or by {@code
-   * minEvictionTime}, whichever is later.
-   */
-  public void sweepRows(long minEvictionTime) {
-    long evictionTime = Math.max(mark.getSourceTime(), minEvictionTime);
-    sweepCallCount++;
-    for (ViewRows rows : rowsByViewId.values()) {
-      long rowCount = rows.getRowCount();
-      long dueCount =
-          rowCount * sweepCallCount / CALLS_PER_SWEEP
-              - rowCount * (sweepCallCount - 1) / CALLS_PER_SWEEP;
-      if (dueCount > 0) {
-        rows.sweepExpiredRows(evictionTime, (int) dueCount);
-      }
-    }
   }
 }

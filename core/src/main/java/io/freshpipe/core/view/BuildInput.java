@@ -1,14 +1,13 @@
 package io.freshpipe.core.view;
 
 import io.freshpipe.core.feature.ViewProgram;
-import io.freshpipe.core.feature.ViewRows;
 import io.freshpipe.core.freshness.IndexedWatermark;
 import io.freshpipe.core.history.HistorySnapshot;
-import io.freshpipe.core.history.SegmentRange;
 import io.freshpipe.core.partition.PartitionHost;
 import io.freshpipe.core.partition.PartitionLog;
-import io.freshpipe.core.view.BuildTask.FinalCheckpoint;
-import io.freshpipe.protocol.record.RecordBatch;
+import io.freshpipe.core.rowstore.BaseDirectory;
+import io.freshpipe.core.rowstore.LayeredRows;
+import io.freshpipe.core.rowstore.RowBase;
 import java.util.List;
 
 /** One replica's history and log as the input of a view version, and the tasks that read them. */
@@ -38,10 +37,10 @@ final class BuildInput {
         || log.getHistory().covers(offset, log.getSealedMark().getOffset());
   }
 
-  /** Returns whether a peer's checkpoint could save much of the fold after {@code offset}. */
+  /** Returns whether a peer's base could save much of the fold after {@code offset}. */
   boolean shouldQueryPeers(long offset) {
     return log.getSealedMark().getOffset() - offset
-        > CheckpointCosts.computeMinPeerGain(getMinCheckpointRecords());
+        > BaseCosts.computeMinPeerGain(getMinCopiedRecords());
   }
 
   /** Returns the estimated number of the view's input records, or 0 while history is missing. */
@@ -64,99 +63,66 @@ final class BuildInput {
     return (long) (estimateCount() * Math.max(0, 1 - earlierShare));
   }
 
-  long getMinCheckpointRecords() {
-    return host.getLimits().getTuning().minCheckpointRecords();
-  }
-
-  ViewBuild createEmptyBuild() {
-    return new ViewBuild(
-        job.getProgram(), new ViewRows(job.getProgram(), host.getLimits().getRowMemory()), 0, 0);
+  long getMinCopiedRecords() {
+    return host.getLimits().getTuning().minCopiedRecords();
   }
 
   /**
-   * Returns a task that finds the newest checkpoint, here or at a peer.
+   * Returns a task that finds the newest base, here or at a peer.
    *
-   * @param offset that of the local checkpoint, which decides how much newer a peer's must be
+   * @param offset that of the local base, which decides how much newer a peer's must be
    */
-  LocateCheckpointTask createPeerSearch(long offset) {
+  LocateBaseTask createPeerSearch(long offset) {
     return createSearch(
         log.getGroup().getHostPeerIds(),
-        isCompleteAfter(offset)
-            ? CheckpointCosts.computeMinPeerGain(getMinCheckpointRecords())
-            : 0);
+        isCompleteAfter(offset) ? BaseCosts.computeMinPeerGain(getMinCopiedRecords()) : 0);
   }
 
-  LocateCheckpointTask createLocalSearch() {
+  LocateBaseTask createLocalSearch() {
     return createSearch(List.of(), 0);
+  }
+
+  BaseDirectory getDirectory() {
+    return BaseDirectory.forReplica(host.getRuntime().files(), log.getGroup().getGroupId());
+  }
+
+  RowBase createEmptyBase() {
+    return RowBase.createEmpty(getDirectory(), job.getViewId(), host.getRowStores().getMemory());
+  }
+
+  /** Takes over {@code base}. */
+  ViewBuild createBuild(RowBase base) {
+    return new ViewBuild(new LayeredRows(job.getProgram(), base), base.getOffset());
   }
 
   /**
    * Returns a task that advances {@code build} to {@code mark}. The input must be complete after
-   * the offset of {@code build} or {@code checkpointOffset}, whichever is higher.
+   * the build's offset.
    */
-  BuildTask createBuildTask(
-      ViewBuild build,
-      long checkpointOffset,
-      IndexedWatermark mark,
-      FinalCheckpoint finalCheckpoint) {
+  BuildTask createBuildTask(ViewBuild build, IndexedWatermark mark, boolean endsWithBase) {
     if (cappedThroughOffset == UNKNOWN) {
       cappedThroughOffset = mark.getOffset();
     }
-    long resumeOffset = Math.max(build.getOffset(), checkpointOffset);
+    long offset = build.getOffset();
     long historyEndOffset =
-        resumeOffset < log.getSnapshotWatermark().getOffset()
-            ? log.getSealedMark().getOffset()
-            : resumeOffset;
-    return createTask(
-        build,
-        checkpointOffset,
-        historyEndOffset,
-        log.collectBatches(historyEndOffset, mark.index()),
-        mark.getSourceTime(),
-        finalCheckpoint);
-  }
-
-  /** Returns a task that advances a checkpoint to the end of history, in rows of its own. */
-  BuildTask createRefreshTask(long checkpointOffset, long evictionTime) {
-    return createTask(
-        createEmptyBuild(),
-        checkpointOffset,
-        log.getSealedMark().getOffset(),
-        List.of(),
-        evictionTime,
-        FinalCheckpoint.ALWAYS);
-  }
-
-  private LocateCheckpointTask createSearch(List<Integer> peerIds, long minPeerGain) {
-    return new LocateCheckpointTask(
-        host.getRuntime(), log.getGroup().getGroupId(), job.getViewId(), peerIds, minPeerGain);
-  }
-
-  private BuildTask createTask(
-      ViewBuild build,
-      long checkpointOffset,
-      long historyEndOffset,
-      List<RecordBatch> batches,
-      long evictionTime,
-      FinalCheckpoint finalCheckpoint) {
-    long afterOffset = Math.max(build.getOffset(), checkpointOffset);
+        offset < log.getSnapshotWatermark().getOffset() ? log.getSealedMark().getOffset() : offset;
     HistorySnapshot history = log.getHistory().pinSnapshot();
     return new BuildTask(
-        host.getRuntime(),
+        host.getRuntime().clock(),
         job,
         build,
         new BuildTask.Plan(
-            log.getGroup().getGroupId(),
-            checkpointOffset,
-            history,
-            afterOffset < historyEndOffset
-                ? history.getRanges(afterOffset, historyEndOffset)
-                : List.of(),
-            batches,
-            evictionTime,
+            history::close,
+            offset < historyEndOffset ? history.getRanges(offset, historyEndOffset) : List.of(),
+            log.collectBatches(historyEndOffset, mark.index()),
+            mark.getSourceTime(),
             cappedThroughOffset,
-            getMinCheckpointRecords(),
-            finalCheckpoint));
+            host.getRowStores().getTuning().maxChainBytes(),
+            endsWithBase));
+  }
+
+  private LocateBaseTask createSearch(List<Integer> peerIds, long minPeerGain) {
+    return new LocateBaseTask(host, getDirectory(), job.getViewId(), peerIds, minPeerGain);
   }
 
   /** Counts the view's inputs in history, and assumes the same share of the log's tail. */
@@ -169,13 +135,9 @@ final class BuildInput {
     if (!log.getHistory().covers(0, sealedOffset)) {
       return UNKNOWN;
     }
-    long inputCount = 0;
+    long inputCount;
     try (HistorySnapshot history = log.getHistory().pinSnapshot()) {
-      for (SegmentRange range : history.getRanges(0, sealedOffset)) {
-        for (int streamId : program.getStreamIds()) {
-          inputCount += range.getRecordCount(streamId, program.getDefinition().entityId());
-        }
-      }
+      inputCount = MergedFold.countInputs(program, history.getRanges(0, sealedOffset));
     }
     return inputCount
         + (long)

@@ -2,7 +2,7 @@ package io.freshpipe.core.view;
 
 /** Why a replica wants to start a build, in the order in which a node starts them. */
 enum BuildPriority {
-  /** No peer will supply the rest: a checkpoint is here, little is left, or none is offered. */
+  /** No peer will supply the rest: a base is here, little is left, or none is offered. */
   LOCAL,
   /** No peer folds the partition, and this node is its leader. */
   LEADING,

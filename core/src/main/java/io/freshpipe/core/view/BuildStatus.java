@@ -10,8 +10,8 @@ import io.freshpipe.protocol.CodedEnum;
  *
  * @param isNodeFolding whether the sender folds any partition of the version for its peers
  * @param foldedCount how many of the view's input records the sender's rows hold
- * @param checkpointOffset that of the sender's newest checkpoint, or 0
- * @param rowBytes the memory that the rows of that checkpoint take, or 0 if unknown
+ * @param baseOffset that of the sender's newest base, or 0
+ * @param baseBytes the size of that base
  */
 public record BuildStatus(
     int viewId,
@@ -19,15 +19,15 @@ public record BuildStatus(
     Phase phase,
     boolean isNodeFolding,
     long foldedCount,
-    long checkpointOffset,
-    long rowBytes) {
+    long baseOffset,
+    long baseBytes) {
   private static final Phase[] PHASES = Phase.values();
 
   /** The progress of the sender's build. */
   public enum Phase implements CodedEnum {
     WAITING(0),
     FOLDING(1),
-    /** The sender has folded its history, and writes no further checkpoint for its peers. */
+    /** The sender has folded its history, and writes no further base for its peers. */
     BUILT(2);
 
     private final int code;
@@ -65,7 +65,7 @@ public record BuildStatus(
     writer.writeCode(phase);
     writer.writeBoolean(isNodeFolding);
     writer.writeVarLong(foldedCount);
-    writer.writeVarLong(checkpointOffset);
-    writer.writeVarLong(rowBytes);
+    writer.writeVarLong(baseOffset);
+    writer.writeVarLong(baseBytes);
   }
 }

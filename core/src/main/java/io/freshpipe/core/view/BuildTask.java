@@ -1,122 +1,95 @@
 package io.freshpipe.core.view;
 
-import io.freshpipe.core.history.HistorySnapshot;
 import io.freshpipe.core.history.SegmentRange;
-import io.freshpipe.core.runtime.NodeRuntime;
+import io.freshpipe.core.rowstore.BaseRewriter;
+import io.freshpipe.core.rowstore.LayeredRows;
+import io.freshpipe.core.rowstore.RowBase;
+import io.freshpipe.core.rowstore.RowMemory;
+import io.freshpipe.core.rowstore.RowSink;
+import io.freshpipe.core.runtime.NodeClock;
 import io.freshpipe.core.runtime.SlicedTask;
-import io.freshpipe.protocol.MalformedDataException;
 import io.freshpipe.protocol.record.RecordBatch;
 import java.io.Closeable;
 import java.io.IOException;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
- * Advances a {@link ViewBuild} in the background: it loads a checkpoint, folds segments, folds
- * batches from the log's tail, and writes checkpoints on the way. Replay, restart, catch-up and
- * periodic checkpoints are all this task.
+ * Advances a {@link ViewBuild} in the background, for a replay, a restart or a catch-up. A little
+ * history, and the log's tail, go to chains, so the base is not read. More history is folded in
+ * passes that each rewrite the base, and that need memory for only one row.
  */
-final class BuildTask implements SlicedTask<BuildTask.Result> {
-  private static final Logger LOGGER = LoggerFactory.getLogger(BuildTask.class);
-  private static final long PROGRESS_CHECKPOINT_NANOS = TimeUnit.SECONDS.toNanos(30);
+final class BuildTask implements SlicedTask<ViewBuild> {
+  private static final long PROGRESS_BASE_NANOS = TimeUnit.SECONDS.toNanos(30);
+  private static final int TYPICAL_UPDATE_BYTES = 32;
 
-  private final NodeRuntime runtime;
+  private final NodeClock clock;
   private final ReplayJob job;
   private final ViewBuild build;
+  private final LayeredRows rows;
   private final Plan plan;
   private final ArrayDeque<SegmentRange> ranges;
   private final Iterator<RecordBatch> batches;
-  private boolean needsLoading;
-  private CheckpointFile.@Nullable Reader reader;
-  private CheckpointFile.@Nullable Writer writer;
+  private final boolean rewritesBase;
   private @Nullable MergedFold fold;
-  private long checkpointOffset;
-  private long checkpointFoldedCount;
-  private long checkpointNanos;
-  private boolean isFinalCheckpointConsidered;
-  private boolean isWrittenTransient;
+  private @Nullable RowSink chainSink;
+  private @Nullable BaseRewriter rewriter;
+  private @Nullable SlicedTask<RowBase> merge;
+  private long durableNanos;
   private boolean isHandedOver;
 
   /**
    * What a task does.
    *
-   * @param checkpointOffset the newest checkpoint on disk; it is loaded if the build is behind it
-   * @param history pinned segments, which the task releases
+   * @param pin keeps the files of {@code ranges}; the task closes it
    * @param cappedThroughOffset later records arrived during the replay, and do not count against
    *     its rate cap, so that a replay slower than live traffic still ends
+   * @param endsWithBase whether the result should be a base without chains, for peers to copy
    */
   record Plan(
-      int partition,
-      long checkpointOffset,
-      HistorySnapshot history,
+      Closeable pin,
       List<SegmentRange> ranges,
       List<RecordBatch> batches,
       long evictionTime,
       long cappedThroughOffset,
-      long minCheckpointRecords,
-      FinalCheckpoint finalCheckpoint) {}
-
-  /** When a task writes a checkpoint at its end. */
-  enum FinalCheckpoint {
-    /** If that would shorten a restart. */
-    FOR_RESTART,
-    /** Also if loading it would cost the other replicas less than folding. */
-    FOR_PEERS,
-    ALWAYS
-  }
-
-  /**
-   * The advanced build, and the offset of its newest checkpoint, which the task may have written as
-   * a transient file.
-   */
-  record Result(ViewBuild build, long checkpointOffset, boolean isCheckpointTransient) {}
+      long maxChainBytes,
+      boolean endsWithBase) {}
 
   /** Takes over {@code build}, and closes it unless the task succeeds. */
-  BuildTask(NodeRuntime runtime, ReplayJob job, ViewBuild build, Plan plan) {
-    this.runtime = runtime;
+  BuildTask(NodeClock clock, ReplayJob job, ViewBuild build, Plan plan) {
+    this.clock = clock;
     this.job = job;
     this.build = build;
     this.plan = plan;
+    rows = build.getRows();
+    rows.raiseEvictionTime(plan.evictionTime());
     ranges = new ArrayDeque<>(plan.ranges());
     batches = plan.batches().iterator();
-    checkpointOffset = plan.checkpointOffset();
-    needsLoading = build.getOffset() < checkpointOffset;
-    checkpointNanos = runtime.clock().getMonotonicNanos();
+    durableNanos = clock.getMonotonicNanos();
+    rewritesBase =
+        hasFreeSpace()
+            && (plan.endsWithBase()
+                || build.hasOverflowedChains()
+                || MergedFold.countInputs(rows.getProgram(), ranges)
+                    > plan.maxChainBytes() / TYPICAL_UPDATE_BYTES);
   }
 
   @Override
-  public @Nullable Result runSlice() throws IOException {
-    if (needsLoading) {
-      loadCheckpointBlock();
-    } else if (writer != null) {
-      writeCheckpointBlock(writer);
-    } else if (fold != null || !ranges.isEmpty()) {
-      foldHistorySlice();
-    } else if (batches.hasNext()) {
-      foldBatchSlice();
-    } else if (!isFinalCheckpointConsidered) {
-      isFinalCheckpointConsidered = true;
-      startFinalCheckpointIfDue();
-    } else {
-      isHandedOver = true;
-      return new Result(
-          build, checkpointOffset, isWrittenTransient && checkpointOffset == build.getOffset());
-    }
-    return null;
+  public @Nullable ViewBuild runSlice() throws IOException {
+    isHandedOver = !tryRunStep();
+    build.publishProgress();
+    return isHandedOver ? build : null;
   }
 
   @Override
   public void close() throws IOException {
-    try (HistorySnapshot _ = plan.history();
-        Closeable _ = reader;
-        Closeable _ = writer;
-        Closeable _ = fold) {
+    try (Closeable _ = plan.pin();
+        Closeable _ = fold;
+        Closeable _ = rewriter;
+        SlicedTask<RowBase> _ = merge) {
       if (!isHandedOver) {
         build.close();
       }
@@ -124,80 +97,137 @@ final class BuildTask implements SlicedTask<BuildTask.Result> {
   }
 
   @Override
-  public void discardResult(Result result) {
-    result.build().close();
+  public void discardResult(ViewBuild result) {
+    result.close();
   }
 
-  private void startFinalCheckpointIfDue() throws IOException {
-    long rowBytes = build.getRows().getMemoryBytes();
-    if (plan.finalCheckpoint() == FinalCheckpoint.ALWAYS
-        || CheckpointCosts.shouldWrite(
-            build.getOffset() - checkpointOffset, rowBytes, plan.minCheckpointRecords())) {
-      startCheckpoint(/* isTransient= */ false);
-    } else if (plan.finalCheckpoint() == FinalCheckpoint.FOR_PEERS
-        && CheckpointCosts.shouldTransferCheckpoint(
-            build.getFoldedCount() - checkpointFoldedCount,
-            rowBytes,
-            plan.minCheckpointRecords())) {
-      // A checkpoint that replaces another must be as durable.
-      startCheckpoint(/* isTransient= */ checkpointOffset == 0);
+  /** Returns false if nothing is left to do. */
+  private boolean tryRunStep() throws IOException {
+    boolean hasHistory = fold != null || !ranges.isEmpty();
+    if (merge != null) {
+      continueMerge(merge);
+    } else if (hasHistory && !rewritesBase) {
+      return tryChainHistory();
+    } else if (hasHistory && rows.getChainBytes() == 0) {
+      continueRewrite();
+    } else if (hasHistory || exceedsChainLimit(false)) {
+      startMerge();
+    } else if (batches.hasNext()) {
+      chainBatches();
+    } else if (!rows.getBase().isDurable()
+        || (plan.endsWithBase() && rows.getChainBytes() > 0 && hasFreeSpace())) {
+      startMerge();
+    } else {
+      return false;
     }
+    return true;
   }
 
-  private void loadCheckpointBlock() throws IOException {
-    CheckpointFile checkpoint = getCheckpoint(checkpointOffset);
-    if (reader == null) {
-      reader =
-          new CheckpointFile.Reader(runtime.files().openFile(checkpoint.getName()), checkpoint);
+  /** Returns false after an overflow, from which the next task starts again with a rewrite. */
+  private boolean tryChainHistory() throws IOException {
+    if (exceedsChainLimit(rows.getMemory().hasChainBacklog())) {
+      build.discardChains();
+      return false;
     }
-    try {
-      needsLoading = reader.readNextBlock(build.getRows());
-    } catch (MalformedDataException e) {
-      runtime.files().deletePath(checkpoint.getName());
-      throw e;
+    MergedFold current = openFold();
+    chainSink = chainSink == null ? rows.createChainSink() : chainSink;
+    foldSlice(current, chainSink);
+    if (current.isFinished()) {
+      endFold(current);
     }
-    if (!needsLoading) {
-      build.setOffset(checkpointOffset);
-      build.addFoldedCount(reader.getFoldedCount());
-      recordCheckpoint();
-    }
+    return true;
   }
 
-  private void foldHistorySlice() throws IOException {
-    if (fold == null) {
-      // A checkpoint can be written only between folds, so a capped replay takes fewer ranges.
-      long maxRecordCount =
-          job.computeMaxRecordCount(PROGRESS_CHECKPOINT_NANOS) / build.getCapWeight();
-      fold = new MergedFold(build, ranges, maxRecordCount, plan.evictionTime());
+  private void continueRewrite() throws IOException {
+    MergedFold current = openFold();
+    if (rewriter == null) {
+      boolean isDurable =
+          ranges.isEmpty()
+              ? !plan.endsWithBase()
+              : clock.getMonotonicNanos() - durableNanos > PROGRESS_BASE_NANOS;
+      rewriter = rows.startRewrite(current.getLastOffset(), isDurable);
     }
-    long recordCount =
-        fold.foldSlice(job.isCapped() ? job.getSliceRecordCount() : Integer.MAX_VALUE);
-    build.addFoldedCount(recordCount);
-    chargeRecords(recordCount);
-    if (fold.isFinished()) {
-      build.setOffset(fold.getLastOffset());
-      fold.close();
-      fold = null;
-      if (runtime.clock().getMonotonicNanos() - checkpointNanos > PROGRESS_CHECKPOINT_NANOS
-          && !ranges.isEmpty()) {
-        startCheckpoint(/* isTransient= */ false);
+    if (!current.isFinished()) {
+      foldSlice(current, rewriter);
+      return;
+    }
+    RowBase base = rewriter.tryFinishBase(rows.getFoldedCount());
+    if (base != null) {
+      try (Closeable _ = rewriter) {
+        rewriter = null;
+        replaceBase(base);
       }
+      endFold(current);
     }
   }
 
-  private void foldBatchSlice() {
+  private MergedFold openFold() {
+    if (fold == null) {
+      // Progress is saved only between folds, so a capped replay takes fewer ranges.
+      long maxRecordCount = job.computeMaxRecordCount(PROGRESS_BASE_NANOS) / build.getCapWeight();
+      fold = new MergedFold(rows.getProgram(), ranges, maxRecordCount, rows.getEvictionTime());
+    }
+    return fold;
+  }
+
+  private void foldSlice(MergedFold current, RowSink sink) throws IOException {
+    long recordCount =
+        current.foldSlice(sink, job.isCapped() ? job.getSliceRecordCount() : Integer.MAX_VALUE);
+    rows.addFoldedCount(recordCount);
+    chargeRecords(recordCount);
+  }
+
+  private void endFold(MergedFold finished) throws IOException {
+    build.setOffset(finished.getLastOffset());
+    fold = null;
+    chainSink = null;
+    finished.close();
+  }
+
+  private void chainBatches() {
     // Records in arrival order cost several times as much as records sorted by key.
     int remainingCount = job.getSliceRecordCount() / 2;
-    // Live batches are tiny. A loop that only decodes their headers overlaps the cache misses.
-    List<RecordBatch> sliceBatches = new ArrayList<>();
     do {
-      sliceBatches.add(batches.next());
-      remainingCount -= sliceBatches.getLast().recordCount();
+      RecordBatch batch = batches.next();
+      remainingCount -= batch.recordCount();
+      chargeRecords(build.foldBatch(batch, plan.evictionTime()));
     } while (remainingCount > 0 && batches.hasNext());
-    for (RecordBatch batch : sliceBatches) {
-      chargeRecords(build.projectBatch(batch, plan.evictionTime()));
+  }
+
+  private void startMerge() {
+    merge = rows.startMerge(build.getOffset(), /* compactsAllRows= */ false);
+  }
+
+  private void continueMerge(SlicedTask<RowBase> current) throws IOException {
+    RowBase base = current.runSlice();
+    if (base != null) {
+      merge = null;
+      replaceBase(base);
+      current.close();
     }
-    build.applyUpdates(plan.evictionTime());
+  }
+
+  private void replaceBase(RowBase base) {
+    rows.replaceBase(base);
+    durableNanos = base.isDurable() ? clock.getMonotonicNanos() : durableNanos;
+  }
+
+  /** Without space for a base, chains may take all the memory that the node allows them. */
+  private boolean exceedsChainLimit(boolean hasBacklog) throws IOException {
+    if (hasFreeSpace()) {
+      return rows.getChainBytes() > (hasBacklog ? 0 : plan.maxChainBytes());
+    }
+    RowMemory memory = rows.getMemory();
+    if (memory.getChainBytes() > memory.getMaxChainBytes()
+        || rows.getChainBytes() > LayeredRows.MAX_CHAIN_BYTES) {
+      throw new IOException(
+          "the updates exceed memory_limit, and the disk has no space for a base");
+    }
+    return false;
+  }
+
+  private boolean hasFreeSpace() {
+    return rows.getBase().getDirectory().hasFreeSpace();
   }
 
   private void chargeRecords(long recordCount) {
@@ -205,60 +235,5 @@ final class BuildTask implements SlicedTask<BuildTask.Result> {
     if (build.getOffset() <= plan.cappedThroughOffset()) {
       job.chargeRecords(recordCount * build.getCapWeight());
     }
-  }
-
-  private void startCheckpoint(boolean isTransient) throws IOException {
-    if (build.getOffset() > checkpointOffset) {
-      try {
-        writer =
-            new CheckpointFile.Writer(
-                runtime.files(), getCheckpoint(build.getOffset()), build, isTransient);
-        isWrittenTransient = isTransient;
-      } catch (IOException e) {
-        abandonCheckpoint(e);
-      }
-    }
-  }
-
-  private void writeCheckpointBlock(CheckpointFile.Writer checkpointWriter) throws IOException {
-    try {
-      if (checkpointWriter.writeNextBlock()) {
-        return;
-      }
-    } catch (IOException e) {
-      abandonCheckpoint(e);
-      return;
-    }
-    endCheckpoint();
-    recordCheckpoint();
-    DeleteCheckpointsTask.createForOlder(runtime.files(), getCheckpoint(checkpointOffset))
-        .runSlice();
-  }
-
-  private void recordCheckpoint() {
-    checkpointOffset = build.getOffset();
-    checkpointFoldedCount = build.getFoldedCount();
-    build.recordCheckpoint();
-  }
-
-  /** A checkpoint only saves time, so a full disk does not fail the build. */
-  private void abandonCheckpoint(IOException cause) throws IOException {
-    LOGGER.warn(
-        "partition {}: skipped a checkpoint of view {}: {}",
-        plan.partition(),
-        job.getViewId(),
-        cause.toString());
-    endCheckpoint();
-  }
-
-  private void endCheckpoint() throws IOException {
-    try (Closeable _ = writer) {
-      writer = null;
-      checkpointNanos = runtime.clock().getMonotonicNanos();
-    }
-  }
-
-  private CheckpointFile getCheckpoint(long offset) {
-    return new CheckpointFile(plan.partition(), job.getViewId(), offset);
   }
 }

@@ -1,17 +1,23 @@
 package io.freshpipe.core.view;
 
-import io.freshpipe.core.feature.RowBuilder;
+import io.freshpipe.core.feature.BlockProjector;
+import io.freshpipe.core.feature.RowState;
+import io.freshpipe.core.feature.RowWorkspace;
 import io.freshpipe.core.feature.ViewProgram;
 import io.freshpipe.core.history.KeyMerger;
 import io.freshpipe.core.history.RunScanner;
 import io.freshpipe.core.history.SegmentRange;
+import io.freshpipe.core.rowstore.RowSink;
+import io.freshpipe.protocol.ByteWriter;
 import java.io.Closeable;
 import java.io.IOException;
+import java.util.Collection;
 import java.util.Deque;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Folds all of a view's streams in some consecutive segment ranges, merged by key, so that each row
- * is decoded and encoded once for all of them. See journal/replay-roofline.md.
+ * Folds all of a program's streams in some consecutive segment ranges, merged by key, so that each
+ * row is decoded and encoded once for all of them. See journal/replay-roofline.md.
  */
 final class MergedFold implements Closeable {
   // The work of a slice, in units of the time to fold one record into a few features.
@@ -21,11 +27,20 @@ final class MergedFold implements Closeable {
   private static final int RUN_WORK = 3;
   private static final int ROW_BYTES_PER_WORK = 8;
 
+  /** Up to this many records cost less as encoded updates than as a fold. */
+  private static final int MAX_ENCODED_RECORD_COUNT = 8;
+
+  private final ViewProgram program;
   private final KeyMerger merger = new KeyMerger();
-  private final RowBuilder builder;
+  private final BlockProjector projector;
+  private final RowWorkspace workspace;
+  private final ByteWriter updates = new ByteWriter();
   private final int maxWork;
+  private @Nullable RowState row;
   private long lastOffset;
   private long reportedSkipCount;
+  // The current key's records in the current blocks, or 0 between two keys.
+  private int keyRecordCount;
   private boolean isInRow;
   private boolean isFinished;
 
@@ -34,11 +49,13 @@ final class MergedFold implements Closeable {
    *
    * @param maxRecordCount no further range is taken once this many records are reached
    */
-  MergedFold(ViewBuild build, Deque<SegmentRange> ranges, long maxRecordCount, long evictionTime) {
-    ViewProgram program = build.getProgram();
+  MergedFold(
+      ViewProgram program, Deque<SegmentRange> ranges, long maxRecordCount, long evictionTime) {
+    this.program = program;
     int entityId = program.getDefinition().entityId();
     int[] streamIds = program.getStreamIds();
-    builder = build.getRows().createBuilder(evictionTime);
+    projector = new BlockProjector(program, evictionTime);
+    workspace = program.acquireWorkspace();
     maxWork =
         SLICE_WORK / Math.ceilDiv(program.getDefinition().features().size(), FEATURES_PER_WORK);
     int sectionCount = 0;
@@ -51,13 +68,24 @@ final class MergedFold implements Closeable {
         recordCount += range.getRecordCount(streamId, entityId);
         int[] fieldIndexes = program.getFieldIndexes(streamId, maxEventTime, evictionTime);
         long minEventTime = program.computeMinEventTime(streamId, evictionTime);
-        builder.addSource(
+        projector.addSource(
             streamId, merger.addSection(range, streamId, entityId, fieldIndexes, minEventTime));
         sectionCount++;
       }
     } while (!ranges.isEmpty()
         && sectionCount + streamIds.length <= KeyMerger.MAX_SECTION_COUNT
         && recordCount < maxRecordCount);
+  }
+
+  /** Returns the number of a program's input records in {@code ranges}. */
+  static long countInputs(ViewProgram program, Collection<SegmentRange> ranges) {
+    long inputCount = 0;
+    for (int streamId : program.getStreamIds()) {
+      for (SegmentRange range : ranges) {
+        inputCount += range.getRecordCount(streamId, program.getDefinition().entityId());
+      }
+    }
+    return inputCount;
   }
 
   /** Returns the offset that the rows are at once the fold is finished. */
@@ -70,36 +98,34 @@ final class MergedFold implements Closeable {
   }
 
   /**
-   * Folds runs until it has {@code maxCount} records. Returns their number plus that of skipped
-   * records.
+   * Passes runs to {@code sink} until it has {@code maxCount} records. Returns their number plus
+   * that of skipped records.
    */
-  long foldSlice(int maxCount) throws IOException {
+  long foldSlice(RowSink sink, int maxCount) throws IOException {
     if (merger.startNextSection()) {
       long previousCount = reportedSkipCount;
       reportedSkipCount = merger.getSkippedRecordCount();
       return reportedSkipCount - previousCount;
     }
     int recordCount = 0;
-    for (int work = 0; work < maxWork && recordCount < maxCount && !isFinished; ) {
-      if (!isInRow) {
-        beginRow();
-        continue;
-      }
+    for (int work = 0;
+        work < maxWork && recordCount < maxCount && (isInRow || tryBeginRow(sink)); ) {
       RunScanner run = merger.nextRun();
       if (run == null) {
-        work += ROW_WORK + builder.endRow() / ROW_BYTES_PER_WORK;
+        work += ROW_WORK + sink.endRow() / ROW_BYTES_PER_WORK;
         isInRow = false;
+        keyRecordCount = 0;
+        row = null;
         continue;
       }
       if (run.isInNewBlock()) {
-        builder.projectBlock(run.getIndex(), run);
+        projector.projectBlock(run.getIndex(), run);
         work += run.getRecordCount();
       }
-      builder.addRun(run.getIndex(), run.getRunStart(), run.getRunEnd());
+      addRun(run, sink);
       recordCount += run.getRunEnd() - run.getRunStart();
       work += RUN_WORK + run.getRunEnd() - run.getRunStart();
     }
-    builder.updateAccounting();
     return recordCount;
   }
 
@@ -108,14 +134,31 @@ final class MergedFold implements Closeable {
     merger.close();
   }
 
-  private void beginRow() {
-    int recordCount = merger.nextKey();
-    isInRow = recordCount > 0;
-    if (isInRow) {
-      builder.beginRow(merger.getKey(), recordCount);
-    } else {
-      builder.finish();
+  private boolean tryBeginRow(RowSink sink) throws IOException {
+    keyRecordCount = keyRecordCount == 0 ? merger.nextKey() : keyRecordCount;
+    if (keyRecordCount == 0) {
+      program.releaseWorkspace(workspace);
       isFinished = true;
+      return false;
+    }
+    isInRow = sink.tryBeginRow(merger.getKey().getArray(), merger.getKey().getSize());
+    return isInRow;
+  }
+
+  private void addRun(RunScanner run, RowSink sink) {
+    int start = run.getRunStart();
+    int end = run.getRunEnd();
+    if (row == null && Math.max(keyRecordCount, end - start) > MAX_ENCODED_RECORD_COUNT) {
+      row = sink.openRow();
+    }
+    if (row != null) {
+      projector.foldRun(run.getIndex(), start, end, row, workspace);
+      return;
+    }
+    updates.truncate(0);
+    projector.encodeRun(run.getIndex(), start, end, updates);
+    if (updates.getSize() > 0) {
+      sink.addUpdates(updates.getArray(), updates.getSize());
     }
   }
 }

@@ -16,7 +16,7 @@ final class PeerBuild {
   /** A builder is slow if it needs this many times as long as a local fold. */
   private static final int SLOW_FACTOR = 2;
 
-  /** The share of a build that is always taken to be left, for its checkpoint. */
+  /** The share of a build that is always taken to be left, for its base. */
   private static final double MIN_REMAINING_SHARE = 0.1;
 
   private final int peerId;
@@ -51,7 +51,7 @@ final class PeerBuild {
     return nowNanos - receivedNanos > STATUS_TIMEOUT_NANOS;
   }
 
-  /** Returns whether the peer's fold, or the copy of its checkpoint, is not worth waiting for. */
+  /** Returns whether the peer's fold, or the copy of its base, is not worth waiting for. */
   boolean isSlow() {
     return isSlow;
   }
@@ -91,10 +91,10 @@ final class PeerBuild {
     }
   }
 
-  /** Returns whether the peer has a checkpoint after {@code offset} that has not just failed. */
-  boolean hasCheckpointAfter(long offset, long nowNanos) {
-    return status.checkpointOffset() > offset
-        && (status.checkpointOffset() != failedOffset || nowNanos >= copyRetryNanos);
+  /** Returns whether the peer has a base after {@code offset} that has not just failed. */
+  boolean hasBaseAfter(long offset, long nowNanos) {
+    return status.baseOffset() > offset
+        && (status.baseOffset() != failedOffset || nowNanos >= copyRetryNanos);
   }
 
   void recordCopyFailure(long offset, long nowNanos) {

@@ -3,7 +3,6 @@ package io.freshpipe.core.view;
 import io.freshpipe.core.admission.JobThrottle;
 import io.freshpipe.core.admission.PermitBucket;
 import io.freshpipe.core.feature.ViewProgram;
-import io.freshpipe.core.partition.ResourceLimits;
 import io.freshpipe.core.runtime.WorkClass;
 import io.freshpipe.protocol.catalog.ViewState;
 import java.util.HashMap;
@@ -24,7 +23,7 @@ final class ReplayJob implements JobThrottle {
 
   private final int viewId;
   private volatile @Nullable ViewProgram program;
-  private final ResourceLimits limits;
+
   private final PermitBucket rateLimit = new PermitBucket(RATE_BURST_NANOS);
   private final LongAdder foldedCount = new LongAdder();
   private volatile ViewState state = ViewState.REPLAYING;
@@ -32,17 +31,16 @@ final class ReplayJob implements JobThrottle {
   // The rest belongs to the event loop.
   private final Map<Integer, Integer> copyCountsByPeer = new HashMap<>();
   private double inputShare;
+  private boolean isActive;
   private int activeBuildCount;
   private int sharedFoldCount;
   private long measuredRecordCount;
   private long measuredNanos;
   private boolean isShipping = true;
   private boolean hasSlack = true;
-  private @Nullable String failure;
 
-  ReplayJob(int viewId, ResourceLimits limits) {
+  ReplayJob(int viewId) {
     this.viewId = viewId;
-    this.limits = limits;
   }
 
   boolean isCompiled() {
@@ -63,6 +61,15 @@ final class ReplayJob implements JobThrottle {
 
   ViewState getState() {
     return state;
+  }
+
+  /** Returns whether an active version reads the rows. */
+  boolean isActive() {
+    return isActive;
+  }
+
+  void setActive(boolean isActive) {
+    this.isActive = isActive;
   }
 
   boolean isPaused() {
@@ -110,7 +117,7 @@ final class ReplayJob implements JobThrottle {
     return isCapped() ? (long) (maxRecordsPerSecond * nanos / 1e9) : Long.MAX_VALUE;
   }
 
-  /** Returns how many input records tasks have folded here, and not loaded from a checkpoint. */
+  /** Returns how many input records tasks have folded here, and not loaded from a base. */
   long getFoldedCount() {
     return foldedCount.sum();
   }
@@ -127,7 +134,7 @@ final class ReplayJob implements JobThrottle {
 
   @Override
   public synchronized long computeWaitNanos(long nowNanos) {
-    if (state == ViewState.PAUSED || limits.isUnderRowMemoryPressure()) {
+    if (state == ViewState.PAUSED) {
       return HOLD_NANOS;
     }
     double rate = maxRecordsPerSecond;
@@ -155,7 +162,7 @@ final class ReplayJob implements JobThrottle {
   /**
    * Records a finished fold for the peers.
    *
-   * @param isShipped whether it ended with a checkpoint for them
+   * @param isShipped whether it ended with a base for them
    */
   void recordSharedFold(long recordCount, long elapsedNanos, boolean isShipped) {
     // Earlier folds count less and less, since the load and the rate cap change.
@@ -199,13 +206,5 @@ final class ReplayJob implements JobThrottle {
 
   void addCopies(int peerId, int delta) {
     copyCountsByPeer.merge(peerId, delta, (count, _) -> count + delta == 0 ? null : count + delta);
-  }
-
-  @Nullable String getFailure() {
-    return failure;
-  }
-
-  void setFailure(@Nullable String reason) {
-    failure = reason;
   }
 }

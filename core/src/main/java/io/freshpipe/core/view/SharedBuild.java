@@ -2,6 +2,9 @@ package io.freshpipe.core.view;
 
 import io.freshpipe.core.partition.PartitionHost;
 import io.freshpipe.core.partition.PartitionLog;
+import io.freshpipe.core.rowstore.BaseDirectory;
+import io.freshpipe.core.rowstore.CopyBaseTask;
+import io.freshpipe.core.rowstore.RowBase;
 import io.freshpipe.core.runtime.TaskExecutor;
 import io.freshpipe.core.runtime.WorkClass;
 import io.freshpipe.core.view.BuildStatus.Phase;
@@ -15,8 +18,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * One replica's part in folding a partition's history only once: it exchanges {@link BuildStatus}es
- * with its peers, says whether to fold or to wait, and copies their checkpoints. No replica holds a
- * lock on the work, so each can always fold by itself. See journal/fold-once.md.
+ * with its peers, says whether to fold or to wait, and copies their bases. No replica holds a lock
+ * on the work, so each can always fold by itself. See journal/fold-once.md.
  */
 final class SharedBuild {
   private static final Logger LOGGER = LoggerFactory.getLogger(SharedBuild.class);
@@ -34,15 +37,15 @@ final class SharedBuild {
   private final long createdNanos;
   private Phase sentPhase = Phase.WAITING;
   private long statusDeadlineNanos;
-  private long rejectedOffset;
+
   private @Nullable Copy copy;
 
   private record Copy(int peerId, TaskExecutor.Handle task) {}
 
   @FunctionalInterface
   interface CopyListener {
-    /** Receives the offset of the copied checkpoint, or 0 after a failure. */
-    void onCopyEnded(long offset, boolean isTransient);
+    /** Takes over the copied base, or receives null after a failure. */
+    void onCopyEnded(@Nullable RowBase base);
   }
 
   SharedBuild(
@@ -97,10 +100,10 @@ final class SharedBuild {
     }
   }
 
-  /** Returns how a fold after {@code checkpointOffset} ranks, or null to wait for a peer. */
-  @Nullable BuildPriority selectPriority(long checkpointOffset) {
+  /** Returns how a fold after {@code baseOffset} ranks, or null to wait for a peer. */
+  @Nullable BuildPriority selectPriority(long baseOffset) {
     Predicate<PeerBuild> isOffering =
-        peer -> peer.isInPhase(Phase.BUILT) && hasNewerCheckpoint(peer, checkpointOffset);
+        peer -> peer.isInPhase(Phase.BUILT) && hasNewerBase(peer, baseOffset);
     if (hasPeer(peer -> peer.isInPhase(Phase.BUILT)) && !hasPeer(isOffering)) {
       return BuildPriority.LOCAL;
     }
@@ -139,9 +142,7 @@ final class SharedBuild {
     long count = 0;
     for (PeerBuild peer : peers.values()) {
       boolean isSupplier =
-          peer.isInPhase(Phase.FOLDING)
-              ? job.isShipping()
-              : peer.getStatus().checkpointOffset() > 0;
+          peer.isInPhase(Phase.FOLDING) ? job.isShipping() : peer.getStatus().baseOffset() > 0;
       count = isSupplier ? Math.max(count, peer.getStatus().foldedCount()) : count;
     }
     return count;
@@ -160,42 +161,30 @@ final class SharedBuild {
   }
 
   /**
-   * Starts to copy a peer's checkpoint, if one saves enough work.
+   * Starts to copy a peer's base, if one saves enough work.
    *
-   * @param checkpointOffset that of the newest local checkpoint
+   * @param isFolding whether the copy would replace a running fold
    * @param appliedOffset the local index's offset; only a part of the local log is ever copied
    * @param totalCount the estimated number of the view's input records in the partition
-   * @param runningBuild the local fold that the copy would replace, if any
    */
   void startCopyIfCheaper(
-      long checkpointOffset,
-      long appliedOffset,
-      long totalCount,
-      @Nullable ViewBuild runningBuild) {
+      ViewBuild.Progress local, boolean isFolding, long appliedOffset, long totalCount) {
     if (job.isPaused() || !job.hasSlack()) {
       return;
     }
     double recordsPerOffset = (double) totalCount / Math.max(1, appliedOffset);
-    long localCount =
-        Math.max(
-            (long) (checkpointOffset * recordsPerOffset),
-            runningBuild == null ? 0 : runningBuild.getFoldedCount());
+    long baseOffset = local.baseOffset();
+    long localCount = Math.max((long) (baseOffset * recordsPerOffset), local.foldedCount());
     for (PeerBuild peer : peers.values()) {
-      long offset = peer.getStatus().checkpointOffset();
+      long offset = peer.getStatus().baseOffset();
       if (copy == null
           && offset <= appliedOffset
-          && hasNewerCheckpoint(peer, checkpointOffset)
+          && hasNewerBase(peer, baseOffset)
           && job.canStartCopy(peer.getPeerId())
-          && shouldCopy(
-              peer, (long) (offset * recordsPerOffset) - localCount, runningBuild != null)) {
-        startCopy(peer, checkpointOffset == 0 && !shouldKeep(peer.getStatus()));
+          && shouldCopy(peer, (long) (offset * recordsPerOffset) - localCount, isFolding)) {
+        startCopy(peer);
       }
     }
-  }
-
-  /** Copies no further checkpoint up to {@code offset}, since one could not be loaded. */
-  void rejectCheckpoint(long offset) {
-    rejectedOffset = Math.max(rejectedOffset, offset);
   }
 
   void cancelCopy() {
@@ -211,31 +200,31 @@ final class SharedBuild {
     peers.clear();
   }
 
-  private boolean hasNewerCheckpoint(PeerBuild peer, long checkpointOffset) {
-    return peer.hasCheckpointAfter(Math.max(checkpointOffset, rejectedOffset), host.getNowNanos());
+  private boolean hasNewerBase(PeerBuild peer, long baseOffset) {
+    return peer.hasBaseAfter(baseOffset, host.getNowNanos());
   }
 
   private boolean shouldCopy(PeerBuild peer, long gainedCount, boolean isFolding) {
-    long minRecords = host.getLimits().getTuning().minCheckpointRecords();
-    long rowBytes = peer.getStatus().rowBytes();
+    long minRecords = host.getLimits().getTuning().minCopiedRecords();
+    long baseBytes = peer.getStatus().baseBytes();
     if (peer.isInPhase(Phase.BUILT)) {
-      return !isFolding
-          || CheckpointCosts.shouldTransferCheckpoint(gainedCount, rowBytes, minRecords);
+      return !isFolding || BaseCosts.shouldTransferBase(gainedCount, baseBytes, minRecords);
     }
-    return !isFolding && CheckpointCosts.shouldCopyAsStandby(gainedCount, rowBytes, minRecords);
+    return !isFolding && BaseCosts.shouldCopyAsStandby(gainedCount, baseBytes, minRecords);
   }
 
-  private boolean shouldKeep(BuildStatus status) {
-    return job.isCapped()
-        || CheckpointCosts.shouldWrite(
-            status.checkpointOffset(),
-            status.rowBytes(),
-            host.getLimits().getTuning().minCheckpointRecords());
-  }
-
-  private void startCopy(PeerBuild peer, boolean isTransient) {
-    long offset = peer.getStatus().checkpointOffset();
-    CheckpointFile file = new CheckpointFile(log.getGroup().getGroupId(), job.getViewId(), offset);
+  private void startCopy(PeerBuild peer) {
+    long offset = peer.getStatus().baseOffset();
+    BaseDirectory directory =
+        BaseDirectory.forReplica(host.getRuntime().files(), log.getGroup().getGroupId());
+    CopyBaseTask work =
+        new CopyBaseTask(
+            host.getRuntime().remoteFiles(),
+            peer.getPeerId(),
+            directory,
+            job.getViewId(),
+            offset,
+            host.getRowStores().getMemory());
     if (!peer.isInPhase(Phase.FOLDING)) {
       peer.resetSample(host.getNowNanos());
     }
@@ -246,20 +235,20 @@ final class SharedBuild {
             .submitTask(
                 WorkClass.REPLAY_COPY,
                 job.getViewId(),
-                new CopyCheckpointTask(host.getRuntime(), peer.getPeerId(), file, isTransient),
-                _ -> {
+                work,
+                base -> {
                   endCopy();
-                  copyListener.onCopyEnded(offset, isTransient);
+                  copyListener.onCopyEnded(base);
                 },
                 failure -> {
                   LOGGER.info(
                       "could not copy {} from node {}: {}",
-                      file.getName(),
+                      directory.getFileName(job.getViewId(), offset),
                       peer.getPeerId(),
                       failure.toString());
                   peer.recordCopyFailure(offset, host.getNowNanos());
                   endCopy();
-                  copyListener.onCopyEnded(0, false);
+                  copyListener.onCopyEnded(null);
                 });
     copy = new Copy(peer.getPeerId(), task);
   }

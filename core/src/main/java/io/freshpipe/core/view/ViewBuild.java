@@ -1,47 +1,44 @@
 package io.freshpipe.core.view;
 
 import io.freshpipe.core.feature.UpdateBatch;
-import io.freshpipe.core.feature.ViewProgram;
-import io.freshpipe.core.feature.ViewRows;
 import io.freshpipe.core.processor.ViewProjection;
+import io.freshpipe.core.rowstore.LayeredRows;
+import io.freshpipe.core.rowstore.RowBase;
 import io.freshpipe.protocol.record.RecordBatch;
 import io.freshpipe.protocol.record.RecordCursor;
 
 /**
- * One view version's rows in one partition while they are off the live path: the fold of the log up
- * to an offset. One task at a time owns it; the event loop may use the volatile fields.
+ * One program's rows in one partition while they are off the live path: the fold of the log up to
+ * an offset. One task at a time owns it; the event loop may use the volatile fields.
  */
 final class ViewBuild implements AutoCloseable {
-  private final ViewProgram program;
   private final ViewProjection projection;
-  private final ViewRows rows;
+  private final LayeredRows rows;
   private final UpdateBatch updates = new UpdateBatch();
   private final RecordCursor cursor = new RecordCursor();
   private long offset;
-  private volatile long foldedCount;
-  private volatile Checkpoint checkpoint = new Checkpoint(0, 0);
+  private boolean hasOverflowedChains;
+  private volatile Progress progress = Progress.NONE;
   private volatile int capWeight = 1;
 
-  /** A checkpoint on disk, and the memory that its rows take. */
-  record Checkpoint(long offset, long rowBytes) {}
-
-  ViewBuild(ViewProgram program, ViewRows rows, long offset, long foldedCount) {
-    this.program = program;
-    this.projection = new ViewProjection(program);
-    this.rows = rows;
-    this.offset = offset;
-    this.foldedCount = foldedCount;
+  /** The number of input records in the rows, and the newest base on disk. */
+  record Progress(long foldedCount, long baseOffset, long baseBytes) {
+    static final Progress NONE = new Progress(0, 0, 0);
   }
 
-  ViewProgram getProgram() {
-    return program;
+  /** Takes over {@code rows}, which are at {@code offset}. */
+  ViewBuild(LayeredRows rows, long offset) {
+    this.projection = new ViewProjection(rows.getProgram());
+    this.rows = rows;
+    this.offset = offset;
+    publishProgress();
   }
 
   ViewProjection getProjection() {
     return projection;
   }
 
-  ViewRows getRows() {
+  LayeredRows getRows() {
     return rows;
   }
 
@@ -54,24 +51,18 @@ final class ViewBuild implements AutoCloseable {
     offset = newOffset;
   }
 
-  /** Returns how many of the view's input records the rows account for. */
-  long getFoldedCount() {
-    return foldedCount;
+  Progress getProgress() {
+    return progress;
   }
 
-  @SuppressWarnings("NonAtomicVolatileUpdate") // Only the owner writes.
-  void addFoldedCount(long recordCount) {
-    foldedCount += recordCount;
-  }
-
-  /** Returns the newest checkpoint that the rows were loaded from or written to. */
-  Checkpoint getCheckpoint() {
-    return checkpoint;
-  }
-
-  /** Records that the rows equal a checkpoint on disk. */
-  void recordCheckpoint() {
-    checkpoint = new Checkpoint(offset, rows.getMemoryBytes());
+  /** Makes the current state of the rows visible in {@link #getProgress}. */
+  void publishProgress() {
+    RowBase base = rows.getBase();
+    Progress previous = progress;
+    progress =
+        base.isDurable()
+            ? new Progress(rows.getFoldedCount(), base.getOffset(), base.getSizeBytes())
+            : new Progress(rows.getFoldedCount(), previous.baseOffset(), previous.baseBytes());
   }
 
   /** Returns how many times each folded record counts against the rate cap. */
@@ -83,33 +74,31 @@ final class ViewBuild implements AutoCloseable {
     this.capWeight = capWeight;
   }
 
-  /** Folds the batch that follows the offset, and returns the number of inputs in it. */
-  int foldBatch(RecordBatch batch, long evictionTime) {
-    int inputCount = projectBatch(batch, evictionTime);
-    applyUpdates(evictionTime);
-    return inputCount;
+  /** Returns whether history has turned out too large for chains. */
+  boolean hasOverflowedChains() {
+    return hasOverflowedChains;
   }
 
-  /**
-   * Does the first half of {@link #foldBatch}. Applying many small batches at once lets the cache
-   * misses of their rows overlap.
-   */
-  int projectBatch(RecordBatch batch, long evictionTime) {
+  /** Returns to the base's offset, because the chains have grown too large. */
+  void discardChains() {
+    rows.discardUpdates();
+    offset = rows.getBase().getOffset();
+    hasOverflowedChains = true;
+  }
+
+  /** Appends the batch that follows the offset to the chains, and returns its number of inputs. */
+  int foldBatch(RecordBatch batch, long evictionTime) {
     if (batch.firstOffset() != offset + 1) {
       throw new IllegalStateException(
           "batch at offset " + batch.firstOffset() + " does not follow offset " + offset);
     }
     projection.getProjector().setEvictionTime(evictionTime);
     int inputCount = projection.projectBatch(batch, cursor, updates);
-    addFoldedCount(inputCount);
+    rows.applyUpdates(updates, evictionTime);
+    rows.addFoldedCount(inputCount - updates.getUpdateCount());
+    updates.clear();
     offset = batch.getLastOffset();
     return inputCount;
-  }
-
-  /** Applies the batches that {@link #projectBatch} has taken. */
-  void applyUpdates(long evictionTime) {
-    rows.applyUpdates(updates, evictionTime);
-    updates.clear();
   }
 
   @Override

@@ -3,10 +3,11 @@ package io.freshpipe.core.view;
 import io.freshpipe.core.control.NodeReport;
 import io.freshpipe.core.feature.ViewProgram;
 import io.freshpipe.core.partition.PartitionHost;
+import io.freshpipe.core.rowstore.BaseDirectory;
+import io.freshpipe.core.rowstore.LiveRows;
 import io.freshpipe.core.runtime.SlicedTask;
-import io.freshpipe.core.runtime.WorkClass;
 import io.freshpipe.protocol.catalog.Catalog;
-import io.freshpipe.protocol.catalog.ViewEntry;
+import io.freshpipe.protocol.catalog.FeatureGroup;
 import io.freshpipe.protocol.catalog.ViewState;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -19,18 +20,16 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** Keeps every view version of the catalog built on every replica of a node. */
 public final class ViewManager {
-  private static final Logger LOGGER = LoggerFactory.getLogger(ViewManager.class);
   private static final int MAX_REPLICAS_FOR_IMMEDIATE_PASS = 256;
   private static final Comparator<Candidate> START_ORDER =
       Comparator.comparing(Candidate::priority).thenComparingLong(Candidate::getSizeRank);
 
   private final PartitionHost host;
   private final BuildStatus.Sender sender;
+  private final ViewPrograms programs;
   private final int maxBuildCount;
   private final Map<Integer, PartitionStages> partitions = new LinkedHashMap<>();
   private final Map<Integer, LocalView> views = new TreeMap<>();
@@ -52,17 +51,21 @@ public final class ViewManager {
     }
   }
 
-  public ViewManager(PartitionHost host, BuildStatus.Sender sender, int workerCount) {
+  public ViewManager(PartitionHost host, BuildStatus.Sender sender, int maxBuildCount) {
     this.host = host;
     this.sender = sender;
-    // One more than the workers, so that none idles during a hand-over.
-    this.maxBuildCount = workerCount + 1;
+    this.maxBuildCount = maxBuildCount;
+    programs = new ViewPrograms(host, this::startBuilds);
+  }
+
+  public ViewPrograms getPrograms() {
+    return programs;
   }
 
   public void addPartition(PartitionStages stages) {
     partitions.put(stages.partition(), stages);
     views.values().forEach(view -> addReplica(view, stages));
-    deleteObsoleteCheckpoints(host, stages.partition());
+    deleteObsoleteBases(stages.partition());
   }
 
   public void removePartition(int partition) {
@@ -74,9 +77,10 @@ public final class ViewManager {
 
   /** Starts and stops view versions to match the host's catalog. */
   public void applyCatalog() {
+    programs.applyCatalog();
     Catalog catalog = host.getCatalog();
     List<Integer> removedIds =
-        views.keySet().stream().filter(viewId -> !isBuilt(catalog.findView(viewId))).toList();
+        views.keySet().stream().filter(viewId -> !isBuilt(catalog.findGroup(viewId))).toList();
     for (int viewId : removedIds) {
       Objects.requireNonNull(views.remove(viewId))
           .replicas()
@@ -85,16 +89,13 @@ public final class ViewManager {
       host.getScheduler().setReplayThrottle(viewId, null);
     }
     if (!removedIds.isEmpty()) {
-      partitions.keySet().forEach(partition -> deleteObsoleteCheckpoints(host, partition));
+      partitions.keySet().forEach(partition -> deleteObsoleteBases(partition));
     }
-    for (ViewEntry entry : catalog.views()) {
+    for (FeatureGroup entry : catalog.groups()) {
       if (isBuilt(entry)) {
-        LocalView view =
-            views.computeIfAbsent(entry.definition().id(), _ -> createView(entry, catalog));
+        LocalView view = views.computeIfAbsent(entry.definition().id(), this::createView);
         updateJob(view, entry);
-        if (entry.state() == ViewState.READY) {
-          view.job().setFailure(null);
-        }
+
         continueBuilds(view);
       }
     }
@@ -110,7 +111,7 @@ public final class ViewManager {
     totalEventCounts.forEach(
         (viewId, totalCount) -> {
           LocalView view = views.get(viewId);
-          ViewEntry entry = host.getCatalog().findView(viewId);
+          FeatureGroup entry = host.getCatalog().findGroup(viewId);
           if (view != null && entry != null && view.job().isCapped() && totalCount > 0) {
             long localCount = 0;
             for (ViewReplica replica : view.replicas().values()) {
@@ -122,27 +123,13 @@ public final class ViewManager {
         });
   }
 
-  /** Starts the builds and the checkpoint that are due. Called every 100 to 500 ms. */
+  /** Starts the builds that are due. Called every 100 to 500 ms. */
   public void runHousekeeping(boolean hasSlack) {
-    if (host.getLimits().isRowMemoryCritical()) {
-      releaseNewestReplay();
-    }
+
     for (LocalView view : views.values()) {
       view.job().setHasSlack(hasSlack);
-      view.replicas().values().forEach(ViewReplica::measurePeers);
+      view.replicas().values().forEach(ViewReplica::runHousekeeping);
       continueBuilds(view);
-    }
-    for (LocalView view : views.values()) {
-      if (view.replicas().values().stream().anyMatch(ViewReplica::isCheckpointing)) {
-        return;
-      }
-    }
-    for (LocalView view : views.values()) {
-      for (ViewReplica replica : view.replicas().values()) {
-        if (replica.startCheckpointIfDue()) {
-          return;
-        }
-      }
     }
   }
 
@@ -197,12 +184,29 @@ public final class ViewManager {
     return offset;
   }
 
-  /**
-   * Returns a repeatable task that deletes a partition's checkpoints beyond {@code afterOffset}.
-   */
-  public SlicedTask<?> createCheckpointDeletion(int partition, long afterOffset) {
-    return new DeleteCheckpointsTask(
-        host.getRuntime().files(), partition, file -> file.offset() > afterOffset);
+  /** Returns a repeatable task that deletes a partition's bases beyond {@code afterOffset}. */
+  public SlicedTask<?> createBaseDeletion(int partition, long afterOffset) {
+    return getDirectory(partition).createDeletion(file -> file.offset() > afterOffset);
+  }
+
+  /** Returns a program's progress in a partition, or null if the node does not build it. */
+  public NodeReport.@Nullable ViewPartition findReport(int viewId, int partition) {
+    LocalView view = views.get(viewId);
+    return view == null ? null : getReplica(view, partition).createReport();
+  }
+
+  /** Returns a program's rows if they are live, and its replay is not paused. */
+  public @Nullable LiveRows findExportableRows(int viewId, int partition) {
+    LocalView view = views.get(viewId);
+    return view == null || view.job().isPaused()
+        ? null
+        : getReplica(view, partition).findLiveRows();
+  }
+
+  /** Returns what holds a program's replay back on this node, or null. */
+  public @Nullable String findThrottleReason(int viewId, @Nullable String admissionThrottleReason) {
+    LocalView view = views.get(viewId);
+    return view == null ? null : findThrottleReason(view, admissionThrottleReason);
   }
 
   /** Describes each version's progress, with what the admission controller says holds it back. */
@@ -217,7 +221,7 @@ public final class ViewManager {
                   view.job().getViewId(),
                   reports,
                   isBuilt ? null : findThrottleReason(view, admissionThrottleReason),
-                  view.job().getFailure());
+                  programs.findFailure(view.job().getViewId()));
             })
         .toList();
   }
@@ -228,8 +232,8 @@ public final class ViewManager {
     if (job.getState() != ViewState.REPLAYING) {
       return null;
     }
-    if (host.getLimits().isUnderRowMemoryPressure()) {
-      return "free memory is down to the reserve for live traffic";
+    if (!BaseDirectory.hasFreeSpace(host.getRuntime().files())) {
+      return BaseDirectory.NO_SPACE_REASON;
     }
     if (admissionThrottleReason != null) {
       return admissionThrottleReason;
@@ -238,7 +242,7 @@ public final class ViewManager {
       return job.isCapped() ? "the rate cap" : null;
     }
     if (job.hasCopies()) {
-      return "copying checkpoints from other replicas";
+      return "copying bases from other replicas";
     }
     // The peer that folds gives the reason, if there is one.
     return view.replicas().values().stream().anyMatch(ViewReplica::isWaitingForPeer)
@@ -247,32 +251,30 @@ public final class ViewManager {
   }
 
   /** Every replica may fold its partition's events, and the cap counts each event once. */
-  private void updateJob(LocalView view, ViewEntry entry) {
+  private void updateJob(LocalView view, FeatureGroup entry) {
     ReplayJob job = view.job();
     double share =
         job.getInputShare() > 0
             ? job.getInputShare()
             : (double) partitions.size() / host.getPartitionCount();
+    job.setActive(entry.active());
     job.update(entry.state(), entry.maxReplayRate() * share);
   }
 
-  private LocalView createView(ViewEntry entry, Catalog catalog) {
-    ReplayJob job = new ReplayJob(entry.definition().id(), host.getLimits());
+  private LocalView createView(int viewId) {
+    ReplayJob job = new ReplayJob(viewId);
     host.getScheduler().setReplayThrottle(job.getViewId(), job);
     LocalView view = new LocalView(job, new LinkedHashMap<>());
     partitions.values().forEach(stages -> addReplica(view, stages));
-    // Compiling takes about 10 ms for each expression, too long for the event loop.
-    host.getScheduler()
-        .submitTask(
-            WorkClass.RECOVERY,
-            job.getViewId(),
-            () -> ViewProgram.compile(entry.definition(), catalog),
-            program -> {
-              job.setProgram(program);
-              continueBuilds(view);
-            },
-            failure -> job.setFailure("the view does not compile: " + failure));
     return view;
+  }
+
+  private void startBuilds(ViewProgram program) {
+    LocalView view = views.get(program.getDefinition().id());
+    if (view != null) {
+      view.job().setProgram(program);
+      continueBuilds(view);
+    }
   }
 
   private void addReplica(LocalView view, PartitionStages stages) {
@@ -296,7 +298,7 @@ public final class ViewManager {
 
   private void continueBuilds(LocalView view) {
     ReplayJob job = view.job();
-    if (!job.isCompiled() || job.getFailure() != null || !views.containsKey(job.getViewId())) {
+    if (!job.isCompiled() || !views.containsKey(job.getViewId())) {
       return;
     }
     // The replicas divide a replay evenly only if each node chooses among all of its partitions.
@@ -328,31 +330,22 @@ public final class ViewManager {
         && view.replicas().values().stream().anyMatch(ViewReplica::isLocating);
   }
 
-  private void releaseNewestReplay() {
-    for (LocalView view : List.copyOf(views.values()).reversed()) {
-      if (view.job().getState() != ViewState.READY && view.job().getFailure() == null) {
-        view.job()
-            .setFailure(
-                "the node needs the replay's memory for live traffic; raise memory_limit, add nodes or drop a version");
-        LOGGER.warn("view {}: {}", view.job().getViewId(), view.job().getFailure());
-        view.replicas().values().forEach(ViewReplica::release);
-        return;
-      }
-    }
-  }
-
-  static void deleteObsoleteCheckpoints(PartitionHost host, int partition) {
+  private void deleteObsoleteBases(int partition) {
     Catalog catalog = host.getCatalog();
-    // A view id beyond the catalog's belongs to metadata that this node has yet to learn again.
-    new DeleteCheckpointsTask(
-            host.getRuntime().files(),
-            partition,
+    // An id beyond the catalog's belongs to metadata that this node has yet to learn again.
+    getDirectory(partition)
+        .submitDeletion(
+            host.getScheduler(),
             file ->
-                file.viewId() < catalog.nextViewId() && !isBuilt(catalog.findView(file.viewId())))
-        .submitTo(host);
+                file.programId() < catalog.nextViewId()
+                    && !isBuilt(catalog.findGroup(file.programId())));
   }
 
-  static boolean isBuilt(@Nullable ViewEntry entry) {
+  private BaseDirectory getDirectory(int partition) {
+    return BaseDirectory.forReplica(host.getRuntime().files(), partition);
+  }
+
+  static boolean isBuilt(@Nullable FeatureGroup entry) {
     return entry != null && entry.state() != ViewState.FAILED;
   }
 

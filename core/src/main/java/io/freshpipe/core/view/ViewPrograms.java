@@ -4,21 +4,25 @@ import io.freshpipe.core.feature.ViewProgram;
 import io.freshpipe.core.partition.PartitionHost;
 import io.freshpipe.core.runtime.WorkClass;
 import io.freshpipe.protocol.catalog.Catalog;
-import io.freshpipe.protocol.catalog.ViewEntry;
+import io.freshpipe.protocol.catalog.FeatureGroup;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** The compiled program of each view version that is built, compiled off the event loop. */
 public final class ViewPrograms {
   private final PartitionHost host;
+  private final Consumer<ViewProgram> onCompiled;
   private final Map<Integer, ViewProgram> programs = new HashMap<>();
   private final Map<Integer, String> failures = new HashMap<>();
   private final Set<Integer> viewIds = new TreeSet<>();
 
-  public ViewPrograms(PartitionHost host) {
+  /** {@code onCompiled} receives each new program, on the event loop. */
+  ViewPrograms(PartitionHost host, Consumer<ViewProgram> onCompiled) {
+    this.onCompiled = onCompiled;
     this.host = host;
   }
 
@@ -38,10 +42,10 @@ public final class ViewPrograms {
 
   public void applyCatalog() {
     Catalog catalog = host.getCatalog();
-    viewIds.removeIf(viewId -> !ViewManager.isBuilt(catalog.findView(viewId)));
+    viewIds.removeIf(viewId -> !ViewManager.isBuilt(catalog.findGroup(viewId)));
     programs.keySet().retainAll(viewIds);
     failures.keySet().retainAll(viewIds);
-    for (ViewEntry entry : catalog.views()) {
+    for (FeatureGroup entry : catalog.groups()) {
       int viewId = entry.definition().id();
       if (ViewManager.isBuilt(entry) && viewIds.add(viewId)) {
         host.getScheduler()
@@ -52,6 +56,7 @@ public final class ViewPrograms {
                 program -> {
                   if (viewIds.contains(viewId)) {
                     programs.put(viewId, program);
+                    onCompiled.accept(program);
                   }
                 },
                 failure -> failures.put(viewId, "the view does not compile: " + failure));

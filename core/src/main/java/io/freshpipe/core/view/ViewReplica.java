@@ -1,16 +1,14 @@
 package io.freshpipe.core.view;
 
 import io.freshpipe.core.control.NodeReport;
-import io.freshpipe.core.feature.ViewRows;
 import io.freshpipe.core.freshness.IndexedWatermark;
 import io.freshpipe.core.partition.PartitionHost;
 import io.freshpipe.core.partition.PartitionLog;
+import io.freshpipe.core.rowstore.LiveRows;
+import io.freshpipe.core.rowstore.RowBase;
 import io.freshpipe.core.runtime.SlicedTask;
 import io.freshpipe.core.runtime.TaskExecutor;
 import io.freshpipe.core.runtime.WorkClass;
-import io.freshpipe.core.view.BuildStatus.Phase;
-import io.freshpipe.core.view.BuildTask.FinalCheckpoint;
-import io.freshpipe.protocol.MalformedDataException;
 import io.freshpipe.protocol.catalog.ViewState;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -19,21 +17,24 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Brings one view version in one partition onto the live path, and keeps its checkpoint recent.
+ * The lifecycle of one program's rows in one partition, for a replay and a restart alike.
  *
- * <p>It locates a checkpoint, then runs {@link BuildTask}s until only a few records separate the
- * rows from the index. It folds those on the event loop, and attaches the rows at exactly the
- * index's offset. The rows are the version's own until then, so a replay cannot overwrite a live
- * value. During a replay, {@link SharedBuild} may supply the checkpoint from another replica.
+ * <pre>
+ * Unlocated ─► Locating ─► Waiting ─► Building ◄─► Built ─► Live
+ * </pre>
+ *
+ * <p>{@link BuildTask}s run until only a few records separate the rows from the index. Those are
+ * folded on the event loop, and the rows attach at exactly the index's offset. They are private
+ * until then, so a replay cannot overwrite a live value. During a replay, {@link SharedBuild} may
+ * supply the base from another replica. Any failure leads back to {@code Unlocated}, and so to the
+ * newest base on disk.
  */
-final class ViewReplica {
+final class ViewReplica implements LiveRows.Owner {
   private static final Logger LOGGER = LoggerFactory.getLogger(ViewReplica.class);
-  private static final long UNKNOWN_OFFSET = -1;
   private static final long MAX_JOIN_RECORDS = 512;
   private static final long RETRY_NANOS = TimeUnit.SECONDS.toNanos(1);
-  private static final long CHECKPOINT_RETRY_NANOS = TimeUnit.SECONDS.toNanos(30);
 
-  /** Records that a peer has folded count this much as progress, until they are loaded here. */
+  /** Records that a peer has folded count this much as progress, until they are copied here. */
   private static final double SUPPLIED_PROGRESS_SHARE = 0.98;
 
   private final PartitionHost host;
@@ -43,21 +44,38 @@ final class ViewReplica {
   private final Runnable onTaskEnded;
   private final BuildInput input;
   private final SharedBuild sharing;
-  private long checkpointOffset = UNKNOWN_OFFSET;
-  private long checkpointRowBytes;
-  // The offset of the last checkpoint that exists only to be shipped, or 0.
-  private long transientOffset;
-  private boolean hasAskedPeers;
-  // The rows while they are off the live path. While a task runs, that task owns them.
-  private @Nullable ViewBuild build;
-  private TaskExecutor.@Nullable Handle task;
-  private @Nullable WorkClass taskClass;
-  // Why the running task folds into new rows; null for any other task.
-  private @Nullable BuildPriority firstPassPriority;
-  private boolean isAttached;
-  private boolean isActive;
+  private final BaseCleaner cleaner;
+  private State state = new Unlocated();
   private long retryNanos;
-  private long joinedCount;
+
+  private sealed interface State {}
+
+  /** Nothing is in memory, and nothing is known about the disk. */
+  private record Unlocated() implements State {}
+
+  /** A task opens the newest base, or copies a peer's. */
+  private record Locating(TaskExecutor.Handle task, WorkClass workClass) implements State {}
+
+  /** A base is open, and waits for history, for a peer's build or for a free worker. */
+  private record Waiting(RowBase base, boolean hasAskedPeers) implements State {}
+
+  /**
+   * A task owns {@code build}.
+   *
+   * @param priority why the first pass has started; null in a later pass
+   */
+  private record Building(
+      TaskExecutor.Handle task,
+      WorkClass workClass,
+      ViewBuild build,
+      @Nullable BuildPriority priority)
+      implements State {}
+
+  /** The rows are at an offset that the index has had. */
+  private record Built(ViewBuild build) implements State {}
+
+  /** The index updates the rows, and merges write their bases. */
+  private record Live(LiveRows rows, long joinedCount) implements State {}
 
   ViewReplica(
       PartitionHost host,
@@ -71,34 +89,55 @@ final class ViewReplica {
     this.job = job;
     this.onTaskEnded = onTaskEnded;
     input = new BuildInput(host, log, job);
-    sharing = new SharedBuild(host, log, job, sender, this::adoptCheckpoint);
+    sharing = new SharedBuild(host, log, job, sender, this::adoptBase);
+    cleaner = new BaseCleaner(host.getScheduler(), log, input.getDirectory(), job.getViewId());
+  }
+
+  @Override
+  public long getAppliedOffset() {
+    return stages.index().getMark().getOffset();
+  }
+
+  @Override
+  public boolean isActive() {
+    return job.isActive() && !host.hasIndexNodes();
+  }
+
+  @Override
+  public void onBaseWritten(long offset) {
+    cleaner.deleteOlderBases(offset);
+  }
+
+  @Override
+  public void onRowsLost() {
+    leaveLivePath();
   }
 
   boolean isAttached() {
-    return isAttached;
+    return state instanceof Live;
   }
 
-  boolean isCheckpointing() {
-    return isAttached && task != null;
+  @Nullable LiveRows findLiveRows() {
+    return state instanceof Live live ? live.rows() : null;
   }
 
   /**
    * Returns the offset after which history is needed for this view to serve. A running task needs
-   * none, and may be copying or loading the checkpoint that replaces it.
+   * none, and may be copying the base that replaces it.
    */
   long getUrgentAfterOffset() {
-    return isAttached
-            || task != null
-            || job.getState() != ViewState.READY
-            || checkpointOffset == UNKNOWN_OFFSET
-            || !(hasAskedPeers || build != null)
-        ? Long.MAX_VALUE
-        : getResumeOffset();
+    if (job.getState() != ViewState.READY) {
+      return Long.MAX_VALUE;
+    }
+    return switch (state) {
+      case Waiting waiting when waiting.hasAskedPeers() -> waiting.base().getOffset();
+      case Built built -> built.build().getOffset();
+      default -> Long.MAX_VALUE;
+    };
   }
 
-  /** Returns whether the search for a local checkpoint is running. */
   boolean isLocating() {
-    return task != null && checkpointOffset == UNKNOWN_OFFSET;
+    return state instanceof Locating;
   }
 
   long getInputCount() {
@@ -106,8 +145,8 @@ final class ViewReplica {
   }
 
   NodeReport.ViewPartition createReport() {
-    long foldedCount = getFoldedCount();
-    if (isAttached) {
+    long foldedCount = getProgress().foldedCount();
+    if (isAttached()) {
       return new NodeReport.ViewPartition(stages.partition(), true, foldedCount, foldedCount);
     }
     long suppliedCount = sharing.getSuppliedCount();
@@ -127,38 +166,36 @@ final class ViewReplica {
 
   /** Returns whether the status may change what this node does next. */
   boolean receiveStatus(int peerId, BuildStatus status) {
-    return sharing.receiveStatus(peerId, status) && !isAttached;
+    return sharing.receiveStatus(peerId, status) && !isAttached();
   }
 
-  /** Reviews the peers' builds. Called every 100 to 500 ms. */
-  void measurePeers() {
+  /** Reviews the peers' builds and the files. Called every 100 to 500 ms. */
+  void runHousekeeping() {
+    cleaner.deleteOlderBases(getProgress().baseOffset());
     if (job.isShared()) {
-      sharing.measurePeers(getInputCount(), input.estimateCountAfter(checkpointOffset));
+      sharing.measurePeers(getInputCount(), input.estimateCountAfter(getProgress().baseOffset()));
     } else {
       sharing.reset();
-      deleteTransientCheckpoint();
     }
   }
 
-  /** Returns whether the replica has no rows yet, and no task that builds them. */
+  /** Returns whether no fold has started. */
   boolean isWaiting() {
-    return getPhase() == Phase.WAITING;
+    return getPhase() == BuildStatus.Phase.WAITING;
   }
 
   void sendStatusIfDue() {
-    if (build != null && build.getCheckpoint().offset() > 0) {
-      checkpointRowBytes = build.getCheckpoint().rowBytes();
-    }
     if (job.isShared() && sharing.isStatusDue(getPhase())) {
+      ViewBuild.Progress progress = getProgress();
       sharing.sendStatus(
           new BuildStatus(
               job.getViewId(),
               stages.partition(),
               getPhase(),
               job.hasSharedFolds(),
-              getFoldedCount(),
-              Math.max(checkpointOffset, build == null ? 0 : build.getCheckpoint().offset()),
-              checkpointRowBytes));
+              progress.foldedCount(),
+              progress.baseOffset(),
+              progress.baseBytes()));
     }
   }
 
@@ -169,308 +206,248 @@ final class ViewReplica {
    * @param canStartBuild false if no new build could start now, which makes the call cheap
    */
   @Nullable BuildPriority continueBuild(boolean canStartBuild) {
-    if (task != null && taskClass == WorkClass.REPLAY && job.getWorkClass() != WorkClass.REPLAY) {
-      discardBuild();
+    if (isRunningReplayTask() && job.getWorkClass() != WorkClass.REPLAY) {
+      resetState();
     }
-    if (isAttached || host.getNowNanos() < retryNanos || !input.isUsable() || job.isPaused()) {
+    if (isAttached() || host.getNowNanos() < retryNanos || !input.isUsable() || job.isPaused()) {
       return null;
     }
-    if (job.isShared() && checkpointOffset != UNKNOWN_OFFSET) {
+    if (state instanceof Unlocated
+        && log.getSealedMark().getOffset() == 0
+        && getIndexOffset() == 0) {
+      setState(new Waiting(input.createEmptyBase(), false));
+    }
+    if (job.isShared()) {
       continueSharing();
     }
-    boolean needsBuild = build == null && checkpointOffset != UNKNOWN_OFFSET;
-    return task == null && (canStartBuild || !needsBuild) ? startNextStep() : null;
+    switch (state) {
+      case Unlocated _ -> locateBase(input.createLocalSearch(), /* asksPeers= */ false);
+      case Waiting waiting -> {
+        return canStartBuild ? planFirstPass(waiting) : null;
+      }
+      case Built built -> approachIndex(built.build());
+      case Locating _, Building _, Live _ -> {}
+    }
+    return null;
   }
 
   /** Starts the build that {@link #continueBuild} has asked for. */
   void startBuild(BuildPriority priority) {
-    setActive(true);
-    setFirstPassPriority(build == null ? priority : null);
-    FinalCheckpoint finalCheckpoint = selectFinalCheckpoint();
-    ViewBuild taskBuild = build == null ? input.createEmptyBuild() : build;
-    build = taskBuild;
-    taskBuild.setCapWeight(isFoldingForPeers() ? sharing.computeCapWeight() : 1);
-    long startNanos = host.getNowNanos();
-    long remainingCount = input.estimateCountAfter(checkpointOffset);
-    submitTask(
-        job.getWorkClass(),
-        input.createBuildTask(
-            taskBuild, checkpointOffset, stages.index().getMark(), finalCheckpoint),
-        result -> {
-          if (isFoldingForPeers()) {
-            job.recordSharedFold(
-                remainingCount,
-                host.getNowNanos() - startNanos,
-                result.checkpointOffset() > checkpointOffset);
-          }
-          setFirstPassPriority(null);
-          sharing.cancelCopy();
-          checkpointOffset = result.checkpointOffset();
-          transientOffset = result.isCheckpointTransient() ? checkpointOffset : transientOffset;
-          sendStatusIfDue();
-        });
+    startPass(input.createBuild(((Waiting) state).base()), priority);
   }
 
-  /** Writes a new checkpoint from the old one and history if that is worthwhile now. */
-  boolean startCheckpointIfDue() {
-    ViewRows rows = stages.index().findRows(job.getViewId());
-    long sealedOffset = log.getSealedMark().getOffset();
-    if (rows == null
-        || task != null
-        || host.getNowNanos() < retryNanos
-        || !host.getLimits().hasRoomForRows(rows.getMemoryBytes())
-        || !CheckpointCosts.shouldWrite(
-            sealedOffset - checkpointOffset, rows.getMemoryBytes(), input.getMinCheckpointRecords())
-        || !log.getHistory().covers(checkpointOffset, sealedOffset)) {
-      return false;
-    }
-    retryNanos = host.getNowNanos() + CHECKPOINT_RETRY_NANOS;
-    submitTask(
-        WorkClass.MAINTENANCE,
-        input.createRefreshTask(checkpointOffset, stages.index().getMark().getSourceTime()),
-        result -> {
-          retryNanos = result.checkpointOffset() > checkpointOffset ? 0 : retryNanos;
-          checkpointOffset = result.checkpointOffset();
-          closeInBackground(result.build());
-        });
-    return true;
-  }
-
-  /** Takes the rows off the live path, to catch up from history. */
+  /** Takes the rows off the live path. They then catch up from their base and from history. */
   void leaveLivePath() {
-    ViewRows rows = stages.index().detachRows(job.getViewId());
-    if (rows != null) {
-      cancelTask();
-      stages.processor().detachView(job.getViewId());
-      isAttached = false;
-      retryNanos = 0;
-      build =
-          new ViewBuild(job.getProgram(), rows, stages.index().getMark().getOffset(), joinedCount);
-      // The cancelled task may have replaced the checkpoint, which these rows do not need.
-      checkpointOffset = Math.min(checkpointOffset, build.getOffset());
+    if (isAttached()) {
+      resetState();
     }
   }
 
   /** Frees the rows. The version can be built again afterwards. */
   void release() {
-    leaveLivePath();
-    discardBuild();
+    resetState();
     sharing.reset();
   }
 
-  private @Nullable BuildPriority startNextStep() {
-    long sealedOffset = log.getSealedMark().getOffset();
-    long indexOffset = stages.index().getMark().getOffset();
-    if (sealedOffset == 0 && checkpointOffset == UNKNOWN_OFFSET && indexOffset == 0) {
-      checkpointOffset = 0;
-    }
-    long resumeOffset = getResumeOffset();
-    if (checkpointOffset == UNKNOWN_OFFSET) {
-      locateCheckpoint(input.createLocalSearch());
-    } else if (build == null
-        && !hasAskedPeers
+  private @Nullable BuildPriority planFirstPass(Waiting waiting) {
+    long offset = waiting.base().getOffset();
+    if (!waiting.hasAskedPeers()
         && !job.isShared()
-        && (!input.isCompleteAfter(resumeOffset) || input.shouldQueryPeers(resumeOffset))) {
-      hasAskedPeers = true;
-      locateCheckpoint(input.createPeerSearch(resumeOffset));
-    } else if (!input.isCompleteAfter(resumeOffset)) {
-      setActive(false);
-    } else if (resumeOffset > indexOffset
-        || stages.index().getMark().index() < log.getGroup().getSnapshot().index()) {
-      // The index has yet to reach the checkpoint, or to leave entries that are compacted.
-      setActive(false);
-    } else if (indexOffset == 0 || canJoinFrom(resumeOffset, indexOffset)) {
-      joinLivePath();
-    } else if (host.getLimits().isRowMemoryFull()) {
+        && (!input.isCompleteAfter(offset) || input.shouldQueryPeers(offset))) {
+      resetState();
+      locateBase(input.createPeerSearch(offset), /* asksPeers= */ true);
       return null;
-    } else if (isActive) {
-      startBuild(BuildPriority.LOCAL);
-    } else {
-      return selectPriority();
     }
-    return null;
+    if (!canFoldAfter(offset)) {
+      return null;
+    }
+    if (offset == getIndexOffset()) {
+      ViewBuild build = input.createBuild(waiting.base());
+      setState(new Built(build));
+      approachIndex(build);
+      return null;
+    }
+    return job.isShared()
+            && BaseCosts.shouldTransferBase(
+                input.estimateCountAfter(offset), 0, input.getMinCopiedRecords())
+        ? sharing.selectPriority(offset)
+        : BuildPriority.LOCAL;
   }
 
-  private @Nullable BuildPriority selectPriority() {
-    return build == null
-            && job.isShared()
-            && CheckpointCosts.shouldTransferCheckpoint(
-                input.estimateCountAfter(checkpointOffset), 0, input.getMinCheckpointRecords())
-        ? sharing.selectPriority(checkpointOffset)
-        : BuildPriority.LOCAL;
+  /** The index may have yet to reach a base, or to leave entries that are compacted. */
+  private boolean canFoldAfter(long offset) {
+    return input.isCompleteAfter(offset)
+        && offset <= getIndexOffset()
+        && stages.index().getMark().index() >= log.getGroup().getSnapshot().index();
+  }
+
+  private void approachIndex(ViewBuild build) {
+    if (!canFoldAfter(build.getOffset())) {
+      return;
+    }
+    if (build.getOffset() < log.getSnapshotWatermark().getOffset()
+        || getIndexOffset() - build.getOffset() > MAX_JOIN_RECORDS) {
+      startPass(build, null);
+    } else if (stages.index().isQueueEmpty()) {
+      joinLivePath(build);
+    }
+  }
+
+  private void locateBase(LocateBaseTask search, boolean asksPeers) {
+    TaskExecutor.Handle task = submitTask(search, base -> setState(new Waiting(base, asksPeers)));
+    setState(new Locating(task, job.getWorkClass()));
+  }
+
+  private void startPass(ViewBuild build, @Nullable BuildPriority priority) {
+    boolean isForPeers = isForPeers(priority);
+    build.setCapWeight(isForPeers ? sharing.computeCapWeight() : 1);
+    long startNanos = host.getNowNanos();
+    long startOffset = build.getOffset();
+    long remainingCount = input.estimateCountAfter(startOffset);
+    // Work under a rate cap is always saved, since repeating it would take as long again.
+    boolean endsWithBase = isForPeers || (job.isCapped() && startOffset == 0);
+    TaskExecutor.Handle task =
+        submitTask(
+            input.createBuildTask(build, stages.index().getMark(), endsWithBase),
+            _ -> {
+              if (isForPeers) {
+                job.recordSharedFold(
+                    remainingCount,
+                    host.getNowNanos() - startNanos,
+                    build.getProgress().baseOffset() > startOffset);
+              }
+              sharing.cancelCopy();
+              setState(new Built(build));
+              sendStatusIfDue();
+            });
+    setState(new Building(task, job.getWorkClass(), build, priority));
+  }
+
+  private void joinLivePath(ViewBuild build) {
+    IndexedWatermark indexMark = stages.index().getMark();
+    log.collectBatches(build.getOffset(), indexMark.index())
+        .forEach(batch -> build.foldBatch(batch, indexMark.getSourceTime()));
+    if (build.getOffset() != indexMark.getOffset()) {
+      throw new IllegalStateException(
+          "partition %d: view %d is at offset %d, but the index at %d"
+              .formatted(
+                  stages.partition(), job.getViewId(), build.getOffset(), indexMark.getOffset()));
+    }
+    LiveRows rows = host.getRowStores().addStore(build.getRows(), this);
+    stages.index().attachRows(job.getViewId(), rows);
+    stages.processor().attachView(build.getProjection());
+    sharing.cancelCopy();
+    setState(new Live(rows, build.getRows().getFoldedCount()));
   }
 
   /** Gives up a fold that a peer has overtaken, and starts a copy that is due. */
   private void continueSharing() {
-    if (build != null && isFoldingForPeers()) {
-      if (firstPassPriority != BuildPriority.TAKEOVER
-          && sharing.isPeerAhead(build.getFoldedCount())) {
-        discardBuild();
+    if (state instanceof Building building && isForPeers(building.priority())) {
+      if (building.priority() != BuildPriority.TAKEOVER
+          && sharing.isPeerAhead(getProgress().foldedCount())) {
+        resetState();
         return;
       }
-      build.setCapWeight(sharing.computeCapWeight());
+      building.build().setCapWeight(sharing.computeCapWeight());
     }
-    if (getPhase() != Phase.BUILT) {
-      sharing.startCopyIfCheaper(
-          checkpointOffset, stages.index().getMark().getOffset(), getInputCount(), build);
+    boolean isFolding = getPhase() == BuildStatus.Phase.FOLDING;
+    if (isFolding || state instanceof Waiting) {
+      sharing.startCopyIfCheaper(getProgress(), isFolding, getIndexOffset(), getInputCount());
     }
   }
 
-  /** Continues from a checkpoint that was copied from a peer, unless {@code offset} is 0. */
-  private void adoptCheckpoint(long offset, boolean isTransient) {
-    if (offset > 0) {
-      discardBuild();
-      checkpointOffset = offset;
-      transientOffset = isTransient ? offset : 0;
-      CheckpointFile newest = new CheckpointFile(stages.partition(), job.getViewId(), offset);
-      DeleteCheckpointsTask.createForOlder(host.getRuntime().files(), newest).submitTo(host);
+  /** Continues from a base that was copied from a peer. */
+  private void adoptBase(@Nullable RowBase base) {
+    if (base != null) {
+      resetState();
+      setState(new Waiting(base, false));
     }
     onTaskEnded.run();
   }
 
-  /** Frees the memory of a checkpoint that no peer waits for any more. */
-  private void deleteTransientCheckpoint() {
-    if (transientOffset > 0 && transientOffset == checkpointOffset && isAttached && task == null) {
-      CheckpointFile file =
-          new CheckpointFile(stages.partition(), job.getViewId(), checkpointOffset);
-      new DeleteCheckpointsTask(host.getRuntime().files(), stages.partition(), file::equals)
-          .submitTo(host);
-      checkpointOffset = 0;
-      transientOffset = 0;
+  private BuildStatus.Phase getPhase() {
+    return switch (state) {
+      case Unlocated _, Locating _, Waiting _ -> BuildStatus.Phase.WAITING;
+      case Building building when building.priority() != null -> BuildStatus.Phase.FOLDING;
+      case Building _, Built _, Live _ -> BuildStatus.Phase.BUILT;
+    };
+  }
+
+  private ViewBuild.Progress getProgress() {
+    return switch (state) {
+      case Unlocated _, Locating _ -> ViewBuild.Progress.NONE;
+      case Waiting(RowBase base, _) -> createProgress(base.getSummary().foldedCount(), base);
+      case Building building -> building.build().getProgress();
+      case Built built -> built.build().getProgress();
+      case Live live -> createProgress(live.joinedCount(), live.rows().getBase());
+    };
+  }
+
+  private static ViewBuild.Progress createProgress(long foldedCount, RowBase base) {
+    return new ViewBuild.Progress(foldedCount, base.getOffset(), base.getSizeBytes());
+  }
+
+  private long getIndexOffset() {
+    return stages.index().getMark().getOffset();
+  }
+
+  private boolean isRunningReplayTask() {
+    return (state instanceof Locating locating && locating.workClass() == WorkClass.REPLAY)
+        || (state instanceof Building building && building.workClass() == WorkClass.REPLAY);
+  }
+
+  private static boolean isForPeers(@Nullable BuildPriority priority) {
+    return priority != null && priority != BuildPriority.LOCAL;
+  }
+
+  private <T> TaskExecutor.Handle submitTask(SlicedTask<T> work, Consumer<T> onSuccess) {
+    return host.getScheduler()
+        .submitTask(
+            job.getWorkClass(),
+            job.getViewId(),
+            work,
+            result -> {
+              onSuccess.accept(result);
+              onTaskEnded.run();
+            },
+            failure -> {
+              LOGGER.warn(
+                  "partition {}: building view {} failed, and will be retried: {}",
+                  stages.partition(),
+                  job.getViewId(),
+                  failure.toString());
+              setState(new Unlocated());
+              retryNanos = host.getNowNanos() + RETRY_NANOS;
+            });
+  }
+
+  /** Releases whatever the current state holds. */
+  private void resetState() {
+    switch (state) {
+      case Unlocated _ -> {}
+      case Locating locating -> locating.task().cancel();
+      case Waiting waiting -> waiting.base().close();
+      case Building building -> building.task().cancel();
+      case Built built -> built.build().close();
+      case Live live -> {
+        stages.index().detachRows(job.getViewId());
+        stages.processor().detachView(job.getViewId());
+        live.rows().close();
+      }
     }
+    setState(new Unlocated());
   }
 
-  /** Work under a rate cap is always saved, since repeating it would take as long again. */
-  private FinalCheckpoint selectFinalCheckpoint() {
-    if (job.isCapped() && (isFoldingForPeers() || (build == null && checkpointOffset == 0))) {
-      return FinalCheckpoint.ALWAYS;
-    }
-    return isFoldingForPeers() ? FinalCheckpoint.FOR_PEERS : FinalCheckpoint.FOR_RESTART;
+  private void setState(State newState) {
+    countBuild(-1);
+    state = newState;
+    countBuild(1);
   }
 
-  private Phase getPhase() {
-    if (firstPassPriority != null) {
-      return Phase.FOLDING;
-    }
-    return isAttached || build != null ? Phase.BUILT : Phase.WAITING;
-  }
-
-  private boolean isFoldingForPeers() {
-    return firstPassPriority != null && firstPassPriority != BuildPriority.LOCAL;
-  }
-
-  private void setFirstPassPriority(@Nullable BuildPriority priority) {
-    job.addSharedFolds(isFoldingForPeers() ? -1 : 0);
-    firstPassPriority = priority;
-    job.addSharedFolds(isFoldingForPeers() ? 1 : 0);
-  }
-
-  private long getFoldedCount() {
-    return build == null || isAttached ? joinedCount : build.getFoldedCount();
-  }
-
-  private long getResumeOffset() {
-    return build == null ? checkpointOffset : build.getOffset();
-  }
-
-  private boolean canJoinFrom(long resumeOffset, long indexOffset) {
-    return build != null
-        && resumeOffset >= log.getSnapshotWatermark().getOffset()
-        && indexOffset - resumeOffset <= MAX_JOIN_RECORDS;
-  }
-
-  private void locateCheckpoint(LocateCheckpointTask search) {
-    submitTask(job.getWorkClass(), search, offset -> checkpointOffset = offset);
-  }
-
-  private void joinLivePath() {
-    if (!stages.index().isQueueEmpty()) {
-      return;
-    }
-    IndexedWatermark indexMark = stages.index().getMark();
-    ViewBuild joiningBuild = build == null ? input.createEmptyBuild() : build;
-    log.collectBatches(joiningBuild.getOffset(), indexMark.index())
-        .forEach(batch -> joiningBuild.foldBatch(batch, indexMark.getSourceTime()));
-    if (joiningBuild.getOffset() != indexMark.getOffset()) {
-      throw new IllegalStateException(
-          "partition "
-              + stages.partition()
-              + ": view "
-              + job.getViewId()
-              + " is at offset "
-              + joiningBuild.getOffset()
-              + ", but the index at "
-              + indexMark.getOffset());
-    }
-    stages.index().attachRows(job.getViewId(), joiningBuild.getRows());
-    stages.processor().attachView(joiningBuild.getProjection());
-    joinedCount = joiningBuild.getFoldedCount();
-    build = null;
-    isAttached = true;
-    sharing.cancelCopy();
-    setActive(false);
-  }
-
-  private <T> void submitTask(WorkClass workClass, SlicedTask<T> work, Consumer<T> onSuccess) {
-    taskClass = workClass;
-    task =
-        host.getScheduler()
-            .submitTask(
-                workClass,
-                job.getViewId(),
-                work,
-                result -> {
-                  task = null;
-                  onSuccess.accept(result);
-                  onTaskEnded.run();
-                },
-                failure -> {
-                  LOGGER.warn(
-                      "partition {}: building view {} failed, and will be retried: {}",
-                      stages.partition(),
-                      job.getViewId(),
-                      failure.toString());
-                  task = null;
-                  if (failure instanceof MalformedDataException) {
-                    sharing.rejectCheckpoint(checkpointOffset);
-                  }
-                  resetBuild();
-                  retryNanos = host.getNowNanos() + RETRY_NANOS;
-                });
-  }
-
-  private void discardBuild() {
-    if (task == null && build != null) {
-      closeInBackground(build);
-    }
-    cancelTask();
-    resetBuild();
-  }
-
-  /** Starts over from whatever checkpoint is on disk; for attached rows, from history. */
-  private void resetBuild() {
-    build = null;
-    checkpointOffset = isAttached ? 0 : UNKNOWN_OFFSET;
-    hasAskedPeers = false;
-    setFirstPassPriority(null);
-    setActive(false);
-  }
-
-  private void closeInBackground(ViewBuild unusedBuild) {
-    RowDisposal.closeInBackground(host, job.getViewId(), unusedBuild.getRows());
-  }
-
-  private void cancelTask() {
-    if (task != null) {
-      task.cancel();
-      task = null;
-    }
-  }
-
-  private void setActive(boolean active) {
-    if (active != isActive) {
-      isActive = active;
-      job.addActiveBuilds(active ? 1 : -1);
+  private void countBuild(int delta) {
+    if (state instanceof Building building) {
+      job.addActiveBuilds(delta);
+      job.addSharedFolds(isForPeers(building.priority()) ? delta : 0);
     }
   }
 }

@@ -202,27 +202,6 @@ class AdminCommandTest {
   }
 
   @Test
-  void criticalMemoryFailsUnreadVersionsOneAtATimeAndSparesOneThatAnyNodeReads() {
-    List<Integer> viewIds = List.of(applyVersion(1), applyVersion(2), applyVersion(3));
-    viewIds.forEach(this::finishReplay);
-    cluster.getLeader().usedViewIds = List.of(viewIds.get(2));
-    cluster.runFor(3000);
-    assertThat(viewIds).allMatch(viewId -> getView(viewId).state() == ViewState.READY);
-
-    origin.isMemoryCritical = true;
-    cluster.waitUntil(() -> getView(viewIds.get(1)).state() == ViewState.FAILED);
-    origin.isMemoryCritical = false;
-    cluster.runFor(3000);
-    assertThat(getView(viewIds.get(1)).failure()).contains("node " + origin.getNodeId());
-    assertThat(getView(viewIds.get(0)).state()).isEqualTo(ViewState.READY);
-
-    origin.isMemoryCritical = true;
-    cluster.runFor(10_000);
-    assertThat(getView(viewIds.get(0)).state()).isEqualTo(ViewState.FAILED);
-    assertThat(getView(viewIds.get(2)).state()).isEqualTo(ViewState.READY);
-  }
-
-  @Test
   void statusShowsProgressThatNeverDecreases() {
     int viewId = applyVersion(1);
     origin.throttleReason = "no slack";

@@ -39,8 +39,6 @@ class ControlMessageCodecTest {
             8,
             9,
             10,
-            true,
-            List.of(1, 3),
             NodeHealth.HEALTHY);
     Map<Integer, IndexedReport> reports = Map.of(2, new IndexedReport(report));
     ClusterStatus.Topology topology = StatusBuilder.buildTopology(metadata, reports);

@@ -55,8 +55,7 @@ final class TestNode implements ControlHost, RaftHost, NodeClock, PeerTransport,
   final Set<Integer> senderIds = new TreeSet<>();
   RaftGroup group;
   String throttleReason;
-  List<Integer> usedViewIds = List.of();
-  boolean isMemoryCritical;
+
   boolean isPaused;
   long receivedMessageCount;
   long receivedBytes;
@@ -223,8 +222,6 @@ final class TestNode implements ControlHost, RaftHost, NodeClock, PeerTransport,
         1,
         2,
         3,
-        isMemoryCritical,
-        usedViewIds,
         NodeHealth.HEALTHY);
   }
 

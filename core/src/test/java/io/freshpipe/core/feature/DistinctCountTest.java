@@ -38,9 +38,11 @@ class DistinctCountTest {
         }
         retained.applyEvents(Long.MIN_VALUE, events);
         evicted.applyEvents(time, events);
-        evicted.rows.sweepExpiredRows(time, random.nextInt(3));
+        if (random.nextInt(3) > 0) {
+          evicted.rows.compactRows(time);
+        }
         if (step % 7 == 0) {
-          evicted.restoreFromCheckpoint();
+          evicted.rows.restartFromDisk();
         }
         long windowStart = (time - HOUR + 1) / resolution * resolution;
         long expected = newestTimes.values().stream().filter(t -> t >= windowStart).count();
@@ -68,9 +70,10 @@ class DistinctCountTest {
         assertThat((Long) view.readFeatures("k", NOW).getFirst())
             .isCloseTo(count, within(count * 15L / 1000));
       }
+      view.rows.compactRows(NOW);
       assertThat(view.rows.getMemoryBytes()).isLessThan(3 << 19);
       List<Object> expected = view.readFeatures("k", NOW + HOUR + 9 * MINUTE);
-      assertThat(view.restoreFromCheckpoint()).hasSizeGreaterThan(1).allMatch(n -> n < 140_000);
+      view.rows.restartFromDisk();
       assertThat(view.readFeatures("k", NOW + HOUR + 9 * MINUTE)).isEqualTo(expected);
     }
   }

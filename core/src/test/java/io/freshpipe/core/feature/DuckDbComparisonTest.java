@@ -72,7 +72,7 @@ class DuckDbComparisonTest {
         segments.foldOffsets(program, replayed.rows, afterOffset, splitOffset, evictionTime);
         segments.foldOffsets(
             program, replayed.rows, splitOffset, afterOffset + EVENTS_PER_PHASE, evictionTime);
-        replayed.restoreFromCheckpoint();
+        replayed.rows.restartFromDisk();
         for (long delay : new long[] {0, random.nextLong(20 * MINUTE), 58 * MINUTE}) {
           compareWithDatabase(statement, features, live, replayed, time + delay);
         }
@@ -136,7 +136,7 @@ class DuckDbComparisonTest {
     return features;
   }
 
-  /** Applies small batches in log order, with sweeps in between, and returns the end time. */
+  /** Applies small batches in log order, with merges in between, and returns the end time. */
   private static long applyLiveEvents(
       TestView view,
       SplittableRandom random,
@@ -150,7 +150,9 @@ class DuckDbComparisonTest {
       batch.add(generateEvent(random, time, hasExtremes));
       if (random.nextInt(5) == 0 || i == EVENTS_PER_PHASE - 1) {
         view.applyEvents(time, batch);
-        view.rows.sweepExpiredRows(time, random.nextInt(2));
+        if (random.nextInt(2) > 0) {
+          view.rows.advanceMerge();
+        }
         all.addAll(batch);
         batch.clear();
       }

@@ -57,9 +57,9 @@ class FeatureSemanticsTest {
   void futureEventDoesNotExpireCurrentOrLateEvents() {
     try (TestView view = new TestView(createFeature(COUNT, null, HOUR))) {
       view.applyEvents(NOW, createLive("k", NOW + 24 * HOUR));
-      view.sweepAllRows(NOW);
+      view.rows.compactRows(NOW);
       view.applyEvents(NOW, Collections.nCopies(10, createLive("k", NOW)));
-      view.sweepAllRows(NOW);
+      view.rows.compactRows(NOW);
       view.applyEvents(NOW, createLive("k", NOW - MINUTE));
       assertThat(view.readFeatures("k", NOW)).containsExactly(12L);
     }
@@ -97,7 +97,7 @@ class FeatureSemanticsTest {
     try (TestView view =
         new TestView(createFeature(LAST, "merchant", ViewDefinition.UNBOUNDED_WINDOW))) {
       view.applyEvents(NOW, createLive("k", -5, null, "m"));
-      view.sweepAllRows(2 * NOW);
+      view.rows.compactRows(2 * NOW);
       assertThat(view.readFeatures("k", 2 * NOW)).containsExactly("m");
       assertThat(view.program.computeMinEventTime(1, NOW)).isEqualTo(Long.MIN_VALUE);
     }
@@ -113,7 +113,7 @@ class FeatureSemanticsTest {
     assertThat(program.computeMinEventTime(2, NOW + 30_000)).isEqualTo(NOW - HOUR);
     try (TestView view = new TestView(program)) {
       view.applyEvents(NOW, createLive("k", NOW, 1, "m", 1.0, true));
-      assertThat(view.rows.getRowCount()).isZero();
+      assertThat(view.rows.getBase().getRowCount()).isZero();
     }
   }
 
@@ -127,7 +127,7 @@ class FeatureSemanticsTest {
     try (TestView view =
         new TestView(compileView(List.of(createFeature(SUM, "amount", MINUTE)), derived))) {
       view.applyEvents(NOW, Collections.nCopies(3, createLive("k", NOW, Long.MAX_VALUE)));
-      view.sweepAllRows(NOW);
+      view.rows.compactRows(NOW);
       BigInteger sum = BigInteger.valueOf(Long.MAX_VALUE).multiply(BigInteger.valueOf(3));
       FeatureError error =
           new FeatureError("feature sum_60000 is outside the 64-bit integer range");
@@ -174,7 +174,7 @@ class FeatureSemanticsTest {
         new TestView(createFeature(SUM, "score", HOUR), createFeature(AVG, "score", HOUR))) {
       for (double score : new double[] {1e100, 1, 1, -1e100}) {
         view.applyEvents(NOW, createLive("k", NOW, null, null, score));
-        view.sweepAllRows(NOW);
+        view.rows.compactRows(NOW);
       }
       assertThat(view.readFeatures("k", NOW)).containsExactly(2.0, 0.5);
     }

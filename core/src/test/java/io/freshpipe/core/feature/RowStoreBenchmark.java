@@ -172,8 +172,10 @@ final class RowStoreBenchmark {
   }
 
   private void printResults(String scenario, long foldNanos) {
-    int rowCount = view.rows.getRowCount();
-    long bytesPerRow = view.rows.getMemoryBytes() / rowCount;
+    long unmergedBytes = view.rows.getMemoryBytes();
+    view.rows.compactRows(evictionTime);
+    int rowCount = (int) view.rows.getBase().getRowCount();
+    long bytesPerRow = unmergedBytes / rowCount;
     int readCount = 20_000;
     ByteWriter answer = new ByteWriter();
     long readStart = System.nanoTime();
@@ -183,9 +185,9 @@ final class RowStoreBenchmark {
       view.rows.writeFeatures(key, evictionTime, answer);
     }
     long readNanos = (System.nanoTime() - readStart) / readCount;
-    view.sweepAllRows(evictionTime);
+    view.rows.compactRows(evictionTime);
     System.out.printf(
-        "%-18s %4d ns/event (apply %4d)  read %6d ns  %8d bytes/row (%d after a sweep)%n",
+        "%-18s %4d ns/event (apply %4d)  read %6d ns  %8d bytes/row (%d after a merge)%n",
         scenario,
         foldNanos / eventCount,
         applyNanos / eventCount,

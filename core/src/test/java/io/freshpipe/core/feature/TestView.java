@@ -1,5 +1,6 @@
 package io.freshpipe.core.feature;
 
+import io.freshpipe.core.rowstore.TestRows;
 import io.freshpipe.protocol.ByteReader;
 import io.freshpipe.protocol.ByteWriter;
 import io.freshpipe.protocol.catalog.Catalog;
@@ -35,10 +36,9 @@ final class TestView implements AutoCloseable {
   /** A decoded {@link ValueTag#INCOMPLETE_FEATURES}. */
   record IncompleteFeatures(List<Integer> indexes) {}
 
-  final RowMemory memory;
   final ViewProgram program;
   final Projector projector;
-  ViewRows rows;
+  final TestRows rows;
   private long nextOffset;
 
   TestView(Feature... features) {
@@ -50,14 +50,13 @@ final class TestView implements AutoCloseable {
   }
 
   TestView(ViewProgram program) {
-    this(program, Long.MAX_VALUE);
+    this(new TestRows(program, 1L << 30, 4L << 30));
   }
 
-  TestView(ViewProgram program, long heapLimitBytes) {
-    memory = new RowMemory(heapLimitBytes);
-    this.program = program;
+  TestView(TestRows rows) {
+    this.rows = rows;
+    program = rows.getProgram();
     projector = program.createProjector();
-    rows = new ViewRows(program, memory);
   }
 
   static ViewProgram compileView(List<Feature> features, List<Derived> derived) {
@@ -103,31 +102,9 @@ final class TestView implements AutoCloseable {
     return values;
   }
 
-  void sweepAllRows(long evictionTime) {
-    boolean isFinished = false;
-    while (!isFinished) {
-      isFinished = rows.sweepExpiredRows(evictionTime, 100);
-    }
-  }
-
-  /** Replaces the rows with a copy made through a checkpoint, and returns the chunk sizes. */
-  List<Integer> restoreFromCheckpoint() {
-    ViewRows restored = new ViewRows(program, memory);
-    CheckpointCursor cursor = rows.createCheckpointCursor();
-    List<Integer> chunkSizes = new ArrayList<>();
-    for (ByteWriter chunk = new ByteWriter(); cursor.writeChunk(chunk); chunk.truncate(0)) {
-      restored.readCheckpointChunk(new ByteReader(chunk.toByteArray()));
-      chunkSizes.add(chunk.getSize());
-    }
-    rows.close();
-    rows = restored;
-    return chunkSizes;
-  }
-
   @Override
   public void close() {
     rows.close();
-    memory.close();
   }
 
   private static StreamSchema createStream(int id) {

@@ -1,10 +1,11 @@
 package io.freshpipe.core.node;
 
-import io.freshpipe.core.feature.RowMemory;
 import io.freshpipe.core.freshness.Watermark;
 import io.freshpipe.core.indexnode.IndexCopy;
 import io.freshpipe.core.raft.LeaderEligibility;
 import io.freshpipe.core.raft.RaftGroup;
+import io.freshpipe.core.rowstore.RowMemory;
+import io.freshpipe.core.rowstore.RowStoreManager;
 import java.util.Collection;
 
 /** Shows the simulator's invariants what a node keeps to itself. */
@@ -70,6 +71,10 @@ public final class NodeInspector {
   }
 
   public static RowMemory getRowMemory(Node node) {
-    return node.getContext().getLimits().getRowMemory();
+    return getRowStores(node).getMemory();
+  }
+
+  public static RowStoreManager getRowStores(Node node) {
+    return node.getContext().getRowStores();
   }
 }

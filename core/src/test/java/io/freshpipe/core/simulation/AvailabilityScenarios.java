@@ -7,14 +7,14 @@ import io.freshpipe.client.KeyRead;
 import io.freshpipe.client.ReadResult;
 import io.freshpipe.client.ReadStatus;
 import io.freshpipe.core.control.ClusterMetadata;
-import io.freshpipe.core.feature.RowMemoryBallast;
 import io.freshpipe.core.node.Fault;
 import io.freshpipe.core.node.NodeInspector;
 import io.freshpipe.core.raft.RaftGroup;
+import io.freshpipe.core.rowstore.RowMemoryBallast;
 import io.freshpipe.protocol.message.Stage;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
 
 /** Faults and loads under which service must continue, or after which it must resume. */
@@ -118,7 +118,7 @@ final class AvailabilityScenarios {
     machine.getDisk().corruptWal(context.random);
   }
 
-  /** All replicas reach the row limit together. Writes are refused, but reads stay fresh. */
+  /** All replicas reach the row limit together. Writes go on, and reads stay fresh. */
   static void fillRowMemory(ScenarioContext context) {
     RaftGroup group = context.findGroup(context.waitForRoles().leader());
     context.runUntil(1000, () -> group.getLastIndex() > group.getCommitIndex());
@@ -128,15 +128,11 @@ final class AvailabilityScenarios {
                 machine ->
                     RowMemoryBallast.add(
                         NodeInspector.getRowMemory(machine.getProcess().getNode()),
-                        context.cluster.getShape().rowMemoryLimitBytes() * 97 / 100))
+                        context.cluster.getShape().rowMemoryLimitBytes()))
             .toList();
-    long fullUntilNanos = context.timeline.getNowNanos() + TimeUnit.MILLISECONDS.toNanos(2200);
-    context.workload.writeToAllCards(
-        () -> {
-          if (context.timeline.getNowNanos() < fullUntilNanos) {
-            throw new InvariantViolation("no write is admitted at the row limit", "acknowledged");
-          }
-        });
+    AtomicBoolean isWritten = new AtomicBoolean();
+    context.workload.writeToAllCards(() -> isWritten.set(true));
+    context.requireProgress("writes are acknowledged at the row limit", isWritten::get);
     context.runBetween(2200, 2500);
     openSessions(context);
     ballasts.forEach(RowMemoryBallast::remove);

@@ -4,9 +4,9 @@ import static io.freshpipe.core.simulation.Timeline.MILLISECOND;
 import static io.freshpipe.core.simulation.Timeline.SECOND;
 
 import io.freshpipe.core.control.AdminCommand;
-import io.freshpipe.core.feature.RowMemoryBallast;
 import io.freshpipe.core.node.Fault;
 import io.freshpipe.core.node.NodeInspector;
+import io.freshpipe.core.rowstore.RowMemoryBallast;
 import io.freshpipe.core.runtime.MemoryFileStore;
 import io.freshpipe.core.simulation.SimulatedNetwork.Link;
 import io.freshpipe.protocol.message.NodeAddress;

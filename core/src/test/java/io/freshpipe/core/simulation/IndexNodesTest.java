@@ -17,6 +17,7 @@ import io.freshpipe.core.control.AdminCommand;
 import io.freshpipe.core.control.AdminResult;
 import io.freshpipe.core.node.Fault;
 import io.freshpipe.core.node.Node;
+import io.freshpipe.core.node.NodeInspector;
 import io.freshpipe.core.partition.LogTuning;
 import io.freshpipe.core.runtime.WorkClass;
 import io.freshpipe.protocol.catalog.ViewEntry;
@@ -75,12 +76,13 @@ class IndexNodesTest {
   }
 
   @Test
-  void indexNodesServeReadsAndReplicasKeepNoRows() {
+  void indexNodesServeReadsAndReplicasCacheNoRows() {
     writeEvents(1);
 
     assertThat(requireCurrentAnswer(Consistency.LATEST).nodeId()).isIn(4, 5);
     for (int nodeId = 1; nodeId <= 3; nodeId++) {
-      assertThat(getNode(nodeId).collectMetrics().report().usedMemoryBytes()).isZero();
+      assertThat(NodeInspector.getRowStores(getNode(nodeId)).collectStatistics().cachedRowBytes())
+          .isZero();
     }
     assertThat(getNode(4).collectMetrics().report().usedMemoryBytes()).isPositive();
   }

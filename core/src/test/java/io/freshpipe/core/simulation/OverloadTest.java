@@ -4,20 +4,14 @@ import static io.freshpipe.core.simulation.Timeline.MILLISECOND;
 import static io.freshpipe.core.simulation.Timeline.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.freshpipe.client.Consistency;
-import io.freshpipe.client.DecisionContext;
 import io.freshpipe.client.EncodedEvent;
 import io.freshpipe.client.KeyRead;
 import io.freshpipe.client.ReadOptions;
-import io.freshpipe.client.ReadResult;
-import io.freshpipe.client.ReadStatus;
 import io.freshpipe.client.WriteOptions;
 import io.freshpipe.client.WriteResult;
 import io.freshpipe.client.WriteStatus;
 import io.freshpipe.core.control.AdminCommand;
 import io.freshpipe.core.partition.LogTuning;
-import io.freshpipe.protocol.catalog.ViewEntry;
-import io.freshpipe.protocol.catalog.ViewState;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -31,18 +25,6 @@ import org.junit.jupiter.api.Test;
 class OverloadTest {
   private static final int BATCH_EVENT_COUNT = 50;
   private static final long HEAP_BYTES = 4 << 20;
-
-  private static final String SHORT_WINDOW_PIPELINE =
-      """
-      streams:
-        payments: {retention: 2h, fields: {card: string}, keys: {card: card}}
-      views:
-        card:
-          version: 1
-          entity: card
-          features:
-            payment_count: {stream: payments, function: count, window: 30s, resolution: 1s}
-      """;
 
   private SimulatedCluster cluster;
   private Timeline timeline;
@@ -79,51 +61,6 @@ class OverloadTest {
     assertThat(writeBatch(batchCount - 50, timeline.getWallMillis()).status())
         .isEqualTo(WriteStatus.DUPLICATE);
     assertThat(writeBatch(0, startMillis).status()).isEqualTo(WriteStatus.DUPLICATE);
-  }
-
-  @Test
-  void fullRowMemoryRefusesWritesAndFreesExpiredRowsByItself() {
-    startCluster(128 << 10, 1L << 30, SHORT_WINDOW_PIPELINE);
-    int batchCount = 0;
-    WriteResult result;
-    do {
-      result = writeBatch(batchCount++, timeline.getWallMillis(), UnaryOperator.identity());
-    } while (result.isAcknowledged() && batchCount < 1000);
-    assertThat(result.status()).isEqualTo(WriteStatus.UNKNOWN);
-    assertThat(result.error()).contains("memory limit");
-
-    timeline.runFor(200 * SECOND);
-    assertThat(writeBatch(batchCount, timeline.getWallMillis()).status())
-        .isEqualTo(WriteStatus.ACCEPTED);
-    assertThat(readCard().features().getValues())
-        .containsEntry("payment_count", (long) BATCH_EVENT_COUNT);
-  }
-
-  @Test
-  void finishedReplayThatNobodyReadsGivesUpItsMemoryBeforeAWriteIsRefused() {
-    startCluster(2 << 20, 1L << 30, SimulatedPipeline.createFile("card", 1));
-    writeBatch(0, timeline.getWallMillis());
-    cluster.sendAdminCommand(
-        cluster.pickMachine(),
-        new AdminCommand.Apply(SimulatedPipeline.createFile("card", 2), 0),
-        _ -> {});
-    timeline.runFor(5 * SECOND);
-    assertThat(findView(2).state()).isEqualTo(ViewState.READY);
-
-    for (int batchIndex = 1; findView(2).state() == ViewState.READY; batchIndex++) {
-      WriteResult result =
-          writeBatch(batchIndex, timeline.getWallMillis(), UnaryOperator.identity());
-      assertThat(result.status()).isEqualTo(WriteStatus.ACCEPTED);
-      timeline.runFor(100 * MILLISECOND);
-    }
-
-    assertThat(findView(2).failure()).contains("for live traffic");
-    assertThat(findView(1).state()).isEqualTo(ViewState.READY);
-    assertThat(readCard().status()).isEqualTo(ReadStatus.FRESH);
-  }
-
-  private ViewEntry findView(int version) {
-    return cluster.getNewestMetadata().catalog().findView("card", version);
   }
 
   private void startCluster(long rowMemoryLimitBytes, long heapBytes, String pipelineFile) {
@@ -182,14 +119,5 @@ class OverloadTest {
                     results::addAll));
     assertThat(timeline.runUntil(() -> !results.isEmpty(), 60 * SECOND)).isTrue();
     return results.getFirst();
-  }
-
-  private ReadResult readCard() {
-    List<DecisionContext> decisions = new ArrayList<>();
-    ReadOptions options = ReadOptions.DEFAULT.withConsistency(Consistency.LATEST);
-    client.runOnLoop(
-        () -> client.getCore().read(List.of(new KeyRead("card", "c")), options, decisions::add));
-    assertThat(timeline.runUntil(() -> !decisions.isEmpty(), 60 * SECOND)).isTrue();
-    return decisions.getFirst().results().getFirst();
   }
 }

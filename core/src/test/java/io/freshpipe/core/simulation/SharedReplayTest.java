@@ -84,29 +84,6 @@ class SharedReplayTest {
   }
 
   @Test
-  void checkpointsTooSmallForARestartAreDeletedOnceTheVersionIsReady() {
-    startCluster(3, 30, 5 * EVENT_COUNT / 2);
-    startReplay(0);
-    waitUntil(() -> !listCheckpoints(1).isEmpty(), 10);
-    waitUntilReady(10);
-    requireEqualAnswers(NODE_IDS);
-
-    assertThat(sumFoldedCounts()).isLessThan(2L * EVENT_COUNT);
-    NODE_IDS.forEach(id -> assertThat(listCheckpoints(id)).isEmpty());
-  }
-
-  @Test
-  void everyReplicaFoldsRowsThatAreAsLargeAsTheHistory() {
-    startCluster(3, EVENT_COUNT);
-    startReplay(0);
-    waitUntilReady(10);
-
-    assertThat(sumFoldedCounts()).isEqualTo(3L * EVENT_COUNT);
-    NODE_IDS.forEach(id -> assertThat(listCheckpoints(id)).isEmpty());
-    requireEqualAnswers(NODE_IDS);
-  }
-
-  @Test
   void rateCapAndProgressCountEachEventOnce() {
     startCluster(12, 60);
     startReplay(500);
@@ -136,12 +113,12 @@ class SharedReplayTest {
 
   @ParameterizedTest
   @EnumSource
-  void anotherReplicaContinuesFromTheCheckpointOfALostBuilder(BuilderFault fault) {
+  void anotherReplicaContinuesFromTheBaseOfALostBuilder(BuilderFault fault) {
     startCluster(1, 10);
     startReplay(100);
     int builderId = waitForBuilder();
     List<Integer> otherIds = NODE_IDS.stream().filter(id -> id != builderId).toList();
-    waitUntil(() -> otherIds.stream().noneMatch(id -> listCheckpoints(id).isEmpty()), 60);
+    waitUntil(() -> otherIds.stream().noneMatch(id -> listBases(id).isEmpty()), 60);
     otherIds.forEach(id -> assertThat(getFoldedCount(id)).isZero());
 
     switch (fault) {
@@ -217,14 +194,14 @@ class SharedReplayTest {
   }
 
   @Test
-  void damagedCheckpointIsNotCopied() {
+  void damagedBaseIsNotCopied() {
     startCluster(1, 10);
     startReplay(2000);
     int builderId = waitForBuilder();
-    assertThat(timeline.runUntil(() -> !listCheckpoints(builderId).isEmpty(), 10 * SECOND, 50_000))
+    assertThat(timeline.runUntil(() -> !listBases(builderId).isEmpty(), 10 * SECOND, 50_000))
         .isTrue();
-    FileStore.FileInfo checkpoint = listCheckpoints(builderId).getFirst();
-    getFiles(builderId).corruptByte(checkpoint.name(), checkpoint.sizeBytes() / 2);
+    FileStore.FileInfo base = listBases(builderId).getFirst();
+    getFiles(builderId).corruptByte(base.name(), base.sizeBytes() / 2);
     waitUntilReady(20);
 
     assertThat(sumFoldedCounts()).isGreaterThanOrEqualTo(2L * EVENT_COUNT);
@@ -232,7 +209,7 @@ class SharedReplayTest {
   }
 
   @Test
-  void replicaThatMissedTheReplayCopiesTheCheckpoint() {
+  void replicaThatMissedTheReplayCopiesTheBase() {
     startCluster(1, 10);
     getMachine(3).killProcess();
     startReplay(0);
@@ -246,7 +223,7 @@ class SharedReplayTest {
   }
 
   @Test
-  void emptiedReplicaServesFromACheckpointWithoutFetchingOlderHistory() {
+  void emptiedReplicaServesFromABaseWithoutFetchingOlderHistory() {
     startCluster(1, 10);
     // The id table needs the history of the last 2 minutes before the newest record.
     for (int index = 0; index < 2; index++) {
@@ -266,7 +243,7 @@ class SharedReplayTest {
 
     assertThat(getFiles(3).listAllFiles())
         .extracting(FileStore.FileInfo::name)
-        .anyMatch(name -> name.endsWith(".checkpoint"))
+        .anyMatch(name -> name.endsWith(".base"))
         .noneMatch(name -> name.matches(".*/0*1-[\\d-]+\\.segment"));
   }
 
@@ -274,12 +251,12 @@ class SharedReplayTest {
     startCluster(partitionCount, cardCount, 500);
   }
 
-  private void startCluster(int partitionCount, int cardCount, int minCheckpointRecords) {
-    startCluster(3, partitionCount, cardCount, minCheckpointRecords);
+  private void startCluster(int partitionCount, int cardCount, int minCopiedRecords) {
+    startCluster(3, partitionCount, cardCount, minCopiedRecords);
   }
 
   private void startCluster(
-      int nodeCount, int partitionCount, int cardCount, int minCheckpointRecords) {
+      int nodeCount, int partitionCount, int cardCount, int minCopiedRecords) {
     cluster =
         new SimulatedCluster(
             new SplittableRandom(1),
@@ -291,7 +268,7 @@ class SharedReplayTest {
                 1L << 30,
                 1L << 30,
                 3_600_000,
-                new LogTuning(10_000, SECOND, minCheckpointRecords)));
+                new LogTuning(10_000, SECOND, minCopiedRecords)));
     timeline = cluster.getTimeline();
     client = new SimulatedClient(cluster, 101);
     applyVersion(1, 0);
@@ -375,6 +352,7 @@ class SharedReplayTest {
     cluster
         .findProcess(nodeId)
         .runOnLoop(() -> getNode(nodeId).onClientRequest(read, responses::add));
+    waitUntil(() -> !responses.isEmpty(), 1);
     assertThat(responses).singleElement().isInstanceOf(Response.Context.class);
     return ((Response.Context) responses.getFirst()).features();
   }
@@ -393,8 +371,8 @@ class SharedReplayTest {
     return NODE_IDS.stream().mapToLong(this::getFoldedCount).sum();
   }
 
-  private List<FileStore.FileInfo> listCheckpoints(int nodeId) {
-    String pattern = ".*/" + findView(2).definition().id() + "-\\d+\\.checkpoint";
+  private List<FileStore.FileInfo> listBases(int nodeId) {
+    String pattern = ".*/" + findView(2).definition().id() + "-\\d+\\.base";
     return getFiles(nodeId).listAllFiles().stream()
         .filter(file -> file.name().matches(pattern))
         .toList();

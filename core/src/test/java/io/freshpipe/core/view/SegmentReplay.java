@@ -3,10 +3,11 @@ package io.freshpipe.core.view;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.freshpipe.core.feature.ViewProgram;
-import io.freshpipe.core.feature.ViewRows;
 import io.freshpipe.core.history.HistorySnapshot;
 import io.freshpipe.core.history.PartitionHistory;
 import io.freshpipe.core.history.SegmentRange;
+import io.freshpipe.core.rowstore.BaseRewriter;
+import io.freshpipe.core.rowstore.TestRows;
 import io.freshpipe.core.runtime.ManualTaskExecutor;
 import io.freshpipe.core.runtime.MemoryFileStore;
 import io.freshpipe.core.runtime.NodeClock;
@@ -44,17 +45,19 @@ public final class SegmentReplay implements NodeClock {
 
   /** Folds the offsets above {@code afterOffset} up to {@code throughOffset}, in short slices. */
   public void foldOffsets(
-      ViewProgram program, ViewRows rows, long afterOffset, long throughOffset, long evictionTime)
+      ViewProgram program, TestRows rows, long afterOffset, long throughOffset, long evictionTime)
       throws IOException {
-    ViewBuild build = new ViewBuild(program, rows, afterOffset, 0);
+
     long recordCount = 0;
     try (HistorySnapshot snapshot = history.pinSnapshot()) {
       Deque<SegmentRange> ranges = new ArrayDeque<>(snapshot.getRanges(afterOffset, throughOffset));
       while (!ranges.isEmpty()) {
-        try (MergedFold fold = new MergedFold(build, ranges, Long.MAX_VALUE, evictionTime)) {
+        try (MergedFold fold = new MergedFold(program, ranges, Long.MAX_VALUE, evictionTime);
+            BaseRewriter rewriter = rows.startRewrite(evictionTime)) {
           while (!fold.isFinished()) {
-            recordCount += fold.foldSlice(50);
+            recordCount += fold.foldSlice(rewriter, 50);
           }
+          rows.finishRewrite(rewriter);
         }
       }
     }

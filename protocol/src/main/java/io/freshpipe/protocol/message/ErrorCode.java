@@ -28,6 +28,8 @@ public enum ErrorCode implements CodedEnum {
   INVALID_REQUEST(8),
   /** The connection's token lacks the role that the request needs. */
   FORBIDDEN(9),
+  /** The key's row has exceeded the size limit, and lacks events. Other keys are not affected. */
+  ROW_TOO_LARGE(20, BEHIND),
   /**
    * A newer catalog may have a field for a property that the write dropped, or lacks one of its
    * streams. Nothing was appended; refresh the routing table, and encode the events again.

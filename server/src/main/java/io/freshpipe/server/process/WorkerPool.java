@@ -23,6 +23,7 @@ import java.util.function.BooleanSupplier;
 public final class WorkerPool {
   private static final long MAX_YIELD_NANOS = 100_000_000;
   private static final long YIELD_POLL_NANOS = 1_000_000;
+  private static final int ROW_LOAD_THREAD_COUNT = 4;
   private static final int REPAIR_THREAD_COUNT = 8;
   private static final int REPLAY_COPY_THREAD_COUNT = 3;
 
@@ -64,6 +65,7 @@ public final class WorkerPool {
       int threadCount =
           switch (workClass) {
             case LIVE -> 1;
+            case ROW_LOAD -> ROW_LOAD_THREAD_COUNT;
             case RECOVERY -> workerCount + PEER_READ_THREAD_COUNT;
             case REPAIR -> REPAIR_THREAD_COUNT;
             case REPLAY_COPY -> REPLAY_COPY_THREAD_COUNT;
@@ -115,7 +117,7 @@ public final class WorkerPool {
     return !usesPriorities
         ? ThreadPriority.LIVE
         : switch (workClass) {
-          case LIVE -> ThreadPriority.LIVE;
+          case LIVE, ROW_LOAD -> ThreadPriority.LIVE;
           case RECOVERY, SEALING, REPAIR -> ThreadPriority.BATCH;
           case MAINTENANCE, REPLAY_COPY, REPLAY -> ThreadPriority.IDLE;
         };

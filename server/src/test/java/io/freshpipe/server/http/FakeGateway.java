@@ -86,8 +86,7 @@ final class FakeGateway implements NodeGateway {
                         1,
                         0))
             .toList();
-    NodeReport report =
-        new NodeReport(List.of(), List.of(), 1, 2, 3, false, List.of(), NodeHealth.HEALTHY);
+    NodeReport report = new NodeReport(List.of(), List.of(), 1, 2, 3, NodeHealth.HEALTHY);
     return CompletableFuture.completedFuture(
         new NodeMetrics(
             partitions,

@@ -1,0 +1,86 @@
+package io.freshpipe.core.indexnode;
+
+import io.freshpipe.core.control.NodeReport;
+import io.freshpipe.core.partition.PartitionLog;
+import io.freshpipe.core.rowstore.LiveRows;
+import io.freshpipe.core.view.ViewManager;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Offers the bases of a node's replicas to index nodes. A request starts a merge if the base is not
+ * recent, and pins the log entries after the base while the index node copies it.
+ */
+final class BaseExporter {
+  private static final long MAX_REUSE_GAP_RECORDS = 512;
+  private static final long REQUEST_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  private final ViewManager views;
+  private final Map<Integer, Map<Integer, Export>> exportsByPartition = new HashMap<>();
+
+  /** The repeated requests for one program's base, which must be at {@code minOffset} or later. */
+  private record Export(long minOffset, long pinnedIndex, long requestedNanos) {}
+
+  BaseExporter(ViewManager views) {
+    this.views = views;
+  }
+
+  /**
+   * Renews an index node's request, and returns how far the base has come.
+   *
+   * @param admissionThrottleReason what the admission controller says holds replay back
+   */
+  BaseOffer handleRequest(
+      FeedMessage.BaseRequest request,
+      PartitionLog log,
+      @Nullable String admissionThrottleReason,
+      long nowNanos) {
+    NodeReport.ViewPartition report = views.findReport(request.viewId(), request.partition());
+    if (report == null) {
+      return BaseOffer.NONE;
+    }
+    LiveRows rows = views.findExportableRows(request.viewId(), request.partition());
+    return new BaseOffer(
+        rows == null ? BaseOffer.NOT_READY : prepareBase(request, rows, log, nowNanos),
+        report.replayedRecordCount(),
+        report.totalRecordCount(),
+        rows == null ? views.findThrottleReason(request.viewId(), admissionThrottleReason) : null);
+  }
+
+  /** Returns the log index after which a partition's entries must stay in memory. */
+  long getPinnedIndex(int partition) {
+    long index = Long.MAX_VALUE;
+    for (Export export : exportsByPartition.getOrDefault(partition, Map.of()).values()) {
+      index = Math.min(index, export.pinnedIndex());
+    }
+    return index;
+  }
+
+  void removeExpiredRequests(long nowNanos) {
+    for (Map<Integer, Export> exports : exportsByPartition.values()) {
+      exports.values().removeIf(each -> nowNanos - each.requestedNanos() > REQUEST_TIMEOUT_NANOS);
+    }
+    exportsByPartition.values().removeIf(Map::isEmpty);
+  }
+
+  /** Returns the offset of a base that the log continues, or {@link BaseOffer#NOT_READY}. */
+  private long prepareBase(
+      FeedMessage.BaseRequest request, LiveRows rows, PartitionLog log, long nowNanos) {
+    Map<Integer, Export> exports =
+        exportsByPartition.computeIfAbsent(request.partition(), _ -> new HashMap<>());
+    Export previous = exports.get(request.viewId());
+    long minOffset =
+        previous == null ? log.getMark().getOffset() - MAX_REUSE_GAP_RECORDS : previous.minOffset();
+    exports.put(
+        request.viewId(), new Export(minOffset, log.getGroup().getSnapshot().index(), nowNanos));
+    long offset = rows.getBase().getOffset();
+    boolean isRecent = offset >= Math.max(minOffset, log.getSnapshotWatermark().getOffset());
+    // A merge replaces a damaged file, or else finds the damage.
+    if (!isRecent || request.hasLoadFailed()) {
+      rows.requestMerge();
+    }
+    return isRecent ? offset : BaseOffer.NOT_READY;
+  }
+}

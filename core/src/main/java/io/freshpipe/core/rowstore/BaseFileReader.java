@@ -1,0 +1,113 @@
+package io.freshpipe.core.rowstore;
+
+import io.freshpipe.core.runtime.FileStore;
+import io.freshpipe.core.runtime.RemoteFiles;
+import io.freshpipe.protocol.ByteReader;
+import io.freshpipe.protocol.MalformedDataException;
+import java.io.IOException;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads and verifies a base file. A {@link MalformedDataException} means that the file is lost: it
+ * is damaged or, if it is local, missing or unreadable. A lost local file is deleted.
+ */
+final class BaseFileReader implements BlockSource {
+  private final FileStore.Reader file;
+  private final String name;
+  private final @Nullable FileStore localFiles;
+
+  private BaseFileReader(FileStore.Reader file, String name, @Nullable FileStore localFiles) {
+    this.file = file;
+    this.name = name;
+    this.localFiles = localFiles;
+  }
+
+  static BaseFileReader openLocal(BaseDirectory directory, String name) throws IOException {
+    FileStore files = directory.files();
+    try {
+      return new BaseFileReader(files.openFileForRandomReads(name), name, files);
+    } catch (IOException e) {
+      if (directory.listFiles().stream().noneMatch(file -> file.name().equals(name))) {
+        throw new MalformedDataException(name + " is missing: " + e);
+      }
+      throw e;
+    }
+  }
+
+  static BaseFileReader openRemote(RemoteFiles files, int nodeId, String name) throws IOException {
+    return new BaseFileReader(files.openFile(nodeId, name), name, null);
+  }
+
+  /** Reads the index, and checks that it has the given identity. */
+  BaseIndex readIndex(int partition, int programId, long offset) throws IOException {
+    long indexEnd = file.getSizeBytes() - BaseIndex.TRAILER_BYTES;
+    if (indexEnd < 0) {
+      throw discardFile("is truncated");
+    }
+    ByteReader trailer = new ByteReader(new byte[BaseIndex.TRAILER_BYTES]);
+    readBytes(indexEnd, trailer.getArray(), BaseIndex.TRAILER_BYTES);
+    long indexStart = trailer.readLong();
+    // The position has a checksum of its own, since it decides the size of an allocation.
+    long checksums = trailer.readLong();
+    if ((int) (checksums >>> Integer.SIZE)
+            != BaseIndex.computeChecksum(trailer.getArray(), 0, Long.BYTES)
+        || indexStart < 0
+        || indexStart > indexEnd) {
+      throw discardFile("has an invalid trailer");
+    }
+    byte[] encoding = new byte[Math.toIntExact(indexEnd - indexStart)];
+    readBytes(indexStart, encoding, encoding.length);
+    if ((int) checksums != BaseIndex.computeChecksum(encoding, 0, encoding.length)) {
+      throw discardFile("fails the checksum of its index");
+    }
+    BaseIndex index;
+    try {
+      index = new BaseIndex(encoding);
+    } catch (MalformedDataException e) {
+      throw discardFile("cannot be decoded: " + e.getMessage());
+    }
+    if (index.getPartition() != partition
+        || index.getSummary().programId() != programId
+        || index.getSummary().offset() != offset) {
+      throw discardFile("holds " + index.getSummary() + " of partition " + index.getPartition());
+    }
+    return index;
+  }
+
+  @Override
+  public void readBlocks(BaseIndex index, int firstBlock, int endBlock, byte[] destination)
+      throws IOException {
+    long position = index.getPosition(firstBlock);
+    readBytes(position, destination, (int) (index.getPosition(endBlock) - position));
+    for (int block = firstBlock; block < endBlock; block++) {
+      int start = (int) (index.getPosition(block) - position);
+      if (BaseIndex.computeChecksum(destination, start, index.getLength(block))
+          != index.getChecksum(block)) {
+        throw discardFile("fails the checksum of block " + block);
+      }
+    }
+  }
+
+  @Override
+  public void close() throws IOException {
+    file.close();
+  }
+
+  private void readBytes(long position, byte[] destination, int length) throws IOException {
+    try {
+      file.readFully(position, destination, 0, length);
+    } catch (IOException e) {
+      if (localFiles == null) {
+        throw e;
+      }
+      throw discardFile("is unreadable: " + e);
+    }
+  }
+
+  private MalformedDataException discardFile(String problem) throws IOException {
+    if (localFiles != null) {
+      localFiles.deletePath(name);
+    }
+    return new MalformedDataException(name + " " + problem);
+  }
+}

@@ -1,0 +1,9 @@
+package io.freshpipe.core.rowstore;
+
+/**
+ * What a base holds: one program's fold of a partition's log through {@code offset}.
+ *
+ * @param foldedCount the number of the program's input records in that fold
+ * @param evictionTime answers before this time may lack events
+ */
+public record BaseSummary(int programId, long offset, long foldedCount, long evictionTime) {}

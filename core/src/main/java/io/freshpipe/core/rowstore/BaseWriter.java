@@ -1,0 +1,181 @@
+package io.freshpipe.core.rowstore;
+
+import io.freshpipe.core.runtime.FileStore;
+import io.freshpipe.protocol.ByteWriter;
+import java.io.Closeable;
+import java.io.IOException;
+import java.util.Arrays;
+import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Writes a base from rows in ascending key order. It needs constant memory: an image that does not
+ * fit in {@code memory_limit} is given up for the file.
+ */
+final class BaseWriter implements Closeable {
+  /** A larger row has a block to itself, so that it slows no other key's reads. */
+  private static final int BLOCK_BYTES = 4 << 10;
+
+  /** Writes of this size bypass the page cache. */
+  private static final int CHUNK_BYTES = 256 << 10;
+
+  private final BaseDirectory directory;
+  private final String fileName;
+  private final RowMemory memory;
+  private final BaseIndex.Builder index = new BaseIndex.Builder();
+  private final ByteWriter chunk = new ByteWriter();
+  private final ByteWriter header = new ByteWriter();
+  private final ByteWriter previousKey = new ByteWriter();
+  private final CRC32C blockChecksum = new CRC32C();
+  private FileStore.@Nullable Writer file;
+  private @Nullable PagedBuffer image;
+  private boolean needsFile;
+  private int blockBytes;
+  private long rowCount;
+
+  /** Where a new base is stored. Either image is dropped for a file if memory is short. */
+  enum Target {
+    IMAGE,
+    FILE,
+    FILE_AND_IMAGE
+  }
+
+  BaseWriter(BaseDirectory directory, int programId, long offset, RowMemory memory, Target target) {
+    this.directory = directory;
+    this.memory = memory;
+    fileName = directory.getFileName(programId, offset);
+    needsFile = target != Target.IMAGE;
+    image = target == Target.FILE ? null : new PagedBuffer(memory);
+  }
+
+  void copyRow(BlockCursor row) throws IOException {
+    addRow(
+        row.array,
+        row.keyStart,
+        row.keyLength,
+        row.stateLength,
+        row.array,
+        row.dataStart,
+        row.dataLength);
+  }
+
+  /** Adds a row whose data is {@code length} bytes of {@code array}. */
+  void addRow(
+      byte[] keyArray,
+      int keyStart,
+      int keyLength,
+      int stateLength,
+      byte[] array,
+      int start,
+      int length)
+      throws IOException {
+    header.truncate(0);
+    header.writeBytes(keyArray, keyStart, keyLength);
+    header.writeVarLong(stateLength);
+    header.writeVarLong(length);
+    if (rowCount == 0 || blockBytes + header.getSize() + length > BLOCK_BYTES) {
+      endBlock();
+      int commonLength =
+          Arrays.mismatch(
+              previousKey.getArray(),
+              0,
+              previousKey.getSize(),
+              keyArray,
+              keyStart,
+              keyStart + keyLength);
+      index.beginBlock(keyArray, keyStart, commonLength + 1);
+    }
+    addToBlock(header.getArray(), 0, header.getSize());
+    addToBlock(array, start, length);
+    previousKey.truncate(0);
+    previousKey.writeRaw(keyArray, keyStart, keyLength);
+    rowCount++;
+  }
+
+  /** Publishes the file, if there is one, and returns the base. */
+  RowBase finishBase(BaseSummary summary) throws IOException {
+    endBlock();
+    flushChunk();
+    byte[] encodedIndex = index.encodeIndex(directory.partition(), summary, rowCount);
+    BaseIndex decodedIndex = new BaseIndex(encodedIndex);
+    if (file != null) {
+      chunk.writeRaw(encodedIndex, 0, encodedIndex.length);
+      chunk.writeLong(decodedIndex.getPosition(decodedIndex.getBlockCount()));
+      long positionChecksum =
+          BaseIndex.computeChecksum(chunk.getArray(), encodedIndex.length, Long.BYTES);
+      int indexChecksum = BaseIndex.computeChecksum(encodedIndex, 0, encodedIndex.length);
+      chunk.writeLong(positionChecksum << Integer.SIZE | Integer.toUnsignedLong(indexChecksum));
+      file.write(chunk.getArray(), 0, chunk.getSize());
+      file.publish();
+    }
+    RowBase base = RowBase.create(directory, decodedIndex, memory, file != null, image);
+    image = null;
+    return base;
+  }
+
+  @Override
+  public void close() throws IOException {
+    try (Closeable _ = file) {
+      dropImage();
+    }
+  }
+
+  private void addToBlock(byte[] array, int start, int length) throws IOException {
+    blockChecksum.update(array, start, length);
+    blockBytes += length;
+    for (int copied = 0; copied < length; ) {
+      int count = Math.min(length - copied, CHUNK_BYTES - chunk.getSize());
+      chunk.writeRaw(array, start + copied, count);
+      copied += count;
+      if (chunk.getSize() == CHUNK_BYTES) {
+        flushChunk();
+      }
+    }
+  }
+
+  private void endBlock() {
+    if (blockBytes > 0) {
+      index.endBlock(blockBytes, blockChecksum.getValue());
+      blockChecksum.reset();
+      blockBytes = 0;
+    }
+  }
+
+  private void flushChunk() throws IOException {
+    boolean isImageKept = memory.getUsedBytes() + chunk.getSize() <= memory.getLimitBytes();
+    needsFile |= !isImageKept;
+    if (needsFile) {
+      if (!directory.hasFreeSpace()) {
+        throw new IOException("cannot write " + fileName + ": " + BaseDirectory.NO_SPACE_REASON);
+      }
+      (file == null ? createFile() : file).write(chunk.getArray(), 0, chunk.getSize());
+    }
+    if (image != null && isImageKept) {
+      image.appendBytes(chunk.getArray(), 0, chunk.getSize());
+    } else {
+      dropImage();
+    }
+    chunk.truncate(0);
+  }
+
+  /** Creates the file, with the chunks that only the image has so far. */
+  private FileStore.Writer createFile() throws IOException {
+    FileStore.Writer created = directory.files().createFile(fileName);
+    file = created;
+    if (image != null && image.getSize() > 0) {
+      byte[] buffer = new byte[CHUNK_BYTES];
+      for (long position = 0; position < image.getSize(); position += CHUNK_BYTES) {
+        image.readBytes(position, buffer, 0, CHUNK_BYTES);
+        created.write(buffer, 0, CHUNK_BYTES);
+      }
+    }
+    return created;
+  }
+
+  private void dropImage() {
+    if (image != null) {
+      image.release();
+      image = null;
+    }
+  }
+}

@@ -1,0 +1,158 @@
+package io.freshpipe.core.rowstore;
+
+import io.freshpipe.core.feature.RowState;
+import io.freshpipe.core.feature.RowWorkspace;
+import io.freshpipe.core.feature.ViewProgram;
+import io.freshpipe.protocol.ByteWriter;
+
+/**
+ * Whole, mutable copies of some rows, which take every update of their keys. Any of them may be
+ * dropped at any time.
+ *
+ * <p>A row is normally packed off the heap, as its encoded state followed by pending updates. An
+ * update is appended; when the pending ones outgrow a share of the state, they are folded into it.
+ * A read folds them into a scratch copy. A row whose state exceeds a size limit stays decoded on
+ * the heap instead, where the cost of an update or a read does not depend on its size. The limit is
+ * higher while the heap is short. All forms give the same answers. See journal/row-store.md.
+ */
+final class CachedRows implements AutoCloseable {
+  private static final int MIN_PENDING_BYTES = 384;
+  private static final int PENDING_SHARE_DIVISOR = 3;
+  private static final int APPEND_SPARE_BYTES = 192;
+
+  /** A row with less state keeps its slot after a fold, since it would soon grow back into it. */
+  private static final int SMALL_STATE_BYTES = MIN_PENDING_BYTES * PENDING_SHARE_DIVISOR;
+
+  private static final int MIN_PACKED_LIMIT_BYTES = 8 * 1024;
+  private static final int PACKED_LIMIT_BYTES_PER_FEATURE = 400;
+  private static final byte[] NO_BYTES = new byte[0];
+
+  private final RowMemory memory;
+  private final RowTable table;
+  private final HeapRows heapRows = new HeapRows();
+  private final int maxPackedBytes;
+  private long accountedHeapBytes;
+
+  CachedRows(ViewProgram program, RowMemory memory) {
+    this.memory = memory;
+    table = new RowTable(memory);
+    maxPackedBytes =
+        MIN_PACKED_LIMIT_BYTES
+            + PACKED_LIMIT_BYTES_PER_FEATURE * program.getDefinition().features().size();
+  }
+
+  /** Returns whether a row's data has too many pending updates after its state. */
+  static boolean isFoldDue(int stateLength, int dataLength) {
+    return dataLength - stateLength
+        > Math.max(MIN_PENDING_BYTES, stateLength / PENDING_SHARE_DIVISOR);
+  }
+
+  /** Returns the row's location, which any change invalidates, or {@code NO_LOCATION}. */
+  int findRow(int hash, byte[] array, int keyStart, int keyLength) {
+    return table.findRow(hash, array, keyStart, keyLength);
+  }
+
+  RowState openRow(int location, long evictionTime, RowWorkspace workspace) {
+    int stateLength = table.getStateLength(location);
+    if (HeapRows.isHeapRowId(stateLength)) {
+      RowState row = heapRows.getRow(stateLength);
+      row.setEvictionTime(evictionTime);
+      return row;
+    }
+    int dataLength = table.getDataLength(location);
+    byte[] data = workspace.getBuffer(dataLength);
+    table.copyData(location, data);
+    return workspace.decodeRow(
+        data, 0, stateLength, dataLength, evictionTime, memory.getMaxRowBytes());
+  }
+
+  /** Adds the row of a key that has none here. {@code row} stays readable. */
+  void addRow(int hash, byte[] key, RowState row, RowWorkspace workspace) {
+    storeRow(table.addRow(hash, key, 0, key.length, 0, NO_BYTES, 0, 0), row, 0, workspace);
+    updateHeapAccounting();
+  }
+
+  /** Moves a row to {@code target}, and returns its location there. */
+  int moveRow(int location, int hash, CachedRows target, RowWorkspace workspace) {
+    byte[] key = table.copyKey(location);
+    int stateLength = table.getStateLength(location);
+    int dataLength = table.getDataLength(location);
+    byte[] data = workspace.getBuffer(dataLength);
+    table.copyData(location, data);
+    if (HeapRows.isHeapRowId(stateLength)) {
+      stateLength = target.heapRows.addRow(heapRows.getRow(stateLength));
+    }
+    removeRow(location);
+    updateHeapAccounting();
+    int moved = target.table.addRow(hash, key, 0, key.length, stateLength, data, 0, dataLength);
+    target.updateHeapAccounting();
+    return moved;
+  }
+
+  /** Applies the encoded updates in {@code array}. */
+  void applyUpdates(
+      int location,
+      byte[] array,
+      int start,
+      int length,
+      long evictionTime,
+      RowWorkspace workspace) {
+    int stateLength = table.getStateLength(location);
+    if (HeapRows.isHeapRowId(stateLength) && memory.getHeapFraction() > 1) {
+      removeRow(location);
+    } else if (HeapRows.isHeapRowId(stateLength)) {
+      workspace.addUpdates(openRow(location, evictionTime, workspace), array, start, length);
+      heapRows.recordUpdates(stateLength, length);
+    } else if (isFoldDue(stateLength, table.getDataLength(location) + length)) {
+      RowState row = openRow(location, evictionTime, workspace);
+      workspace.addUpdates(row, array, start, length);
+      storeRow(location, row, stateLength < SMALL_STATE_BYTES ? MIN_PENDING_BYTES : 0, workspace);
+    } else {
+      int spareBytes = stateLength < MIN_PENDING_BYTES ? APPEND_SPARE_BYTES : 0;
+      table.appendData(location, array, start, length, spareBytes);
+    }
+    updateHeapAccounting();
+  }
+
+  long getMemoryBytes() {
+    return table.getPageBytes() + accountedHeapBytes;
+  }
+
+  long getHeapBytes() {
+    return accountedHeapBytes;
+  }
+
+  @Override
+  public void close() {
+    table.releasePages();
+    heapRows.clear();
+    memory.addHeapBytes(-accountedHeapBytes);
+    accountedHeapBytes = 0;
+  }
+
+  /** Replaces a packed row with {@code row}, in the form that suits its size. */
+  private void storeRow(int location, RowState row, int spareBytes, RowWorkspace workspace) {
+    int limitBytes = maxPackedBytes << memory.getHeapPressure();
+    ByteWriter state = workspace.removeExpired(row) <= limitBytes ? workspace.encodeRow(row) : null;
+    if (state != null && state.getSize() <= limitBytes) {
+      table.replaceData(
+          location, state.getSize(), state.getArray(), 0, state.getSize(), spareBytes);
+    } else {
+      workspace.detachRow(row);
+      table.replaceData(location, heapRows.addRow(row), NO_BYTES, 0, 0, 0);
+    }
+  }
+
+  private void removeRow(int location) {
+    if (HeapRows.isHeapRowId(table.getStateLength(location))) {
+      heapRows.removeRow(table.getStateLength(location));
+    }
+    table.removeRow(location);
+  }
+
+  private void updateHeapAccounting() {
+    long heapBytes = table.getHeapBytes() + heapRows.getHeapBytes();
+    memory.addHeapBytes(heapBytes - accountedHeapBytes);
+    accountedHeapBytes = heapBytes;
+  }
+}

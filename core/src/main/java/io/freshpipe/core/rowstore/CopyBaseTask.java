@@ -1,0 +1,70 @@
+package io.freshpipe.core.rowstore;
+
+import io.freshpipe.core.runtime.RemoteFiles;
+import io.freshpipe.core.runtime.SlicedTask;
+import java.io.Closeable;
+import java.io.IOException;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Copies a base from a peer's replica. The copy is published only if its identity and every
+ * checksum are right.
+ */
+public final class CopyBaseTask implements SlicedTask<RowBase> {
+  private final RemoteFiles remoteFiles;
+  private final int peerId;
+  private final BaseDirectory directory;
+  private final int programId;
+  private final long offset;
+  private final BaseWriter writer;
+  private @Nullable BaseFileReader file;
+  private @Nullable BaseScanner scanner;
+  private @Nullable BaseSummary summary;
+
+  public CopyBaseTask(
+      RemoteFiles remoteFiles,
+      int peerId,
+      BaseDirectory directory,
+      int programId,
+      long offset,
+      RowMemory memory) {
+    this.remoteFiles = remoteFiles;
+    this.peerId = peerId;
+    this.directory = directory;
+    this.programId = programId;
+    this.offset = offset;
+    writer = new BaseWriter(directory, programId, offset, memory, BaseWriter.Target.FILE_AND_IMAGE);
+  }
+
+  @Override
+  public @Nullable RowBase runSlice() throws IOException {
+    if (scanner == null || summary == null) {
+      BaseDirectory source = BaseDirectory.forReplica(directory.files(), directory.partition());
+      file = BaseFileReader.openRemote(remoteFiles, peerId, source.getFileName(programId, offset));
+      BaseIndex index = file.readIndex(directory.partition(), programId, offset);
+      summary = index.getSummary();
+      scanner = new BaseScanner(index, file);
+      return null;
+    }
+    if (scanner.readChunk() == 0) {
+      return writer.finishBase(summary);
+    }
+    while (scanner.row.nextRow()) {
+      writer.copyRow(scanner.row);
+    }
+    return null;
+  }
+
+  @Override
+  public void close() throws IOException {
+    try (writer;
+        Closeable _ = file) {
+      file = null;
+    }
+  }
+
+  @Override
+  public void discardResult(RowBase result) {
+    result.close();
+  }
+}

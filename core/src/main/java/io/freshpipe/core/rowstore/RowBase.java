@@ -1,0 +1,144 @@
+package io.freshpipe.core.rowstore;
+
+import java.io.IOException;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A handle on immutable rows in key order. They are in a file, in an off-heap image of the file's
+ * blocks, or in both. One thread at a time uses a handle; {@link #duplicate} makes another.
+ */
+public final class RowBase implements AutoCloseable {
+  private final BaseDirectory directory;
+  private final BaseIndex index;
+  private final RowMemory memory;
+  private final boolean isDurable;
+  private @Nullable PagedBuffer image;
+  private long accountedIndexBytes;
+
+  private RowBase(
+      BaseDirectory directory,
+      BaseIndex index,
+      RowMemory memory,
+      boolean isDurable,
+      @Nullable PagedBuffer image) {
+    this.directory = directory;
+    this.index = index;
+    this.memory = memory;
+    this.isDurable = isDurable;
+    this.image = image;
+  }
+
+  /** Creates the first handle on a base, which takes over {@code image}. */
+  static RowBase create(
+      BaseDirectory directory,
+      BaseIndex index,
+      RowMemory memory,
+      boolean isDurable,
+      @Nullable PagedBuffer image) {
+    RowBase base = new RowBase(directory, index, memory, isDurable, image);
+    base.accountedIndexBytes = index.getHeapBytes();
+    memory.addIndexBytes(base.accountedIndexBytes);
+    return base;
+  }
+
+  /** Returns the base at offset 0, which has no rows and needs no file. */
+  public static RowBase createEmpty(BaseDirectory directory, int programId, RowMemory memory) {
+    BaseSummary summary = new BaseSummary(programId, 0, 0, Long.MIN_VALUE);
+    byte[] encoding = new BaseIndex.Builder().encodeIndex(directory.partition(), summary, 0);
+    return create(directory, new BaseIndex(encoding), memory, true, new PagedBuffer(memory));
+  }
+
+  /** Reads the index of a local file, and none of its rows. It blocks. */
+  public static RowBase openFile(
+      BaseDirectory directory, int programId, long offset, RowMemory memory) throws IOException {
+    try (BaseFileReader file =
+        BaseFileReader.openLocal(directory, directory.getFileName(programId, offset))) {
+      return create(
+          directory, file.readIndex(directory.partition(), programId, offset), memory, true, null);
+    }
+  }
+
+  public BaseDirectory getDirectory() {
+    return directory;
+  }
+
+  public BaseSummary getSummary() {
+    return index.getSummary();
+  }
+
+  public long getOffset() {
+    return getSummary().offset();
+  }
+
+  public long getRowCount() {
+    return index.getRowCount();
+  }
+
+  /** Returns the size of the rows, in the file or in memory. */
+  public long getSizeBytes() {
+    return index.getPosition(index.getBlockCount());
+  }
+
+  /** Returns false for an intermediate result that is only in memory. */
+  public boolean isDurable() {
+    return isDurable;
+  }
+
+  public boolean isResident() {
+    return image != null;
+  }
+
+  @Override
+  public void close() {
+    setImage(null);
+    memory.addIndexBytes(-accountedIndexBytes);
+    accountedIndexBytes = 0;
+  }
+
+  RowBase duplicate() {
+    if (image != null) {
+      image.retain();
+    }
+    return new RowBase(directory, index, memory, isDurable, image);
+  }
+
+  BaseIndex getIndex() {
+    return index;
+  }
+
+  RowMemory getMemory() {
+    return memory;
+  }
+
+  long getImageBytes() {
+    return image == null ? 0 : image.getCapacity();
+  }
+
+  /** Takes over {@code newImage}, or with null leaves the rows only in the file. */
+  void setImage(@Nullable PagedBuffer newImage) {
+    if (image != null) {
+      image.release();
+    }
+    image = newImage;
+  }
+
+  /** Copies a block of a resident base into {@code destination}. */
+  void copyBlock(int block, byte[] destination) {
+    Objects.requireNonNull(image)
+        .readBytes(index.getPosition(block), destination, 0, index.getLength(block));
+  }
+
+  /** Opens the image, or else the file, which blocks. */
+  BlockSource openBlocks() throws IOException {
+    PagedBuffer source = image;
+    if (source == null) {
+      return BaseFileReader.openLocal(
+          directory, directory.getFileName(getSummary().programId(), getOffset()));
+    }
+    return (_, firstBlock, endBlock, destination) -> {
+      long position = index.getPosition(firstBlock);
+      source.readBytes(position, destination, 0, (int) (index.getPosition(endBlock) - position));
+    };
+  }
+}

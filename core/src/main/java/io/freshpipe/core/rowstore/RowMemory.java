@@ -1,0 +1,185 @@
+package io.freshpipe.core.rowstore;
+
+import io.freshpipe.core.feature.RowState;
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
+import java.util.Deque;
+import java.util.Iterator;
+import java.util.List;
+import java.util.concurrent.ConcurrentLinkedDeque;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Stream;
+
+/**
+ * A node's off-heap pages, and the account of its row memory. It takes no lock, since the event
+ * loop must not wait for a descheduled worker. A released page returns to a pool, so the process
+ * stays at its peak size and releasing makes no system call. The one arena closes with the node; an
+ * access after that throws instead of reading freed memory.
+ */
+public final class RowMemory implements AutoCloseable {
+  private static final int COLLECTED_PAGES_PER_ALLOCATION = 256;
+  private static final double HEAP_PRESSURE_START_FRACTION = 0.5;
+  private static final double HEAP_FRACTION_PER_PRESSURE = 0.08;
+  private static final int MAX_HEAP_PRESSURE = 4;
+
+  /** Several tasks may each hold a row, its encoding and its source on the heap at once. */
+  private static final int HEAP_BYTES_PER_ROW_BYTE = 32;
+
+  private final Arena arena = Arena.ofShared();
+  // Free pages by the logarithm of their size, which is a power of two.
+  private final List<ConcurrentLinkedDeque<MemorySegment>> freePages =
+      Stream.generate(ConcurrentLinkedDeque<MemorySegment>::new).limit(Long.SIZE).toList();
+  // The pages of closed tables, which allocations move into freePages a few at a time.
+  private final Deque<Iterator<MemorySegment>> releasedTables = new ConcurrentLinkedDeque<>();
+  private final AtomicLong pageBytes = new AtomicLong();
+  private final AtomicLong heapBytes = new AtomicLong();
+  private final AtomicLong reservedBytes = new AtomicLong();
+
+  private final AtomicLong indexBytes = new AtomicLong();
+  private final AtomicLong chainBytes = new AtomicLong();
+  private final long limitBytes;
+  private final long heapLimitBytes;
+  private final long maxRowBytes;
+
+  /**
+   * Creates the memory of a node.
+   *
+   * @param limitBytes the node's {@code memory_limit}
+   * @param javaHeapBytes the maximum size of the Java heap
+   */
+  public RowMemory(long limitBytes, long javaHeapBytes) {
+    this.limitBytes = limitBytes;
+    maxRowBytes = Math.clamp(javaHeapBytes / HEAP_BYTES_PER_ROW_BYTE, 1 << 20, 256 << 20);
+    heapLimitBytes = Math.max(javaHeapBytes / 5, 2 * maxRowBytes);
+  }
+
+  public long getLimitBytes() {
+    return limitBytes;
+  }
+
+  /** Returns the size limit of one decoded row; see {@link RowState#isOversized}. */
+  public long getMaxRowBytes() {
+    return maxRowBytes;
+  }
+
+  /** Returns the memory of all updates that are not yet merged into a base. */
+  public long getChainBytes() {
+    return chainBytes.get();
+  }
+
+  /** Returns the size of all chains above which the largest are merged. */
+  long getTargetChainBytes() {
+    return limitBytes / 4;
+  }
+
+  /** Returns whether merges are so far behind that only live writes may add to the chains. */
+  public boolean hasChainBacklog() {
+    return getChainBytes() > getTargetChainBytes() / 2 * 3;
+  }
+
+  /** Returns the size of all chains above which the largest are discarded. */
+  public long getMaxChainBytes() {
+    return Math.max(limitBytes, heapLimitBytes);
+  }
+
+  /** Returns {@link #getHeapBytes} as a fraction of its limit. */
+  public double getHeapFraction() {
+    return (double) heapBytes.get() / heapLimitBytes;
+  }
+
+  /**
+   * Returns how often the size limit of packed rows doubles. It rises as the heap fills, so that
+   * the rows that are the cheapest to decode leave the heap first.
+   */
+  int getHeapPressure() {
+    double excess = getHeapFraction() - HEAP_PRESSURE_START_FRACTION;
+    return Math.clamp((long) Math.ceil(excess / HEAP_FRACTION_PER_PRESSURE), 0, MAX_HEAP_PRESSURE);
+  }
+
+  /** Returns the bytes that bases, chains and cached rows hold, on and off the heap. */
+  public long getUsedBytes() {
+    return pageBytes.get() + heapBytes.get() + indexBytes.get();
+  }
+
+  /** Returns the part of {@link #getUsedBytes} that cached rows take on the heap. */
+  public long getHeapBytes() {
+    return heapBytes.get();
+  }
+
+  /** Returns the off-heap bytes taken from the operating system, including pooled pages. */
+  public long getReservedBytes() {
+    return reservedBytes.get();
+  }
+
+  @Override
+  public synchronized void close() {
+    if (arena.scope().isAlive()) {
+      arena.close();
+      freePages.forEach(Deque::clear);
+      releasedTables.clear();
+    }
+  }
+
+  /** Returns a page with arbitrary content. {@code byteCount} must be a power of two. */
+  MemorySegment allocatePage(long byteCount) {
+    collectReleasedPages();
+    MemorySegment page = getFreePages(byteCount).pollLast();
+    if (page == null) {
+      page = arena.allocate(byteCount, Long.BYTES);
+      reservedBytes.addAndGet(byteCount);
+    }
+    addPageBytes(byteCount);
+    return page;
+  }
+
+  void releasePage(MemorySegment page) {
+    getFreePages(page.byteSize()).addLast(page);
+    addPageBytes(-page.byteSize());
+  }
+
+  /** Releases pages of {@code byteCount} in all, in constant time. */
+  void releasePages(Iterator<MemorySegment> pages, long byteCount) {
+    releasedTables.addLast(pages);
+    addPageBytes(-byteCount);
+  }
+
+  void addChainBytes(long delta) {
+    chainBytes.addAndGet(delta);
+  }
+
+  /** Accounts for the heap of a base's block index, or of the key index of chains. */
+  void addIndexBytes(long delta) {
+    indexBytes.addAndGet(delta);
+  }
+
+  private void addPageBytes(long delta) {
+    pageBytes.addAndGet(delta);
+  }
+
+  void addHeapBytes(long delta) {
+    // Most updates change nothing, and an atomic add would wait for their stores to reach the
+    // cache.
+    if (delta != 0) {
+      heapBytes.addAndGet(delta);
+    }
+  }
+
+  private void collectReleasedPages() {
+    // A table leaves the queue while a thread advances its iterator.
+    Iterator<MemorySegment> pages = releasedTables.pollFirst();
+    if (pages == null) {
+      return;
+    }
+    for (int i = 0; i < COLLECTED_PAGES_PER_ALLOCATION && pages.hasNext(); i++) {
+      MemorySegment page = pages.next();
+      getFreePages(page.byteSize()).addLast(page);
+    }
+    if (pages.hasNext()) {
+      releasedTables.addFirst(pages);
+    }
+  }
+
+  private Deque<MemorySegment> getFreePages(long byteCount) {
+    return freePages.get(Long.numberOfTrailingZeros(byteCount));
+  }
+}

@@ -1,0 +1,54 @@
+package io.freshpipe.core.rowstore;
+
+import io.freshpipe.core.feature.RowState;
+import io.freshpipe.core.feature.RowWorkspace;
+import io.freshpipe.core.feature.UpdateBatch;
+import io.freshpipe.core.feature.ViewProgram;
+import io.freshpipe.protocol.ByteWriter;
+
+/** The rows of one program in one partition, as the index stage and reads use them. */
+public interface RowStore {
+  ViewProgram getProgram();
+
+  /**
+   * Applies {@code batch}, and may discard what no answer from {@code evictionTime} on needs. It
+   * does no I/O. Another thread may call it while the event loop waits.
+   */
+  void applyUpdates(UpdateBatch batch, long evictionTime);
+
+  /** Returns the highest eviction time so far, or {@link Long#MIN_VALUE}. */
+  long getEvictionTime();
+
+  /**
+   * Returns whether the row of {@code key} can be opened now. Otherwise it is loaded in the
+   * background, and the caller tries again in {@code onLoaded}, and at each tick until then.
+   */
+  boolean prepareRow(byte[] key, Runnable onLoaded);
+
+  /**
+   * Returns a row with every update applied so far. It is valid until the next use of this store or
+   * of {@code workspace}. {@link #prepareRow} must have returned true in this event loop step.
+   */
+  RowState openRow(byte[] key, RowWorkspace workspace);
+
+  /**
+   * Writes one {@link ValueTag} value for each feature of a prepared row, then for each derived
+   * feature. Returns false instead if the row {@link RowState#isOversized is oversized}.
+   *
+   * @param evaluatedAt at least {@link #getEvictionTime}
+   */
+  default boolean writeFeatures(byte[] key, long evaluatedAt, ByteWriter output) {
+    if (evaluatedAt < getEvictionTime()) {
+      throw new IllegalArgumentException(
+          "evaluatedAt " + evaluatedAt + " is before the eviction time " + getEvictionTime());
+    }
+    RowWorkspace workspace = getProgram().acquireWorkspace();
+    RowState row = openRow(key, workspace);
+    boolean isReadable = !row.isOversized(evaluatedAt);
+    if (isReadable) {
+      workspace.writeAnswer(row, evaluatedAt, output);
+    }
+    getProgram().releaseWorkspace(workspace);
+    return isReadable;
+  }
+}

@@ -1,0 +1,109 @@
+package io.freshpipe.core.view;
+
+import io.freshpipe.core.partition.PartitionHost;
+import io.freshpipe.core.rowstore.BaseDirectory;
+import io.freshpipe.core.rowstore.ConvertCheckpointTask;
+import io.freshpipe.core.rowstore.CopyBaseTask;
+import io.freshpipe.core.rowstore.RowBase;
+import io.freshpipe.core.rowstore.RowMemory;
+import io.freshpipe.core.runtime.FileStore;
+import io.freshpipe.core.runtime.RemoteFiles;
+import io.freshpipe.core.runtime.SlicedTask;
+import io.freshpipe.protocol.MalformedDataException;
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Opens a program's newest base in a partition, or the empty one. If peers are given and one has a
+ * base more than {@code minPeerGain} offsets newer, that one is copied instead.
+ */
+final class LocateBaseTask implements SlicedTask<RowBase> {
+  private static final Logger LOGGER = LoggerFactory.getLogger(LocateBaseTask.class);
+
+  private final RemoteFiles remoteFiles;
+  private final RowMemory memory;
+  private final BaseDirectory directory;
+  private final int programId;
+  private final long minPeerGain;
+  private final ArrayDeque<Integer> unaskedPeerIds;
+  private @Nullable CopyBaseTask copy;
+  private @Nullable ConvertCheckpointTask conversion;
+
+  LocateBaseTask(
+      PartitionHost host,
+      BaseDirectory directory,
+      int programId,
+      List<Integer> peerIds,
+      long minPeerGain) {
+    remoteFiles = host.getRuntime().remoteFiles();
+    memory = host.getRowStores().getMemory();
+    this.directory = directory;
+    this.programId = programId;
+    this.minPeerGain = minPeerGain;
+    unaskedPeerIds = new ArrayDeque<>(peerIds);
+  }
+
+  @Override
+  public @Nullable RowBase runSlice() throws IOException {
+    if (conversion != null) {
+      return conversion.runSlice();
+    }
+    if (copy != null || !unaskedPeerIds.isEmpty()) {
+      return runPeerSlice();
+    }
+    BaseDirectory.Entry newest = BaseDirectory.findNewest(directory.listFiles(), programId);
+    if (newest == null) {
+      return RowBase.createEmpty(directory, programId, memory);
+    }
+    if (newest.isCheckpoint()) {
+      conversion = new ConvertCheckpointTask(directory, newest, memory);
+      return null;
+    }
+    return RowBase.openFile(directory, programId, newest.offset(), memory);
+  }
+
+  @Override
+  public void close() throws IOException {
+    try (CopyBaseTask _ = copy;
+        ConvertCheckpointTask _ = conversion) {
+      copy = null;
+      conversion = null;
+    }
+  }
+
+  @Override
+  public void discardResult(RowBase result) {
+    result.close();
+  }
+
+  private @Nullable RowBase runPeerSlice() throws IOException {
+    try {
+      if (copy != null) {
+        return copy.runSlice();
+      }
+      int peerId = unaskedPeerIds.removeFirst();
+      long offset = findNewestOffset(remoteFiles.listFiles(peerId, directory.getBasesPath()));
+      if (offset - findNewestOffset(directory.listFiles()) > minPeerGain) {
+        copy = new CopyBaseTask(remoteFiles, peerId, directory, programId, offset, memory);
+      }
+    } catch (IOException | MalformedDataException e) {
+      // A base can be recomputed from history, so no peer is waited for.
+      LOGGER.debug(
+          "partition {}: could not copy a base of program {}: {}",
+          directory.partition(),
+          programId,
+          e.toString());
+      close();
+    }
+    return null;
+  }
+
+  private long findNewestOffset(List<FileStore.FileInfo> listing) {
+    BaseDirectory.Entry newest = BaseDirectory.findNewest(listing, programId);
+    return newest == null ? 0 : newest.offset();
+  }
+}

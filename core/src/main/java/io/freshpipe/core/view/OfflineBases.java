@@ -1,0 +1,88 @@
+package io.freshpipe.core.view;
+
+import io.freshpipe.core.feature.ViewProgram;
+import io.freshpipe.core.history.OfflineHistory;
+import io.freshpipe.core.history.SegmentRange;
+import io.freshpipe.core.rowstore.BaseDirectory;
+import io.freshpipe.core.rowstore.BaseRelabeler;
+import io.freshpipe.core.rowstore.LayeredRows;
+import io.freshpipe.core.rowstore.RowBase;
+import io.freshpipe.core.rowstore.RowMemory;
+import io.freshpipe.core.runtime.FileStore;
+import io.freshpipe.core.runtime.NodeClock;
+import io.freshpipe.core.runtime.SlicedTask;
+import io.freshpipe.protocol.catalog.Catalog;
+import io.freshpipe.protocol.catalog.ViewDefinition;
+import java.io.IOException;
+import java.util.List;
+import java.util.function.UnaryOperator;
+
+/** Writes a partition's bases outside a node, on the calling thread. Thread-safe. */
+public final class OfflineBases {
+  private static final long MEMORY_LIMIT_BYTES = 256 << 20;
+
+  /** No base is written before the last one, since no time passes. */
+  private static final NodeClock STOPPED_CLOCK =
+      new NodeClock() {
+        @Override
+        public long getMonotonicNanos() {
+          return 1;
+        }
+
+        @Override
+        public long getWallMillis() {
+          return 0;
+        }
+      };
+
+  private OfflineBases() {}
+
+  /** Folds all of a partition's segments as a replay does, into a base at their last offset. */
+  public static void foldHistory(
+      FileStore files, int partition, Catalog catalog, ViewDefinition definition, long evictionTime)
+      throws IOException {
+    ViewProgram program = ViewProgram.compile(definition, catalog);
+    BaseDirectory directory = BaseDirectory.forReplica(files, partition);
+    List<SegmentRange> ranges = OfflineHistory.listRanges(files, partition);
+    BuildTask.Plan plan =
+        new BuildTask.Plan(
+            () -> {}, ranges, List.of(), evictionTime, 0, 0, /* endsWithBase= */ true);
+    try (RowMemory memory = createMemory()) {
+      RowBase empty = RowBase.createEmpty(directory, definition.id(), memory);
+      ViewBuild build = new ViewBuild(new LayeredRows(program, empty), 0);
+      SlicedTask.runToCompletion(
+          new BuildTask(STOPPED_CLOCK, new ReplayJob(definition.id()), build, plan));
+      SlicedTask.runToCompletion(
+          directory.createDeletion(
+              file -> file.programId() == definition.id() && file.offset() < build.getOffset()));
+    }
+  }
+
+  /**
+   * Copies a program's newest base, if there is one, to another partition.
+   *
+   * @param mapKey see {@link BaseRelabeler#writeCopy}
+   */
+  public static void copyBase(
+      FileStore sourceFiles,
+      int sourcePartition,
+      FileStore targetFiles,
+      int targetPartition,
+      int programId,
+      UnaryOperator<byte[]> mapKey)
+      throws IOException {
+    BaseDirectory source = BaseDirectory.forReplica(sourceFiles, sourcePartition);
+    BaseDirectory.Entry newest = BaseDirectory.findNewest(source.listFiles(), programId);
+    if (newest != null) {
+      try (RowMemory memory = createMemory();
+          RowBase base = RowBase.openFile(source, programId, newest.offset(), memory)) {
+        BaseRelabeler.writeCopy(
+            base, BaseDirectory.forReplica(targetFiles, targetPartition), mapKey);
+      }
+    }
+  }
+
+  private static RowMemory createMemory() {
+    return new RowMemory(MEMORY_LIMIT_BYTES, Runtime.getRuntime().maxMemory());
+  }
+}

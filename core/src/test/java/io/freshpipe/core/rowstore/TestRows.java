@@ -1,0 +1,187 @@
+package io.freshpipe.core.rowstore;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.freshpipe.core.admission.BackgroundScheduler;
+import io.freshpipe.core.feature.UpdateBatch;
+import io.freshpipe.core.feature.ViewProgram;
+import io.freshpipe.core.runtime.MemoryFileStore;
+import io.freshpipe.core.runtime.NodeClock;
+import io.freshpipe.core.runtime.SlicedTask;
+import io.freshpipe.core.runtime.WorkClass;
+import io.freshpipe.protocol.ByteWriter;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.Arrays;
+import java.util.SplittableRandom;
+
+/** Live rows on an in-memory disk, whose background tasks run only when a test asks. */
+public final class TestRows implements LiveRows.Owner, NodeClock, AutoCloseable {
+  private static final MergeTuning TUNING = new MergeTuning(600_000_000_000L, 8 << 20, 32 << 20, 1);
+
+  public final MemoryFileStore files = new MemoryFileStore();
+  public final BaseDirectory directory = BaseDirectory.forReplica(files, 0);
+  public final RowMemory memory;
+  public final RowStoreManager manager;
+  public boolean keepsOldBases;
+
+  private final BackgroundScheduler scheduler =
+      new BackgroundScheduler(this, Runnable::run, _ -> {});
+  private final ViewProgram program;
+  private LayeredRows layers;
+  private LiveRows store;
+  private long offset;
+  private long nowNanos = 1;
+
+  public TestRows(ViewProgram program, long limitBytes, long heapBytes) {
+    this.program = program;
+    memory = new RowMemory(limitBytes, heapBytes);
+    manager = new RowStoreManager(memory, scheduler, this, new SplittableRandom(1), TUNING);
+    attachBase(RowBase.createEmpty(directory, program.getDefinition().id(), memory));
+  }
+
+  public ViewProgram getProgram() {
+    return program;
+  }
+
+  public LiveRows getStore() {
+    return store;
+  }
+
+  public RowBase getBase() {
+    return store.getBase();
+  }
+
+  public long getMemoryBytes() {
+    return store.getMemoryBytes();
+  }
+
+  public void applyUpdates(UpdateBatch batch, long evictionTime) {
+    store.applyUpdates(batch, evictionTime);
+    offset++;
+  }
+
+  /** Loads the row if necessary; see {@link RowStore#writeFeatures}. */
+  public boolean writeFeatures(byte[] key, long evaluatedAt, ByteWriter output) {
+    if (!store.prepareRow(key, () -> {})) {
+      runTasks(WorkClass.ROW_LOAD);
+      assertThat(store.prepareRow(key, () -> {})).isTrue();
+    }
+    return store.writeFeatures(key, evaluatedAt, output);
+  }
+
+  /** Freezes the chains. The merge runs with the tasks of {@link WorkClass#SEALING}. */
+  public void startMerge() {
+    store.requestMerge();
+    manager.runHousekeeping();
+  }
+
+  /** Ends the running merge, or else starts one. */
+  public void advanceMerge() {
+    if (store.isMerging()) {
+      runTasks(WorkClass.SEALING);
+    } else {
+      startMerge();
+    }
+  }
+
+  /** Merges all chains, and removes what has expired from every row. */
+  public void compactRows(long evictionTime) {
+    runTasks(WorkClass.SEALING);
+    layers.raiseEvictionTime(evictionTime);
+    layers.replaceBase(runTask(layers.startMerge(++offset, true)));
+    layers.discardUpdates();
+    onBaseWritten(offset);
+  }
+
+  /** Merges all chains, and continues from the file alone. */
+  public void restartFromDisk() {
+    runTasks(WorkClass.SEALING);
+    startMerge();
+    runTasks(WorkClass.SEALING);
+    attachBase(
+        runTask(() -> RowBase.openFile(directory, program.getDefinition().id(), offset, memory)));
+  }
+
+  public BaseRewriter startRewrite(long evictionTime) {
+    layers.raiseEvictionTime(evictionTime);
+    return layers.startRewrite(++offset, /* isDurable= */ false);
+  }
+
+  public void finishRewrite(BaseRewriter rewriter) {
+    layers.replaceBase(runTask(() -> rewriter.tryFinishBase(0)));
+    layers.discardUpdates();
+  }
+
+  public void attachBase(RowBase base) {
+    if (store != null) {
+      store.close();
+    }
+    offset = base.getOffset();
+    layers = new LayeredRows(program, base);
+    store = manager.addStore(layers, this);
+  }
+
+  /** Advances the clock, and runs the housekeeping and the tasks that it starts. */
+  public void runHousekeeping(long elapsedNanos) {
+    nowNanos += elapsedNanos;
+    manager.runHousekeeping();
+    runTasks(WorkClass.SEALING);
+    runTasks(WorkClass.REPAIR);
+  }
+
+  public void runTasks(WorkClass workClass) {
+    while (scheduler.runNextSlice(workClass) == 0) {
+      nowNanos++;
+    }
+  }
+
+  public static <T> T runTask(SlicedTask<T> task) {
+    try {
+      return SlicedTask.runToCompletion(task);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  @Override
+  public long getAppliedOffset() {
+    return offset;
+  }
+
+  @Override
+  public boolean isActive() {
+    return true;
+  }
+
+  @Override
+  public void onBaseWritten(long baseOffset) {
+    runTask(directory.createDeletion(file -> !keepsOldBases && file.offset() < baseOffset));
+  }
+
+  @Override
+  public void onRowsLost() {
+    attachBase(RowBase.createEmpty(directory, program.getDefinition().id(), memory));
+  }
+
+  @Override
+  public long getMonotonicNanos() {
+    return nowNanos;
+  }
+
+  @Override
+  public long getWallMillis() {
+    throw new AssertionError("rows must follow the log's time");
+  }
+
+  /** Also checks that no memory and no file handle has leaked. */
+  @Override
+  public void close() {
+    store.close();
+    Arrays.stream(WorkClass.values()).forEach(this::runTasks);
+    assertThat(memory.getUsedBytes()).isZero();
+    assertThat(memory.getChainBytes()).isZero();
+    assertThat(files.getOpenHandleCount()).isZero();
+    memory.close();
+  }
+}
