@@ -1,5 +1,11 @@
 package io.freshpipe.client;
 
+import io.netty.channel.nio.NioEventLoopGroup;
+import io.netty.channel.nio.NioIoHandle;
+import io.netty.channel.IoEventLoop;
+import io.netty.channel.epoll.EpollSocketChannel;
+import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.channel.socket.SocketChannel;
 import io.freshpipe.client.routing.RoutingConfig;
 import io.freshpipe.client.routing.RoutingCore;
 import io.freshpipe.client.routing.SequenceQuorum;
@@ -58,6 +64,7 @@ public final class FreshpipeClient implements AutoCloseable {
     private Credentials credentials = Credentials.NONE;
     private @Nullable SslContext sslContext;
     private @Nullable EventLoop eventLoop;
+    private Class<? extends SocketChannel> channelClass = NioSocketChannel.class;
     private int preferredNodeId = NodeAddress.NO_NODE;
     private IntPredicate blockedNodes = nodeId -> false;
     private int maxBufferedBytes = 64 << 20;
@@ -111,9 +118,16 @@ public final class FreshpipeClient implements AutoCloseable {
       return sslContext == null && isTls ? credentials.createSslContext(null) : sslContext;
     }
 
-    /** Runs the client on an NIO or epoll event loop, in place of a thread of its own. */
+    /** Runs the client on an NIO or epoll event loop of Netty 4.2, in place of a thread of its own. */
     public Builder eventLoop(EventLoop loop) {
+      boolean isNio = loop instanceof IoEventLoop ioLoop && ioLoop.isCompatible(NioIoHandle.class);
+      return eventLoop(loop, isNio ? NioSocketChannel.class : EpollSocketChannel.class);
+    }
+
+    /** Runs the client on an NIO or epoll event loop of Netty 4.1 or 4.2. */
+    public Builder eventLoop(EventLoop loop, Class<? extends SocketChannel> socketChannelClass) {
       eventLoop = loop;
+      channelClass = socketChannelClass;
       return this;
     }
 
@@ -217,15 +231,13 @@ public final class FreshpipeClient implements AutoCloseable {
             Objects.requireNonNullElse(
                 builder.maxBlock, eventLoop == null ? Duration.ofSeconds(60) : Duration.ZERO));
     if (eventLoop == null) {
-      ownedGroup =
-          new MultiThreadIoEventLoopGroup(
-              1, new DefaultThreadFactory("freshpipe-client", true), NioIoHandler.newFactory());
+      ownedGroup = createEventLoopGroup();
       eventLoop = ownedGroup.next();
     } else {
       ownedGroup = null;
     }
     liveBuffer = new WriteBuffer(builder.maxBufferedBytes);
-    driver = new NettyDriver(eventLoop, config, builder.credentials.getToken(), sslContext);
+    driver = new NettyDriver(eventLoop, builder.channelClass, config, builder.credentials.getToken(), sslContext);
     core = driver.getCore();
   }
 
@@ -327,9 +339,12 @@ public final class FreshpipeClient implements AutoCloseable {
                 streamId, source, watermark, Limits.STALENESS_BUDGET, future::complete));
   }
 
-  /** Refreshes the catalog, blocking, and begins an import at the current cluster time. */
+  /**
+   * Blocks until a metadata leader has confirmed the catalog, so that an importer drops no column
+   * of a new field, and begins an import at the current cluster time.
+   */
   public Backfill beginBackfill() {
-    awaitResult(refreshRouting());
+    awaitResult(refreshRouting(table -> false));
     return new Backfill(this, core.getEncoder(), core.getClusterTimeMillis());
   }
 
@@ -396,7 +411,7 @@ public final class FreshpipeClient implements AutoCloseable {
     return core.getClusterTimeMillis();
   }
 
-  /** Returns the session of the reads that name none. */
+  /** Returns the session of the reads and live writes that name none. */
   public Session getSession() {
     return core.getSession();
   }
@@ -462,5 +477,10 @@ public final class FreshpipeClient implements AutoCloseable {
     } catch (CompletionException e) {
       throw e.getCause() instanceof RuntimeException cause ? cause : e;
     }
+  }
+
+  @SuppressWarnings("deprecation") // Netty 4.1, which Spring Boot 3 selects, lacks the replacement.
+  private static EventLoopGroup createEventLoopGroup() {
+    return new NioEventLoopGroup(1, new DefaultThreadFactory("freshpipe-client", true));
   }
 }

@@ -1,5 +1,6 @@
 package io.freshpipe.client;
 
+import io.netty.channel.socket.SocketChannel;
 import io.freshpipe.client.routing.ClientTransport;
 import io.freshpipe.client.routing.RoutingConfig;
 import io.freshpipe.client.routing.RoutingCore;
@@ -64,6 +65,7 @@ final class NettyDriver implements ClientTransport {
           new DefaultThreadFactory("freshpipe-tls", true));
 
   private final EventLoop eventLoop;
+  private final Class<? extends SocketChannel> channelClass;
   private final @Nullable String authToken;
   private final @Nullable SslContext sslContext;
   private final RoutingCore core;
@@ -76,11 +78,13 @@ final class NettyDriver implements ClientTransport {
 
   NettyDriver(
       EventLoop eventLoop,
+      Class<? extends SocketChannel> channelClass,
       RoutingConfig config,
       @Nullable String authToken,
       @Nullable SslContext sslContext) {
     this.sslContext = sslContext;
     this.eventLoop = eventLoop;
+    this.channelClass = channelClass;
     this.authToken = authToken;
     core = new RoutingCore(config, System::nanoTime, new SplittableRandom(), this);
   }
@@ -220,10 +224,6 @@ final class NettyDriver implements ClientTransport {
         failHandshake("refusing to send the token without TLS; set the CA file");
         return;
       }
-      boolean isNio =
-          eventLoop instanceof IoEventLoop ioLoop && ioLoop.isCompatible(NioIoHandle.class);
-      Class<? extends Channel> channelClass =
-          isNio ? NioSocketChannel.class : EpollSocketChannel.class;
       ChannelFuture future =
           new Bootstrap()
               .group(eventLoop)

@@ -4,6 +4,7 @@ import static io.freshpipe.client.Fixtures.createEvent;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.netty.buffer.ByteBufAllocator;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -85,5 +86,19 @@ class FreshpipeClientTest {
     assertThatThrownBy(
             () -> FreshpipeClient.builder().bootstrap(node.getUrl() + "missing").connect())
         .hasMessageContaining("HTTP 404");
+  }
+
+  @Test
+  void nullKeyErrorNamesTheView() {
+    assertThatThrownBy(() -> new KeyRead("cards", null))
+        .isInstanceOf(IllegalArgumentException.class)
+        .hasMessageContaining("view is cards and key is null");
+  }
+
+  @Test
+  void tlsContextVerifiesHostNames() {
+    assertThat(
+            Credentials.NONE.createSslContext(null).newEngine(ByteBufAllocator.DEFAULT).getSSLParameters().getEndpointIdentificationAlgorithm())
+        .isEqualTo("HTTPS");
   }
 }
