@@ -15,6 +15,9 @@ public final class Limits {
 
   public static final int MAX_READS_PER_DECISION = 1000;
 
+  /** The limit on the encoded features of all of a decision's keys. */
+  public static final int MAX_DECISION_BYTES = 16 << 20;
+
   /** The staleness budget: the default and the limit of a read's maximum staleness. */
   public static final Duration STALENESS_BUDGET = Duration.ofSeconds(2);
 

@@ -7,5 +7,7 @@ final class Counters {
   final LongAdder unknownFieldCount = new LongAdder();
   final LongAdder resentWriteCount = new LongAdder();
   final LongAdder hedgedReadCount = new LongAdder();
+  final LongAdder wonHedgeCount = new LongAdder();
+  final LongAdder refusedHedgeCount = new LongAdder();
   final LongAdder sentFrameCount = new LongAdder();
 }

@@ -23,7 +23,7 @@ import java.util.OptionalLong;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** The reads of one decision. They are judged together, at the instant of delivery. */
+/** The reads of one decision. They are classified together, at the instant of delivery. */
 final class Decision {
   private static final int UNKNOWN_PARTITION = -1;
 
@@ -31,6 +31,7 @@ final class Decision {
 
   private final CoreContext context;
   private final ReplicaSelector selector;
+  private final AnswerBudget budget;
   private final List<KeyRead> reads;
   private final ReadOptions options;
   private final Session session;
@@ -46,18 +47,20 @@ final class Decision {
   Decision(
       CoreContext context,
       ReplicaSelector selector,
+      AnswerBudget budget,
       List<KeyRead> reads,
       ReadOptions options,
       Session session,
       Consumer<DecisionContext> callback) {
     this.context = context;
     this.selector = selector;
+    this.budget = budget;
     this.reads = reads;
     this.options = options;
     this.session = session;
     this.callback = callback;
     deadline = context.scheduler().getNow() + options.timeout().toNanos();
-    advanceTimer = context.scheduler().createTimeout(this::advance);
+    advanceTimer = context.scheduler().createTimeout(this::deliverOrSendReads);
   }
 
   static ReadResult createRefusal(KeyRead read, int partition, ReadCause cause, String error) {
@@ -125,10 +128,12 @@ final class Decision {
     }
   }
 
-  private void advance() {
+  private void deliverOrSendReads() {
     List<PendingRead> unsettledReads = new ArrayList<>();
     List<ReadResult> results = new ArrayList<>();
     long now;
+    budget.recordAnswers(pendingReads.values());
+    AnswerBudget.Refusal refusal = budget.findRefusal();
     // Another client may deliver to the same session, so the check and the advance are atomic.
     synchronized (session) {
       now = context.scheduler().getNow();
@@ -137,23 +142,39 @@ final class Decision {
           unsettledReads.add(read);
         }
       }
-      isComplete = unsettledReads.isEmpty() || now >= deadline || context.scheduler().isClosed();
+      isComplete = refusal != null || unsettledReads.isEmpty() || now >= deadline || context.scheduler().isClosed();
       for (int i = 0; isComplete && i < reads.size(); i++) {
         PendingRead read = pendingReads.get(i);
-        results.add(read == null ? refuseUnroutedRead(reads.get(i)) : read.deliver(now));
+        results.add(read == null ? refuseUnroutedRead(reads.get(i)) : read.deliver(now, refusal));
       }
     }
     if (isComplete) {
+      budget.releaseBytes();
       context.routing().cancelWaiter(refreshWaiter);
       callback.accept(new DecisionContext(Collections.unmodifiableList(results)));
       return;
     }
+    deferReadsOutsideWindow(unsettledReads, now);
     sendDueAttempts(unsettledReads, now);
     long nextAdvanceAt = deadline;
     for (PendingRead read : unsettledReads) {
       nextAdvanceAt = Math.min(nextAdvanceAt, read.getNextAttemptAt());
     }
     advanceTimer.scheduleAt(nextAdvanceAt);
+  }
+
+  /** Removes the unsent reads that must wait for earlier answers. */
+  private void deferReadsOutsideWindow(List<PendingRead> unsettledReads, long now) {
+    int freeKeyCount = budget.getWindowKeys();
+    for (int i = 0; i < unsettledReads.size(); i++) {
+      PendingRead read = unsettledReads.get(i);
+      if (!read.isSent() && freeKeyCount <= 0) {
+        // Reads are first sent in order, so the later ones are unsent too.
+        unsettledReads.subList(i, unsettledReads.size()).clear();
+      } else if (read.expectsFirstAnswer(now)) {
+        freeKeyCount--;
+      }
+    }
   }
 
   /** Sends each due read to the healthy replica that the most keys share, to save messages. */

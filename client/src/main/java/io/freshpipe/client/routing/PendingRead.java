@@ -99,6 +99,19 @@ final class PendingRead {
     isLatest = options.consistency() == Consistency.LATEST || knownOffset.isEmpty();
   }
 
+  int getAnswerBytes() {
+    return bestAnswer == null ? 0 : bestAnswer.context().features().length;
+  }
+
+  boolean isSent() {
+    return attemptCount > 0;
+  }
+
+  /** Returns false after the grace period, so that an unavailable partition defers no other key. */
+  boolean expectsFirstAnswer(long now) {
+    return !isSent() || (bestAnswer == null && now - firstAttemptAt < GRACE_PERIOD);
+  }
+
   long getNextAttemptAt() {
     return nextAttemptAt;
   }
@@ -160,6 +173,7 @@ final class PendingRead {
       nextAttemptAt = now + backoff;
     } else if (isHedge(now)
         && !selector.getHedgeBudget().tryAcquire(now - firstAttemptAt >= OVERDUE_DELAY)) {
+      context.counters().refusedHedgeCount.increment();
       nextAttemptAt =
           now < firstAttemptAt + OVERDUE_DELAY ? firstAttemptAt + OVERDUE_DELAY : now + MAX_BACKOFF;
       return List.of();
@@ -205,9 +219,14 @@ final class PendingRead {
             response -> onResponse(nodeId, now, response));
   }
 
-  /** Judges the best answer at {@code now}, advances the session, and ends the read. */
-  ReadResult deliver(long now) {
-    ReadResult result = bestAnswer == null ? createRefusal() : classifyFreshness(bestAnswer, now);
+  /** Classifies the best answer at {@code now}, advances the session, and ends the read. */
+  ReadResult deliver(long now, AnswerBudget.@Nullable Refusal refusal) {
+    ReadResult result;
+    if (refusal != null) {
+      result = Decision.createRefusal(read, partition, refusal.cause(), refusal.error());
+    } else {
+      result = bestAnswer == null ? createRefusal() : classifyFreshness(bestAnswer, now);
+    }
     if (result.status() != ReadStatus.REFUSED) {
       floor.recordDelivery(result.offset());
     }
@@ -280,6 +299,9 @@ final class PendingRead {
   private void recordFirstAnswer(long sentAt, long now) {
     graceEndsAt = now + GRACE_PERIOD + 2 * selector.getHedgeDelay(isLatest);
     selector.recordRoundTrip(isLatest, now - sentAt);
+    if (sentAt > firstAttemptAt) {
+      context.counters().wonHedgeCount.increment();
+    }
     sentAtByPendingNode.forEach(
         (nodeId, otherSentAt) -> {
           if (otherSentAt < sentAt) {

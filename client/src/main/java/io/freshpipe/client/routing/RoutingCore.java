@@ -45,6 +45,7 @@ public final class RoutingCore {
   private final RandomGenerator random;
   private final int preferredNodeId;
   private final Session defaultSession = new Session();
+  private final AnswerBudget.ClientTotal answerBytes = new AnswerBudget.ClientTotal();
 
   /** A wait for a refresh, with a timeout. */
   private final class RefreshRequest implements Runnable {
@@ -123,7 +124,7 @@ public final class RoutingCore {
   public void write(
       List<EncodedEvent> events, WriteOptions options, Consumer<List<WriteResult>> callback) {
     checkOpen();
-    liveWrites.write(events, options, callback);
+    liveWrites.write(events, options.session() == null ? options.withSession(defaultSession) : options, callback);
   }
 
   /**
@@ -149,6 +150,7 @@ public final class RoutingCore {
     new Decision(
             context,
             selector,
+            new AnswerBudget(answerBytes),
             List.copyOf(reads),
             options,
             session == null ? defaultSession : session,
@@ -265,6 +267,8 @@ public final class RoutingCore {
         counters.unknownFieldCount.sum(),
         counters.resentWriteCount.sum(),
         counters.hedgedReadCount.sum(),
+        counters.wonHedgeCount.sum(),
+        counters.refusedHedgeCount.sum(),
         counters.sentFrameCount.sum(),
         bufferedBytes);
   }

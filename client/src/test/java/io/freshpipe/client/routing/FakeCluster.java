@@ -2,6 +2,7 @@ package io.freshpipe.client.routing;
 
 import static io.freshpipe.client.routing.Scheduler.MILLISECOND;
 
+import java.util.Arrays;
 import io.freshpipe.client.Fixtures;
 import io.freshpipe.protocol.ByteReader;
 import io.freshpipe.protocol.ByteWriter;
@@ -44,6 +45,7 @@ final class FakeCluster implements ClientTransport {
   RoutingTable table = createTable(1);
   int leaderId = 1;
   long term = 1;
+  int answerBytes = 2;
   long now;
 
   private final Map<Long, Node> connections = new LinkedHashMap<>();
@@ -197,7 +199,7 @@ final class FakeCluster implements ClientTransport {
               now - node.lostClockTime,
               Stage.INDEX,
               null,
-              new byte[] {ValueTag.LONG, 6});
+              Arrays.copyOf(new byte[] {ValueTag.LONG, 6}, answerBytes));
     } else if (request instanceof Request.Write write) {
       if (write.dropsFields() && write.metadataVersion() < table.metadataVersion()) {
         return createFailure(id, ErrorCode.STALE_CATALOG);

@@ -3,6 +3,10 @@ package io.freshpipe.client.routing;
 import static io.freshpipe.client.routing.Scheduler.MILLISECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.freshpipe.client.WriteOptions;
+import io.freshpipe.client.WriteResult;
+import io.freshpipe.client.Fixtures;
+import io.freshpipe.client.EncodedEvent;
 import io.freshpipe.client.DecisionContext;
 import io.freshpipe.client.KeyRead;
 import io.freshpipe.client.OnStale;
@@ -190,5 +194,15 @@ class ReadPathTest {
         .containsExactly(null, "no response within 500 ms", null);
     assertThat(replicas.get(0).status().watermarks())
         .containsExactly(new Response.StageWatermark(1, 2, -1));
+  }
+
+  @Test
+  void defaultReadIncludesTheClientsOwnWrite() {
+    List<EncodedEvent> events = List.of(cluster.core.getEncoder().encode("payments", Fixtures.createEvent("a")));
+    cluster.<List<WriteResult>>awaitResult(100, callback -> cluster.core.write(events, WriteOptions.DEFAULT, callback));
+    cluster.getNode(1).offset = 0;
+    DecisionContext decision =
+        cluster.awaitResult(100, callback -> cluster.core.read(List.of(new KeyRead("cards", "c-1")), ReadOptions.DEFAULT, callback));
+    assertThat(decision.results().get(0).offset()).isPositive();
   }
 }

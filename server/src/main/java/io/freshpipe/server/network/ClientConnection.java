@@ -34,6 +34,7 @@ final class ClientConnection extends FrameHandler {
   private static final Logger LOGGER = LoggerFactory.getLogger(ClientConnection.class);
   private static final WriteBufferWaterMark WATER_MARK = new WriteBufferWaterMark(1 << 20, 4 << 20);
   private static final long MAX_UNSENT_BYTES = 32 << 20;
+  private static final int SMALL_ANSWER_BYTES = 16 << 10;
   private static final int TARGET_FRAME_BYTES = 256 << 10;
   private static final long HANDSHAKE_TIMEOUT_SECONDS = 10;
 
@@ -166,7 +167,7 @@ final class ClientConnection extends FrameHandler {
     if (isClosed()) {
       return;
     }
-    WireCodec.writeResponse(response, responses, protocolVersion);
+    WireCodec.writeResponse(limitUnsentAnswers(response), responses, protocolVersion);
     if (responses.getSize() >= TARGET_FRAME_BYTES) {
       sendResponses();
       responses = new ByteWriter();
@@ -174,6 +175,21 @@ final class ClientConnection extends FrameHandler {
       flushScheduled = true;
       loop.scheduleFlush(flushAction);
     }
+  }
+
+  /** Refuses answers, the large ones first, before they could close a connection that is in use. */
+  private Response limitUnsentAnswers(Response response) {
+    long unsentBytes = channel.bytesBeforeWritable();
+    if (!(response instanceof Response.Context answer)
+        || unsentBytes <= (answer.features().length > SMALL_ANSWER_BYTES ? 0 : MAX_UNSENT_BYTES / 2)) {
+      return response;
+    }
+    return new Response.Failure(
+        answer.requestId(),
+        ErrorCode.OVERLOADED,
+        NodeAddress.NO_NODE,
+        answer.metadataVersion(),
+        "the connection has " + unsentBytes + " unsent bytes, and the answer " + answer.features().length);
   }
 
   private void flushResponses() {
