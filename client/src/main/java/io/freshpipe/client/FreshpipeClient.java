@@ -1,11 +1,5 @@
 package io.freshpipe.client;
 
-import io.netty.channel.nio.NioEventLoopGroup;
-import io.netty.channel.nio.NioIoHandle;
-import io.netty.channel.IoEventLoop;
-import io.netty.channel.epoll.EpollSocketChannel;
-import io.netty.channel.socket.nio.NioSocketChannel;
-import io.netty.channel.socket.SocketChannel;
 import io.freshpipe.client.routing.RoutingConfig;
 import io.freshpipe.client.routing.RoutingCore;
 import io.freshpipe.client.routing.SequenceQuorum;
@@ -19,8 +13,12 @@ import io.freshpipe.protocol.message.Response;
 import io.freshpipe.protocol.message.RoutingTable;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
-import io.netty.channel.MultiThreadIoEventLoopGroup;
-import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.IoEventLoop;
+import io.netty.channel.epoll.EpollSocketChannel;
+import io.netty.channel.nio.NioEventLoopGroup;
+import io.netty.channel.nio.NioIoHandle;
+import io.netty.channel.socket.SocketChannel;
+import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.handler.ssl.SslContext;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.nio.file.Path;
@@ -118,7 +116,9 @@ public final class FreshpipeClient implements AutoCloseable {
       return sslContext == null && isTls ? credentials.createSslContext(null) : sslContext;
     }
 
-    /** Runs the client on an NIO or epoll event loop of Netty 4.2, in place of a thread of its own. */
+    /**
+     * Runs the client on an NIO or epoll event loop of Netty 4.2, in place of a thread of its own.
+     */
     public Builder eventLoop(EventLoop loop) {
       boolean isNio = loop instanceof IoEventLoop ioLoop && ioLoop.isCompatible(NioIoHandle.class);
       return eventLoop(loop, isNio ? NioSocketChannel.class : EpollSocketChannel.class);
@@ -237,7 +237,9 @@ public final class FreshpipeClient implements AutoCloseable {
       ownedGroup = null;
     }
     liveBuffer = new WriteBuffer(builder.maxBufferedBytes);
-    driver = new NettyDriver(eventLoop, builder.channelClass, config, builder.credentials.getToken(), sslContext);
+    driver =
+        new NettyDriver(
+            eventLoop, builder.channelClass, config, builder.credentials.getToken(), sslContext);
     core = driver.getCore();
   }
 

@@ -98,7 +98,11 @@ class FreshpipeClientTest {
   @Test
   void tlsContextVerifiesHostNames() {
     assertThat(
-            Credentials.NONE.createSslContext(null).newEngine(ByteBufAllocator.DEFAULT).getSSLParameters().getEndpointIdentificationAlgorithm())
+            Credentials.NONE
+                .createSslContext(null)
+                .newEngine(ByteBufAllocator.DEFAULT)
+                .getSSLParameters()
+                .getEndpointIdentificationAlgorithm())
         .isEqualTo("HTTPS");
   }
 }

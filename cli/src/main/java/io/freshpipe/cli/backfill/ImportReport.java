@@ -166,7 +166,7 @@ final class ImportReport {
   }
 
   private long getRowCount() {
-    return acceptedCount + duplicateCount + rejectedCount;
+    return acceptedCount + partlyAddedCount + duplicateCount + rejectedCount;
   }
 
   private Duration getElapsedTime() {

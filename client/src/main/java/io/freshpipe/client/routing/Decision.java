@@ -142,7 +142,11 @@ final class Decision {
           unsettledReads.add(read);
         }
       }
-      isComplete = refusal != null || unsettledReads.isEmpty() || now >= deadline || context.scheduler().isClosed();
+      isComplete =
+          refusal != null
+              || unsettledReads.isEmpty()
+              || now >= deadline
+              || context.scheduler().isClosed();
       for (int i = 0; isComplete && i < reads.size(); i++) {
         PendingRead read = pendingReads.get(i);
         results.add(read == null ? refuseUnroutedRead(reads.get(i)) : read.deliver(now, refusal));

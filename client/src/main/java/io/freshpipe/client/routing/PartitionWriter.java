@@ -228,13 +228,19 @@ final class PartitionWriter {
     startNextBatch();
     long offset =
         written.lastOffset() - sentBatch.records.size() + written.duplicates().cardinality();
+    List<RecordOutcome> outcomes =
+        RecordOutcome.classifyRecords(
+            sentBatch.records,
+            written,
+            sentBatch.ambiguousAttemptCount > 1,
+            (context.scheduler().getNow() - sentBatch.formedAt) / MILLISECOND + 1);
     for (int i = 0; i < sentBatch.records.size(); i++) {
       boolean isDuplicate = written.duplicates().get(i);
       sentBatch
           .records
           .get(i)
           .acknowledge(
-              isDuplicate ? written.lastOffset() : ++offset, written.sourceTime(), isDuplicate);
+              isDuplicate ? written.lastOffset() : ++offset, written.sourceTime(), outcomes.get(i));
     }
   }
 

@@ -124,7 +124,10 @@ public final class RoutingCore {
   public void write(
       List<EncodedEvent> events, WriteOptions options, Consumer<List<WriteResult>> callback) {
     checkOpen();
-    liveWrites.write(events, options.session() == null ? options.withSession(defaultSession) : options, callback);
+    liveWrites.write(
+        events,
+        options.session() == null ? options.withSession(defaultSession) : options,
+        callback);
   }
 
   /**

@@ -43,7 +43,7 @@ final class WriteOperation {
     private long provisionalVersion;
     private boolean hasAmbiguousAttempt;
     private boolean isAcknowledged;
-    private boolean isDuplicate;
+    private RecordOutcome outcome = RecordOutcome.APPENDED;
     private boolean isNeverApplied;
     private long offset;
     private long sourceTime;
@@ -111,7 +111,7 @@ final class WriteOperation {
       return isComplete;
     }
 
-    void acknowledge(long newOffset, long newSourceTime, boolean duplicate) {
+    void acknowledge(long newOffset, long newSourceTime, RecordOutcome newOutcome) {
       KeyListener listener = options.keyListener();
       if (listener != null && !isComplete) {
         listener.onKeyAcknowledged(eventIndex, record.entity());
@@ -119,7 +119,7 @@ final class WriteOperation {
       isAcknowledged = true;
       offset = newOffset;
       sourceTime = newSourceTime;
-      isDuplicate = duplicate;
+      outcome = newOutcome;
       countResolvedRecord();
     }
 
@@ -265,14 +265,19 @@ final class WriteOperation {
     PendingRecord first = eventRecords.get(0);
     if (eventRecords.size() == 1 && first.error == null) {
       return new WriteResult(
-          first.isDuplicate ? WriteStatus.DUPLICATE : WriteStatus.ACCEPTED,
+          first.outcome != RecordOutcome.APPENDED ? WriteStatus.DUPLICATE : WriteStatus.ACCEPTED,
           first.sourceTime,
           Collections.singletonMap(first.record.entity(), first.offset),
-          null);
+          null,
+          false,
+          first.outcome == RecordOutcome.CONFLICT,
+          first.outcome.isAdded() ? 1 : 0);
     }
     Map<String, Long> offsets = new LinkedHashMap<>();
     long sourceTime = 0;
     boolean isDuplicate = false;
+    boolean isConflict = false;
+    int addedKeyCount = 0;
     for (PendingRecord record : eventRecords) {
       if (record.error != null) {
         boolean isRejected = eventRecords.stream().allMatch(other -> other.isNeverApplied);
@@ -281,12 +286,17 @@ final class WriteOperation {
       }
       offsets.put(record.record.entity(), record.offset);
       sourceTime = Math.max(sourceTime, record.sourceTime);
-      isDuplicate |= record.isDuplicate;
+      isDuplicate |= record.outcome != RecordOutcome.APPENDED;
+      isConflict |= record.outcome == RecordOutcome.CONFLICT;
+      addedKeyCount += record.outcome.isAdded() ? 1 : 0;
     }
     return new WriteResult(
         isDuplicate ? WriteStatus.DUPLICATE : WriteStatus.ACCEPTED,
         sourceTime,
         Collections.unmodifiableMap(offsets),
-        null);
+        null,
+        false,
+        isConflict,
+        addedKeyCount);
   }
 }

@@ -37,7 +37,8 @@ class AnswerBudgetTest {
     cluster.answerBytes = LARGE_ANSWER_BYTES;
     List<ReadStatus> statuses = new ArrayList<>();
     for (int i = 0; i < 12; i++) {
-      cluster.core.read(createReads(60), ReadOptions.DEFAULT, decision -> statuses.add(decision.getStatus()));
+      cluster.core.read(
+          createReads(60), ReadOptions.DEFAULT, decision -> statuses.add(decision.getStatus()));
     }
     assertThat(readKeys(3, 10).getStatus()).isEqualTo(ReadStatus.FRESH);
     cluster.runFor(500);
@@ -49,7 +50,8 @@ class AnswerBudgetTest {
 
   private DecisionContext readKeys(int keyCount, long timeoutMillis) {
     return cluster.awaitResult(
-        timeoutMillis, callback -> cluster.core.read(createReads(keyCount), ReadOptions.DEFAULT, callback));
+        timeoutMillis,
+        callback -> cluster.core.read(createReads(keyCount), ReadOptions.DEFAULT, callback));
   }
 
   private static List<KeyRead> createReads(int keyCount) {

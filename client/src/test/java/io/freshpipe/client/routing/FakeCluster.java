@@ -2,7 +2,6 @@ package io.freshpipe.client.routing;
 
 import static io.freshpipe.client.routing.Scheduler.MILLISECOND;
 
-import java.util.Arrays;
 import io.freshpipe.client.Fixtures;
 import io.freshpipe.protocol.ByteReader;
 import io.freshpipe.protocol.ByteWriter;
@@ -16,6 +15,7 @@ import io.freshpipe.protocol.record.RecordCursor;
 import io.freshpipe.protocol.record.ValueTag;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -50,6 +50,7 @@ final class FakeCluster implements ClientTransport {
 
   private final Map<Long, Node> connections = new LinkedHashMap<>();
   private final TreeMap<Long, List<Runnable>> tasks = new TreeMap<>();
+  private final Map<String, Long> appendTimes = new HashMap<>();
   private long pollDelay;
 
   static final class Node {
@@ -217,6 +218,7 @@ final class FakeCluster implements ClientTransport {
 
   private Response appendRecords(Request.Write write) {
     List<String> log = logs.computeIfAbsent(write.partition(), key -> new ArrayList<>());
+    List<Response.Duplicate> details = new ArrayList<>();
     BitSet duplicates = new BitSet();
     RecordCursor cursor = new RecordCursor();
     cursor.reset(write.records(), 0, write.records().length);
@@ -237,11 +239,14 @@ final class FakeCluster implements ClientTransport {
                   StandardCharsets.UTF_8);
       if (log.contains(identity)) {
         duplicates.set(i);
+        details.add(new Response.Duplicate(false, (now - appendTimes.get(identity)) / MILLISECOND));
       } else {
         log.add(identity);
+        appendTimes.put(identity, now);
       }
     }
-    return new Response.Written(write.requestId(), log.size(), getClusterTime(), duplicates);
+    return new Response.Written(
+        write.requestId(), log.size(), getClusterTime(), duplicates, details);
   }
 
   private Response createFailure(long requestId, ErrorCode code) {

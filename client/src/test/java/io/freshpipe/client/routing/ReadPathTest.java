@@ -3,11 +3,9 @@ package io.freshpipe.client.routing;
 import static io.freshpipe.client.routing.Scheduler.MILLISECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.freshpipe.client.WriteOptions;
-import io.freshpipe.client.WriteResult;
-import io.freshpipe.client.Fixtures;
-import io.freshpipe.client.EncodedEvent;
 import io.freshpipe.client.DecisionContext;
+import io.freshpipe.client.EncodedEvent;
+import io.freshpipe.client.Fixtures;
 import io.freshpipe.client.KeyRead;
 import io.freshpipe.client.OnStale;
 import io.freshpipe.client.ReadCause;
@@ -16,6 +14,8 @@ import io.freshpipe.client.ReadResult;
 import io.freshpipe.client.ReadStatus;
 import io.freshpipe.client.ReplicaInspection;
 import io.freshpipe.client.Session;
+import io.freshpipe.client.WriteOptions;
+import io.freshpipe.client.WriteResult;
 import io.freshpipe.protocol.message.Request;
 import io.freshpipe.protocol.message.Response;
 import java.time.Duration;
@@ -198,11 +198,17 @@ class ReadPathTest {
 
   @Test
   void defaultReadIncludesTheClientsOwnWrite() {
-    List<EncodedEvent> events = List.of(cluster.core.getEncoder().encode("payments", Fixtures.createEvent("a")));
-    cluster.<List<WriteResult>>awaitResult(100, callback -> cluster.core.write(events, WriteOptions.DEFAULT, callback));
+    List<EncodedEvent> events =
+        List.of(cluster.core.getEncoder().encode("payments", Fixtures.createEvent("a")));
+    cluster.<List<WriteResult>>awaitResult(
+        100, callback -> cluster.core.write(events, WriteOptions.DEFAULT, callback));
     cluster.getNode(1).offset = 0;
     DecisionContext decision =
-        cluster.awaitResult(100, callback -> cluster.core.read(List.of(new KeyRead("cards", "c-1")), ReadOptions.DEFAULT, callback));
+        cluster.awaitResult(
+            100,
+            callback ->
+                cluster.core.read(
+                    List.of(new KeyRead("cards", "c-1")), ReadOptions.DEFAULT, callback));
     assertThat(decision.results().get(0).offset()).isPositive();
   }
 }

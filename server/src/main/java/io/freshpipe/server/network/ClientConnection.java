@@ -181,7 +181,8 @@ final class ClientConnection extends FrameHandler {
   private Response limitUnsentAnswers(Response response) {
     long unsentBytes = channel.bytesBeforeWritable();
     if (!(response instanceof Response.Context answer)
-        || unsentBytes <= (answer.features().length > SMALL_ANSWER_BYTES ? 0 : MAX_UNSENT_BYTES / 2)) {
+        || unsentBytes
+            <= (answer.features().length > SMALL_ANSWER_BYTES ? 0 : MAX_UNSENT_BYTES / 2)) {
       return response;
     }
     return new Response.Failure(
@@ -189,7 +190,10 @@ final class ClientConnection extends FrameHandler {
         ErrorCode.OVERLOADED,
         NodeAddress.NO_NODE,
         answer.metadataVersion(),
-        "the connection has " + unsentBytes + " unsent bytes, and the answer " + answer.features().length);
+        "the connection has "
+            + unsentBytes
+            + " unsent bytes, and the answer "
+            + answer.features().length);
   }
 
   private void flushResponses() {

@@ -1,0 +1,55 @@
+package io.freshpipe.cli.api;
+
+import static io.freshpipe.cli.api.ClusterFixture.createPayment;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.freshpipe.cli.api.ClusterFixture.Answer;
+import io.freshpipe.cli.api.ClusterFixture.CommandResult;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.Order;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestMethodOrder;
+
+@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
+final class InputIntegrationTest extends SharedClusterTest {
+  private final long eventTime = System.currentTimeMillis() - 60_000;
+
+  @Test
+  void httpAndCsvStoreTheSameEventAndReportAConflictingCopy() throws Exception {
+    fixture.writePayments(
+        "{\"eventId\":7,\"EventTime\":%d,\"cardId\":4711,\"device_id\":\"\",\"Amount\":\"5\",\"status\":\"\"}"
+            .formatted(eventTime));
+
+    CommandResult copy = importRow("7,%d,4711,,5,\"\"");
+    assertThat(copy.exitCode()).isZero();
+    assertThat(copy.output()).contains("0 accepted, 1 already present");
+
+    CommandResult correction = importRow("7,%d,4711,d-1,5,\"\"");
+    assertThat(correction.exitCode()).isEqualTo(1);
+    assertThat(correction.output()).contains("1 added for only some keys, 0 already present");
+    assertThat(correction.errors()).contains("line 2: CONFLICT");
+
+    Answer reversal = postEvent(createPayment("7", eventTime, "4711").put("amount", -5));
+    assertThat(reversal.json().at("/results/0/conflict").asBoolean()).isTrue();
+  }
+
+  @Test
+  @Order(Integer.MAX_VALUE) // It leaves node 1 isolated.
+  void unknownEventMakesTheStatus503() throws Exception {
+    fixture.callRoute(
+        1, "POST", "/v1/faults", "{\"stage\":\"network\",\"peers\":[2,3],\"duration_ms\":60000}");
+    Answer answer = postEvent(createPayment("lost", eventTime, "isolated"));
+    assertThat(answer.status()).isEqualTo(503);
+    assertThat(answer.json().at("/results/0/status").asString()).isEqualTo("UNKNOWN");
+  }
+
+  private CommandResult importRow(String rowFormat) throws Exception {
+    String text =
+        "event_id,event_time,card_id,device_id,amount,status\n" + rowFormat.formatted(eventTime);
+    return fixture.runCommand("backfill", "payments", fixture.writeFile("row.csv", text));
+  }
+
+  private static Answer postEvent(Object event) throws Exception {
+    return fixture.callRoute(1, "POST", "/v1/streams/payments/events", event.toString());
+  }
+}
