@@ -1,5 +1,6 @@
 package io.freshpipe.core.control;
 
+import io.freshpipe.protocol.message.MetadataVersions;
 import io.freshpipe.protocol.catalog.Catalog;
 import io.freshpipe.protocol.message.NodeAddress;
 import io.freshpipe.protocol.message.RoutingTable;
@@ -16,11 +17,13 @@ import org.jspecify.annotations.Nullable;
  * One immutable version of the cluster's nodes, placement and catalog. Equal versions of a cluster
  * have equal contents on every node.
  *
+ * @param version see {@link MetadataVersions}
  * @param nodes in ascending id order, including removed nodes
  * @param partitions indexed by partition
  * @param replayedEventCounts the final count of each {@code READY} or {@code FAILED} view version,
  *     by view id
  * @param recentCommands the newest admin commands, oldest first
+ * @param featureLevel which formats nodes may use; see {@link FeatureLevels}
  */
 public record ClusterMetadata(
     long version,
@@ -30,7 +33,7 @@ public record ClusterMetadata(
     List<Placement> partitions,
     Catalog catalog,
     Map<Integer, Long> replayedEventCounts,
-    List<CommandOutcome> recentCommands) {
+    List<CommandOutcome> recentCommands, int featureLevel) {
   /** The id of the Raft group that replicates the metadata. Partitions have ids from 0. */
   public static final int METADATA_GROUP = -1;
 
@@ -41,6 +44,11 @@ public record ClusterMetadata(
     partitions = List.copyOf(partitions);
     replayedEventCounts = Collections.unmodifiableMap(new TreeMap<>(replayedEventCounts));
     recentCommands = List.copyOf(recentCommands);
+  }
+
+  /** Creates metadata with the highest feature level that all of {@code nodes} support. */
+  public ClusterMetadata(long version, String clusterId, List<NodeEntry> nodes, Placement metadataPlacement, List<Placement> partitions, Catalog catalog, Map<Integer, Long> replayedEventCounts, List<CommandOutcome> recentCommands) {
+    this(version, clusterId, nodes, metadataPlacement, partitions, catalog, replayedEventCounts, recentCommands, FeatureLevels.findCommonLevel(nodes));
   }
 
   /**
@@ -85,6 +93,10 @@ public record ClusterMetadata(
         catalog,
         Map.of(),
         List.of());
+  }
+
+  ClusterMetadata withRestoreEpoch(int restoreEpoch) {
+    return new ClusterMetadata(MetadataVersions.withRestoreEpoch(version, restoreEpoch), clusterId, nodes, metadataPlacement, partitions, catalog, replayedEventCounts, recentCommands, featureLevel);
   }
 
   static List<NodeEntry> selectReplicaNodes(List<NodeEntry> nodes) {

@@ -38,14 +38,20 @@ import org.jspecify.annotations.Nullable;
  *
  * @param catalog the new catalog, or null if it is unchanged
  * @param nodes the changed nodes
+ * @param featureLevel the new feature level, or 0 if it is unchanged
  */
-record CommandEffect(AdminResult result, @Nullable Catalog catalog, List<NodeEntry> nodes) {
+record CommandEffect(AdminResult result, @Nullable Catalog catalog, List<NodeEntry> nodes, int featureLevel) {
+  CommandEffect(AdminResult result, @Nullable Catalog catalog, List<NodeEntry> nodes) {
+    this(result, catalog, nodes, 0);
+  }
+
   static CommandEffect evaluateCommand(AdminCommand command, ClusterMetadata metadata) {
     return switch (command) {
       case Apply apply -> applyPipeline(apply, metadata.catalog());
       case ViewCommand viewCommand -> changeView(viewCommand, metadata.catalog());
       case DropView drop -> dropView(drop.view(), metadata.catalog());
       case DropStream drop -> dropStream(drop.stream(), metadata.catalog());
+      case AdminCommand.FinalizeUpgrade _ -> FeatureLevels.raiseLevel(metadata);
       case Drain drain -> drainNode(drain.nodeId(), metadata);
     };
   }
@@ -57,7 +63,7 @@ record CommandEffect(AdminResult result, @Nullable Catalog catalog, List<NodeEnt
         Map.of(),
         catalog,
         Map.of(),
-        new CommandOutcome(commandId, version, result));
+        new CommandOutcome(commandId, version, result), featureLevel);
   }
 
   /** Returns a catalog in which {@code view} has another state. */

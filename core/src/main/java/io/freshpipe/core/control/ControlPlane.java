@@ -1,5 +1,7 @@
 package io.freshpipe.core.control;
 
+import java.time.Instant;
+import io.freshpipe.protocol.message.MetadataVersions;
 import io.freshpipe.core.control.AdminResult.Status;
 import io.freshpipe.core.control.ControlMessage.AdminReply;
 import io.freshpipe.core.control.ControlMessage.AdminRequest;
@@ -57,6 +59,7 @@ public final class ControlPlane {
   private final long replacementDelayNanos;
   private final MetadataCache cache;
   private final MetadataStore store;
+  private final PeerGate peerGate;
   private final ControlChannel channel;
   private final ControlRelay relay;
   private final NodeReporter reporter;
@@ -111,6 +114,7 @@ public final class ControlPlane {
               .formatted(cached.clusterId(), clusterId));
     }
     store = new MetadataStore(cached);
+    peerGate = new PeerGate(self);
     publishedVersion = store.getVersion();
     channel =
         new ControlChannel(
@@ -126,6 +130,7 @@ public final class ControlPlane {
     adminRequests = new RequestForwarder<>(channel, CommandQueue.COMMAND_TIMEOUT_NANOS);
     statusRequests = new RequestForwarder<>(channel, STATUS_TIMEOUT_NANOS);
     if (cached != null) {
+      checkFeatureLevel(cached);
       updateNodes(cached);
     }
   }
@@ -139,6 +144,32 @@ public final class ControlPlane {
   public static void writeInitialCache(FileStore files, ClusterMetadata metadata)
       throws IOException {
     MetadataCache.writeFile(files, metadata);
+  }
+
+  /**
+   * Marks the files of a stopped node as restored from a backup at {@code restoreTime}, blocking.
+   *
+   * @throws IllegalArgumentException unless that minute is later than the files' last restore
+   */
+  public static void markRestored(FileStore files, Instant restoreTime) throws IOException {
+    ClusterMetadata metadata = MetadataCache.readFile(files);
+    int epoch = MetadataVersions.toRestoreEpoch(restoreTime);
+    if (epoch <= MetadataVersions.getRestoreEpoch(metadata.version())) {
+      throw new IllegalArgumentException(
+          "the data is already marked as restored at %s; a further restore needs a later minute than that, not %s"
+              .formatted(MetadataVersions.findRestoreTime(metadata.version()).orElse(Instant.EPOCH), restoreTime));
+    }
+    MetadataCache.writeFile(files, metadata.withRestoreEpoch(epoch));
+  }
+
+  /** Returns whether to accept a frame with the given metadata version and feature level. */
+  public boolean admitFrame(int peerId, long metadataVersion, int featureLevel) {
+    return peerGate.admitFrame(peerId, metadataVersion, featureLevel, store.getVersion());
+  }
+
+  /** Returns why this node refuses some peer's frames, or null. */
+  public @Nullable String findPeerRefusal() {
+    return peerGate.findAnyRefusal();
   }
 
   /** Returns the newest metadata that this node has, or null until it has any. */
@@ -370,11 +401,19 @@ public final class ControlPlane {
   private void publishMetadata() {
     ClusterMetadata metadata = store.getMetadata();
     if (metadata != null && metadata.version() > publishedVersion) {
+      checkFeatureLevel(metadata);
       publishedVersion = metadata.version();
       fetchDeadlineNanos = 0;
       updateNodes(metadata);
       progress.removeDroppedViews(metadata.catalog());
       host.onMetadataChanged(metadata);
+    }
+  }
+
+  private void checkFeatureLevel(ClusterMetadata metadata) {
+    String incompatibility = FeatureLevels.findIncompatibility(self, metadata.featureLevel());
+    if (incompatibility != null) {
+      throw new IllegalStateException(incompatibility);
     }
   }
 

@@ -42,7 +42,7 @@ final class MetadataCache {
       if (files.listFiles(DIRECTORY).stream().noneMatch(file -> file.name().equals(FILE_NAME))) {
         return null;
       }
-      ClusterMetadata metadata = readFile();
+      ClusterMetadata metadata = readFile(files);
       storedVersion = metadata.version();
       return metadata;
     } catch (IOException | MalformedDataException e) {
@@ -86,7 +86,7 @@ final class MetadataCache {
     }
   }
 
-  private ClusterMetadata readFile() throws IOException {
+  static ClusterMetadata readFile(FileStore files) throws IOException {
     try (FileStore.Reader reader = files.openFile(FILE_NAME)) {
       if (reader.getSizeBytes() > MAX_FILE_BYTES) {
         throw new MalformedDataException(

@@ -1,5 +1,6 @@
 package io.freshpipe.core.control;
 
+import io.freshpipe.protocol.message.MetadataVersions;
 import io.freshpipe.protocol.catalog.Catalog;
 import java.util.ArrayList;
 import java.util.List;
@@ -15,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param nodes added and changed nodes
  * @param placements changed placements, by group id
  * @param catalog the new catalog, or null if it is unchanged
+ * @param featureLevel the new feature level, or 0 if it is unchanged
  */
 record MetadataDelta(
     long version,
@@ -22,11 +24,20 @@ record MetadataDelta(
     Map<Integer, Placement> placements,
     @Nullable Catalog catalog,
     Map<Integer, Long> replayedEventCounts,
-    @Nullable CommandOutcome outcome) {
+    @Nullable CommandOutcome outcome, int featureLevel) {
   static final int MAX_RECENT_COMMAND_COUNT = 64;
 
+  MetadataDelta(long version, List<NodeEntry> nodes, Map<Integer, Placement> placements, @Nullable Catalog catalog, Map<Integer, Long> replayedEventCounts, @Nullable CommandOutcome outcome) {
+    this(version, nodes, placements, catalog, replayedEventCounts, outcome, 0);
+  }
+
+  /** Ignores the restore epoch, since a restored log holds deltas from before the restore. */
+  boolean followsVersion(long baseVersion) {
+    return MetadataVersions.getSequence(version) == MetadataVersions.getSequence(baseVersion) + 1;
+  }
+
   ClusterMetadata applyTo(ClusterMetadata base) {
-    if (version != base.version() + 1) {
+    if (!followsVersion(base.version())) {
       throw new IllegalArgumentException(
           "delta version " + version + " does not follow metadata version " + base.version());
     }
@@ -41,15 +52,14 @@ record MetadataDelta(
         newCommands.removeFirst();
       }
     }
-    return new ClusterMetadata(
-        version,
+    return new ClusterMetadata(base.version() + 1,
         base.clusterId(),
         nodes.isEmpty() ? base.nodes() : mergeNodes(base),
         placements.getOrDefault(ClusterMetadata.METADATA_GROUP, base.metadataPlacement()),
         placements.isEmpty() ? base.partitions() : mergePartitions(base),
         newCatalog,
         newCounts,
-        newCommands);
+        newCommands, Math.max(featureLevel, base.featureLevel()));
   }
 
   private List<NodeEntry> mergeNodes(ClusterMetadata base) {

@@ -1,5 +1,6 @@
 package io.freshpipe.core.control;
 
+import io.freshpipe.protocol.message.MetadataVersions;
 import io.freshpipe.core.control.ControlMessage.Deltas;
 import io.freshpipe.core.control.ControlMessage.Snapshot;
 import io.freshpipe.core.raft.LogEntry;
@@ -21,6 +22,8 @@ final class MetadataStore {
   private @Nullable ClusterMetadata metadata;
   private @Nullable RaftGroup appliedGroup;
   private long appliedIndex;
+  // Such a base is replaced at once, so that the epoch survives damage to the metadata cache.
+  private boolean isBaseFromBeforeRestore;
 
   MetadataStore(@Nullable ClusterMetadata metadata) {
     this.metadata = metadata;
@@ -37,7 +40,7 @@ final class MetadataStore {
 
   /** Applies a committed delta if it has the next version. */
   void applyDelta(MetadataDelta delta) {
-    if (metadata != null && delta.version() == metadata.version() + 1) {
+    if (metadata != null && delta.followsVersion(metadata.version())) {
       metadata = delta.applyTo(metadata);
       recentDeltas.addLast(delta);
       if (recentDeltas.size() > MAX_RETAINED_DELTA_COUNT) {
@@ -46,10 +49,10 @@ final class MetadataStore {
     }
   }
 
-  /** Installs committed metadata if it is newer. */
+  /** Installs committed metadata if it is newer. One from before a restore gets the new epoch. */
   void installSnapshot(ClusterMetadata snapshot) {
-    if (snapshot.version() > getVersion()) {
-      metadata = snapshot;
+    if (MetadataVersions.getSequence(snapshot.version()) > MetadataVersions.getSequence(getVersion())) {
+ metadata = snapshot.withRestoreEpoch(MetadataVersions.getRestoreEpoch(Math.max(getVersion(), snapshot.version())));
       recentDeltas.clear();
     }
   }
@@ -61,7 +64,7 @@ final class MetadataStore {
     }
     return metadata.version() - peerVersion > recentDeltas.size()
         ? new Snapshot(metadata)
-        : new Deltas(recentDeltas.stream().filter(delta -> delta.version() > peerVersion).toList());
+        : new Deltas(recentDeltas.stream().skip(recentDeltas.size() - (metadata.version() - peerVersion)).toList());
   }
 
   /** Applies the group's newly committed entries, and compacts its log. */
@@ -75,7 +78,9 @@ final class MetadataStore {
     if (appliedIndex < base.index()) {
       byte[] encodedMetadata = rejectedRecords.installSnapshot(base.state());
       if (encodedMetadata.length > 0) {
-        installSnapshot(MetadataCodec.decodeMetadata(encodedMetadata));
+        ClusterMetadata snapshot = MetadataCodec.decodeMetadata(encodedMetadata);
+        installSnapshot(snapshot);
+        isBaseFromBeforeRestore = MetadataVersions.getRestoreEpoch(snapshot.version()) < MetadataVersions.getRestoreEpoch(getVersion());
       }
       appliedIndex = base.index();
     }
@@ -94,11 +99,13 @@ final class MetadataStore {
         appliedIndex - base.index() >= COMPACTION_ENTRY_COUNT
             || logBytes >= RejectedStore.MAX_TOTAL_BYTES;
     // A snapshot rewrites all rejected records, so it must save as many bytes of log.
-    if (isLogLong
+    boolean savesSpace = isLogLong
         && logBytes
             >= rejectedRecords.listUsages().stream()
                 .mapToLong(RejectedStore.Usage::sizeBytes)
-                .sum()) {
+                .sum();
+if (savesSpace || (isBaseFromBeforeRestore && appliedIndex > base.index())) {
+isBaseFromBeforeRestore = false;
       // The state may be newer than appliedIndex; the deltas that it includes are then skipped.
       group.compact(
           appliedIndex, rejectedRecords.encodeSnapshot(MetadataCodec.encodeMetadata(metadata)));

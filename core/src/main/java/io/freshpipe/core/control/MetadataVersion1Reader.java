@@ -1,5 +1,6 @@
 package io.freshpipe.core.control;
 
+import io.freshpipe.protocol.VersionRange;
 import io.freshpipe.protocol.ByteReader;
 import io.freshpipe.protocol.catalog.CatalogCodec;
 import io.freshpipe.protocol.message.WireCodec;
@@ -28,7 +29,7 @@ final class MetadataVersion1Reader {
         input.readList(this::readPlacement),
         CatalogCodec.read(input),
         readMap(input::readVarLong),
-        input.readList(this::readOutcome));
+        input.readList(this::readOutcome), FeatureLevels.FIRST);
   }
 
   MetadataDelta readDelta() {
@@ -47,7 +48,7 @@ final class MetadataVersion1Reader {
             WireCodec.readNodeAddress(input),
             input.readString(),
             input.readString(),
-            input.readCode(NodeRole.values()));
+            input.readCode(NodeRole.values()), new VersionRange(FeatureLevels.FIRST, FeatureLevels.FIRST));
     return new NodeEntry(info, input.readCode(NodeState.values()));
   }
 

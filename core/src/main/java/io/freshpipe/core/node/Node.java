@@ -221,7 +221,9 @@ public final class Node {
 
   /** Returns null if every replica serves fresh reads and knows a leader, or else the reason. */
   public @Nullable String findUnreadyReason() {
-    return monitor.findUnreadyReason();
+    String reason = monitor.findUnreadyReason();
+    String refusal = control.findPeerRefusal();
+    return reason == null || refusal == null ? reason : reason + "; " + refusal;
   }
 
   /**
@@ -429,6 +431,11 @@ public final class Node {
   }
 
   private final class FrameReceiver implements PeerNetwork.Receiver {
+    @Override
+    public boolean admitFrame(int peerId, long metadataVersion, int featureLevel) {
+      return control.admitFrame(peerId, metadataVersion, featureLevel);
+    }
+
     @Override
     public void onPeerRestarted(int peerId) {
       replicaSet.getGroups().forEach(group -> group.onPeerRestarted(peerId));

@@ -319,6 +319,6 @@ final class NodeContext implements RaftHost, ServingHost {
   int sendFrames() {
     unflushedGroups.forEach(RaftGroup::flush);
     unflushedGroups.clear();
-    return network.sendFrames(getMetadataVersion());
+    return network.sendFrames(getMetadataVersion(), metadata == null ? 0 : metadata.featureLevel());
   }
 }

@@ -17,6 +17,7 @@ import java.util.Arrays;
  * varint  sender's monotonic clock
  * int64   sender's wall clock
  * varint  sender's metadata version
+ * varint  feature level of that metadata
  * int64   receiver's incarnation, as the sender last saw it
  * varint  echo: the latest clock reading received from that incarnation
  * byte    1 if the sender needs an answer: to adopt that incarnation, or as a clock sample
@@ -64,6 +65,7 @@ final class PeerLink {
       long senderNanos,
       long wallMillis,
       long metadataVersion,
+ int featureLevel,
       long echoIncarnation,
       long echoNanos,
       boolean needsAnswer) {
@@ -83,9 +85,7 @@ final class PeerLink {
           reader.readVarLong(),
           reader.readLong(),
           reader.readVarLong(),
-          reader.readLong(),
-          reader.readVarLong(),
-          reader.readBoolean());
+          reader.readVarInt(), reader.readLong(), reader.readVarLong(), reader.readBoolean());
     }
   }
 
@@ -143,7 +143,7 @@ final class PeerLink {
     return Receipt.ADOPTED;
   }
 
-  byte[] takeFrame(int ownId, NodeClock clock, long metadataVersion) {
+  byte[] takeFrame(int ownId, NodeClock clock, long metadataVersion, int featureLevel) {
     boolean isHandshakePending =
         adoptedIncarnation == NO_INCARNATION || echoIncarnation != adoptedIncarnation;
     if (isHandshakePending) {
@@ -158,6 +158,7 @@ final class PeerLink {
     header.writeVarLong(clock.getMonotonicNanos());
     header.writeLong(clock.getWallMillis());
     header.writeVarLong(metadataVersion);
+header.writeVarLong(featureLevel);
     header.writeLong(echoIncarnation);
     header.writeVarLong(echoNanos);
     header.writeBoolean(isHandshakePending || isAnswerRequested);

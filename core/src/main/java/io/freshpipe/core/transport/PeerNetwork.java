@@ -31,6 +31,9 @@ public final class PeerNetwork {
 
   /** Receives the contents of valid frames. */
   public interface Receiver {
+    /** Returns whether to accept a frame. A refused one has no effect. */
+    boolean admitFrame(int peerId, long metadataVersion, int featureLevel);
+
     /** Reports a peer's new incarnation, before any of its messages. */
     void onPeerRestarted(int peerId);
 
@@ -104,10 +107,10 @@ public final class PeerNetwork {
   }
 
   /** Sends the scheduled frames, and returns their number. */
-  public int sendFrames(long metadataVersion) {
+  public int sendFrames(long metadataVersion, int featureLevel) {
     int frameCount = scheduledLinks.size();
     for (PeerLink link : scheduledLinks) {
-      byte[] frame = link.takeFrame(nodeId, clock, metadataVersion);
+      byte[] frame = link.takeFrame(nodeId, clock, metadataVersion, featureLevel);
       if (!isPeerBlocked.test(link.getPeerId())) {
         transport.sendFrame(link.getPeerId(), frame);
         sentBytes += frame.length;
@@ -134,7 +137,7 @@ public final class PeerNetwork {
   private void applyFrame(
       PeerLink.Header header, List<Consumer<FrameStamp>> messages, Receiver receiver) {
     int peerId = header.senderId();
-    if (isPeerBlocked.test(peerId)) {
+    if (isPeerBlocked.test(peerId) || !receiver.admitFrame(peerId, header.metadataVersion(), header.featureLevel())) {
       return;
     }
     long nowNanos = clock.getMonotonicNanos();

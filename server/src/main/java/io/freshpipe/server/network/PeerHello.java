@@ -1,5 +1,6 @@
 package io.freshpipe.server.network;
 
+import io.freshpipe.protocol.VersionRange;
 import io.freshpipe.protocol.ByteReader;
 import io.freshpipe.protocol.ByteWriter;
 import io.freshpipe.protocol.MalformedDataException;
@@ -22,17 +23,19 @@ record PeerHello(
     boolean fileTransfer,
     int connectMillis) {
   private static final long MAGIC = 0x5245455050524646L;
-  private static final int VERSION = 2;
+  // Later versions append fields. Those of frames and files follow the feature level instead.
+  private static final VersionRange VERSIONS = new VersionRange(3, 3);
 
   static PeerHello decodeHello(byte[] payload) {
     ByteReader reader = new ByteReader(payload);
     if (reader.readLong() != MAGIC) {
       throw new MalformedDataException("this port serves only the peer protocol");
     }
-    int version = reader.readVarInt();
-    if (version != VERSION) {
-      throw new MalformedDataException(
-          "peer protocol version " + version + " is not supported; expected " + VERSION);
+    int minVersion = reader.readVarInt();
+    // Version 2 sent one number.
+    VersionRange peerVersions = new VersionRange(minVersion, minVersion > 2 ? reader.readVarInt() : minVersion);
+    if (VERSIONS.findHighestCommon(peerVersions).isEmpty()) {
+      throw new MalformedDataException("peer protocol version " + peerVersions + " is not supported; expected " + VERSIONS);
     }
     return new PeerHello(
         reader.readString(),
@@ -56,7 +59,8 @@ record PeerHello(
   ByteWriter encodeHello() {
     ByteWriter writer = new ByteWriter();
     writer.writeLong(MAGIC);
-    writer.writeVarLong(VERSION);
+    writer.writeVarLong(VERSIONS.min());
+writer.writeVarLong(VERSIONS.max());
     writer.writeString(clusterId);
     writer.writeString(foundingDescription);
     WireCodec.writeNodeAddress(sender, writer);
