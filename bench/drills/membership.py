@@ -8,6 +8,7 @@ from harness import Cluster, Drill, run_cluster, run_load, wait_until
 
 # The placement planner moves no replica of a node that is this close to the mean.
 REPLICA_TOLERANCE = 0.1
+REPLACEMENT_DELAY_SECONDS = 600
 
 
 def is_settled(cluster: Cluster, node_ids: list[int]) -> bool:
@@ -35,13 +36,17 @@ def wait_until_settled(cluster: Cluster, node_ids: list[int], name: str) -> None
 
 def run_membership(drill: Drill) -> None:
     """Adds a node, lets a dead one be replaced, adds and drains another, and restarts the rest in turn."""
-    with run_cluster(drill) as cluster, run_load(cluster, 220) as load:
+    with run_cluster(drill) as cluster, run_load(cluster, REPLACEMENT_DELAY_SECONDS + 160) as load:
         load.begin_phase("add")
         cluster.run_cluster_command("add-node")
         wait_until_settled(cluster, [1, 2, 3, 4], "add")
 
         load.begin_phase("replace")
         cluster.stop_nodes(2)
+        time.sleep(REPLACEMENT_DELAY_SECONDS - 5)
+        partitions = cluster.fetch_json(1, "/v1/status")["partitions"]
+        drill.check_condition(
+            sum(2 in partition["replicas"] for partition in partitions) >= 40, "the replicas wait for the delay")
         wait_until_settled(cluster, [1, 3, 4], "replace")
 
         load.begin_phase("drain")

@@ -1,23 +1,24 @@
 package io.freshpipe.cli.node;
 
-import picocli.CommandLine.Command;
-import picocli.CommandLine.Spec;
-import picocli.CommandLine.Mixin;
-import picocli.CommandLine.Option;
-import picocli.CommandLine.ExitCode;
-import picocli.CommandLine.Model.CommandSpec;
-import java.time.OffsetDateTime;
-import java.time.temporal.ChronoUnit;
-import java.time.Duration;
-import io.freshpipe.server.config.NodeConfigFile;
-import java.io.IOException;
-import java.time.Instant;
-import io.freshpipe.server.config.NodeConfig;
-import java.util.concurrent.Callable;
 import io.freshpipe.cli.CommandException;
 import io.freshpipe.core.control.ControlPlane;
+import io.freshpipe.server.config.NodeConfig;
+import io.freshpipe.server.config.NodeConfigFile;
 import io.freshpipe.server.disk.DataDirectory;
 import io.freshpipe.server.disk.DiskFileStore;
+import java.io.IOException;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.OffsetDateTime;
+import java.time.temporal.ChronoUnit;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
 /** The {@code restore} command. */
 @Command(
     name = "restore",
@@ -26,8 +27,11 @@ import io.freshpipe.server.disk.DiskFileStore;
     footer = {"%nExample:", "  freshpipe restore --config node.yaml --time 2027-01-08T14:05Z"})
 @SuppressWarnings("NullAway.Init") // Fields are injected by picocli.
 public final class RestoreCommand implements Callable<Integer> {
-  /** A time from an earlier restore would not tell clients, and one far ahead would block the next. */
+  /**
+   * A time from an earlier restore would not tell clients, and one far ahead would block the next.
+   */
   private static final Duration MAX_TIME_AGE = Duration.ofDays(1);
+
   private static final Duration MAX_TIME_LEAD = Duration.ofMinutes(5);
 
   @Spec CommandSpec spec;
@@ -38,7 +42,8 @@ public final class RestoreCommand implements Callable<Integer> {
       names = "--time",
       paramLabel = "TIME",
       required = true,
-      description = "The current time in ISO 8601, with an offset. Its minute identifies the restore, so give every node the same.")
+      description =
+          "The current time in ISO 8601, with an offset. Its minute identifies the restore, so give every node the same.")
   OffsetDateTime restoreTime;
 
   @Override
@@ -46,16 +51,25 @@ public final class RestoreCommand implements Callable<Integer> {
     Instant time = restoreTime.toInstant().truncatedTo(ChronoUnit.MINUTES);
     Instant now = Instant.now();
     if (time.isBefore(now.minus(MAX_TIME_AGE)) || time.isAfter(now.plus(MAX_TIME_LEAD))) {
-      throw new CommandException("--time is " + time + ", but must be within the day before the current time, " + now.truncatedTo(ChronoUnit.MINUTES));
+      throw new CommandException(
+          "--time is "
+              + time
+              + ", but must be within the day before the current time, "
+              + now.truncatedTo(ChronoUnit.MINUTES));
     }
     NodeConfig config = NodeConfigFile.readConfig(configOption.path);
     if (DataDirectory.isEmptyOrAbsent(config.dataDirectory())) {
-      throw new CommandException("data_dir " + config.dataDirectory() + " is empty; copy the node's backup into it first");
+      throw new CommandException(
+          "data_dir " + config.dataDirectory() + " is empty; copy the node's backup into it first");
     }
-    try (DataDirectory directory = DataDirectory.openDirectory(config.dataDirectory(), config.clusterId(), config.getNodeId())) {
+    try (DataDirectory directory =
+        DataDirectory.openDirectory(
+            config.dataDirectory(), config.clusterId(), config.getNodeId())) {
       ControlPlane.markRestored(new DiskFileStore(directory, config.diskReserveBytes()), time);
     }
-    spec.commandLine().getOut().println("Marked %s as restored at %s.".formatted(config.dataDirectory(), time));
+    spec.commandLine()
+        .getOut()
+        .println("Marked %s as restored at %s.".formatted(config.dataDirectory(), time));
     return ExitCode.OK;
   }
 }

@@ -49,6 +49,7 @@ public sealed interface AdminCommand {
 
   /** Removes a stream that no view uses, and its events. */
   record DropStream(String stream) implements AdminCommand {}
+
   /** Ends an upgrade by raising the feature level. Earlier releases can then no longer join. */
   record FinalizeUpgrade() implements AdminCommand {}
 

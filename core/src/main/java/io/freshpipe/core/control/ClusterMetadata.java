@@ -1,7 +1,7 @@
 package io.freshpipe.core.control;
 
-import io.freshpipe.protocol.message.MetadataVersions;
 import io.freshpipe.protocol.catalog.Catalog;
+import io.freshpipe.protocol.message.MetadataVersions;
 import io.freshpipe.protocol.message.NodeAddress;
 import io.freshpipe.protocol.message.RoutingTable;
 import java.util.Collections;
@@ -33,7 +33,8 @@ public record ClusterMetadata(
     List<Placement> partitions,
     Catalog catalog,
     Map<Integer, Long> replayedEventCounts,
-    List<CommandOutcome> recentCommands, int featureLevel) {
+    List<CommandOutcome> recentCommands,
+    int featureLevel) {
   /** The id of the Raft group that replicates the metadata. Partitions have ids from 0. */
   public static final int METADATA_GROUP = -1;
 
@@ -47,8 +48,25 @@ public record ClusterMetadata(
   }
 
   /** Creates metadata with the highest feature level that all of {@code nodes} support. */
-  public ClusterMetadata(long version, String clusterId, List<NodeEntry> nodes, Placement metadataPlacement, List<Placement> partitions, Catalog catalog, Map<Integer, Long> replayedEventCounts, List<CommandOutcome> recentCommands) {
-    this(version, clusterId, nodes, metadataPlacement, partitions, catalog, replayedEventCounts, recentCommands, FeatureLevels.findCommonLevel(nodes));
+  public ClusterMetadata(
+      long version,
+      String clusterId,
+      List<NodeEntry> nodes,
+      Placement metadataPlacement,
+      List<Placement> partitions,
+      Catalog catalog,
+      Map<Integer, Long> replayedEventCounts,
+      List<CommandOutcome> recentCommands) {
+    this(
+        version,
+        clusterId,
+        nodes,
+        metadataPlacement,
+        partitions,
+        catalog,
+        replayedEventCounts,
+        recentCommands,
+        FeatureLevels.findCommonLevel(nodes));
   }
 
   /**
@@ -96,7 +114,16 @@ public record ClusterMetadata(
   }
 
   ClusterMetadata withRestoreEpoch(int restoreEpoch) {
-    return new ClusterMetadata(MetadataVersions.withRestoreEpoch(version, restoreEpoch), clusterId, nodes, metadataPlacement, partitions, catalog, replayedEventCounts, recentCommands, featureLevel);
+    return new ClusterMetadata(
+        MetadataVersions.withRestoreEpoch(version, restoreEpoch),
+        clusterId,
+        nodes,
+        metadataPlacement,
+        partitions,
+        catalog,
+        replayedEventCounts,
+        recentCommands,
+        featureLevel);
   }
 
   static List<NodeEntry> selectReplicaNodes(List<NodeEntry> nodes) {

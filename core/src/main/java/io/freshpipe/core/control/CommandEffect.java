@@ -40,7 +40,8 @@ import org.jspecify.annotations.Nullable;
  * @param nodes the changed nodes
  * @param featureLevel the new feature level, or 0 if it is unchanged
  */
-record CommandEffect(AdminResult result, @Nullable Catalog catalog, List<NodeEntry> nodes, int featureLevel) {
+record CommandEffect(
+    AdminResult result, @Nullable Catalog catalog, List<NodeEntry> nodes, int featureLevel) {
   CommandEffect(AdminResult result, @Nullable Catalog catalog, List<NodeEntry> nodes) {
     this(result, catalog, nodes, 0);
   }
@@ -63,7 +64,8 @@ record CommandEffect(AdminResult result, @Nullable Catalog catalog, List<NodeEnt
         Map.of(),
         catalog,
         Map.of(),
-        new CommandOutcome(commandId, version, result), featureLevel);
+        new CommandOutcome(commandId, version, result),
+        featureLevel);
   }
 
   /** Returns a catalog in which {@code view} has another state. */

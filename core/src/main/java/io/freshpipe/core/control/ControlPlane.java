@@ -1,7 +1,5 @@
 package io.freshpipe.core.control;
 
-import java.time.Instant;
-import io.freshpipe.protocol.message.MetadataVersions;
 import io.freshpipe.core.control.AdminResult.Status;
 import io.freshpipe.core.control.ControlMessage.AdminReply;
 import io.freshpipe.core.control.ControlMessage.AdminRequest;
@@ -24,10 +22,12 @@ import io.freshpipe.core.runtime.FileStore;
 import io.freshpipe.core.runtime.NodeRuntime;
 import io.freshpipe.core.runtime.TaskExecutor;
 import io.freshpipe.protocol.MalformedDataException;
+import io.freshpipe.protocol.message.MetadataVersions;
 import io.freshpipe.protocol.message.NodeAddress;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
@@ -42,8 +42,11 @@ import org.slf4j.LoggerFactory;
  * the node leads the metadata group. The event loop owns it, and runs all callbacks.
  */
 public final class ControlPlane {
-  /** How long a node is silent before its replicas are replaced, unless configured otherwise. */
-  public static final Duration DEFAULT_REPLACEMENT_DELAY = Duration.ofSeconds(60);
+  /**
+   * How long a node is silent before its replicas are replaced, unless configured otherwise. It is
+   * longer than a reboot, which must not move history.
+   */
+  public static final Duration DEFAULT_REPLACEMENT_DELAY = Duration.ofMinutes(10);
 
   private static final Logger LOG = LoggerFactory.getLogger(ControlPlane.class);
   private static final long STATUS_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(1500);
@@ -157,7 +160,9 @@ public final class ControlPlane {
     if (epoch <= MetadataVersions.getRestoreEpoch(metadata.version())) {
       throw new IllegalArgumentException(
           "the data is already marked as restored at %s; a further restore needs a later minute than that, not %s"
-              .formatted(MetadataVersions.findRestoreTime(metadata.version()).orElse(Instant.EPOCH), restoreTime));
+              .formatted(
+                  MetadataVersions.findRestoreTime(metadata.version()).orElse(Instant.EPOCH),
+                  restoreTime));
     }
     MetadataCache.writeFile(files, metadata.withRestoreEpoch(epoch));
   }

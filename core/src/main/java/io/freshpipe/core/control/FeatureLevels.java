@@ -1,8 +1,9 @@
 package io.freshpipe.core.control;
 
+import io.freshpipe.protocol.VersionRange;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import io.freshpipe.protocol.VersionRange;
+
 /**
  * The feature level in the metadata decides which formats nodes may write and send. A release that
  * adds anything that the previous one could not read or safely ignore adds a level, and uses the
@@ -20,35 +21,57 @@ public final class FeatureLevels {
 
   /** Returns the highest level that all of {@code nodes} support, apart from removed ones. */
   static int findCommonLevel(List<NodeEntry> nodes) {
-    return listMembers(nodes).stream().mapToInt(node -> node.info().featureLevels().max()).min().orElseThrow();
+    return listMembers(nodes).stream()
+        .mapToInt(node -> node.info().featureLevels().max())
+        .min()
+        .orElseThrow();
   }
 
   /** Raises the level to the highest that any node supports, if all are running and support it. */
   static CommandEffect raiseLevel(ClusterMetadata metadata) {
     List<NodeEntry> members = listMembers(metadata.nodes());
-    int level = members.stream().mapToInt(node -> node.info().featureLevels().max()).max().orElseThrow();
+    int level =
+        members.stream().mapToInt(node -> node.info().featureLevels().max()).max().orElseThrow();
     if (level <= metadata.featureLevel()) {
-      return createEffect(AdminResult.Status.OK, "the feature level is already " + metadata.featureLevel() + ", the highest that the nodes support", 0);
+      return createEffect(
+          AdminResult.Status.OK,
+          "the feature level is already "
+              + metadata.featureLevel()
+              + ", the highest that the nodes support",
+          0);
     }
     // A node that is down may be in the middle of a rollback.
     List<Integer> blockingIds =
         members.stream()
-            .filter(node -> node.state() == NodeState.DOWN || !node.info().featureLevels().contains(level))
+            .filter(
+                node ->
+                    node.state() == NodeState.DOWN || !node.info().featureLevels().contains(level))
             .map(NodeEntry::id)
             .toList();
     return blockingIds.isEmpty()
-        ? createEffect(AdminResult.Status.OK, "the feature level is " + level + "; earlier releases can no longer join", level)
-        : createEffect(AdminResult.Status.CONFLICT,
-            "nodes %s are down or do not support feature level %d; upgrade and start them, or drain them".formatted(blockingIds, level), 0);
+        ? createEffect(
+            AdminResult.Status.OK,
+            "the feature level is " + level + "; earlier releases can no longer join",
+            level)
+        : createEffect(
+            AdminResult.Status.CONFLICT,
+            "nodes %s are down or do not support feature level %d; upgrade and start them, or drain them"
+                .formatted(blockingIds, level),
+            0);
   }
 
   /** Returns why {@code node} cannot run at {@code level}, or null if it can. */
   static @Nullable String findIncompatibility(NodeInfo node, int level) {
     return node.featureLevels().contains(level)
         ? null
-        : "the cluster has feature level %d, but the release on node %d supports %s; %s".formatted(
-            level, node.id(), node.featureLevels(),
-            level > node.featureLevels().max() ? "upgrade the node" : "run 'freshpipe finalize-upgrade' with the previous release first");
+        : "the cluster has feature level %d, but the release on node %d supports %s; %s"
+            .formatted(
+                level,
+                node.id(),
+                node.featureLevels(),
+                level > node.featureLevels().max()
+                    ? "upgrade the node"
+                    : "run 'freshpipe finalize-upgrade' with the previous release first");
   }
 
   private static List<NodeEntry> listMembers(List<NodeEntry> nodes) {

@@ -1,9 +1,11 @@
 package io.freshpipe.core.control;
 
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** A {@link NodeReport} with lookups by partition and view. */
@@ -24,6 +26,29 @@ final class IndexedReport {
         }
       }
     }
+  }
+
+  /** Returns, for each partition, the highest {@code quantity} of any of its replicas, or 0. */
+  static long[] collectMaxima(
+      Collection<IndexedReport> reports,
+      int partitionCount,
+      ToLongFunction<NodeReport.Replica> quantity) {
+    long[] maxima = new long[partitionCount];
+    for (IndexedReport report : reports) {
+      for (NodeReport.Replica replica : report.getReport().replicas()) {
+        int partition = replica.partition();
+        if (partition >= 0 && partition < partitionCount) {
+          maxima[partition] = Math.max(maxima[partition], quantity.applyAsLong(replica));
+        }
+      }
+    }
+    return maxima;
+  }
+
+  /** Returns the size of the node's history of {@code partition}, or 0 if it has no replica. */
+  long getHistoryBytes(int partition) {
+    NodeReport.Replica replica = replicas.get(partition);
+    return replica == null ? 0 : replica.historyBytes();
   }
 
   NodeReport getReport() {

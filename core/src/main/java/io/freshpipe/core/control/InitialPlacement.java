@@ -46,7 +46,9 @@ final class InitialPlacement {
     do {
       PlacementPlanner.Input input =
           new PlacementPlanner.Input(nodes, placements.getFirst(), placements, Set.of(), Set.of());
-      corrections = new PlacementPlanner(input, Integer.MAX_VALUE).planTargets();
+      corrections =
+          new PlacementPlanner(input, () -> DiskSpace.createForNewCluster(input), Integer.MAX_VALUE)
+              .planTargets();
       corrections.remove(ClusterMetadata.METADATA_GROUP);
       corrections.forEach(
           (partition, target) -> placements.set(partition, createPlacement(target)));

@@ -1,7 +1,7 @@
 package io.freshpipe.core.control;
 
-import io.freshpipe.protocol.message.MetadataVersions;
 import io.freshpipe.protocol.catalog.Catalog;
+import io.freshpipe.protocol.message.MetadataVersions;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -24,10 +24,17 @@ record MetadataDelta(
     Map<Integer, Placement> placements,
     @Nullable Catalog catalog,
     Map<Integer, Long> replayedEventCounts,
-    @Nullable CommandOutcome outcome, int featureLevel) {
+    @Nullable CommandOutcome outcome,
+    int featureLevel) {
   static final int MAX_RECENT_COMMAND_COUNT = 64;
 
-  MetadataDelta(long version, List<NodeEntry> nodes, Map<Integer, Placement> placements, @Nullable Catalog catalog, Map<Integer, Long> replayedEventCounts, @Nullable CommandOutcome outcome) {
+  MetadataDelta(
+      long version,
+      List<NodeEntry> nodes,
+      Map<Integer, Placement> placements,
+      @Nullable Catalog catalog,
+      Map<Integer, Long> replayedEventCounts,
+      @Nullable CommandOutcome outcome) {
     this(version, nodes, placements, catalog, replayedEventCounts, outcome, 0);
   }
 
@@ -52,14 +59,16 @@ record MetadataDelta(
         newCommands.removeFirst();
       }
     }
-    return new ClusterMetadata(base.version() + 1,
+    return new ClusterMetadata(
+        base.version() + 1,
         base.clusterId(),
         nodes.isEmpty() ? base.nodes() : mergeNodes(base),
         placements.getOrDefault(ClusterMetadata.METADATA_GROUP, base.metadataPlacement()),
         placements.isEmpty() ? base.partitions() : mergePartitions(base),
         newCatalog,
         newCounts,
-        newCommands, Math.max(featureLevel, base.featureLevel()));
+        newCommands,
+        Math.max(featureLevel, base.featureLevel()));
   }
 
   private List<NodeEntry> mergeNodes(ClusterMetadata base) {

@@ -1,12 +1,12 @@
 package io.freshpipe.core.control;
 
-import io.freshpipe.protocol.message.MetadataVersions;
 import io.freshpipe.core.control.ControlMessage.Deltas;
 import io.freshpipe.core.control.ControlMessage.Snapshot;
 import io.freshpipe.core.raft.LogEntry;
 import io.freshpipe.core.raft.LogSnapshot;
 import io.freshpipe.core.raft.RaftGroup;
 import io.freshpipe.core.rejected.RejectedStore;
+import io.freshpipe.protocol.message.MetadataVersions;
 import java.util.ArrayDeque;
 import org.jspecify.annotations.Nullable;
 
@@ -51,8 +51,11 @@ final class MetadataStore {
 
   /** Installs committed metadata if it is newer. One from before a restore gets the new epoch. */
   void installSnapshot(ClusterMetadata snapshot) {
-    if (MetadataVersions.getSequence(snapshot.version()) > MetadataVersions.getSequence(getVersion())) {
- metadata = snapshot.withRestoreEpoch(MetadataVersions.getRestoreEpoch(Math.max(getVersion(), snapshot.version())));
+    if (MetadataVersions.getSequence(snapshot.version())
+        > MetadataVersions.getSequence(getVersion())) {
+      metadata =
+          snapshot.withRestoreEpoch(
+              MetadataVersions.getRestoreEpoch(Math.max(getVersion(), snapshot.version())));
       recentDeltas.clear();
     }
   }
@@ -64,7 +67,10 @@ final class MetadataStore {
     }
     return metadata.version() - peerVersion > recentDeltas.size()
         ? new Snapshot(metadata)
-        : new Deltas(recentDeltas.stream().skip(recentDeltas.size() - (metadata.version() - peerVersion)).toList());
+        : new Deltas(
+            recentDeltas.stream()
+                .skip(recentDeltas.size() - (metadata.version() - peerVersion))
+                .toList());
   }
 
   /** Applies the group's newly committed entries, and compacts its log. */
@@ -80,7 +86,9 @@ final class MetadataStore {
       if (encodedMetadata.length > 0) {
         ClusterMetadata snapshot = MetadataCodec.decodeMetadata(encodedMetadata);
         installSnapshot(snapshot);
-        isBaseFromBeforeRestore = MetadataVersions.getRestoreEpoch(snapshot.version()) < MetadataVersions.getRestoreEpoch(getVersion());
+        isBaseFromBeforeRestore =
+            MetadataVersions.getRestoreEpoch(snapshot.version())
+                < MetadataVersions.getRestoreEpoch(getVersion());
       }
       appliedIndex = base.index();
     }
@@ -99,13 +107,14 @@ final class MetadataStore {
         appliedIndex - base.index() >= COMPACTION_ENTRY_COUNT
             || logBytes >= RejectedStore.MAX_TOTAL_BYTES;
     // A snapshot rewrites all rejected records, so it must save as many bytes of log.
-    boolean savesSpace = isLogLong
-        && logBytes
-            >= rejectedRecords.listUsages().stream()
-                .mapToLong(RejectedStore.Usage::sizeBytes)
-                .sum();
-if (savesSpace || (isBaseFromBeforeRestore && appliedIndex > base.index())) {
-isBaseFromBeforeRestore = false;
+    boolean savesSpace =
+        isLogLong
+            && logBytes
+                >= rejectedRecords.listUsages().stream()
+                    .mapToLong(RejectedStore.Usage::sizeBytes)
+                    .sum();
+    if (savesSpace || (isBaseFromBeforeRestore && appliedIndex > base.index())) {
+      isBaseFromBeforeRestore = false;
       // The state may be newer than appliedIndex; the deltas that it includes are then skipped.
       group.compact(
           appliedIndex, rejectedRecords.encodeSnapshot(MetadataCodec.encodeMetadata(metadata)));

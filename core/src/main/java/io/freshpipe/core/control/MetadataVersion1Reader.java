@@ -1,7 +1,7 @@
 package io.freshpipe.core.control;
 
-import io.freshpipe.protocol.VersionRange;
 import io.freshpipe.protocol.ByteReader;
+import io.freshpipe.protocol.VersionRange;
 import io.freshpipe.protocol.catalog.CatalogCodec;
 import io.freshpipe.protocol.message.WireCodec;
 import java.util.ArrayList;
@@ -29,7 +29,8 @@ final class MetadataVersion1Reader {
         input.readList(this::readPlacement),
         CatalogCodec.read(input),
         readMap(input::readVarLong),
-        input.readList(this::readOutcome), FeatureLevels.FIRST);
+        input.readList(this::readOutcome),
+        FeatureLevels.FIRST);
   }
 
   MetadataDelta readDelta() {
@@ -48,7 +49,8 @@ final class MetadataVersion1Reader {
             WireCodec.readNodeAddress(input),
             input.readString(),
             input.readString(),
-            input.readCode(NodeRole.values()), new VersionRange(FeatureLevels.FIRST, FeatureLevels.FIRST));
+            input.readCode(NodeRole.values()),
+            new VersionRange(FeatureLevels.FIRST, FeatureLevels.FIRST));
     return new NodeEntry(info, input.readCode(NodeState.values()));
   }
 

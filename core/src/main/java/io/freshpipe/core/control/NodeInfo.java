@@ -10,7 +10,8 @@ import io.freshpipe.protocol.message.NodeAddress;
  * @param zone nodes with equal values share a zone
  * @param featureLevels the {@link FeatureLevels} that the node's release supports
  */
-public record NodeInfo(NodeAddress address, String machine, String zone, NodeRole role, VersionRange featureLevels) {
+public record NodeInfo(
+    NodeAddress address, String machine, String zone, NodeRole role, VersionRange featureLevels) {
   /** Describes a node of this release. */
   public NodeInfo(NodeAddress address, String machine, String zone, NodeRole role) {
     this(address, machine, zone, role, FeatureLevels.SUPPORTED);

@@ -23,6 +23,7 @@ public record NodeReport(
    * @param blockedReason why it does not, or else why it takes no writes
    * @param watermarkAgeMillis the age of its index watermark, or {@link #UNKNOWN_AGE}
    * @param slowestStage the stage that adds the most to that age
+   * @param offset that of its index watermark
    */
   public record Replica(
       int partition,
@@ -33,7 +34,34 @@ public record NodeReport(
       boolean serving,
       @Nullable String blockedReason,
       long watermarkAgeMillis,
-      Stage slowestStage) {}
+      Stage slowestStage,
+      long historyBytes,
+      long offset) {
+    /** Describes an index copy, which has no history. */
+    public Replica(
+        int partition,
+        int leaderId,
+        long term,
+        boolean isLeader,
+        long settledEpoch,
+        boolean serving,
+        @Nullable String blockedReason,
+        long watermarkAgeMillis,
+        Stage slowestStage) {
+      this(
+          partition,
+          leaderId,
+          term,
+          isLeader,
+          settledEpoch,
+          serving,
+          blockedReason,
+          watermarkAgeMillis,
+          slowestStage,
+          0,
+          0);
+    }
+  }
 
   /**
    * One view version on this node.

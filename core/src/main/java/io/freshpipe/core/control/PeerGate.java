@@ -1,11 +1,12 @@
 package io.freshpipe.core.control;
 
+import io.freshpipe.protocol.message.MetadataVersions;
 import java.util.Map;
-import org.slf4j.Logger;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import io.freshpipe.protocol.message.MetadataVersions;
+
 /**
  * Refuses the frames of a peer whose formats this node cannot read, or whose data is from the other
  * side of a restore. The latter's logs have other entries under the same terms and indexes.
@@ -22,7 +23,8 @@ final class PeerGate {
 
   /** Returns whether to accept a frame. {@code peerVersion} is 0 if the peer has no metadata. */
   boolean admitFrame(int peerId, long peerVersion, int peerFeatureLevel, long ownVersion) {
-    String refusal = peerVersion == 0 ? null : findRefusal(peerId, peerVersion, peerFeatureLevel, ownVersion);
+    String refusal =
+        peerVersion == 0 ? null : findRefusal(peerId, peerVersion, peerFeatureLevel, ownVersion);
     if (refusal == null) {
       refusalsByPeer.remove(peerId);
     } else if (!refusal.equals(refusalsByPeer.put(peerId, refusal))) {
@@ -36,8 +38,11 @@ final class PeerGate {
     return refusalsByPeer.values().stream().findFirst().orElse(null);
   }
 
-  private @Nullable String findRefusal(int peerId, long peerVersion, int peerFeatureLevel, long ownVersion) {
-    if (ownVersion != 0 && MetadataVersions.getRestoreEpoch(peerVersion) != MetadataVersions.getRestoreEpoch(ownVersion)) {
+  private @Nullable String findRefusal(
+      int peerId, long peerVersion, int peerFeatureLevel, long ownVersion) {
+    if (ownVersion != 0
+        && MetadataVersions.getRestoreEpoch(peerVersion)
+            != MetadataVersions.getRestoreEpoch(ownVersion)) {
       return "node %d was %s, but node %d was %s; restore both from the same backup with the same --time, or empty the outdated node's data_dir"
           .formatted(peerId, describeRestore(peerVersion), self.id(), describeRestore(ownVersion));
     }
@@ -45,6 +50,8 @@ final class PeerGate {
   }
 
   private static String describeRestore(long version) {
-    return MetadataVersions.findRestoreTime(version).map(time -> "restored at " + time).orElse("never restored");
+    return MetadataVersions.findRestoreTime(version)
+        .map(time -> "restored at " + time)
+        .orElse("never restored");
   }
 }

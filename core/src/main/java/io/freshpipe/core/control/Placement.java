@@ -3,6 +3,7 @@ package io.freshpipe.core.control;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The nodes of one Raft group.
@@ -11,14 +12,28 @@ import java.util.Set;
  * @param hosts {@code target}, then every other node that may still be a member; a node deletes its
  *     replica only after it leaves this list
  * @param epoch the metadata version that set {@code target}
+ * @param weight the partition's load, in typical partitions; see {@link PartitionWeigher}
+ * @param replacement set while the group moves away from a node because that node is down
  */
 public record Placement(
-    List<Integer> target, List<Integer> hosts, long epoch, IndexCopies indexCopies) {
+    List<Integer> target,
+    List<Integer> hosts,
+    long epoch,
+    IndexCopies indexCopies,
+    int weight,
+    @Nullable Replacement replacement) {
   public static final int REPLICA_COUNT = 3;
+
+  /** A move that is cancelled if {@code failedNodeId} returns in time. */
+  public record Replacement(int failedNodeId, int receiverId) {}
 
   public Placement {
     target = List.copyOf(target);
     hosts = hosts.equals(target) ? target : List.copyOf(hosts);
+  }
+
+  public Placement(List<Integer> target, List<Integer> hosts, long epoch, IndexCopies indexCopies) {
+    this(target, hosts, epoch, indexCopies, 1, null);
   }
 
   public Placement(List<Integer> target, List<Integer> hosts, long epoch) {
@@ -43,14 +58,22 @@ public record Placement(
   Placement withTarget(List<Integer> newTarget, long newEpoch) {
     Set<Integer> newHosts = new LinkedHashSet<>(newTarget);
     newHosts.addAll(hosts);
-    return new Placement(newTarget, List.copyOf(newHosts), newEpoch, indexCopies);
+    return new Placement(newTarget, List.copyOf(newHosts), newEpoch, indexCopies, weight, null);
   }
 
   Placement finishMove() {
-    return new Placement(target, target, epoch, indexCopies);
+    return new Placement(target, target, epoch, indexCopies, weight, null);
   }
 
   Placement withIndexCopies(IndexCopies newCopies) {
-    return new Placement(target, hosts, epoch, newCopies);
+    return new Placement(target, hosts, epoch, newCopies, weight, replacement);
+  }
+
+  Placement withWeight(int newWeight) {
+    return new Placement(target, hosts, epoch, indexCopies, newWeight, replacement);
+  }
+
+  Placement withReplacement(Replacement newReplacement) {
+    return new Placement(target, hosts, epoch, indexCopies, weight, newReplacement);
   }
 }

@@ -13,8 +13,8 @@ import java.util.TreeMap;
 import java.util.stream.Stream;
 
 /**
- * A mutable copy of the target placement, with each node's replica, leader, peer and move counts.
- * The metadata group counts toward peers and moves only.
+ * A mutable copy of the target placement, with each node's load and its peer and move counts. The
+ * metadata group counts toward peers and moves only.
  */
 final class PlacementModel {
   /** One pair of replicas on one machine outweighs three pairs in one zone. */
@@ -35,10 +35,14 @@ final class PlacementModel {
     final boolean isEligible;
     // Whether its replicas must move away.
     final boolean isEvicted;
+    // Whether it keeps a share of the load, as one that is briefly down does.
+    final boolean hasShare;
     final Set<Group> partitions = new LinkedHashSet<>();
     // The number of groups that it shares with each peer, by peer id. Evicted nodes are left out.
     final Map<Integer, Integer> peers = new HashMap<>();
-    int leaderCount;
+    // The total weight of its partitions, and of those that it should lead.
+    int load;
+    int leaderLoad;
     int moveCount;
 
     Node(NodeEntry entry, int machine, int zone, boolean isRunning, boolean isExpired) {
@@ -48,22 +52,21 @@ final class PlacementModel {
       this.isRunning = isRunning;
       isEligible = isRunning && entry.state() == NodeState.UP;
       isEvicted = isExpired || entry.state() == NodeState.DRAINING;
-    }
-
-    int getLoad() {
-      return partitions.size();
+      hasShare = !isEvicted && entry.state() != NodeState.REMOVED;
     }
   }
 
   /** A Raft group, with its preferred leader in slot 0. */
   static final class Group {
     final int id;
+    final int weight;
     final List<Node> target;
     final List<Node> hosts;
     boolean isChanged;
 
-    Group(int id, List<Node> target, List<Node> hosts) {
+    Group(int id, int weight, List<Node> target, List<Node> hosts) {
       this.id = id;
+      this.weight = weight;
       this.target = target;
       this.hosts = hosts;
     }
@@ -145,9 +148,9 @@ final class PlacementModel {
 
   /** Makes the node in {@code slot} the preferred leader. */
   void moveLeader(Group group, int slot) {
-    group.target.get(0).leaderCount--;
+    group.target.get(0).leaderLoad -= group.weight;
     Collections.swap(group.target, 0, slot);
-    group.target.get(0).leaderCount++;
+    group.target.get(0).leaderLoad += group.weight;
     group.isChanged = true;
   }
 
@@ -176,7 +179,12 @@ final class PlacementModel {
   private static Group createGroup(int id, Placement placement, Map<Integer, Node> nodesById) {
     List<Node> hosts = new ArrayList<>();
     placement.hosts().forEach(nodeId -> hosts.add(Objects.requireNonNull(nodesById.get(nodeId))));
-    Group group = new Group(id, new ArrayList<>(hosts.subList(0, Placement.REPLICA_COUNT)), hosts);
+    Group group =
+        new Group(
+            id,
+            placement.weight(),
+            new ArrayList<>(hosts.subList(0, Placement.REPLICA_COUNT)),
+            hosts);
     updateCounts(group, 1);
     return group;
   }
@@ -191,7 +199,8 @@ final class PlacementModel {
         peer.peers.merge(node.id, change, (count, added) -> count == -added ? null : count + added);
       }
       if (group.id != ClusterMetadata.METADATA_GROUP) {
-        node.leaderCount += slot == 0 ? change : 0;
+        node.load += change * group.weight;
+        node.leaderLoad += slot == 0 ? change * group.weight : 0;
         if (change > 0) {
           node.partitions.add(group);
         } else {

@@ -4,18 +4,24 @@ import io.freshpipe.core.control.PlacementModel.Group;
 import io.freshpipe.core.control.PlacementModel.Node;
 import io.freshpipe.core.runtime.SlicedTask;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Chooses the next placement changes, as new targets by group id. In order of priority, it replaces
  * the replicas of dead and draining nodes, separates replicas that share a machine or zone,
- * balances replicas, and balances preferred leaders. Each slice makes at most one search.
+ * balances the weight of replicas, and balances that of preferred leaders. A replica moves only to
+ * a node with {@link DiskSpace} for it. Each slice makes at most one search.
  *
  * <p>A move that makes two nodes replication peers has a cost, which is higher beyond {@link
  * #MAX_PEER_COUNT}. That keeps partitions in few copysets. See journal/control-plane.md.
@@ -23,13 +29,16 @@ import org.jspecify.annotations.Nullable;
 final class PlacementPlanner implements SlicedTask<Map<Integer, List<Integer>>> {
   static final int MAX_PEER_COUNT = 8;
 
-  // All four are fractions of the mean replica count of a node.
+  private static final Logger LOG = LoggerFactory.getLogger(PlacementPlanner.class);
+
+  // All four are fractions of the mean load of a node.
   private static final double BALANCE_TOLERANCE = 0.1;
   private static final double NEW_PEER_COST = 0.05;
   private static final double EXCESS_PEER_COST = 0.3;
   private static final double MAX_LOAD_FOR_SEPARATION = 2;
 
   private final Input input;
+  private final Supplier<DiskSpace> diskSpaceFactory;
   private final int maxMovesPerNode;
   private @Nullable Search search;
 
@@ -55,8 +64,9 @@ final class PlacementPlanner implements SlicedTask<Map<Integer, List<Integer>>> 
     }
   }
 
-  PlacementPlanner(Input input, int maxMovesPerNode) {
+  PlacementPlanner(Input input, Supplier<DiskSpace> diskSpaceFactory, int maxMovesPerNode) {
     this.input = input;
+    this.diskSpaceFactory = diskSpaceFactory;
     this.maxMovesPerNode = maxMovesPerNode;
   }
 
@@ -72,10 +82,18 @@ final class PlacementPlanner implements SlicedTask<Map<Integer, List<Integer>>> 
   @Override
   public @Nullable Map<Integer, List<Integer>> runSlice() {
     if (search == null) {
-      search = new Search(new PlacementModel(input), maxMovesPerNode);
+      search = new Search(new PlacementModel(input), diskSpaceFactory.get(), maxMovesPerNode);
       return null;
     }
-    return search.runStep() ? null : search.model.getChangedTargets();
+    if (search.runStep()) {
+      return null;
+    }
+    if (!search.unplacedGroupIds.isEmpty()) {
+      LOG.warn(
+          "No node has reported enough free disk space for a replica of partitions {}; add a node or disk space",
+          search.unplacedGroupIds);
+    }
+    return search.model.getChangedTargets();
   }
 
   /** Giving {@code slot} of {@code group} to {@code receiver}. A lower cost is better. */
@@ -89,25 +107,26 @@ final class PlacementPlanner implements SlicedTask<Map<Integer, List<Integer>>> 
 
   private static final class Search {
     private final PlacementModel model;
+    private final DiskSpace diskSpace;
     private final int maxMovesPerNode;
     private final double meanLoad;
     private final int minConflicts;
     private final ArrayDeque<Group> damagedGroups = new ArrayDeque<>();
     private final ArrayDeque<Group> conflictingGroups = new ArrayDeque<>();
     private final Set<Node> balanceCandidates;
+    private final Set<Group> unmeasuredGroups = new HashSet<>();
+    private final List<Integer> unplacedGroupIds = new ArrayList<>();
     private boolean isRepairPending;
 
-    Search(PlacementModel model, int maxMovesPerNode) {
+    Search(PlacementModel model, DiskSpace diskSpace, int maxMovesPerNode) {
       this.model = model;
+      this.diskSpace = diskSpace;
       this.maxMovesPerNode = maxMovesPerNode;
       balanceCandidates = new LinkedHashSet<>(model.eligibleNodes);
       minConflicts = model.computeMinConflicts();
-      int replicaCount =
-          model.nodes.stream()
-              .filter(node -> node.isEligible || node.isEvicted)
-              .mapToInt(Node::getLoad)
-              .sum();
-      meanLoad = (double) replicaCount / Math.max(1, model.eligibleNodes.size());
+      long shareCount = model.nodes.stream().filter(node -> node.hasShare).count();
+      meanLoad =
+          model.nodes.stream().mapToDouble(node -> node.load).sum() / Math.max(1, shareCount);
       classifyGroup(model.metadataGroup);
       model.partitions.forEach(this::classifyGroup);
     }
@@ -137,7 +156,9 @@ final class PlacementPlanner implements SlicedTask<Map<Integer, List<Integer>>> 
     }
 
     private void classifyGroup(Group group) {
-      if (group.target.stream().anyMatch(node -> node.isEvicted)) {
+      if (!diskSpace.hasAnyReport(group.hosts.stream().mapToInt(node -> node.id))) {
+        unmeasuredGroups.add(group);
+      } else if (group.target.stream().anyMatch(node -> node.isEvicted)) {
         damagedGroups.add(group);
       } else if (group.isStable() && PlacementModel.countGroupConflicts(group) > minConflicts) {
         conflictingGroups.add(group);
@@ -158,6 +179,9 @@ final class PlacementPlanner implements SlicedTask<Map<Integer, List<Integer>>> 
         return;
       }
       Move move = findReceiver(group, slot);
+      if (move == null && !group.target.containsAll(model.eligibleNodes)) {
+        unplacedGroupIds.add(group.id);
+      }
       isRepairPending |= move != null;
       startMove(move);
     }
@@ -177,11 +201,11 @@ final class PlacementPlanner implements SlicedTask<Map<Integer, List<Integer>>> 
     private @Nullable Move findReceiver(Group group, int slot) {
       Move best = null;
       for (Node receiver : model.eligibleNodes) {
-        if (group.target.contains(receiver)) {
+        if (!canReceive(group, receiver)) {
           continue;
         }
         Move move = evaluateMove(group, slot, receiver);
-        if (receiver.getLoad() >= MAX_LOAD_FOR_SEPARATION * meanLoad) {
+        if (receiver.load >= MAX_LOAD_FOR_SEPARATION * meanLoad) {
           move = new Move(group, slot, receiver, Integer.MAX_VALUE, move.cost());
         }
         best = move.isBetterThan(best) ? move : best;
@@ -189,19 +213,25 @@ final class PlacementPlanner implements SlicedTask<Map<Integer, List<Integer>>> 
       return best;
     }
 
+    private boolean canReceive(Group group, Node receiver) {
+      return !group.target.contains(receiver)
+          && !unmeasuredGroups.contains(group)
+          && diskSpace.hasSpaceFor(group.id, receiver.id);
+    }
+
     /** Returns the node furthest outside the tolerance, or null. */
     private @Nullable Node findOutlier() {
       double minLoad = Math.floor(meanLoad * (1 - BALANCE_TOLERANCE) + 1e-9);
       double maxLoad = Math.ceil(meanLoad * (1 + BALANCE_TOLERANCE) - 1e-9);
       return balanceCandidates.stream()
-          .filter(node -> node.getLoad() < minLoad || node.getLoad() > maxLoad)
-          .max(Comparator.comparingDouble(node -> Math.abs(node.getLoad() - meanLoad)))
+          .filter(node -> node.load < minLoad || node.load > maxLoad)
+          .max(Comparator.comparingDouble(node -> Math.abs(node.load - meanLoad)))
           .orElse(null);
     }
 
     private @Nullable Move findBalancingMove(Node outlier) {
       Move best = null;
-      if (outlier.getLoad() > meanLoad) {
+      if (outlier.load > meanLoad) {
         for (Group group : outlier.partitions) {
           for (Node receiver : model.eligibleNodes) {
             best = selectBalancingMove(best, group, group.target.indexOf(outlier), receiver);
@@ -220,20 +250,20 @@ final class PlacementPlanner implements SlicedTask<Map<Integer, List<Integer>>> 
     /** Returns the given move if it improves the balance more than {@code best} does. */
     private @Nullable Move selectBalancingMove(
         @Nullable Move best, Group group, int slot, Node receiver) {
-      if (group.target.get(slot).getLoad() - receiver.getLoad() < 2
+      if (group.target.get(slot).load - receiver.load <= group.weight
           || !group.isStable()
-          || group.target.contains(receiver)) {
+          || !canReceive(group, receiver)) {
         return best;
       }
       Move move = evaluateMove(group, slot, receiver);
-      boolean isUseful = move.conflictCount() <= 0 && move.cost() < -1;
+      boolean isUseful = move.conflictCount() <= 0 && move.cost() < 0;
       return isUseful && move.isBetterThan(best) ? move : best;
     }
 
-    /** Returns a move with its change in conflicts and its cost in replicas. */
+    /** Returns a move with its change in conflicts and its cost in units of weight. */
     private Move evaluateMove(Group group, int slot, Node receiver) {
       Node donor = group.target.get(slot);
-      double cost = receiver.getLoad() - donor.getLoad();
+      double cost = receiver.load + group.weight - donor.load;
       int peerCount = receiver.peers.size();
       for (int offset = 1; offset < Placement.REPLICA_COUNT; offset++) {
         Node peer = group.getOther(slot, offset);
@@ -257,12 +287,15 @@ final class PlacementPlanner implements SlicedTask<Map<Integer, List<Integer>>> 
         return false;
       }
       Group group = move.group();
+      // A group with two running voters must not wait for other groups to copy their old history.
       boolean isAtLimit =
-          move.receiver().moveCount >= maxMovesPerNode
-              || group.hosts.stream()
-                  .anyMatch(node -> node.isRunning && node.moveCount >= maxMovesPerNode);
+          group.target.get(move.slot()).isRunning
+              && (move.receiver().moveCount >= maxMovesPerNode
+                  || group.hosts.stream()
+                      .anyMatch(node -> node.isRunning && node.moveCount >= maxMovesPerNode));
       if (!isAtLimit) {
         model.moveReplica(group, move.slot(), move.receiver());
+        diskSpace.reserveSpace(group.id, move.receiver().id);
         if (group.id != ClusterMetadata.METADATA_GROUP) {
           balanceLeader(group);
         }
@@ -280,9 +313,10 @@ final class PlacementPlanner implements SlicedTask<Map<Integer, List<Integer>>> 
     }
 
     private void balanceLeader(Group group) {
-      int slot = group.target.get(1).leaderCount <= group.target.get(2).leaderCount ? 1 : 2;
+      int slot = group.target.get(1).leaderLoad <= group.target.get(2).leaderLoad ? 1 : 2;
       Node candidate = group.target.get(slot);
-      if (candidate.isEligible && group.target.get(0).leaderCount - candidate.leaderCount >= 2) {
+      if (candidate.isEligible
+          && group.target.get(0).leaderLoad - candidate.leaderLoad > group.weight) {
         model.moveLeader(group, slot);
       }
     }

@@ -10,6 +10,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -19,14 +20,24 @@ final class TopologyManager {
   private static final Logger LOG = LoggerFactory.getLogger(TopologyManager.class);
   private static final int MAX_MOVES_PER_NODE = 8;
 
+  /** Free disk space changes without a change of the metadata. */
+  private static final long PLAN_LIFETIME_NANOS = TimeUnit.SECONDS.toNanos(30);
+
+  /** An index copy holds no history, so replacing it during a reboot costs little. */
+  private static final long MAX_INDEX_REPLACEMENT_DELAY_NANOS = TimeUnit.MINUTES.toNanos(1);
+
   private final NodeTracker tracker;
   private final TaskExecutor executor;
   private final long replacementDelayNanos;
+  private final PartitionWeigher weigher = new PartitionWeigher();
   private final Map<Integer, NodeInfo> registrations = new TreeMap<>();
   private final Map<Integer, Long> settledEpochs = new TreeMap<>();
   private PlacementPlanner.@Nullable Input plannedInput;
   private Map<Integer, List<Integer>> plannedTargets = Map.of();
+  private Set<Integer> plannedReporterIds = Set.of();
+  private long planExpiryNanos;
   private boolean isPlanning;
+  private boolean hasHadAllReports;
 
   TopologyManager(NodeTracker tracker, TaskExecutor executor, long replacementDelayNanos) {
     this.tracker = tracker;
@@ -68,22 +79,28 @@ final class TopologyManager {
             placements.put(groupId, metadata.getPlacement(groupId).finishMove());
           }
         });
-    if (!isPlanning && nodes.isEmpty()) {
-      PlacementPlanner.Input input = createInput(metadata, nowNanos);
-      if (!plannedTargets.isEmpty()
-          && plannedInput != null
-          && input.hasSameTargetsAndNodes(plannedInput)) {
-        plannedTargets.forEach(
-            (groupId, target) -> {
-              Placement current = placements.getOrDefault(groupId, metadata.getPlacement(groupId));
-              placements.put(groupId, current.withTarget(target, version));
-            });
-      } else if (!input.equals(plannedInput)) {
-        startPlanning(input);
-      }
+    if (nodes.isEmpty() && !cancelReplacements(metadata, placements) && !isPlanning) {
+      applyOrStartPlan(metadata, placements, nowNanos);
+    }
+    // The first sample of a term would otherwise precede the reports.
+    hasHadAllReports = hasHadAllReports || tracker.hasAllReports(metadata, nowNanos);
+    if (hasHadAllReports) {
+      weigher
+          .measureChangedWeights(metadata.partitions(), tracker.getReports().values(), nowNanos)
+          .forEach(
+              (partition, weight) ->
+                  placements.put(
+                      partition,
+                      placements
+                          .getOrDefault(partition, metadata.getPlacement(partition))
+                          .withWeight(weight)));
     }
     if (nodes.isEmpty() && metadata.hasIndexNodes()) {
-      PlacementPlanner.Input input = createInput(metadata, nowNanos);
+      PlacementPlanner.Input input =
+          createInput(
+              metadata,
+              Math.min(replacementDelayNanos, MAX_INDEX_REPLACEMENT_DELAY_NANOS),
+              nowNanos);
       new IndexPlanner(metadata.nodes(), input.unresponsiveNodeIds(), input.expiredIds())
           .planCopies(metadata.partitions(), tracker.getReports())
           .forEach(
@@ -97,6 +114,73 @@ final class TopologyManager {
     return nodes.isEmpty() && placements.isEmpty()
         ? null
         : new MetadataDelta(version, nodes, placements, null, Map.of(), null);
+  }
+
+  /** Adds the moves of the last plan to {@code placements} if it is still valid, or plans again. */
+  private void applyOrStartPlan(
+      ClusterMetadata metadata, Map<Integer, Placement> placements, long nowNanos) {
+    PlacementPlanner.Input input = createInput(metadata, replacementDelayNanos, nowNanos);
+    if (!plannedTargets.isEmpty()
+        && plannedInput != null
+        && input.hasSameTargetsAndNodes(plannedInput)) {
+      plannedTargets.forEach(
+          (groupId, target) -> {
+            Placement current = placements.getOrDefault(groupId, metadata.getPlacement(groupId));
+            placements.put(
+                groupId, startMove(current, target, metadata.version() + 1, input.expiredIds()));
+          });
+    } else if (!input.equals(plannedInput)
+        || !tracker.getReports().keySet().equals(plannedReporterIds)
+        || nowNanos >= planExpiryNanos) {
+      planExpiryNanos = nowNanos + PLAN_LIFETIME_NANOS;
+      startPlanning(input);
+    }
+  }
+
+  private static Placement startMove(
+      Placement current, List<Integer> target, long epoch, Set<Integer> expiredIds) {
+    Placement moving = current.withTarget(target, epoch);
+    for (int donorId : current.target()) {
+      if (!target.contains(donorId) && expiredIds.contains(donorId)) {
+        int receiverId =
+            target.stream()
+                .filter(nodeId -> !current.target().contains(nodeId))
+                .findFirst()
+                .orElseThrow();
+        return moving.withReplacement(new Placement.Replacement(donorId, receiverId));
+      }
+    }
+    return moving;
+  }
+
+  /**
+   * Gives each partition back to its failed node if that has returned with more history than the
+   * receiver has copied. Returns whether it added any such change to {@code placements}.
+   */
+  private boolean cancelReplacements(ClusterMetadata metadata, Map<Integer, Placement> placements) {
+    int initialCount = placements.size();
+    for (int partition = 0; partition < metadata.getPartitionCount(); partition++) {
+      Placement placement = metadata.getPlacement(partition);
+      if (placement.replacement() instanceof Placement.Replacement(int failedId, int receiverId)
+          && !placements.containsKey(partition)
+          && Objects.requireNonNull(metadata.findNode(failedId)).state() == NodeState.UP
+          && hasMoreHistory(partition, failedId, receiverId)) {
+        List<Integer> target =
+            placement.target().stream()
+                .map(nodeId -> nodeId == receiverId ? failedId : nodeId)
+                .toList();
+        placements.put(partition, placement.withTarget(target, metadata.version() + 1));
+      }
+    }
+    return placements.size() > initialCount;
+  }
+
+  private boolean hasMoreHistory(int partition, int nodeId, int otherNodeId) {
+    IndexedReport report = tracker.getReports().get(nodeId);
+    IndexedReport otherReport = tracker.getReports().get(otherNodeId);
+    return report != null
+        && otherReport != null
+        && report.getHistoryBytes(partition) > otherReport.getHistoryBytes(partition);
   }
 
   private List<NodeEntry> findChangedNodes(ClusterMetadata metadata, long nowNanos) {
@@ -130,13 +214,14 @@ final class TopologyManager {
     return changedNodes;
   }
 
-  private PlacementPlanner.Input createInput(ClusterMetadata metadata, long nowNanos) {
+  private PlacementPlanner.Input createInput(
+      ClusterMetadata metadata, long delayNanos, long nowNanos) {
     Set<Integer> unresponsiveNodeIds = new TreeSet<>();
     Set<Integer> expiredIds = new TreeSet<>();
     for (NodeEntry node : metadata.nodes()) {
       if (!tracker.isRunning(node, nowNanos)) {
         unresponsiveNodeIds.add(node.id());
-        if (tracker.getAbsenceNanos(node.id(), nowNanos) > replacementDelayNanos) {
+        if (tracker.getAbsenceNanos(node.id(), nowNanos) > delayNanos) {
           expiredIds.add(node.id());
         }
       }
@@ -151,10 +236,13 @@ final class TopologyManager {
 
   private void startPlanning(PlacementPlanner.Input input) {
     isPlanning = true;
+    Map<Integer, IndexedReport> reports = Map.copyOf(tracker.getReports());
+    plannedReporterIds = Set.copyOf(reports.keySet());
     executor.submitTask(
         WorkClass.MAINTENANCE,
         ClusterMetadata.METADATA_GROUP,
-        new PlacementPlanner(input, MAX_MOVES_PER_NODE),
+        new PlacementPlanner(
+            input, () -> new DiskSpace(input.partitions(), reports), MAX_MOVES_PER_NODE),
         targets -> {
           isPlanning = false;
           plannedInput = input;

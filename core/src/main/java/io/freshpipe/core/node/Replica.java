@@ -220,7 +220,9 @@ final class Replica implements PartitionLog.Downstream {
         reason == null,
         reason == null ? findWriteBlockedReason() : reason,
         getIndexWatermark().computeAgeMillis(nowNanos),
-        reads.findSlowestStage(nowNanos));
+        reads.findSlowestStage(nowNanos),
+        log.getHistory().getDiskBytes(),
+        getIndexWatermark().offset());
   }
 
   NodeMetrics.Partition collectMetrics() {

@@ -65,7 +65,7 @@ final class PeerLink {
       long senderNanos,
       long wallMillis,
       long metadataVersion,
- int featureLevel,
+      int featureLevel,
       long echoIncarnation,
       long echoNanos,
       boolean needsAnswer) {
@@ -85,7 +85,10 @@ final class PeerLink {
           reader.readVarLong(),
           reader.readLong(),
           reader.readVarLong(),
-          reader.readVarInt(), reader.readLong(), reader.readVarLong(), reader.readBoolean());
+          reader.readVarInt(),
+          reader.readLong(),
+          reader.readVarLong(),
+          reader.readBoolean());
     }
   }
 
@@ -158,7 +161,7 @@ final class PeerLink {
     header.writeVarLong(clock.getMonotonicNanos());
     header.writeLong(clock.getWallMillis());
     header.writeVarLong(metadataVersion);
-header.writeVarLong(featureLevel);
+    header.writeVarLong(featureLevel);
     header.writeLong(echoIncarnation);
     header.writeVarLong(echoNanos);
     header.writeBoolean(isHandshakePending || isAnswerRequested);

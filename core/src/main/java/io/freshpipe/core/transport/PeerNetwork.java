@@ -137,7 +137,8 @@ public final class PeerNetwork {
   private void applyFrame(
       PeerLink.Header header, List<Consumer<FrameStamp>> messages, Receiver receiver) {
     int peerId = header.senderId();
-    if (isPeerBlocked.test(peerId) || !receiver.admitFrame(peerId, header.metadataVersion(), header.featureLevel())) {
+    if (isPeerBlocked.test(peerId)
+        || !receiver.admitFrame(peerId, header.metadataVersion(), header.featureLevel())) {
       return;
     }
     long nowNanos = clock.getMonotonicNanos();

@@ -1,6 +1,7 @@
 package io.freshpipe.core.control;
 
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -17,10 +18,13 @@ import java.util.stream.Stream;
 final class PlacementSimulation {
   static final int MAX_MOVES_PER_NODE = 8;
 
+  private static final long BYTES_PER_WEIGHT = 32L << 30;
   private static final int MAX_ROUND_COUNT = 500;
 
   final Set<Integer> unresponsiveNodeIds = new TreeSet<>();
   final Set<Integer> expiredIds = new TreeSet<>();
+  // In units of weight, by node id. Other nodes have ample space.
+  final Map<Integer, Integer> diskCapacities = new HashMap<>();
   ClusterMetadata metadata;
   int maxConcurrentMoveCount;
 
@@ -30,6 +34,18 @@ final class PlacementSimulation {
 
   void setNode(NodeInfo node, NodeState state) {
     applyDelta(List.of(new NodeEntry(node, state)), Map.of());
+  }
+
+  void setWeight(int partition, int weight) {
+    applyDelta(List.of(), Map.of(partition, metadata.getPlacement(partition).withWeight(weight)));
+  }
+
+  /** Returns the total weight of a node's replicas. */
+  int computeLoad(int nodeId) {
+    return metadata.partitions().stream()
+        .filter(placement -> placement.target().contains(nodeId))
+        .mapToInt(Placement::weight)
+        .sum();
   }
 
   void killNode(int nodeId) {
@@ -48,7 +64,8 @@ final class PlacementSimulation {
             unresponsiveNodeIds,
             expiredIds);
     Map<Integer, Placement> placements = new TreeMap<>();
-    new PlacementPlanner(input, MAX_MOVES_PER_NODE)
+    new PlacementPlanner(
+            input, () -> new DiskSpace(input.partitions(), createReports()), MAX_MOVES_PER_NODE)
         .planTargets()
         .forEach(
             (groupId, target) ->
@@ -142,6 +159,27 @@ final class PlacementSimulation {
       }
     }
     return peers;
+  }
+
+  /** Reports a history that is proportional to the weight on each running host. */
+  private Map<Integer, IndexedReport> createReports() {
+    Map<Integer, List<NodeReport.Replica>> replicasByNode = new HashMap<>();
+    metadata.nodes().forEach(node -> replicasByNode.put(node.id(), new ArrayList<>()));
+    for (int partition = 0; partition < metadata.getPartitionCount(); partition++) {
+      Placement placement = metadata.getPlacement(partition);
+      NodeReport.Replica replica =
+          TestReports.createReplica(partition, placement.weight() * BYTES_PER_WEIGHT, 0);
+      placement.hosts().forEach(nodeId -> replicasByNode.get(nodeId).add(replica));
+    }
+    replicasByNode.keySet().removeAll(unresponsiveNodeIds);
+    Map<Integer, IndexedReport> reports = new HashMap<>();
+    replicasByNode.forEach(
+        (nodeId, replicas) -> {
+          long usedBytes = replicas.stream().mapToLong(NodeReport.Replica::historyBytes).sum();
+          long capacityBytes = diskCapacities.getOrDefault(nodeId, 100_000) * BYTES_PER_WEIGHT;
+          reports.put(nodeId, TestReports.createReport(replicas, capacityBytes - usedBytes));
+        });
+    return reports;
   }
 
   private void applyDelta(List<NodeEntry> nodes, Map<Integer, Placement> placements) {

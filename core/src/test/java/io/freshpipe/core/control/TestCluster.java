@@ -31,6 +31,7 @@ final class TestCluster {
   BiPredicate<Integer, Integer> isLinkCut = (_, _) -> false;
   BiPredicate<Integer, ControlMessage> isMessageDropped = (_, _) -> false;
   double lossProbability;
+  long moveDurationMillis = 300;
   long nowMillis = 1;
 
   private List<Runnable> deliveries = new ArrayList<>();

@@ -41,7 +41,7 @@ import java.util.stream.IntStream;
 final class TestNode implements ControlHost, RaftHost, NodeClock, PeerTransport, WalDevice {
   static final long RECORDS_PER_PARTITION = 1000;
 
-  private static final long MOVE_DURATION_MILLIS = 300;
+  private static final long HISTORY_BYTES = 1000;
 
   final NodeInfo info;
   final MemoryFileStore files;
@@ -59,6 +59,7 @@ final class TestNode implements ControlHost, RaftHost, NodeClock, PeerTransport,
   boolean isPaused;
   long receivedMessageCount;
   long receivedBytes;
+  long freeDiskBytes = 1L << 30;
 
   private final TestCluster cluster;
   private final RoundTripMonitor roundTrips = new RoundTripMonitor();
@@ -221,7 +222,7 @@ final class TestNode implements ControlHost, RaftHost, NodeClock, PeerTransport,
         views,
         1,
         2,
-        3,
+        freeDiskBytes,
         NodeHealth.HEALTHY);
   }
 
@@ -234,7 +235,10 @@ final class TestNode implements ControlHost, RaftHost, NodeClock, PeerTransport,
     long startMillis = epochStartMillis.computeIfAbsent(placement.epoch(), _ -> cluster.nowMillis);
     boolean isSettled =
         runningIds.equals(placement.target())
-            && cluster.nowMillis - startMillis >= MOVE_DURATION_MILLIS;
+            && cluster.nowMillis - startMillis >= cluster.moveDurationMillis;
+    boolean isCopying =
+        placement.isMoving()
+            && !cluster.initialMetadata.getPlacement(partition).hosts().contains(info.id());
     return new NodeReport.Replica(
         partition,
         leaderId,
@@ -244,7 +248,9 @@ final class TestNode implements ControlHost, RaftHost, NodeClock, PeerTransport,
         true,
         null,
         info.id(),
-        Stage.INDEX);
+        Stage.INDEX,
+        isCopying ? 0 : HISTORY_BYTES,
+        0);
   }
 
   private void openGroup(GroupStorage storage) {

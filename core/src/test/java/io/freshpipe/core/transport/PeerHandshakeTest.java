@@ -25,7 +25,7 @@ class PeerHandshakeTest {
     idle.flushTo(sender);
     sender.flushTo(idle);
     assertThat(idle.adoptedIds).containsExactly(2);
-    idle.network.sendFrames(1);
+    idle.network.sendFrames(1, 1);
     idle.frames.clear();
     assertThat(sender.adoptedIds).isEmpty();
 
@@ -50,7 +50,7 @@ class PeerHandshakeTest {
 
     void flushTo(Endpoint peer) {
       clock.advanceMillis(1);
-      network.sendFrames(1);
+      network.sendFrames(1, 1);
       frames.forEach(frame -> peer.network.decodeFrame(frame, peer).run());
       frames.clear();
     }
@@ -67,6 +67,11 @@ class PeerHandshakeTest {
 
     @Override
     public void updateAddresses(List<NodeAddress> nodes) {}
+
+    @Override
+    public boolean admitFrame(int peerId, long metadataVersion, int featureLevel) {
+      return true;
+    }
 
     @Override
     public void onPeerRestarted(int peerId) {

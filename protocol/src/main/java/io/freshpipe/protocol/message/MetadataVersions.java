@@ -1,12 +1,13 @@
 package io.freshpipe.protocol.message;
 
-import java.util.Optional;
 import java.time.Instant;
+import java.util.Optional;
 import java.util.concurrent.TimeUnit;
+
 /**
  * The parts of a metadata version. The low 32 bits count the changes. The high bits are the restore
- * epoch: the minute since the Unix epoch at which the cluster was last restored from a backup, or 0.
- * So versions increase across a restore, and every message with a version tells of it.
+ * epoch: the minute since the Unix epoch at which the cluster was last restored from a backup, or
+ * 0. So versions increase across a restore, and every message with a version tells of it.
  */
 public final class MetadataVersions {
   private static final int SEQUENCE_BITS = 32;
@@ -32,6 +33,8 @@ public final class MetadataVersions {
   /** Returns the time of the last restore before {@code version}, if there was one. */
   public static Optional<Instant> findRestoreTime(long version) {
     int epoch = getRestoreEpoch(version);
-    return epoch == 0 ? Optional.empty() : Optional.of(Instant.ofEpochSecond(TimeUnit.MINUTES.toSeconds(epoch)));
+    return epoch == 0
+        ? Optional.empty()
+        : Optional.of(Instant.ofEpochSecond(TimeUnit.MINUTES.toSeconds(epoch)));
   }
 }

@@ -1,9 +1,9 @@
 package io.freshpipe.server.network;
 
-import io.freshpipe.protocol.VersionRange;
 import io.freshpipe.protocol.ByteReader;
 import io.freshpipe.protocol.ByteWriter;
 import io.freshpipe.protocol.MalformedDataException;
+import io.freshpipe.protocol.VersionRange;
 import io.freshpipe.protocol.message.NodeAddress;
 import io.freshpipe.protocol.message.WireCodec;
 
@@ -33,9 +33,11 @@ record PeerHello(
     }
     int minVersion = reader.readVarInt();
     // Version 2 sent one number.
-    VersionRange peerVersions = new VersionRange(minVersion, minVersion > 2 ? reader.readVarInt() : minVersion);
+    VersionRange peerVersions =
+        new VersionRange(minVersion, minVersion > 2 ? reader.readVarInt() : minVersion);
     if (VERSIONS.findHighestCommon(peerVersions).isEmpty()) {
-      throw new MalformedDataException("peer protocol version " + peerVersions + " is not supported; expected " + VERSIONS);
+      throw new MalformedDataException(
+          "peer protocol version " + peerVersions + " is not supported; expected " + VERSIONS);
     }
     return new PeerHello(
         reader.readString(),
@@ -60,7 +62,7 @@ record PeerHello(
     ByteWriter writer = new ByteWriter();
     writer.writeLong(MAGIC);
     writer.writeVarLong(VERSIONS.min());
-writer.writeVarLong(VERSIONS.max());
+    writer.writeVarLong(VERSIONS.max());
     writer.writeString(clusterId);
     writer.writeString(foundingDescription);
     WireCodec.writeNodeAddress(sender, writer);

@@ -1,0 +1,71 @@
+package io.freshpipe.core.control;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+
+/** The disk space that the nodes will have left once the planned copies of history are complete. */
+final class DiskSpace {
+  /** The part of a disk that no copy may take. Merges, rows and growth need it. */
+  private static final double HEADROOM_FRACTION = 0.1;
+
+  private final long[] historyBytesByPartition;
+  private final Map<Integer, Long> spareBytesByNode = new HashMap<>();
+  private final Map<Integer, IndexedReport> reports;
+
+  /** Reserves space for what the target nodes of {@code partitions} have yet to copy. */
+  DiskSpace(List<Placement> partitions, Map<Integer, IndexedReport> reports) {
+    this.reports = reports;
+    historyBytesByPartition =
+        IndexedReport.collectMaxima(
+            reports.values(), partitions.size(), NodeReport.Replica::historyBytes);
+    reports.forEach(
+        (nodeId, report) -> spareBytesByNode.put(nodeId, computeSpareBytes(report.getReport())));
+    for (int partition = 0; partition < partitions.size(); partition++) {
+      for (int nodeId : partitions.get(partition).target()) {
+        reserveSpace(partition, nodeId);
+      }
+    }
+  }
+
+  /** Returns the space of a cluster without history, in which every replica fits on every node. */
+  static DiskSpace createForNewCluster(PlacementPlanner.Input input) {
+    DiskSpace space = new DiskSpace(input.partitions(), Map.of());
+    input.nodes().forEach(node -> space.spareBytesByNode.put(node.id(), 0L));
+    return space;
+  }
+
+  /** Returns whether a replica of a group fits on a node. Nothing fits on one without a report. */
+  boolean hasSpaceFor(int groupId, int nodeId) {
+    return computeMissingBytes(groupId, nodeId) <= spareBytesByNode.getOrDefault(nodeId, -1L);
+  }
+
+  void reserveSpace(int groupId, int nodeId) {
+    spareBytesByNode.computeIfPresent(
+        nodeId, (_, spareBytes) -> spareBytes - computeMissingBytes(groupId, nodeId));
+  }
+
+  /**
+   * Returns whether any of {@code hostIds} has reported, so that the size of their group is known.
+   */
+  boolean hasAnyReport(IntStream hostIds) {
+    return hostIds.anyMatch(spareBytesByNode::containsKey);
+  }
+
+  private long computeMissingBytes(int groupId, int nodeId) {
+    if (groupId == ClusterMetadata.METADATA_GROUP) {
+      return 0;
+    }
+    IndexedReport report = reports.get(nodeId);
+    return historyBytesByPartition[groupId]
+        - (report == null ? 0 : report.getHistoryBytes(groupId));
+  }
+
+  private static long computeSpareBytes(NodeReport report) {
+    double capacityBytes =
+        (double) report.freeDiskBytes()
+            + report.replicas().stream().mapToLong(NodeReport.Replica::historyBytes).sum();
+    return report.freeDiskBytes() - (long) (HEADROOM_FRACTION * capacityBytes);
+  }
+}

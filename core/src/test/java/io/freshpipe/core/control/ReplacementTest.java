@@ -1,0 +1,40 @@
+package io.freshpipe.core.control;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+
+class ReplacementTest {
+  private final TestCluster cluster = new TestCluster(6, 24, 1);
+
+  private boolean isAnyPartitionMoving() {
+    return cluster.getMetadata().partitions().stream().anyMatch(Placement::isMoving);
+  }
+
+  @Test
+  void nodeThatReturnsDuringItsReplacementKeepsItsPartitions() {
+    cluster.moveDurationMillis = 30_000;
+    TestNode node = cluster.killNode(cluster.getNonMember().getNodeId());
+    cluster.waitUntil(this::isAnyPartitionMoving);
+
+    cluster.restartNode(node);
+    cluster.runFor(3000);
+
+    for (int partition = 0; partition < 24; partition++) {
+      assertThat(cluster.getMetadata().getPlacement(partition).target())
+          .hasSameElementsAs(cluster.initialMetadata.getPlacement(partition).target());
+    }
+    cluster.waitUntil(() -> !isAnyPartitionMoving());
+  }
+
+  @Test
+  void replacementWaitsForDiskSpace() {
+    cluster.nodes.values().forEach(node -> node.freeDiskBytes = 1500);
+    int nodeId = cluster.killNode(cluster.getNonMember().getNodeId()).getNodeId();
+    cluster.runFor(2 * TestCluster.REPLACEMENT_DELAY.toMillis());
+    assertThat(cluster.getMetadata().partitions()).isEqualTo(cluster.initialMetadata.partitions());
+
+    cluster.nodes.values().forEach(node -> node.freeDiskBytes = 1L << 30);
+    cluster.waitUntil(() -> !cluster.getMetadata().findHostIds().contains(nodeId));
+  }
+}

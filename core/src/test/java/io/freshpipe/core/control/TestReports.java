@@ -1,0 +1,19 @@
+package io.freshpipe.core.control;
+
+import io.freshpipe.protocol.message.Stage;
+import java.util.List;
+
+/** Node reports with only what placement depends on. */
+final class TestReports {
+  private TestReports() {}
+
+  static NodeReport.Replica createReplica(int partition, long historyBytes, long offset) {
+    return new NodeReport.Replica(
+        partition, 1, 1, false, 0, true, null, 0, Stage.LOG, historyBytes, offset);
+  }
+
+  static IndexedReport createReport(List<NodeReport.Replica> replicas, long freeDiskBytes) {
+    return new IndexedReport(
+        new NodeReport(replicas, List.of(), 0, 0, freeDiskBytes, NodeHealth.HEALTHY));
+  }
+}
