@@ -5,6 +5,7 @@ import io.freshpipe.bench.workload.SeededHistory;
 import io.freshpipe.bench.workload.WorkloadFile;
 import io.freshpipe.cli.CommandException;
 import io.freshpipe.core.history.OfflineHistory;
+import io.freshpipe.core.view.OfflineBases;
 import io.freshpipe.protocol.catalog.Catalog;
 import io.freshpipe.server.disk.DataDirectory;
 import io.freshpipe.server.disk.DiskFileStore;
@@ -109,6 +110,11 @@ public final class SeedCommand implements Callable<Integer> {
           span ->
               OfflineHistory.sealBatches(
                   files, SeedTemplate.PARTITION, records.generateBatches(span)));
+      ParallelTasks.runAll(
+          catalog.views(),
+          view ->
+              OfflineBases.foldHistory(
+                  files, SeedTemplate.PARTITION, catalog, view.definition(), endMillis));
     }
     new SeedTemplate(outputDirectory, file, history, recordCount).writeManifest();
     spec.commandLine()

@@ -1,15 +1,26 @@
 package io.freshpipe.cli.seed;
 
+import io.freshpipe.bench.workload.KeySpace;
 import io.freshpipe.cli.cluster.LocalCluster;
+import io.freshpipe.core.control.ClusterMetadata;
+import io.freshpipe.core.control.NodeRole;
 import io.freshpipe.core.freshness.Watermark;
+import io.freshpipe.core.view.OfflineBases;
+import io.freshpipe.protocol.catalog.ViewEntry;
 import io.freshpipe.server.StorageFormatter;
 import io.freshpipe.server.config.NodeConfig;
 import io.freshpipe.server.disk.DataDirectory;
+import io.freshpipe.server.disk.DiskFileStore;
 import java.io.IOException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /** Formats nodes so that each of their partitions has a template's history and rows. */
@@ -23,25 +34,59 @@ public record SeededFormatter(SeedTemplate template) implements LocalCluster.For
             template.compileCatalog(),
             new Watermark(
                 template.recordCount(), template.history().endMillis(), Watermark.NO_PROOF));
+    ClusterMetadata metadata = formatter.getMetadata();
+    Set<Integer> partitions =
+        configs.stream()
+            .flatMap(config -> listPartitions(metadata, config).stream())
+            .collect(Collectors.toSet());
+    int nodeCount =
+        (int)
+            metadata.nodes().stream()
+                .filter(node -> node.info().role() == NodeRole.REPLICA)
+                .count();
+    Map<String, KeyMapping> mappings = new HashMap<>();
+    for (KeySpace keySpace : template.createWorkload(nodeCount).getKeySpaces()) {
+      mappings.put(
+          keySpace.getEntity(),
+          new KeyMapping(template, keySpace, metadata.catalog(), partitionCount, partitions));
+    }
     for (NodeConfig config : configs) {
       formatter.formatStorage(config);
-      List<Integer> partitions =
-          IntStream.range(0, partitionCount)
-              .filter(
-                  partition ->
-                      formatter
-                          .getMetadata()
-                          .getPlacement(partition)
-                          .target()
-                          .contains(config.getNodeId()))
-              .boxed()
-              .toList();
-      try (DataDirectory source = template.openData();
-          DataDirectory target =
-              DataDirectory.openDirectory(
-                  config.dataDirectory(), config.clusterId(), config.getNodeId())) {
-        ParallelTasks.runAll(partitions, partition -> linkSegments(source, target, partition));
-      }
+      copyTemplate(config, metadata, mappings);
+    }
+  }
+
+  private static List<Integer> listPartitions(ClusterMetadata metadata, NodeConfig config) {
+    return IntStream.range(0, metadata.getPartitionCount())
+        .filter(partition -> metadata.getPlacement(partition).target().contains(config.getNodeId()))
+        .boxed()
+        .toList();
+  }
+
+  private void copyTemplate(
+      NodeConfig config, ClusterMetadata metadata, Map<String, KeyMapping> mappings)
+      throws IOException {
+    try (DataDirectory source = template.openData();
+        DataDirectory target =
+            DataDirectory.openDirectory(
+                config.dataDirectory(), config.clusterId(), config.getNodeId())) {
+      DiskFileStore sourceFiles = new DiskFileStore(source, 0);
+      DiskFileStore targetFiles = new DiskFileStore(target, 0);
+      ParallelTasks.runAll(
+          listPartitions(metadata, config),
+          partition -> {
+            linkSegments(source, target, partition);
+            for (ViewEntry view : metadata.catalog().views()) {
+              KeyMapping mapping = Objects.requireNonNull(mappings.get(view.definition().entity()));
+              OfflineBases.copyBase(
+                  sourceFiles,
+                  SeedTemplate.PARTITION,
+                  targetFiles,
+                  partition,
+                  view.definition().id(),
+                  key -> mapping.mapKey(partition, key));
+            }
+          });
     }
   }
 

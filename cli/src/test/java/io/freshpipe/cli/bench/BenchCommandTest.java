@@ -53,7 +53,7 @@ class BenchCommandTest {
 
   /** Without replays the read-back checks the seeded rows, and with them the seeded history. */
   @ParameterizedTest
-  @CsvSource({"max, 1"})
+  @CsvSource({"0, 0", "max, 1"})
   void checksAnswersOnASeededHistory(
       String replayRate, int minPromotionCount, @TempDir Path directory) throws IOException {
     Path workload = directory.resolve("workload.yaml");
