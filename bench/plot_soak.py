@@ -9,7 +9,7 @@ import matplotlib.pyplot as pyplot
 
 COLUMN_LABELS = {
     "rss_mib": "resident memory", "heap_mib": "heap after a collection", "row_mib": "rows", "id_table_mib": "recent event ids",
-    "disk_mib": "all files", "history_mib": "history", "checkpoint_mib": "checkpoints", "wal_mib": "WAL",
+    "disk_mib": "all files", "history_mib": "history", "base_mib": "bases", "wal_mib": "WAL",
 }
 NODE_COLORS = {"1": "#0072B2", "2": "#E69F00", "3": "#009E73"}
 

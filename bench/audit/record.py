@@ -243,7 +243,7 @@ class Recorder:
         return [url for url in self.arguments.urls if url not in self.arguments.transient_urls]
 
     def create_bulk_rows(self) -> Iterator[Record]:
-        """Yields many events for few keys, so that replays ship checkpoints and distinct counts pass their exact limit."""
+        """Yields many events for few keys, so that replays ship bases and distinct counts pass their exact limit."""
         now = get_epoch_ms()
         for index, key in enumerate(self.bulk_keys):
             cardinality = BULK_CARDINALITIES[index % len(BULK_CARDINALITIES)]
@@ -352,7 +352,7 @@ def main() -> int:
                         help="those of --urls whose nodes leave the cluster during the run")
     parser.add_argument("--credentials", required=True, type=Path, help="the directory with ca.pem and each role's token")
     parser.add_argument("--bulk-keys", type=int, default=22,
-                        help="keys with 4,000 events each; replays ship checkpoints from about 5 for each partition")
+                        help="keys with 4,000 events each; replays ship bases from about 5 for each partition")
     parser.add_argument("--kafka-addresses", required=True, help="comma-separated host:port")
     parser.add_argument("--class-path", required=True, help="contains kafka-clients and slf4j-api")
     parser.add_argument("--java", default="java")

@@ -80,7 +80,7 @@ def run_one_node(drill: Drill) -> None:
 
 
 def run_corruption(drill: Drill) -> None:
-    """Corrupts one node's WAL, then its checkpoints, then its segments; then kills all nodes at once."""
+    """Corrupts one node's WAL, then its bases, then its segments; then kills all nodes at once."""
     with run_cluster(drill) as cluster, run_load(cluster, 170) as load:
         load.begin_phase("no fault")
         wait_until(lambda: len(list(cluster.get_data_directory(2).rglob("*.segment"))) >= 60, "segments")
@@ -92,9 +92,9 @@ def run_corruption(drill: Drill) -> None:
         corrupt_file(wal_files[-4], MIB)
         drill.record_figure("corrupt_wal_ready_s", cluster.start_node(2))
 
-        load.begin_phase("corrupt checkpoints and segments")
+        load.begin_phase("corrupt bases and segments")
         cluster.stop_nodes(2)
-        drill.record_figure("corrupt_checkpoint_count", corrupt_all_files(cluster, 2, "*.checkpoint"))
+        drill.record_figure("corrupt_base_count", corrupt_all_files(cluster, 2, "*.base"))
         drill.record_figure("corrupt_segment_count", corrupt_all_files(cluster, 2, "*.segment"))
         drill.record_figure("corrupt_files_ready_s", cluster.start_node(2))
         wait_until(lambda: cluster.fetch_metric(2, "history_missing_offsets") == 0, "the repair")

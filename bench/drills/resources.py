@@ -41,7 +41,7 @@ def record_state(cluster: Cluster, name: str) -> None:
         "views": sorted({f"{view['state']}: {view['error'] or view['hold_reason']}" for view in status["views"]}),
         **{
             metric.replace("bytes", "mib"): [round(cluster.fetch_metric(node_id, metric) / MIB) for node_id in (1, 2, 3)]
-            for metric in ("log_tail_bytes", "recent_id_bytes", "row_memory_bytes", "heap_used_bytes")},
+            for metric in ("log_tail_bytes", "recent_id_bytes", "row_memory_bytes", "row_base_bytes", "heap_used_bytes")},
     })
 
 
@@ -144,39 +144,25 @@ def find_error_line(cluster: Cluster, node_id: int) -> list[str]:
 
 
 def run_memory(drill: Drill) -> None:
-    """Runs replays with too little row memory for them, and a small heap."""
-    with (run_cluster(drill, "--memory-limit", "400MiB", node_java_options="-Xms128m -Xmx512m") as cluster,
-          run_load(cluster, 90, "--replay-rate", 0) as load):
-        record_state(cluster, "before")
-        load.begin_phase("replays")
-        for index in range(1, 13):
-            cluster.fetch_json(1, "/v1/pipeline", create_wide_view(index))
-        for sample in range(4):
-            time.sleep(18)
-            record_state(cluster, f"sample {sample}")
-        result = load.collect_result()
-        drill.check_condition(result["refused_write_count"] == 0, "no live write is refused")
-        cluster.check_nodes_running()
-
-
-def run_memory_growth(drill: Drill) -> None:
-    """Lets replays finish in the memory that is free, and live traffic then grow their rows to the limit."""
-    with (run_cluster(drill, "--memory-limit", "400MiB", node_java_options="-Xms128m -Xmx1g") as cluster,
+    """Replays views on a small heap until the rows are four times memory_limit, and lets live traffic grow them."""
+    with (run_cluster(drill, "--memory-limit", "64MiB", node_java_options="-Xms128m -Xmx512m") as cluster,
           run_load(cluster, 150, "--replay-rate", 0) as load):
 
         def fetch_states() -> list[str]:
             return [view["state"] for view in cluster.fetch_json(1, "/v1/views")["views"]]
 
+        record_state(cluster, "before")
         load.begin_phase("replays")
-        while cluster.fetch_metric(1, "row_memory_bytes") < 270 * MIB:
-            cluster.fetch_json(1, "/v1/pipeline", create_wide_view(len(fetch_states())))
-            wait_until(lambda: "REPLAYING" not in fetch_states(), "the replay to end")
+        while cluster.fetch_metric(1, "row_base_bytes") < 4 * 64 * MIB:
+            for _ in range(4):
+                cluster.fetch_json(1, "/v1/pipeline?rebuild=true", create_wide_view(len(fetch_states())))
+            wait_until(lambda: "REPLAYING" not in fetch_states(), "the replays to end")
         record_state(cluster, "replayed")
         load.begin_phase("growth")
         result = load.collect_result()
         record_state(cluster, "grown")
-        errors = [view["error"] or "" for view in cluster.fetch_json(1, "/v1/views")["views"]]
-        drill.check_condition(any("unread version" in error for error in errors), "an unread version fails")
+        drill.check_condition(set(fetch_states()) == {"READY"}, "every version is READY")
+        drill.check_condition(cluster.fetch_metric(1, "row_memory_bytes") <= 64 * MIB, "rows stay within memory_limit")
         drill.check_condition(result["refused_write_count"] == 0, "no live write is refused")
         cluster.check_nodes_running()
 
@@ -274,6 +260,5 @@ def run_full_id_table(drill: Drill) -> None:
 
 DRILLS = {
     "full-disk": run_full_disk, "failed-sync": run_failed_sync, "memory": run_memory,
-    "memory-growth": run_memory_growth,
     "slow-clients": run_slow_clients, "overload": run_overload, "full-id-table": run_full_id_table,
 }

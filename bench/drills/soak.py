@@ -35,7 +35,7 @@ MIN_GROWTH_MIB = 8
 GENERATOR_JAVA_OPTIONS = "-Xms8g -Xmx8g -XX:+AlwaysPreTouch"
 SHORT_DURATIONS = {"5m": "10s", "1h": "30s", "24h": "2m", "30d": "5m", "35d": "7m"}
 METRICS = {"row_mib": "row_memory_bytes", "id_table_mib": "recent_id_bytes", "log_tail_mib": "log_tail_bytes"}
-FILE_SUFFIXES = {"history_mib": ".segment", "checkpoint_mib": ".checkpoint", "wal_mib": ".wal", "disk_mib": ""}
+FILE_SUFFIXES = {"history_mib": ".segment", "base_mib": ".base", "wal_mib": ".wal", "disk_mib": ""}
 
 Sample = dict[str, float]
 

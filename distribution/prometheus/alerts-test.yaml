@@ -138,7 +138,9 @@ tests:
   - interval: 1m
     input_series:
       - {series: 'freshpipe_row_memory_bytes{instance="a"}', values: 90x30}
-      - {series: 'freshpipe_row_memory_bytes{instance="b"}', values: 80x30}
+      - {series: 'freshpipe_row_memory_bytes{instance="b"}', values: 90x30}
+      - {series: 'freshpipe_row_loads_total{instance="a"}', values: 0+6000x30}
+      - {series: 'freshpipe_row_loads_total{instance="b"}', values: 0+6x30}
       - {series: 'freshpipe_row_memory_limit_bytes{instance="a"}', values: 100x30}
       - {series: 'freshpipe_row_memory_limit_bytes{instance="b"}', values: 100x30}
     alert_rule_test:
@@ -146,7 +148,7 @@ tests:
         alertname: FreshpipeRowMemoryHigh
         exp_alerts:
           - exp_labels: {severity: warning, instance: a}
-            exp_annotations: {summary: "a uses over 85% of its memory_limit."}
+            exp_annotations: {summary: "a reads rows from disk, since they exceed its memory_limit."}
 
   - interval: 1m
     input_series:

@@ -117,11 +117,11 @@ groups:
           summary: "One key has most of the writes that {{ $labels.instance }} leads."
 
       - alert: FreshpipeRowMemoryHigh
-        expr: freshpipe_row_memory_bytes / freshpipe_row_memory_limit_bytes > 0.85
+        expr: freshpipe_row_memory_bytes / freshpipe_row_memory_limit_bytes > 0.75 and rate(freshpipe_row_loads_total[5m]) > 10
         for: 5m
         labels: {severity: warning}
         annotations:
-          summary: "{{ $labels.instance }} uses over 85% of its memory_limit."
+          summary: "{{ $labels.instance }} reads rows from disk, since they exceed its memory_limit."
 
       - alert: FreshpipeDiskLow
         expr: freshpipe_disk_free_bytes < 2 * 2^30 or freshpipe_disk_free_bytes < 0.1 * freshpipe_history_bytes

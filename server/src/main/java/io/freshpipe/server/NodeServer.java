@@ -267,10 +267,10 @@ public final class NodeServer {
         config.replacementDelay().toMillis(),
         new LogTuning(
             LogTuning.DEFAULT.sealBytes(),
-            LogTuning.DEFAULT.sealAgeNanos(),
-            // scripts/write-data-archive lowers this, so that a few events make a checkpoint.
-            Long.getLong(
-                "freshpipe.checkpoint.min_records", LogTuning.DEFAULT.minCopiedRecords())));
+            // scripts/write-data-archive lowers this, so that a short run writes segments and
+            // bases.
+            Long.getLong("freshpipe.seal.age_nanos", LogTuning.DEFAULT.sealAgeNanos()),
+            LogTuning.DEFAULT.minCopiedRecords()));
   }
 
   /** Creates the client that carries the events and reads of other protocols. It never blocks. */

@@ -42,7 +42,9 @@ class DataCompatibilityTest {
         ClusterFixture fixture = new ClusterFixture(directory)) {
       JsonNode expected = JSON.readTree(Files.readString(archive.getPath("expected.json")));
       restoreNodes(archive, expected.path("cluster_id").stringValue(), fixture.getCluster());
+      List<Path> checkpoints = listCheckpoints();
       fixture.startNodes();
+      checkpoints.forEach(DataCompatibilityTest::assertConverted);
       for (LocalNode node : fixture.getCluster().getNodes()) {
         assertThat(
                 fixture
@@ -66,6 +68,18 @@ class DataCompatibilityTest {
       ObjectNode newEvent = ((ObjectNode) JSON.readTree(events.getFirst())).put("event_id", "new");
       assertThat(fixture.writePayments(newEvent)).containsExactly("ACCEPTED");
     }
+  }
+
+  private List<Path> listCheckpoints() throws IOException {
+    try (Stream<Path> paths = Files.walk(directory)) {
+      return paths.filter(path -> path.toString().endsWith(".checkpoint")).toList();
+    }
+  }
+
+  /** A fold from history would not end at exactly the checkpoint's offset. */
+  private static void assertConverted(Path checkpoint) {
+    String baseName = checkpoint.getFileName().toString().replace(".checkpoint", ".base");
+    assertThat(checkpoint.getParent().resolveSibling("bases").resolve(baseName)).exists();
   }
 
   /** Replaces the new cluster's id and data directories with the archive's. */

@@ -57,11 +57,6 @@ public final class IoMeter {
     }
 
     @Override
-    public Writer createTransientFile(String name) throws IOException {
-      return new MeteredWriter(files.createTransientFile(name));
-    }
-
-    @Override
     public void deletePath(String name) throws IOException {
       files.deletePath(name);
     }

@@ -29,26 +29,28 @@ public final class BlockProjector {
     sources.get(sourceIndex).projectBlock(block, evictionTime);
   }
 
-  /** Folds the records from {@code start} to {@code end - 1} into {@code row}. */
-  public void foldRun(int sourceIndex, int start, int end, RowState row, RowWorkspace workspace) {
+  /**
+   * Folds records from {@code start} on into {@code row}, and returns their end. That is below
+   * {@code end} if their strings are large.
+   */
+  public int foldRecords(
+      int sourceIndex, int start, int end, RowState row, RowWorkspace workspace) {
     StreamProjector source = sources.get(sourceIndex);
-    for (int rangeStart = start; rangeStart < end; ) {
-      int rangeEnd = source.projectRecords(rangeStart, end);
-      row.addUpdates(source.updates, rangeStart, rangeEnd, workspace.scratch);
-      rangeStart = rangeEnd;
-    }
+    int projectedEnd = source.projectRecords(start, end);
+    row.addUpdates(source.updates, start, projectedEnd, workspace.scratch);
+    return projectedEnd;
   }
 
-  /** Appends the updates of the records from {@code start} to {@code end - 1}. */
-  public void encodeRun(int sourceIndex, int start, int end, ByteWriter output) {
+  /** Like {@link #foldRecords}, but appends the encoded updates to {@code output}. */
+  public int encodeRecords(int sourceIndex, int start, int end, ByteWriter output) {
     StreamProjector source = sources.get(sourceIndex);
-    Updates updates = source.updates;
-    for (int i = start; i < end; i++) {
-      source.projectRecords(i, end);
-      if (updates.hasAnyInput(i)) {
-        updates.writeUpdate(i, output);
+    int projectedEnd = source.projectRecords(start, end);
+    for (int i = start; i < projectedEnd; i++) {
+      if (source.updates.hasAnyInput(i)) {
+        source.updates.writeUpdate(i, output);
       }
     }
+    return projectedEnd;
   }
 
   /** See {@link Projector#getFailedEventCount}. */

@@ -5,6 +5,10 @@ import java.util.Arrays;
 
 /** The processor stage: turns events into row updates. Used by one thread at a time. */
 public final class Projector {
+  // A log entry cannot be split, and its computed strings can be many times its own size.
+  private static final int MAX_BATCH_BYTES = 16 << 20;
+  private static final int MAX_STRING_BYTES_IN_FULL_BATCH = 1 << 10;
+
   private final ViewProgram program;
   private final StreamProjector[] streams;
   private long evictionTime = Long.MIN_VALUE;
@@ -42,7 +46,11 @@ public final class Projector {
     StreamPlan plan = program.findStream(streamId);
     if (plan != null) {
       StreamProjector stream = streams[plan.index];
-      stream.projectEvent(event, backfill, evictionTime);
+      int maxStringBytes =
+          output.getByteCount() < MAX_BATCH_BYTES
+              ? StreamProjector.MAX_EVENT_STRING_BYTES
+              : MAX_STRING_BYTES_IN_FULL_BATCH;
+      stream.projectEvent(event, backfill, evictionTime, maxStringBytes);
       if (stream.updates.hasAnyInput(0)) {
         stream.updates.writeUpdate(0, output.beginUpdate(keyArray, keyStart, keyLength));
       }

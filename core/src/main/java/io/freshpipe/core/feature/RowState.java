@@ -150,7 +150,7 @@ public final class RowState {
   }
 
   /** Records that a section whose events count up to {@code maxAge} lacks some of them. */
-  void markOversized(long maxAge) {
+  private void markOversized(long maxAge) {
     oversizedThrough =
         Math.max(
             oversizedThrough,
@@ -182,6 +182,12 @@ public final class RowState {
   /** Sections that all updates are too old for stay encoded. */
   private void addToSections(Updates updates, int start, int end, SectionScratch scratch) {
     if (updates.hasExtension(start, end)) {
+      for (int i = start; i < end; i++) {
+        UpdateExtension extension = updates.extensions[i];
+        if (extension != null && extension.droppedValueMaxAge > 0) {
+          markOversized(extension.droppedValueMaxAge);
+        }
+      }
       for (int index : updates.stream.extensionSectionIndexes) {
         openSection(index).addUpdates(updates, start, end, scratch);
       }

@@ -23,6 +23,9 @@ final class StreamProjector {
   /** A block's strings are evaluated in ranges of records that end once they reach this size. */
   private static final int TARGET_STRING_BYTES = 256 * 1024;
 
+  /** The computed strings of one event beyond this size are dropped. */
+  static final int MAX_EVENT_STRING_BYTES = 2 << 20;
+
   final Updates updates;
   private final StreamPlan stream;
   private final Value result = new Value();
@@ -38,6 +41,7 @@ final class StreamProjector {
   private long minBlockTime;
   private long maxBlockTime;
   private int projectedEnd;
+  private int remainingStringBytes;
   // Whether an evaluation has failed in the current event or block.
   private boolean hasError;
   private long failedEventCount;
@@ -58,8 +62,9 @@ final class StreamProjector {
     return failedEventCount;
   }
 
-  /** Makes the event update 0. */
-  void projectEvent(FieldValues event, boolean backfill, long newEvictionTime) {
+  /** Makes the event update 0, with at most {@code maxStringBytes} of computed strings. */
+  void projectEvent(FieldValues event, boolean backfill, long newEvictionTime, int maxStringBytes) {
+    remainingStringBytes = maxStringBytes;
     evictionTime = newEvictionTime;
     hasError = false;
     long eventTime = event.getTimeMillis();
@@ -243,6 +248,7 @@ final class StreamProjector {
     for (;
         end < records.getRecordCount() && computedStrings.getSize() < TARGET_STRING_BYTES;
         end++) {
+      remainingStringBytes = MAX_EVENT_STRING_BYTES;
       for (int i = computedOperands.nextSetBit(0); i >= 0; i = computedOperands.nextSetBit(i + 1)) {
         evaluateRecord(i, records, end);
         if ((states[i + 1][end] & VALUE) != 0) {
@@ -278,6 +284,13 @@ final class StreamProjector {
     }
     long value = result.getLong();
     if (operand.type() == FieldType.STRING) {
+      int computedBytes = operand.fieldIndex() < 0 ? result.getStringLength() : 0;
+      if (computedBytes > remainingStringBytes) {
+        UpdateExtension extension = updates.openExtension(updateIndex);
+        extension.droppedValueMaxAge = Math.max(extension.droppedValueMaxAge, operand.maxAge());
+        return NULL;
+      }
+      remainingStringBytes -= computedBytes;
       updates.stringArrays[operandIndex] = result.getStringArray();
       value = Updates.packString(result.getStringStart(), result.getStringLength());
     }

@@ -8,14 +8,16 @@ import java.util.Arrays;
 /** Row updates of one view version, in order. Consecutive updates of one key form a run. */
 public final class UpdateBatch {
   private static final int FORMAT_VERSION = 1;
+  private static final int MAX_REUSED_BYTES = 256 << 10;
 
-  private final ByteWriter bytes = new ByteWriter();
+  private ByteWriter bytes = new ByteWriter();
   // For each run, the position of its key and that of its first update, which follows the key.
   private int[] positions = new int[8];
   private int runCount;
   private int updateCount;
 
   public void clear() {
+    bytes = bytes.getSize() > MAX_REUSED_BYTES ? new ByteWriter() : bytes;
     bytes.truncate(0);
     runCount = 0;
     updateCount = 0;

@@ -6,6 +6,9 @@ import java.util.BitSet;
 
 /** The attributes that few updates have: a capped order time, failed inputs and kept nulls. */
 final class UpdateExtension {
+  private static final int CAPPED_FLAG = 1;
+  private static final int DROPPED_VALUE_FLAG = 2;
+
   /** Whether the order time is the cap that the source time sets. */
   boolean isOrderTimeCapped;
 
@@ -18,19 +21,28 @@ final class UpdateExtension {
   /** The inputs with {@link Input#keepsNulls} whose condition is true and whose value is null. */
   final BitSet nullInputs = new BitSet(0);
 
+  /** The age up to which a feature needs a value that was too large to keep, or 0. */
+  long droppedValueMaxAge;
+
   void writeTo(ByteWriter output) {
-    output.writeBoolean(isOrderTimeCapped);
+    output.writeByte(
+        (isOrderTimeCapped ? CAPPED_FLAG : 0) | (droppedValueMaxAge > 0 ? DROPPED_VALUE_FLAG : 0));
     output.writeVarLong(skewMillis);
     output.writeBytes(failedInputs.toByteArray());
     output.writeBytes(nullInputs.toByteArray());
+    if (droppedValueMaxAge > 0) {
+      output.writeVarLong(droppedValueMaxAge);
+    }
   }
 
   static UpdateExtension readFrom(ByteReader input) {
     UpdateExtension extension = new UpdateExtension();
-    extension.isOrderTimeCapped = input.readBoolean();
+    int flags = input.readByte();
+    extension.isOrderTimeCapped = (flags & CAPPED_FLAG) != 0;
     extension.skewMillis = input.readVarLong();
     extension.failedInputs.or(BitSet.valueOf(input.readBytes()));
     extension.nullInputs.or(BitSet.valueOf(input.readBytes()));
+    extension.droppedValueMaxAge = (flags & DROPPED_VALUE_FLAG) == 0 ? 0 : input.readVarLong();
     return extension;
   }
 }

@@ -80,7 +80,9 @@ final class Updates {
     }
     UpdateExtension extension = extensions[index];
     return extension != null
-        && !(extension.failedInputs.isEmpty() && extension.nullInputs.isEmpty());
+        && !(extension.failedInputs.isEmpty()
+            && extension.nullInputs.isEmpty()
+            && extension.droppedValueMaxAge == 0);
   }
 
   /** Returns whether {@code input} is present in update {@code index}, or is a kept null. */

@@ -270,7 +270,7 @@ public final class PartitionHistory {
   private void startLoad() {
     loadRetryNanos = Long.MAX_VALUE;
     submitLoadStep(
-        recoveredLog.checkpointDeletion(),
+        recoveredLog.baseDeletion(),
         _ -> submitLoadStep(new LoadTask(segments.getDirectory()), this::onSegmentsListed));
   }
 

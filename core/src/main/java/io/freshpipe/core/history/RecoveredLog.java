@@ -9,13 +9,12 @@ import java.util.function.BooleanSupplier;
  * loaded.
  *
  * @param lastOffset the offset of the last record that is known to be committed
- * @param checkpointDeletion a repeatable task that deletes the checkpoints beyond {@code
- *     lastOffset}
+ * @param baseDeletion a repeatable task that deletes the row bases beyond {@code lastOffset}
  * @param mayDeleteSegments false until the replica has rejoined its group, since an operator may
  *     still restore its WAL
  */
 public record RecoveredLog(
-    long lastOffset, SlicedTask<?> checkpointDeletion, BooleanSupplier mayDeleteSegments) {
+    long lastOffset, SlicedTask<?> baseDeletion, BooleanSupplier mayDeleteSegments) {
   /** Keeps every file. */
   static final RecoveredLog UNBOUNDED = new RecoveredLog(Long.MAX_VALUE, () -> true, () -> false);
 }

@@ -128,6 +128,10 @@ final class ViewLoad implements LiveRows.Owner {
     if (state instanceof Copying copying && copying.workClass() != findWorkClass()) {
       release();
     }
+    if (state instanceof Joining joining
+        && joining.rows().getChainBytes() > LayeredRows.MAX_CHAIN_BYTES) {
+      onRowsLost();
+    }
     requestDeadlineNanos = nowNanos + REQUEST_INTERVAL_NANOS;
     host.sendFeedMessage(
         feederId, new FeedMessage.BaseRequest(directory.partition(), viewId, hasLoadFailed));

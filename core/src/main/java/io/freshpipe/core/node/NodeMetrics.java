@@ -5,6 +5,7 @@ import io.freshpipe.core.freshness.SourceWatermarks;
 import io.freshpipe.core.partition.HotKeyTracker;
 import io.freshpipe.core.partition.IngestStatistics;
 import io.freshpipe.core.rejected.RejectedStore;
+import io.freshpipe.core.rowstore.RowStoreManager;
 import io.freshpipe.core.runtime.WorkClass;
 import io.freshpipe.protocol.message.Response;
 import java.util.List;
@@ -25,6 +26,7 @@ public record NodeMetrics(
     long slackNanos,
     double allowedWorkers,
     Map<WorkClass, Long> backgroundNanos,
+    RowStoreManager.Statistics rows,
     long logTailBytes,
     long recentIdBytes,
     long sentFrameCount,

@@ -115,6 +115,7 @@ final class NodeMonitor {
         admission.getSlackNanos(),
         admission.getAllowedWorkers(),
         backgroundNanos,
+        context.getRowStores().collectStatistics(),
         limits.getTailBytes(),
         limits.getRecentIdBytes(),
         network.getSentFrameCount(),

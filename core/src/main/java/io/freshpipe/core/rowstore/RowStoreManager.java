@@ -37,6 +37,7 @@ public final class RowStoreManager {
   /**
    * The sizes of a node's live rows, and counts since its start.
    *
+   * @param mergeCount the merges that are running
    * @param mergedBytes the size of the bases that merges have written
    * @param rebuildCount how often live rows were discarded, to be recomputed
    */
@@ -45,6 +46,7 @@ public final class RowStoreManager {
       long residentBaseBytes,
       long chainBytes,
       long cachedRowBytes,
+      long mergeCount,
       long rowLoadCount,
       long mergedBytes,
       long rebuildCount) {}
@@ -92,6 +94,7 @@ public final class RowStoreManager {
         sumBytes(store -> store.getBase().isResident() ? store.getBase().getSizeBytes() : 0),
         memory.getChainBytes(),
         countCachedRowBytes(),
+        countMerges(),
         rowLoadCount,
         mergedBytes,
         rebuildCount);
@@ -177,8 +180,7 @@ public final class RowStoreManager {
 
   private void startMerges() {
     long nowNanos = getNowNanos();
-    long mergeCount = stores.stream().filter(LiveRows::isMerging).count();
-    for (; mergeCount < tuning.maxMergeCount(); mergeCount++) {
+    for (long mergeCount = countMerges(); mergeCount < tuning.maxMergeCount(); mergeCount++) {
       boolean isOverTarget =
           sumBytes(store -> store.isMerging() ? 0 : store.getChainBytes())
               > memory.getTargetChainBytes();
@@ -236,6 +238,10 @@ public final class RowStoreManager {
       victim.getCache().evictOldRows();
     }
     return victim != null;
+  }
+
+  private long countMerges() {
+    return stores.stream().filter(LiveRows::isMerging).count();
   }
 
   private long countCachedRowBytes() {

@@ -24,11 +24,6 @@ public interface FileStore {
   /** Starts a file that is invisible until it is published. Parent directories are created. */
   Writer createFile(String name) throws IOException;
 
-  /**
-   * Like {@link #createFile}, but the store may keep the file in memory, and lose it on a restart.
-   */
-  Writer createTransientFile(String name) throws IOException;
-
   /** Deletes a file, or a directory with its contents, if it exists. */
   void deletePath(String name) throws IOException;
 

@@ -26,6 +26,7 @@ final class MergedFold implements Closeable {
   private static final int ROW_WORK = 5;
   private static final int RUN_WORK = 3;
   private static final int ROW_BYTES_PER_WORK = 8;
+  private static final int UPDATE_BYTES_PER_WORK = 64;
 
   /** Up to this many records cost less as encoded updates than as a fold. */
   private static final int MAX_ENCODED_RECORD_COUNT = 8;
@@ -37,6 +38,8 @@ final class MergedFold implements Closeable {
   private final ByteWriter updates = new ByteWriter();
   private final int maxWork;
   private @Nullable RowState row;
+  private @Nullable RunScanner unfinishedRun;
+  private int nextRecord;
   private long lastOffset;
   private long reportedSkipCount;
   // The current key's records in the current blocks, or 0 between two keys.
@@ -110,7 +113,7 @@ final class MergedFold implements Closeable {
     int recordCount = 0;
     for (int work = 0;
         work < maxWork && recordCount < maxCount && (isInRow || tryBeginRow(sink)); ) {
-      RunScanner run = merger.nextRun();
+      RunScanner run = unfinishedRun == null ? merger.nextRun() : unfinishedRun;
       if (run == null) {
         work += ROW_WORK + sink.endRow() / ROW_BYTES_PER_WORK;
         isInRow = false;
@@ -118,13 +121,18 @@ final class MergedFold implements Closeable {
         row = null;
         continue;
       }
-      if (run.isInNewBlock()) {
+      if (unfinishedRun == null && run.isInNewBlock()) {
         projector.projectBlock(run.getIndex(), run);
         work += run.getRecordCount();
       }
-      addRun(run, sink);
-      recordCount += run.getRunEnd() - run.getRunStart();
-      work += RUN_WORK + run.getRunEnd() - run.getRunStart();
+      int start = unfinishedRun == null ? run.getRunStart() : nextRecord;
+      nextRecord = addRecords(run, start, sink);
+      unfinishedRun = nextRecord < run.getRunEnd() ? run : null;
+      recordCount += nextRecord - start;
+      work +=
+          unfinishedRun == null
+              ? RUN_WORK + nextRecord - start + updates.getSize() / UPDATE_BYTES_PER_WORK
+              : maxWork;
     }
     return recordCount;
   }
@@ -145,20 +153,20 @@ final class MergedFold implements Closeable {
     return isInRow;
   }
 
-  private void addRun(RunScanner run, RowSink sink) {
-    int start = run.getRunStart();
+  /** Passes on records of {@code run} from {@code start} on, and returns their end. */
+  private int addRecords(RunScanner run, int start, RowSink sink) {
     int end = run.getRunEnd();
     if (row == null && Math.max(keyRecordCount, end - start) > MAX_ENCODED_RECORD_COUNT) {
       row = sink.openRow();
     }
-    if (row != null) {
-      projector.foldRun(run.getIndex(), start, end, row, workspace);
-      return;
-    }
     updates.truncate(0);
-    projector.encodeRun(run.getIndex(), start, end, updates);
+    if (row != null) {
+      return projector.foldRecords(run.getIndex(), start, end, row, workspace);
+    }
+    int encodedEnd = projector.encodeRecords(run.getIndex(), start, end, updates);
     if (updates.getSize() > 0) {
       sink.addUpdates(updates.getArray(), updates.getSize());
     }
+    return encodedEnd;
   }
 }

@@ -177,6 +177,37 @@ class RowStoreTest {
   }
 
   @Test
+  void computedStringsBeyondTheLimitOfAnUpdateOrABatchMakeOnlyTheirRowOversized() {
+    replaceView(
+        1 << 30,
+        4L << 30,
+        IntStream.range(0, 10)
+            .mapToObj(
+                i ->
+                    new Feature(
+                        "f" + i,
+                        1,
+                        FeatureFunction.LAST,
+                        "merchant || '" + i + "'",
+                        null,
+                        HOUR,
+                        MINUTE,
+                        0))
+            .toArray(Feature[]::new));
+    view.applyEvents(NOW, createLive("k", NOW, null, "x".repeat(250_000)));
+    assertThat(view.rows.memory.getChainBytes()).isLessThan(2 << 20);
+    assertThat(view.rows.writeFeatures(KEY, NOW, new ByteWriter())).isFalse();
+
+    List<TestEvent> events =
+        new ArrayList<>(Collections.nCopies(100, createLive("l", NOW, null, "x".repeat(50_000))));
+    events.add(createLive("other", NOW, null, "y"));
+    view.applyEvents(NOW, events);
+    assertThat(view.rows.memory.getChainBytes()).isLessThan(20 << 20);
+    assertThat(view.rows.writeFeatures(new byte[] {'l'}, NOW, new ByteWriter())).isFalse();
+    assertThat(view.readFeatures("other", NOW)).startsWith("y0", "y1");
+  }
+
+  @Test
   void oneLongStringCountsOnlyItsOwnBytes() {
     replaceView(
         1 << 30,

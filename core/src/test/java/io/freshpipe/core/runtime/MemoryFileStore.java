@@ -7,14 +7,12 @@ import java.nio.file.NoSuchFileException;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
-import java.util.Set;
 import java.util.TreeMap;
-import java.util.TreeSet;
 
 /** A {@link FileStore} on the heap. Published files are durable; unpublished ones are not kept. */
 public final class MemoryFileStore implements FileStore {
   private final NavigableMap<String, byte[]> files = new TreeMap<>();
-  private final Set<String> transientNames = new TreeSet<>();
+
   private long capacityBytes = 1L << 40;
   private long usedBytes;
   private long readCount;
@@ -27,13 +25,8 @@ public final class MemoryFileStore implements FileStore {
     MemoryFileStore copy = new MemoryFileStore();
     copy.capacityBytes = capacityBytes;
     files.forEach(copy::putFile);
-    transientNames.forEach(copy::removeFile);
-    return copy;
-  }
 
-  /** Loses the transient files, as the end of a process does. */
-  public synchronized void dropTransientFiles() {
-    List.copyOf(transientNames).forEach(this::removeFile);
+    return copy;
   }
 
   /** Inverts one byte of a file. Readers that are already open keep the earlier contents. */
@@ -95,12 +88,7 @@ public final class MemoryFileStore implements FileStore {
 
   @Override
   public synchronized Writer createFile(String name) {
-    return new MemoryWriter(name, false);
-  }
-
-  @Override
-  public synchronized Writer createTransientFile(String name) {
-    return new MemoryWriter(name, true);
+    return new MemoryWriter(name);
   }
 
   @Override
@@ -127,7 +115,7 @@ public final class MemoryFileStore implements FileStore {
   }
 
   private void removeFile(String name) {
-    transientNames.remove(name);
+
     byte[] contents = files.remove(name);
     usedBytes -= contents == null ? 0 : contents.length;
   }
@@ -186,10 +174,7 @@ public final class MemoryFileStore implements FileStore {
     private final String name;
     private final ByteWriter contents = new ByteWriter();
 
-    private final boolean isTransient;
-
-    MemoryWriter(String name, boolean isTransient) {
-      this.isTransient = isTransient;
+    MemoryWriter(String name) {
       this.name = name;
     }
 
@@ -207,9 +192,6 @@ public final class MemoryFileStore implements FileStore {
       synchronized (MemoryFileStore.this) {
         requireSpace(0);
         putFile(name, contents.toByteArray());
-        if (isTransient) {
-          transientNames.add(name);
-        }
       }
     }
 

@@ -38,18 +38,20 @@ final class DirectedCluster implements AutoCloseable {
   }
 
   DirectedCluster(int nodeCount, int partitionCount, long heapBytes) {
-    cluster =
-        new SimulatedCluster(
-            new SplittableRandom(1),
-            new SimulatedCluster.Shape(
-                nodeCount,
-                0,
-                partitionCount,
-                MILLISECOND,
-                1L << 30,
-                heapBytes,
-                3_600_000,
-                LogTuning.DEFAULT));
+    this(
+        new SimulatedCluster.Shape(
+            nodeCount,
+            0,
+            partitionCount,
+            MILLISECOND,
+            1L << 30,
+            heapBytes,
+            3_600_000,
+            LogTuning.DEFAULT));
+  }
+
+  DirectedCluster(SimulatedCluster.Shape shape) {
+    cluster = new SimulatedCluster(new SplittableRandom(1), shape);
     timeline = cluster.getTimeline();
     timeline.runFor(3 * SECOND);
   }

@@ -54,12 +54,6 @@ final class FaultyFileStore implements FileStore {
   }
 
   @Override
-  public Writer createTransientFile(String name) throws IOException {
-    injectError(name);
-    return wrapWriter(name, files.createTransientFile(name));
-  }
-
-  @Override
   public void deletePath(String name) throws IOException {
     injectError(name);
     files.deletePath(name);

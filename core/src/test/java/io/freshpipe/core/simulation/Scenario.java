@@ -84,7 +84,8 @@ enum Scenario {
         nodeCount == 0 && prefersIndexNodes ? random.nextInt(2, 4) : 0,
         partitionCount == 0 ? random.nextInt(1, 4) : partitionCount,
         random.nextLong(50_000, isNetworkSlow ? 20 * MILLISECOND : MILLISECOND),
-        LARGE_LIMIT_BYTES,
+        // With a tiny memory_limit, rows are merged constantly and read from disk.
+        random.nextInt(3) == 0 ? random.nextLong(2000, 50_000) : LARGE_LIMIT_BYTES,
         this == LIVE_OVERLOAD ? random.nextLong(200_000, 400_000) : LARGE_LIMIT_BYTES,
         random.nextLong(500, 6000),
         createTuning(random));

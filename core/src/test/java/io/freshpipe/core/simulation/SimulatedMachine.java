@@ -96,7 +96,7 @@ final class SimulatedMachine {
   void killProcess() {
     if (process != null) {
       process.kill();
-      disk.getFiles().dropTransientFiles();
+
       process = null;
     }
   }

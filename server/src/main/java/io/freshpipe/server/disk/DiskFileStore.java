@@ -13,10 +13,9 @@ import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
-import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -26,7 +25,7 @@ public final class DiskFileStore implements FileStore {
   private static final int CHUNK_BYTES = FileOperations.SYNC_INTERVAL_BYTES;
   private static final int MIN_DIRECT_WRITE_BYTES = 128 << 10;
   private static final long READ_EVICTION_INTERVAL_BYTES = 8 << 20;
-  private static final long MAX_TRANSIENT_BYTES = 64 << 20;
+
   private static final int MAX_NAME_LENGTH = 1024;
   private static final Pattern NAME_COMPONENT = Pattern.compile("(?!\\.\\.?$)[\\w.@=+,-]+");
 
@@ -35,7 +34,7 @@ public final class DiskFileStore implements FileStore {
   private final long reserveBytes;
   private final java.nio.file.FileStore volume;
   private final DirectIo directIo;
-  private final TransientFiles transientFiles;
+
   private final AtomicLong nextTemporaryId = new AtomicLong();
   private final Object directoryCreationLock = new Object();
   private volatile long freeBytes;
@@ -46,15 +45,7 @@ public final class DiskFileStore implements FileStore {
    * @param reserveBytes free space that writers leave to the WAL
    */
   public DiskFileStore(DataDirectory directory, long reserveBytes) throws IOException {
-    this(
-        directory,
-        reserveBytes,
-        Math.min(MAX_TRANSIENT_BYTES, Runtime.getRuntime().maxMemory() / 16));
-  }
 
-  DiskFileStore(DataDirectory directory, long reserveBytes, long transientCapacityBytes)
-      throws IOException {
-    this.transientFiles = new TransientFiles(transientCapacityBytes);
     this.root = directory.getFilesDirectory();
     this.temporaryDirectory = directory.getTemporaryDirectory();
     this.reserveBytes = reserveBytes;
@@ -82,13 +73,7 @@ public final class DiskFileStore implements FileStore {
 
   @Override
   public List<FileInfo> listFiles(String directory) throws IOException {
-    Map<String, FileInfo> filesByName = new TreeMap<>();
-    listDiskFiles(directory).forEach(file -> filesByName.put(file.name(), file));
-    transientFiles.listFiles(directory).forEach(file -> filesByName.put(file.name(), file));
-    return List.copyOf(filesByName.values());
-  }
 
-  private List<FileInfo> listDiskFiles(String directory) throws IOException {
     List<Path> entries;
     try {
       entries = FileOperations.listDirectory(directory.isEmpty() ? root : resolveName(directory));
@@ -106,24 +91,18 @@ public final class DiskFileStore implements FileStore {
         // Another thread deleted the file after the listing.
       }
     }
+    files.sort(Comparator.comparing(FileInfo::name));
     return files;
   }
 
   @Override
   public Reader openFile(String name) throws IOException {
-    Reader heapReader = findHeapReader(name);
-    return heapReader == null ? new DiskReader(resolveName(name)) : heapReader;
-  }
-
-  /** Opens a transient file that is on the heap, or returns null. */
-  public @Nullable Reader findHeapReader(String name) {
-    return transientFiles.findReader(name);
+    return new DiskReader(resolveName(name));
   }
 
   @Override
   public Reader openFileForRandomReads(String name) throws IOException {
-    Reader heapReader = findHeapReader(name);
-    return heapReader == null ? new RandomReader(openBulkReader(name)) : heapReader;
+    return new RandomReader(openBulkReader(name));
   }
 
   /**
@@ -139,15 +118,9 @@ public final class DiskFileStore implements FileStore {
   }
 
   @Override
-  public Writer createTransientFile(String name) throws IOException {
-    Path _ = resolveName(name);
-    return transientFiles.createFile(name, this);
-  }
-
-  @Override
   public void deletePath(String name) throws IOException {
     Path path = resolveName(name);
-    transientFiles.deletePath(name);
+
     if (Files.exists(path)) {
       FileOperations.deleteRecursively(path);
       FileOperations.syncPath(Objects.requireNonNull(path.getParent()));
@@ -274,7 +247,7 @@ public final class DiskFileStore implements FileStore {
         FileOperations.createDirectoriesDurably(directory);
       }
       Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
-      transientFiles.deletePath(root.relativize(file).toString());
+
       FileOperations.syncPath(directory);
     }
 

@@ -8,6 +8,7 @@ import io.freshpipe.core.node.NodeMetrics;
 import io.freshpipe.core.partition.HotKeyTracker;
 import io.freshpipe.core.partition.IngestStatistics;
 import io.freshpipe.core.rejected.RejectedStore;
+import io.freshpipe.core.rowstore.RowStoreManager;
 import io.freshpipe.protocol.catalog.Catalog;
 import io.freshpipe.protocol.catalog.StreamSchema;
 import io.freshpipe.protocol.catalog.ViewEntry;
@@ -301,6 +302,21 @@ final class NodeMetricsEncoder {
     addGauge("row_memory_bytes", "Memory that holds view rows.", report.usedMemoryBytes());
     addGauge(
         "row_memory_limit_bytes", "The limit on memory for view rows.", report.memoryLimitBytes());
+    RowStoreManager.Statistics rows = sample.rows();
+    addGauge("row_base_bytes", "The size of all base files of view rows.", rows.baseBytes());
+    addGauge(
+        "row_resident_base_bytes",
+        "The part of the bases that is in memory.",
+        rows.residentBaseBytes());
+    addGauge("row_chain_bytes", "Memory that holds unmerged row updates.", rows.chainBytes());
+    addGauge("row_cache_bytes", "Memory that holds cached single rows.", rows.cachedRowBytes());
+    addGauge("row_merges", "The merges of rows that are running.", rows.mergeCount());
+    addCounter("row_loads", "Rows that a read had to wait for.", rows.rowLoadCount());
+    addCounter("row_merged_bytes", "The size of the bases that merges wrote.", rows.mergedBytes());
+    addCounter(
+        "row_rebuilds",
+        "Times that a partition's rows were discarded and recomputed.",
+        rows.rebuildCount());
     addGauge(
         "log_tail_bytes",
         "Memory that holds records which are not yet sealed into history.",
@@ -363,6 +379,10 @@ final class NodeMetricsEncoder {
         (labels, value) ->
             gauge.dataPoint(GaugeDataPointSnapshot.builder().labels(labels).value(value).build()));
     snapshots.add(gauge.build());
+  }
+
+  private void addCounter(String name, String help, long value) {
+    addCounters(name, help, Map.of(Labels.EMPTY, (double) value));
   }
 
   private void addCounters(String name, String help, Map<Labels, Double> values) {

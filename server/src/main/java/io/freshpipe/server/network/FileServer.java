@@ -1,6 +1,5 @@
 package io.freshpipe.server.network;
 
-import io.freshpipe.core.runtime.FileStore;
 import io.freshpipe.protocol.ByteReader;
 import io.freshpipe.protocol.ByteWriter;
 import io.freshpipe.protocol.MalformedDataException;
@@ -68,9 +67,8 @@ public final class FileServer {
 
   private final class ServedConnection extends FrameHandler {
     private final int peerId;
-    // At most one of the two is open.
+
     private @Nullable BulkReader openFile;
-    private FileStore.@Nullable Reader openHeapFile;
 
     ServedConnection(Channel channel, int peerId) {
       super(channel);
@@ -120,32 +118,18 @@ public final class FileServer {
               response.writeVarLong(file.sizeBytes());
             });
         sendFrame(response);
-      } else if (code == FileProtocol.OPEN && openFile == null && openHeapFile == null) {
-        response.writeVarLong(openNamedFile(request.readString()));
+      } else if (code == FileProtocol.OPEN && openFile == null) {
+        openFile = files.openBulkReader(request.readString());
+        response.writeVarLong(openFile.getSizeBytes());
         sendFrame(response);
       } else if (code == FileProtocol.READ && openFile != null) {
         sendContents(openFile, request.readVarLong(), parseReadLength(request));
-      } else if (code == FileProtocol.READ && openHeapFile != null) {
-        long position = request.readVarLong();
-        byte[] contents = new byte[parseReadLength(request)];
-        openHeapFile.readFully(position, contents, 0, contents.length);
-        response.writeRaw(contents, 0, contents.length);
-        sendFrame(response);
+
       } else if (code == FileProtocol.CLOSE) {
         closeFile();
       } else {
         throw new MalformedDataException("unexpected file request code " + code);
       }
-    }
-
-    /** Returns the file's size. */
-    private long openNamedFile(String name) throws IOException {
-      openHeapFile = files.findHeapReader(name);
-      if (openHeapFile != null) {
-        return openHeapFile.getSizeBytes();
-      }
-      openFile = files.openBulkReader(name);
-      return openFile.getSizeBytes();
     }
 
     private static int parseReadLength(ByteReader request) throws IOException {
@@ -176,7 +160,7 @@ public final class FileServer {
     private void closeFile() {
       try (BulkReader _ = openFile) {
         openFile = null;
-        openHeapFile = null;
+
       } catch (IOException _) {
         closeConnection();
       }

@@ -12,6 +12,7 @@ import io.freshpipe.core.node.Fault;
 import io.freshpipe.core.node.NodeMetrics;
 import io.freshpipe.core.rejected.RejectedCommand;
 import io.freshpipe.core.rejected.RejectedResult;
+import io.freshpipe.core.rowstore.RowStoreManager;
 import io.freshpipe.protocol.message.PartitionedWatermark;
 import io.freshpipe.protocol.message.Response;
 import java.util.List;
@@ -94,6 +95,7 @@ final class FakeGateway implements NodeGateway {
             1_500_000_000,
             1,
             Map.of(),
+            new RowStoreManager.Statistics(0, 0, 0, 0, 0, 0, 0, 0),
             0,
             0,
             0,

@@ -121,23 +121,6 @@ class PeerNetworkingTest {
   }
 
   @Test
-  void readsARemoteTransientFile() throws IOException {
-    byte[] contents = createRandomBytes(1000);
-    try (FileStore.Writer writer = second.files.createTransientFile("a/b")) {
-      writer.write(contents, 0, contents.length);
-      writer.publish();
-    }
-    for (int round = 0; round < 2; round++) {
-      try (FileStore.Reader reader = first.remoteFiles.openFile(2, "a/b")) {
-        byte[] copy = new byte[(int) reader.getSizeBytes()];
-        reader.readFully(0, copy, 0, copy.length);
-        assertThat(copy).isEqualTo(contents);
-        assertThatIOException().isThrownBy(() -> reader.readFully(copy.length, copy, 0, 1));
-      }
-    }
-  }
-
-  @Test
   void readsARemoteFileEvenAfterItsDeletion() throws IOException {
     byte[] contents = createRandomBytes((3 << 20) + 5);
     publishRemoteFile(contents);
