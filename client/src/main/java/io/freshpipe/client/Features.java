@@ -37,6 +37,18 @@ public final class Features {
     this.encodedValues = encodedValues;
   }
 
+  /** Wraps values that are already decoded, such as those of an HTTP answer or a test. */
+  public static Features of(Map<String, @Nullable Object> values) {
+    Features features = new Features(EMPTY.view, EMPTY.encodedValues);
+    features.decoded = new Decoded(Collections.unmodifiableMap(values), Map.of(), List.of());
+    return features;
+  }
+
+  /** Returns the size of the features on the wire. */
+  public int getEncodedBytes() {
+    return encodedValues.length;
+  }
+
   /**
    * Returns one feature's value.
    *

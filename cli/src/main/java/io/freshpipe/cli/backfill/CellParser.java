@@ -101,10 +101,11 @@ final class CellParser {
   }
 
   private NumberLiteral parseLiteral(InputProperty property, String text) {
-    if (property.type() == FieldType.LONG) {
+    BigDecimal number = parseNumber(property, text);
+    if (property.type() == FieldType.LONG && number.scale() < 0) {
       checkDigits(property, text);
     }
-    return new NumberLiteral(parseNumber(property, text).toString());
+    return new NumberLiteral(number.toString());
   }
 
   private BigDecimal parseNumber(InputProperty property, String cell) {

@@ -1,5 +1,6 @@
 package io.freshpipe.server.http;
 
+import java.util.concurrent.Executor;
 import io.freshpipe.client.Consistency;
 import io.freshpipe.client.DecisionContext;
 import io.freshpipe.client.FreshpipeClient;
@@ -37,9 +38,12 @@ final class ContextRoutes {
 
   private final FreshpipeClient client;
   private final RequestMetrics metrics;
+  private final Executor workers;
+  private final Semaphore encodingBytes = new Semaphore(HttpLimits.MAX_ENCODING_ANSWER_BYTES);
   private final Semaphore keyPermits = new Semaphore(HttpLimits.MAX_PENDING_READ_KEYS);
 
-  ContextRoutes(FreshpipeClient client, RequestMetrics metrics) {
+  ContextRoutes(FreshpipeClient client, RequestMetrics metrics, Executor workers) {
+    this.workers = workers;
     this.client = client;
     this.metrics = metrics;
   }
@@ -76,8 +80,22 @@ final class ContextRoutes {
     }
     return CompletableFuture.completedFuture(reads)
         .thenCompose(keys -> client.read(keys, options))
-        .thenApplyAsync(context -> encodeContext(context, session), request.executor())
+        .thenComposeAsync(context -> scheduleEncoding(context, session), request.executor())
         .whenComplete((_, _) -> keyPermits.release(reads.size()));
+  }
+
+  /** Encodes a large answer on a worker, so that it delays no other connection. */
+  private CompletableFuture<ApiResponse> scheduleEncoding(DecisionContext context, Session session) {
+    int byteCount = context.results().stream().mapToInt(result -> result.features().getEncodedBytes()).sum();
+    if (byteCount <= RequestBody.SMALL_BODY_BYTES) {
+      return CompletableFuture.completedFuture(encodeContext(context, session));
+    }
+    if (!encodingBytes.tryAcquire(byteCount)) {
+      throw ApiException.unavailable(
+          "the node is encoding its limit of " + HttpLimits.MAX_ENCODING_ANSWER_BYTES + " bytes of features");
+    }
+    return CompletableFuture.supplyAsync(() -> encodeContext(context, session), workers)
+        .whenComplete((_, _) -> encodingBytes.release(byteCount));
   }
 
   private static KeyRead parseRead(JsonObjectReader read) {

@@ -55,7 +55,7 @@ public final class HttpServer implements AutoCloseable {
       RequestMetrics metrics,
       Executor workers) {
     Router router = new Router();
-    new ContextRoutes(client, metrics).addRoutes(router);
+    new ContextRoutes(client, metrics, workers).addRoutes(router);
     new EventRoutes(node, client, metrics).addRoutes(router);
     new SourceRoutes(node, client).addRoutes(router);
     new RejectedRoutes(node, client).addRoutes(router);
