@@ -82,7 +82,7 @@ public final class Credentials {
   /**
    * Creates a context that verifies host names. A null provider selects the fastest one present.
    */
-  SslContext createSslContext(@Nullable SslProvider provider) {
+  public SslContext createSslContext(@Nullable SslProvider provider) {
     try {
       SslContextBuilder builder =
           SslContextBuilder.forClient()

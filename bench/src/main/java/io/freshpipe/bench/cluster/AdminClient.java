@@ -62,6 +62,10 @@ public final class AdminClient implements AutoCloseable {
     partitionCount = status.path("partitions").size();
   }
 
+  public List<String> getNodeUrls() {
+    return List.copyOf(urls.subList(1, urls.size()));
+  }
+
   public List<Integer> getIndexNodeIds() {
     return indexNodeIds;
   }

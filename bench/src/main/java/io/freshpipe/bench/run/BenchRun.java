@@ -18,12 +18,14 @@ import io.freshpipe.bench.workload.SeededHistory;
 import io.freshpipe.bench.workload.ViewModel;
 import io.freshpipe.bench.workload.Workload;
 import io.freshpipe.bench.workload.WorkloadFile;
+import io.freshpipe.client.ClientMetrics;
 import io.freshpipe.client.FreshpipeClient;
 import io.freshpipe.protocol.catalog.Catalog;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
@@ -44,6 +46,7 @@ public final class BenchRun {
   private final @Nullable NodeControl nodes;
   private final RunResult result;
   private final List<FreshpipeClient> clients = new ArrayList<>();
+  private final List<HttpConnections> httpClients = new ArrayList<>();
   private final Map<String, Double> usageFigures = new ConcurrentHashMap<>();
   private final AtomicLong backfillRate = new AtomicLong();
   private final Map<Integer, Map<String, Object>> faultEntries = new ConcurrentSkipListMap<>();
@@ -75,6 +78,9 @@ public final class BenchRun {
       @Nullable NodeControl nodes,
       RunListener listener)
       throws InterruptedException, ExecutionException {
+    if (workload.getFile().sources() != null && options.loadInterface() != LoadInterface.JAVA) {
+      throw new IllegalArgumentException("a workload with sources needs --interface java");
+    }
     RunClock clock = new RunClock();
     Recorder recorder = new Recorder(workload, options.decisionClientCount() + 1, listener);
     try (TaskGroup tasks = new TaskGroup()) {
@@ -123,6 +129,7 @@ public final class BenchRun {
       }
     } finally {
       clients.forEach(FreshpipeClient::close);
+      httpClients.forEach(HttpConnections::close);
     }
   }
 
@@ -135,8 +142,46 @@ public final class BenchRun {
     return clients.getLast();
   }
 
+  private HttpConnections connectHttpClient() {
+    httpClients.add(new HttpConnections(context.admin().getNodeUrls(), options.credentials()));
+    return httpClients.getLast();
+  }
+
+  private EventSender createSender(FreshpipeClient client) {
+    return switch (options.loadInterface()) {
+      case HTTP -> new HttpEventSender(connectHttpClient(), context.tasks());
+      case JAVA -> {
+        EventEncoder encoder = new EventEncoder(workload, client::newEventBuilder);
+        yield writes ->
+            client
+                .write(encoder.encodeWrites(writes), EventSender.WRITE_OPTIONS)
+                .thenApply(results -> EventEncoder.convertResults(writes, results));
+      }
+    };
+  }
+
+  private DecisionReader createReader(FreshpipeClient client) {
+    return options.loadInterface() == LoadInterface.HTTP
+        ? new HttpDecisionReader(connectHttpClient())
+        : reads -> client.read(reads, DecisionDriver.READ_OPTIONS);
+  }
+
+  /** Adds counts that include the warm-up. Over HTTP, the nodes hedge instead. */
+  private void exportHedgeCounts(List<FreshpipeClient> deciders) {
+    if (options.loadInterface() == LoadInterface.HTTP) {
+      return;
+    }
+    for (FreshpipeClient client : deciders) {
+      ClientMetrics metrics = client.getMetrics();
+      result.counts().merge("hedge_sent_count", metrics.hedgedReadCount(), Long::sum);
+      result.counts().merge("hedge_won_count", metrics.wonHedgeCount(), Long::sum);
+      result.counts().merge("hedge_refused_count", metrics.refusedHedgeCount(), Long::sum);
+    }
+  }
+
   private void addSettings() {
     Map<String, Object> facts = result.facts();
+    facts.put("interface", options.loadInterface().name().toLowerCase(Locale.ROOT));
     facts.put("node_count", workload.getScale().nodeCount());
     facts.put("partition_count", context.admin().getPartitionCount());
     facts.put("duration_s", options.duration().toMillis() / 1000.0);
@@ -199,12 +244,20 @@ public final class BenchRun {
     for (int index = 0; index < producers.size(); index++) {
       drivers.add(
           new ProducerDriver(
-                  context, schedule, measurements, probes, producers, index, sources.get(index))
+                  context,
+                  schedule,
+                  measurements,
+                  probes,
+                  observer.getRoutingTable(),
+                  producer -> createSender(producers.get(producer)),
+                  index,
+                  sources.get(index))
               ::sendEvents);
     }
     for (int index = 0; index < deciders.size(); index++) {
       drivers.add(
-          new DecisionDriver(context, schedule, measurements, deciders.get(index), index)
+          new DecisionDriver(
+                  context, schedule, measurements, createReader(deciders.get(index)), index)
               ::sendDecisions);
     }
     ReplayDriver replays =
@@ -226,6 +279,7 @@ public final class BenchRun {
     TaskGroup tasks = context.tasks();
     tasks.awaitTasks(drivers.stream().map(driver -> tasks.startTask("driver", driver)).toList());
     probes.awaitProbes();
+    exportHedgeCounts(deciders);
     exportFigures(context.recorder().queryState(() -> measurements), replays);
   }
 

@@ -5,7 +5,6 @@ import io.freshpipe.bench.report.Measurements;
 import io.freshpipe.bench.report.Schedule;
 import io.freshpipe.bench.workload.EventGenerator;
 import io.freshpipe.bench.workload.ViewModel;
-import io.freshpipe.client.FreshpipeClient;
 import io.freshpipe.client.KeyRead;
 import io.freshpipe.client.OnStale;
 import io.freshpipe.client.ReadOptions;
@@ -32,7 +31,7 @@ final class DecisionDriver {
 
   private final RunContext context;
   private final Measurements measurements;
-  private final FreshpipeClient client;
+  private final DecisionReader reader;
   private final int index;
   private final String name;
   private final Pacer pacer;
@@ -44,11 +43,11 @@ final class DecisionDriver {
       RunContext context,
       Schedule schedule,
       Measurements measurements,
-      FreshpipeClient client,
+      DecisionReader reader,
       int index) {
     this.context = context;
     this.measurements = measurements;
-    this.client = client;
+    this.reader = reader;
     this.index = index;
 
     double rate = context.workload().getDecisionRate() / context.options().decisionClientCount();
@@ -87,14 +86,16 @@ final class DecisionDriver {
     List<ReadRequest> requests = new ArrayList<>();
     List<KeyRead> reads = new ArrayList<>();
     for (ViewModel view : context.workload().getViews()) {
-      requests.add(new ReadRequest(index, view, keys[view.keySpace().getId()], sentNanos, false));
+      requests.add(
+          new ReadRequest(
+              index, view, keys[view.keySpace().getId()], sentNanos, reader.readsLatest()));
       reads.add(requests.getLast().toKeyRead(Catalog.ACTIVE_VERSION));
     }
     pending.addRequest();
     context
         .tasks()
         .handleResult(
-            client.read(reads, READ_OPTIONS),
+            reader.readDecision(reads),
             decision -> {
               long receivedNanos = context.clock().getNanos();
               context

@@ -7,16 +7,14 @@ import io.freshpipe.bench.report.Schedule;
 import io.freshpipe.bench.workload.EventGenerator;
 import io.freshpipe.bench.workload.GeneratedEvent;
 import io.freshpipe.bench.workload.Workload;
-import io.freshpipe.client.FreshpipeClient;
-import io.freshpipe.client.WriteOptions;
 import io.freshpipe.protocol.Partitioner;
 import io.freshpipe.protocol.message.RoutingTable;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.function.IntFunction;
 import java.util.function.ToIntFunction;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
@@ -30,9 +28,6 @@ final class ProducerDriver {
   /** Above this rate of one producer, a write call for each event would limit the generator. */
   private static final double MAX_UNBATCHED_RATE = 30_000;
 
-  private static final WriteOptions WRITE_OPTIONS =
-      WriteOptions.DEFAULT.withTimeout(Duration.ofSeconds(30));
-
   /** Level {@code n} holds events about {@code 2^n} sends old, so resend delays are log-uniform. */
   private static final int RESEND_LEVEL_COUNT = 20;
 
@@ -41,8 +36,8 @@ final class ProducerDriver {
   private final ProbeReader probes;
   private final Pacer pacer;
   private final EventGenerator generator;
-  private final Sender originals;
-  private final Sender resends;
+  private final EventSender originals;
+  private final EventSender resends;
   private final ToIntFunction<GeneratedEvent> partitioner;
   private final PendingRequests pending = new PendingRequests();
   private final @Nullable TrackedWrite[] resendCandidates = new TrackedWrite[RESEND_LEVEL_COUNT];
@@ -52,8 +47,6 @@ final class ProducerDriver {
   private final @Nullable ProducerSources sources;
   private long sequence;
 
-  private record Sender(FreshpipeClient client, EventEncoder encoder) {}
-
   private record Send(TrackedWrite write, long dueNanos, boolean probe) {}
 
   /** Resends go through the next producer, as after a failover of the source. */
@@ -62,7 +55,8 @@ final class ProducerDriver {
       Schedule schedule,
       Measurements measurements,
       ProbeReader probes,
-      List<FreshpipeClient> clients,
+      RoutingTable table,
+      IntFunction<EventSender> senderFactory,
       int index,
       @Nullable ProducerSources sources) {
     this.sources = sources;
@@ -72,7 +66,7 @@ final class ProducerDriver {
     Workload workload = context.workload();
 
     generator = new EventGenerator(workload, "producer " + index);
-    double rate = workload.getEventRate() / clients.size();
+    double rate = workload.getEventRate() / context.options().producerCount();
     timesEachEvent = rate <= MAX_UNBATCHED_RATE;
     pacer =
         new Pacer(
@@ -81,15 +75,11 @@ final class ProducerDriver {
             workload.getScale().loadFactor(),
             context.options().burst(),
             generator.getRandom());
-    originals = createSender(workload, clients.get(index));
-    resends = createSender(workload, clients.get((index + 1) % clients.size()));
-    partitioner = createPartitioner(workload, clients.get(index).getRoutingTable());
+    originals = sources == null ? senderFactory.apply(index) : sources;
+    resends = senderFactory.apply((index + 1) % context.options().producerCount());
+    partitioner = createPartitioner(workload, table);
     resentShare = workload.getFile().load().resentShare();
     probeShare = workload.getProbeShare();
-  }
-
-  private static Sender createSender(Workload workload, FreshpipeClient client) {
-    return new Sender(client, new EventEncoder(workload, client::newEventBuilder));
   }
 
   /** Maps an event to its first key's partition. Only the measurements use it, not the checker. */
@@ -131,6 +121,8 @@ final class ProducerDriver {
       } else if (!batch.isEmpty()) {
         sendBatch(originals, batch, true);
       }
+      originals.flush();
+      resends.flush();
     }
     pending.awaitResponses("writes");
     if (sources != null) {
@@ -161,7 +153,7 @@ final class ProducerDriver {
     return resendCandidates[random.nextInt(levelCount)];
   }
 
-  private void sendBatch(Sender sender, List<Send> batch, boolean firstSend) {
+  private void sendBatch(EventSender sender, List<Send> batch, boolean firstSend) {
     List<TrackedWrite> writes = new ArrayList<>(batch.size());
     batch.forEach(send -> writes.add(send.write));
     Recorder recorder = context.recorder();
@@ -172,18 +164,14 @@ final class ProducerDriver {
             write;
       }
     }
-    var encoded = sender.encoder.encodeWrites(writes);
     long sentNanos = context.clock().getNanos();
     pending.addRequest();
     context
         .tasks()
         .handleResult(
-            sources != null && firstSend
-                ? sources.writeEvents(writes, encoded, WRITE_OPTIONS)
-                : sender.client.write(encoded, WRITE_OPTIONS),
-            results -> {
+            sender.sendEvents(writes),
+            outcomes -> {
               long receivedNanos = context.clock().getNanos();
-              List<WriteOutcome> outcomes = EventEncoder.convertResults(writes, results);
               recorder.checkBatch(outcomes, sentNanos, receivedNanos);
               recorder.submitTask(() -> recordOutcomes(batch, outcomes, sentNanos, receivedNanos));
               for (int index = 0; index < batch.size(); index++) {

@@ -1,13 +1,11 @@
 package io.freshpipe.bench.run;
 
 import io.freshpipe.bench.check.TrackedWrite;
+import io.freshpipe.bench.check.WriteOutcome;
 import io.freshpipe.bench.workload.StreamModel;
 import io.freshpipe.bench.workload.WorkloadFile;
 import io.freshpipe.client.DeclaredSource;
-import io.freshpipe.client.EncodedEvent;
 import io.freshpipe.client.FreshpipeClient;
-import io.freshpipe.client.WriteOptions;
-import io.freshpipe.client.WriteResult;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -17,7 +15,8 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 
 /** One producer as a declared source of every stream. */
-final class ProducerSources {
+final class ProducerSources implements EventSender {
+  private final EventEncoder encoder;
   private final RunContext context;
   private final WorkloadFile.Sources settings;
   private final String name;
@@ -29,6 +28,7 @@ final class ProducerSources {
       throws IOException, InterruptedException {
     this.context = context;
     this.settings = settings;
+    encoder = new EventEncoder(context.workload(), client::newEventBuilder);
     name = "producer-" + context.workload().getScale().generatorIndex() + "-" + producerIndex;
     applyToStreams(new WorkloadFile.SourceChange(List.of(name), List.of()));
     for (StreamModel stream : context.workload().getStreams()) {
@@ -46,9 +46,12 @@ final class ProducerSources {
   }
 
   /** Writes events of one stream. */
-  CompletableFuture<List<WriteResult>> writeEvents(
-      List<TrackedWrite> writes, List<EncodedEvent> events, WriteOptions options) {
-    return sources.get(writes.getFirst().getEvent().stream().id()).write(events, options);
+  @Override
+  public CompletableFuture<List<WriteOutcome>> sendEvents(List<TrackedWrite> writes) {
+    return sources
+        .get(writes.getFirst().getEvent().stream().id())
+        .write(encoder.encodeWrites(writes), WRITE_OPTIONS)
+        .thenApply(results -> EventEncoder.convertResults(writes, results));
   }
 
   /** Removes the source from the pipeline, so that its silence does not fail the read-back. */

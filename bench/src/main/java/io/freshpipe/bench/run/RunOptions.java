@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
 public record RunOptions(
     String url,
     Credentials credentials,
+    LoadInterface loadInterface,
     String runId,
     Duration warmUp,
     Duration duration,

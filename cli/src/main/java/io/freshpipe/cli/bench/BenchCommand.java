@@ -7,6 +7,7 @@ import io.freshpipe.bench.report.Report;
 import io.freshpipe.bench.report.RunResult;
 import io.freshpipe.bench.run.BenchRun;
 import io.freshpipe.bench.run.Burst;
+import io.freshpipe.bench.run.LoadInterface;
 import io.freshpipe.bench.run.RunListener;
 import io.freshpipe.bench.run.RunOptions;
 import io.freshpipe.bench.workload.Scale;
@@ -137,6 +138,12 @@ public final class BenchCommand implements Callable<Integer> {
       paramLabel = "DIR",
       description = "Runs on the day-35 rows and history from 'bench seed', with its workload.")
   @Nullable Path templateDirectory;
+
+  @Option(
+      names = "--interface",
+      paramLabel = "java|http",
+      description = "What carries the live events and the decisions. Default: java.")
+  LoadInterface loadInterface = LoadInterface.JAVA;
 
   @Option(
       names = "--producers",
@@ -345,6 +352,7 @@ public final class BenchCommand implements Callable<Integer> {
           new RunOptions(
               clusterUrl,
               credentials,
+              loadInterface,
               id,
               warmUp,
               duration,

@@ -5,6 +5,7 @@ import io.freshpipe.bench.report.Report;
 import io.freshpipe.bench.report.RunResult;
 import io.freshpipe.bench.run.BenchRun;
 import io.freshpipe.bench.run.Burst;
+import io.freshpipe.bench.run.LoadInterface;
 import io.freshpipe.bench.run.RunOptions;
 import io.freshpipe.bench.workload.Scale;
 import io.freshpipe.bench.workload.Workload;
@@ -64,6 +65,7 @@ public final class DemoCommand implements Callable<Integer> {
           new RunOptions(
               url,
               Credentials.NONE,
+              LoadInterface.JAVA,
               "",
               WARM_UP,
               DURATION,

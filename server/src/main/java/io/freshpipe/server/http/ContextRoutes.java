@@ -1,6 +1,5 @@
 package io.freshpipe.server.http;
 
-import java.util.concurrent.Executor;
 import io.freshpipe.client.Consistency;
 import io.freshpipe.client.DecisionContext;
 import io.freshpipe.client.FreshpipeClient;
@@ -19,6 +18,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonGenerator;
@@ -85,14 +85,18 @@ final class ContextRoutes {
   }
 
   /** Encodes a large answer on a worker, so that it delays no other connection. */
-  private CompletableFuture<ApiResponse> scheduleEncoding(DecisionContext context, Session session) {
-    int byteCount = context.results().stream().mapToInt(result -> result.features().getEncodedBytes()).sum();
+  private CompletableFuture<ApiResponse> scheduleEncoding(
+      DecisionContext context, Session session) {
+    int byteCount =
+        context.results().stream().mapToInt(result -> result.features().getEncodedBytes()).sum();
     if (byteCount <= RequestBody.SMALL_BODY_BYTES) {
       return CompletableFuture.completedFuture(encodeContext(context, session));
     }
     if (!encodingBytes.tryAcquire(byteCount)) {
       throw ApiException.unavailable(
-          "the node is encoding its limit of " + HttpLimits.MAX_ENCODING_ANSWER_BYTES + " bytes of features");
+          "the node is encoding its limit of "
+              + HttpLimits.MAX_ENCODING_ANSWER_BYTES
+              + " bytes of features");
     }
     return CompletableFuture.supplyAsync(() -> encodeContext(context, session), workers)
         .whenComplete((_, _) -> encodingBytes.release(byteCount));

@@ -1,0 +1,7 @@
+package io.freshpipe.bench.run;
+
+/** The interface that carries a run's live events and decisions. */
+public enum LoadInterface {
+  JAVA,
+  HTTP
+}
