@@ -86,6 +86,8 @@ public record ClusterStatus(
    * @param remainingMillis the estimated time until the replay ends, or {@link #UNKNOWN}
    * @param maxReplayRate the cap in events a second, or 0 for none
    * @param throttleReason why the replay is slowed or stopped on some node
+   * @param failedEventCount the events that running nodes have left out of a feature, because an
+   *     expression failed
    */
   public record View(
       int id,
@@ -99,5 +101,6 @@ public record ClusterStatus(
       long remainingMillis,
       long maxReplayRate,
       @Nullable String throttleReason,
-      @Nullable String failure) {}
+      @Nullable String failure,
+      long failedEventCount) {}
 }

@@ -3,6 +3,7 @@ package io.freshpipe.core.control;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.ToLongFunction;
@@ -14,9 +15,14 @@ final class IndexedReport {
   private final Map<Integer, NodeReport.Replica> replicas = new HashMap<>();
   private final Map<Integer, NodeReport.View> views = new HashMap<>();
   private final Set<Long> servedViewPartitions = new HashSet<>();
+  private final List<NodeReport.Replica> replicasWithFailedEvents;
 
   IndexedReport(NodeReport report) {
     this.report = report;
+    replicasWithFailedEvents =
+        report.replicas().stream()
+            .filter(replica -> !replica.failedEventCounts().isEmpty())
+            .toList();
     report.replicas().forEach(replica -> replicas.put(replica.partition(), replica));
     for (NodeReport.View view : report.views()) {
       views.put(view.viewId(), view);
@@ -49,6 +55,10 @@ final class IndexedReport {
   long getHistoryBytes(int partition) {
     NodeReport.Replica replica = replicas.get(partition);
     return replica == null ? 0 : replica.historyBytes();
+  }
+
+  List<NodeReport.Replica> getReplicasWithFailedEvents() {
+    return replicasWithFailedEvents;
   }
 
   NodeReport getReport() {

@@ -2,6 +2,7 @@ package io.freshpipe.core.control;
 
 import io.freshpipe.protocol.message.Stage;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** What a node tells the metadata leader about itself. Each report replaces the previous one. */
@@ -24,6 +25,7 @@ public record NodeReport(
    * @param watermarkAgeMillis the age of its index watermark, or {@link #UNKNOWN_AGE}
    * @param slowestStage the stage that adds the most to that age
    * @param offset that of its index watermark
+   * @param failedEventCounts by group id, the events for which an expression has failed here
    */
   public record Replica(
       int partition,
@@ -36,7 +38,8 @@ public record NodeReport(
       long watermarkAgeMillis,
       Stage slowestStage,
       long historyBytes,
-      long offset) {
+      long offset,
+      Map<Integer, Long> failedEventCounts) {
     /** Describes an index copy, which has no history. */
     public Replica(
         int partition,
@@ -59,7 +62,8 @@ public record NodeReport(
           watermarkAgeMillis,
           slowestStage,
           0,
-          0);
+          0,
+          Map.of());
     }
   }
 

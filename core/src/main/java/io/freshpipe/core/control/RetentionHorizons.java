@@ -76,7 +76,7 @@ final class RetentionHorizons {
             .flatMap(view -> view.definition().features().stream())
             .filter(feature -> feature.streamId() == stream.id())
             .mapToLong(ViewDefinition.Feature::resolutionMillis)
-            .reduce(stream.retentionMillis() / 30, Math::max);
+            .reduce(stream.computeHorizonMarginMillis(), Math::max);
     return timeMillis - CLOCK_ERROR_MILLIS - stream.retentionMillis() - marginMillis;
   }
 }

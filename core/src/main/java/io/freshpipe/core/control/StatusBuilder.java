@@ -78,7 +78,8 @@ final class StatusBuilder {
               view.remainingMillis(),
               view.maxReplayRate(),
               view.throttleReason(),
-              view.failure()));
+              view.failure(),
+              view.failedEventCount()));
     }
     return new ClusterStatus(
         status.clusterId(),
@@ -171,7 +172,24 @@ final class StatusBuilder {
         remainingMillis,
         view.maxReplayRate(),
         isReplaying ? findThrottleReason(viewId) : null,
-        view.failure());
+        view.failure(),
+        countFailedEvents(view));
+  }
+
+  /** Every replica evaluates a live event, so a partition counts with its highest report. */
+  private long countFailedEvents(ViewEntry view) {
+    List<Integer> groupIds = view.listGroupIds();
+    Map<Integer, Long> countsByPartition = new HashMap<>();
+    for (IndexedReport report : reports.values()) {
+      for (NodeReport.Replica replica : report.getReplicasWithFailedEvents()) {
+        long eventCount =
+            groupIds.stream()
+                .mapToLong(id -> replica.failedEventCounts().getOrDefault(id, 0L))
+                .sum();
+        countsByPartition.merge(replica.partition(), eventCount, Math::max);
+      }
+    }
+    return countsByPartition.values().stream().mapToLong(Long::longValue).sum();
   }
 
   private @Nullable String findThrottleReason(int viewId) {

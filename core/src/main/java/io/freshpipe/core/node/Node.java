@@ -132,6 +132,7 @@ public final class Node {
     return context.getFaults();
   }
 
+  /** Any thread may call this. */
   public @Nullable ClusterMetadata getMetadata() {
     return context.getMetadata();
   }

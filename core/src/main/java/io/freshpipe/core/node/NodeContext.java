@@ -65,7 +65,7 @@ final class NodeContext implements RaftHost, ServingHost {
   private final ByteWriter scratchBuffer = new ByteWriter();
   private final List<RaftGroup> unflushedGroups = new ArrayList<>();
   private final Queue<Runnable> stagedAppends = new ArrayDeque<>();
-  private @Nullable ClusterMetadata metadata;
+  private volatile @Nullable ClusterMetadata metadata;
   private boolean isShuttingDown;
   private boolean isDiskStalled;
   private long readyPropagationDeadlineNanos;

@@ -222,7 +222,8 @@ final class Replica implements PartitionLog.Downstream {
         getIndexWatermark().computeAgeMillis(nowNanos),
         reads.findSlowestStage(nowNanos),
         log.getHistory().getDiskBytes(),
-        getIndexWatermark().offset());
+        getIndexWatermark().offset(),
+        processor.collectFailedEventCounts());
   }
 
   NodeMetrics.Partition collectMetrics() {

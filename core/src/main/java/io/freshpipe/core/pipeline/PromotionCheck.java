@@ -6,6 +6,7 @@ import io.freshpipe.core.expression.ViewScopes;
 import io.freshpipe.protocol.catalog.Catalog;
 import io.freshpipe.protocol.catalog.FeatureFunction;
 import io.freshpipe.protocol.catalog.FieldType;
+import io.freshpipe.protocol.catalog.StreamSchema;
 import io.freshpipe.protocol.catalog.ViewDefinition;
 import io.freshpipe.protocol.catalog.ViewDefinition.Feature;
 import java.time.Instant;
@@ -48,7 +49,8 @@ public final class PromotionCheck {
                       getStreamName(feature, catalog),
                       getStreamName(previous, catalog)));
         } else if (previous.windowMillis() == ViewDefinition.UNBOUNDED_WINDOW
-            && feature.minEventTime() > previous.minEventTime()) {
+            && feature.minEventTime() > previous.minEventTime()
+            && canExcludeEvents(feature, catalog)) {
           changes.add(
               "its "
                   + feature.name()
@@ -58,6 +60,12 @@ public final class PromotionCheck {
       }
     }
     return changes;
+  }
+
+  /** A young stream has accepted no event as old as its horizon. */
+  private static boolean canExcludeEvents(Feature feature, Catalog catalog) {
+    StreamSchema stream = Objects.requireNonNull(catalog.findStream(feature.streamId()));
+    return feature.minEventTime() > stream.firstHorizon() + stream.computeHorizonMarginMillis();
   }
 
   private static String getStreamName(Feature feature, Catalog catalog) {

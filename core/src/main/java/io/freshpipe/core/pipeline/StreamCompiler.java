@@ -97,7 +97,8 @@ final class StreamCompiler {
         eventTimeField,
         List.copyOf(sources),
         readRejectsInvalidBatch(),
-        existing == null ? 0 : existing.retentionHorizon());
+        existing == null ? 0 : existing.retentionHorizon(),
+        existing == null ? 0 : existing.firstHorizon());
   }
 
   private boolean readRejectsInvalidBatch() {

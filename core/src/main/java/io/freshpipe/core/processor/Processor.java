@@ -10,8 +10,10 @@ import io.freshpipe.protocol.record.RecordBatch;
 import io.freshpipe.protocol.record.RecordCursor;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -60,6 +62,13 @@ public final class Processor {
 
   public void detachView(int viewId) {
     projections.removeIf(projection -> projection.getViewId() == viewId);
+  }
+
+  /** Returns each nonzero {@link ViewProjection#getFailedEventCount}, by group id. */
+  public Map<Integer, Long> collectFailedEventCounts() {
+    return projections.stream()
+        .filter(projection -> projection.getFailedEventCount() > 0)
+        .collect(Collectors.toMap(ViewProjection::getViewId, ViewProjection::getFailedEventCount));
   }
 
   /** Continues from {@code newMark}, after the entries before it have left the log. */

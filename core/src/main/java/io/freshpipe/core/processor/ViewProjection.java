@@ -14,6 +14,7 @@ public final class ViewProjection {
   private final Projector projector;
   private final int entityId;
   private final BitSet streamIds = new BitSet();
+  private long replayFailureCount;
 
   public ViewProjection(ViewProgram program) {
     this.program = program;
@@ -24,6 +25,15 @@ public final class ViewProjection {
 
   public int getViewId() {
     return program.getDefinition().id();
+  }
+
+  /** Returns {@link Projector#getFailedEventCount}, with the events of folded history. */
+  public long getFailedEventCount() {
+    return replayFailureCount + projector.getFailedEventCount();
+  }
+
+  public void addFailedEvents(long eventCount) {
+    replayFailureCount += eventCount;
   }
 
   public Projector getProjector() {

@@ -178,6 +178,7 @@ final class BuildTask implements SlicedTask<ViewBuild> {
   }
 
   private void endFold(MergedFold finished) throws IOException {
+    build.getProjection().addFailedEvents(finished.getFailedEventCount());
     build.setOffset(finished.getLastOffset());
     fold = null;
     chainSink = null;

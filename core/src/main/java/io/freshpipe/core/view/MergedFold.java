@@ -96,6 +96,10 @@ final class MergedFold implements Closeable {
     return lastOffset;
   }
 
+  long getFailedEventCount() {
+    return projector.getFailedEventCount();
+  }
+
   boolean isFinished() {
     return isFinished;
   }

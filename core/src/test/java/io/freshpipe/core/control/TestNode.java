@@ -250,7 +250,8 @@ final class TestNode implements ControlHost, RaftHost, NodeClock, PeerTransport,
         info.id(),
         Stage.INDEX,
         isCopying ? 0 : HISTORY_BYTES,
-        0);
+        0,
+        Map.of());
   }
 
   private void openGroup(GroupStorage storage) {

@@ -2,6 +2,7 @@ package io.freshpipe.core.control;
 
 import io.freshpipe.protocol.message.Stage;
 import java.util.List;
+import java.util.Map;
 
 /** Node reports with only what placement depends on. */
 final class TestReports {
@@ -9,7 +10,7 @@ final class TestReports {
 
   static NodeReport.Replica createReplica(int partition, long historyBytes, long offset) {
     return new NodeReport.Replica(
-        partition, 1, 1, false, 0, true, null, 0, Stage.LOG, historyBytes, offset);
+        partition, 1, 1, false, 0, true, null, 0, Stage.LOG, historyBytes, offset, Map.of());
   }
 
   static IndexedReport createReport(List<NodeReport.Replica> replicas, long freeDiskBytes) {

@@ -10,6 +10,7 @@ import io.freshpipe.protocol.catalog.CatalogCodec;
 import io.freshpipe.protocol.catalog.ViewDefinition;
 import io.freshpipe.protocol.catalog.ViewDefinition.Feature;
 import io.freshpipe.protocol.catalog.ViewState;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
@@ -56,10 +57,11 @@ final class VersionRulesTest {
       sum              | avg                  | it changes total from long to double
       sum              | last_n, n: 2         | it changes total from long to a list of long
       payments         | refunds              | it reads total from stream refunds
-      value: amount}   | value: event_time}   | its amount lacks the values from before 1970-01-01T00:00:05Z
+      value: amount}   | value: event_time}   | its amount lacks the values from before 1970-01-03T00:00:00Z
       """)
   void breakingPromotionRequiresForce(String original, String replacement, String expectedReason) {
     raiseHorizon(5000);
+    raiseHorizon(Duration.ofDays(2).toMillis());
     applyVersion(2, (TOTAL + ", " + LAST_AMOUNT).replace(original, replacement));
 
     AdminResult refusal = runCommand(new AdminCommand.Promote("cards", 2));
@@ -74,7 +76,13 @@ final class VersionRulesTest {
   @Test
   void compatiblePromotionRequiresNoForce() {
     raiseHorizon(5000);
-    applyVersion(2, TOTAL.replace("1h", "2h") + ", " + LAST_AMOUNT + ", new_" + TOTAL);
+    applyVersion(
+        2,
+        TOTAL.replace("1h", "2h")
+            + ", "
+            + LAST_AMOUNT.replace("}", ", nulls: keep}")
+            + ", new_"
+            + TOTAL);
 
     assertThat(runCommand(new AdminCommand.Promote("cards", 2)).status()).isEqualTo(Status.OK);
   }

@@ -11,6 +11,7 @@ import java.util.List;
  * @param rejectsInvalidBatch whether one invalid Kafka record fails its whole batch
  * @param retentionHorizon replicas may delete events with an earlier event time; 0 if none may be
  *     deleted
+ * @param firstHorizon the first {@code retentionHorizon} above 0, or 0
  */
 public record StreamSchema(
     int id,
@@ -22,7 +23,8 @@ public record StreamSchema(
     String eventTimeField,
     List<String> sources,
     boolean rejectsInvalidBatch,
-    long retentionHorizon) {
+    long retentionHorizon,
+    long firstHorizon) {
   /** Creates a stream with the default options. */
   public StreamSchema(
       int id,
@@ -33,7 +35,18 @@ public record StreamSchema(
       String eventIdField,
       String eventTimeField,
       List<String> sources) {
-    this(id, name, retentionMillis, fields, keys, eventIdField, eventTimeField, sources, false, 0);
+    this(
+        id,
+        name,
+        retentionMillis,
+        fields,
+        keys,
+        eventIdField,
+        eventTimeField,
+        sources,
+        false,
+        0,
+        0);
   }
 
   public StreamSchema withRetentionHorizon(long newHorizon) {
@@ -47,7 +60,13 @@ public record StreamSchema(
         eventTimeField,
         sources,
         rejectsInvalidBatch,
-        newHorizon);
+        newHorizon,
+        firstHorizon == 0 ? newHorizon : firstHorizon);
+  }
+
+  /** Returns the least time by which the horizon trails the oldest event that can be accepted. */
+  public long computeHorizonMarginMillis() {
+    return retentionMillis / 30;
   }
 
   /** Returns the error message for a source that is not in {@link #sources}. */

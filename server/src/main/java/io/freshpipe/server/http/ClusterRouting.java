@@ -40,8 +40,13 @@ public final class ClusterRouting {
 
   /** Returns a stream, or fails with 404 if it is unknown or does not declare {@code source}. */
   static CompletableFuture<StreamSchema> getStream(
-      FreshpipeClient client, String name, @Nullable String source) {
-    return getTable(client, table -> findProblem(table.catalog(), name, source) == null)
+      NodeGateway node, FreshpipeClient client, String name, @Nullable String source) {
+    return getTable(
+            client,
+            table ->
+                findProblem(table.catalog(), name, source) == null
+                    && !node.isStreamDropped(
+                        Objects.requireNonNull(table.catalog().findStream(name)).id()))
         .thenApply(
             table -> {
               String problem = findProblem(table.catalog(), name, source);

@@ -124,4 +124,10 @@ public final class EventLoopGateway implements NodeGateway {
                   "the node's event loop did not answer within " + timeoutSeconds + " s");
             });
   }
+
+  @Override
+  public boolean isStreamDropped(int streamId) {
+    ClusterMetadata metadata = node.getMetadata();
+    return metadata != null && metadata.catalog().isStreamDropped(streamId);
+  }
 }

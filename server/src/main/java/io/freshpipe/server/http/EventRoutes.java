@@ -51,7 +51,7 @@ final class EventRoutes {
   private CompletableFuture<ApiResponse> writeEvents(ApiRequest request) {
     String source = request.findString("source");
     Session session = ContextRoutes.openSession(request.findString("session_token"));
-    return ClusterRouting.getStream(client, request.getString("stream"), source)
+    return ClusterRouting.getStream(node, client, request.getString("stream"), source)
         .thenCompose(
             schema ->
                 findWatermark(schema, source)

@@ -45,4 +45,7 @@ public interface NodeGateway {
 
   /** Shows a producer in the status and the metrics for a few seconds. */
   void recordBlockedProducer(BlockedProducer producer);
+
+  /** Asks the node's catalog, which can be newer than its client's. */
+  boolean isStreamDropped(int streamId);
 }

@@ -57,6 +57,7 @@ final class NodeMetricsEncoder {
     encoder.addRejectedRecords(catalog);
     encoder.addHottestKey();
     encoder.addViewStates(catalog);
+    encoder.addFailedEvents(catalog);
     encoder.addResources();
     return encoder.snapshots;
   }
@@ -166,6 +167,27 @@ final class NodeMetricsEncoder {
         "replay_pending_replicas",
         "Replicas on which a view version has not joined the live path.",
         pendingCounts);
+  }
+
+  private void addFailedEvents(Catalog catalog) {
+    Map<Integer, Long> countsByGroupId = new HashMap<>();
+    for (NodeReport.Replica replica : sample.report().replicas()) {
+      replica
+          .failedEventCounts()
+          .forEach((id, count) -> countsByGroupId.merge(id, count, Long::sum));
+    }
+    Map<Labels, Double> eventCounts = new HashMap<>();
+    for (ViewEntry view : catalog.views()) {
+      eventCounts.put(
+          createViewLabels(view),
+          view.listGroupIds().stream()
+              .mapToDouble(id -> countsByGroupId.getOrDefault(id, 0L).doubleValue())
+              .sum());
+    }
+    addCounters(
+        "view_failed_events",
+        "Events that this node left out of a feature because its value or where failed.",
+        eventCounts);
   }
 
   private void addViewStates(Catalog catalog) {

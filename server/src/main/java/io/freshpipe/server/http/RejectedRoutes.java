@@ -54,7 +54,7 @@ final class RejectedRoutes {
   }
 
   private CompletableFuture<RejectedResult.Page> readPage(ApiRequest request, long afterId) {
-    return ClusterRouting.getStream(client, request.getString("stream"), null)
+    return ClusterRouting.getStream(node, client, request.getString("stream"), null)
         .thenCompose(stream -> submitCommand(new RejectedCommand.ListEntries(stream.id(), afterId)))
         .thenApply(RejectedResult.Page.class::cast);
   }

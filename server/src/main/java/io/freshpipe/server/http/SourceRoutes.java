@@ -32,7 +32,7 @@ final class SourceRoutes {
     String source = request.getString("source");
     JsonObjectReader body =
         JsonObjectReader.parseBody(request.body(), List.of("event_time", "partitions"));
-    return ClusterRouting.getStream(client, request.getString("stream"), source)
+    return ClusterRouting.getStream(node, client, request.getString("stream"), source)
         .thenCompose(stream -> client.reportSource(stream.id(), source, readWatermark(body)))
         .thenApply(SourceRoutes::encodeReport);
   }

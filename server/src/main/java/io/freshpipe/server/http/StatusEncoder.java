@@ -123,6 +123,7 @@ final class StatusEncoder {
     json.writeBooleanProperty("active", view.active());
     json.writeStringProperty("state", view.state().name());
     json.writeNumberProperty("replayed_event_count", view.replayedEventCount());
+    json.writeNumberProperty("failed_event_count", view.failedEventCount());
     writeQuantity(json, "total_event_count", view.totalEventCount());
     writeQuantity(json, "events_per_second", view.eventsPerSecond());
     writeQuantity(json, "remaining_ms", view.remainingMillis());

@@ -614,6 +614,7 @@ components:
         active: {type: boolean}
         state: {type: string, enum: [REPLAYING, PAUSED, READY, FAILED]}
         replayed_event_count: {type: integer, format: int64}
+        failed_event_count: {type: integer, format: int64, description: Events that running nodes have left out of a feature because an expression failed.}
         total_event_count: {type: [integer, "null"], format: int64}
         events_per_second: {type: [integer, "null"], format: int64}
         remaining_ms: {type: [integer, "null"], format: int64}

@@ -114,4 +114,9 @@ final class FakeGateway implements NodeGateway {
 
   @Override
   public void recordBlockedProducer(BlockedProducer producer) {}
+
+  @Override
+  public boolean isStreamDropped(int streamId) {
+    return false;
+  }
 }

@@ -58,7 +58,8 @@ class StatusProblemsTest {
         0,
         0,
         null,
-        state == ViewState.FAILED ? "no memory" : null);
+        state == ViewState.FAILED ? "no memory" : null,
+        0);
   }
 
   private static String describeState(NodeState state, NodeHealth health) {
