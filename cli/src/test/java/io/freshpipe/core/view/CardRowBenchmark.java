@@ -35,7 +35,7 @@ import org.jspecify.annotations.Nullable;
  * <p>Arguments: an empty directory, the card count, which is 20,000 in a partition, and optionally
  * the word {@code uuid} to replace the ids of merchants and devices by UUIDs.
  */
-final class CardRowBenchmark implements FieldValues {
+public final class CardRowBenchmark implements FieldValues {
   private static final int CLUSTER_SIZE = 100;
   private static final int POOL_SIZE = 2_000_000;
   private static final int READ_COUNT = 100_000;
@@ -58,9 +58,10 @@ final class CardRowBenchmark implements FieldValues {
   private final UpdateBatch batch = new UpdateBatch();
   private @Nullable Object[] values = new Object[0];
   private long eventTime;
+  private long offset;
   private long applyNanos;
 
-  private CardRowBenchmark(Path directory, int cardCount, boolean usesUuids, RowMemory memory)
+  public CardRowBenchmark(Path directory, int cardCount, boolean usesUuids, RowMemory memory)
       throws IOException {
     this.usesUuids = usesUuids;
     file = WorkloadFile.loadBundled("kestrel.yaml");
@@ -115,6 +116,41 @@ final class CardRowBenchmark implements FieldValues {
     }
   }
 
+  /**
+   * Fills the windows, and returns the rows. Days before the last have an eighth of their events.
+   */
+  public LayeredRows fillRows() throws IOException {
+    for (long start = END_MILLIS - 31 * DAY_MILLIS;
+        start < END_MILLIS - DAY_MILLIS;
+        start += DAY_MILLIS) {
+      applyEvents(start, start + DAY_MILLIS / 8, false);
+    }
+    applyEvents(END_MILLIS - DAY_MILLIS, END_MILLIS - MERGE_MILLIS, false);
+    applyEvents(END_MILLIS - MERGE_MILLIS, END_MILLIS, true);
+    return rows;
+  }
+
+  public byte[] sampleKey() {
+    return cardKeys[sampleCard()];
+  }
+
+  /** Appends the update of a random card's event. */
+  public void projectEvent(long timeMillis, UpdateBatch output) {
+    int card = sampleCard();
+    PooledEvent event = pool[(int) (offset % POOL_SIZE)];
+    values = event.values;
+    eventTime = timeMillis;
+    if (event.deviceField >= 0) {
+      var devices = file.entities().get("device");
+      values[event.deviceField] =
+          random.nextDouble() < devices.affinity()
+              ? deviceKeys[card]
+              : encodeString("d-" + random.nextInt(devices.keysPerNode() * CLUSTER_SIZE));
+    }
+    byte[] key = cardKeys[card];
+    projector.projectEvent(event.streamId, key, 0, key.length, this, ++offset, false, output);
+  }
+
   private PooledEvent convertEvent(GeneratedEvent event, Catalog catalog) {
     return new PooledEvent(
         catalog.findStream(event.stream().name()).id(),
@@ -134,27 +170,13 @@ final class CardRowBenchmark implements FieldValues {
   private long applyEvents(long startMillis, long endMillis, boolean isMeasured)
       throws IOException {
     double ratePerMilli = cumulativeRates[cumulativeRates.length - 1];
-    double affinity = file.entities().get("device").affinity();
+
     long eventCount = 0;
     double time = startMillis;
     for (long stepEnd = startMillis + STEP_MILLIS; stepEnd <= endMillis; stepEnd += STEP_MILLIS) {
       for (; time < stepEnd; time += random.nextExponential() / ratePerMilli) {
-        int card = sampleCard();
-        PooledEvent event = pool[(int) (eventCount % POOL_SIZE)];
-        values = event.values;
-        eventTime = (long) time;
-        if (event.deviceField >= 0) {
-          values[event.deviceField] =
-              random.nextDouble() < affinity
-                  ? deviceKeys[card]
-                  : encodeString(
-                      "d-"
-                          + random.nextInt(
-                              file.entities().get("device").keysPerNode() * CLUSTER_SIZE));
-        }
-        byte[] key = cardKeys[card];
-        projector.projectEvent(
-            event.streamId, key, 0, key.length, this, ++eventCount, false, batch);
+        projectEvent((long) time, batch);
+        eventCount++;
       }
       applyNanos -= System.nanoTime();
       rows.applyUpdates(batch, stepEnd);

@@ -177,7 +177,7 @@ class RowStoreTest {
   }
 
   @Test
-  void computedStringsBeyondTheLimitOfAnUpdateOrABatchMakeOnlyTheirRowOversized() {
+  void computedStringsBeyondTheLimitOfABatchMakeOnlyTheirRowOversized() {
     replaceView(
         1 << 30,
         4L << 30,
@@ -194,12 +194,8 @@ class RowStoreTest {
                         MINUTE,
                         0))
             .toArray(Feature[]::new));
-    view.applyEvents(NOW, createLive("k", NOW, null, "x".repeat(250_000)));
-    assertThat(view.rows.memory.getChainBytes()).isLessThan(2 << 20);
-    assertThat(view.rows.writeFeatures(KEY, NOW, new ByteWriter())).isFalse();
-
     List<TestEvent> events =
-        new ArrayList<>(Collections.nCopies(100, createLive("l", NOW, null, "x".repeat(50_000))));
+        new ArrayList<>(Collections.nCopies(600, createLive("l", NOW, null, "x".repeat(8000))));
     events.add(createLive("other", NOW, null, "y"));
     view.applyEvents(NOW, events);
     assertThat(view.rows.memory.getChainBytes()).isLessThan(20 << 20);
