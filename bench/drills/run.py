@@ -8,13 +8,14 @@ import tempfile
 from pathlib import Path
 
 import membership
+import overload
 import recovery
 import resources
 import scale
 import sources
 from harness import Drill
 
-DRILLS = {**scale.DRILLS, **recovery.DRILLS, **membership.DRILLS, **resources.DRILLS, **sources.DRILLS}
+DRILLS = {**scale.DRILLS, **recovery.DRILLS, **membership.DRILLS, **resources.DRILLS, **overload.DRILLS, **sources.DRILLS}
 
 
 def main() -> int:

@@ -241,6 +241,7 @@ public final class FreshpipeClient implements AutoCloseable {
         new NettyDriver(
             eventLoop, builder.channelClass, config, builder.credentials.getToken(), sslContext);
     core = driver.getCore();
+    core.setBufferMonitor(liveBuffer::isHalfFull);
   }
 
   public static Builder builder() {

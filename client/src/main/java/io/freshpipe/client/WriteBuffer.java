@@ -49,6 +49,10 @@ final class WriteBuffer {
     return capacityBytes - freeBytes.availablePermits();
   }
 
+  boolean isHalfFull() {
+    return getUsedBytes() > capacityBytes / 2;
+  }
+
   List<WriteResult> createFullResults(List<EncodedEvent> events) {
     String error =
         "the event was not sent: the client's write buffer of " + capacityBytes + " bytes is full";

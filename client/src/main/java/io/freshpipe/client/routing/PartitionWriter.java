@@ -9,6 +9,7 @@ import io.freshpipe.protocol.message.Response;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Deque;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -40,6 +41,13 @@ final class PartitionWriter {
   private final Scheduler.Timer probeTimer;
   private final Scheduler.Timer backoffTimer;
   private final BatchSizer sizer;
+  private final DeferredKeys deferredKeys = new DeferredKeys();
+  private final Scheduler.Timer releaseTimer;
+  // The writer whose deferred records this one sends, and the one that sends this one's.
+  private final @Nullable PartitionWriter mainWriter;
+  private @Nullable PartitionWriter deferredWriter;
+  // Since when records have waited with no acknowledgment.
+  private long waitingSince;
   private int leaderId;
   private long backoff;
   private boolean isActive;
@@ -70,7 +78,12 @@ final class PartitionWriter {
   }
 
   PartitionWriter(
-      CoreContext context, WriteRouter router, WriteRouter.Profile profile, int partition) {
+      CoreContext context,
+      WriteRouter router,
+      WriteRouter.Profile profile,
+      int partition,
+      @Nullable PartitionWriter mainWriter) {
+    this.mainWriter = mainWriter;
     this.context = context;
     this.router = router;
     this.profile = profile;
@@ -79,21 +92,38 @@ final class PartitionWriter {
     leaderId = context.routing().getReplicas(partition).get(0);
     probeTimer = context.scheduler().createTimer(this::probeReplicas);
     backoffTimer = context.scheduler().createTimer(this::endBackoff);
+    releaseTimer =
+        context
+            .scheduler()
+            .createTimer(() -> deferredKeys.releaseRecords().forEach(this::addRecord));
   }
 
   String getLastError() {
     return lastError;
   }
 
+  /** Returns whether records have waited since {@code time}, and none was acknowledged. */
+  boolean isStalledSince(long time) {
+    return isActive && waitingSince <= time;
+  }
+
   void addRecord(PendingRecord record) {
+    if (deferredKeys.tryHoldRecord(record)) {
+      return;
+    }
     queuedRecords.add(record);
     if (!isActive) {
+      waitingSince = context.scheduler().getNow();
       startNextBatch();
     }
   }
 
   /** Frees the records of expired operations, and stops resending a batch that nobody awaits. */
   void dropAbandonedRecords() {
+    if (deferredWriter != null) {
+      deferredWriter.dropAbandonedRecords();
+      releaseTimer.scheduleAfter(0);
+    }
     dropAbandonedHead();
     if (batch == null) {
       if (queuedRecords.isEmpty()) {
@@ -134,7 +164,8 @@ final class PartitionWriter {
                     metadataVersion,
                     profile.isBackfill(),
                     sentBatch.bytes,
-                    dropsFields),
+                    dropsFields,
+                    mainWriter == null && !profile.isBackfill()),
             response -> onResponse(sentBatch, nodeId, response));
     return sentBatch.bytes.length;
   }
@@ -169,6 +200,9 @@ final class PartitionWriter {
     backoff = 0;
     probeTimer.cancel();
     backoffTimer.cancel();
+    if (mainWriter != null) {
+      mainWriter.releaseTimer.scheduleAfter(0);
+    }
     isActive = !queuedRecords.isEmpty();
     if (isActive) {
       queueFor(leaderId);
@@ -225,9 +259,17 @@ final class PartitionWriter {
     if (profile.isBackfill()) {
       router.recordBackfillResponse();
     }
+    if (!written.deferred().isEmpty()) {
+      deferRecords(sentBatch, written.deferred());
+    }
     startNextBatch();
+    waitingSince = context.scheduler().getNow();
+    router.recordAcknowledgment();
     long offset =
-        written.lastOffset() - sentBatch.records.size() + written.duplicates().cardinality();
+        written.lastOffset()
+            - sentBatch.records.size()
+            + written.duplicates().cardinality()
+            + written.deferred().cardinality();
     List<RecordOutcome> outcomes =
         RecordOutcome.classifyRecords(
             sentBatch.records,
@@ -235,13 +277,29 @@ final class PartitionWriter {
             sentBatch.ambiguousAttemptCount > 1,
             (context.scheduler().getNow() - sentBatch.formedAt) / MILLISECOND + 1);
     for (int i = 0; i < sentBatch.records.size(); i++) {
-      boolean isDuplicate = written.duplicates().get(i);
-      sentBatch
-          .records
-          .get(i)
-          .acknowledge(
-              isDuplicate ? written.lastOffset() : ++offset, written.sourceTime(), outcomes.get(i));
+      if (!written.deferred().get(i)) {
+        long recordOffset = written.duplicates().get(i) ? written.lastOffset() : ++offset;
+        sentBatch.records.get(i).acknowledge(recordOffset, written.sourceTime(), outcomes.get(i));
+      }
     }
+  }
+
+  private void deferRecords(Batch sentBatch, BitSet indexes) {
+    if (deferredWriter == null) {
+      deferredWriter = new PartitionWriter(context, router, profile, partition, this);
+    }
+    if (!deferredWriter.isActive) {
+      deferredWriter.setLeader(leaderId);
+    }
+    for (int i = indexes.nextSetBit(0); i >= 0; i = indexes.nextSetBit(i + 1)) {
+      PendingRecord record = sentBatch.records.get(i);
+      if (sentBatch.ambiguousAttemptCount > 1) {
+        record.recordAmbiguousAttempt();
+      }
+      deferredKeys.addDeferredRecord(record);
+      deferredWriter.addRecord(record);
+    }
+    queuedRecords.removeIf(deferredKeys::tryHoldRecord);
   }
 
   private void onFailure(Batch sentBatch, int nodeId, Response.Failure failure) {
@@ -253,9 +311,7 @@ final class PartitionWriter {
         sentBatch.records.forEach(record -> record.fail(error, isNeverApplied));
       }
       case STALE_CATALOG -> {
-        if (--sentBatch.ambiguousAttemptCount > 0) {
-          sentBatch.records.forEach(PendingRecord::recordAmbiguousAttempt);
-        }
+        sentBatch.ambiguousAttemptCount--;
         setLeader(nodeId);
         isCatalogStale = true;
         // An awaited refresh starts sooner than a hinted one.
@@ -270,7 +326,7 @@ final class PartitionWriter {
         }
         if (nodeId == leaderId) {
           startBackoff();
-          if (failure.code() == ErrorCode.OVERLOADED && sentBatch.ambiguousAttemptCount == 0) {
+          if (failure.code() == ErrorCode.OVERLOADED) {
             sizer.recordRefusal(sentBatch.bytes.length);
             dissolveBatch(sentBatch);
           }
@@ -313,11 +369,14 @@ final class PartitionWriter {
     }
     queuedRecords.removeIf(errors::containsKey);
     dropAbandonedRecords();
-    errors.forEach((record, error) -> record.fail(error, true));
+    errors.forEach(PendingRecord::failEncoding);
   }
 
   /** Returns the records of a refused batch to the queue. */
   private void dissolveBatch(Batch refusedBatch) {
+    if (refusedBatch.ambiguousAttemptCount > 0) {
+      refusedBatch.records.forEach(PendingRecord::recordAmbiguousAttempt);
+    }
     for (int i = refusedBatch.records.size() - 1; i >= 0; i--) {
       queuedRecords.addFirst(refusedBatch.records.get(i));
     }

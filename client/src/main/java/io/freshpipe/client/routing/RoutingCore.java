@@ -19,6 +19,7 @@ import io.freshpipe.protocol.message.Response;
 import io.freshpipe.protocol.message.RoutingTable;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
@@ -118,6 +119,11 @@ public final class RoutingCore {
 
   public void onDisconnected(long connectionId, String reason) {
     updateEndpoint(connectionId, endpoint -> endpoint.disconnect(reason));
+  }
+
+  /** Sets the test of whether the owner's buffer for live events is more than half full. */
+  public void setBufferMonitor(BooleanSupplier isBufferShort) {
+    liveWrites.setBufferMonitor(isBufferShort);
   }
 
   /** Writes live events. A key's events are appended in the order of the calls and of the list. */

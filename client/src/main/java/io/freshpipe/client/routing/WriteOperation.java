@@ -33,7 +33,7 @@ final class WriteOperation {
   private final Scheduler.Timer timeoutTimer;
   private final List<PendingRecord> records = new ArrayList<>();
   private int unresolvedCount;
-  private boolean isDispatched;
+  private @Nullable Catalog dispatchCatalog;
   private boolean isComplete;
 
   /** One record of the operation, and its outcome. */
@@ -71,9 +71,7 @@ final class WriteOperation {
     @Nullable String encodeAgain(RoutingTable table) {
       long metadataVersion = table.metadataVersion();
       if (provisionalVersion >= metadataVersion) {
-        RecordCursor cursor = new RecordCursor();
-        cursor.reset(record.bytes(), 0, record.bytes().length);
-        return cursor.next() && table.catalog().findStream(cursor.getStreamId()) == null
+        return isStreamMissing(table.catalog())
             ? "the event was encoded for a stream that has since been dropped"
             : null;
       }
@@ -109,6 +107,27 @@ final class WriteOperation {
     /** Returns whether the caller already has its result, so that the record need not be sent. */
     boolean isAbandoned() {
       return isComplete;
+    }
+
+    boolean isSettled() {
+      return isAcknowledged || error != null || isComplete;
+    }
+
+    /**
+     * Fails the record with an error of {@link #encodeAgain}. If its stream was dropped during the
+     * write, a new one may have the same name, so the caller is told to resend.
+     */
+    void failEncoding(String reason) {
+      fail(
+          reason,
+          provisionalVersion != NOT_PROVISIONAL
+              || isStreamMissing(Objects.requireNonNull(dispatchCatalog)));
+    }
+
+    private boolean isStreamMissing(Catalog catalog) {
+      RecordCursor cursor = new RecordCursor();
+      cursor.reset(record.bytes(), 0, record.bytes().length);
+      return cursor.next() && catalog.findStream(cursor.getStreamId()) == null;
     }
 
     void acknowledge(long newOffset, long newSourceTime, RecordOutcome newOutcome) {
@@ -179,15 +198,15 @@ final class WriteOperation {
   }
 
   /** Settles which events are valid, and passes their records to {@code sink} in order. */
-  void dispatch(long metadataVersion, Consumer<PendingRecord> sink) {
-    isDispatched = true;
+  void dispatch(RoutingTable table, Consumer<PendingRecord> sink) {
+    dispatchCatalog = table.catalog();
     events.replaceAll(encoder::encodeAgain);
     if (options.rejectsWholeBatch()) {
       rejectAllIfAnyIsInvalid();
     }
     for (int i = 0; i < events.size(); i++) {
       for (EncodedEvent.KeyRecord record : events.get(i).getRecords()) {
-        records.add(new PendingRecord(i, record, metadataVersion));
+        records.add(new PendingRecord(i, record, table.metadataVersion()));
       }
     }
     unresolvedCount = records.size() + 1;
@@ -203,7 +222,7 @@ final class WriteOperation {
       }
     }
     complete(
-        isDispatched
+        dispatchCatalog != null
             ? collectResults()
             : Collections.nCopies(
                 events.size(), WriteResult.createFailure(WriteStatus.UNKNOWN, routingError)));

@@ -4,6 +4,7 @@ import static io.freshpipe.client.routing.Scheduler.MILLISECOND;
 
 import io.freshpipe.client.EncodedEvent;
 import io.freshpipe.client.EventEncoder;
+import io.freshpipe.client.Limits;
 import io.freshpipe.client.WriteOptions;
 import io.freshpipe.client.WriteResult;
 import java.time.Duration;
@@ -15,6 +16,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
 /**
@@ -44,6 +46,8 @@ final class WriteRouter {
   private final Deque<QueuedOperation> queuedOperations = new ArrayDeque<>();
   private final Map<Integer, PartitionWriter> writers = new HashMap<>();
   private final Map<Integer, NodeQueue> nodeQueues = new HashMap<>();
+  private BooleanSupplier isBufferShort = () -> false;
+  private long lastAcknowledgedAt = Scheduler.DISTANT_PAST;
   private long lastThrottledAt = Scheduler.DISTANT_PAST;
 
   /**
@@ -165,6 +169,38 @@ final class WriteRouter {
     lastThrottledAt = context.scheduler().getNow();
   }
 
+  void recordAcknowledgment() {
+    lastAcknowledgedAt = context.scheduler().getNow();
+  }
+
+  void setBufferMonitor(BooleanSupplier isBufferShort) {
+    this.isBufferShort = isBufferShort;
+  }
+
+  /**
+   * An operation holds its part of the buffer until its last record is answered. So while the
+   * buffer is short and other partitions work, a stalled one gets no more records.
+   */
+  private void dispatchOperation(WriteOperation operation) {
+    long stallStart = context.scheduler().getNow() - Limits.STALENESS_BUDGET.toNanos();
+    boolean skipsStalled = lastAcknowledgedAt > stallStart && isBufferShort.getAsBoolean();
+    operation.dispatch(
+        context.routing().getTable(),
+        record -> {
+          PartitionWriter writer = getWriter(record.getPartition());
+          if (skipsStalled && writer.isStalledSince(stallStart)) {
+            record.fail(
+                "the event was not sent to partition "
+                    + record.getPartition()
+                    + ", which is stalled while half of the client's write buffer is in use: "
+                    + writer.getLastError(),
+                false);
+          } else {
+            writer.addRecord(record);
+          }
+        });
+  }
+
   private void dispatchQueuedOperations() {
     while (!queuedOperations.isEmpty() && !context.scheduler().isClosed()) {
       QueuedOperation head = queuedOperations.element();
@@ -175,9 +211,7 @@ final class WriteRouter {
       if (head.operation.isComplete()) {
         context.routing().cancelWaiter(head);
       } else {
-        head.operation.dispatch(
-            context.routing().getTable().metadataVersion(),
-            record -> getWriter(record.getPartition()).addRecord(record));
+        dispatchOperation(head.operation);
       }
     }
   }
@@ -207,6 +241,6 @@ final class WriteRouter {
 
   private PartitionWriter getWriter(int partition) {
     return writers.computeIfAbsent(
-        partition, key -> new PartitionWriter(context, this, profile, key));
+        partition, key -> new PartitionWriter(context, this, profile, key, null));
   }
 }

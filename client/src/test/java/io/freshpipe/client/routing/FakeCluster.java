@@ -246,7 +246,7 @@ final class FakeCluster implements ClientTransport {
       }
     }
     return new Response.Written(
-        write.requestId(), log.size(), getClusterTime(), duplicates, details);
+        write.requestId(), log.size(), getClusterTime(), duplicates, details, new BitSet());
   }
 
   private Response createFailure(long requestId, ErrorCode code) {

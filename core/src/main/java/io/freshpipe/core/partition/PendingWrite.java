@@ -2,6 +2,11 @@ package io.freshpipe.core.partition;
 
 import io.freshpipe.protocol.message.Request.Write;
 import io.freshpipe.protocol.message.Response;
+import io.freshpipe.protocol.record.RecordCursor;
+import java.nio.ByteBuffer;
+import java.util.BitSet;
+import java.util.HashSet;
+import java.util.Set;
 import java.util.function.Consumer;
 
 /** A write at its partition's leader, until it is answered. */
@@ -10,6 +15,7 @@ final class PendingWrite {
   final Consumer<Response> reply;
   final long arrivalNanos;
   final DuplicateSet duplicates = new DuplicateSet();
+  final BitSet deferred = new BitSet();
   int recordCount;
   // The log's end after the append.
   long index;
@@ -26,6 +32,21 @@ final class PendingWrite {
     return request.records().length;
   }
 
+  /** Leaves out each record in {@code lateIndexes}, and every later record with the same key. */
+  void deferKeys(BitSet lateIndexes) {
+    Set<ByteBuffer> keys = new HashSet<>();
+    RecordCursor cursor = new RecordCursor();
+    cursor.reset(request.records(), 0, getByteCount());
+    for (int i = 0; cursor.next(); i++) {
+      ByteBuffer key =
+          ByteBuffer.wrap(cursor.getArray(), cursor.getKeyStart(), cursor.getKeyLength());
+      if (lateIndexes.get(i)) {
+        keys.add(key);
+      }
+      deferred.set(i, keys.contains(key));
+    }
+  }
+
   void sendAcknowledgment() {
     reply.accept(
         new Response.Written(
@@ -33,6 +54,7 @@ final class PendingWrite {
             lastOffset,
             sourceTime,
             duplicates.getIndexes(),
-            duplicates.getDetails()));
+            duplicates.getDetails(),
+            deferred));
   }
 }

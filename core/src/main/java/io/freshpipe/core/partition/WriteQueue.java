@@ -12,10 +12,10 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collection;
-import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -24,8 +24,9 @@ import org.jspecify.annotations.Nullable;
  * A leader's writes, from arrival to acknowledgment: validation, admission of backfill, the search
  * for duplicates, and the wait for the commit.
  *
- * <p>A write is appended whole and in order. A client has one write in flight for each partition,
- * so a write that waits for a history lookup holds back the later events of its keys.
+ * <p>A write is appended in order, and a client has one in flight for each partition. So a history
+ * lookup holds back the client's other keys too. If it is slow, the write goes on without the keys
+ * that need it.
  *
  * <p>Live writes are staged until the node's next flush, and share one entry. With many producers a
  * write has about one record, and each entry costs every replica time and heap until it is sealed.
@@ -42,6 +43,9 @@ final class WriteQueue {
    */
   private static final long BACKFILL_RECORD_COST_NANOS = 4000;
 
+  /** A deferral costs its keys a round trip, which a lookup in cached pages is not worth. */
+  private static final long DEFERRAL_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
+
   private static final long SLOW_LOOKUP_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
   /** Long enough that the leadership does not circle when every replica is slow. */
@@ -55,7 +59,7 @@ final class WriteQueue {
   private final ArrayDeque<PendingWrite> liveQueue = new ArrayDeque<>();
   private final ArrayDeque<PendingWrite> backfillQueue = new ArrayDeque<>();
   // Each lookup keeps in memory the recent ids that it does not cover.
-  private final Map<PendingWrite, RecentIds.EvictionLimit> lookups = new LinkedHashMap<>();
+  private final Set<Lookup> lookups = new LinkedHashSet<>();
   private final ArrayDeque<PendingWrite> commitQueue = new ArrayDeque<>();
 
   private final ArrayDeque<PendingWrite> stagedWrites = new ArrayDeque<>();
@@ -110,6 +114,29 @@ final class WriteQueue {
       log.appendBatch(recordCount, sourceTime, isBackfill, records);
       records.truncate(0);
       recordCount = 0;
+    }
+  }
+
+  /** A search of history for the copies of a write's {@code candidates}. */
+  private static final class Lookup {
+    final PendingWrite write;
+    final BitSet candidates;
+    final RecentIds.EvictionLimit evictionLimit;
+    final long startNanos;
+
+    Lookup(
+        PendingWrite write,
+        BitSet candidates,
+        RecentIds.EvictionLimit evictionLimit,
+        long startNanos) {
+      this.write = write;
+      this.candidates = candidates;
+      this.evictionLimit = evictionLimit;
+      this.startNanos = startNanos;
+    }
+
+    boolean isAwaited() {
+      return write.deferred.isEmpty();
     }
   }
 
@@ -230,6 +257,23 @@ final class WriteQueue {
   void onTick() {
     admitLiveWrites();
     admitBackfill();
+    if (hasLiveLookupOlderThan(DEFERRAL_NANOS)) {
+      for (Lookup lookup : List.copyOf(lookups)) {
+        if (lookup.write.request.allowsDeferral() && lookup.isAwaited()) {
+          lookup.write.deferKeys(lookup.candidates);
+          appendWrite(lookup.write);
+        }
+      }
+    }
+  }
+
+  private boolean hasLiveLookupOlderThan(long ageNanos) {
+    for (Lookup lookup : lookups) {
+      if (!lookup.write.request.backfill()) {
+        return host.getNowNanos() - lookup.startNanos > ageNanos;
+      }
+    }
+    return false;
   }
 
   private void appendStagedWrites() {
@@ -268,10 +312,8 @@ final class WriteQueue {
    */
   boolean hasRecentSlowLookup() {
     long nowNanos = host.getNowNanos();
-    for (PendingWrite write : lookups.keySet()) {
-      if (!write.request.backfill() && nowNanos - write.arrivalNanos > SLOW_LOOKUP_NANOS) {
-        slowLookupExpiryNanos = nowNanos + SLOW_LOOKUP_MEMORY_NANOS;
-      }
+    if (hasLiveLookupOlderThan(SLOW_LOOKUP_NANOS)) {
+      slowLookupExpiryNanos = nowNanos + SLOW_LOOKUP_MEMORY_NANOS;
     }
     return nowNanos < slowLookupExpiryNanos;
   }
@@ -284,17 +326,20 @@ final class WriteQueue {
 
   void failAll() {
     for (Collection<PendingWrite> writes :
-        List.of(
-            catalogQueue, liveQueue, backfillQueue, stagedWrites, lookups.keySet(), commitQueue)) {
+        List.of(catalogQueue, liveQueue, backfillQueue, stagedWrites, commitQueue)) {
       writes.forEach(write -> fail(write, ErrorCode.NOT_LEADER, "the leadership changed"));
       writes.clear();
     }
+    lookups.stream()
+        .filter(Lookup::isAwaited)
+        .forEach(lookup -> fail(lookup.write, ErrorCode.NOT_LEADER, "the leadership changed"));
+    lookups.clear();
     waitingBytes = 0;
   }
 
   /** Returns how far recent ids may be evicted without hiding a copy from a pending lookup. */
   RecentIds.EvictionLimit computeEvictionLimit() {
-    return lookups.isEmpty() ? log.getEvictionLimit() : lookups.values().iterator().next();
+    return lookups.isEmpty() ? log.getEvictionLimit() : lookups.iterator().next().evictionLimit;
   }
 
   /** Returns whether the write may go on; otherwise fails it. */
@@ -364,7 +409,7 @@ final class WriteQueue {
         : "waiting for a permit";
   }
 
-  /** Returns false if the recent ids cover all of the write's records. */
+  /** Returns false if the recent ids cover all of the write's records that are not deferred. */
   private boolean tryStartLookup(PendingWrite write) {
     RecentIds recentIds = log.getRecentIds();
     RecentIds.EvictionLimit evictionLimit = log.getEvictionLimit();
@@ -382,22 +427,27 @@ final class WriteQueue {
     if (candidates.isEmpty()) {
       return false;
     }
-    lookups.put(write, evictionLimit);
+    if (write.request.allowsDeferral() && hasLiveLookupOlderThan(DEFERRAL_NANOS)) {
+      write.deferKeys(candidates);
+      return false;
+    }
+    Lookup lookup = new Lookup(write, candidates, evictionLimit, host.getNowNanos());
+    lookups.add(lookup);
     log.getHistory()
         .findDuplicates(
             write.request.records(),
             candidates,
             write.request.backfill(),
             copies -> {
-              if (lookups.containsKey(write)) {
+              if (lookups.contains(lookup) && lookup.isAwaited()) {
                 write.duplicates.setHistoryCopies(copies);
                 // The lookup's eviction limit must hold until the last record is checked.
                 appendWrite(write);
-                lookups.remove(write);
               }
+              lookups.remove(lookup);
             },
             failure -> {
-              if (lookups.remove(write) != null) {
+              if (lookups.remove(lookup) && lookup.isAwaited()) {
                 fail(write, ErrorCode.UNAVAILABLE, "the history lookup failed: " + failure);
               }
             });
@@ -421,6 +471,9 @@ final class WriteQueue {
     resetCursor(write);
     for (int i = 0; cursor.next(); i++) {
       recentIds.selectIdentity(identities, i);
+      if (write.deferred.get(i)) {
+        continue;
+      }
       StoredCopy copy =
           write.duplicates.checkRecord(
               i, recentIds.findCopy(cursor.getTimeMillis(), isLive, sourceTime), sourceTime);

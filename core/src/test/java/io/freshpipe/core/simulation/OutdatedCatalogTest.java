@@ -244,7 +244,15 @@ class OutdatedCatalogTest {
 
     assertThat(results)
         .extracting(WriteResult::status)
-        .containsExactly(WriteStatus.REJECTED, WriteStatus.ACCEPTED);
+        .containsExactly(WriteStatus.UNKNOWN, WriteStatus.ACCEPTED);
+
+    results.clear();
+    producer.runOnLoop(
+        () -> producer.getCore().write(events, WriteOptions.DEFAULT, results::addAll));
+    test.waitUntil(() -> !results.isEmpty());
+    assertThat(results)
+        .extracting(WriteResult::status)
+        .containsExactly(WriteStatus.REJECTED, WriteStatus.DUPLICATE);
   }
 
   private Map<String, Object> createEvent(String eventId, Object amount) {

@@ -18,6 +18,8 @@ public sealed interface Request {
    * @param metadataVersion the version whose catalog encoded the records
    * @param records concatenated records in the format of {@code RecordCursor}
    * @param dropsFields whether an event had a property that is no field in {@code metadataVersion}
+   * @param allowsDeferral whether the leader may leave out the keys that wait for a slow history
+   *     lookup
    */
   record Write(
       long requestId,
@@ -25,11 +27,22 @@ public sealed interface Request {
       long metadataVersion,
       boolean backfill,
       byte[] records,
-      boolean dropsFields)
+      boolean dropsFields,
+      boolean allowsDeferral)
       implements Request {
     public Write(
         long requestId, int partition, long metadataVersion, boolean backfill, byte[] records) {
       this(requestId, partition, metadataVersion, backfill, records, false);
+    }
+
+    public Write(
+        long requestId,
+        int partition,
+        long metadataVersion,
+        boolean backfill,
+        byte[] records,
+        boolean dropsFields) {
+      this(requestId, partition, metadataVersion, backfill, records, dropsFields, false);
     }
   }
 

@@ -26,22 +26,25 @@ public sealed interface Response {
   }
 
   /**
-   * Acknowledges every record of a write. The records that are not duplicates took consecutive
-   * offsets that end at {@code lastOffset}. A duplicate's first copy is at or below {@code
-   * lastOffset}.
+   * Acknowledges every record of a write that is not deferred. The records that are not duplicates
+   * took consecutive offsets that end at {@code lastOffset}. A duplicate's first copy is at or
+   * below {@code lastOffset}.
    *
    * @param duplicates the indexes of the duplicate records in the request
    * @param duplicateDetails one for each duplicate, in order; empty if the node sent none
+   * @param deferred the indexes of the records that were left out, which the client must send again
+   *     before any later record of their keys; empty unless the write allows deferral
    */
   record Written(
       long requestId,
       long lastOffset,
       long sourceTime,
       BitSet duplicates,
-      List<Duplicate> duplicateDetails)
+      List<Duplicate> duplicateDetails,
+      BitSet deferred)
       implements Response {
     public Written(long requestId, long lastOffset, long sourceTime, BitSet duplicates) {
-      this(requestId, lastOffset, sourceTime, duplicates, List.of());
+      this(requestId, lastOffset, sourceTime, duplicates, List.of(), new BitSet());
     }
   }
 

@@ -44,9 +44,11 @@ public final class WireCodec {
 
   // The tags of optional fields. Each message type numbers its own, from 1.
   private static final int WRITTEN_DUPLICATE_DETAILS_TAG = 1;
+  private static final int WRITTEN_DEFERRED_TAG = 2;
   private static final int FAILURE_SPECIFIC_CODE_TAG = 1;
   private static final int REPORT_SOURCE_PARTITIONS_TAG = 1;
   private static final int WRITE_DROPS_FIELDS_TAG = 1;
+  private static final int WRITE_ALLOWS_DEFERRAL_TAG = 2;
   private static final int ROUTING_UNCONFIRMED_TAG = 1;
 
   private static final int FIRST_DELIMITED_VERSION = 2;
@@ -80,6 +82,9 @@ public final class WireCodec {
       writer.writeBytes(write.records());
       if (write.dropsFields()) {
         writer.writeField(WRITE_DROPS_FIELDS_TAG, () -> {});
+      }
+      if (write.allowsDeferral()) {
+        writer.writeField(WRITE_ALLOWS_DEFERRAL_TAG, () -> {});
       }
     } else if (request instanceof Request.ReportSource report) {
       writeHeader(REPORT_SOURCE, report.requestId(), writer);
@@ -142,7 +147,8 @@ public final class WireCodec {
               reader.readVarLong(),
               reader.readBoolean(),
               reader.readBytes(),
-              seekField.test(WRITE_DROPS_FIELDS_TAG));
+              seekField.test(WRITE_DROPS_FIELDS_TAG),
+              seekField.test(WRITE_ALLOWS_DEFERRAL_TAG));
       case INSPECT -> new Request.Inspect(requestId, reader.readVarInt());
       case REPORT_SOURCE ->
           new Request.ReportSource(
@@ -186,12 +192,18 @@ public final class WireCodec {
   }
 
   private static void writeOptionalFields(Response response, ByteWriter writer) {
-    if (response instanceof Response.Written written && !written.duplicateDetails().isEmpty()) {
-      writer.writeField(
-          WRITTEN_DUPLICATE_DETAILS_TAG,
-          () ->
-              writer.writeList(
-                  written.duplicateDetails(), duplicate -> writeDuplicate(duplicate, writer)));
+    if (response instanceof Response.Written written) {
+      if (!written.duplicateDetails().isEmpty()) {
+        writer.writeField(
+            WRITTEN_DUPLICATE_DETAILS_TAG,
+            () ->
+                writer.writeList(
+                    written.duplicateDetails(), duplicate -> writeDuplicate(duplicate, writer)));
+      }
+      if (!written.deferred().isEmpty()) {
+        writer.writeField(
+            WRITTEN_DEFERRED_TAG, () -> writer.writeBytes(written.deferred().toByteArray()));
+      }
     } else if (response instanceof Response.Failure failure
         && failure.code() != failure.code().getGeneralError()) {
       writer.writeField(FAILURE_SPECIFIC_CODE_TAG, () -> writer.writeCode(failure.code()));
@@ -256,7 +268,10 @@ public final class WireCodec {
               reader.seekField(WRITTEN_DUPLICATE_DETAILS_TAG)
                   ? reader.readList(
                       () -> new Response.Duplicate(reader.readBoolean(), reader.readVarLong()))
-                  : List.of());
+                  : List.of(),
+              reader.seekField(WRITTEN_DEFERRED_TAG)
+                  ? BitSet.valueOf(reader.readBytes())
+                  : new BitSet());
       case FAILURE -> readFailure(requestId, reader);
       case SEQUENCE_POSITION ->
           new Response.SequencePosition(requestId, (int) reader.readSignedVarLong());

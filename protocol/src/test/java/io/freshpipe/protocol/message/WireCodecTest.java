@@ -32,7 +32,7 @@ class WireCodecTest {
     List.<Request>of(
             new Request.GetRouting(1, -1),
             new Request.Write(2, 3, 4, true, new byte[] {5}),
-            new Request.Write(2, 3, 4, false, new byte[] {5}, true),
+            new Request.Write(2, 3, 4, false, new byte[] {5}, true, true),
             new Request.Read(6, 7, "view", 8, new byte[] {9}, 10, true, 11),
             new Request.Inspect(12, 13))
         .forEach(request -> checkCodec(request, WireCodec::writeRequest, WireCodec::readRequest));
@@ -51,6 +51,7 @@ class WireCodecTest {
             new Response.Routing(1, 2, null),
             new Response.Routing(1, 2, null, false),
             new Response.Written(1, 2, 3, BitSet.valueOf(new long[] {5})),
+            new Response.Written(1, 2, 3, new BitSet(), List.of(), BitSet.valueOf(new long[] {6})),
             new Response.Context(
                 1, 2, 3, 4, 5, 6, -7, -8, Stage.INDEX, "stream/source", new byte[] {9}),
             new Response.ReplicaStatus(

@@ -1,0 +1,148 @@
+"""Drills that offer more writes than the cluster can take."""
+
+import http.client
+import itertools
+import os
+import random
+import threading
+import time
+from concurrent.futures import ProcessPoolExecutor
+from urllib.parse import urlsplit
+
+from harness import Cluster, Drill, run_cluster
+from resources import MAX_COMMIT_GAP_SECONDS
+
+PIPELINE = """
+streams:
+  payments:
+    retention: 35d
+    fields: {card_id: string, merchant_id: string, amount_minor: long}
+    keys: {card: card_id, merchant: merchant_id}
+views:
+  card_activity:
+    version: 1
+    entity: card
+    features: {spend_1h: {stream: payments, function: sum, value: amount_minor, window: 1h}}
+  merchant_activity:
+    version: 1
+    entity: merchant
+    features: {payment_count_1h: {stream: payments, function: count, window: 1h}}
+"""
+PRODUCER_COUNT = 9
+BATCH_EVENT_COUNT = 500
+MAX_CONNECTIONS_PER_PRODUCER = 64
+PHASE_SECONDS = 20
+MIN_GOODPUT_SHARE = 0.8
+
+
+def create_template(generator: random.Random) -> bytes:
+    """Returns a batch with placeholders for its id and time. A few merchants get most of the events."""
+    return "".join(
+        f'{{"event_id":"@ID-{index}","event_time":@TIME,"card_id":"c-{generator.randrange(100_000)}",'
+        f'"merchant_id":"m-{int(10_000 ** generator.random())}","amount_minor":{generator.randrange(10_000)}}}\n'
+        for index in range(BATCH_EVENT_COUNT)).encode()
+
+
+def run_producer(url: str, events_per_second: float, connection_count: int, deadline: float) -> int:
+    """Offers batches at a fixed rate, as far as its connections allow. Returns the events accepted by deadline."""
+    generator = random.Random()
+    templates = [create_template(generator) for _ in range(20)]
+    batch_indexes = itertools.count()
+    accepted_counts: list[int] = []
+    start = time.monotonic()
+
+    def send_batches() -> None:
+        connection = http.client.HTTPConnection(urlsplit(url).netloc, timeout=20)
+        while time.monotonic() < deadline:
+            due_time = start + next(batch_indexes) * BATCH_EVENT_COUNT / events_per_second
+            if due_time >= deadline:
+                break
+            time.sleep(max(0, due_time - time.monotonic()))
+            body = (generator.choice(templates).replace(b"@ID", os.urandom(8).hex().encode())
+                    .replace(b"@TIME", b"%d" % (time.time() * 1000)))
+            try:
+                connection.request("POST", "/v1/streams/payments/events", body)
+                answer = connection.getresponse().read()
+            except (OSError, http.client.HTTPException):
+                connection.close()
+                continue
+            if time.monotonic() < deadline:
+                accepted_counts.append(answer.count(b'"ACCEPTED"'))
+        connection.close()
+
+    threads = [threading.Thread(target=send_batches) for _ in range(connection_count)]
+    for thread in threads:
+        thread.start()
+    for thread in threads:
+        thread.join()
+    return sum(accepted_counts)
+
+
+def fetch_log_positions(cluster: Cluster, partition_count: int) -> list[tuple[int, int]]:
+    """Returns each partition's highest term and log offset among the replicas that answer."""
+    positions = []
+    for partition_id in range(partition_count):
+        replicas = cluster.fetch_json(1, f"/v1/watermarks?partition={partition_id}")["replicas"]
+        positions.append(max(((replica["term"], replica["log"]["offset"]) for replica in replicas if "log" in replica),
+                             default=(0, 0)))
+    return positions
+
+
+def run_phase(cluster: Cluster, name: str, events_per_second: float, connection_count: int) -> float:
+    """Offers load for PHASE_SECONDS, checks every partition's commits and term, and returns the goodput."""
+    drill = cluster.drill
+    partition_count = len(cluster.fetch_json(1, "/v1/status")["partitions"])
+    first_positions = positions = fetch_log_positions(cluster, partition_count)
+    commit_times = [time.monotonic()] * partition_count
+    longest_gap_seconds = 0.0
+    deadline = time.monotonic() + PHASE_SECONDS
+    urls = itertools.cycle(node["http_url"] for node in cluster.get_nodes())
+    with ProcessPoolExecutor(PRODUCER_COUNT) as executor:
+        futures = [executor.submit(run_producer, next(urls), events_per_second / PRODUCER_COUNT, connection_count, deadline)
+                   for _ in range(PRODUCER_COUNT)]
+        while time.monotonic() < deadline - 1:
+            time.sleep(1)
+            new_positions, now = fetch_log_positions(cluster, partition_count), time.monotonic()
+            longest_gap_seconds = max(longest_gap_seconds, now - min(commit_times))
+            commit_times = [now if new[1] > old[1] else commit_time
+                            for old, new, commit_time in zip(positions, new_positions, commit_times)]
+            positions = list(map(max, positions, new_positions))
+    rates = sorted(round(future.result() / PHASE_SECONDS) for future in futures)
+    election_count = sum(last[0] - first[0]
+                         for first, last in zip(first_positions, fetch_log_positions(cluster, partition_count)))
+    drill.record_figure(name, {
+        "accepted_per_second": sum(rates), "slowest_producer": rates[0], "fastest_producer": rates[-1],
+        "longest_commit_gap_s": round(longest_gap_seconds, 1), "election_count": election_count})
+    drill.check_condition(election_count == 0, f"{name}: no election starts")
+    drill.check_condition(
+        longest_gap_seconds <= MAX_COMMIT_GAP_SECONDS,
+        f"{name}: every partition commits a write at least every {MAX_COMMIT_GAP_SECONDS} s")
+    drill.check_condition(rates[0] >= sum(rates) / PRODUCER_COUNT / 2, f"{name}: every producer gets half of an equal share")
+    return sum(rates)
+
+
+def check_overload(cluster: Cluster) -> None:
+    """Measures the peak with producers that wait for each answer, and then offers twice and ten times that."""
+    cluster.fetch_json(1, "/v1/pipeline", PIPELINE)
+    run_phase(cluster, "warm-up", float("inf"), 1)
+    peak = max(run_phase(cluster, f"{count} connections a producer", float("inf"), count) for count in (1, 4))
+    for factor in (2, 10):
+        goodput = run_phase(cluster, f"{factor} times the peak", factor * peak, MAX_CONNECTIONS_PER_PRODUCER)
+        cluster.drill.check_condition(
+            goodput > MIN_GOODPUT_SHARE * peak, f"goodput at {factor} times the peak stays above {MIN_GOODPUT_SHARE:.0%} of it")
+    cluster.check_nodes_running()
+
+
+def run_write_overload(drill: Drill) -> None:
+    """Nine HTTP producers offer twice and ten times what the nodes' CPUs can take. Pin the nodes with --server-cpus."""
+    with run_cluster(drill, node_java_options="-Xms2g -Xmx8g") as cluster:
+        check_overload(cluster)
+
+
+def run_paced_overload(drill: Drill) -> None:
+    """Nine HTTP producers offer twice and ten times what the memory for recent ids can take."""
+    with run_cluster(drill, node_java_options="-Xms128m -Xmx512m") as cluster:
+        check_overload(cluster)
+
+
+DRILLS = {"write-overload": run_write_overload, "paced-overload": run_paced_overload}

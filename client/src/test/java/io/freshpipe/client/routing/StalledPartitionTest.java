@@ -1,0 +1,74 @@
+package io.freshpipe.client.routing;
+
+import static io.freshpipe.client.Fixtures.createEvent;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.freshpipe.client.EncodedEvent;
+import io.freshpipe.client.WriteOptions;
+import io.freshpipe.client.WriteResult;
+import io.freshpipe.client.WriteStatus;
+import io.freshpipe.protocol.message.ErrorCode;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Every event has two keys, in different partitions. */
+class StalledPartitionTest {
+  private static final int EVENT_COUNT = 100;
+  private static final int HALF_BUFFER_EVENT_COUNT = 40;
+
+  private final FakeCluster cluster = new FakeCluster();
+  private final List<WriteResult> results = new ArrayList<>();
+  private final int stalledPartition = encodeEvent().getRecords().get(0).partition();
+  private final int healthyPartition = encodeEvent().getRecords().get(1).partition();
+  private int submittedCount;
+
+  @BeforeEach
+  void monitorBuffer() {
+    cluster.core.setBufferMonitor(() -> submittedCount - results.size() >= HALF_BUFFER_EVENT_COUNT);
+  }
+
+  @Test
+  void stalledPartitionTakesAtMostHalfOfTheBuffer() {
+    cluster.getNode(1).writeErrorByPartition =
+        partition -> partition == stalledPartition ? ErrorCode.UNAVAILABLE : null;
+    writeEvents();
+
+    assertThat(cluster.logs.get(healthyPartition)).hasSize(EVENT_COUNT);
+    assertThat(results)
+        .hasSize(EVENT_COUNT - HALF_BUFFER_EVENT_COUNT)
+        .allMatch(
+            result -> result.status() == WriteStatus.UNKNOWN && result.error().contains("stalled"));
+    endFault();
+    assertThat(results).filteredOn(WriteResult::isAcknowledged).hasSize(HALF_BUFFER_EVENT_COUNT);
+  }
+
+  @Test
+  void outageOfAllPartitionsFailsNoWrite() {
+    cluster.getNode(1).writeErrorByPartition = partition -> ErrorCode.UNAVAILABLE;
+    writeEvents();
+    endFault();
+
+    assertThat(results).hasSize(EVENT_COUNT).allMatch(WriteResult::isAcknowledged);
+  }
+
+  private void writeEvents() {
+    for (; submittedCount < EVENT_COUNT; submittedCount++) {
+      cluster.core.write(List.of(encodeEvent()), WriteOptions.DEFAULT, results::addAll);
+      cluster.runFor(100);
+    }
+  }
+
+  private void endFault() {
+    cluster.getNode(1).writeErrorByPartition = partition -> null;
+    cluster.runFor(500);
+  }
+
+  private EncodedEvent encodeEvent() {
+    return cluster
+        .core
+        .getEncoder()
+        .encode("payments", createEvent("e-" + submittedCount, "device_id", 4L));
+  }
+}
