@@ -1,5 +1,7 @@
 package io.freshpipe.server.kafka;
 
+import java.util.concurrent.locks.LockSupport;
+import java.util.concurrent.TimeUnit;
 import java.io.DataInputStream;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -12,7 +14,10 @@ import org.apache.kafka.common.protocol.ApiKeys;
 
 /** A loopback proxy in front of a Kafka listener, which drops and damages produce requests. */
 final class FaultProxy implements AutoCloseable {
-  private final ServerSocket listener = new ServerSocket(0, 50, InetAddress.getLoopbackAddress());
+  /** Gives a producer the time to pipeline its next requests. */
+ private static final long RESPONSE_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
+
+private final ServerSocket listener = new ServerSocket(0, 50, InetAddress.getLoopbackAddress());
   private final int targetPort;
   private final Supplier<Fault> faults;
 
@@ -66,7 +71,8 @@ final class FaultProxy implements AutoCloseable {
         }
         // Each response precedes the next fault, so a disconnect loses only the selected requests.
         if (fault == Fault.NONE || fault == Fault.FLIP_BIT || fault == Fault.FLIP_TOPIC_BIT) {
-          writeFrame(producer, readFrame(node));
+          LockSupport.parkNanos(RESPONSE_DELAY_NANOS);
+writeFrame(producer, readFrame(node));
         }
       }
     }
