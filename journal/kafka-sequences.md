@@ -24,7 +24,8 @@ nodes, so a skipped first batch is a certain gap too. When two of the three have
 broker without a producer's state accepts any sequence.
 
 `ProducerFaultTest` runs kcat and the Java producer through proxies that drop, damage and disconnect, with failovers
-and lost positions.
+and lost positions. With the old rule put back, it failed 4 of 4 runs. It damages a topic name as well as a checksum, since
+librdkafka 2.14.1 resends after `CORRUPT_MESSAGE` but 2.0.2 does not.
 
 Its first run refuted one more guess: that a certain gap can get Kafka's own `OUT_OF_ORDER_SEQUENCE_NUMBER`. After a
 disconnect, librdkafka 2.0.2 counts its unanswered batches as acknowledged, calls that error a rewound sequence, and

@@ -22,3 +22,13 @@ These were compared by reasoning.
 - A snapshot holds the whole store and is encoded on the event loop. That sets the limit of 16 MiB. The log is compacted
   only when it is at least as large as the store, so each stored byte is rewritten a constant number of times.
 - A write with an invalid record takes one more commit, and waits while the metadata group has no quorum. Valid batches do not.
+
+## Result
+
+confluent-kafka (librdkafka 2.0.2) sent 100,000 records to three local nodes, 0.1% of them invalid. Each row is one run.
+
+| fault on the producer's node | acknowledged | applied | stored as rejected | longest gap between acknowledgments |
+| --- | --- | --- | --- | --- |
+| none | 100,000 | 99,900 | 100 | 0.1 s |
+| killed | 100,000 | 99,900 | 100 | 0.5 s |
+| paused, with `socket.timeout.ms=6000` | 100,000 | 99,900 | 100 | 7.3 s |

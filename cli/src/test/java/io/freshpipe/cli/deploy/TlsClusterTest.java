@@ -19,6 +19,7 @@ import io.freshpipe.server.security.Role;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
+import java.net.Socket;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -95,7 +96,7 @@ class TlsClusterTest {
         .contains("lacks the role 'admin'");
     assertThat(Path.of(cluster.getNode(1).logFile()))
         .content()
-        .containsPattern("token=admin .* uri=/v1/pipeline outcome=200")
+        .containsPattern("token=admin .* uri=/v1/pipeline\\S* outcome=200")
         .containsPattern(
             "token=write .* method=DELETE uri=/v1/views/cards/versions/1 outcome=forbidden");
   }
@@ -164,14 +165,24 @@ class TlsClusterTest {
     String event = JsonMapper.shared().writeValueAsString(createEvent(key));
     assertThatThrownBy(() -> produceEvent("read", event))
         .hasMessageContaining("lacks the role 'write'");
-    assertThatThrownBy(
-            () ->
-                produceEvent(
-                    "write",
-                    "{\"event_id\":\"e\",\"card_id\":\"c\",\"event_time\":\"" + key + "\"}"))
-        .hasMessageContaining("event_time");
+    produceEvent("write", "{\"event_id\":\"e\",\"card_id\":\"c\",\"event_time\":\"" + key + "\"}");
     produceEvent("write", event);
     assertThat(readCount(key)).contains("\"count_1d\":1");
+  }
+
+  @Test
+  void kafkaLogsAFailedLoginAndAPlaintextConnectionInOneLineEach() throws Exception {
+    assertThatThrownBy(() -> produceEvent("read", "{}")).hasMessageContaining("role");
+    URI address = URI.create("//" + cluster.getNode(2).kafkaAddress());
+    try (Socket socket = new Socket(address.getHost(), address.getPort())) {
+      socket.getOutputStream().write(new byte[] {0, 0, 0, 10, 0, 18, 0, 0, 0, 0, 0, 1, 0, 0});
+      await()
+          .untilAsserted(
+              () ->
+                  assertThat(Files.readString(Path.of(cluster.getNode(2).logFile())))
+                      .contains("Refused the Kafka login", "security.protocol")
+                      .doesNotContain("\tat "));
+    }
   }
 
   private static Map<String, Object> createEvent(String key) {

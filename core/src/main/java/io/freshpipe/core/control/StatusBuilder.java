@@ -40,7 +40,7 @@ final class StatusBuilder {
         List.of(),
         List.of(),
         metadata.catalog().views().stream()
-            .map(view -> builder.buildView(view, progress))
+            .map(view -> builder.buildView(view, progress, metadataLeaderId))
             .toList());
   }
 
@@ -148,14 +148,19 @@ final class StatusBuilder {
         blockedReason);
   }
 
-  private ClusterStatus.View buildView(ViewEntry view, ReplayProgress progress) {
+  private ClusterStatus.View buildView(
+      ViewEntry view, ReplayProgress progress, int metadataLeaderId) {
     ViewDefinition definition = view.definition();
     int viewId = definition.id();
     long eventCount =
         progress.raiseCount(viewId, metadata.replayedEventCounts().getOrDefault(viewId, 0L));
     long totalCount = Math.max(eventCount, progress.getTotalEventCount(viewId));
     boolean isReplaying = view.state() == ViewState.REPLAYING;
-    long rate = isReplaying ? progress.computeEventsPerSecond(viewId) : 0;
+    // A former leader still has its last samples.
+    long rate =
+        isReplaying && metadataLeaderId != NodeAddress.NO_NODE
+            ? progress.computeEventsPerSecond(viewId)
+            : 0;
     long remainingMillis = view.state() == ViewState.READY ? 0 : ClusterStatus.UNKNOWN;
     if (rate > 0) {
       remainingMillis = (totalCount - eventCount) * 1000 / rate;

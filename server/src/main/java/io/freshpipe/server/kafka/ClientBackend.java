@@ -19,9 +19,12 @@ import io.freshpipe.server.http.NodeGateway;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,6 +39,7 @@ public record ClientBackend(
     NodeGateway node,
     KafkaMetrics metrics)
     implements KafkaBackend {
+  private static final long CONFIRMATION_TIMEOUT_MILLIS = 1000;
   private static final WriteOptions WRITE_OPTIONS =
       WriteOptions.DEFAULT.withTimeout(Duration.ofSeconds(5));
 
@@ -62,6 +66,20 @@ public record ClientBackend(
     return schema == null || table == null || table.catalog().findStream(schema.id()) == null
         ? null
         : schema;
+  }
+
+  @Override
+  public CompletableFuture<Set<String>> findAbsentStreams(List<String> names) {
+    Function<RoutingTable, Set<String>> selectAbsentNames =
+        table ->
+            names.stream()
+                .filter(name -> table.catalog().findStream(name) == null)
+                .collect(Collectors.toSet());
+    return client
+        .refreshRouting(table -> selectAbsentNames.apply(table).isEmpty())
+        .thenApply(selectAbsentNames)
+        .orTimeout(CONFIRMATION_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS)
+        .exceptionally(_ -> Set.of());
   }
 
   @Override

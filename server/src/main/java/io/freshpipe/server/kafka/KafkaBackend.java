@@ -12,6 +12,7 @@ import io.freshpipe.protocol.catalog.StreamSchema;
 import io.freshpipe.protocol.message.ProducerSequence;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -26,6 +27,9 @@ public interface KafkaBackend {
 
   /** Returns a stream whose events can be encoded, or null. */
   @Nullable StreamSchema findStream(String name);
+
+  /** Returns those of {@code names} that a metadata leader confirms in time not to be streams. */
+  CompletableFuture<Set<String>> findAbsentStreams(List<String> names);
 
   /** Returns whether events are encoded under older metadata than the node's. */
   boolean isCatalogOutdated();

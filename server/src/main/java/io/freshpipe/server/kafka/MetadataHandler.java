@@ -9,6 +9,7 @@ import io.freshpipe.protocol.catalog.StreamSchema;
 import io.freshpipe.protocol.message.NodeAddress;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import org.apache.kafka.common.message.MetadataRequestData;
@@ -55,9 +56,15 @@ final class MetadataHandler {
                                 .getAsLong()))
             .map(node -> node.info().address())
             .toList();
+    List<String> topics = listTopics(request, version, metadata.catalog());
+    List<String> unknownTopics =
+        topics.stream().filter(topic -> metadata.catalog().findStream(topic) == null).toList();
     return findLeaderId(metadata, rankedNodes, 0)
-        .thenApply(
-            leaderId -> {
+        .thenCombine(
+            unknownTopics.isEmpty()
+                ? CompletableFuture.completedFuture(Set.<String>of())
+                : backend.findAbsentStreams(unknownTopics),
+            (leaderId, absentTopics) -> {
               MetadataResponseData response =
                   new MetadataResponseData()
                       .setClusterId(metadata.clusterId())
@@ -67,8 +74,10 @@ final class MetadataHandler {
                   response.brokers().add(describeBroker(node.info().address()));
                 }
               }
-              for (String topic : listTopics(request, version, metadata.catalog())) {
-                response.topics().add(describeTopic(topic, metadata.catalog(), leaderId));
+              for (String topic : topics) {
+                response
+                    .topics()
+                    .add(describeTopic(topic, metadata.catalog(), absentTopics, leaderId));
               }
               return response;
             });
@@ -135,10 +144,16 @@ final class MetadataHandler {
         .setPort(Integer.parseInt(address.substring(separator + 1)));
   }
 
-  private static MetadataResponseTopic describeTopic(String name, Catalog catalog, int leaderId) {
+  private static MetadataResponseTopic describeTopic(
+      String name, Catalog catalog, Set<String> absentTopics, int leaderId) {
     MetadataResponseTopic topic = new MetadataResponseTopic().setName(name);
     if (catalog.findStream(name) == null) {
-      return topic.setErrorCode(Errors.UNKNOWN_TOPIC_OR_PARTITION.code());
+      // librdkafka fails the messages of an unknown topic, and this node's catalog may be outdated.
+      Errors error =
+          absentTopics.contains(name)
+              ? Errors.UNKNOWN_TOPIC_OR_PARTITION
+              : Errors.LEADER_NOT_AVAILABLE;
+      return topic.setErrorCode(error.code());
     }
     return topic.setPartitions(
         List.of(

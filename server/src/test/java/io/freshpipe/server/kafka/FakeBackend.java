@@ -69,6 +69,7 @@ final class FakeBackend implements KafkaBackend {
 
   volatile boolean isRejectedStoreAvailable = true;
   volatile boolean hasSequenceQuorum = true;
+  volatile boolean hasMetadataLeader = true;
 
   /** Replacing the table simulates a restart of all nodes. */
   volatile SequenceTable sequences = new SequenceTable();
@@ -155,6 +156,11 @@ final class FakeBackend implements KafkaBackend {
   @Override
   public StreamSchema findStream(String name) {
     return CATALOG.findStream(name);
+  }
+
+  @Override
+  public CompletableFuture<Set<String>> findAbsentStreams(List<String> names) {
+    return completedFuture(hasMetadataLeader ? Set.copyOf(names) : Set.of());
   }
 
   @Override

@@ -1,7 +1,5 @@
 package io.freshpipe.server.kafka;
 
-import java.util.concurrent.locks.LockSupport;
-import java.util.concurrent.TimeUnit;
 import java.io.DataInputStream;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -9,15 +7,17 @@ import java.net.ServerSocket;
 import java.net.Socket;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
 import org.apache.kafka.common.protocol.ApiKeys;
 
 /** A loopback proxy in front of a Kafka listener, which drops and damages produce requests. */
 final class FaultProxy implements AutoCloseable {
   /** Gives a producer the time to pipeline its next requests. */
- private static final long RESPONSE_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
+  private static final long RESPONSE_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
 
-private final ServerSocket listener = new ServerSocket(0, 50, InetAddress.getLoopbackAddress());
+  private final ServerSocket listener = new ServerSocket(0, 50, InetAddress.getLoopbackAddress());
   private final int targetPort;
   private final Supplier<Fault> faults;
 
@@ -72,7 +72,7 @@ private final ServerSocket listener = new ServerSocket(0, 50, InetAddress.getLoo
         // Each response precedes the next fault, so a disconnect loses only the selected requests.
         if (fault == Fault.NONE || fault == Fault.FLIP_BIT || fault == Fault.FLIP_TOPIC_BIT) {
           LockSupport.parkNanos(RESPONSE_DELAY_NANOS);
-writeFrame(producer, readFrame(node));
+          writeFrame(producer, readFrame(node));
         }
       }
     }

@@ -7,6 +7,7 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.apache.kafka.common.message.MetadataRequestData;
+import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.Test;
 
 class MetadataHandlerTest {
@@ -24,6 +25,28 @@ class MetadataHandlerTest {
   void isolatedNodeNamesEachOtherNodeAndNeverItself() {
     backend.unreachableNodeIds.addAll(List.of(2, 3));
     assertThat(collectNamedLeaderIds()).containsExactlyInAnyOrder(2, 3);
+  }
+
+  @Test
+  void deniesATopicOnlyIfAMetadataLeaderConfirmsItsAbsence() {
+    assertThat(getTopicError("refunds")).isEqualTo(Errors.UNKNOWN_TOPIC_OR_PARTITION);
+    backend.hasMetadataLeader = false;
+    assertThat(getTopicError("refunds")).isEqualTo(Errors.LEADER_NOT_AVAILABLE);
+    assertThat(getTopicError("payments")).isEqualTo(Errors.NONE);
+  }
+
+  private Errors getTopicError(String topic) {
+    backend.setPorts(7002, 7012, 7022);
+    MetadataRequestData request =
+        new MetadataRequestData()
+            .setTopics(List.of(new MetadataRequestData.MetadataRequestTopic().setName(topic)));
+    return Errors.forCode(
+        new MetadataHandler(backend)
+            .describeCluster(request, REQUEST_VERSION, "producer")
+            .join()
+            .topics()
+            .find(topic)
+            .errorCode());
   }
 
   private Set<Integer> collectNamedLeaderIds() {

@@ -49,7 +49,7 @@ function createAxes({ now, windowMs, maxAge, right, bottom, scaleX, scaleY }) {
     shapes.push(createLabel(scaleX(now - offset), bottom + 17, offset ? `−${offset / 1000} s` : "now"));
   }
   shapes.push(createLine(scaleY(BUDGET_MS), "budget"));
-  shapes.push(createLabel(right - 4, scaleY(BUDGET_MS) - 5, `budget ${formatDuration(BUDGET_MS)}`, "budget"));
+  shapes.push(createLabel(MARGIN.left + 4, scaleY(BUDGET_MS) - 5, `budget ${formatDuration(BUDGET_MS)}`, "budget"));
   return shapes;
 }
 

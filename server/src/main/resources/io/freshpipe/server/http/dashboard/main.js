@@ -36,7 +36,8 @@ function renderSummary(status, sources, metrics) {
   const source = sources.length ? Math.max(...sources.map(getSourceAge)) : null;
   const limitingSource = source > worst && sources.find((candidate) => getSourceAge(candidate) === source);
   const oldest = Math.max(worst, source);
-  const oldestDetail = limitingSource ? `source ${limitingSource.stream}/${limitingSource.source}` : `median ${formatDuration(median)}`;
+  const oldestNode = partitions[0].slowest_node ? `node ${partitions[0].slowest_node}, ` : "";
+  const oldestDetail = limitingSource ? `source ${limitingSource.stream}/${limitingSource.source}` : `${oldestNode}median ${formatDuration(median)}`;
   const staleCount = partitions.filter((partition) => getAge(partition) > BUDGET_MS).length;
   const replays = status.views.filter((view) => view.state === "REPLAYING");
   const replayRate = replays.reduce((sum, view) => sum + (view.events_per_second ?? 0), 0);
@@ -47,7 +48,7 @@ function renderSummary(status, sources, metrics) {
   const permits = `permits ${getGauge("replay_permit_workers").toFixed(1)} replay workers`;
   updateChildren(
     getElement("summary"),
-    createTile("Oldest context", formatDuration(oldest), `${oldestDetail}, budget ${formatDuration(BUDGET_MS)}`, selectTone(oldest)),
+    createTile("Oldest context", formatDuration(oldest), oldestDetail, selectTone(oldest)),
     createTile("Partitions within budget", formatCount(partitions.length - staleCount), `of ${formatCount(partitions.length)}, on every serving replica`, staleCount ? "bad" : ""),
     createTile("Slack on this node", formatDuration(Math.max(0, 1000 * getGauge("slack_seconds"))), permits),
     createTile("Replays", formatCount(replays.length), `${formatCount(replayRate)} events a second`),

@@ -93,7 +93,8 @@ function createReplica(replica, leaderId) {
   const totalMs = replica.index?.age_ms;
   const heading = createElement("p", {}, name, createElement("strong", {}, formatDuration(totalMs)));
   if (totalMs == null) {
-    return createElement("div", { className: "replica" }, heading, createNote(replica.error ?? replica.blocked_reason ?? "no proof yet"));
+    const note = createNote(replica.error ? "The replica does not answer." : (replica.blocked_reason ?? "no proof yet"));
+    return createElement("div", { className: "replica", title: replica.error ?? "" }, heading, note);
   }
   let previousMs = 0;
   const shares = STAGES.map((stage) => {
