@@ -3,29 +3,78 @@ package io.freshpipe.core.history;
 import io.freshpipe.protocol.record.RecordBatch;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.Deque;
+import java.util.Iterator;
 import java.util.List;
 import java.util.PriorityQueue;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
-/**
- * Assigns each offset to at most one intact segment. Immutable.
- *
- * @param ranges in offset order, without overlap
- * @param gaps in offset order; the last one extends to {@link Long#MAX_VALUE}
- */
-record Coverage(List<SegmentRange> ranges, List<Gap> gaps) {
+/** Assigns each offset to at most one intact segment. Immutable. */
+final class Coverage {
+  static final Coverage EMPTY = new Coverage(null);
+
   /** A leader refuses an event time more than 1 hour ahead of its clock. This adds a margin. */
   private static final long MAX_EVENT_TIME_LEAD_MILLIS = 65 * 60_000;
 
+  private final @Nullable RangeTree tree;
+  // In offset order. The last one extends to Long.MAX_VALUE.
+  private final List<Gap> gaps;
+
   /** Missing offsets, with an upper bound of their event times. */
-  record Gap(OffsetRange offsets, long maxEventTime) {}
+  private record Gap(OffsetRange offsets, long maxEventTime) {}
+
+  private Coverage(@Nullable RangeTree tree) {
+    this.tree = tree;
+    List<Gap> descending = new ArrayList<>(List.of(new Gap(OffsetRange.ALL, Long.MAX_VALUE)));
+    subtractRanges(tree, descending);
+    gaps = descending.reversed().stream().filter(gap -> !gap.offsets().isEmpty()).toList();
+  }
+
+  /** Returns a coverage in which {@code segments} supply {@code offsets}, as far as they can. */
+  Coverage reassignOffsets(OffsetRange offsets, Collection<Segment> segments) {
+    List<SegmentRange> ranges =
+        resolveOverlaps(segments).stream()
+            .filter(range -> range.getOffsets().overlaps(offsets))
+            .map(
+                range ->
+                    new SegmentRange(range.getSegment(), range.getOffsets().intersect(offsets)))
+            .toList();
+    return new Coverage(RangeTree.replaceOffsets(tree, offsets, ranges));
+  }
+
+  Iterator<SegmentRange> searchDescending(Predicate<RangeTree.Bounds> mayMatch) {
+    return RangeTree.searchDescending(tree, mayMatch);
+  }
+
+  /** Returns the ranges that overlap {@code offsets}, in order. */
+  List<SegmentRange> findRanges(OffsetRange offsets) {
+    List<SegmentRange> ranges = new ArrayList<>();
+    searchDescending(bounds -> bounds.overlaps(offsets)).forEachRemaining(ranges::add);
+    return ranges.reversed();
+  }
+
+  boolean usesSegment(Segment segment) {
+    return findRanges(segment.getName().getOffsets()).stream()
+        .anyMatch(range -> range.getSegment().equals(segment));
+  }
+
+  /** Returns the number of stored records. It is an upper bound while segments overlap. */
+  long getRecordCount() {
+    return tree == null ? 0 : tree.bounds.recordCount();
+  }
 
   /** Takes each offset from the newest intact segment, so that a rewrite replaces its input. */
-  static Coverage resolve(List<Segment> segments) {
+  private static List<SegmentRange> resolveOverlaps(Collection<Segment> segments) {
     List<SegmentRange> ranges = new ArrayList<>();
     Deque<Segment> unstarted =
-        new ArrayDeque<>(segments.stream().filter(Segment::isIntact).toList());
+        new ArrayDeque<>(
+            segments.stream()
+                .filter(Segment::isIntact)
+                .sorted(Comparator.comparingLong(segment -> segment.getName().firstOffset()))
+                .toList());
     PriorityQueue<Segment> started =
         new PriorityQueue<>(Comparator.comparingLong(segment -> -segment.getName().sequence()));
     long coveredOffset = 0;
@@ -45,7 +94,7 @@ record Coverage(List<SegmentRange> ranges, List<Gap> gaps) {
         ranges.add(new SegmentRange(newest, new OffsetRange(afterOffset, coveredOffset)));
       }
     }
-    return new Coverage(List.copyOf(ranges), computeGaps(ranges));
+    return ranges;
   }
 
   /** Returns an upper bound of the event times of all offsets before {@code batch}. */
@@ -54,10 +103,9 @@ record Coverage(List<SegmentRange> ranges, List<Gap> gaps) {
       return Long.MIN_VALUE;
     }
     long maxTime = batch.sourceTime() + MAX_EVENT_TIME_LEAD_MILLIS;
-    for (SegmentRange range : ranges) {
-      if (range.getLastOffset() >= batch.firstOffset() - 1) {
-        maxTime = Math.min(maxTime, range.getSegment().getSummary().maxPrefixTime());
-      }
+    for (SegmentRange range :
+        findRanges(new OffsetRange(batch.firstOffset() - 2, Long.MAX_VALUE))) {
+      maxTime = Math.min(maxTime, range.getSegment().getSummary().maxPrefixTime());
     }
     return maxTime;
   }
@@ -96,16 +144,31 @@ record Coverage(List<SegmentRange> ranges, List<Gap> gaps) {
     return maxTime;
   }
 
-  private static List<Gap> computeGaps(List<SegmentRange> ranges) {
-    List<Gap> gaps = new ArrayList<>();
-    long throughOffset = Long.MAX_VALUE;
-    long maxTime = Long.MAX_VALUE;
-    for (SegmentRange range : ranges.reversed()) {
-      gaps.add(new Gap(new OffsetRange(range.getLastOffset(), throughOffset), maxTime));
-      throughOffset = range.getFirstOffset() - 1;
-      maxTime = Math.min(maxTime, range.getSegment().getSummary().maxPrefixTime());
+  /**
+   * Removes the offsets of {@code tree} from the last of {@code descendingGaps}, which has them.
+   */
+  private static void subtractRanges(@Nullable RangeTree tree, List<Gap> descendingGaps) {
+    if (tree == null) {
+      return;
     }
-    gaps.add(new Gap(new OffsetRange(0, throughOffset), maxTime));
-    return gaps.reversed().stream().filter(gap -> !gap.offsets().isEmpty()).toList();
+    if (tree.bounds.hasGap()) {
+      subtractRanges(tree.right, descendingGaps);
+      subtractBounds(tree.ownBounds, descendingGaps);
+      subtractRanges(tree.left, descendingGaps);
+    } else {
+      subtractBounds(tree.bounds, descendingGaps);
+    }
+  }
+
+  private static void subtractBounds(RangeTree.Bounds bounds, List<Gap> descendingGaps) {
+    Gap gap = descendingGaps.removeLast();
+    descendingGaps.add(
+        new Gap(
+            new OffsetRange(bounds.lastOffset(), gap.offsets().throughOffset()),
+            gap.maxEventTime()));
+    descendingGaps.add(
+        new Gap(
+            new OffsetRange(0, bounds.firstOffset() - 1),
+            Math.min(gap.maxEventTime(), bounds.minPrefixTime())));
   }
 }

@@ -6,15 +6,22 @@ import io.freshpipe.protocol.record.RecordCursor;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Collections;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.NavigableSet;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /** Finds the copies of candidate records in a snapshot, and returns them by record index. */
 final class DuplicateLookupTask implements SlicedTask<Map<Integer, StoredCopy>> {
   private static final int RECORDS_PER_SLICE = 2048;
+
+  /** Visiting a segment costs about as much as this many records. */
+  private static final int SEGMENT_COST = 4;
 
   private final HistorySnapshot snapshot;
   private final LookupCache cache;
@@ -25,11 +32,11 @@ final class DuplicateLookupTask implements SlicedTask<Map<Integer, StoredCopy>> 
   private final NavigableMap<Long, List<EventProbe>> probesBySection = new TreeMap<>();
   private final Map<Integer, StoredCopy> copies = new TreeMap<>();
   private int recordIndex;
-  private long minTime = Long.MAX_VALUE;
-  private long maxTime = Long.MIN_VALUE;
+
   private long sectionId;
   private List<EventProbe> probes = List.of();
-  private int remainingRangeCount;
+  private final NavigableSet<Long> probeTimes = new TreeSet<>();
+  private Iterator<SegmentRange> ranges = Collections.emptyIterator();
   private @Nullable SectionLookup lookup;
 
   /** Fails if a candidate is not found and its time is at most {@code maxMissingEventTime}. */
@@ -54,16 +61,22 @@ final class DuplicateLookupTask implements SlicedTask<Map<Integer, StoredCopy>> 
       collectProbes();
       return null;
     }
-    while (lookup == null) {
-      if (remainingRangeCount > 0) {
-        lookup = createLookup(snapshot.getAllRanges().get(--remainingRangeCount).getSegment());
+    for (int cost = 0; cost < RECORDS_PER_SLICE; cost += SEGMENT_COST + probes.size()) {
+      if (lookup != null) {
+        boolean isComplete = lookup.runStep();
+        boolean endsSlice = !isComplete || lookup.hasReadFile();
+        if (isComplete) {
+          lookup.close();
+          lookup = null;
+        }
+        if (endsSlice) {
+          break;
+        }
+      } else if (ranges.hasNext()) {
+        lookup = createLookup(ranges.next().getSegment());
       } else if (!startNextSection()) {
         return copies;
       }
-    }
-    if (lookup.runStep()) {
-      lookup.close();
-      lookup = null;
     }
     return null;
   }
@@ -86,8 +99,6 @@ final class DuplicateLookupTask implements SlicedTask<Map<Integer, StoredCopy>> 
         long id = SegmentFormat.computeSectionId(cursor.getStreamId(), cursor.getEntityId());
         EventProbe probe = new EventProbe(cursor, recordIndex, isBackfill);
         probesBySection.computeIfAbsent(id, _ -> new ArrayList<>()).add(probe);
-        minTime = Math.min(minTime, probe.getEventTime());
-        maxTime = Math.max(maxTime, probe.getMaxTime());
       }
     }
   }
@@ -106,14 +117,26 @@ final class DuplicateLookupTask implements SlicedTask<Map<Integer, StoredCopy>> 
     if (section != null) {
       sectionId = section.getKey();
       probes = section.getValue();
-      remainingRangeCount = snapshot.getAllRanges().size();
+      probeTimes.clear();
+      probes.forEach(probe -> probeTimes.add(probe.getEventTime()));
+      ranges =
+          snapshot
+              .getCoverage()
+              .searchDescending(
+                  bounds -> hasProbeBetween(bounds.minEventTime(), bounds.maxEventTime()));
     }
     return section != null;
   }
 
+  /** A probe can match a later record of its own second. */
+  private boolean hasProbeBetween(long minTime, long maxTime) {
+    Long time = probeTimes.floor(maxTime);
+    return time != null && time >= EventFilter.truncateToSecond(minTime);
+  }
+
   private @Nullable SectionLookup createLookup(Segment segment) {
     SectionSummary section = segment.getSummary().findSection(sectionId);
-    if (section == null || section.minTime() > maxTime || section.maxTime() < minTime) {
+    if (section == null || !hasProbeBetween(section.minTime(), section.maxTime())) {
       return null;
     }
     return new SectionLookup(segment, section, probes, cache);

@@ -13,7 +13,7 @@ import io.freshpipe.protocol.ByteWriter;
 final class EventFilter {
   private static final Hasher64 HASHER = Hashing.komihash5_0();
   private static final int MAX_PAGE_BYTES = 4096;
-  private static final int BITS_PER_ENTRY = 14;
+
   private static final int PROBE_COUNT = 8;
   private static final long MULTIPLIER = 0xD1342543DE82EF95L;
 
@@ -21,8 +21,8 @@ final class EventFilter {
   private final int pageBytes;
   private final byte[] pages;
 
-  EventFilter(long entryCount) {
-    long bitBytes = Math.ceilDiv(entryCount * BITS_PER_ENTRY, Byte.SIZE) + Long.BYTES;
+  EventFilter(long entryCount, int bitsPerEntry) {
+    long bitBytes = Math.ceilDiv(entryCount * bitsPerEntry, Byte.SIZE) + Long.BYTES;
     pageCount =
         Math.toIntExact(Math.ceilDiv(bitBytes, MAX_PAGE_BYTES - SegmentFormat.CHECKSUM_BYTES));
     pageBytes = (int) Math.ceilDiv(bitBytes, pageCount) + SegmentFormat.CHECKSUM_BYTES;

@@ -61,11 +61,6 @@ final class FetchTask implements SlicedTask<FetchTask.Result> {
     if (knownListing != null) {
       selectCandidates(knownListing);
       knownListing = null;
-      // The listing may predate the peer's newest segments, which must come first.
-      if (!candidates.isEmpty()
-          && findNewestMissingOffset(candidates.getFirst()) < gaps.getLast().throughOffset()) {
-        candidates.clear();
-      }
     }
     if (source == null && candidates.isEmpty() && remainingPeerIds.isEmpty()) {
       throw new IOException("no peer supplies " + gaps.getLast() + ": " + lastFailure);

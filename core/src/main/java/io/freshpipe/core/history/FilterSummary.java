@@ -25,6 +25,10 @@ record FilterSummary(long minTime, long maxTime, long position, int pageCount, i
     writer.writeVarLong(pageBytes);
   }
 
+  long getSizeBytes() {
+    return (long) pageCount * pageBytes;
+  }
+
   long getPagePosition(int pageIndex) {
     return position + (long) pageIndex * pageBytes;
   }

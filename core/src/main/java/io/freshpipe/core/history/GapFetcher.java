@@ -3,20 +3,28 @@ package io.freshpipe.core.history;
 import io.freshpipe.core.runtime.NodeRuntime;
 import io.freshpipe.core.runtime.TaskExecutor;
 import io.freshpipe.core.runtime.WorkClass;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Fetches the missing offsets of one priority from peers, one file at a time. Event loop only. */
+/**
+ * Fetches the missing offsets of one priority from peers, newest first. Once it has a peer's
+ * listing, it copies several files at a time, so that one large partition keeps both disks and the
+ * network busy. Event loop only.
+ */
 final class GapFetcher {
   private static final Logger LOGGER = LoggerFactory.getLogger(GapFetcher.class);
   private static final long MIN_BACKOFF_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
   private static final long MAX_BACKOFF_NANOS = TimeUnit.SECONDS.toNanos(3);
   private static final FetchTask.Listing NO_LISTING = new FetchTask.Listing(-1, List.of());
   private static final int FAILURES_PER_WARNING = 20;
+  private static final int MAX_CONCURRENT_COPIES = 4;
 
   private final SegmentSet segments;
   private final NodeRuntime runtime;
@@ -25,9 +33,11 @@ final class GapFetcher {
   private final WorkClass workClass;
   private OffsetRange requiredOffsets = new OffsetRange(0, 0);
   private List<Integer> peerIds = List.of();
-  // Of the peer that supplied the previous file.
-  private FetchTask.Listing listing = NO_LISTING;
-  private boolean running;
+  // The files that listedPeerId had when it supplied the first, and whose copy has not started.
+  private final Deque<SegmentName> listedNames = new ArrayDeque<>();
+  private int listedPeerId;
+  // For each running task, the offsets that it may fetch.
+  private final List<OffsetRange> claimedOffsets = new ArrayList<>();
   private int failureCount;
   private long backoffNanos = MIN_BACKOFF_NANOS;
   private long retryNanos;
@@ -48,51 +58,98 @@ final class GapFetcher {
   void requireOffsets(OffsetRange offsets, List<Integer> availablePeerIds) {
     requiredOffsets = offsets;
     peerIds = availablePeerIds;
-    startFetch();
+    startFetches();
   }
 
-  private void startFetch() {
-    if (running || peerIds.isEmpty() || runtime.clock().getMonotonicNanos() < retryNanos) {
-      return;
+  private void startFetches() {
+    while (claimedOffsets.size() < MAX_CONCURRENT_COPIES
+        && !peerIds.isEmpty()
+        && runtime.clock().getMonotonicNanos() >= retryNanos) {
+      List<OffsetRange> gaps = findUnclaimedGaps();
+      if (gaps.isEmpty()) {
+        listedNames.clear();
+        return;
+      }
+      long newestOffset = gaps.getLast().throughOffset();
+      while (!listedNames.isEmpty() && listedNames.getFirst().firstOffset() > newestOffset) {
+        listedNames.remove();
+      }
+      if (peerIds.contains(listedPeerId)
+          && !listedNames.isEmpty()
+          && listedNames.getFirst().lastOffset() >= newestOffset) {
+        startListedCopy(listedNames.remove(), gaps);
+      } else if (claimedOffsets.isEmpty()) {
+        startSearch(gaps);
+      } else {
+        return;
+      }
     }
+  }
+
+  private List<OffsetRange> findUnclaimedGaps() {
     List<OffsetRange> gaps = segments.refreshCoverage().findGaps(requiredOffsets);
-    if (gaps.isEmpty() || !peerIds.contains(listing.peerId())) {
-      listing = NO_LISTING;
+    for (OffsetRange claimed : claimedOffsets) {
+      gaps = gaps.stream().flatMap(gap -> gap.subtract(claimed)).toList();
     }
-    if (gaps.isEmpty()) {
-      return;
-    }
-    // A random first source spreads a node's partitions over their peers.
-    int firstIndex =
-        listing.equals(NO_LISTING)
-            ? runtime.random().nextInt(peerIds.size())
-            : peerIds.indexOf(listing.peerId());
+    return gaps;
+  }
+
+  /** Lists peers until one supplies a file. A random first peer spreads a node's partitions. */
+  private void startSearch(List<OffsetRange> gaps) {
     List<Integer> orderedPeerIds = new ArrayList<>(peerIds);
-    Collections.rotate(orderedPeerIds, -firstIndex);
-    running = true;
-    FetchTask task =
+    Collections.rotate(orderedPeerIds, runtime.random().nextInt(peerIds.size()));
+    listedNames.clear();
+    submitFetch(OffsetRange.ALL, gaps, orderedPeerIds, NO_LISTING, this::backOff);
+  }
+
+  /** If the peer has replaced the file since its listing, a new search follows at once. */
+  private void startListedCopy(SegmentName name, List<OffsetRange> gaps) {
+    submitFetch(
+        name.getOffsets(),
+        gaps,
+        List.of(),
+        new FetchTask.Listing(listedPeerId, List.of(name)),
+        _ -> listedNames.clear());
+  }
+
+  private void submitFetch(
+      OffsetRange claimed,
+      List<OffsetRange> gaps,
+      List<Integer> searchedPeerIds,
+      FetchTask.Listing listing,
+      Consumer<Exception> onFailure) {
+    claimedOffsets.add(claimed);
+    tasks.submitTask(
+        executor,
+        workClass,
         new FetchTask(
             segments.getDirectory(),
             runtime.remoteFiles(),
             gaps,
-            orderedPeerIds,
+            searchedPeerIds,
             listing,
-            segments.allocateSequence());
-    tasks.submitTask(executor, workClass, task, this::onFetched, this::onFailure);
+            segments.allocateSequence()),
+        result -> {
+          claimedOffsets.remove(claimed);
+          onFetched(result);
+        },
+        cause -> {
+          claimedOffsets.remove(claimed);
+          onFailure.accept(cause);
+          startFetches();
+        });
   }
 
   private void onFetched(FetchTask.Result result) {
-    running = false;
     failureCount = 0;
     backoffNanos = MIN_BACKOFF_NANOS;
-    listing = result.remainingListing();
+    listedPeerId = result.remainingListing().peerId();
+    listedNames.addAll(result.remainingListing().names());
     segments.addSegment(result.segment());
-    startFetch();
+    startFetches();
   }
 
-  private void onFailure(Exception cause) {
-    running = false;
-    listing = NO_LISTING;
+  private void backOff(Exception cause) {
     retryNanos = runtime.clock().getMonotonicNanos() + backoffNanos;
     backoffNanos = Math.min(backoffNanos * 2, MAX_BACKOFF_NANOS);
     if (++failureCount % FAILURES_PER_WARNING == 0) {

@@ -2,19 +2,17 @@ package io.freshpipe.core.history;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicBoolean;
 
 /**
  * The segments of a partition at one instant. Their files stay until the snapshot is closed, unless
  * the disk runs short of space; reads then fail with an {@link IOException}. Thread-safe.
  */
 public final class HistorySnapshot implements AutoCloseable {
-  private final List<SegmentRange> ranges;
-  private final AtomicBoolean closed = new AtomicBoolean();
+  private final Coverage coverage;
+  private volatile boolean closed;
 
-  HistorySnapshot(List<SegmentRange> ranges) {
-    this.ranges = ranges;
-    ranges.forEach(range -> range.getSegment().pin());
+  HistorySnapshot(Coverage coverage) {
+    this.coverage = coverage;
   }
 
   /**
@@ -24,7 +22,7 @@ public final class HistorySnapshot implements AutoCloseable {
   public List<SegmentRange> getRanges(long afterOffset, long throughOffset) {
     List<SegmentRange> selected = new ArrayList<>();
     long coveredOffset = afterOffset;
-    for (SegmentRange range : ranges) {
+    for (SegmentRange range : coverage.findRanges(new OffsetRange(afterOffset, throughOffset))) {
       if (coveredOffset < throughOffset && range.getOffsets().contains(coveredOffset + 1)) {
         long lastOffset = Math.min(throughOffset, range.getLastOffset());
         selected.add(
@@ -42,14 +40,16 @@ public final class HistorySnapshot implements AutoCloseable {
     return selected;
   }
 
-  List<SegmentRange> getAllRanges() {
-    return ranges;
+  Coverage getCoverage() {
+    return coverage;
+  }
+
+  boolean isClosed() {
+    return closed;
   }
 
   @Override
   public void close() {
-    if (!closed.getAndSet(true)) {
-      ranges.forEach(range -> range.getSegment().unpin());
-    }
+    closed = true;
   }
 }

@@ -10,8 +10,10 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** Lists a partition's segments, and reads the summary of one in each slice. */
+/** Lists a partition's segments. It reads the footers of those that the manifest lacks. */
 final class LoadTask implements SlicedTask<List<Segment>> {
+  private static final int FILES_PER_SLICE = 256;
+
   private final SegmentDirectory directory;
   private final List<Segment> segments = new ArrayList<>();
   private final SegmentManifest.ReadTask manifestTask;
@@ -31,28 +33,30 @@ final class LoadTask implements SlicedTask<List<Segment>> {
     }
     if (files == null) {
       files = directory.getFiles().listFiles(directory.getPath()).iterator();
-    } else {
-      loadSegment(files.next(), manifest);
+    }
+    for (int i = 0; i < FILES_PER_SLICE && files.hasNext(); i++) {
+      FileStore.FileInfo file = files.next();
+      SegmentName name = SegmentName.parse(file.name());
+      if (name == null) {
+        continue;
+      }
+      SegmentManifest.Entry entry = manifest.get(name);
+      if (entry == null || entry.sizeBytes() != file.sizeBytes()) {
+        segments.add(readSegment(file, name));
+        break;
+      }
+      segments.add(new Segment(directory, name, file.sizeBytes(), entry.summary()));
+      segments.getLast().setVerifiedMillis(entry.verifiedMillis());
     }
     return files.hasNext() ? null : segments;
   }
 
-  private void loadSegment(
-      FileStore.FileInfo file, Map<SegmentName, SegmentManifest.Entry> entries) {
-    SegmentName name = SegmentName.parse(file.name());
-    if (name == null) {
-      return;
-    }
-    SegmentSummary summary;
+  private Segment readSegment(FileStore.FileInfo file, SegmentName name) {
     try (FileStore.Reader reader = directory.getFiles().openFile(file.name())) {
-      summary = SegmentFooter.read(reader, name).summary();
+      return new Segment(
+          directory, name, file.sizeBytes(), SegmentFooter.read(reader, name).summary());
     } catch (IOException | MalformedDataException e) {
-      segments.add(Segment.createDamaged(directory, name, file.sizeBytes(), e));
-      return;
+      return Segment.createDamaged(directory, name, file.sizeBytes(), e);
     }
-    Segment segment = new Segment(directory, name, file.sizeBytes(), summary);
-    SegmentManifest.Entry entry = entries.get(name);
-    segment.setVerifiedMillis(entry == null ? 0 : entry.verifiedMillis());
-    segments.add(segment);
   }
 }

@@ -14,14 +14,15 @@ public final class OfflineHistory {
   public static void sealBatches(FileStore files, int partition, List<RecordBatch> batches)
       throws IOException {
     SlicedTask.runToCompletion(
-        new SealTask(
-            new SegmentDirectory(files, partition), batches, 1, Coverage.resolve(List.of())));
+        new SealTask(new SegmentDirectory(files, partition), batches, 1, Coverage.EMPTY));
   }
 
   /** Returns the offsets of the intact segments, in order. */
   public static List<SegmentRange> listRanges(FileStore files, int partition) throws IOException {
-    return Coverage.resolve(
+    return Coverage.EMPTY
+        .reassignOffsets(
+            OffsetRange.ALL,
             SlicedTask.runToCompletion(new LoadTask(new SegmentDirectory(files, partition))))
-        .ranges();
+        .findRanges(OffsetRange.ALL);
   }
 }

@@ -8,6 +8,7 @@ import io.freshpipe.protocol.record.RecordBatch;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
@@ -140,7 +141,7 @@ public final class PartitionHistory {
 
   /** Pins the segments that the preceding call of {@link #covers} judged. */
   public HistorySnapshot pinSnapshot() {
-    return new HistorySnapshot(segments.getCoverage().ranges());
+    return segments.pinSnapshot();
   }
 
   /**
@@ -197,20 +198,11 @@ public final class PartitionHistory {
 
   /** Returns an offset up to which no record has a source time or event time that recent, or 0. */
   public long getRecentAfterOffset(long minTimeMillis) {
-    for (SegmentRange range : segments.refreshCoverage().ranges().reversed()) {
-      if (range.getSegment().getSummary().maxPrefixTime() < minTimeMillis) {
-        return range.getLastOffset();
-      }
-    }
-    return 0;
-  }
-
-  /** Returns the highest event time in any segment, or {@link Long#MIN_VALUE}. */
-  public long getMaxEventTime() {
-    return segments.getSegments().stream()
-        .mapToLong(segment -> segment.getSummary().getMaxEventTime())
-        .max()
-        .orElse(Long.MIN_VALUE);
+    Iterator<SegmentRange> older =
+        segments
+            .refreshCoverage()
+            .searchDescending(bounds -> bounds.minPrefixTime() < minTimeMillis);
+    return older.hasNext() ? older.next().getLastOffset() : 0;
   }
 
   /** Returns the size of all segment files, including superseded ones that are still pinned. */
@@ -220,12 +212,7 @@ public final class PartitionHistory {
 
   /** Returns the number of stored records. It is an upper bound while segments overlap. */
   public long getRecordCount() {
-    long recordCount = 0;
-    for (SegmentRange range : segments.refreshCoverage().ranges()) {
-      long offsetCount = range.getLastOffset() - range.getFirstOffset() + 1;
-      recordCount += Math.min(offsetCount, range.getSegment().getSummary().getRecordCount());
-    }
-    return recordCount;
+    return segments.refreshCoverage().getRecordCount();
   }
 
   /** Returns how many offsets up to the sealed offset of the last tick have no intact segment. */

@@ -5,7 +5,6 @@ import io.freshpipe.protocol.record.RecordTimes;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.Deque;
-import java.util.Iterator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -19,10 +18,11 @@ final class RecentScanTask implements SlicedTask<Long> {
   private final HistorySnapshot snapshot;
   private final long minTimeMillis;
   private final RecentRecordConsumer consumer;
-  private final Iterator<SegmentRange> ranges;
+
   private final Deque<SectionScan> scans = new ArrayDeque<>();
   private final FieldHasher hasher = new FieldHasher();
   private @Nullable SegmentScanner scanner;
+  private boolean isPlanned;
   private long maxOmittedTime;
 
   private record SectionScan(
@@ -36,14 +36,15 @@ final class RecentScanTask implements SlicedTask<Long> {
     this.snapshot = snapshot;
     this.minTimeMillis = minTimeMillis;
     this.consumer = consumer;
-    ranges = snapshot.getAllRanges().iterator();
+
     maxOmittedTime = maxMissingEventTime;
   }
 
   @Override
   public @Nullable Long runSlice() throws IOException {
-    while (ranges.hasNext()) {
-      planScans(ranges.next());
+    if (!isPlanned) {
+      snapshot.getCoverage().findRanges(OffsetRange.ALL).forEach(this::planScans);
+      isPlanned = true;
     }
     SectionScan scan = scans.peek();
     if (scan == null) {

@@ -9,7 +9,7 @@ final class RewritePlanner {
   static final long RECENT_MILLIS = 3 * 60_000;
 
   private static final int MIN_FAN_IN = 8;
-  private static final int MAX_FAN_IN = 16;
+  static final int MAX_FAN_IN = 16;
   private static final long MAX_RECORD_COUNT = 2 << 20;
   private static final long MAX_SEGMENT_BYTES = 128L << 20;
 
@@ -29,12 +29,12 @@ final class RewritePlanner {
   // In an idle partition, scans for recent records count back from the last record, not from now.
   private final long sealedSourceTime;
 
-  RewritePlanner(List<SegmentRange> ranges, RetentionRules rules, long logTimeMillis) {
+  RewritePlanner(
+      List<SegmentRange> ranges, RetentionRules rules, long logTimeMillis, long sealedSourceTime) {
     this.ranges = ranges;
     this.rules = rules;
     this.logTimeMillis = logTimeMillis;
-    sealedSourceTime =
-        ranges.isEmpty() ? 0 : ranges.getLast().getSegment().getSummary().maxSourceTime();
+    this.sealedSourceTime = sealedSourceTime;
     maxSpanMillis = rules.getShortestRetentionMillis() / MIN_SPANS_PER_RETENTION;
   }
 
@@ -110,7 +110,7 @@ final class RewritePlanner {
     return bestEnd;
   }
 
-  private static boolean isRecent(SegmentRange range, long nowMillis) {
+  static boolean isRecent(SegmentRange range, long nowMillis) {
     return range.getSegment().getSummary().maxLiveSourceTime() >= nowMillis - RECENT_MILLIS;
   }
 

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 final class RewriteTask implements SlicedTask<Segment> {
   private final SegmentDirectory directory;
   private final SegmentName name;
-  private final HistorySnapshot inputs;
+  private final List<SegmentRange> inputs;
   private final RetentionRules rules;
   private final TreeSet<Long> remainingSectionIds = new TreeSet<>();
   private final List<SegmentScanner> scanners = new ArrayList<>();
@@ -28,7 +28,8 @@ final class RewriteTask implements SlicedTask<Segment> {
       SegmentDirectory directory, List<SegmentRange> ranges, RetentionRules rules, long sequence) {
     this.directory = directory;
     this.rules = rules;
-    inputs = new HistorySnapshot(ranges);
+    inputs = ranges;
+    inputs.forEach(range -> range.getSegment().pin());
     name =
         new SegmentName(
             ranges.getFirst().getFirstOffset(), ranges.getLast().getLastOffset(), sequence);
@@ -52,8 +53,7 @@ final class RewriteTask implements SlicedTask<Segment> {
     } else if (!writer.runStep()) {
       Long sectionId = remainingSectionIds.pollFirst();
       if (sectionId == null) {
-        long maxPrefixTime =
-            inputs.getAllRanges().getLast().getSegment().getSummary().maxPrefixTime();
+        long maxPrefixTime = inputs.getLast().getSegment().getSummary().maxPrefixTime();
         return writer.publishSegment(maxSourceTime, maxLiveSourceTime, maxPrefixTime);
       }
       startSection(writer, sectionId);
@@ -63,8 +63,8 @@ final class RewriteTask implements SlicedTask<Segment> {
 
   @Override
   public void close() throws IOException {
-    try (inputs;
-        SegmentWriter _ = writer) {
+    inputs.forEach(range -> range.getSegment().unpin());
+    try (SegmentWriter _ = writer) {
       closeScanners();
     }
   }
@@ -92,7 +92,7 @@ final class RewriteTask implements SlicedTask<Segment> {
   }
 
   private Stream<SectionSummary> findSections(long sectionId) {
-    return inputs.getAllRanges().stream()
+    return inputs.stream()
         .flatMap(range -> range.getSegment().getSummary().sections().stream())
         .filter(section -> section.sectionId() == sectionId);
   }
@@ -101,7 +101,7 @@ final class RewriteTask implements SlicedTask<Segment> {
       long sectionId, int[] fieldIndexes, boolean readsEventIds, long minEventTime)
       throws IOException {
     closeScanners();
-    for (SegmentRange range : inputs.getAllRanges()) {
+    for (SegmentRange range : inputs) {
       scanners.add(new SegmentScanner(range, sectionId, fieldIndexes, readsEventIds, minEventTime));
     }
   }

@@ -3,15 +3,14 @@ package io.freshpipe.core.history;
 import io.freshpipe.protocol.ByteWriter;
 import io.freshpipe.protocol.record.RecordTimes;
 import java.util.ArrayList;
-import java.util.BitSet;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Encodes one section into stripes, a block index and a filter. */
+/** Encodes one section into stripes, a block index and filters. */
 final class SectionEncoder {
   private static final int MAX_STRIPE_BLOCKS = 64;
   private static final int MAX_STRIPE_BYTES = 2 << 20;
-  private static final int FILTER_PAGES_PER_STEP = 64;
 
   private final long sectionId;
   private final RetentionRule retention;
@@ -23,21 +22,17 @@ final class SectionEncoder {
   private final List<ByteWriter> stripeColumns = new ArrayList<>();
   private final ByteWriter stripeIndex = new ByteWriter();
   private final ByteWriter index = new ByteWriter();
-  private final List<long[]> eventHashesByBlock = new ArrayList<>();
-  private final BitSet singleKeyBlocks = new BitSet();
+  private final FilterEncoder filterEncoder = new FilterEncoder();
   private int stripeBlockCount;
   private long stripeBytes;
   private long recordCount;
-  private long filterEntryCount;
+
   private long minTime = Long.MAX_VALUE;
   private long maxTime = Long.MIN_VALUE;
   private long maxLiveTime = Long.MIN_VALUE;
   private boolean hasFutureDatedRecords;
   private long indexPosition;
   private int indexLength;
-  private @Nullable EventFilter filter;
-  private int filteredBlockCount;
-  private int writtenFilterPageCount;
 
   SectionEncoder(
       long sectionId, RetentionRule retention, PageEncoder pageEncoder, SegmentOutput output) {
@@ -77,9 +72,9 @@ final class SectionEncoder {
   void encodeBlock() {
     long[] eventHashes = block.copyEventHashes();
     BlockSummary summary = block.finishBlock();
-    singleKeyBlocks.set(eventHashesByBlock.size(), summary.hasSingleKey());
-    eventHashesByBlock.add(eventHashes);
-    filterEntryCount += eventHashes.length * (summary.hasSingleKey() ? 2L : 1L);
+    long[] eventTimes = block.getColumns().get(SegmentFormat.TIME_COLUMN).numbers;
+    filterEncoder.addBlock(
+        eventHashes, Arrays.copyOf(eventTimes, eventHashes.length), summary.hasSingleKey());
     summary.writeTo(stripeIndex);
     List<ColumnBuilder> columns = block.getColumns();
     stripeIndex.writeVarLong(columns.size());
@@ -101,17 +96,12 @@ final class SectionEncoder {
   @Nullable SectionSummary runFinishStep() {
     if (!block.isEmpty()) {
       encodeBlock();
-    } else if (filter == null) {
+    } else if (indexLength == 0) {
       writeIndex();
-      filter = new EventFilter(filterEntryCount);
-    } else if (filteredBlockCount < eventHashesByBlock.size()) {
-      addBlockToFilter(filter, filteredBlockCount++);
+      filterEncoder.selectRanges(minTime, maxTime);
     } else {
-      int endPage = Math.min(filter.getPageCount(), writtenFilterPageCount + FILTER_PAGES_PER_STEP);
-      while (writtenFilterPageCount < endPage) {
-        filter.writePage(writtenFilterPageCount++, output.getBuffer());
-      }
-      return endPage == filter.getPageCount() ? createSummary(filter) : null;
+      List<FilterSummary> filters = filterEncoder.runStep(output);
+      return filters == null ? null : createSummary(filters);
     }
     return null;
   }
@@ -137,17 +127,7 @@ final class SectionEncoder {
     indexLength = pageEncoder.writePage(index, output.getBuffer());
   }
 
-  private void addBlockToFilter(EventFilter target, int blockIndex) {
-    boolean hasSingleKey = singleKeyBlocks.get(blockIndex);
-    for (long eventHash : eventHashesByBlock.get(blockIndex)) {
-      target.addEntry(eventHash, eventHash);
-      if (hasSingleKey) {
-        target.addEntry(eventHash, EventFilter.hashLocation(eventHash, blockIndex));
-      }
-    }
-  }
-
-  private SectionSummary createSummary(EventFilter completeFilter) {
+  private SectionSummary createSummary(List<FilterSummary> filters) {
     return new SectionSummary(
         sectionId,
         recordCount,
@@ -162,12 +142,6 @@ final class SectionEncoder {
         indexLength,
         SegmentFormat.VERSION,
         hasFutureDatedRecords,
-        List.of(
-            new FilterSummary(
-                minTime,
-                maxTime,
-                indexPosition + indexLength,
-                completeFilter.getPageCount(),
-                completeFilter.getPageBytes())));
+        filters);
   }
 }

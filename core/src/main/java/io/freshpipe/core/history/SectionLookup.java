@@ -57,6 +57,10 @@ final class SectionLookup implements Closeable {
     return false;
   }
 
+  boolean hasReadFile() {
+    return file.isOpen();
+  }
+
   @Override
   public void close() throws IOException {
     file.close();
@@ -108,6 +112,10 @@ final class SectionLookup implements Closeable {
       return;
     }
     pageIndex = requiredIndex;
+    if (section.isSparse(filter)) {
+      page = cache.loadSparseFilter(segment, filter, file)[pageIndex];
+      return;
+    }
     byte[] cached = cache.findValue(segment, filter.getPagePosition(pageIndex), byte[].class);
     if (cached != null) {
       page = cached;

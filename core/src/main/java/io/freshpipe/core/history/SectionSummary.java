@@ -29,6 +29,9 @@ record SectionSummary(
     int version,
     boolean hasFutureDatedRecords,
     List<FilterSummary> filters) {
+  private static final int MAX_TINY_FILTER_BYTES = 512;
+  private static final int MAX_SPARSE_FILTER_BYTES = 512 << 10;
+
   static SectionSummary read(ByteReader reader, int version) {
     long sectionId = reader.readVarLong();
     long recordCount = reader.readVarLong();
@@ -103,6 +106,15 @@ record SectionSummary(
         fileVersion,
         hasFutureDatedRecords,
         filters);
+  }
+
+  /** Returns whether {@code filter} has so few of the records that it is read and cached whole. */
+  boolean isSparse(FilterSummary filter) {
+    long totalBytes =
+        filters.getLast().getPagePosition(filters.getLast().pageCount())
+            - filters.getFirst().position();
+    return filter.getSizeBytes()
+        <= Math.clamp(totalBytes / 8, MAX_TINY_FILTER_BYTES, MAX_SPARSE_FILTER_BYTES);
   }
 
   boolean hasSourceTimes() {

@@ -90,10 +90,13 @@ final class Segment {
     if (health == Health.INTACT) {
       LOGGER.warn("History segment {} cannot be read: {}", getPath(), cause.toString());
     }
+    boolean wasIntact = isIntact();
     if (health != Health.CORRUPT) {
       health = cause instanceof MalformedDataException ? Health.CORRUPT : Health.UNREADABLE;
     }
-    directory.signalHealthChange();
+    if (wasIntact) {
+      directory.signalHealthChange();
+    }
   }
 
   /** Records that the whole file has passed its checksum. */

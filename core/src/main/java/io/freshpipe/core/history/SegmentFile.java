@@ -36,6 +36,10 @@ final class SegmentFile implements Closeable {
     }
   }
 
+  boolean isOpen() {
+    return reader != null;
+  }
+
   BlockIndex readIndex(SectionSummary section) throws IOException {
     byte[] page = new byte[section.indexLength()];
     readFully(section.indexPosition(), page, 0, page.length);

@@ -11,6 +11,7 @@ import org.slf4j.LoggerFactory;
 final class SegmentMaintenance {
   private static final Logger LOGGER = LoggerFactory.getLogger(SegmentMaintenance.class);
   private static final long PLANNING_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(2);
+  private static final long PREFETCH_INTERVAL_NANOS = TimeUnit.MINUTES.toNanos(5);
   private static final long RETRY_DELAY_NANOS = TimeUnit.SECONDS.toNanos(5);
 
   /** Fewer segments are loaded and scrubbed quickly enough without a manifest. */
@@ -25,6 +26,7 @@ final class SegmentMaintenance {
   private final NodeRuntime runtime;
   private final TaskGroup tasks;
   private final HistoryResources resources;
+  private final RewriteSearch rewriteSearch = new RewriteSearch();
   private boolean rewriting;
   private boolean rechecking;
   private boolean writingManifest;
@@ -32,6 +34,7 @@ final class SegmentMaintenance {
   private long nextPlanningNanos;
   private long nextDeletionNanos;
   private long nextRecheckNanos;
+  private long nextPrefetchNanos;
   private long manifestChangeCount;
   private int recheckCount;
 
@@ -58,6 +61,10 @@ final class SegmentMaintenance {
     }
     resources.getScrubber().startIfDue(nowNanos, context.logTimeMillis());
     writeManifestIfDue();
+    if (nowNanos >= nextPrefetchNanos
+        && segments.getSegmentCount() >= FilterPrefetchTask.MIN_SEGMENT_COUNT) {
+      startPrefetch();
+    }
   }
 
   boolean isDiskShort() {
@@ -92,12 +99,13 @@ final class SegmentMaintenance {
   private void startRewrite(HistoryContext context) {
     long logTimeMillis = context.logTimeMillis();
     RetentionRules rules = resources.getRetentionRules(context.catalog());
-    RewritePlanner planner =
-        new RewritePlanner(segments.refreshCoverage().ranges(), rules, logTimeMillis);
-    List<SegmentRange> inputs = planner.planRetention(runtime.files().getFreeBytes());
-    if (inputs.isEmpty() && !isDiskShort()) {
-      inputs = planner.planMerge();
-    }
+    List<SegmentRange> inputs =
+        rewriteSearch.findInputs(
+            segments.refreshCoverage(),
+            rules,
+            logTimeMillis,
+            runtime.files().getFreeBytes(),
+            !isDiskShort());
     if (inputs.isEmpty()) {
       return;
     }
@@ -121,7 +129,7 @@ final class SegmentMaintenance {
   /** Verifies a segment that had an I/O error, which may have been transient. */
   private void startRecheck() {
     List<Segment> unreadable =
-        segments.getSegments().stream()
+        segments.getDamagedSegments().stream()
             .filter(segment -> segment.getHealth() == Segment.Health.UNREADABLE)
             .toList();
     if (!unreadable.isEmpty()) {
@@ -135,8 +143,19 @@ final class SegmentMaintenance {
     }
   }
 
+  private void startPrefetch() {
+    nextPrefetchNanos = getNanos() + PREFETCH_INTERVAL_NANOS;
+    // A failed read marks its segment as damaged, which needs no further action here.
+    tasks.submitTask(
+        resources.getExecutor(),
+        WorkClass.MAINTENANCE,
+        new FilterPrefetchTask(segments.pinSnapshot(), resources.getCache()),
+        _ -> {},
+        _ -> {});
+  }
+
   private void writeManifestIfDue() {
-    int segmentCount = segments.getSegments().size();
+    int segmentCount = segments.getSegmentCount();
     if (writingManifest
         || segmentCount < MIN_MANIFEST_SEGMENT_COUNT
         || segments.getChangeCount() - manifestChangeCount
@@ -149,7 +168,7 @@ final class SegmentMaintenance {
     tasks.submitTask(
         resources.getExecutor(),
         WorkClass.MAINTENANCE,
-        new SegmentManifest.WriteTask(segments.getDirectory(), segments.getCoverage().ranges()),
+        new SegmentManifest.WriteTask(segments.getDirectory(), segments.getCoverage()),
         _ -> writingManifest = false,
         cause -> {
           LOGGER.warn(

@@ -79,9 +79,9 @@ final class SegmentManifest {
     private final Iterator<SegmentRange> ranges;
     private FileStore.@Nullable Writer file;
 
-    WriteTask(SegmentDirectory directory, Iterable<SegmentRange> ranges) {
+    WriteTask(SegmentDirectory directory, Coverage coverage) {
       this.directory = directory;
-      this.ranges = ranges.iterator();
+      ranges = coverage.searchDescending(_ -> true);
     }
 
     @Override

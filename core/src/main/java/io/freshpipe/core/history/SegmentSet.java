@@ -1,28 +1,31 @@
 package io.freshpipe.core.history;
 
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
-import java.util.HashSet;
+import java.util.Deque;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A partition's current segments, and the superseded ones that await deletion. Event loop only. */
 final class SegmentSet {
-  private static final Comparator<Segment> ORDER =
-      Comparator.<Segment>comparingLong(segment -> segment.getName().firstOffset())
-          .thenComparingLong(segment -> -segment.getName().sequence());
-
   private final SegmentDirectory directory;
-  private final List<Segment> segments = new ArrayList<>();
-  private final List<Segment> superseded = new ArrayList<>();
-  private Coverage coverage = Coverage.resolve(List.of());
-  private final LinkedHashSet<Segment> verificationOrder = new LinkedHashSet<>();
+  // Least recently verified first.
+  private final LinkedHashSet<Segment> segments = new LinkedHashSet<>();
+  private final List<Segment> damaged = new ArrayList<>();
+  private final Deque<Segment> superseded = new ArrayDeque<>();
+  // Each open snapshot, with the superseded segments that wait for it to be closed.
+  private final Map<HistorySnapshot, List<Segment>> retainedBySnapshot = new LinkedHashMap<>();
+  private Coverage coverage = Coverage.EMPTY;
   private long nextSequence = 1;
+  private long diskBytes;
   private long changeCount;
   private long timeMillis;
 
@@ -42,11 +45,17 @@ final class SegmentSet {
     timeMillis = logTimeMillis;
   }
 
-  /** Adds a file that has just been written or verified. */
+  /** Adds a file that has just been written. It visits only the segments that the file overlaps. */
   void addSegment(Segment segment) {
     segment.setVerifiedMillis(timeMillis);
     changeCount++;
-    addSegments(List.of(segment));
+    OffsetRange offsets = segment.getName().getOffsets();
+    Set<Segment> affected = new LinkedHashSet<>(List.of(segment));
+    refreshCoverage().findRanges(offsets).forEach(range -> affected.add(range.getSegment()));
+    registerSegment(segment);
+    coverage = coverage.reassignOffsets(offsets, affected);
+    affected.addAll(damaged);
+    affected.forEach(this::supersedeIfUnused);
   }
 
   /**
@@ -56,18 +65,19 @@ final class SegmentSet {
     Collections.shuffle(loaded, random);
     loaded.sort(Comparator.comparingLong(Segment::getVerifiedMillis));
     changeCount += loaded.stream().filter(segment -> segment.getVerifiedMillis() == 0).count();
-    addSegments(loaded);
+    loaded.forEach(this::registerSegment);
+    rebuildCoverage();
   }
 
   @Nullable Segment findLeastRecentlyVerified() {
-    return verificationOrder.isEmpty() ? null : verificationOrder.getFirst();
+    return segments.isEmpty() ? null : segments.getFirst();
   }
 
   /** Returns the least recently verified segment, which becomes the most recently verified. */
   Segment rotateLeastRecentlyVerified(long nowMillis) {
-    Segment segment = verificationOrder.getFirst();
+    Segment segment = segments.getFirst();
     segment.setVerifiedMillis(nowMillis);
-    verificationOrder.addLast(segment);
+    segments.addLast(segment);
     changeCount++;
     return segment;
   }
@@ -77,20 +87,10 @@ final class SegmentSet {
     return changeCount;
   }
 
-  private void addSegments(List<Segment> added) {
-    verificationOrder.addAll(added);
-    for (Segment segment : added) {
-      nextSequence = Math.max(nextSequence, segment.getName().sequence() + 1);
-      segments.add(segment);
-    }
-    segments.sort(ORDER);
-    updateCoverage();
-  }
-
   /** Returns the coverage, after applying the damage that other threads have reported. */
   Coverage refreshCoverage() {
     if (directory.consumeHealthChange()) {
-      updateCoverage();
+      rebuildCoverage();
     }
     return coverage;
   }
@@ -100,15 +100,30 @@ final class SegmentSet {
     return coverage;
   }
 
-  List<Segment> getSegments() {
-    return segments;
+  HistorySnapshot pinSnapshot() {
+    releaseSnapshots(HistorySnapshot::isClosed);
+    HistorySnapshot snapshot = new HistorySnapshot(coverage);
+    retainedBySnapshot.put(snapshot, new ArrayList<>());
+    return snapshot;
+  }
+
+  int getSegmentCount() {
+    return segments.size();
+  }
+
+  List<Segment> getDamagedSegments() {
+    refreshCoverage();
+    return damaged;
   }
 
   /** Removes and returns a superseded segment whose file may be deleted, if there is one. */
   @Nullable Segment pollDeletable(boolean ignoresPins) {
-    for (int i = 0; i < superseded.size(); i++) {
-      if (ignoresPins || !superseded.get(i).isPinned()) {
-        return superseded.remove(i);
+    releaseSnapshots(snapshot -> ignoresPins || snapshot.isClosed());
+    for (int remainingCount = superseded.size(); remainingCount > 0; remainingCount--) {
+      Segment segment = superseded.remove();
+      if (ignoresPins || !retainIfPinned(segment)) {
+        diskBytes -= segment.getSizeBytes();
+        return segment;
       }
     }
     return null;
@@ -116,23 +131,55 @@ final class SegmentSet {
 
   void retryDeletion(Segment segment) {
     superseded.add(segment);
+    diskBytes += segment.getSizeBytes();
   }
 
   long getDiskBytes() {
-    return Stream.concat(segments.stream(), superseded.stream())
-        .mapToLong(Segment::getSizeBytes)
-        .sum();
+    return diskBytes;
   }
 
-  private void updateCoverage() {
-    coverage = Coverage.resolve(segments);
-    Set<Segment> used = new HashSet<>();
-    coverage.ranges().forEach(range -> used.add(range.getSegment()));
-    segments.removeIf(
-        segment ->
-            !used.contains(segment)
-                && coverage.covers(segment.getName().getOffsets())
-                && superseded.add(segment)
-                && verificationOrder.remove(segment));
+  private void registerSegment(Segment segment) {
+    nextSequence = Math.max(nextSequence, segment.getName().sequence() + 1);
+    diskBytes += segment.getSizeBytes();
+    segments.add(segment);
+  }
+
+  private void rebuildCoverage() {
+    coverage = Coverage.EMPTY.reassignOffsets(OffsetRange.ALL, segments);
+    Set<Segment> unused = new LinkedHashSet<>(segments);
+    coverage.findRanges(OffsetRange.ALL).forEach(range -> unused.remove(range.getSegment()));
+    damaged.clear();
+    unused.stream().filter(segment -> !segment.isIntact()).forEach(damaged::add);
+    unused.forEach(this::supersedeIfUnused);
+  }
+
+  private void supersedeIfUnused(Segment segment) {
+    if (coverage.covers(segment.getName().getOffsets()) && !coverage.usesSegment(segment)) {
+      segments.remove(segment);
+      damaged.remove(segment);
+      superseded.add(segment);
+    }
+  }
+
+  private boolean retainIfPinned(Segment segment) {
+    for (Map.Entry<HistorySnapshot, List<Segment>> entry : retainedBySnapshot.entrySet()) {
+      if (entry.getKey().getCoverage().usesSegment(segment)) {
+        return entry.getValue().add(segment);
+      }
+    }
+    return segment.isPinned() && superseded.add(segment);
+  }
+
+  private void releaseSnapshots(Predicate<HistorySnapshot> isReleased) {
+    retainedBySnapshot.forEach(
+        (snapshot, retained) -> {
+          if (isReleased.test(snapshot)) {
+            superseded.addAll(retained);
+            retained.clear();
+          }
+        });
+    retainedBySnapshot
+        .entrySet()
+        .removeIf(entry -> entry.getKey().isClosed() && entry.getValue().isEmpty());
   }
 }

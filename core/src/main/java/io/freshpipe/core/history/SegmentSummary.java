@@ -68,6 +68,15 @@ record SegmentSummary(
     return recordCount;
   }
 
+  /** Returns the lowest event time, or {@link Long#MAX_VALUE} if there is no record. */
+  long getMinEventTime() {
+    long minTime = Long.MAX_VALUE;
+    for (SectionSummary section : sections) {
+      minTime = Math.min(minTime, section.minTime());
+    }
+    return minTime;
+  }
+
   /** Returns the highest event time, or {@link Long#MIN_VALUE} if there is no record. */
   long getMaxEventTime() {
     long maxTime = Long.MIN_VALUE;

@@ -107,7 +107,7 @@ class HistoryLookupTest {
     assertThat(scanRecentIds(replica, minTime, yielded)).isEqualTo(minTime + 5);
     assertThat(yielded).containsExactly("a ahead " + (START_MILLIS + 1), "b late " + minTime);
     assertThat(replica.history.getRecentAfterOffset(minTime)).isEqualTo(1);
-    assertThat(replica.history.getMaxEventTime()).isEqualTo(minTime + 5);
+
     assertThat(scanRecentIds(new TestReplica(), minTime, yielded)).isEqualTo(Long.MIN_VALUE);
   }
 

@@ -1,0 +1,78 @@
+package io.freshpipe.core.history;
+
+import io.freshpipe.core.runtime.SlicedTask;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Caches the sparse filters that a late event's lookup would test, on every replica, so that a new
+ * leader's first lookups do not read one from each segment. The newest live segments show how late
+ * events are.
+ */
+final class FilterPrefetchTask implements SlicedTask<Boolean> {
+  /** A lookup reads the filters of fewer segments quickly enough. */
+  static final int MIN_SEGMENT_COUNT = 64;
+
+  private final HistorySnapshot snapshot;
+  private final LookupCache cache;
+  private long remainingBytes;
+  private @Nullable Iterator<SegmentRange> ranges;
+
+  FilterPrefetchTask(HistorySnapshot snapshot, LookupCache cache) {
+    this.snapshot = snapshot;
+    this.cache = cache;
+    remainingBytes = cache.getSparseCapacityBytes();
+  }
+
+  @Override
+  public @Nullable Boolean runSlice() throws IOException {
+    if (ranges == null) {
+      ranges = selectRanges().iterator();
+    }
+    if (!ranges.hasNext() || remainingBytes <= 0) {
+      return true;
+    }
+    Segment segment = ranges.next().getSegment();
+    try (SegmentFile file = new SegmentFile(segment)) {
+      for (SectionSummary section : segment.getSummary().sections()) {
+        for (FilterSummary filter : section.filters()) {
+          if (section.isSparse(filter) && section.maxLiveTime() >= filter.minTime()) {
+            cache.loadSparseFilter(segment, filter, file);
+            remainingBytes -= filter.getSizeBytes();
+          }
+        }
+      }
+    }
+    return null;
+  }
+
+  @Override
+  public void close() {
+    snapshot.close();
+  }
+
+  private List<SegmentRange> selectRanges() {
+    long minTime = findOldestRecentEventTime();
+    List<SegmentRange> selected = new ArrayList<>();
+    snapshot
+        .getCoverage()
+        .searchDescending(bounds -> bounds.maxEventTime() >= minTime)
+        .forEachRemaining(selected::add);
+    return selected.size() > MIN_SEGMENT_COUNT ? selected : List.of();
+  }
+
+  private long findOldestRecentEventTime() {
+    long minTime = Long.MAX_VALUE;
+    Iterator<SegmentRange> newest = snapshot.getCoverage().searchDescending(_ -> true);
+    for (int i = 0; i < RewritePlanner.MAX_FAN_IN && newest.hasNext(); i++) {
+      SegmentSummary summary = newest.next().getSegment().getSummary();
+      if (summary.maxLiveSourceTime() != Long.MIN_VALUE) {
+        minTime = Math.min(minTime, summary.getMinEventTime());
+      }
+    }
+    return minTime;
+  }
+}

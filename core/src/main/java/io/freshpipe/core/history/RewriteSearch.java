@@ -1,0 +1,63 @@
+package io.freshpipe.core.history;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Iterator;
+import java.util.List;
+import java.util.function.Function;
+
+/**
+ * Finds a partition's next rewrite with a constant amount of work. Each call examines the newest
+ * segments, and one window that cycles through the others and stays wherever it finds work.
+ */
+final class RewriteSearch {
+  private static final int WINDOW_RANGE_COUNT = 128;
+
+  private long windowEndOffset = Long.MAX_VALUE;
+
+  /** Returns the adjacent ranges to rewrite, or an empty list. */
+  List<SegmentRange> findInputs(
+      Coverage coverage,
+      RetentionRules rules,
+      long logTimeMillis,
+      long freeBytes,
+      boolean allowsMerge) {
+    Iterator<SegmentRange> newest = coverage.searchDescending(_ -> true);
+    long sealedSourceTime =
+        newest.hasNext() ? newest.next().getSegment().getSummary().maxSourceTime() : 0;
+    Function<List<SegmentRange>, List<SegmentRange>> planRewrite =
+        window -> {
+          RewritePlanner planner =
+              new RewritePlanner(window, rules, logTimeMillis, sealedSourceTime);
+          List<SegmentRange> expired = planner.planRetention(freeBytes);
+          return expired.isEmpty() && allowsMerge ? planner.planMerge() : expired;
+        };
+    List<SegmentRange> window = collectWindow(coverage, windowEndOffset, sealedSourceTime);
+    List<SegmentRange> inputs = planRewrite.apply(window);
+    boolean isNewestWindow = windowEndOffset == Long.MAX_VALUE;
+    if (inputs.isEmpty() || isNewestWindow) {
+      // Windows overlap, so that a merge can start at any range.
+      windowEndOffset =
+          window.size() < WINDOW_RANGE_COUNT
+              ? Long.MAX_VALUE
+              : window.get(RewritePlanner.MAX_FAN_IN).getLastOffset();
+    }
+    return inputs.isEmpty() && !isNewestWindow
+        ? planRewrite.apply(collectWindow(coverage, Long.MAX_VALUE, sealedSourceTime))
+        : inputs;
+  }
+
+  /** Recent ranges cannot be merged, so they do not count toward the window's size. */
+  private static List<SegmentRange> collectWindow(
+      Coverage coverage, long endOffset, long sealedSourceTime) {
+    List<SegmentRange> window = new ArrayList<>();
+    Iterator<SegmentRange> ranges =
+        coverage.searchDescending(bounds -> bounds.firstOffset() <= endOffset);
+    for (int olderCount = 0; olderCount < WINDOW_RANGE_COUNT && ranges.hasNext(); ) {
+      window.add(ranges.next());
+      olderCount += RewritePlanner.isRecent(window.getLast(), sealedSourceTime) ? 0 : 1;
+    }
+    Collections.reverse(window);
+    return window;
+  }
+}
