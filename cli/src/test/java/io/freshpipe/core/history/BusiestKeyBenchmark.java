@@ -3,6 +3,7 @@ package io.freshpipe.core.history;
 import io.freshpipe.bench.cluster.Directories;
 import io.freshpipe.cli.cluster.ClusterOptions;
 import io.freshpipe.cli.cluster.LocalCluster;
+import io.freshpipe.cli.cluster.LocalNode;
 import io.freshpipe.client.FreshpipeClient;
 import io.freshpipe.client.WriteStatus;
 import io.freshpipe.core.freshness.Watermark;
@@ -39,6 +40,8 @@ final class BusiestKeyBenchmark {
   private static final int WARM_UP_SECONDS = 15;
   private static final int MEASURED_SECONDS = 20;
 
+  private record LookupUsage(long readCount, long cpuNanos) {}
+
   private BusiestKeyBenchmark() {}
 
   public static void main(String[] arguments) throws Exception {
@@ -65,7 +68,7 @@ final class BusiestKeyBenchmark {
         System.out.printf(
             "%,d offsets: ready after %.1f s%n",
             logStart.offset(), (System.nanoTime() - startNanos) / 1e9);
-        runProducers(cluster.getNode(1).httpUrl());
+        runProducers(cluster);
         cluster.killAllNodes();
         startNanos = System.nanoTime();
         cluster.startAllNodes();
@@ -95,17 +98,43 @@ final class BusiestKeyBenchmark {
     }
   }
 
-  private static void runProducers(String url) throws InterruptedException {
+  private static void runProducers(LocalCluster cluster) throws IOException, InterruptedException {
+    String url = cluster.getNode(1).httpUrl();
     List<FreshpipeClient> producers =
         Stream.generate(() -> FreshpipeClient.builder().bootstrap(url).connect())
             .limit(PRODUCER_COUNT)
             .toList();
     try {
       measureWrites("warm-up", producers, WARM_UP_SECONDS);
+      LookupUsage before = readLookupUsage(cluster);
       measureWrites("measured", producers, MEASURED_SECONDS);
+      LookupUsage after = readLookupUsage(cluster);
+      System.out.printf(
+          "  lookups: %d reads, %.2f s of CPU%n",
+          after.readCount - before.readCount, (after.cpuNanos - before.cpuNanos) / 1e9);
     } finally {
       producers.forEach(FreshpipeClient::close);
     }
+  }
+
+  /** Sums the counters that Linux keeps for each node's lookup thread. */
+  private static LookupUsage readLookupUsage(LocalCluster cluster) throws IOException {
+    long readCount = 0;
+    long cpuNanos = 0;
+    for (LocalNode node : cluster.getNodes()) {
+      try (Stream<Path> threads = Files.list(Path.of("/proc/" + node.pid() + "/task"))) {
+        for (Path thread : threads.toList()) {
+          if (Files.readString(thread.resolve("comm")).startsWith("live-0")) {
+            readCount +=
+                Long.parseLong(
+                    Files.readAllLines(thread.resolve("io")).get(2).replace("syscr: ", ""));
+            cpuNanos +=
+                Long.parseLong(Files.readString(thread.resolve("schedstat")).split(" ", -1)[0]);
+          }
+        }
+      }
+    }
+    return new LookupUsage(readCount, cpuNanos);
   }
 
   /** Each latency counts from the time at which its event was due. */

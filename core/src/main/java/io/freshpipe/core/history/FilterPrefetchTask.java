@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,15 +17,20 @@ final class FilterPrefetchTask implements SlicedTask<Boolean> {
   /** A lookup reads the filters of fewer segments quickly enough. */
   static final int MIN_SEGMENT_COUNT = 64;
 
+  static final int SHARD_COUNT = 4;
+
   private final HistorySnapshot snapshot;
+  private final int shardIndex;
   private final LookupCache cache;
   private long remainingBytes;
   private @Nullable Iterator<SegmentRange> ranges;
 
-  FilterPrefetchTask(HistorySnapshot snapshot, LookupCache cache) {
+  /** Creates one of {@link #SHARD_COUNT} tasks, which share the segments. */
+  FilterPrefetchTask(HistorySnapshot snapshot, LookupCache cache, int shardIndex) {
+    this.shardIndex = shardIndex;
     this.snapshot = snapshot;
     this.cache = cache;
-    remainingBytes = cache.getSparseCapacityBytes();
+    remainingBytes = cache.getSparseCapacityBytes() / SHARD_COUNT;
   }
 
   @Override
@@ -61,7 +67,11 @@ final class FilterPrefetchTask implements SlicedTask<Boolean> {
         .getCoverage()
         .searchDescending(bounds -> bounds.maxEventTime() >= minTime)
         .forEachRemaining(selected::add);
-    return selected.size() > MIN_SEGMENT_COUNT ? selected : List.of();
+    int count = selected.size() > MIN_SEGMENT_COUNT ? selected.size() : 0;
+    return IntStream.range(0, count)
+        .filter(index -> index % SHARD_COUNT == shardIndex)
+        .mapToObj(selected::get)
+        .toList();
   }
 
   private long findOldestRecentEventTime() {

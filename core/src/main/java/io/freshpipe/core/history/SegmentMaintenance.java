@@ -144,14 +144,14 @@ final class SegmentMaintenance {
   }
 
   private void startPrefetch() {
+    WorkClass workClass = nextPrefetchNanos == 0 ? WorkClass.RECOVERY : WorkClass.MAINTENANCE;
     nextPrefetchNanos = getNanos() + PREFETCH_INTERVAL_NANOS;
-    // A failed read marks its segment as damaged, which needs no further action here.
-    tasks.submitTask(
-        resources.getExecutor(),
-        WorkClass.MAINTENANCE,
-        new FilterPrefetchTask(segments.pinSnapshot(), resources.getCache()),
-        _ -> {},
-        _ -> {});
+    for (int shardIndex = 0; shardIndex < FilterPrefetchTask.SHARD_COUNT; shardIndex++) {
+      FilterPrefetchTask task =
+          new FilterPrefetchTask(segments.pinSnapshot(), resources.getCache(), shardIndex);
+      // A failed read marks its segment as damaged, which needs no further action here.
+      tasks.submitTask(resources.getExecutor(), workClass, task, _ -> {}, _ -> {});
+    }
   }
 
   private void writeManifestIfDue() {

@@ -72,7 +72,7 @@ class HistoryScalingTest {
           replica,
           START_MILLIS + 30 * DAY_MILLIS,
           true,
-          index -> startTime + (index % 3) * 10 * DAY_MILLIS + random.nextLong(DAY_MILLIS / 10));
+          index -> startTime + (index % 3) * 10L * DAY_MILLIS + random.nextLong(DAY_MILLIS / 10));
     }
 
     for (int i = 0; i < 200; i++) {
