@@ -123,7 +123,7 @@ public final class AdminClient implements AutoCloseable {
   }
 
   public void applyYaml(String yaml, long maxRate) throws IOException, InterruptedException {
-    send("POST", "/v1/pipeline" + (maxRate > 0 ? "?max_rate=" + maxRate : ""), yaml);
+    send("POST", "/v1/pipeline?rebuild=true" + (maxRate > 0 ? "&max_rate=" + maxRate : ""), yaml);
   }
 
   public void promoteVersion(String view, int version) throws IOException, InterruptedException {

@@ -18,7 +18,6 @@ import io.freshpipe.core.runtime.SlicedTask;
 import io.freshpipe.protocol.ByteWriter;
 import io.freshpipe.protocol.Partitioner;
 import io.freshpipe.protocol.record.RecordBatch;
-import io.freshpipe.protocol.record.RecordCursor;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
@@ -51,7 +50,6 @@ final class LivePathBenchmark {
   private final List<UpdateBatch> updates =
       Stream.generate(UpdateBatch::new).limit(PARTITION_COUNT).toList();
   private final long[] offsets = new long[PARTITION_COUNT];
-  private final RecordCursor cursor = new RecordCursor();
   private final ByteWriter answer = new ByteWriter();
   private long projectNanos;
   private long applyNanos;
@@ -135,7 +133,10 @@ final class LivePathBenchmark {
     long startNanos = getCpuNanos();
     for (int i = 0; i < PARTITION_COUNT; i++) {
       updates.get(i).clear();
-      projection.projectBatch(batches.get(i), cursor, updates.get(i));
+      RecordBatch batch = batches.get(i);
+      for (long offset = batch.firstOffset() - 1; offset < batch.getLastOffset(); ) {
+        offset = projection.projectRecords(batch, offset, updates.get(i), () -> true);
+      }
     }
     long projectedNanos = getCpuNanos();
     for (int i = 0; i < PARTITION_COUNT; i++) {

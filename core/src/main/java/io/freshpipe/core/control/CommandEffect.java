@@ -274,7 +274,7 @@ record CommandEffect(
     return new CommandEffect(AdminResult.of(Status.OK, message), catalog, List.of());
   }
 
-  private static CommandEffect changeNothing(Status status, String message) {
+  static CommandEffect changeNothing(Status status, String message) {
     return new CommandEffect(AdminResult.of(status, message), null, List.of());
   }
 }

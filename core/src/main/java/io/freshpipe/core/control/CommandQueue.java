@@ -6,6 +6,8 @@ import io.freshpipe.core.control.ControlMessage.AdminRequest;
 import io.freshpipe.core.runtime.TaskExecutor;
 import io.freshpipe.core.runtime.WorkClass;
 import io.freshpipe.protocol.catalog.Catalog;
+import io.freshpipe.protocol.catalog.ViewEntry;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -20,6 +22,7 @@ final class CommandQueue {
   static final long COMMAND_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
 
   private static final long PROPAGATION_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(7);
+  private static final long CATCH_UP_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
   private static final int MAX_PENDING_COUNT = 32;
 
   private final ControlChannel channel;
@@ -70,12 +73,45 @@ final class CommandQueue {
   }
 
   /** Returns the delta of the oldest command that is not committed, or null if none is ready. */
-  @Nullable MetadataDelta createDelta(ClusterMetadata metadata) {
+  @Nullable MetadataDelta createDelta(ClusterMetadata metadata, long nowNanos) {
     for (PendingCommand command : commands.values()) {
       long commandId = command.request.requestId();
-      if (metadata.findOutcome(commandId) == null) {
+      if (metadata.findOutcome(commandId) != null) {
+        continue;
+      }
+      String lag = findPromotionLag(command.request.command(), metadata.catalog());
+      if (lag == null) {
         CommandEffect effect = evaluateCommand(command, metadata);
         return effect == null ? null : effect.toDelta(commandId, metadata.version() + 1);
+      }
+      if (nowNanos - command.receivedNanos > CATCH_UP_TIMEOUT_NANOS) {
+        return CommandEffect.changeNothing(Status.CONFLICT, lag)
+            .toDelta(commandId, metadata.version() + 1);
+      }
+    }
+    return null;
+  }
+
+  /** Returns why a promotion must wait for its version's groups to catch up, or null. */
+  private @Nullable String findPromotionLag(AdminCommand command, Catalog catalog) {
+    ViewEntry view =
+        command instanceof AdminCommand.Promote promote && !promote.force()
+            ? catalog.findView(promote.view(), promote.version())
+            : null;
+    if (view == null) {
+      return null;
+    }
+    List<Integer> groupIds = view.listGroupIds();
+    for (Map.Entry<Integer, IndexedReport> entry : tracker.getReports().entrySet()) {
+      for (NodeReport.Replica replica : entry.getValue().getReport().replicas()) {
+        if (replica.serving() && !Collections.disjoint(replica.laggingGroupIds(), groupIds)) {
+          return "view %s version %d is behind live traffic in partition %d on node %d; try again later, or use cheaper expressions"
+              .formatted(
+                  view.definition().name(),
+                  view.definition().version(),
+                  replica.partition(),
+                  entry.getKey());
+        }
       }
     }
     return null;

@@ -26,6 +26,7 @@ public record NodeReport(
    * @param slowestStage the stage that adds the most to that age
    * @param offset that of its index watermark
    * @param failedEventCounts by group id, the events for which an expression has failed here
+   * @param laggingGroupIds the inactive {@code READY} groups that are not level with the index
    */
   public record Replica(
       int partition,
@@ -39,7 +40,8 @@ public record NodeReport(
       Stage slowestStage,
       long historyBytes,
       long offset,
-      Map<Integer, Long> failedEventCounts) {
+      Map<Integer, Long> failedEventCounts,
+      List<Integer> laggingGroupIds) {
     /** Describes an index copy, which has no history. */
     public Replica(
         int partition,
@@ -63,7 +65,8 @@ public record NodeReport(
           slowestStage,
           0,
           0,
-          Map.of());
+          Map.of(),
+          List.of());
     }
   }
 

@@ -1,24 +1,20 @@
 package io.freshpipe.core.feature;
 
-import io.freshpipe.core.expression.CompiledExpression;
 import io.freshpipe.core.expression.Value;
 import io.freshpipe.core.feature.FeaturePlan.ExtensionPlan;
 import io.freshpipe.core.feature.FeaturePlan.TotalPlan;
 import io.freshpipe.protocol.ByteReader;
 import io.freshpipe.protocol.ByteWriter;
 import io.freshpipe.protocol.catalog.FeatureFunction;
-import io.freshpipe.protocol.record.FieldValues;
 import io.freshpipe.protocol.record.ValueTag;
-import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 
-/** Evaluates a row's features and derived features. It is also the input row of the latter. */
-final class AnswerWriter implements FieldValues {
+/** Evaluates a row's features, for {@link AnswerComposer}. */
+final class AnswerWriter {
   private final ViewProgram program;
   private final BucketPage[] totals;
-  private final Value[] values;
-  private final int[][] derivedInputs;
+  private final Value value = new Value();
   private final BitSet incompleteFeatures = new BitSet();
   private long evaluatedAt;
 
@@ -26,10 +22,6 @@ final class AnswerWriter implements FieldValues {
     this.program = program;
     totals =
         program.totals.stream().map(plan -> plan.layout().createPage()).toArray(BucketPage[]::new);
-    values = new Value[program.features.size() + program.derived.size()];
-    Arrays.setAll(values, _ -> new Value());
-    derivedInputs =
-        program.derived.stream().map(CompiledExpression::getInputIndexes).toArray(int[][]::new);
   }
 
   void writeAnswer(RowState row, long time, ByteWriter output) {
@@ -57,22 +49,12 @@ final class AnswerWriter implements FieldValues {
                 i, (RecentValues) row.openSection(plan.sectionIndex()), plan, capped, output);
         case FeaturePlan.Distinct plan -> {
           DistinctCounter counter = (DistinctCounter) row.openSection(plan.sectionIndex());
-          values[i].setLong(counter.countFrom(plan.window().computeFirstBucket(time)));
+          value.setLong(counter.countFrom(plan.window().computeFirstBucket(time)));
           writeFeature(i, output);
         }
       }
     }
-    for (int i = 0; i < derivedInputs.length; i++) {
-      Value result = values[program.features.size() + i];
-      evaluateDerived(i, result);
-      ValueCodec.writeTagged(program.derived.get(i).getType(), result, output);
-    }
     if (!incompleteFeatures.isEmpty()) {
-      for (int i = 0; i < derivedInputs.length; i++) {
-        incompleteFeatures.set(
-            program.features.size() + i,
-            Arrays.stream(derivedInputs[i]).anyMatch(incompleteFeatures::get));
-      }
       output.writeByte(ValueTag.INCOMPLETE_FEATURES);
       output.writeVarLong(incompleteFeatures.cardinality());
       incompleteFeatures.stream().forEach(output::writeVarLong);
@@ -91,21 +73,19 @@ final class AnswerWriter implements FieldValues {
     long count = total.cells[plan.countColumn()];
     Accumulator accumulator = plan.accumulator();
     if (accumulator == null) {
-      values[index].setLong(count);
+      value.setLong(count);
     } else if (!capped.isEmpty()
         && (count == 0
             || capped.getFirst().rank() <= ((Selection) accumulator).getFirstRank(total))) {
-      ValueCodec.readTagged(new ByteReader(capped.getFirst().taggedValue()), values[index]);
+      ValueCodec.readTagged(new ByteReader(capped.getFirst().taggedValue()), value);
     } else if (plan.function() == FeatureFunction.SUM
         && accumulator instanceof LongSum sum
         && sum.exceedsLongRange(total)) {
-      String name = program.getDefinition().features().get(index).name();
-      values[index].setError("feature " + name + " is outside the 64-bit integer range");
       output.writeByte(ValueTag.BIG_INTEGER);
       output.writeBytes(sum.toBigInteger(total).toByteArray());
       return;
     } else {
-      accumulator.evaluateTotal(plan.function(), total, count, values[index]);
+      accumulator.evaluateTotal(plan.function(), total, count, value);
     }
     writeFeature(index, output);
   }
@@ -122,7 +102,7 @@ final class AnswerWriter implements FieldValues {
       output.writeByte(ValueTag.LIST);
       output.writeVarLong(count);
     } else if (count == 0) {
-      values[index].setNull();
+      value.setNull();
       writeFeature(index, output);
     }
     int recentIndex = 0;
@@ -131,66 +111,15 @@ final class AnswerWriter implements FieldValues {
       if (cappedIndex == capped.size()
           || (recentIndex < recentCount
               && recent.getRank(recentIndex) >= capped.get(cappedIndex).rank())) {
-        recent.loadValue(recentIndex++, values[index]);
+        recent.loadValue(recentIndex++, value);
       } else {
-        ValueCodec.readTagged(
-            new ByteReader(capped.get(cappedIndex++).taggedValue()), values[index]);
+        ValueCodec.readTagged(new ByteReader(capped.get(cappedIndex++).taggedValue()), value);
       }
       writeFeature(index, output);
     }
   }
 
   private void writeFeature(int index, ByteWriter output) {
-    ValueCodec.writeTagged(program.resultTypes.get(index), values[index], output);
-  }
-
-  private void evaluateDerived(int derivedIndex, Value result) {
-    for (int inputIndex : derivedInputs[derivedIndex]) {
-      if (values[inputIndex].isError()) {
-        result.setError(values[inputIndex].getError());
-        return;
-      }
-    }
-    program.derived.get(derivedIndex).evaluate(this, result);
-  }
-
-  @Override
-  public long getTimeMillis() {
-    return evaluatedAt;
-  }
-
-  @Override
-  public boolean isNull(int fieldIndex) {
-    return values[fieldIndex].isNull();
-  }
-
-  @Override
-  public long getLong(int fieldIndex) {
-    return values[fieldIndex].getLong();
-  }
-
-  @Override
-  public double getDouble(int fieldIndex) {
-    return values[fieldIndex].getDouble();
-  }
-
-  @Override
-  public boolean getBoolean(int fieldIndex) {
-    return values[fieldIndex].getBoolean();
-  }
-
-  @Override
-  public byte[] getStringArray(int fieldIndex) {
-    return values[fieldIndex].getStringArray();
-  }
-
-  @Override
-  public int getStringStart(int fieldIndex) {
-    return values[fieldIndex].getStringStart();
-  }
-
-  @Override
-  public int getStringLength(int fieldIndex) {
-    return values[fieldIndex].getStringLength();
+    ValueCodec.writeTagged(program.resultTypes.get(index), value, output);
   }
 }

@@ -5,7 +5,7 @@ import java.util.Arrays;
 
 /** The processor stage: turns events into row updates. Used by one thread at a time. */
 public final class Projector {
-  // A log entry cannot be split, and its computed strings can be many times its own size.
+  // The feed of an index node cannot split a log entry, whose computed strings can be far larger.
   private static final int MAX_BATCH_BYTES = 16 << 20;
   private static final int MAX_STRING_BYTES_IN_FULL_BATCH = 1 << 10;
 

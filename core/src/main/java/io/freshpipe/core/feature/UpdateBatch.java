@@ -7,6 +7,9 @@ import java.util.Arrays;
 
 /** Row updates of one view version, in order. Consecutive updates of one key form a run. */
 public final class UpdateBatch {
+  /** A batch that has reached this size takes no further log entries. */
+  private static final int TARGET_BYTES = 256 * 1024;
+
   private static final int FORMAT_VERSION = 1;
   private static final int MAX_REUSED_BYTES = 256 << 10;
 
@@ -25,6 +28,10 @@ public final class UpdateBatch {
 
   public boolean isEmpty() {
     return updateCount == 0;
+  }
+
+  public boolean isFull() {
+    return bytes.getSize() >= TARGET_BYTES;
   }
 
   public int getUpdateCount() {

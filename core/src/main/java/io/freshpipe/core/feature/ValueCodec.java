@@ -5,7 +5,6 @@ import io.freshpipe.protocol.ByteReader;
 import io.freshpipe.protocol.ByteWriter;
 import io.freshpipe.protocol.catalog.FieldType;
 import io.freshpipe.protocol.record.ValueTag;
-import java.math.BigInteger;
 
 /** Encodes values. The bits of a value are a long, a boolean as 0 or 1, or the bits of a double. */
 final class ValueCodec {
@@ -53,11 +52,10 @@ final class ValueCodec {
         }
         result.setNull();
       }
-      case ValueTag.BIG_INTEGER ->
-          result.setError(
-              "the sum "
-                  + new BigInteger(input.readBytes())
-                  + " is outside the 64-bit integer range");
+      case ValueTag.BIG_INTEGER -> {
+        input.skipBytes(input.readVarInt());
+        result.setError("outside the 64-bit integer range");
+      }
       default -> throw new IllegalArgumentException("a feature has the value tag " + tag);
     }
   }

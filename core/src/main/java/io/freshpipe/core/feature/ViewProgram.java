@@ -1,7 +1,5 @@
 package io.freshpipe.core.feature;
 
-import io.freshpipe.core.expression.CompiledExpression;
-import io.freshpipe.core.expression.ViewScopes;
 import io.freshpipe.protocol.catalog.Catalog;
 import io.freshpipe.protocol.catalog.FieldType;
 import io.freshpipe.protocol.catalog.ViewDefinition;
@@ -13,7 +11,7 @@ import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** A compiled view version. Thread-safe, and immutable apart from its pool of scratch space. */
+/** A compiled feature group. Thread-safe, and immutable apart from its pool of scratch space. */
 public final class ViewProgram {
   /** A section of each row, which the updates of one stream feed up to an age. */
   record SectionPlan(long maxAge, Supplier<RowSection> factory) {}
@@ -24,7 +22,6 @@ public final class ViewProgram {
   final List<FeaturePlan> features;
   final List<FeaturePlan.ExtensionPlan> extensions;
   final List<FieldType> resultTypes;
-  final List<CompiledExpression> derived;
 
   private final ViewDefinition definition;
   // Holds as many workspaces as threads have used the program at once.
@@ -39,7 +36,6 @@ public final class ViewProgram {
     features = List.of(planner.features);
     extensions = List.copyOf(planner.extensions);
     resultTypes = List.of(planner.resultTypes);
-    derived = ViewScopes.compileDerived(definition, resultTypes);
   }
 
   /** Compiles a validated definition against the streams of {@code catalog}. */

@@ -15,7 +15,6 @@ import io.freshpipe.core.view.ViewPrograms;
 import io.freshpipe.protocol.catalog.FeatureGroup;
 import io.freshpipe.protocol.catalog.ViewState;
 import io.freshpipe.protocol.record.RecordBatch;
-import io.freshpipe.protocol.record.RecordCursor;
 import java.util.ArrayDeque;
 import java.util.HashSet;
 import java.util.Set;
@@ -163,14 +162,16 @@ final class Subscription {
       joiner.batches.addAll(log.collectBatches(joiner.offset, mark.index()));
     }
     UpdateBatch updates = host.getUpdatePool().takeBatch();
-    RecordCursor records = new RecordCursor();
     long endOffset = joiner.offset + CATCH_UP_STEP_RECORDS;
-    int inputCount = 0;
-    while (!joiner.batches.isEmpty() && joiner.offset < endOffset) {
-      RecordBatch batch = joiner.batches.removeFirst();
-      inputCount += projection.projectBatch(batch, records, updates);
-      joiner.offset = batch.getLastOffset();
+    long previousCount = projection.getInputCount();
+    while (!joiner.batches.isEmpty() && joiner.offset < endOffset && !updates.isFull()) {
+      RecordBatch batch = joiner.batches.getFirst();
+      joiner.offset = projection.projectRecords(batch, joiner.offset, updates, () -> true);
+      if (joiner.offset == batch.getLastOffset()) {
+        joiner.batches.removeFirst();
+      }
     }
+    int inputCount = (int) (projection.getInputCount() - previousCount);
     boolean isJoined = joiner.offset == mark.getOffset();
     sendPayload(
         new FeedMessage.CatchUp(joiner.viewId, joiner.offset, inputCount, isJoined, updates));

@@ -46,6 +46,7 @@ final class LiveScheduler {
   private final ArrayDeque<Replica> lateReplicas = new ArrayDeque<>();
   private final List<Replica> round = new ArrayList<>();
   private final NodeClock clock;
+  private final DeferredScheduler deferredScheduler;
   private final ParallelRunner runner;
   private final @Nullable BackgroundScheduler sharedQueue;
   // The newest background task when the waiting live work arrived.
@@ -59,6 +60,11 @@ final class LiveScheduler {
     this.runner = runner;
     this.sharedQueue = sharedQueue;
     this.clock = clock;
+    deferredScheduler = new DeferredScheduler(clock);
+  }
+
+  DeferredScheduler getDeferredScheduler() {
+    return deferredScheduler;
   }
 
   void scheduleReplica(Replica replica) {
@@ -89,8 +95,16 @@ final class LiveScheduler {
     long nowNanos = clock.getMonotonicNanos();
     if (canYieldToReads(nowNanos)) {
       runSlice(nowNanos);
-      return hasWork();
+    } else {
+      runBacklog(nowNanos);
     }
+    long endNanos = clock.getMonotonicNanos();
+    // Deferred groups have the same records to fold, so a long cycle gives them a long slice.
+    return deferredScheduler.runSlice(Math.max(SLICE_NANOS, endNanos - nowNanos), endNanos)
+        || hasWork();
+  }
+
+  private void runBacklog(long nowNanos) {
     int extraRecords = (int) Math.min(committedRecordCount, MAX_COMMITTED_CYCLE_RECORDS);
     committedRecordCount = 0;
     int remainingRecords =
@@ -111,7 +125,6 @@ final class LiveScheduler {
       remainingRecords -=
           runRound(lateReplicas.size(), lateReplicas::removeFirst, remainingRecords, nowNanos);
     }
-    return hasWork();
   }
 
   /** Returns whether the waiting work is too small to share, and no watermark is getting old. */
@@ -159,6 +172,7 @@ final class LiveScheduler {
     int totalCount = 0;
     for (Replica replica : round) {
       int recordCount = replica.finishStages(nowNanos);
+      deferredScheduler.scheduleReplica(replica, nowNanos);
       if (recordCount > 0) {
         enqueueReplica(replica);
       }

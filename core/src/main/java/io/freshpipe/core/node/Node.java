@@ -315,6 +315,10 @@ public final class Node {
     return replicaSet;
   }
 
+  LiveScheduler getLiveScheduler() {
+    return liveScheduler;
+  }
+
   ViewManager getViews() {
     return views;
   }
@@ -357,6 +361,7 @@ public final class Node {
             tick.latenessNanos(),
             context.getWal().takeMaxSyncNanos(nowNanos)),
         nowNanos);
+    liveScheduler.getDeferredScheduler().setAllowedWorkers(admission.getAllowedWorkers(), nowNanos);
     context.getLimits().setHasSlack(admission.getAllowedWorkers() > 0);
     // Each tick takes a share of the replicas, so that housekeeping causes no pause.
     for (long count = Math.ceilDiv(replicas.size(), TICKS_PER_HOUSEKEEPING); count > 0; count--) {

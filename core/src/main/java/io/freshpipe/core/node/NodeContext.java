@@ -20,6 +20,7 @@ import io.freshpipe.core.rowstore.RowMemory;
 import io.freshpipe.core.rowstore.RowStoreManager;
 import io.freshpipe.core.runtime.NodeRuntime;
 import io.freshpipe.core.runtime.WorkClass;
+import io.freshpipe.core.serving.AnswerComposers;
 import io.freshpipe.core.serving.UpdateBatchPool;
 import io.freshpipe.core.transport.ClusterClock;
 import io.freshpipe.core.transport.PeerChannel;
@@ -63,6 +64,7 @@ final class NodeContext implements RaftHost, ServingHost {
   private final PeerMetadataVersions peerVersions = new PeerMetadataVersions();
   private final RowStoreManager rowStores;
   private final ByteWriter scratchBuffer = new ByteWriter();
+  private final AnswerComposers composers = new AnswerComposers();
   private final List<RaftGroup> unflushedGroups = new ArrayList<>();
   private final Queue<Runnable> stagedAppends = new ArrayDeque<>();
   private volatile @Nullable ClusterMetadata metadata;
@@ -236,11 +238,16 @@ final class NodeContext implements RaftHost, ServingHost {
   void setMetadata(ClusterMetadata metadata) {
 
     this.metadata = metadata;
+    composers.applyCatalog(metadata.catalog(), scheduler);
   }
 
   @Override
   public IngestStatistics getIngestStatistics() {
     return ingestStatistics;
+  }
+
+  AnswerComposers getComposers() {
+    return composers;
   }
 
   SourceWatermarks getSourceWatermarks() {

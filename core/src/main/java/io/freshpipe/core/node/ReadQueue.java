@@ -1,5 +1,6 @@
 package io.freshpipe.core.node;
 
+import io.freshpipe.core.feature.AnswerComposer;
 import io.freshpipe.core.freshness.SourceWatermarks;
 import io.freshpipe.core.freshness.Watermark;
 import io.freshpipe.core.rowstore.RowStore;
@@ -20,6 +21,7 @@ import java.util.Locale;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Answers a replica's reads from its index, and holds those that must wait for it to advance. */
 final class ReadQueue implements ReadHandler {
@@ -36,7 +38,11 @@ final class ReadQueue implements ReadHandler {
 
   /** A read whose answer needs a proof instant after {@code minProofNanos}. */
   private record PendingRead(
-      Read request, Consumer<Response> reply, long minProofNanos, long deadlineNanos) {}
+      Read request, Consumer<Response> reply, long minProofNanos, long deadlineNanos) {
+    boolean isSatisfiedBy(Watermark watermark) {
+      return watermark.proofNanos() > minProofNanos && watermark.offset() >= request.minOffset();
+    }
+  }
 
   ReadQueue(NodeContext context, ReadSource stages) {
     this.context = context;
@@ -97,8 +103,7 @@ final class ReadQueue implements ReadHandler {
   private boolean tryAnswer(PendingRead read, long nowNanos) {
     Read request = read.request();
     ViewEntry view = context.getCatalog().findView(request.view(), request.version());
-    RowStore rows = view == null ? null : stages.index().findRows(view.definition().id());
-    Watermark watermark = stages.index().getMark().watermark();
+    List<RowStore> groups = view == null ? null : findGroups(view);
 
     if (view == null) {
       fail(
@@ -110,7 +115,7 @@ final class ReadQueue implements ReadHandler {
                   ? ""
                   : " with version " + request.version()));
     } else if (view.state() == ViewState.REPLAYING
-        && rows != null
+        && groups != null
         && context.isReadyStatePending(nowNanos)) {
       if (nowNanos < read.deadlineNanos()) {
         return false;
@@ -134,67 +139,123 @@ final class ReadQueue implements ReadHandler {
               + request.view()
               + " is "
               + view.state());
-    } else if (rows == null || !context.getClusterClock().isTrusted()) {
+    } else if (groups == null || !context.getClusterClock().isTrusted()) {
       fail(
           read,
           ErrorCode.UNAVAILABLE,
           Objects.requireNonNullElse(
               stages.getBlockedReason(), "the replica is still building view " + request.view()));
-    } else if (watermark.proofNanos() > read.minProofNanos()
-        && watermark.offset() >= request.minOffset()) {
-      return tryAnswerFromRows(read, view.definition(), rows, nowNanos);
-    } else if (nowNanos >= read.deadlineNanos()) {
-      String need =
-          watermark.offset() < request.minOffset()
-              ? "the session's offset " + request.minOffset()
-              : "a quorum's confirmation of the latest writes";
-      fail(
-          read,
-          ErrorCode.BEHIND,
-          "the "
-              + findSlowestStage(nowNanos).name().toLowerCase(Locale.ROOT)
-              + " stage of partition "
-              + stages.partition()
-              + " has not reached "
-              + need);
     } else {
-      return false;
+      return tryAnswerFromGroups(read, view.definition(), groups, nowNanos);
     }
     return true;
   }
 
+  /** Returns the rows of the view's groups by ascending id, or null if any is not attached. */
+  private @Nullable List<RowStore> findGroups(ViewEntry view) {
+    AnswerComposer composer = context.getComposers().findComposer(view.definition().id());
+    List<RowStore> groups = new ArrayList<>();
+    for (int groupId : composer == null ? view.listGroupIds() : composer.getGroupIds()) {
+      RowStore rows = stages.index().findRows(groupId);
+      if (rows == null) {
+        return null;
+      }
+      groups.add(rows);
+    }
+    return groups;
+  }
+
+  private Watermark getWatermark(RowStore rows) {
+    return stages.getGroupWatermark(rows.getProgram().getDefinition().id());
+  }
+
+  private boolean tryAnswerFromGroups(
+      PendingRead read, ViewDefinition view, List<RowStore> groups, long nowNanos) {
+    Watermark watermark = getWatermark(groups.getFirst());
+    boolean hasOneOffset = true;
+    for (RowStore rows : groups) {
+      hasOneOffset &= getWatermark(rows).offset() == watermark.offset();
+    }
+    if (hasOneOffset && read.isSatisfiedBy(watermark)) {
+      return tryAnswerFromRows(read, view, groups, watermark, nowNanos);
+    }
+    if (nowNanos < read.deadlineNanos()) {
+      return false;
+    }
+    fail(read, ErrorCode.BEHIND, describeLag(read, view, nowNanos));
+    return true;
+  }
+
+  private String describeLag(PendingRead read, ViewDefinition view, long nowNanos) {
+    Watermark watermark = stages.index().getMark().watermark();
+    if (read.isSatisfiedBy(watermark)) {
+      return "features of version %d of view %s are behind the index of partition %d"
+          .formatted(view.version(), view.name(), stages.partition());
+    }
+    long minOffset = read.request().minOffset();
+    return "the %s stage of partition %d has not reached %s"
+        .formatted(
+            findSlowestStage(nowNanos).name().toLowerCase(Locale.ROOT),
+            stages.partition(),
+            watermark.offset() < minOffset
+                ? "the session's offset " + minOffset
+                : "a quorum's confirmation of the latest writes");
+  }
+
   private boolean tryAnswerFromRows(
-      PendingRead read, ViewDefinition view, RowStore rows, long nowNanos) {
-    if (!rows.prepareRow(read.request().key(), onRowLoaded)) {
+      PendingRead read,
+      ViewDefinition view,
+      List<RowStore> groups,
+      Watermark watermark,
+      long nowNanos) {
+    byte[] key = read.request().key();
+    AnswerComposer composer = context.getComposers().findComposer(view.id());
+    boolean isPrepared = true;
+    long evaluatedAt =
+        Math.max(
+            context.getClusterClock().getTimeMillis(), stages.index().getMark().getSourceTime());
+    for (RowStore rows : groups) {
+      isPrepared &= rows.prepareRow(key, onRowLoaded);
+      evaluatedAt = Math.max(evaluatedAt, rows.getEvictionTime());
+    }
+    if (composer == null || !isPrepared) {
       boolean isExpired = nowNanos - read.deadlineNanos() >= ROW_LOAD_TIMEOUT_NANOS;
       if (isExpired) {
         fail(
             read,
             ErrorCode.UNAVAILABLE,
-            "loading a row of view " + view.name() + " timed out; the disk is slow");
+            isPrepared
+                ? "the node is still compiling view " + view.name()
+                : "loading a row of view " + view.name() + " timed out; the disk is slow");
       }
       return isExpired;
     }
-    long evaluatedAt =
-        Math.max(
-            context.getClusterClock().getTimeMillis(),
-            Math.max(stages.index().getMark().getSourceTime(), rows.getEvictionTime()));
-    ByteWriter features = context.takeScratchBuffer();
-    if (rows.writeFeatures(read.request().key(), evaluatedAt, features)) {
-      read.reply().accept(createAnswer(read.request(), view, evaluatedAt, features, nowNanos));
-    } else {
-      fail(
-          read,
-          ErrorCode.ROW_TOO_LARGE,
-          "the key's row in view %s has exceeded the limit of %d bytes; use a coarser resolution or shorter values, or raise the nodes' heap size"
-              .formatted(view.name(), context.getRowStores().getMemory().getMaxRowBytes()));
+    ByteWriter groupFeatures = context.takeScratchBuffer();
+    for (RowStore rows : groups) {
+      if (!rows.writeFeatures(key, evaluatedAt, groupFeatures)) {
+        fail(
+            read,
+            ErrorCode.ROW_TOO_LARGE,
+            "the key's row in view %s has exceeded the limit of %d bytes; apply a coarser resolution or shorter values with --rebuild, or raise the nodes' heap size"
+                .formatted(view.name(), context.getRowStores().getMemory().getMaxRowBytes()));
+        return true;
+      }
     }
+    ByteWriter features =
+        new ByteWriter(groupFeatures.getSize() + (1 + Double.BYTES) * view.derived().size());
+    composer.writeAnswer(groupFeatures, evaluatedAt, features);
+    read.reply()
+        .accept(createAnswer(read.request(), view, watermark, evaluatedAt, features, nowNanos));
     return true;
   }
 
   private Response createAnswer(
-      Read request, ViewDefinition view, long evaluatedAt, ByteWriter features, long nowNanos) {
-    Watermark watermark = stages.index().getMark().watermark();
+      Read request,
+      ViewDefinition view,
+      Watermark watermark,
+      long evaluatedAt,
+      ByteWriter features,
+      long nowNanos) {
     long boundNanos = watermark.computeBoundNanos(nowNanos);
     SourceWatermarks.OldestSource oldestSource =
         context

@@ -6,6 +6,7 @@ import io.freshpipe.core.freshness.Watermark;
 import io.freshpipe.core.history.PartitionHistory;
 import io.freshpipe.core.indexnode.FeedService;
 import io.freshpipe.core.partition.PartitionLog;
+import io.freshpipe.core.processor.LiveGroups;
 import io.freshpipe.core.processor.Processor;
 import io.freshpipe.core.raft.GroupStorage;
 import io.freshpipe.core.raft.RaftGroup;
@@ -52,7 +53,13 @@ final class Replica implements PartitionLog.Downstream {
     processor = new Processor(log, context.getUpdatePool());
     index = new Index(log.getMark(), context.getUpdatePool());
     scheduledOffset = log.getMark().getOffset();
-    stages = new PartitionStages(partition, log, processor, index);
+    stages =
+        new PartitionStages(
+            partition,
+            log,
+            processor,
+            index,
+            new LiveGroups(log, processor, index, context.getUpdatePool()));
     reads = new ReadQueue(context, stages);
     views.addPartition(stages);
     feeds.addPartition(stages, this::onLogAdvanced);
@@ -64,6 +71,10 @@ final class Replica implements PartitionLog.Downstream {
 
   RaftGroup getGroup() {
     return log.getGroup();
+  }
+
+  LiveGroups getLiveGroups() {
+    return stages.groups();
   }
 
   ReadQueue getReads() {
@@ -100,7 +111,9 @@ final class Replica implements PartitionLog.Downstream {
 
   @Override
   public long getProcessedIndex() {
-    return Math.min(index.getMark().index(), feeds.getConsumedIndex(partition));
+    return Math.min(
+        getLiveGroups().getProcessedIndex(context.getNowNanos()),
+        feeds.getConsumedIndex(partition));
   }
 
   @Override
@@ -173,6 +186,7 @@ final class Replica implements PartitionLog.Downstream {
 
   void onTick(long nowNanos) {
     log.onTick(nowNanos);
+    liveScheduler.getDeferredScheduler().scheduleReplica(this, nowNanos);
     if (index.getMark().equals(log.getMark())) {
       caughtUpNanos = nowNanos;
     } else {
@@ -223,7 +237,8 @@ final class Replica implements PartitionLog.Downstream {
         reads.findSlowestStage(nowNanos),
         log.getHistory().getDiskBytes(),
         getIndexWatermark().offset(),
-        processor.collectFailedEventCounts());
+        getLiveGroups().collectFailedEventCounts(),
+        views.listLaggingGroupIds(partition));
   }
 
   NodeMetrics.Partition collectMetrics() {

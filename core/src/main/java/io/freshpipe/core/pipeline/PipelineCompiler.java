@@ -5,6 +5,7 @@ import io.freshpipe.protocol.ByteWriter;
 import io.freshpipe.protocol.catalog.Catalog;
 import io.freshpipe.protocol.catalog.Catalog.DroppedVersion;
 import io.freshpipe.protocol.catalog.CatalogCodec;
+import io.freshpipe.protocol.catalog.FeatureGroup;
 import io.freshpipe.protocol.catalog.StreamSchema;
 import io.freshpipe.protocol.catalog.ViewDefinition;
 import io.freshpipe.protocol.catalog.ViewDefinition.Feature;
@@ -30,6 +31,7 @@ public final class PipelineCompiler {
   private final Diagnostics diagnostics = new Diagnostics();
   private final List<StreamSchema> streams;
   private final List<ViewEntry> views;
+  private final List<FeatureGroup> groups;
   private final List<Integer> viewIds = new ArrayList<>();
   private final List<String> changes = new ArrayList<>();
   private final Catalog original;
@@ -41,6 +43,7 @@ public final class PipelineCompiler {
     this.options = options;
     streams = new ArrayList<>(original.streams());
     views = new ArrayList<>(original.views());
+    groups = new ArrayList<>(original.groups());
     nextViewId = original.nextViewId();
   }
 
@@ -98,7 +101,7 @@ public final class PipelineCompiler {
         List.copyOf(views),
         nextViewId,
         original.nextStreamId(),
-        original.groups(),
+        groups,
         original.droppedVersions());
   }
 
@@ -145,14 +148,14 @@ public final class PipelineCompiler {
     ViewEntry existing = catalog.findView(view.name(), view.version());
     if (existing == null) {
       requireUnreserved(value, view);
-      views.add(startReplay(view, active == null));
       changes.add("added " + label);
+      views.add(startReplay(view, active == null));
       return;
     }
     requireUnchanged(value, existing.definition(), view);
     if (existing.state() == ViewState.FAILED) {
-      views.set(views.indexOf(existing), startReplay(view, existing.active()));
       changes.add("restarted the failed replay of " + label);
+      views.set(views.indexOf(existing), startReplay(view, existing.active()));
       return;
     }
     viewIds.add(existing.definition().id());
@@ -167,8 +170,18 @@ public final class PipelineCompiler {
 
   private ViewEntry startReplay(ViewDefinition view, boolean active) {
     viewIds.add(nextViewId++);
-    ViewDefinition definition = MinEventTimes.assignTimes(view, buildCatalog());
-    return new ViewEntry(definition, ViewState.REPLAYING, active, options.maxReplayRate(), null);
+    Catalog catalog = buildCatalog();
+    ViewDefinition definition = MinEventTimes.assignTimes(view, catalog);
+    GroupPlanner planner = new GroupPlanner(definition, catalog, options.rebuild());
+    ViewDefinition group = planner.createGroup();
+    ViewState state = group.features().isEmpty() ? ViewState.READY : ViewState.REPLAYING;
+    groups.add(new FeatureGroup(group, state, active, options.maxReplayRate()));
+    if (!active) {
+      changes.add(
+          "view " + view.name() + " version " + view.version() + " " + planner.describePlan());
+    }
+    return new ViewEntry(
+        definition, state, active, options.maxReplayRate(), null, planner.listLocations());
   }
 
   private void requireUnchanged(YamlValue value, ViewDefinition existing, ViewDefinition view) {

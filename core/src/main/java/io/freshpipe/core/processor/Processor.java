@@ -10,10 +10,8 @@ import io.freshpipe.protocol.record.RecordBatch;
 import io.freshpipe.protocol.record.RecordCursor;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.function.Supplier;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,6 +20,9 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Processor {
   public static final int TARGET_BATCH_RECORDS = 256;
+
+  /** One entry's updates can be far larger than the entry, if a group computes strings. */
+  private static final int MAX_GROUP_BATCH_BYTES = 1 << 20;
 
   private final PartitionLog log;
   private final Supplier<IndexedWatermark> upstream;
@@ -33,6 +34,13 @@ public final class Processor {
   // The log's mark that the processor is working toward. Its proof applies only on arrival.
   private IndexedWatermark target;
   private long batchCount;
+  private @Nullable OverflowHandler overflowHandler;
+
+  /** Takes over a group that the processor has detached, because its updates are too large. */
+  interface OverflowHandler {
+    /** The group's updates through {@code mark} are in earlier batches. */
+    void onOverflow(int groupId, IndexedWatermark mark, long nowNanos);
+  }
 
   public Processor(PartitionLog log, UpdateBatchPool pool) {
     this(log, log::getMark, pool);
@@ -56,19 +64,16 @@ public final class Processor {
     return gate;
   }
 
+  void setOverflowHandler(OverflowHandler handler) {
+    overflowHandler = handler;
+  }
+
   public void attachView(ViewProjection projection) {
     projections.add(projection);
   }
 
   public void detachView(int viewId) {
     projections.removeIf(projection -> projection.getViewId() == viewId);
-  }
-
-  /** Returns each nonzero {@link ViewProjection#getFailedEventCount}, by group id. */
-  public Map<Integer, Long> collectFailedEventCounts() {
-    return projections.stream()
-        .filter(projection -> projection.getFailedEventCount() > 0)
-        .collect(Collectors.toMap(ViewProjection::getViewId, ViewProjection::getFailedEventCount));
   }
 
   /** Continues from {@code newMark}, after the entries before it have left the log. */
@@ -88,10 +93,12 @@ public final class Processor {
     }
     @Nullable UpdateBatch[] updates = new UpdateBatch[projections.size()];
     int recordCount = 0;
-    while (mark.index() < target.index() && recordCount < TARGET_BATCH_RECORDS) {
+    IndexedWatermark startMark = mark;
+    boolean isFull = false;
+    while (mark.index() < target.index() && recordCount < TARGET_BATCH_RECORDS && !isFull) {
       RecordBatch batch = log.getBatch(mark.index() + 1);
       if (batch != null) {
-        projectBatch(batch, updates);
+        isFull = projectBatch(batch, updates);
         recordCount += batch.recordCount();
       }
       mark = mark.advance(batch);
@@ -100,29 +107,42 @@ public final class Processor {
       mark = target;
     }
     List<IndexBatch.ViewUpdates> views = new ArrayList<>();
-    for (int i = 0; i < updates.length; i++) {
+    for (int i = updates.length - 1; i >= 0; i--) {
       UpdateBatch viewUpdates = updates[i];
-      if (viewUpdates != null) {
+      if (hasOverflowed(viewUpdates)) {
+        Objects.requireNonNull(overflowHandler)
+            .onOverflow(projections.remove(i).getViewId(), startMark, nowNanos);
+      } else if (viewUpdates != null) {
         views.add(new IndexBatch.ViewUpdates(projections.get(i).getViewId(), viewUpdates));
       }
     }
     return new IndexBatch(++batchCount, mark, recordCount, views);
   }
 
-  private void projectBatch(RecordBatch batch, @Nullable UpdateBatch[] updates) {
+  private boolean hasOverflowed(@Nullable UpdateBatch updates) {
+    return overflowHandler != null
+        && updates != null
+        && updates.getByteCount() > MAX_GROUP_BATCH_BYTES;
+  }
+
+  /** Returns whether any of {@code updates} is now full. */
+  private boolean projectBatch(RecordBatch batch, @Nullable UpdateBatch[] updates) {
+    boolean isFull = false;
     batch.resetCursor(cursor);
     for (long offset = batch.firstOffset(); cursor.next(); offset++) {
       for (int i = 0; i < updates.length; i++) {
         ViewProjection projection = projections.get(i);
-        if (projection.isInput(cursor)) {
+        if (projection.isInput(cursor) && !hasOverflowed(updates[i])) {
           UpdateBatch viewUpdates = updates[i];
           if (viewUpdates == null) {
             viewUpdates = pool.takeBatch();
             updates[i] = viewUpdates;
           }
           projection.projectRecord(cursor, offset, batch.backfill(), viewUpdates);
+          isFull |= viewUpdates.isFull();
         }
       }
     }
+    return isFull;
   }
 }

@@ -7,13 +7,18 @@ import io.freshpipe.protocol.record.RecordBatch;
 import io.freshpipe.protocol.record.RecordCursor;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.function.BooleanSupplier;
 
-/** Turns the log's records into one view version's row updates. One thread at a time uses it. */
+/** Turns the log's records into one feature group's row updates. One thread at a time uses it. */
 public final class ViewProjection {
   private final ViewProgram program;
   private final Projector projector;
   private final int entityId;
   private final BitSet streamIds = new BitSet();
+  private final RecordCursor cursor = new RecordCursor();
+  // The offset of the record at the cursor.
+  private long cursorOffset;
+  private long inputCount;
   private long replayFailureCount;
 
   public ViewProjection(ViewProgram program) {
@@ -58,16 +63,30 @@ public final class ViewProjection {
         output);
   }
 
-  /** Projects the view's inputs in a batch, and returns their number. */
-  public int projectBatch(RecordBatch batch, RecordCursor cursor, UpdateBatch output) {
-    int inputCount = 0;
-    batch.resetCursor(cursor);
-    for (long offset = batch.firstOffset(); cursor.next(); offset++) {
-      if (isInput(cursor)) {
-        projectRecord(cursor, offset, batch.backfill(), output);
+  /** Returns the number of inputs that {@link #projectRecords} has projected. */
+  public long getInputCount() {
+    return inputCount;
+  }
+
+  /**
+   * Projects at least one record of a committed batch after {@code afterOffset}, and more while
+   * {@code output} is not full and {@code canContinue} allows. Returns the offset of the last.
+   */
+  public long projectRecords(
+      RecordBatch batch, long afterOffset, UpdateBatch output, BooleanSupplier canContinue) {
+    if (afterOffset < batch.firstOffset() || cursorOffset != afterOffset) {
+      batch.resetCursor(cursor);
+      cursorOffset = batch.firstOffset() - 1;
+    }
+    while (cursor.next()) {
+      if (++cursorOffset > afterOffset && isInput(cursor)) {
+        projectRecord(cursor, cursorOffset, batch.backfill(), output);
         inputCount++;
+        if (output.isFull() || !canContinue.getAsBoolean()) {
+          break;
+        }
       }
     }
-    return inputCount;
+    return cursorOffset;
   }
 }

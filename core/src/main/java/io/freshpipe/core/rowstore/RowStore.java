@@ -32,8 +32,8 @@ public interface RowStore {
   RowState openRow(byte[] key, RowWorkspace workspace);
 
   /**
-   * Writes one {@link ValueTag} value for each feature of a prepared row, then for each derived
-   * feature. Returns false instead if the row {@link RowState#isOversized is oversized}.
+   * Writes one {@link ValueTag} value for each feature of a prepared row. Returns false instead if
+   * the row {@link RowState#isOversized is oversized}.
    *
    * @param evaluatedAt at least {@link #getEvictionTime}
    */

@@ -16,6 +16,11 @@ public interface ReadSource {
 
   Watermark getProcessorWatermark();
 
+  /** Returns the watermark of an attached group, which may be behind the index's. */
+  default Watermark getGroupWatermark(int groupId) {
+    return index().getMark().watermark();
+  }
+
   /** Starts a quorum round, so that the proof instant soon passes the present. */
   void requestProof();
 

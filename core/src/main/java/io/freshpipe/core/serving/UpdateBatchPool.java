@@ -14,7 +14,7 @@ public final class UpdateBatchPool {
   }
 
   public synchronized void returnBatch(UpdateBatch batch) {
-    if (freeBatches.size() < MAX_FREE_COUNT) {
+    if (freeBatches.size() < MAX_FREE_COUNT && !batch.isFull()) {
       batch.clear();
       freeBatches.addLast(batch);
     }

@@ -34,6 +34,7 @@ final class BuildTask implements SlicedTask<ViewBuild> {
   private final ArrayDeque<SegmentRange> ranges;
   private final Iterator<RecordBatch> batches;
   private final boolean rewritesBase;
+  private @Nullable RecordBatch unfinishedBatch;
   private @Nullable MergedFold fold;
   private @Nullable RowSink chainSink;
   private @Nullable BaseRewriter rewriter;
@@ -112,7 +113,7 @@ final class BuildTask implements SlicedTask<ViewBuild> {
       continueRewrite();
     } else if (hasHistory || exceedsChainLimit(false)) {
       startMerge();
-    } else if (batches.hasNext()) {
+    } else if (unfinishedBatch != null || batches.hasNext()) {
       chainBatches();
     } else if (!rows.getBase().isDurable()
         || (plan.endsWithBase() && rows.getChainBytes() > 0 && hasFreeSpace())) {
@@ -189,10 +190,11 @@ final class BuildTask implements SlicedTask<ViewBuild> {
     // Records in arrival order cost several times as much as records sorted by key.
     int remainingCount = job.getSliceRecordCount() / 2;
     do {
-      RecordBatch batch = batches.next();
+      RecordBatch batch = unfinishedBatch == null ? batches.next() : unfinishedBatch;
       remainingCount -= batch.recordCount();
       chargeRecords(build.foldBatch(batch, plan.evictionTime()));
-    } while (remainingCount > 0 && batches.hasNext());
+      unfinishedBatch = build.getOffset() < batch.getLastOffset() ? batch : null;
+    } while (unfinishedBatch == null && remainingCount > 0 && batches.hasNext());
   }
 
   private void startMerge() {

@@ -2,13 +2,15 @@ package io.freshpipe.core.view;
 
 import io.freshpipe.core.freshness.Watermark;
 import io.freshpipe.core.partition.PartitionLog;
+import io.freshpipe.core.processor.LiveGroups;
 import io.freshpipe.core.processor.Processor;
 import io.freshpipe.core.serving.Index;
 import io.freshpipe.core.serving.ReadSource;
 import org.jspecify.annotations.Nullable;
 
-/** The stages of one replica, which a view version joins once it is built. */
-public record PartitionStages(int partition, PartitionLog log, Processor processor, Index index)
+/** The stages of one replica, which a feature group joins once it is built. */
+public record PartitionStages(
+    int partition, PartitionLog log, Processor processor, Index index, LiveGroups groups)
     implements ReadSource {
   @Override
   public Watermark getLogWatermark() {
@@ -18,6 +20,11 @@ public record PartitionStages(int partition, PartitionLog log, Processor process
   @Override
   public Watermark getProcessorWatermark() {
     return processor.getMark().watermark();
+  }
+
+  @Override
+  public Watermark getGroupWatermark(int groupId) {
+    return groups.getWatermark(groupId);
   }
 
   @Override

@@ -32,6 +32,7 @@ final class ReplayJob implements JobThrottle {
   private final Map<Integer, Integer> copyCountsByPeer = new HashMap<>();
   private double inputShare;
   private boolean isActive;
+  private boolean hasLagged;
   private int activeBuildCount;
   private int sharedFoldCount;
   private long measuredRecordCount;
@@ -70,6 +71,20 @@ final class ReplayJob implements JobThrottle {
 
   void setActive(boolean isActive) {
     this.isActive = isActive;
+    hasLagged &= !isActive;
+  }
+
+  /** Records that the rows fell behind the log's memory. */
+  void recordLag() {
+    hasLagged = !isActive;
+  }
+
+  /**
+   * Returns whether a replica needs the rows to count as serving. An inactive group that could not
+   * keep up is not needed, and catches up on slack.
+   */
+  boolean isRequired() {
+    return state == ViewState.READY && !hasLagged;
   }
 
   boolean isPaused() {
@@ -85,9 +100,9 @@ final class ReplayJob implements JobThrottle {
     return maxRecordsPerSecond > 0 && state != ViewState.READY;
   }
 
-  /** Rebuilding a {@code READY} version is recovery, which live reads wait for. */
+  /** Rebuilding a required group is recovery, which live reads wait for. */
   WorkClass getWorkClass() {
-    return state == ViewState.READY ? WorkClass.RECOVERY : WorkClass.REPLAY;
+    return isRequired() ? WorkClass.RECOVERY : WorkClass.REPLAY;
   }
 
   /** Takes no lock, since the event loop must not wait for a descheduled worker. */

@@ -5,7 +5,6 @@ import io.freshpipe.core.processor.ViewProjection;
 import io.freshpipe.core.rowstore.LayeredRows;
 import io.freshpipe.core.rowstore.RowBase;
 import io.freshpipe.protocol.record.RecordBatch;
-import io.freshpipe.protocol.record.RecordCursor;
 
 /**
  * One program's rows in one partition while they are off the live path: the fold of the log up to
@@ -15,7 +14,6 @@ final class ViewBuild implements AutoCloseable {
   private final ViewProjection projection;
   private final LayeredRows rows;
   private final UpdateBatch updates = new UpdateBatch();
-  private final RecordCursor cursor = new RecordCursor();
   private long offset;
   private boolean hasOverflowedChains;
   private volatile Progress progress = Progress.NONE;
@@ -86,18 +84,22 @@ final class ViewBuild implements AutoCloseable {
     hasOverflowedChains = true;
   }
 
-  /** Appends the batch that follows the offset to the chains, and returns its number of inputs. */
+  /**
+   * Appends the records of {@code batch} that follow the offset to the chains, or only the first
+   * ones if their updates are large. Returns the number of inputs among them.
+   */
   int foldBatch(RecordBatch batch, long evictionTime) {
-    if (batch.firstOffset() != offset + 1) {
+    if (batch.firstOffset() > offset + 1 || batch.getLastOffset() <= offset) {
       throw new IllegalStateException(
           "batch at offset " + batch.firstOffset() + " does not follow offset " + offset);
     }
     projection.getProjector().setEvictionTime(evictionTime);
-    int inputCount = projection.projectBatch(batch, cursor, updates);
+    long previousCount = projection.getInputCount();
+    offset = projection.projectRecords(batch, offset, updates, () -> true);
+    int inputCount = (int) (projection.getInputCount() - previousCount);
     rows.applyUpdates(updates, evictionTime);
     rows.addFoldedCount(inputCount - updates.getUpdateCount());
     updates.clear();
-    offset = batch.getLastOffset();
     return inputCount;
   }
 

@@ -159,14 +159,26 @@ public final class ViewManager {
     views.values().forEach(view -> getReplica(view, partition).leaveLivePath());
   }
 
-  /** Returns whether a partition has every {@code READY} version on its live path. */
+  /**
+   * Returns whether a partition has every {@linkplain ReplayJob#isRequired required} group on its
+   * live path.
+   */
   public boolean isServing(int partition) {
     for (LocalView view : views.values()) {
-      if (view.job().getState() == ViewState.READY && !getReplica(view, partition).isAttached()) {
+      if (view.job().isRequired() && !getReplica(view, partition).isAttached()) {
         return false;
       }
     }
     return true;
+  }
+
+  /** Returns a partition's inactive {@code READY} groups that cannot give fresh answers. */
+  public List<Integer> listLaggingGroupIds(int partition) {
+    return views.values().stream()
+        .filter(view -> view.job().getState() == ViewState.READY && !view.job().isActive())
+        .filter(view -> !getReplica(view, partition).isCaughtUp())
+        .map(view -> view.job().getViewId())
+        .toList();
   }
 
   /** Returns how many input records of a version this node has folded in the background. */
@@ -240,6 +252,9 @@ public final class ViewManager {
     }
     if (job.getActiveBuildCount() > 0) {
       return job.isCapped() ? "the rate cap" : null;
+    }
+    if (view.replicas().values().stream().allMatch(ViewReplica::isAttached)) {
+      return "the new features are behind live traffic";
     }
     if (job.hasCopies()) {
       return "copying bases from other replicas";

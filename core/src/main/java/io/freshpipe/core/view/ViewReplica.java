@@ -1,7 +1,6 @@
 package io.freshpipe.core.view;
 
 import io.freshpipe.core.control.NodeReport;
-import io.freshpipe.core.freshness.IndexedWatermark;
 import io.freshpipe.core.partition.PartitionHost;
 import io.freshpipe.core.partition.PartitionLog;
 import io.freshpipe.core.rowstore.LiveRows;
@@ -23,11 +22,10 @@ import org.slf4j.LoggerFactory;
  * Unlocated ─► Locating ─► Waiting ─► Building ◄─► Built ─► Live
  * </pre>
  *
- * <p>{@link BuildTask}s run until only a few records separate the rows from the index. Those are
- * folded on the event loop, and the rows attach at exactly the index's offset. They are private
- * until then, so a replay cannot overwrite a live value. During a replay, {@link SharedBuild} may
- * supply the base from another replica. Any failure leads back to {@code Unlocated}, and so to the
- * newest base on disk.
+ * <p>{@link BuildTask}s run until only a few records separate the rows from the index. The rows
+ * then attach, and fold the rest as a deferred group. They are private until then, so a replay
+ * cannot overwrite a live value. During a replay, {@link SharedBuild} may supply the base from
+ * another replica. Any failure leads back to {@code Unlocated}, and so to the newest base on disk.
  */
 final class ViewReplica implements LiveRows.Owner {
   private static final Logger LOGGER = LoggerFactory.getLogger(ViewReplica.class);
@@ -95,7 +93,7 @@ final class ViewReplica implements LiveRows.Owner {
 
   @Override
   public long getAppliedOffset() {
-    return stages.index().getMark().getOffset();
+    return stages.getGroupWatermark(job.getViewId()).offset();
   }
 
   @Override
@@ -115,6 +113,10 @@ final class ViewReplica implements LiveRows.Owner {
 
   boolean isAttached() {
     return state instanceof Live;
+  }
+
+  boolean isCaughtUp() {
+    return isAttached() && !stages.groups().isLagging(job.getViewId(), host.getNowNanos());
   }
 
   @Nullable LiveRows findLiveRows() {
@@ -147,7 +149,8 @@ final class ViewReplica implements LiveRows.Owner {
   NodeReport.ViewPartition createReport() {
     long foldedCount = getProgress().foldedCount();
     if (isAttached()) {
-      return new NodeReport.ViewPartition(stages.partition(), true, foldedCount, foldedCount);
+      return new NodeReport.ViewPartition(
+          stages.partition(), isCaughtUp(), foldedCount, foldedCount);
     }
     long suppliedCount = sharing.getSuppliedCount();
     // The status shows the highest total of any replica, so an upper bound would distort it.
@@ -324,20 +327,23 @@ final class ViewReplica implements LiveRows.Owner {
   }
 
   private void joinLivePath(ViewBuild build) {
-    IndexedWatermark indexMark = stages.index().getMark();
-    log.collectBatches(build.getOffset(), indexMark.index())
-        .forEach(batch -> build.foldBatch(batch, indexMark.getSourceTime()));
-    if (build.getOffset() != indexMark.getOffset()) {
-      throw new IllegalStateException(
-          "partition %d: view %d is at offset %d, but the index at %d"
-              .formatted(
-                  stages.partition(), job.getViewId(), build.getOffset(), indexMark.getOffset()));
-    }
     LiveRows rows = host.getRowStores().addStore(build.getRows(), this);
     stages.index().attachRows(job.getViewId(), rows);
-    stages.processor().attachView(build.getProjection());
+    stages
+        .groups()
+        .attachGroup(
+            build.getProjection(),
+            build.getOffset(),
+            job::isActive,
+            this::onLogCompacted,
+            host.getNowNanos());
     sharing.cancelCopy();
     setState(new Live(rows, build.getRows().getFoldedCount()));
+  }
+
+  private void onLogCompacted() {
+    job.recordLag();
+    leaveLivePath();
   }
 
   /** Gives up a fold that a peer has overtaken, and starts a copy that is due. */
@@ -431,7 +437,7 @@ final class ViewReplica implements LiveRows.Owner {
       case Built built -> built.build().close();
       case Live live -> {
         stages.index().detachRows(job.getViewId());
-        stages.processor().detachView(job.getViewId());
+        stages.groups().detachGroup(job.getViewId());
         live.rows().close();
       }
     }

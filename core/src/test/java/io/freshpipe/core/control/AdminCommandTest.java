@@ -39,7 +39,9 @@ class AdminCommandTest {
               payment_count: {stream: payments, function: count, window: 1h}
         """
             .formatted(version),
-        0);
+        0,
+        /* rebuild= */ true,
+        /* dryRun= */ false);
   }
 
   @Test

@@ -251,7 +251,8 @@ final class TestNode implements ControlHost, RaftHost, NodeClock, PeerTransport,
         Stage.INDEX,
         isCopying ? 0 : HISTORY_BYTES,
         0,
-        Map.of());
+        Map.of(),
+        List.of());
   }
 
   private void openGroup(GroupStorage storage) {

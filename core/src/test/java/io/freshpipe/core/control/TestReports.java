@@ -10,7 +10,19 @@ final class TestReports {
 
   static NodeReport.Replica createReplica(int partition, long historyBytes, long offset) {
     return new NodeReport.Replica(
-        partition, 1, 1, false, 0, true, null, 0, Stage.LOG, historyBytes, offset, Map.of());
+        partition,
+        1,
+        1,
+        false,
+        0,
+        true,
+        null,
+        0,
+        Stage.LOG,
+        historyBytes,
+        offset,
+        Map.of(),
+        List.of());
   }
 
   static IndexedReport createReport(List<NodeReport.Replica> replicas, long freeDiskBytes) {

@@ -11,6 +11,8 @@ import io.freshpipe.protocol.catalog.StreamSchema.Field;
 import io.freshpipe.protocol.catalog.ViewDefinition;
 import io.freshpipe.protocol.catalog.ViewDefinition.Derived;
 import io.freshpipe.protocol.catalog.ViewDefinition.Feature;
+import io.freshpipe.protocol.catalog.ViewEntry;
+import io.freshpipe.protocol.catalog.ViewState;
 import io.freshpipe.protocol.record.ValueTag;
 import java.math.BigInteger;
 import java.nio.charset.StandardCharsets;
@@ -30,6 +32,9 @@ final class TestView implements AutoCloseable {
           new Field("score", FieldType.DOUBLE),
           new Field("approved", FieldType.BOOLEAN));
 
+  private static final Catalog CATALOG =
+      new Catalog(List.of(createStream(1), createStream(2)), List.of(), 2);
+
   /** A decoded {@link ValueTag#ERROR}. */
   record FeatureError(String reason) {}
 
@@ -39,6 +44,7 @@ final class TestView implements AutoCloseable {
   final ViewProgram program;
   final Projector projector;
   final TestRows rows;
+  private final AnswerComposer composer;
   private long nextOffset;
 
   TestView(Feature... features) {
@@ -57,12 +63,13 @@ final class TestView implements AutoCloseable {
     this.rows = rows;
     program = rows.getProgram();
     projector = program.createProjector();
+    ViewEntry view = new ViewEntry(program.getDefinition(), ViewState.READY, true, 0, null);
+    composer = new AnswerComposer(view, CATALOG.withViews(List.of(view)));
   }
 
   static ViewProgram compileView(List<Feature> features, List<Derived> derived) {
-    Catalog catalog = new Catalog(List.of(createStream(1), createStream(2)), List.of(), 2);
     return ViewProgram.compile(
-        new ViewDefinition(1, "view", 1, 1, "card", features, derived), catalog);
+        new ViewDefinition(1, "view", 1, 1, "card", features, derived), CATALOG);
   }
 
   /** Creates a feature of stream 1 named after its function, with the default resolution. */
@@ -93,7 +100,11 @@ final class TestView implements AutoCloseable {
 
   List<Object> readFeatures(String key, long evaluatedAt) {
     ByteWriter output = new ByteWriter();
-    rows.writeFeatures(key.getBytes(StandardCharsets.UTF_8), evaluatedAt, output);
+    ByteWriter groupFeatures = new ByteWriter();
+    rows.writeFeatures(key.getBytes(StandardCharsets.UTF_8), evaluatedAt, groupFeatures);
+    if (groupFeatures.getSize() > 0) {
+      composer.writeAnswer(groupFeatures, evaluatedAt, output);
+    }
     ByteReader input = new ByteReader(output.toByteArray());
     List<Object> values = new ArrayList<>();
     while (input.hasRemaining()) {

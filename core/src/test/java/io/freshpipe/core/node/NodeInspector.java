@@ -77,4 +77,9 @@ public final class NodeInspector {
   public static RowStoreManager getRowStores(Node node) {
     return node.getContext().getRowStores();
   }
+
+  /** Charges the inactive groups for {@code nanos} of event loop time, as costly expressions do. */
+  public static void chargeInactiveGroups(Node node, long nanos) {
+    node.getLiveScheduler().getDeferredScheduler().getPermits().charge((double) nanos);
+  }
 }

@@ -61,6 +61,7 @@ final class FaultInjector {
     IO_ERRORS,
     LOST_ROW_FILES,
     SLOW_STAGE,
+    COSTLY_INACTIVE_GROUPS,
     SLOW_CLIENT,
     CONGESTION,
     BLOCKED_FILE_TRANSFER,
@@ -224,6 +225,12 @@ final class FaultInjector {
       }
       case MEMORY_PRESSURE -> fillRowMemory(process, durationNanos);
       case SLOW_STAGE -> slowStage(process, durationNanos);
+      case COSTLY_INACTIVE_GROUPS -> {
+        if (process != null && process.isRunning()) {
+          process.runOnLoop(
+              () -> NodeInspector.chargeInactiveGroups(process.getNode(), durationNanos / 5));
+        }
+      }
       case WRONG_CLOCK ->
           wrongClockMachine.setWallErrorMillis(
               random.nextLong(-3_600_000, 3_600_000) * (random.nextBoolean() ? 1 : 1000));

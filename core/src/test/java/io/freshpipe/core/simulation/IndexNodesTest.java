@@ -96,7 +96,7 @@ class IndexNodesTest {
     timeline.runFor(1500 * MILLISECOND);
     cluster.sendAdminCommand(
         cluster.getMachines().getFirst(),
-        new AdminCommand.Apply(SimulatedPipeline.createFile("card", 2), 0),
+        new AdminCommand.Apply(SimulatedPipeline.createFile("card", 2), 0, true, false),
         _ -> {});
 
     for (int round = 0; round < 5; round++) {

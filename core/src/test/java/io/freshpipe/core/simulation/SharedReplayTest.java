@@ -319,7 +319,7 @@ class SharedReplayTest {
   private void applyVersion(int version, long maxRate) {
     timeline.runFor(2 * SECOND);
     AdminCommand command =
-        new AdminCommand.Apply(SimulatedPipeline.createFile("card", version), maxRate);
+        new AdminCommand.Apply(SimulatedPipeline.createFile("card", version), maxRate, true, false);
     AdminResult _ = waitForResult(reply -> cluster.sendAdminCommand(getMachine(1), command, reply));
   }
 

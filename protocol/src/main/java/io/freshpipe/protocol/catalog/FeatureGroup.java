@@ -30,7 +30,8 @@ public record FeatureGroup(
     Map<Integer, ViewDefinition> definitions = new HashMap<>();
     Map<Integer, List<ViewEntry>> viewsByGroupId = new TreeMap<>();
     for (ViewEntry view : views) {
-      definitions.put(view.definition().id(), view.definition());
+      ViewDefinition definition = view.definition();
+      definitions.put(definition.id(), definition.withFeatures(definition.features(), List.of()));
       for (int groupId : view.listGroupIds()) {
         viewsByGroupId.computeIfAbsent(groupId, id -> new ArrayList<>()).add(view);
       }

@@ -1,0 +1,191 @@
+package io.freshpipe.core.feature;
+
+import io.freshpipe.core.expression.CompiledExpression;
+import io.freshpipe.core.expression.Value;
+import io.freshpipe.core.expression.ViewScopes;
+import io.freshpipe.protocol.ByteReader;
+import io.freshpipe.protocol.ByteWriter;
+import io.freshpipe.protocol.catalog.Catalog;
+import io.freshpipe.protocol.catalog.ViewDefinition;
+import io.freshpipe.protocol.catalog.ViewEntry;
+import io.freshpipe.protocol.record.FieldValues;
+import io.freshpipe.protocol.record.ValueTag;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.IntStream;
+
+/**
+ * Builds a view version's answer from the features of its groups, and evaluates the derived
+ * features, whose input row it also is. Used by one thread at a time.
+ *
+ * <p>Slots number the features of all groups in order, and then the derived features.
+ */
+public final class AnswerComposer implements FieldValues {
+  private final ViewDefinition definition;
+  private final List<Integer> groupIds;
+  // Each group's first slot, and then that of the derived features.
+  private final int[] firstSlots;
+  // The slot of each value of the answer.
+  private final int[] answerSlots;
+  private final List<CompiledExpression> derived;
+  private final int[][] derivedInputSlots;
+  private final Value[] values;
+  private final int[] encodedStarts;
+  private final int[] encodedLengths;
+  private final BitSet incompleteSlots = new BitSet();
+  private long evaluatedAt;
+
+  /** Compiles the derived features of {@code view}, which takes milliseconds for each. */
+  public AnswerComposer(ViewEntry view, Catalog catalog) {
+    definition = view.definition();
+    groupIds = view.listGroupIds();
+    firstSlots = new int[groupIds.size() + 1];
+    for (int i = 0; i < groupIds.size(); i++) {
+      firstSlots[i + 1] =
+          firstSlots[i]
+              + Objects.requireNonNull(catalog.findGroup(groupIds.get(i)))
+                  .definition()
+                  .features()
+                  .size();
+    }
+    derived =
+        definition.derived().isEmpty()
+            ? List.of()
+            : ViewScopes.compileDerived(
+                definition, ViewScopes.analyzeResultTypes(definition, catalog));
+    int storedCount = firstSlots[groupIds.size()];
+    answerSlots =
+        IntStream.concat(
+                view.locations().stream()
+                    .mapToInt(
+                        location ->
+                            firstSlots[groupIds.indexOf(location.groupId())]
+                                + location.featureIndex()),
+                IntStream.range(storedCount, storedCount + derived.size()))
+            .toArray();
+    derivedInputSlots =
+        derived.stream()
+            .map(
+                expression ->
+                    Arrays.stream(expression.getInputIndexes())
+                        .map(index -> answerSlots[index])
+                        .toArray())
+            .toArray(int[][]::new);
+    values = new Value[storedCount + derived.size()];
+    Arrays.setAll(values, _ -> new Value());
+    encodedStarts = new int[storedCount];
+    encodedLengths = new int[storedCount];
+  }
+
+  public List<Integer> getGroupIds() {
+    return groupIds;
+  }
+
+  /**
+   * Writes one {@link ValueTag} value for each feature, then for each derived feature, and then any
+   * {@link ValueTag#INCOMPLETE_FEATURES}.
+   *
+   * @param groupFeatures what {@link AnswerWriter} wrote for each of {@link #getGroupIds}, in order
+   */
+  public void writeAnswer(ByteWriter groupFeatures, long time, ByteWriter output) {
+    evaluatedAt = time;
+    readGroups(groupFeatures);
+    for (int i = 0; i < answerSlots.length; i++) {
+      int slot = answerSlots[i];
+      int derivedIndex = slot - encodedStarts.length;
+      if (derivedIndex < 0) {
+        output.writeRaw(groupFeatures.getArray(), encodedStarts[slot], encodedLengths[slot]);
+        if (values[slot].isError()) {
+          values[slot].setError(
+              "feature " + definition.features().get(i).name() + " is " + values[slot].getError());
+        }
+      } else {
+        evaluateDerived(derivedIndex, slot);
+        ValueCodec.writeTagged(derived.get(derivedIndex).getType(), values[slot], output);
+      }
+    }
+    if (!incompleteSlots.isEmpty()) {
+      output.writeByte(ValueTag.INCOMPLETE_FEATURES);
+      output.writeList(
+          IntStream.range(0, answerSlots.length)
+              .filter(index -> incompleteSlots.get(answerSlots[index]))
+              .boxed()
+              .toList(),
+          index -> output.writeVarLong(index));
+    }
+  }
+
+  private void readGroups(ByteWriter groupFeatures) {
+    incompleteSlots.clear();
+    ByteReader input = new ByteReader(groupFeatures.getArray(), 0, groupFeatures.getSize());
+    for (int group = 0; group < groupIds.size(); group++) {
+      for (int slot = firstSlots[group]; slot < firstSlots[group + 1]; slot++) {
+        encodedStarts[slot] = input.getPosition();
+        ValueCodec.readTagged(input, values[slot]);
+        encodedLengths[slot] = input.getPosition() - encodedStarts[slot];
+      }
+      if (input.hasRemaining()
+          && input.getArray()[input.getPosition()] == ValueTag.INCOMPLETE_FEATURES) {
+        input.skipBytes(1);
+        for (int featureIndex : input.readList(input::readVarInt)) {
+          incompleteSlots.set(firstSlots[group] + featureIndex);
+        }
+      }
+    }
+  }
+
+  private void evaluateDerived(int derivedIndex, int slot) {
+    for (int inputSlot : derivedInputSlots[derivedIndex]) {
+      if (values[inputSlot].isError()) {
+        values[slot].setError(values[inputSlot].getError());
+        return;
+      }
+      if (incompleteSlots.get(inputSlot)) {
+        incompleteSlots.set(slot);
+      }
+    }
+    derived.get(derivedIndex).evaluate(this, values[slot]);
+  }
+
+  @Override
+  public long getTimeMillis() {
+    return evaluatedAt;
+  }
+
+  @Override
+  public boolean isNull(int fieldIndex) {
+    return values[answerSlots[fieldIndex]].isNull();
+  }
+
+  @Override
+  public long getLong(int fieldIndex) {
+    return values[answerSlots[fieldIndex]].getLong();
+  }
+
+  @Override
+  public double getDouble(int fieldIndex) {
+    return values[answerSlots[fieldIndex]].getDouble();
+  }
+
+  @Override
+  public boolean getBoolean(int fieldIndex) {
+    return values[answerSlots[fieldIndex]].getBoolean();
+  }
+
+  @Override
+  public byte[] getStringArray(int fieldIndex) {
+    return values[answerSlots[fieldIndex]].getStringArray();
+  }
+
+  @Override
+  public int getStringStart(int fieldIndex) {
+    return values[answerSlots[fieldIndex]].getStringStart();
+  }
+
+  @Override
+  public int getStringLength(int fieldIndex) {
+    return values[answerSlots[fieldIndex]].getStringLength();
+  }
+}

@@ -1,0 +1,154 @@
+package io.freshpipe.core.pipeline;
+
+import io.freshpipe.protocol.catalog.Catalog;
+import io.freshpipe.protocol.catalog.FeatureGroup;
+import io.freshpipe.protocol.catalog.StreamSchema;
+import io.freshpipe.protocol.catalog.ViewDefinition;
+import io.freshpipe.protocol.catalog.ViewDefinition.Feature;
+import io.freshpipe.protocol.catalog.ViewEntry.FeatureLocation;
+import io.freshpipe.protocol.catalog.ViewState;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+
+/**
+ * Decides which groups a new view version reuses. Its other features form a new group, which has
+ * the version's id. See journal/feature-groups.md.
+ */
+final class GroupPlanner {
+  /** A read opens one row for each group. */
+  static final int MAX_GROUPS_PER_VERSION = 4;
+
+  private final ViewDefinition view;
+  private final Catalog catalog;
+  private final Set<Feature> unassignedKeys;
+  private final Map<Feature, FeatureLocation> reusedLocations = new HashMap<>();
+
+  GroupPlanner(ViewDefinition view, Catalog catalog, boolean rebuild) {
+    this.view = view;
+    this.catalog = catalog;
+    unassignedKeys =
+        view.features().stream().map(GroupPlanner::createKey).collect(Collectors.toSet());
+    if (!rebuild) {
+      selectGroups();
+    }
+  }
+
+  /** Returns the new group, which has no features if all are reused. */
+  ViewDefinition createGroup() {
+    return view.withFeatures(
+        view.features().stream()
+            .filter(feature -> unassignedKeys.contains(createKey(feature)))
+            .toList(),
+        List.of());
+  }
+
+  List<FeatureLocation> listLocations() {
+    List<FeatureLocation> locations = new ArrayList<>();
+    int newFeatureCount = 0;
+    for (Feature feature : view.features()) {
+      FeatureLocation reused = reusedLocations.get(createKey(feature));
+      locations.add(reused == null ? new FeatureLocation(view.id(), newFeatureCount++) : reused);
+    }
+    return List.copyOf(locations);
+  }
+
+  /** Says how many features are reused, and which history the others replay. */
+  String describePlan() {
+    List<Feature> newFeatures = createGroup().features();
+    int featureCount = view.features().size();
+    String reuse =
+        "reuses %d of %d features".formatted(featureCount - newFeatures.size(), featureCount);
+    if (newFeatures.isEmpty()) {
+      return reuse + ", and replays nothing";
+    }
+    Map<String, Long> rangesByStream = new TreeMap<>();
+    newFeatures.forEach(
+        feature ->
+            rangesByStream.merge(
+                getStream(feature).name(), computeRangeMillis(feature), Math::max));
+    String replay =
+        rangesByStream.entrySet().stream()
+            .map(
+                range ->
+                    PipelineCompiler.formatDuration(range.getValue()) + " of " + range.getKey())
+            .collect(Collectors.joining(", ", "replays the last ", ""));
+    return reusedLocations.isEmpty()
+        ? replay
+        : reuse
+            + ", and "
+            + replay
+            + " for "
+            + newFeatures.stream().map(Feature::name).collect(Collectors.joining(", "));
+  }
+
+  /** Takes the groups that save the most replay, until the version has as many as it may. */
+  private void selectGroups() {
+    for (int groupCount = 1; groupCount <= MAX_GROUPS_PER_VERSION; groupCount++) {
+      // The last group that a version may have must leave no feature for a new one.
+      int minKeyCount = groupCount == MAX_GROUPS_PER_VERSION ? unassignedKeys.size() : 0;
+      catalog.groups().stream()
+          .filter(group -> group.state() == ViewState.READY)
+          .map(FeatureGroup::definition)
+          .filter(group -> isReusable(group) && listNeededKeys(group).size() >= minKeyCount)
+          .max(
+              Comparator.comparingLong(
+                      (ViewDefinition group) ->
+                          listNeededKeys(group).stream().mapToLong(this::computeRangeMillis).sum())
+                  .thenComparingInt(ViewDefinition::id))
+          .ifPresent(this::reuseGroup);
+    }
+  }
+
+  /**
+   * A group is maintained whole for as long as any version refers to it. So the version must need
+   * at least half of its features, and all of its streams, which could otherwise be dropped.
+   */
+  private boolean isReusable(ViewDefinition group) {
+    return group.name().equals(view.name())
+        && 2 * listNeededKeys(group).size() >= group.features().size()
+        && collectStreamIds(view).containsAll(collectStreamIds(group));
+  }
+
+  private void reuseGroup(ViewDefinition group) {
+    for (int i = 0; i < group.features().size(); i++) {
+      Feature key = createKey(group.features().get(i));
+      if (unassignedKeys.remove(key)) {
+        reusedLocations.put(key, new FeatureLocation(group.id(), i));
+      }
+    }
+  }
+
+  private List<Feature> listNeededKeys(ViewDefinition group) {
+    return group.features().stream()
+        .map(GroupPlanner::createKey)
+        .filter(unassignedKeys::contains)
+        .distinct()
+        .toList();
+  }
+
+  private long computeRangeMillis(Feature feature) {
+    return feature.windowMillis() == ViewDefinition.UNBOUNDED_WINDOW
+        ? getStream(feature).retentionMillis()
+        : feature.windowMillis();
+  }
+
+  private StreamSchema getStream(Feature feature) {
+    return Objects.requireNonNull(catalog.findStream(feature.streamId()));
+  }
+
+  private static Set<Integer> collectStreamIds(ViewDefinition definition) {
+    return definition.features().stream().map(Feature::streamId).collect(Collectors.toSet());
+  }
+
+  /** Returns all that determines a feature's value. */
+  private static Feature createKey(Feature feature) {
+    return feature.toIdentity().withMinEventTime(feature.minEventTime());
+  }
+}

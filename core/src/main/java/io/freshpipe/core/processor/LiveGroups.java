@@ -1,0 +1,238 @@
+package io.freshpipe.core.processor;
+
+import io.freshpipe.core.admission.AdmissionController;
+import io.freshpipe.core.feature.UpdateBatch;
+import io.freshpipe.core.freshness.IndexedWatermark;
+import io.freshpipe.core.freshness.Watermark;
+import io.freshpipe.core.partition.PartitionLog;
+import io.freshpipe.core.serving.Index;
+import io.freshpipe.core.serving.UpdateBatchPool;
+import io.freshpipe.protocol.record.RecordBatch;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.BooleanSupplier;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The feature groups on one replica's live path. The {@link Processor} projects the active ones.
+ * Any other is deferred: it follows the index at its own watermark, in steps as small as one
+ * record, so that its cost delays no active group. An active group is deferred too until it has
+ * caught up, and while its updates are too large for a batch. See journal/feature-groups.md.
+ */
+public final class LiveGroups {
+  /** Leaves the other half of the budget for the index's own age. */
+  private static final long MAX_LAG_NANOS = AdmissionController.BUDGET_NANOS / 2;
+
+  private final PartitionLog log;
+  private final Processor processor;
+  private final Index index;
+  private final UpdateBatchPool pool;
+  private final List<Group> groups = new ArrayList<>();
+
+  private static final class Group {
+    final ViewProjection projection;
+    final BooleanSupplier isActive;
+    final Runnable onCompacted;
+    boolean isDeferred;
+    // While deferred: the last entry that is applied whole. The offset may be in the next one.
+    IndexedWatermark mark;
+    // The index's mark at targetNanos. Its proof applies only on arrival.
+    IndexedWatermark target;
+    long targetNanos;
+
+    Group(
+        ViewProjection projection,
+        BooleanSupplier isActive,
+        Runnable onCompacted,
+        IndexedWatermark mark) {
+      this.projection = projection;
+      this.isActive = isActive;
+      this.onCompacted = onCompacted;
+      this.mark = mark;
+      target = mark;
+    }
+
+    void deferFrom(IndexedWatermark startMark, long nowNanos) {
+      isDeferred = true;
+      mark = startMark;
+      target = startMark;
+      targetNanos = nowNanos;
+    }
+  }
+
+  public LiveGroups(PartitionLog log, Processor processor, Index index, UpdateBatchPool pool) {
+    this.log = log;
+    this.processor = processor;
+    this.index = index;
+    this.pool = pool;
+    processor.setOverflowHandler(
+        (groupId, mark, nowNanos) ->
+            Objects.requireNonNull(findGroup(groupId)).deferFrom(mark, nowNanos));
+  }
+
+  /**
+   * Adds a group whose rows the index holds.
+   *
+   * @param offset that of the rows, from the log's snapshot to the index's offset
+   * @param onCompacted must detach the group, because the log no longer has the records it needs
+   */
+  public void attachGroup(
+      ViewProjection projection,
+      long offset,
+      BooleanSupplier isActive,
+      Runnable onCompacted,
+      long nowNanos) {
+    IndexedWatermark mark =
+        offset == index.getMark().getOffset()
+            ? index.getMark()
+            : new IndexedWatermark(
+                log.getGroup().getSnapshot().index(), new Watermark(offset, 0, Watermark.NO_PROOF));
+    Group group = new Group(projection, isActive, onCompacted, mark);
+    group.deferFrom(mark, nowNanos);
+    groups.add(group);
+    updateGroup(group, nowNanos);
+  }
+
+  public void detachGroup(int groupId) {
+    groups.removeIf(group -> group.projection.getViewId() == groupId);
+    processor.detachView(groupId);
+  }
+
+  /** Returns the watermark of an attached group's rows. */
+  public Watermark getWatermark(int groupId) {
+    Group group = findGroup(groupId);
+    return (group != null && isBehindIndex(group) ? group.mark : index.getMark()).watermark();
+  }
+
+  /** Returns whether a group is too far behind the index to give fresh answers. */
+  public boolean isLagging(int groupId, long nowNanos) {
+    Group group = findGroup(groupId);
+    return group != null
+        && isBehindIndex(group)
+        && (!group.mark.watermark().hasProof() || nowNanos - group.targetNanos > MAX_LAG_NANOS);
+  }
+
+  /**
+   * Returns the log index after which entries should stay in memory. An inactive group that lags
+   * does not count, since live writes need that memory.
+   */
+  public long getProcessedIndex(long nowNanos) {
+    long processedIndex = index.getMark().index();
+    for (Group group : groups) {
+      if (group.isDeferred
+          && (group.isActive.getAsBoolean() || nowNanos - group.targetNanos <= MAX_LAG_NANOS)) {
+        processedIndex = Math.min(processedIndex, group.mark.index());
+      }
+    }
+    return processedIndex;
+  }
+
+  /** Returns each nonzero {@link ViewProjection#getFailedEventCount}, by group id. */
+  public Map<Integer, Long> collectFailedEventCounts() {
+    return groups.stream()
+        .map(group -> group.projection)
+        .filter(projection -> projection.getFailedEventCount() > 0)
+        .collect(Collectors.toMap(ViewProjection::getViewId, ViewProjection::getFailedEventCount));
+  }
+
+  /** Defers or resumes each group as it now requires, and returns whether any has work. */
+  public boolean updateGroups(long nowNanos) {
+    boolean hasWork = false;
+    for (Group group : groups) {
+      updateGroup(group, nowNanos);
+      hasWork |= hasWork(group);
+    }
+    return hasWork;
+  }
+
+  public boolean hasActiveWork() {
+    return groups.stream().anyMatch(group -> hasWork(group) && group.isActive.getAsBoolean());
+  }
+
+  /**
+   * Advances the deferred groups that are active, or else the others, for as long as {@code
+   * canContinue} allows, and by at least one record.
+   */
+  public void advanceGroups(boolean selectsActive, BooleanSupplier canContinue, long nowNanos) {
+    for (Group group : List.copyOf(groups)) {
+      while (group.isActive.getAsBoolean() == selectsActive
+          && hasWork(group)
+          && tryAdvance(group, canContinue)) {
+        updateGroup(group, nowNanos);
+        if (!canContinue.getAsBoolean()) {
+          // The others run first in the next call, so that a costly group cannot starve them.
+          groups.remove(group);
+          groups.add(group);
+          return;
+        }
+      }
+    }
+  }
+
+  /** Applies at most one entry. Returns false if the group was detached instead. */
+  private boolean tryAdvance(Group group, BooleanSupplier canContinue) {
+    long snapshotIndex = log.getGroup().getSnapshot().index();
+    if (group.mark.index() < snapshotIndex) {
+      if (group.mark.getOffset() < log.getSnapshotWatermark().getOffset()) {
+        group.onCompacted.run();
+        return false;
+      }
+      group.mark = new IndexedWatermark(snapshotIndex, group.mark.watermark());
+      return true;
+    }
+    RecordBatch batch = log.getBatch(group.mark.index() + 1);
+    Watermark watermark = group.mark.watermark();
+    if (batch != null && watermark.offset() < batch.getLastOffset()) {
+      UpdateBatch updates = pool.takeBatch();
+      long offset =
+          group.projection.projectRecords(batch, watermark.offset(), updates, canContinue);
+      Objects.requireNonNull(index.findRows(group.projection.getViewId()))
+          .applyUpdates(updates, batch.sourceTime());
+      pool.returnBatch(updates);
+      watermark = new Watermark(offset, batch.sourceTime(), watermark.proofNanos());
+    }
+    boolean isEntryApplied = batch == null || watermark.offset() >= batch.getLastOffset();
+    group.mark = new IndexedWatermark(group.mark.index() + (isEntryApplied ? 1 : 0), watermark);
+    return true;
+  }
+
+  private void updateGroup(Group group, long nowNanos) {
+    boolean isActive = group.isActive.getAsBoolean();
+    if (!group.isDeferred) {
+      if (!isActive) {
+        // The index applies the batches that are queued up to the processor's mark.
+        processor.detachView(group.projection.getViewId());
+        group.deferFrom(processor.getMark(), nowNanos);
+      }
+    } else if (isActive && group.mark.index() == processor.getMark().index()) {
+      group.isDeferred = false;
+      processor.attachView(group.projection);
+    } else if (group.mark.index() >= group.target.index()) {
+      group.mark =
+          group.mark.withProof(
+              Math.max(group.mark.watermark().proofNanos(), group.target.watermark().proofNanos()));
+      group.target = index.getMark();
+      group.targetNanos = nowNanos;
+    }
+  }
+
+  private boolean hasWork(Group group) {
+    return group.isDeferred && group.mark.index() < index.getMark().index();
+  }
+
+  private boolean isBehindIndex(Group group) {
+    return group.isDeferred && group.mark.getOffset() < index.getMark().getOffset();
+  }
+
+  private @Nullable Group findGroup(int groupId) {
+    for (Group group : groups) {
+      if (group.projection.getViewId() == groupId) {
+        return group;
+      }
+    }
+    return null;
+  }
+}
