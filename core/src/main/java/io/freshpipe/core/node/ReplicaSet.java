@@ -1,5 +1,7 @@
 package io.freshpipe.core.node;
 
+import java.util.concurrent.TimeUnit;
+import java.util.TreeSet;
 import io.freshpipe.core.control.ClusterMetadata;
 import io.freshpipe.core.control.NodeEntry;
 import io.freshpipe.core.control.NodeRole;
@@ -28,6 +30,7 @@ import org.slf4j.LoggerFactory;
 /** The groups that a node hosts. It creates and deletes them as the placement changes. */
 final class ReplicaSet {
   private static final Logger LOGGER = LoggerFactory.getLogger(ReplicaSet.class);
+private static final long DELETION_RETRY_NANOS = TimeUnit.SECONDS.toNanos(5);
 
   private final NodeContext context;
   private final ViewManager views;
@@ -39,7 +42,10 @@ final class ReplicaSet {
   // Partitions whose files are still being deleted, and which cannot be created again until then.
   private final Set<Integer> deletingPartitions = new HashSet<>();
 
-  private boolean isMetadataCurrent;
+  // Partitions that may have files but no group.
+private final Set<Integer> orphanPartitions = new TreeSet<>();
+private long nextDeletionNanos;
+private boolean isMetadataCurrent;
 
   ReplicaSet(
       NodeContext context, ViewManager views, FeedService feeds, LiveScheduler liveScheduler) {
@@ -103,8 +109,8 @@ final class ReplicaSet {
     if (!isMetadataCurrent) {
       isMetadataCurrent = true;
       applyPlacement();
-      deleteOrphanFiles();
-    }
+      IntStream.range(0, context.getPartitionCount()).forEach(orphanPartitions::add); }
+if (!orphanPartitions.isEmpty() && context.getNowNanos() >= nextDeletionNanos) { deleteOrphanFiles(); }
   }
 
   void applyPlacement() {
@@ -139,15 +145,14 @@ final class ReplicaSet {
     }
   }
 
-  /** Deletes the files of replicas that a crash or a damaged WAL has left without a group. */
+  /** Deletes the files of replicas that a crash, an I/O error or a damaged WAL has left without a group. */
   private void deleteOrphanFiles() {
     List<Integer> partitions =
-        IntStream.range(0, context.getPartitionCount())
-            .filter(
+        orphanPartitions.stream().filter(
                 partition ->
                     !groups.containsKey(partition) && !deletingPartitions.contains(partition))
-            .boxed()
             .toList();
+orphanPartitions.clear();
     deletingPartitions.addAll(partitions);
     Runnable onEnded =
         () -> {
@@ -163,6 +168,8 @@ final class ReplicaSet {
             _ -> onEnded.run(),
             failure -> {
               LOGGER.warn("deleting the files of moved replicas failed: {}", failure.toString());
+orphanPartitions.addAll(partitions);
+nextDeletionNanos = context.getNowNanos() + DELETION_RETRY_NANOS;
               onEnded.run();
             });
   }
@@ -181,6 +188,8 @@ final class ReplicaSet {
     replica.delete(
         () -> {
           deletingPartitions.remove(groupId);
+// The deletion may have failed.
+orphanPartitions.add(groupId);
           applyPlacement();
         });
   }

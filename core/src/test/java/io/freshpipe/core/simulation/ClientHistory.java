@@ -188,7 +188,7 @@ final class ClientHistory {
             result.key(),
             result.offset(),
             result.evaluatedAt(),
-            result.features().getValues()));
+            result.features()));
   }
 
   /** Checks everything that needs the final log. */

@@ -199,7 +199,7 @@ final class FaultInjector {
       case FULL_DISK -> fillDisk(machine, durationNanos);
       case IO_ERRORS -> {
         machine.setIoErrorProbability(
-            Simulation.CHECKS_RETENTION ? cluster.pickOne(List.of(0.02, 0.2, 1.0)) : 0);
+            cluster.pickOne(List.of(0.02, 0.2, 1.0)));
         timeline.schedule(durationNanos, () -> machine.setIoErrorProbability(0));
       }
       case LOST_ROW_FILES -> {

@@ -23,11 +23,15 @@ record FeatureModel(
   /** An expression that cannot be evaluated for a fifth of the events. */
   static final String FAILING_VALUE = "amount % (amount % 5)";
 
-  private static final int LIST_LENGTH = 3;
+  /** Stands for {@code last} with {@code nulls: keep}. */
+static final String LAST_KEEPING_NULLS = "last_or_null";
+
+private static final Object EVALUATION_ERROR = new Object();
+private static final int LIST_LENGTH = 3;
   private static final int MAX_EXACT_DISTINCT_COUNT = 256;
 
   String formatDefinition() {
-    return "{stream: %s, function: %s".formatted(stream, function)
+    return "{stream: %s, function: %s".formatted(stream, function.replace(LAST_KEEPING_NULLS, "last, nulls: keep"))
         + (value == null ? "" : ", value: \"" + value + "\"")
         + (isFiltered ? ", where: \"amount % 2 = 0\"" : "")
         + (function.equals("last_n") ? ", n: " + LIST_LENGTH : "")
@@ -58,7 +62,7 @@ record FeatureModel(
       if (SimulatedPipeline.getStream(record).equals(stream)
           && (!isFiltered || (record.getValue(0) instanceof Long amount && amount % 2 == 0))) {
         Object input = evaluateValue(record);
-        if (input != null) {
+        if (input != null || function.equals(LAST_KEEPING_NULLS)) {
           inputs.add(new Input(record.offset(), getTime(record), input));
         }
       }
@@ -73,7 +77,7 @@ record FeatureModel(
   Object computeValue(List<Input> inputs, long offset, long minTime) {
     List<Object> values = new ArrayList<>();
     for (Input input : inputs) {
-      if (input.offset() <= offset && input.time() >= minTime) {
+      if (input.offset() <= offset && input.time() >= minTime && !EVALUATION_ERROR.equals(input.value())) {
         values.add(input.value());
       }
     }
@@ -86,13 +90,17 @@ record FeatureModel(
       case "min" -> values.stream().min(FeatureModel::compareValues).orElse(null);
       case "max" -> values.stream().max(FeatureModel::compareValues).orElse(null);
       case "first" -> values.isEmpty() ? null : values.getFirst();
-      case "last" -> values.isEmpty() ? null : values.getLast();
+      case "last", LAST_KEEPING_NULLS -> values.isEmpty() ? null : values.getLast();
       case "last_n" -> values.reversed().stream().limit(LIST_LENGTH).toList();
       default -> throw new IllegalArgumentException("unknown function " + function);
     };
   }
 
-  /** Compares two values, and allows for the rounding of doubles and the error of a sketch. */
+  boolean isIncomplete(List<Input> inputs, long offset, long minTime) {
+return FAILING_VALUE.equals(value) && inputs.stream().anyMatch(input -> input.offset() <= offset && input.time() >= minTime && EVALUATION_ERROR.equals(input.value()));
+}
+
+/** Compares two values, and allows for the rounding of doubles and the error of a sketch. */
   boolean areEqual(Object first, Object second) {
     if (function.equals("count_distinct")
         && first instanceof Long expected
@@ -110,9 +118,7 @@ record FeatureModel(
       case null -> true;
       case "event_time" -> record.eventTime();
       case FAILING_VALUE ->
-          record.getValue(0) instanceof Long amount && amount % 5 != 0
-              ? amount % (amount % 5)
-              : null;
+          (record.getValue(0) instanceof Long amount) ? (amount % 5 == 0 ? EVALUATION_ERROR : amount % (amount % 5)) : null;
       default -> record.getValue(SimulatedPipeline.listFields(stream).indexOf(value));
     };
   }

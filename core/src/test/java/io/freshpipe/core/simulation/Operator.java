@@ -25,9 +25,7 @@ final class Operator {
   }
 
   void addField() {
-    if (!Simulation.CHECKS_RETENTION) {
-      return;
-    }
+    
     requestedFieldCount = Math.min(confirmedFieldCount + 1, SimulatedPipeline.ADDED_FIELDS.size());
     int fieldCount = requestedFieldCount;
     cluster.sendAdminCommand(
@@ -66,7 +64,7 @@ final class Operator {
         .addVersion(new ViewHistory.Version(entity, ++versionCount), features);
     return new AdminCommand.Apply(
         SimulatedPipeline.createFile(entity, versionCount, features, requestedFieldCount),
-        random.nextBoolean() ? 0 : random.nextInt(200, 2000));
+        random.nextBoolean() ? 0 : random.nextInt(200, 2000), /* rebuild= */ random.nextInt(3) == 0, /* dryRun= */ false);
   }
 
   private AdminCommand changeVersion(ViewEntry view) {
@@ -75,7 +73,7 @@ final class Operator {
     return switch (view.state()) {
       case READY ->
           version == versionCount || random.nextInt(3) == 0
-              ? new AdminCommand.Promote(name, version)
+              ? new AdminCommand.Promote(name, version, /* force= */ true)
               : new AdminCommand.Drop(name, version);
       case REPLAYING ->
           random.nextInt(4) == 0

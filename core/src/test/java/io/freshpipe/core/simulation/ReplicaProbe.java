@@ -46,7 +46,7 @@ final class ReplicaProbe {
                         read.key(),
                         context.offset(),
                         context.evaluatedAt(),
-                        new Features(view, context.features()).getValues()));
+                        new Features(view, context.features())));
               }
             };
         SimulatedProcess process = machine.getProcess();

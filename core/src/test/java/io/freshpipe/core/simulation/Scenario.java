@@ -56,14 +56,7 @@ enum Scenario {
 
   /** Gives the odd seeds random faults, and the even ones the other scenarios in turn. */
   static Scenario selectForSeed(long seed) {
-    Scenario scenario = selectAnyForSeed(seed);
-    return Simulation.CHECKS_RETENTION
-            || !EnumSet.of(OUTDATED_CATALOG, BACKFILL_RETENTION, LIVE_RETENTION).contains(scenario)
-        ? scenario
-        : SINGLE_FAULT;
-  }
-
-  private static Scenario selectAnyForSeed(long seed) {
+    
     List<Scenario> slow = List.copyOf(EnumSet.range(ID_EVICTION, LIVE_RETENTION));
     if (seed % SLOW_SCENARIO_PERIOD == 0) {
       return slow.get(Math.floorMod(seed / SLOW_SCENARIO_PERIOD - 1, slow.size()));

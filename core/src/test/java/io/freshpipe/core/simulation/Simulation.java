@@ -26,10 +26,7 @@ import java.util.random.RandomGenerator;
  * progress and for each promise.
  */
 final class Simulation {
-  /**
-   * Enables the checks of schema changes and retention, which fail until their fixes are complete.
-   */
-  static final boolean CHECKS_RETENTION = Boolean.getBoolean("retention");
+  
 
   private static final long PROGRESS_TIMEOUT_NANOS = 60 * SECOND;
 

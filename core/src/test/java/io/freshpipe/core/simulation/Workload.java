@@ -1,5 +1,6 @@
 package io.freshpipe.core.simulation;
 
+import io.freshpipe.client.WriteStatus;
 import static io.freshpipe.core.simulation.Timeline.MILLISECOND;
 import static io.freshpipe.core.simulation.Timeline.SECOND;
 
@@ -43,7 +44,8 @@ final class Workload {
   private final List<Map<String, Object>> sentPayments = new ArrayList<>();
   // Live payments whose resend may carry a new event time, oldest first.
   private final ArrayDeque<SentPayment> restampablePayments = new ArrayDeque<>();
-  private int eventCount;
+  private final List<Map<String, Object>> acceptedLivePayments = new ArrayList<>();
+private int eventCount;
   private boolean isPingBackfillOnly;
   private int pendingWriteCount;
   private boolean isStopped;
@@ -297,7 +299,13 @@ final class Workload {
           pickPayment(
               timeline.getWallMillis() - random.nextLong(random.nextBoolean() ? 5000 : 4_000_000)));
     }
-    writeEvents(SimulatedPipeline.PAYMENTS, events, true, _ -> {});
+    if (!acceptedLivePayments.isEmpty()) {
+// A warehouse's copy of a live event may have its time truncated to seconds.
+Map<String, Object> copy = new LinkedHashMap<>(cluster.pickOne(acceptedLivePayments));
+copy.compute("event_time", (_, time) -> (Long) time / 1000 * 1000);
+events.add(copy);
+}
+writeEvents(SimulatedPipeline.PAYMENTS, events, true, _ -> {});
   }
 
   /** Returns a new payment, or sometimes an earlier one to resend. */
@@ -344,7 +352,8 @@ final class Workload {
           }
           for (int i = 0; i < results.size(); i++) {
             history.recordWrite(events.get(i), encoded.get(i), results.get(i), precedingOffsets);
-            onResult.accept(results.get(i));
+            if (!isBackfill && stream.equals(SimulatedPipeline.PAYMENTS) && results.get(i).status() == WriteStatus.ACCEPTED) { acceptedLivePayments.add(events.get(i)); }
+onResult.accept(results.get(i));
           }
         };
     pendingWriteCount++;
