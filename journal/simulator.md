@@ -144,8 +144,36 @@ directs the case. The cost named above now lasts 5 s.
 Seeds 56925, 58373 and 83985 on d888b16 ended with a view that refused every read. Under memory pressure the metadata
 leader fails versions that no node reports as read. A promoted version counts as read, but only in reports made after
 the promotion, and the leader acted on earlier ones 20 ms after it. Its wait of two report intervals now restarts when
-the set of active versions changes. The three seeds are in `SimulationTest`; there is no directed test, so they will
-stop covering it when the random sequence shifts.
+the set of active versions changes. The eviction of versions has since been deleted.
+
+## Two tests that could not fail
+
+The slow-log drill passed because the leader read the delay that the drill had *configured*: it moved its leadership after
+50 ms, before a 200 ms delay could have been observed. It now measures the age of its last published commit, and
+`SlowLeaderTest` requires that nothing happens in the first 180 ms.
+
+`SimulationTest` pinned nine seeds that had found bugs, but a seed repeats only on one commit. With the handshake answer and the
+transfer after a slow lookup both removed, every test passed. The seeds are gone. Each fix has a directed test, and a mutation can
+name a test as its detector; `scripts/mutate` requires that the test passes without the mutation and fails with it.
+
+## Schema changes and retention
+
+100,000 seeds had passed on a build with five wrong answers. The simulator had one schema, four functions and versions with
+equal features, and no run lasted the 3 minutes after which retention rewrites a live segment.
+
+Three ways to say what a new feature must contain were considered. Copying the product's recorded minimum event time would accept a
+wrong one. Requiring all events ever written is false by design. The checker instead searches for *one* cutoff for each feature and
+version that explains every answer, and that was outside the retention at `apply`. That needs nothing from the product, so it ran
+unchanged before and after the fixes. Failing seeds of 200 on 85d098f, counted by the first broken invariant:
+
+| fault | `OUTDATED_CATALOG` | `BACKFILL_RETENTION` | the default mix |
+| --- | --- | --- | --- |
+| an accepted event lacks a new field | 138 | 1 | 3 |
+| replicas disagree, or lack retained values | 6 | 22 | 0 |
+| `last(event_time)` expires | 11 | 29 | 16 |
+| retention rewrites a segment without end | 0 | 12 | 0 |
+
+The I/O errors found one more bug: a failed deletion of a moved replica's files was never retried.
 
 ## Limits
 

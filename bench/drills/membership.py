@@ -1,6 +1,7 @@
 """Drills that change the cluster's nodes, or stop its metadata group."""
 
 import math
+import shutil
 import signal
 import time
 
@@ -100,4 +101,33 @@ def run_metadata_outage(drill: Drill) -> None:
         load.collect_result()
 
 
-DRILLS = {"membership": run_membership, "metadata-outage": run_metadata_outage}
+def run_dead_peer(drill: Drill) -> None:
+    """With node 1 dead, restarts node 2 cleanly, kills both survivors at once, and empties node 3. No operator acts."""
+    with run_cluster(drill) as cluster, run_load(cluster, 100, "--load-factor", 0.4) as load:
+        load.begin_phase("dead node")
+        cluster.stop_nodes(1)
+        time.sleep(5)
+
+        load.begin_phase("clean restart")
+        cluster.stop_nodes(2, signal_number=signal.SIGTERM)
+        drill.record_figure("clean_restart_ready_s", cluster.start_node(2))
+
+        load.begin_phase("both killed")
+        cluster.stop_nodes(2, 3)
+        cluster.run_cluster_command("start-node", "--node", 2)
+        drill.record_figure("both_killed_ready_s", cluster.start_node(3) + cluster.wait_until_ready(2))
+
+        load.begin_phase("empty disk")
+        cluster.stop_nodes(3)
+        shutil.rmtree(cluster.get_data_directory(3))
+        drill.record_figure("empty_disk_ready_s", cluster.start_node(3))
+        wait_until(lambda: cluster.fetch_json(3, "/v1/status")["metadata_leader"], "a metadata leader")
+
+        load.begin_phase("return")
+        drill.record_figure("return_ready_s", cluster.start_node(1))
+        load.begin_phase("another node killed")
+        cluster.stop_nodes(2)
+        load.collect_result()
+
+
+DRILLS = {"membership": run_membership, "metadata-outage": run_metadata_outage, "dead-peer": run_dead_peer}

@@ -95,8 +95,10 @@ final class FaultIntegrationTest {
   @Test
   void trustDiskUnblocksARestartedReplicaWhosePeerIsGone() throws Exception {
     writeCards("trust-disk");
+    cluster.pauseNode(1);
+    cluster.killNode(3);
     cluster.killNode(1);
-    cluster.restartNode(3);
+    cluster.startNode(3);
     waitUntil(() -> fixture.getText(3, "/readyz").contains("waits for reports from nodes [1]"));
     assertThat(fixture.readCard(2, "trust-disk-0", "").status()).isEqualTo(503);
 

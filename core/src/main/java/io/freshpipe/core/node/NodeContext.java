@@ -148,6 +148,11 @@ final class NodeContext implements RaftHost, ServingHost {
   }
 
   @Override
+  public boolean isRefusingConnections(int peerId) {
+    return runtime.transport().isRefusingConnections(peerId);
+  }
+
+  @Override
   public long getMaxAppendBytes() {
     return limits.getTuning().maxAppendBytes();
   }

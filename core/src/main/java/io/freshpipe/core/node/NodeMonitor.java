@@ -9,6 +9,7 @@ import io.freshpipe.core.control.NodeRole;
 import io.freshpipe.core.freshness.SourceWatermarks;
 import io.freshpipe.core.indexnode.IndexService;
 import io.freshpipe.core.partition.ResourceLimits;
+import io.freshpipe.core.raft.RaftGroup;
 import io.freshpipe.core.rejected.RejectedStore;
 import io.freshpipe.core.rowstore.RowMemory;
 import io.freshpipe.core.runtime.WorkClass;
@@ -85,6 +86,11 @@ final class NodeMonitor {
       }
       if (reason != null) {
         return "partition " + replica.getGroup().getGroupId() + ": " + reason;
+      }
+    }
+    for (RaftGroup group : replicaSet.getGroups()) {
+      if (group.isAwaitingPromotion()) {
+        return "group " + group.getGroupId() + ": the replica is not yet a voter";
       }
     }
     return indexes.findUnreadyReason();

@@ -1,7 +1,5 @@
 package io.freshpipe.core.node;
 
-import java.util.concurrent.TimeUnit;
-import java.util.TreeSet;
 import io.freshpipe.core.control.ClusterMetadata;
 import io.freshpipe.core.control.NodeEntry;
 import io.freshpipe.core.control.NodeRole;
@@ -22,6 +20,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -30,7 +30,7 @@ import org.slf4j.LoggerFactory;
 /** The groups that a node hosts. It creates and deletes them as the placement changes. */
 final class ReplicaSet {
   private static final Logger LOGGER = LoggerFactory.getLogger(ReplicaSet.class);
-private static final long DELETION_RETRY_NANOS = TimeUnit.SECONDS.toNanos(5);
+  private static final long DELETION_RETRY_NANOS = TimeUnit.SECONDS.toNanos(5);
 
   private final NodeContext context;
   private final ViewManager views;
@@ -43,9 +43,9 @@ private static final long DELETION_RETRY_NANOS = TimeUnit.SECONDS.toNanos(5);
   private final Set<Integer> deletingPartitions = new HashSet<>();
 
   // Partitions that may have files but no group.
-private final Set<Integer> orphanPartitions = new TreeSet<>();
-private long nextDeletionNanos;
-private boolean isMetadataCurrent;
+  private final Set<Integer> orphanPartitions = new TreeSet<>();
+  private long nextDeletionNanos;
+  private boolean isMetadataCurrent;
 
   ReplicaSet(
       NodeContext context, ViewManager views, FeedService feeds, LiveScheduler liveScheduler) {
@@ -109,8 +109,11 @@ private boolean isMetadataCurrent;
     if (!isMetadataCurrent) {
       isMetadataCurrent = true;
       applyPlacement();
-      IntStream.range(0, context.getPartitionCount()).forEach(orphanPartitions::add); }
-if (!orphanPartitions.isEmpty() && context.getNowNanos() >= nextDeletionNanos) { deleteOrphanFiles(); }
+      IntStream.range(0, context.getPartitionCount()).forEach(orphanPartitions::add);
+    }
+    if (!orphanPartitions.isEmpty() && context.getNowNanos() >= nextDeletionNanos) {
+      deleteOrphanFiles();
+    }
   }
 
   void applyPlacement() {
@@ -145,14 +148,18 @@ if (!orphanPartitions.isEmpty() && context.getNowNanos() >= nextDeletionNanos) {
     }
   }
 
-  /** Deletes the files of replicas that a crash, an I/O error or a damaged WAL has left without a group. */
+  /**
+   * Deletes the files of replicas that a crash, an I/O error or a damaged WAL has left without a
+   * group.
+   */
   private void deleteOrphanFiles() {
     List<Integer> partitions =
-        orphanPartitions.stream().filter(
+        orphanPartitions.stream()
+            .filter(
                 partition ->
                     !groups.containsKey(partition) && !deletingPartitions.contains(partition))
             .toList();
-orphanPartitions.clear();
+    orphanPartitions.clear();
     deletingPartitions.addAll(partitions);
     Runnable onEnded =
         () -> {
@@ -168,8 +175,8 @@ orphanPartitions.clear();
             _ -> onEnded.run(),
             failure -> {
               LOGGER.warn("deleting the files of moved replicas failed: {}", failure.toString());
-orphanPartitions.addAll(partitions);
-nextDeletionNanos = context.getNowNanos() + DELETION_RETRY_NANOS;
+              orphanPartitions.addAll(partitions);
+              nextDeletionNanos = context.getNowNanos() + DELETION_RETRY_NANOS;
               onEnded.run();
             });
   }
@@ -188,8 +195,8 @@ nextDeletionNanos = context.getNowNanos() + DELETION_RETRY_NANOS;
     replica.delete(
         () -> {
           deletingPartitions.remove(groupId);
-// The deletion may have failed.
-orphanPartitions.add(groupId);
+          // The deletion may have failed.
+          orphanPartitions.add(groupId);
           applyPlacement();
         });
   }

@@ -4,6 +4,7 @@ import io.freshpipe.core.raft.RaftMessage.VoteReply;
 import io.freshpipe.core.raft.RaftMessage.VoteRequest;
 import io.freshpipe.protocol.message.NodeAddress;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
@@ -22,6 +23,7 @@ final class Election {
   private final ElectionTimer timer;
   private final int nodeId;
   private @Nullable Campaign campaign;
+  private @Nullable Membership forcedMembership;
 
   /** The replica's roles, which an election reads and changes. */
   interface Roles {
@@ -59,6 +61,16 @@ final class Election {
 
   void onLeaderFound() {
     timer.resetBackoff();
+    forcedMembership = null;
+  }
+
+  /** Campaigns among these voters instead of the log's, until there is a leader. */
+  void forceMembership(Membership membership) {
+    forcedMembership = membership;
+  }
+
+  Membership getMembership() {
+    return Objects.requireNonNullElse(forcedMembership, log.getMembership());
   }
 
   void cancelCampaign() {
@@ -132,7 +144,7 @@ final class Election {
     if (campaign == null
         || campaign.term() != reply.term()
         || campaign.preVote() != reply.preVote()
-        || !log.getMembership().isVoter(voterId)) {
+        || !getMembership().isVoter(voterId)) {
       return;
     }
     campaign.grants().add(voterId);
@@ -142,8 +154,8 @@ final class Election {
     if (campaign.preVote()) {
       startElection(false);
     } else {
-      onLeaderFound();
       roles.becomeLeader();
+      onLeaderFound();
     }
   }
 
@@ -186,7 +198,7 @@ final class Election {
   }
 
   private void sendToVoters(RaftMessage message) {
-    for (int voter : log.getMembership().voters()) {
+    for (int voter : getMembership().voters()) {
       if (voter != nodeId) {
         sendMessage(voter, message);
       }

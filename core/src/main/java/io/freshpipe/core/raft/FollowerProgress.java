@@ -12,6 +12,7 @@ final class FollowerProgress {
   private static final long MAX_STABLE_GAP_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
   final int nodeId;
+  private final long createdNanos;
   long nextIndex;
   long matchIndex;
 
@@ -55,7 +56,8 @@ final class FollowerProgress {
   @Nullable FrameStamp unconfirmedStamp;
   long confirmedFollowerNanos;
 
-  FollowerProgress(int nodeId, long nextIndex, int probeId) {
+  FollowerProgress(int nodeId, long nextIndex, int probeId, long nowNanos) {
+    createdNanos = nowNanos;
     this.nodeId = nodeId;
     this.nextIndex = nextIndex;
     this.windowStartIndex = nextIndex - 1;
@@ -104,6 +106,10 @@ final class FollowerProgress {
   /** The two nodes' windows are not aligned, so only a difference that outlasts one counts. */
   boolean hasFasterLink() {
     return repliedNanos - comparableLinkNanos > RoundTripMonitor.WINDOW_NANOS;
+  }
+
+  long getUnresponsiveNanos(long nowNanos) {
+    return nowNanos - Math.max(createdNanos, repliedNanos);
   }
 
   boolean isResponsive(long nowNanos) {

@@ -2,6 +2,7 @@ package io.freshpipe.core.raft;
 
 import io.freshpipe.protocol.message.NodeAddress;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * A group's persistent state: term, vote, log and a lower bound of the commit index. Every change
@@ -52,6 +53,25 @@ public final class GroupStorage {
 
   RaftLog getLog() {
     return log;
+  }
+
+  /**
+   * Returns the membership for the {@link RestartRule}. Until a pair's membership is known to be
+   * committed, the members that it removed may still be in a quorum, so they count as its learners.
+   */
+  Membership getReportedMembership() {
+    Membership membership = log.getMembership();
+    if (!membership.isPair()
+        || log.getMembershipIndex() <= Math.max(storedCommitIndex, log.getSnapshot().index())) {
+      return membership;
+    }
+    List<Integer> learners =
+        Stream.concat(
+                membership.learners().stream(), log.getPreviousMembership().getMembers().stream())
+            .filter(member -> !membership.isVoter(member))
+            .distinct()
+            .toList();
+    return new Membership(membership.voters(), learners, membership.epoch());
   }
 
   long getTerm() {

@@ -9,6 +9,7 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Replication for one term as leader: what to send to each follower, and what a majority has. */
@@ -29,14 +30,14 @@ final class Leadership {
   private record AppendTime(long index, long nanos) {}
 
   /** Starts a term whose first entry is about to be appended. */
-  Leadership(RaftHost host, GroupStorage storage, RaftListener listener) {
+  Leadership(RaftHost host, GroupStorage storage, RaftListener listener, List<Integer> targetIds) {
     this.host = host;
     this.storage = storage;
     this.log = storage.getLog();
     this.listener = listener;
     firstIndex = log.getLastIndex() + 1;
     electedNanos = host.getNowNanos();
-    updateFollowers();
+    updateFollowers(targetIds);
   }
 
   /** Returns the index of the term's first entry. */
@@ -61,14 +62,15 @@ final class Leadership {
     return null;
   }
 
-  /** Follows a change of the membership. */
-  void updateFollowers() {
+  /** Replicates to the members, and to the {@code targetIds}, which may become members. */
+  void updateFollowers(List<Integer> targetIds) {
     membership = log.getMembership();
-    List<Integer> members = membership.getMembers();
+    List<Integer> members =
+        Stream.concat(membership.getMembers().stream(), targetIds.stream()).toList();
     followers.removeIf(follower -> !members.contains(follower.nodeId));
     for (int member : members) {
       if (member != host.getNodeId() && findFollower(member) == null) {
-        followers.add(new FollowerProgress(member, log.getLastIndex() + 1, 0));
+        followers.add(new FollowerProgress(member, log.getLastIndex() + 1, 0, host.getNowNanos()));
       }
     }
   }
@@ -78,14 +80,18 @@ final class Leadership {
     followers.replaceAll(
         follower ->
             follower.nodeId == nodeId
-                ? new FollowerProgress(nodeId, log.getLastIndex() + 1, follower.probeId + 1)
+                ? new FollowerProgress(
+                    nodeId, log.getLastIndex() + 1, follower.probeId + 1, host.getNowNanos())
                 : follower);
   }
 
-  /** Returns the highest index of this term that a majority holds durably, or 0. */
+  /**
+   * Returns the highest index of this term that a majority holds durably, or 0. A new voter counts
+   * only once it has stored its promotion, which its report then reveals to a restarted peer.
+   */
   long computeCommitIndex() {
     long index = computeQuorumValue(storage.getDurableIndex(), follower -> follower.matchIndex);
-    return index >= firstIndex ? index : 0;
+    return index >= Math.max(firstIndex, log.getMembershipIndex()) ? index : 0;
   }
 
   /** Returns the latest reading of this node's clock before which no newer leader existed. */
@@ -277,7 +283,9 @@ final class Leadership {
   }
 
   private long getPairDurableIndex(FollowerProgress follower) {
-    return formsMajorityWith(follower) ? storage.getDurableIndex() : 0;
+    return formsMajorityWith(follower) && follower.matchIndex >= log.getMembershipIndex()
+        ? storage.getDurableIndex()
+        : 0;
   }
 
   private long selectEcho(FollowerProgress follower) {

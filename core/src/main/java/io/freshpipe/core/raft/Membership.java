@@ -19,6 +19,11 @@ public record Membership(List<Integer> voters, List<Integer> learners, long epoc
     return voters.contains(nodeId);
   }
 
+  /** Returns whether there are two voters, so that every quorum has both. */
+  boolean isPair() {
+    return voters.size() == 2;
+  }
+
   public int getQuorumSize() {
     return voters.size() / 2 + 1;
   }

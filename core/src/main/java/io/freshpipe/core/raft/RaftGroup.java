@@ -13,7 +13,10 @@ import io.freshpipe.protocol.ByteWriter;
 import io.freshpipe.protocol.message.NodeAddress;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * One replica of a Raft group, with pre-vote, check-quorum, leadership transfer, the {@link
@@ -28,10 +31,12 @@ import org.jspecify.annotations.Nullable;
  */
 public final class RaftGroup {
 
+  private static final Logger LOGGER = LoggerFactory.getLogger(RaftGroup.class);
   private static final long MILLISECOND = 1_000_000;
   private static final long LEADER_LEASE_NANOS = 250 * MILLISECOND;
   private static final long CHECK_QUORUM_NANOS = 500 * MILLISECOND;
   private static final long RECONFIGURATION_INTERVAL_NANOS = 50 * MILLISECOND;
+  private static final long PAIR_BLOCKED_NANOS = 2000 * MILLISECOND;
   private static final int INELIGIBLE_RANK_PENALTY = 2;
 
   private final RaftHost host;
@@ -50,6 +55,8 @@ public final class RaftGroup {
   private long commitIndex;
   private long readableIndex;
   private long reconfigurationDeadlineNanos;
+  private long settledEpoch;
+  private long lastLeaderNanos;
   private boolean isFlushScheduled;
 
   public RaftGroup(RaftHost host, GroupStorage storage, RaftListener listener) {
@@ -58,6 +65,7 @@ public final class RaftGroup {
     this.log = storage.getLog();
     this.listener = listener;
     nodeId = host.getNodeId();
+    lastLeaderNanos = host.getNowNanos();
     recovery = new RestartRecovery(host, storage);
     election = new Election(host, storage, recovery, new ElectionRoles());
     transfer = new LeadershipTransfer(host, storage);
@@ -148,7 +156,12 @@ public final class RaftGroup {
 
   /** Sets the voters, preferred leader first, toward which a leader moves the group. */
   public void setTarget(List<Integer> voters, long epoch) {
-    target = new Reconfiguration(voters, epoch);
+    if (epoch != target.epoch() || !voters.equals(target.voters())) {
+      target = new Reconfiguration(voters, epoch);
+      if (leadership != null) {
+        leadership.updateFollowers(voters);
+      }
+    }
   }
 
   /** Sets the nodes that may hold a replica, which one with an empty or old disk asks first. */
@@ -161,11 +174,20 @@ public final class RaftGroup {
     return hostPeerIds;
   }
 
-  /** Returns the epoch whose voters are committed and hold all data, or 0 during a move. */
+  /**
+   * Returns the latest epoch whose voters this replica, as leader, saw committed and holding all
+   * data; or 0.
+   */
   public long getSettledEpoch() {
-    return log.getMembershipIndex() <= commitIndex && target.isReachedBy(log.getMembership())
-        ? target.epoch()
-        : 0;
+    return settledEpoch;
+  }
+
+  /** Returns whether the group has too few voters, and this replica is to become one. */
+  public boolean isAwaitingPromotion() {
+    Membership membership = log.getMembership();
+    return membership.voters().size() < target.voters().size()
+        && target.voters().contains(nodeId)
+        && !membership.isVoter(nodeId);
   }
 
   /** Returns the lowest index that a responsive follower has, or the commit index if lower. */
@@ -185,21 +207,43 @@ public final class RaftGroup {
     return leadership != null && leadership.doFollowersAcceptBackfill();
   }
 
-  /** Returns why the restart rule keeps this replica out of the group, or null. */
+  /** Returns which peer this replica cannot proceed without, and why; or null. */
   public @Nullable String getBlockedReason() {
-    return recovery.getBlockedReason();
+    String reason = recovery.getBlockedReason();
+    return reason == null && isPairBlocked()
+        ? "the group has no leader, and needs both of its remaining voters, nodes "
+            + log.getMembership().voters()
+        : reason;
   }
 
   /**
-   * Lets a blocked replica take part without the missing reports. If its disk is empty or old,
-   * acknowledged writes can be lost. Returns whether it was blocked.
+   * Lets a blocked replica take part without the missing reports, and a pair's voter campaign
+   * without the other. If its disk is empty or old, acknowledged writes can be lost. Returns
+   * whether it was blocked.
    */
   public boolean trustDisk() {
     boolean wasBlocked = recovery.trustDisk();
     if (wasBlocked) {
       election.resetTimer();
     }
-    return wasBlocked;
+    if (!isPairBlocked()) {
+      return wasBlocked;
+    }
+    Membership pair = log.getMembership();
+    List<Integer> voters =
+        Stream.concat(
+                storage.getReportedMembership().getMembers().stream(), target.voters().stream())
+            .distinct()
+            .limit(3)
+            .toList();
+    election.forceMembership(new Membership(voters, List.of(), pair.epoch()));
+    return true;
+  }
+
+  private boolean isPairBlocked() {
+    return log.getMembership().isPair()
+        && log.getMembership().isVoter(nodeId)
+        && host.getNowNanos() - lastLeaderNanos > PAIR_BLOCKED_NANOS;
   }
 
   /** Appends an entry, and returns its index; or 0 unless {@link #canPropose}. */
@@ -273,6 +317,7 @@ public final class RaftGroup {
   /** Runs the timers, and sends heartbeats. */
   public void onTick(long nowNanos) {
     storage.storeCommitIndex(commitIndex);
+    lastLeaderNanos = leadership != null || followership != null ? nowNanos : lastLeaderNanos;
     recovery.onTick(hostPeerIds, followership != null, nowNanos);
     if (leadership != null) {
       tickLeader(leadership, nowNanos);
@@ -346,7 +391,10 @@ public final class RaftGroup {
     @Override
     public void becomeLeader() {
       clearRole();
-      leadership = new Leadership(host, storage, listener);
+      leadership = new Leadership(host, storage, listener, target.voters());
+      if (!election.getMembership().equals(log.getMembership())) {
+        appendMembership(leadership, election.getMembership());
+      }
       appendOwnEntry(LogEntry.Kind.EMPTY, new byte[0]);
     }
   }
@@ -442,6 +490,18 @@ public final class RaftGroup {
     return entry.index();
   }
 
+  private void appendMembership(Leadership leader, Membership membership) {
+    LOGGER.info(
+        "group {}: the voters become {}, and the learners {}",
+        getGroupId(),
+        membership.voters(),
+        membership.learners());
+    ByteWriter payload = new ByteWriter();
+    membership.writeTo(payload);
+    appendOwnEntry(LogEntry.Kind.MEMBERSHIP, payload.toByteArray());
+    leader.updateFollowers(target.voters());
+  }
+
   private void onAppendReply(AppendReply reply, FrameStamp stamp) {
     Leadership leader = leadership;
     FollowerProgress follower =
@@ -494,13 +554,15 @@ public final class RaftGroup {
       return;
     }
     reconfigurationDeadlineNanos = nowNanos + RECONFIGURATION_INTERVAL_NANOS;
-    Membership next =
-        getSettledEpoch() == target.epoch() ? null : target.planMembership(leader, log, nowNanos);
+    if (settledEpoch != target.epoch()
+        && target.isReachedBy(log.getMembership())
+        && !listener.getEligibility().isBelow(LeaderEligibility.COMPLETE)
+        && Reconfiguration.areFollowersComplete(leader, log, nowNanos)) {
+      settledEpoch = target.epoch();
+    }
+    Membership next = target.planMembership(leader, log, host);
     if (next != null) {
-      ByteWriter payload = new ByteWriter();
-      next.writeTo(payload);
-      appendOwnEntry(LogEntry.Kind.MEMBERSHIP, payload.toByteArray());
-      leader.updateFollowers();
+      appendMembership(leader, next);
     } else if (transfer.canStart(leader, nowNanos)) {
       FollowerProgress successor =
           target.selectSuccessor(nodeId, listener.getEligibility(), leader, log, nowNanos);

@@ -25,6 +25,8 @@ public interface RaftHost {
   /** Returns false while the connection or the next frame for a peer is full. */
   boolean canSendEntries(int peerId);
 
+  boolean isRefusingConnections(int peerId);
+
   /** Asks for one call of {@link RaftGroup#flush} before the next frames are sent. */
   void scheduleFlush(RaftGroup group);
 

@@ -16,6 +16,7 @@ final class RaftLog {
   private long[] cumulativeBytes = new long[MIN_CAPACITY + 1];
   private LogSnapshot base;
   private Membership membership;
+  private Membership previousMembership = Membership.UNKNOWN;
   private long membershipIndex;
 
   RaftLog(LogSnapshot base) {
@@ -65,6 +66,11 @@ final class RaftLog {
     return membership;
   }
 
+  /** Returns the membership before the current one, if the entry of that is after the snapshot. */
+  Membership getPreviousMembership() {
+    return previousMembership;
+  }
+
   /** Returns the index of the membership's entry, or the base's index if that is later. */
   long getMembershipIndex() {
     return membershipIndex;
@@ -82,6 +88,7 @@ final class RaftLog {
     cumulativeBytes[entryCount + 1] = cumulativeBytes[entryCount] + entry.getMemoryBytes();
     entries[entryCount++] = entry;
     if (entry.kind() == LogEntry.Kind.MEMBERSHIP) {
+      previousMembership = membership;
       membership = Membership.readFrom(new ByteReader(entry.payload()));
       membershipIndex = entry.index();
     }

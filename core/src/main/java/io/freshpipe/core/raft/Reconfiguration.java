@@ -3,6 +3,7 @@ package io.freshpipe.core.raft;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -10,7 +11,10 @@ import org.jspecify.annotations.Nullable;
  * Chooses a leader's next step toward the placement that the control plane has set.
  *
  * <p>A replica is replaced in three steps: add a learner, promote it once it holds all data, and
- * remove the old voter. The group has four voters between the last two, and never fewer than three.
+ * remove the old voter. The group has four voters between the last two.
+ *
+ * <p>A voter that is down is removed, as long as two remain, so that the {@link RestartRule} does
+ * not wait for it. It returns by the same steps as a new replica.
  *
  * @param voters the target voters, with the preferred leader first
  */
@@ -20,6 +24,15 @@ record Reconfiguration(List<Integer> voters, long epoch) {
   private static final long PREFERRED_LEADER_STABLE_NANOS = TimeUnit.SECONDS.toNanos(2);
   private static final long CAUGHT_UP_BYTES = 1 << 20;
 
+  /** A process that has ended must pass the restart rule anyway, so its removal costs nothing. */
+  private static final long STOPPED_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  /**
+   * A paused or disconnected voter could form a quorum as soon as it returns, but a removed one
+   * cannot.
+   */
+  private static final long UNRESPONSIVE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
+
   boolean isReachedBy(Membership membership) {
     return membership.learners().isEmpty()
         && membership.epoch() == epoch
@@ -28,37 +41,95 @@ record Reconfiguration(List<Integer> voters, long epoch) {
   }
 
   /** Returns the next membership, or null. The current one must be committed in this term. */
-  @Nullable Membership planMembership(Leadership leadership, RaftLog log, long nowNanos) {
+  @Nullable Membership planMembership(Leadership leadership, RaftLog log, RaftHost host) {
     Membership current = log.getMembership();
-    if (epoch < current.epoch()) {
+    if (epoch < current.epoch()
+        || (isReachedBy(current)
+            && leadership.getFollowers().stream().noneMatch(follower -> isDown(follower, host)))) {
       return null;
     }
+    List<Integer> nextVoters = planVoters(leadership, log, host);
     for (FollowerProgress follower : leadership.getFollowers()) {
-      boolean isKeptVoter = current.isVoter(follower.nodeId) && voters.contains(follower.nodeId);
+      boolean isKeptVoter =
+          current.isVoter(follower.nodeId) && nextVoters.contains(follower.nodeId);
       if (isKeptVoter && follower.matchIndex < log.getMembershipIndex()) {
         return null;
       }
     }
+    Membership next =
+        new Membership(
+            nextVoters,
+            voters.stream().filter(voter -> !nextVoters.contains(voter)).toList(),
+            epoch);
+    if (next.isPair()) {
+      // A pair's restart waits for its learner, so it has one at most, and none that is down.
+      List<Integer> learners =
+          leadership.getFollowers().stream()
+              .filter(
+                  follower ->
+                      voters.contains(follower.nodeId)
+                          && !nextVoters.contains(follower.nodeId)
+                          && follower.reply != null
+                          && !isDown(follower, host))
+              .map(follower -> follower.nodeId)
+              .limit(1)
+              .toList();
+      next = new Membership(nextVoters, learners, epoch);
+    }
+    return next.equals(current) ? null : next;
+  }
+
+  /**
+   * Returns whether every follower holds all data, so that a replica that has left may delete its
+   * own.
+   */
+  static boolean areFollowersComplete(Leadership leadership, RaftLog log, long nowNanos) {
+    return leadership.getFollowers().stream()
+        .allMatch(
+            follower ->
+                isCaughtUp(follower, leadership, log)
+                    && !follower.getEligibility(nowNanos).isBelow(LeaderEligibility.COMPLETE));
+  }
+
+  /** Returns the current voters with at most one removed or added. */
+  private List<Integer> planVoters(Leadership leadership, RaftLog log, RaftHost host) {
+    Membership current = log.getMembership();
+    long nowNanos = host.getNowNanos();
     List<Integer> nextVoters = new ArrayList<>(current.voters());
-    if (nextVoters.size() > voters.size()) {
+    boolean hasExtraVoter = nextVoters.size() > voters.size();
+    Optional<FollowerProgress> removed =
+        leadership.getFollowers().stream()
+            .filter(follower -> current.isVoter(follower.nodeId) && !current.isPair())
+            .filter(
+                follower ->
+                    isDown(follower, host) || (hasExtraVoter && !voters.contains(follower.nodeId)))
+            .min(Comparator.comparing(follower -> follower.getEligibility(nowNanos)));
+    if (removed.isPresent()) {
+      nextVoters.remove(Integer.valueOf(removed.get().nodeId));
+    } else if (!hasExtraVoter) {
+      // Adding to an even number of voters leaves the quorum size as it is, so any learner helps.
+      boolean keepsQuorumSize = nextVoters.size() % 2 == 0;
       leadership.getFollowers().stream()
-          .filter(follower -> current.isVoter(follower.nodeId) && !voters.contains(follower.nodeId))
-          .min(Comparator.comparing(follower -> follower.getEligibility(nowNanos)))
-          .ifPresent(follower -> nextVoters.remove(Integer.valueOf(follower.nodeId)));
-    } else {
-      leadership.getFollowers().stream()
-          .filter(follower -> !current.isVoter(follower.nodeId) && voters.contains(follower.nodeId))
           .filter(
               follower ->
-                  follower.getEligibility(nowNanos) == LeaderEligibility.SERVING
-                      && isCaughtUp(follower, leadership, log))
+                  current.learners().contains(follower.nodeId) && voters.contains(follower.nodeId))
+          .filter(
+              follower ->
+                  keepsQuorumSize
+                      ? follower.isResponsive(nowNanos)
+                      : (follower.getEligibility(nowNanos) == LeaderEligibility.SERVING
+                          && isCaughtUp(follower, leadership, log)))
           .findFirst()
           .ifPresent(follower -> nextVoters.add(follower.nodeId));
     }
-    List<Integer> nextLearners =
-        voters.stream().filter(voter -> !nextVoters.contains(voter)).toList();
-    Membership next = new Membership(List.copyOf(nextVoters), nextLearners, epoch);
-    return next.equals(current) ? null : next;
+    return List.copyOf(nextVoters);
+  }
+
+  private static boolean isDown(FollowerProgress follower, RaftHost host) {
+    long unresponsiveNanos = follower.getUnresponsiveNanos(host.getNowNanos());
+    return unresponsiveNanos > UNRESPONSIVE_TIMEOUT_NANOS
+        || (unresponsiveNanos > STOPPED_TIMEOUT_NANOS
+            && host.isRefusingConnections(follower.nodeId));
   }
 
   /** Returns the follower that should take over from the leader, or null. */

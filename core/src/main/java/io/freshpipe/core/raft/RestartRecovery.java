@@ -41,7 +41,7 @@ final class RestartRecovery {
 
   /** Returns why the replica is blocked, or null. */
   @Nullable String getBlockedReason() {
-    return rule == null || isParticipating() ? null : rule.describeWait(log);
+    return rule == null || isParticipating() ? null : rule.describeWait(storage);
   }
 
   /**
@@ -51,7 +51,7 @@ final class RestartRecovery {
     if (rule == null || isVoteFloorReachedBy(log.getLastPosition())) {
       rule = null;
     } else if (rule.isRoundDue(nowNanos) && !(hasLeader && isParticipating())) {
-      for (int peerId : rule.startRound(log, hostPeerIds, nowNanos)) {
+      for (int peerId : rule.startRound(storage, hostPeerIds, nowNanos)) {
         host.sendMessage(peerId, storage.getGroupId(), new ReportRequest(rule.getStartId()));
       }
     }
@@ -68,7 +68,10 @@ final class RestartRecovery {
         peerId,
         storage.getGroupId(),
         new Report(
-            request.startId(), storage.getTerm(), log.getLastPosition(), log.getMembership()));
+            request.startId(),
+            storage.getTerm(),
+            log.getLastPosition(),
+            storage.getReportedMembership()));
   }
 
   /** Records a peer's report, and returns whether it unblocked the replica. */
@@ -77,7 +80,7 @@ final class RestartRecovery {
       return false;
     }
     boolean wasParticipating = isParticipating();
-    rule.addReport(peerId, report, log);
+    rule.addReport(peerId, report, storage);
     if (wasParticipating || !isParticipating()) {
       return false;
     }
@@ -87,10 +90,12 @@ final class RestartRecovery {
 
   /** Stops waiting for the missing reports, and returns whether that unblocked the replica. */
   boolean trustDisk() {
-    if (rule == null || isParticipating() || rule.findNewestMembership(log).voters().isEmpty()) {
+    if (rule == null
+        || isParticipating()
+        || rule.findNewestMembership(storage).voters().isEmpty()) {
       return false;
     }
-    rule.setFloorFromReports(log);
+    rule.setFloorFromReports(storage);
     adoptHighestTerm(rule);
     return true;
   }

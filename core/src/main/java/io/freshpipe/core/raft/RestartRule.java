@@ -18,6 +18,9 @@ import org.jspecify.annotations.Nullable;
  * reported. It then adopts their highest term with its vote spent, and their highest position as
  * its vote floor. Reports keep coming until its own log reaches the floor, and each replaces the
  * sender's previous one, since a reported entry may not have been synced.
+ *
+ * <p>A voter of a pair also waits for the pair's learner: it may have promoted that learner, and
+ * formed a quorum with it, without the other voter's knowledge.
  */
 final class RestartRule {
   private static final long ROUND_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
@@ -52,38 +55,38 @@ final class RestartRule {
   }
 
   /** Starts a round of report requests, and returns the peers to ask. */
-  Set<Integer> startRound(RaftLog log, List<Integer> hostPeerIds, long nowNanos) {
+  Set<Integer> startRound(GroupStorage storage, List<Integer> hostPeerIds, long nowNanos) {
     roundDeadlineNanos = nowNanos + ROUND_INTERVAL_NANOS;
-    Set<Integer> peerIds = new TreeSet<>(findNewestMembership(log).getMembers());
+    Set<Integer> peerIds = new TreeSet<>(findNewestMembership(storage).getMembers());
     peerIds.addAll(hostPeerIds);
     peerIds.remove(nodeId);
     return peerIds;
   }
 
   /** Returns what a replica with no vote floor waits for. */
-  String describeWait(RaftLog log) {
-    Membership membership = findNewestMembership(log);
+  String describeWait(GroupStorage storage) {
+    Membership membership = findNewestMembership(storage);
     return membership.voters().isEmpty()
         ? "the replica is empty, and no peer has reported the group's members"
         : "the replica restarted, and waits for reports from nodes "
             + findUnresponsiveVoters(membership);
   }
 
-  void addReport(int peerId, Report report, RaftLog log) {
+  void addReport(int peerId, Report report, GroupStorage storage) {
     if (report.startId() != startId) {
       return;
     }
     reports.put(peerId, report);
-    if (hasEnoughReports(findNewestMembership(log))) {
-      setFloorFromReports(log);
+    if (hasEnoughReports(findNewestMembership(storage))) {
+      setFloorFromReports(storage);
     }
   }
 
   /** Sets the floor from the reports so far. Only an operator may do so before there are enough. */
-  void setFloorFromReports(RaftLog log) {
+  void setFloorFromReports(GroupStorage storage) {
     // A learner may hold entries that its leader never synced, which no candidate could reach.
     voteFloor =
-        findNewestMembership(log).voters().stream()
+        findNewestMembership(storage).voters().stream()
             .filter(reports::containsKey)
             .map(reports::get)
             .map(Report::position)
@@ -96,12 +99,16 @@ final class RestartRule {
   }
 
   /** Returns the membership of the most advanced log among the replica's own and the reported. */
-  Membership findNewestMembership(RaftLog log) {
-    LogPosition position = log.getLastPosition();
-    Membership membership = log.getMembership();
+  Membership findNewestMembership(GroupStorage storage) {
+    LogPosition position = storage.getLog().getLastPosition();
+    Membership membership = storage.getReportedMembership();
     for (Report report : reports.values()) {
       if (report.position().compareTo(position) > 0) {
         position = report.position();
+        membership = report.membership();
+      } else if (report.position().equals(position)
+          && report.membership().learners().size() < membership.learners().size()) {
+        // This peer knows that the membership is committed.
         membership = report.membership();
       }
     }
@@ -109,9 +116,9 @@ final class RestartRule {
   }
 
   private List<Integer> findUnresponsiveVoters(Membership membership) {
-    return membership.voters().stream()
-        .filter(voter -> voter != nodeId && !reports.containsKey(voter))
-        .toList();
+    boolean needsLearners = membership.isPair() && membership.isVoter(nodeId);
+    return (needsLearners ? membership.getMembers() : membership.voters())
+        .stream().filter(voter -> voter != nodeId && !reports.containsKey(voter)).toList();
   }
 
   private boolean hasEnoughReports(Membership membership) {

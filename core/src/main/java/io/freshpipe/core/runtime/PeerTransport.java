@@ -14,6 +14,11 @@ public interface PeerTransport {
    */
   boolean isWritable(int nodeId);
 
+  /** Returns whether the peer's machine refused the latest connection, so its process has ended. */
+  default boolean isRefusingConnections(int nodeId) {
+    return false;
+  }
+
   /** Sends a frame, or drops it if the peer is unreachable or the bounded send queue is full. */
   void sendFrame(int nodeId, byte[] frame);
 

@@ -316,6 +316,11 @@ final class TestNode implements ControlHost, RaftHost, NodeClock, PeerTransport,
   }
 
   @Override
+  public boolean isRefusingConnections(int peerId) {
+    return false;
+  }
+
+  @Override
   public boolean canSendEntries(int peerId) {
     return true;
   }

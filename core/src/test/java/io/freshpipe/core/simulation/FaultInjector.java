@@ -90,6 +90,7 @@ final class FaultInjector {
   }
 
   void start() {
+    cluster.getNetwork().setRefusesCutLinks(random.nextBoolean());
     cluster
         .getMachines()
         .forEach(machine -> backups.put(machine.getId(), machine.getDisk().copy()));
@@ -198,8 +199,7 @@ final class FaultInjector {
       }
       case FULL_DISK -> fillDisk(machine, durationNanos);
       case IO_ERRORS -> {
-        machine.setIoErrorProbability(
-            cluster.pickOne(List.of(0.02, 0.2, 1.0)));
+        machine.setIoErrorProbability(cluster.pickOne(List.of(0.02, 0.2, 1.0)));
         timeline.schedule(durationNanos, () -> machine.setIoErrorProbability(0));
       }
       case LOST_ROW_FILES -> {

@@ -24,8 +24,11 @@ final class FeatureChecker {
   private final ViewHistory views;
   private final Map<ViewHistory.Version, List<Answer>> answersByVersion = new LinkedHashMap<>();
 
-  record Answer(
-      int nodeId, String key, long offset, long evaluatedAt, Features features) { Map<String, Object> values() { return features.getValues(); } }
+  record Answer(int nodeId, String key, long offset, long evaluatedAt, Features features) {
+    Map<String, Object> values() {
+      return features.getValues();
+    }
+  }
 
   private record Question(String key, long offset, long windowStart) {}
 
@@ -104,14 +107,20 @@ final class FeatureChecker {
         long minTime = Math.max(cutoff, feature.computeWindowStart(answer.evaluatedAt()));
         Object expected =
             feature.computeValue(inputsByKey.get(answer.key()), answer.offset(), minTime);
-        boolean isIncomplete = feature.isIncomplete(inputsByKey.get(answer.key()), answer.offset(), minTime);
-if (!answer.values().containsKey(feature.name()) || isIncomplete != answer.features().getIncompleteFeatures().contains(feature.name())
+        boolean isIncomplete =
+            feature.isIncomplete(inputsByKey.get(answer.key()), answer.offset(), minTime);
+        if (!answer.values().containsKey(feature.name())
+            || isIncomplete != answer.features().getIncompleteFeatures().contains(feature.name())
             || !feature.areEqual(expected, answer.values().get(feature.name()))) {
           if (matchCount > maxMatchCount) {
             maxMatchCount = matchCount;
             mismatch =
                 "%s, but expected %s with the best cutoff, %d; the highest allowed is %d"
-                    .formatted(describeValue(feature, answer), expected + (isIncomplete ? ", incomplete," : ""), cutoff, maxCutoff);
+                    .formatted(
+                        describeValue(feature, answer),
+                        expected + (isIncomplete ? ", incomplete," : ""),
+                        cutoff,
+                        maxCutoff);
           }
           break;
         }

@@ -24,14 +24,15 @@ record FeatureModel(
   static final String FAILING_VALUE = "amount % (amount % 5)";
 
   /** Stands for {@code last} with {@code nulls: keep}. */
-static final String LAST_KEEPING_NULLS = "last_or_null";
+  static final String LAST_KEEPING_NULLS = "last_or_null";
 
-private static final Object EVALUATION_ERROR = new Object();
-private static final int LIST_LENGTH = 3;
+  private static final Object EVALUATION_ERROR = new Object();
+  private static final int LIST_LENGTH = 3;
   private static final int MAX_EXACT_DISTINCT_COUNT = 256;
 
   String formatDefinition() {
-    return "{stream: %s, function: %s".formatted(stream, function.replace(LAST_KEEPING_NULLS, "last, nulls: keep"))
+    return "{stream: %s, function: %s"
+            .formatted(stream, function.replace(LAST_KEEPING_NULLS, "last, nulls: keep"))
         + (value == null ? "" : ", value: \"" + value + "\"")
         + (isFiltered ? ", where: \"amount % 2 = 0\"" : "")
         + (function.equals("last_n") ? ", n: " + LIST_LENGTH : "")
@@ -77,7 +78,9 @@ private static final int LIST_LENGTH = 3;
   Object computeValue(List<Input> inputs, long offset, long minTime) {
     List<Object> values = new ArrayList<>();
     for (Input input : inputs) {
-      if (input.offset() <= offset && input.time() >= minTime && !EVALUATION_ERROR.equals(input.value())) {
+      if (input.offset() <= offset
+          && input.time() >= minTime
+          && !EVALUATION_ERROR.equals(input.value())) {
         values.add(input.value());
       }
     }
@@ -97,10 +100,16 @@ private static final int LIST_LENGTH = 3;
   }
 
   boolean isIncomplete(List<Input> inputs, long offset, long minTime) {
-return FAILING_VALUE.equals(value) && inputs.stream().anyMatch(input -> input.offset() <= offset && input.time() >= minTime && EVALUATION_ERROR.equals(input.value()));
-}
+    return FAILING_VALUE.equals(value)
+        && inputs.stream()
+            .anyMatch(
+                input ->
+                    input.offset() <= offset
+                        && input.time() >= minTime
+                        && EVALUATION_ERROR.equals(input.value()));
+  }
 
-/** Compares two values, and allows for the rounding of doubles and the error of a sketch. */
+  /** Compares two values, and allows for the rounding of doubles and the error of a sketch. */
   boolean areEqual(Object first, Object second) {
     if (function.equals("count_distinct")
         && first instanceof Long expected
@@ -118,7 +127,9 @@ return FAILING_VALUE.equals(value) && inputs.stream().anyMatch(input -> input.of
       case null -> true;
       case "event_time" -> record.eventTime();
       case FAILING_VALUE ->
-          (record.getValue(0) instanceof Long amount) ? (amount % 5 == 0 ? EVALUATION_ERROR : amount % (amount % 5)) : null;
+          (record.getValue(0) instanceof Long amount)
+              ? (amount % 5 == 0 ? EVALUATION_ERROR : amount % (amount % 5))
+              : null;
       default -> record.getValue(SimulatedPipeline.listFields(stream).indexOf(value));
     };
   }

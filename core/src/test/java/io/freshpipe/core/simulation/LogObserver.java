@@ -1,7 +1,6 @@
 package io.freshpipe.core.simulation;
 
 import io.freshpipe.core.control.ClusterMetadata;
-import io.freshpipe.core.control.Placement;
 import io.freshpipe.core.freshness.Watermark;
 import io.freshpipe.core.indexnode.IndexCopy;
 import io.freshpipe.core.node.NodeInspector;
@@ -40,6 +39,7 @@ final class LogObserver {
   enum Milestone {
     ELECTION,
     MEMBERSHIP_CHANGE,
+    PARTITION_MEMBERSHIP_CHANGE,
     COMMIT,
     BASE_CHANGE
   }
@@ -195,10 +195,13 @@ final class LogObserver {
       return;
     }
     fireTrigger(Milestone.MEMBERSHIP_CHANGE, nodeId);
-    Placement placement = newestMetadata.getPlacement(group.getGroupId());
+    if (group.getGroupId() != ClusterMetadata.METADATA_GROUP) {
+      fireTrigger(Milestone.PARTITION_MEMBERSHIP_CHANGE, nodeId);
+    }
+
     for (int voterId : previous.voters()) {
-      if (placement.epoch() == progress.membership.epoch()
-          && placement.target().contains(voterId)
+      if (progress.membership.isVoter(voterId)
+          && progress.leaderTerm == group.getTerm()
           && !truth.holderIdsByMembership.get(previous).contains(voterId)) {
         throw new InvariantViolation(
             "kept voters store each membership",

@@ -25,7 +25,7 @@ final class Operator {
   }
 
   void addField() {
-    
+
     requestedFieldCount = Math.min(confirmedFieldCount + 1, SimulatedPipeline.ADDED_FIELDS.size());
     int fieldCount = requestedFieldCount;
     cluster.sendAdminCommand(
@@ -64,7 +64,9 @@ final class Operator {
         .addVersion(new ViewHistory.Version(entity, ++versionCount), features);
     return new AdminCommand.Apply(
         SimulatedPipeline.createFile(entity, versionCount, features, requestedFieldCount),
-        random.nextBoolean() ? 0 : random.nextInt(200, 2000), /* rebuild= */ random.nextInt(3) == 0, /* dryRun= */ false);
+        random.nextBoolean() ? 0 : random.nextInt(200, 2000),
+        /* rebuild= */ random.nextInt(3) == 0,
+        /* dryRun= */ false);
   }
 
   private AdminCommand changeVersion(ViewEntry view) {

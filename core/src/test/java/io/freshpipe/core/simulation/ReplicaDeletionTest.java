@@ -1,16 +1,19 @@
 package io.freshpipe.core.simulation;
 
-import io.freshpipe.core.control.AdminCommand;
-import io.freshpipe.core.partition.LogTuning;
 import static io.freshpipe.core.simulation.Timeline.MILLISECOND;
 import static io.freshpipe.core.simulation.Timeline.SECOND;
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import io.freshpipe.core.control.AdminCommand;
+import io.freshpipe.core.partition.LogTuning;
+import org.junit.jupiter.api.Test;
 
 class ReplicaDeletionTest {
   @Test
   void deletionOfAMovedReplicaIsRetriedAfterIoErrors() {
-    SimulatedCluster.Shape shape = new SimulatedCluster.Shape(4, 0, 1, MILLISECOND, 1L << 30, 1L << 30, 60_000, new LogTuning(1, SECOND, 1000));
+    SimulatedCluster.Shape shape =
+        new SimulatedCluster.Shape(
+            4, 0, 1, MILLISECOND, 1L << 30, 1L << 30, 60_000, new LogTuning(1, SECOND, 1000));
     try (ClusterFixture fixture = new ClusterFixture(shape)) {
       fixture.measureWriteMillis(0);
       fixture.timeline.runFor(2 * SECOND);

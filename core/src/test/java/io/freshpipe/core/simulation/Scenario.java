@@ -26,6 +26,10 @@ enum Scenario {
   LAST_COPY_IN_LOG(3, 1, RestartScenarios::leaveLastCopyInLog),
   ALL_WALS_DAMAGED(3, 1, RestartScenarios::damageAllWals),
   TRUSTED_DISK(3, 2, RestartScenarios::trustDiskWithoutPeer),
+  RESTART_BESIDE_DEAD_NODE(3, 2, PairScenarios::restartBesideDeadNode),
+  UNCOMMITTED_REMOVAL(3, 1, PairScenarios::reportUncommittedRemoval),
+  HIDDEN_PROMOTION(3, 1, PairScenarios::hidePromotionFromOtherVoter),
+  LOST_PAIR_VOTER(3, 2, PairScenarios::loseVoterOfPair),
   DEPOSED_LEADER(3, 3, WatermarkScenarios::hearDeposedLeader),
   DELAYED_REPLIES(3, 1, WatermarkScenarios::delayRepliesToDeposedLeader),
   RETURNING_LEADER(3, 1, WatermarkScenarios::reelectLeaderWithOldEntries),
@@ -56,7 +60,7 @@ enum Scenario {
 
   /** Gives the odd seeds random faults, and the even ones the other scenarios in turn. */
   static Scenario selectForSeed(long seed) {
-    
+
     List<Scenario> slow = List.copyOf(EnumSet.range(ID_EVICTION, LIVE_RETENTION));
     if (seed % SLOW_SCENARIO_PERIOD == 0) {
       return slow.get(Math.floorMod(seed / SLOW_SCENARIO_PERIOD - 1, slow.size()));
@@ -95,7 +99,8 @@ enum Scenario {
     long checkpointRecords = random.nextLong(5, 200);
     long maxAppendBytes = random.nextInt(3) == 0 ? random.nextLong(1, 2000) : 1 << 20;
     return switch (this) {
-      case RETURNING_LEADER -> new LogTuning(1 << 20, 60 * SECOND, checkpointRecords, 1);
+      case RETURNING_LEADER, HIDDEN_PROMOTION ->
+          new LogTuning(1 << 20, 60 * SECOND, checkpointRecords, 1);
       case LAST_COPY_IN_LOG, ALL_WALS_DAMAGED ->
           new LogTuning(300, 300 * MILLISECOND, checkpointRecords, maxAppendBytes);
       case OUTDATED_CATALOG, BACKFILL_RETENTION ->

@@ -19,6 +19,7 @@ final class SimulatedNetwork {
   private final Map<Link, Long> lastArrivalNanos = new HashMap<>();
   private final Map<Link, List<Runnable>> heldMessages = new HashMap<>();
   private double faultProbability;
+  private boolean refusesCutLinks;
 
   record Link(int fromId, int toId) {
     Link reverse() {
@@ -50,6 +51,17 @@ final class SimulatedNetwork {
   void delayLink(Link link, long delayNanos, long durationNanos) {
     extraDelayNanos.put(link, delayNanos);
     timeline.schedule(durationNanos, () -> extraDelayNanos.remove(link));
+  }
+
+  /** Makes a cut link refuse connections, as a firewall can, instead of dropping their packets. */
+  void setRefusesCutLinks(boolean refuses) {
+    refusesCutLinks = refuses;
+  }
+
+  boolean isRefused(int fromId, int toId, boolean isProcessDown) {
+    return (isCut(fromId, toId) || cutCounts.containsKey(new Link(fromId, toId).reverse()))
+        ? refusesCutLinks
+        : isProcessDown;
   }
 
   boolean isCut(int fromId, int toId) {

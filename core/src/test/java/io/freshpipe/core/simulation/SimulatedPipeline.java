@@ -97,7 +97,7 @@ final class SimulatedPipeline {
     Set<FeatureModel> features = new LinkedHashSet<>(listBaseFeatures(entity));
     for (int count = random.nextInt(7); count > 0; count--) {
       features.add(
-           entity.equals("card") && random.nextInt(4) > 0
+          entity.equals("card") && random.nextInt(4) > 0
               ? drawFeature(cluster, PINGS, PING_FIELDS.subList(0, 3 + addedFieldCount))
               : drawFeature(cluster, PAYMENTS, PAYMENT_FIELDS));
     }
@@ -126,7 +126,7 @@ final class SimulatedPipeline {
     String value = random.nextInt(8) == 0 ? "event_time" : cluster.pickOne(fields);
     if (random.nextInt(3) == 0) {
       String last = random.nextInt(4) == 0 ? FeatureModel.LAST_KEEPING_NULLS : "last";
-return new FeatureModel(last + "_" + stream + "_" + value, stream, last, value, false, 0, 0);
+      return new FeatureModel(last + "_" + stream + "_" + value, stream, last, value, false, 0, 0);
     }
     String function = cluster.pickOne(FUNCTIONS);
     boolean isFailing = random.nextInt(8) == 0;

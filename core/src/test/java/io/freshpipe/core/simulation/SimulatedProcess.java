@@ -145,6 +145,11 @@ final class SimulatedProcess implements PeerTransport, RemoteFiles {
   }
 
   @Override
+  public boolean isRefusingConnections(int nodeId) {
+    return cluster.getNetwork().isRefused(getNodeId(), nodeId, cluster.findProcess(nodeId) == null);
+  }
+
+  @Override
   public void sendFrame(int nodeId, byte[] frame) {
     lastSentFrame = frame;
     traffic.recordSentFrame(nodeId, frame);

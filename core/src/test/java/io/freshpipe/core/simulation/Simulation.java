@@ -26,7 +26,6 @@ import java.util.random.RandomGenerator;
  * progress and for each promise.
  */
 final class Simulation {
-  
 
   private static final long PROGRESS_TIMEOUT_NANOS = 60 * SECOND;
 

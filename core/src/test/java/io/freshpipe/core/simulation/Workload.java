@@ -1,6 +1,5 @@
 package io.freshpipe.core.simulation;
 
-import io.freshpipe.client.WriteStatus;
 import static io.freshpipe.core.simulation.Timeline.MILLISECOND;
 import static io.freshpipe.core.simulation.Timeline.SECOND;
 
@@ -12,6 +11,7 @@ import io.freshpipe.client.ReadOptions;
 import io.freshpipe.client.ReadResult;
 import io.freshpipe.client.WriteOptions;
 import io.freshpipe.client.WriteResult;
+import io.freshpipe.client.WriteStatus;
 import io.freshpipe.client.routing.RoutingCore;
 import io.freshpipe.protocol.catalog.ViewEntry;
 import io.freshpipe.protocol.catalog.ViewState;
@@ -45,7 +45,7 @@ final class Workload {
   // Live payments whose resend may carry a new event time, oldest first.
   private final ArrayDeque<SentPayment> restampablePayments = new ArrayDeque<>();
   private final List<Map<String, Object>> acceptedLivePayments = new ArrayList<>();
-private int eventCount;
+  private int eventCount;
   private boolean isPingBackfillOnly;
   private int pendingWriteCount;
   private boolean isStopped;
@@ -300,12 +300,12 @@ private int eventCount;
               timeline.getWallMillis() - random.nextLong(random.nextBoolean() ? 5000 : 4_000_000)));
     }
     if (!acceptedLivePayments.isEmpty()) {
-// A warehouse's copy of a live event may have its time truncated to seconds.
-Map<String, Object> copy = new LinkedHashMap<>(cluster.pickOne(acceptedLivePayments));
-copy.compute("event_time", (_, time) -> (Long) time / 1000 * 1000);
-events.add(copy);
-}
-writeEvents(SimulatedPipeline.PAYMENTS, events, true, _ -> {});
+      // A warehouse's copy of a live event may have its time truncated to seconds.
+      Map<String, Object> copy = new LinkedHashMap<>(cluster.pickOne(acceptedLivePayments));
+      copy.compute("event_time", (_, time) -> (Long) time / 1000 * 1000);
+      events.add(copy);
+    }
+    writeEvents(SimulatedPipeline.PAYMENTS, events, true, _ -> {});
   }
 
   /** Returns a new payment, or sometimes an earlier one to resend. */
@@ -352,8 +352,12 @@ writeEvents(SimulatedPipeline.PAYMENTS, events, true, _ -> {});
           }
           for (int i = 0; i < results.size(); i++) {
             history.recordWrite(events.get(i), encoded.get(i), results.get(i), precedingOffsets);
-            if (!isBackfill && stream.equals(SimulatedPipeline.PAYMENTS) && results.get(i).status() == WriteStatus.ACCEPTED) { acceptedLivePayments.add(events.get(i)); }
-onResult.accept(results.get(i));
+            if (!isBackfill
+                && stream.equals(SimulatedPipeline.PAYMENTS)
+                && results.get(i).status() == WriteStatus.ACCEPTED) {
+              acceptedLivePayments.add(events.get(i));
+            }
+            onResult.accept(results.get(i));
           }
         };
     pendingWriteCount++;

@@ -80,6 +80,11 @@ public final class NettyPeerTransport implements PeerTransport {
   }
 
   @Override
+  public boolean isRefusingConnections(int nodeId) {
+    return getSession(nodeId).isRefused();
+  }
+
+  @Override
   public void sendFrame(int nodeId, byte[] frame) {
     if (frame.length > PeerConnection.MAX_PEER_FRAME_BYTES) {
       throw new IllegalArgumentException(

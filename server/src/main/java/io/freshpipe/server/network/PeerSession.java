@@ -2,6 +2,8 @@ package io.freshpipe.server.network;
 
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
+import io.netty.channel.ConnectTimeoutException;
+import java.net.ConnectException;
 import java.net.InetSocketAddress;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -35,6 +37,7 @@ final class PeerSession {
   private int ticksUntilDial;
   private boolean resolving;
   private boolean prefersSeed;
+  private boolean isRefused;
 
   PeerSession(int peerId, NettyPeerTransport transport) {
     this.peerId = peerId;
@@ -47,6 +50,10 @@ final class PeerSession {
       maybeDial();
     }
     return connection != null && connection.channel.isWritable();
+  }
+
+  boolean isRefused() {
+    return isRefused;
   }
 
   void sendFrame(byte[] frame) {
@@ -92,6 +99,7 @@ final class PeerSession {
   }
 
   void onEstablished() {
+    isRefused = false;
     if (!recentFailures.isEmpty()) {
       LOGGER.info("Connected with node {}", peerId);
       recentFailures.clear();
@@ -174,6 +182,9 @@ final class PeerSession {
                     attempt.channel(),
                     (int) TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos));
               } else {
+                isRefused =
+                    attempt.cause() instanceof ConnectException
+                        && !(attempt.cause() instanceof ConnectTimeoutException);
                 reportFailure("cannot connect to " + address);
               }
             });
