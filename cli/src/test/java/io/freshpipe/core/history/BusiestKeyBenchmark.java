@@ -13,10 +13,12 @@ import io.freshpipe.server.StorageFormatter;
 import io.freshpipe.server.config.NodeConfig;
 import io.freshpipe.server.disk.DataDirectory;
 import io.freshpipe.server.disk.DiskFileStore;
+import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.CountDownLatch;
@@ -68,12 +70,15 @@ final class BusiestKeyBenchmark {
         System.out.printf(
             "%,d offsets: ready after %.1f s%n",
             logStart.offset(), (System.nanoTime() - startNanos) / 1e9);
-        runProducers(cluster);
+        runProducers(cluster, false);
         cluster.killAllNodes();
         startNanos = System.nanoTime();
         cluster.startAllNodes();
         System.out.printf(
             "  ready again %.1f s after a kill%n", (System.nanoTime() - startNanos) / 1e9);
+        if (logStart.offset() > 0) {
+          runProducers(cluster, true);
+        }
       } finally {
         cluster.killAllNodes();
       }
@@ -98,7 +103,8 @@ final class BusiestKeyBenchmark {
     }
   }
 
-  private static void runProducers(LocalCluster cluster) throws IOException, InterruptedException {
+  private static void runProducers(LocalCluster cluster, boolean emptiesNode)
+      throws IOException, InterruptedException {
     String url = cluster.getNode(1).httpUrl();
     List<FreshpipeClient> producers =
         Stream.generate(() -> FreshpipeClient.builder().bootstrap(url).connect())
@@ -106,6 +112,10 @@ final class BusiestKeyBenchmark {
             .toList();
     try {
       measureWrites("warm-up", producers, WARM_UP_SECONDS);
+      if (emptiesNode) {
+        measureCopy(cluster, producers);
+        return;
+      }
       LookupUsage before = readLookupUsage(cluster);
       measureWrites("measured", producers, MEASURED_SECONDS);
       LookupUsage after = readLookupUsage(cluster);
@@ -114,6 +124,32 @@ final class BusiestKeyBenchmark {
           after.readCount - before.readCount, (after.cpuNanos - before.cpuNanos) / 1e9);
     } finally {
       producers.forEach(FreshpipeClient::close);
+    }
+  }
+
+  /** Empties a node under load, and times its copy of the files that have their true size. */
+  private static void measureCopy(LocalCluster cluster, List<FreshpipeClient> producers)
+      throws IOException, InterruptedException {
+    Path dataDirectory = Path.of(cluster.getNode(3).dataDir());
+    cluster.killNode(3);
+    Directories.deleteTree(dataDirectory);
+    cluster.startNode(3);
+    measureWrites("during a copy", producers, MEASURED_SECONDS);
+    cluster.killNode(3);
+    try (Stream<Path> files = Files.walk(dataDirectory.resolve("files"))) {
+      LongSummaryStatistics times =
+          files
+              .map(Path::toFile)
+              .filter(file -> file.length() > BusiestKeyHistory.TRUE_SEGMENT_BYTES)
+              .mapToLong(File::lastModified)
+              .summaryStatistics();
+      System.out.printf(
+          "  copied %d large files at %.0f MB/s%n",
+          times.getCount(),
+          (times.getCount() - 1)
+              * BusiestKeyHistory.TRUE_SEGMENT_BYTES
+              / 1e3
+              / (times.getMax() - times.getMin()));
     }
   }
 
@@ -160,7 +196,7 @@ final class BusiestKeyBenchmark {
                   "payments",
                   Map.of(
                       "event_id",
-                      phase + i,
+                      startNanos + "-" + i,
                       "event_time",
                       System.currentTimeMillis() - latenessMillis,
                       "merchant",

@@ -15,12 +15,14 @@ import java.util.stream.IntStream;
 
 /**
  * Writes 36 days of one key with 12,000 events a second, in as many files as it would have. To fit
- * 2 GB, the last day's files hold all late events and a sixth of the others, and earlier files hold
- * 100 events. Each summary states the full count, so that the files are not merged.
+ * 3 GB, the last day's files hold all late events and a sixth of the others, and earlier files hold
+ * 100 events. Each summary states the full count, so that the files are not merged. The newest 30
+ * are padded to their true size, for timing a copy.
  */
 final class BusiestKeyHistory {
   static final String KEY = "m-1";
   static final int EVENTS_PER_SECOND = 12_000;
+  static final int TRUE_SEGMENT_BYTES = 40_000_000;
   private static final int SEGMENT_COUNT = 26_600;
   private static final int SEGMENT_MILLIS = 117_000;
   private static final int SEGMENT_RECORD_COUNT = EVENTS_PER_SECOND * (SEGMENT_MILLIS / 1000);
@@ -54,6 +56,9 @@ final class BusiestKeyHistory {
             sourceTime);
     try (SegmentOutput output = new SegmentOutput(directory.createFile(name));
         PageEncoder pages = new PageEncoder()) {
+      if (index >= SEGMENT_COUNT - 30) {
+        output.getBuffer().writeRaw(new byte[TRUE_SEGMENT_BYTES], 0, TRUE_SEGMENT_BYTES);
+      }
       SectionEncoder encoder =
           new SectionEncoder(
               SegmentFormat.computeSectionId(1, 1), RetentionRule.KEEP_ALL, pages, output);

@@ -38,10 +38,13 @@ final class RewritePlanner {
     maxSpanMillis = rules.getShortestRetentionMillis() / MIN_SPANS_PER_RETENTION;
   }
 
-  /** Returns the oldest range that has expired records and whose output fits, or an empty list. */
+  /**
+   * Returns the oldest range that has expired records or needs an upgrade, and whose output fits,
+   * or an empty list.
+   */
   List<SegmentRange> planRetention(long freeBytes) {
     for (SegmentRange range : ranges) {
-      boolean isDue = false;
+      boolean isDue = range.getSegment().isUpgradeRequested();
       boolean isOutputEmpty = true;
       for (SectionSummary section : range.getSegment().getSummary().sections()) {
         RetentionRule rule = rules.selectRule(section.sectionId());

@@ -86,6 +86,8 @@ final class SectionLookup implements Closeable {
       if (!EventFilter.mayContain(page, hash)) {
         return;
       }
+    } else {
+      segment.requestUpgrade();
     }
     BlockIndex blockIndex = loadIndex();
     stepCost += 8;

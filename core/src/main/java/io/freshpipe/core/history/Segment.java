@@ -26,6 +26,7 @@ final class Segment {
   private volatile SegmentSummary summary;
   private volatile Health health = Health.INTACT;
   private volatile long verifiedMillis;
+  private volatile boolean isUpgradeRequested;
 
   Segment(SegmentDirectory directory, SegmentName name, long sizeBytes, SegmentSummary summary) {
     this.directory = directory;
@@ -67,6 +68,15 @@ final class Segment {
 
   void setVerifiedMillis(long timeMillis) {
     verifiedMillis = timeMillis;
+  }
+
+  /** Asks for a rewrite in the current format, since a lookup could not use the file's filter. */
+  void requestUpgrade() {
+    isUpgradeRequested = true;
+  }
+
+  boolean isUpgradeRequested() {
+    return isUpgradeRequested;
   }
 
   Health getHealth() {

@@ -42,6 +42,27 @@ class StoredCopyTest {
   }
 
   @Test
+  void upgradesOnlySegmentWhoseFilterALookupCouldNotUse() throws IOException {
+    TestReplica replica = SourceTimeTest.createVersion2Replica(log);
+    List<Integer> versions = new ArrayList<>();
+    for (long eventTime : new long[] {SECOND_START + 250, SECOND_START, SECOND_START}) {
+      assertThat(replica.findCopy(TestEvent.create("a", "live", eventTime), true)).isNotNull();
+      replica.runTicks(2, 3, START_MILLIS + 600_000);
+      versions.add(
+          replica
+              .getRanges(0, 3)
+              .getFirst()
+              .getSegment()
+              .getSummary()
+              .sections()
+              .getFirst()
+              .version());
+    }
+
+    assertThat(versions).containsExactly(2, 3, 3);
+  }
+
+  @Test
   void reportsConflictOnlyIfNoCopyHasEqualFields() {
     TestReplica replica = new TestReplica();
     for (long amount = 1; amount <= 2; amount++) {
