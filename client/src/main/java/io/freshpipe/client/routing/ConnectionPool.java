@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The endpoints of a client. Backfill has its own, so that live traffic never queues behind it. */
 final class ConnectionPool {
-  private static final long LIVENESS_CHECK_INTERVAL = 250 * Scheduler.MILLISECOND;
+  private static final long LIVENESS_CHECK_INTERVAL_NANOS = 250 * Scheduler.MILLISECOND;
 
   private final Scheduler scheduler;
   private final ClientTransport transport;
@@ -39,7 +39,7 @@ final class ConnectionPool {
     this.blockedNodes = blockedNodes;
     this.counters = counters;
     livenessTimer = scheduler.createTimer(this::checkLiveness);
-    livenessTimer.scheduleAfter(LIVENESS_CHECK_INTERVAL);
+    livenessTimer.scheduleAfter(LIVENESS_CHECK_INTERVAL_NANOS);
   }
 
   /** Adds or replaces addresses. A removed node keeps its address, for requests under way. */
@@ -113,7 +113,7 @@ final class ConnectionPool {
   private void checkLiveness() {
     long now = scheduler.getNow();
     listEndpoints().forEach(endpoint -> endpoint.checkLiveness(now));
-    livenessTimer.scheduleAfter(LIVENESS_CHECK_INTERVAL);
+    livenessTimer.scheduleAfter(LIVENESS_CHECK_INTERVAL_NANOS);
   }
 
   private List<Endpoint> listEndpoints() {

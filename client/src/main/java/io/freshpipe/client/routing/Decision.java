@@ -193,7 +193,7 @@ final class Decision {
         candidates.forEach(nodeId -> keyCountByNode.merge(nodeId, 1, Integer::sum));
       }
     }
-    Comparator<Integer> order = selector.createOrder(keyCountByNode);
+    Comparator<Integer> order = selector.createOrder(keyCountByNode, now);
     candidatesByRead.forEach(
         (read, candidates) -> read.sendAttempt(Collections.min(candidates, order), now, deadline));
   }

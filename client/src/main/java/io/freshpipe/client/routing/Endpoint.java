@@ -26,15 +26,15 @@ import org.jspecify.annotations.Nullable;
  */
 final class Endpoint {
   /** The penalty of an endpoint whose last connection failed. It exceeds every usable bound. */
-  private static final long FAILED_PENALTY = 3600 * SECOND;
+  private static final long FAILED_PENALTY_NANOS = 3600 * SECOND;
 
   private static final long SUSPECT_TIMEOUT_NANOS = 250 * MILLISECOND;
-  private static final long PING_SILENCE = SECOND;
-  private static final long MAX_SILENCE = 3 * SECOND;
-  private static final long MAX_REQUEST_AGE = 15 * SECOND;
-  private static final long MAX_IDLE_TIME = 300 * SECOND;
-  private static final long MIN_RECONNECT_DELAY = 20 * MILLISECOND;
-  private static final long MAX_RECONNECT_DELAY = 250 * MILLISECOND;
+  private static final long PING_DELAY_NANOS = SECOND;
+  private static final long RESPONSE_TIMEOUT_NANOS = 3 * SECOND;
+  private static final long MAX_REQUEST_AGE_NANOS = 15 * SECOND;
+  private static final long MAX_IDLE_TIME_NANOS = 300 * SECOND;
+  private static final long MIN_RECONNECT_DELAY_NANOS = 20 * MILLISECOND;
+  private static final long MAX_RECONNECT_DELAY_NANOS = 250 * MILLISECOND;
   private static final int TARGET_FRAME_BYTES = 1 << 20;
   private static final long NO_CONNECTION = 0;
 
@@ -48,7 +48,7 @@ final class Endpoint {
   private long connectionId = NO_CONNECTION;
   private boolean isConnected;
   private boolean isPinging;
-  private long silentSince;
+  private long unansweredSince;
   private @Nullable String failure;
   private long reconnectDelay;
   private long reconnectAt;
@@ -80,7 +80,7 @@ final class Endpoint {
   void send(LongFunction<Request> requestFactory, Consumer<Response> handler) {
     long now = scheduler.getNow();
     if (pendingRequests.isEmpty()) {
-      silentSince = now;
+      unansweredSince = now;
     }
     long requestId = nextRequestId++;
     pendingRequests.put(requestId, new PendingRequest(now, handler));
@@ -97,10 +97,10 @@ final class Endpoint {
       if (connectionId == NO_CONNECTION && now >= reconnectAt) {
         sendPing();
       }
-      return FAILED_PENALTY;
+      return FAILED_PENALTY_NANOS;
     }
-    return !pendingRequests.isEmpty() && now - silentSince > SUSPECT_TIMEOUT_NANOS
-        ? now - silentSince
+    return !pendingRequests.isEmpty() && now - unansweredSince > SUSPECT_TIMEOUT_NANOS
+        ? now - unansweredSince
         : 0;
   }
 
@@ -126,7 +126,7 @@ final class Endpoint {
   void onConnected() {
     isConnected = true;
     failure = null;
-    silentSince = scheduler.getNow();
+    unansweredSince = scheduler.getNow();
     pool.requestFlush(this);
   }
 
@@ -135,7 +135,7 @@ final class Endpoint {
       disconnect("the node is revoked, or blocked by a network fault drill");
       return;
     }
-    silentSince = scheduler.getNow();
+    unansweredSince = scheduler.getNow();
     reconnectDelay = 0;
     List<Response> responses = new ArrayList<>();
     try {
@@ -158,23 +158,23 @@ final class Endpoint {
     closeConnection();
     failure = address + ": " + reason;
     reconnectDelay =
-        Math.min(MAX_RECONNECT_DELAY, Math.max(MIN_RECONNECT_DELAY, reconnectDelay * 2));
+        Math.min(MAX_RECONNECT_DELAY_NANOS, Math.max(MIN_RECONNECT_DELAY_NANOS, reconnectDelay * 2));
     reconnectAt = scheduler.getNow() + reconnectDelay;
     failAllRequests(failure);
   }
 
   /** Tells a slow request from a dead connection by a ping, and closes an idle connection. */
   void checkLiveness(long now) {
-    long silence = now - silentSince;
+    long unansweredNanos = now - unansweredSince;
     if (pendingRequests.isEmpty()) {
-      if (silence > MAX_IDLE_TIME) {
+      if (unansweredNanos > MAX_IDLE_TIME_NANOS) {
         closeConnection();
       }
-    } else if (silence > MAX_SILENCE && (isPinging || !isConnected)) {
-      disconnect("no response for " + silence / MILLISECOND + " ms");
-    } else if (now - pendingRequests.values().iterator().next().sentAt() > MAX_REQUEST_AGE) {
-      disconnect("a request had no response for " + MAX_REQUEST_AGE / SECOND + " s");
-    } else if (silence > PING_SILENCE) {
+    } else if (unansweredNanos > RESPONSE_TIMEOUT_NANOS && (isPinging || !isConnected)) {
+      disconnect("no response for " + unansweredNanos / MILLISECOND + " ms");
+    } else if (now - pendingRequests.values().iterator().next().sentAt() > MAX_REQUEST_AGE_NANOS) {
+      disconnect("a request had no response for " + MAX_REQUEST_AGE_NANOS / SECOND + " s");
+    } else if (unansweredNanos > PING_DELAY_NANOS) {
       sendPing();
     }
   }

@@ -175,7 +175,7 @@ final class PendingRead {
         && !selector.getHedgeBudget().tryAcquire(now - firstAttemptAt >= OVERDUE_DELAY)) {
       context.counters().refusedHedgeCount.increment();
       nextAttemptAt =
-          now < firstAttemptAt + OVERDUE_DELAY ? firstAttemptAt + OVERDUE_DELAY : now + MAX_BACKOFF;
+          now < firstAttemptAt + OVERDUE_DELAY ? firstAttemptAt + OVERDUE_DELAY : now + Math.min(MAX_BACKOFF, (now - firstAttemptAt) / 2);
       return List.of();
     }
     return candidates;
@@ -247,6 +247,9 @@ final class PendingRead {
     }
     if (response instanceof Response.Context answer) {
       context.routing().observeVersion(nodeId, answer.metadataVersion());
+      if (!isLatest) {
+        selector.recordNodeRoundTrip(nodeId, now - sentAt, now);
+      }
       onAnswer(nodeId, answer, sentAt, now);
     } else {
       errorsByNode.put(nodeId, Endpoint.describeFailure(response));
@@ -299,6 +302,9 @@ final class PendingRead {
   private void recordFirstAnswer(long sentAt, long now) {
     graceEndsAt = now + GRACE_PERIOD + 2 * selector.getHedgeDelay(isLatest);
     selector.recordRoundTrip(isLatest, now - sentAt);
+    if (now - firstAttemptAt < OVERDUE_DELAY) {
+      selector.getHedgeBudget().recordFastAnswer();
+    }
     if (sentAt > firstAttemptAt) {
       context.counters().wonHedgeCount.increment();
     }

@@ -19,15 +19,16 @@ final class ReplicaSelector {
   /** A bound above this marks a replica as lagging, even if the answer is fresh. */
   static final long LAG_THRESHOLD = 150 * MILLISECOND;
 
-  private static final long MIN_HEDGE_DELAY = 3 * MILLISECOND;
-  private static final long MAX_HEDGE_MARGIN = 15 * MILLISECOND;
-  private static final long FLOOR_STEP = MILLISECOND / 100;
-  private static final long LATE_MARGIN = 40 * MILLISECOND;
-  private static final long LATE_PENALTY = 2 * SECOND;
-  private static final long LATENCY_LIFETIME = SECOND;
-  private static final long NODE_LAG_LIFETIME = 250 * MILLISECOND;
-  private static final long REPLICA_LAG_LIFETIME = 2 * SECOND;
-  private static final long FAILURE_PENALTY = 10 * SECOND;
+  private static final long MIN_HEDGE_DELAY_NANOS = 3 * MILLISECOND;
+  private static final long MAX_HEDGE_MARGIN_NANOS = 15 * MILLISECOND;
+  private static final long FLOOR_STEP_NANOS = MILLISECOND / 100;
+  private static final long LOAD_STEP_NANOS = MILLISECOND;
+  private static final long LATE_MARGIN_NANOS = 40 * MILLISECOND;
+  private static final long LATE_PENALTY_NANOS = 2 * SECOND;
+  private static final long LATENCY_LIFETIME_NANOS = SECOND;
+  private static final long NODE_LAG_LIFETIME_NANOS = 250 * MILLISECOND;
+  private static final long REPLICA_LAG_LIFETIME_NANOS = 2 * SECOND;
+  private static final long FAILURE_PENALTY_NANOS = 10 * SECOND;
 
   private final CoreContext context;
   private final RandomGenerator random;
@@ -45,6 +46,23 @@ final class ReplicaSelector {
     }
   }
 
+  /** A node's average queueing delay. It decays while unobserved, so that the node is tried again. */
+  private static final class LatencyAverage {
+    static final long DECAY_NANOS = 10 * SECOND;
+    long nanos;
+    long updatedAt;
+
+    long getExcessNanos(long now) {
+      return nanos * Math.max(0, DECAY_NANOS - (now - updatedAt)) / DECAY_NANOS;
+    }
+
+    void addSample(long sampleNanos, long now) {
+      long average = getExcessNanos(now);
+      nanos = average + (sampleNanos - average) / 64;
+      updatedAt = now;
+    }
+  }
+
   private static final class NodeHealth {
     // Fixed for each client, so that a session stays on one replica and rarely finds it behind,
     // while different clients spread over all replicas.
@@ -54,6 +72,7 @@ final class ReplicaSelector {
     // The send time of the oldest overtaken read since the node last answered one.
     long unansweredSince = Long.MAX_VALUE;
     Observation latency = Observation.NONE;
+    final LatencyAverage roundTrip = new LatencyAverage();
     Observation lag = Observation.NONE;
 
     NodeHealth(long rank) {
@@ -81,12 +100,12 @@ final class ReplicaSelector {
       long error = Math.min(nanos, 2 * getHedgeDelay()) - mean;
       mean += error / 8;
       deviation += (Math.abs(error) - deviation) / 4;
-      floor = Math.min(nanos, floor + floor / 256 + FLOOR_STEP);
+      floor = Math.min(nanos, floor + floor / 256 + FLOOR_STEP_NANOS);
     }
 
     long getHedgeDelay() {
-      long delay = mean + Math.min(MAX_HEDGE_MARGIN, mean / 2 + 4 * deviation);
-      return Math.max(MIN_HEDGE_DELAY, Math.min(delay, floor + maxDelayAboveFloor));
+      long delay = mean + Math.min(MAX_HEDGE_MARGIN_NANOS, mean / 2 + 4 * deviation);
+      return Math.max(MIN_HEDGE_DELAY_NANOS, Math.min(delay, floor + maxDelayAboveFloor));
     }
   }
 
@@ -135,9 +154,11 @@ final class ReplicaSelector {
     return healthiest;
   }
 
-  /** Orders nodes by preference: the preferred node, then by how many keys each can serve. */
-  Comparator<Integer> createOrder(Map<Integer, Integer> keyCountByNode) {
+  /** Orders nodes by preference: the preferred node, then the least loaded, then by how many keys each can serve. */
+  Comparator<Integer> createOrder(Map<Integer, Integer> keyCountByNode, long now) {
     return Comparator.comparing((Integer nodeId) -> nodeId != preferredNodeId)
+        // Small differences are ignored, so that clients do not all move to one node.
+        .thenComparingLong(nodeId -> getHealth(nodeId).roundTrip.getExcessNanos(now) / LOAD_STEP_NANOS)
         .thenComparingInt(nodeId -> -keyCountByNode.getOrDefault(nodeId, 0))
         .thenComparingLong(nodeId -> getHealth(nodeId).rank);
   }
@@ -152,7 +173,7 @@ final class ReplicaSelector {
     NodeHealth health = getHealth(nodeId);
     long penalty = computeLatencyPenalty(nanos);
     if (penalty >= health.latency.getNanosAt(now)) {
-      health.latency = new Observation(penalty, now + LATENCY_LIFETIME);
+      health.latency = new Observation(penalty, now + LATENCY_LIFETIME_NANOS);
     }
   }
 
@@ -165,6 +186,11 @@ final class ReplicaSelector {
     health.unansweredSince = Math.min(health.unansweredSince, sentAt);
   }
 
+  /** Records the round trip of any session read, whose excess over the fastest shows the load. */
+  void recordNodeRoundTrip(int nodeId, long nanos, long now) {
+    getHealth(nodeId).roundTrip.addSample(Math.min(LATE_MARGIN_NANOS, Math.max(0, nanos - sessionRoundTrip.floor)), now);
+  }
+
   void recordResponse(int nodeId) {
     getHealth(nodeId).unansweredSince = Long.MAX_VALUE;
   }
@@ -172,22 +198,22 @@ final class ReplicaSelector {
   void recordBound(int nodeId, int partition, long boundNanos, long now) {
     NodeHealth health = getHealth(nodeId);
     if (boundNanos > LAG_THRESHOLD) {
-      long penalty = Math.min(boundNanos, FAILURE_PENALTY);
-      health.lagByPartition.put(partition, new Observation(penalty, now + REPLICA_LAG_LIFETIME));
+      long penalty = Math.min(boundNanos, FAILURE_PENALTY_NANOS);
+      health.lagByPartition.put(partition, new Observation(penalty, now + REPLICA_LAG_LIFETIME_NANOS));
       // The cause is often the whole node, so its other partitions get a small, short penalty.
-      health.lag = new Observation(LAG_THRESHOLD / 4, now + NODE_LAG_LIFETIME);
+      health.lag = new Observation(LAG_THRESHOLD / 4, now + NODE_LAG_LIFETIME_NANOS);
     } else {
       health.lagByPartition.remove(partition);
     }
   }
 
   void recordFailure(int nodeId, int partition, long now) {
-    recordBound(nodeId, partition, FAILURE_PENALTY, now);
+    recordBound(nodeId, partition, FAILURE_PENALTY_NANOS, now);
   }
 
   /** A lagging answer is fresh, while a late one may miss the caller's deadline. */
   private long computeLatencyPenalty(long nanos) {
-    return nanos > sessionRoundTrip.floor + LATE_MARGIN ? LATE_PENALTY + nanos : nanos;
+    return nanos > sessionRoundTrip.floor + LATE_MARGIN_NANOS ? LATE_PENALTY_NANOS + nanos : nanos;
   }
 
   private NodeHealth getHealth(int nodeId) {

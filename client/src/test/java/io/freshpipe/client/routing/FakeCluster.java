@@ -73,11 +73,15 @@ final class FakeCluster implements ClientTransport {
   }
 
   FakeCluster() {
+    this(1);
+  }
+
+  FakeCluster(int preferredNodeId) {
     RoutingConfig config =
         new RoutingConfig(
             List.of("host-1:1", "host-2:1"),
             RoutingConfig.DEFAULT_MAX_LINGER,
-            1,
+            preferredNodeId,
             blockedNodes::contains);
     core = new RoutingCore(config, () -> now, new SplittableRandom(1), this);
     runFor(20);

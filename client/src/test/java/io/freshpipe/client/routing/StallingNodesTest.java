@@ -1,0 +1,66 @@
+package io.freshpipe.client.routing;
+
+import static io.freshpipe.client.routing.Scheduler.MILLISECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.freshpipe.client.ClientMetrics;
+import io.freshpipe.client.KeyRead;
+import io.freshpipe.client.ReadOptions;
+import io.freshpipe.protocol.message.NodeAddress;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
+
+/** Reads from nodes that stall independently, for 20 ms on average, in virtual time. */
+class StallingNodesTest {
+  private static final int DECISION_COUNT = 50_000;
+  private static final long MEAN_STALL_NANOS = 20 * MILLISECOND;
+  private static final List<KeyRead> READS =
+      List.of(new KeyRead("cards", "a"), new KeyRead("cards", "b"), new KeyRead("cards", "c"));
+
+  private record Outcome(long lateCount, List<Integer> readCounts, ClientMetrics metrics) {}
+
+  @Test
+  void hedgeBudgetCoversFrequentStalls() {
+    Outcome outcome = runDecisions(0.3, 0.3, 0.3);
+    assertThat(outcome.lateCount()).isLessThan(DECISION_COUNT / 1000);
+    assertThat(outcome.metrics().wonHedgeCount()).isGreaterThan(DECISION_COUNT * READS.size() / 10);
+    assertThat(outcome.metrics().refusedHedgeCount()).isZero();
+  }
+
+  @Test
+  void nodeThatStallsMoreOftenGetsFewerReads() {
+    for (int index = 0; index < 3; index++) {
+      double[] stallShares = {0.002, 0.002, 0.002};
+      stallShares[index] = 0.05;
+      assertThat(runDecisions(stallShares).readCounts().get(index))
+          .isLessThan(DECISION_COUNT * READS.size() / 5);
+    }
+  }
+
+  /** Sends a decision each millisecond. Each node stalls for its share of the time. */
+  private static Outcome runDecisions(double... stallShares) {
+    FakeCluster cluster = new FakeCluster(NodeAddress.NO_NODE);
+    SplittableRandom random = new SplittableRandom(1);
+    List<Long> latencies = new ArrayList<>();
+    for (int i = 0; i < DECISION_COUNT; i++) {
+      for (FakeCluster.Node node : cluster.nodes) {
+        double share = stallShares[node.id - 1];
+        node.delay = Math.max(0, node.delay - MILLISECOND);
+        if (node.delay == 0 && random.nextDouble() < share / (1 - share) * MILLISECOND / MEAN_STALL_NANOS) {
+          node.delay = (long) (random.nextExponential() * MEAN_STALL_NANOS);
+        }
+      }
+      long sentAt = cluster.now;
+      cluster.core.read(READS, ReadOptions.DEFAULT, decision -> latencies.add(cluster.now - sentAt));
+      cluster.runFor(1);
+    }
+    cluster.runFor(1000);
+    return new Outcome(
+        latencies.stream().filter(nanos -> nanos > 50 * MILLISECOND).count(),
+        cluster.nodes.stream().map(node -> node.reads.size()).toList(),
+        cluster.core.getMetrics(0));
+  }
+}
