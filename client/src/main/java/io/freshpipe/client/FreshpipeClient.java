@@ -419,6 +419,11 @@ public final class FreshpipeClient implements AutoCloseable {
     return core.getSession();
   }
 
+  /** Returns the event loop. A call from it, and its callback, need no thread handoff. */
+  public EventLoop getEventLoop() {
+    return driver.getEventLoop();
+  }
+
   public ClientMetrics getMetrics() {
     return core.getMetrics((long) liveBuffer.getUsedBytes() + backfillBuffer.getUsedBytes());
   }

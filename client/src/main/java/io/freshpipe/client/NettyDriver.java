@@ -95,6 +95,10 @@ final class NettyDriver implements ClientTransport {
     return handshakeRefusal;
   }
 
+  EventLoop getEventLoop() {
+    return eventLoop;
+  }
+
   boolean isOnEventLoop() {
     return eventLoop.inEventLoop();
   }

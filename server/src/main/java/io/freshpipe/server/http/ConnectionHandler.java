@@ -109,6 +109,11 @@ final class ConnectionHandler extends ChannelInboundHandlerAdapter {
   }
 
   @Override
+  public void channelReadComplete(ChannelHandlerContext context) {
+    startRequestTimer(context);
+  }
+
+  @Override
   public void userEventTriggered(ChannelHandlerContext context, Object event) {
     if (event instanceof IdleStateEvent) {
       context.close();
@@ -174,15 +179,6 @@ final class ConnectionHandler extends ChannelInboundHandlerAdapter {
     RequestBody body = new RequestBody(request, shared.limits(), shared.bufferedBytes());
     exchange = new Exchange(request, match, body, System.nanoTime());
     state = State.RECEIVING;
-    long timeoutMillis = shared.limits().requestTimeout().toMillis();
-    Runnable expireRequest =
-        () ->
-            refuseAndClose(
-                context,
-                new ApiException(
-                    HttpResponseStatus.REQUEST_TIMEOUT,
-                    "the request body did not arrive within " + timeoutMillis + " ms"));
-    requestTimer = context.executor().schedule(expireRequest, timeoutMillis, TimeUnit.MILLISECONDS);
     if (HttpUtil.is100ContinueExpected(request)) {
       context.writeAndFlush(
           new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.CONTINUE));
@@ -230,6 +226,7 @@ final class ConnectionHandler extends ChannelInboundHandlerAdapter {
               if (write.isSuccess() && isKeepAlive && state == State.SERVING) {
                 state = State.IDLE;
                 processBacklog(context);
+                startRequestTimer(context);
               } else {
                 context.close();
               }
@@ -277,6 +274,22 @@ final class ConnectionHandler extends ChannelInboundHandlerAdapter {
     }
     backlog.forEach(ReferenceCountUtil::release);
     backlog.clear();
+  }
+
+  /** Times only a body that did not arrive with its headers. */
+  private void startRequestTimer(ChannelHandlerContext context) {
+    if (state != State.RECEIVING || requestTimer != null) {
+      return;
+    }
+    long timeoutMillis = shared.limits().requestTimeout().toMillis();
+    Runnable expireRequest =
+        () ->
+            refuseAndClose(
+                context,
+                new ApiException(
+                    HttpResponseStatus.REQUEST_TIMEOUT,
+                    "the request body did not arrive within " + timeoutMillis + " ms"));
+    requestTimer = context.executor().schedule(expireRequest, timeoutMillis, TimeUnit.MILLISECONDS);
   }
 
   private void cancelRequestTimer() {

@@ -1,5 +1,8 @@
 package io.freshpipe.server.http;
 
+import io.netty.channel.group.DefaultChannelGroup;
+import io.netty.channel.group.ChannelGroup;
+import io.netty.channel.EventLoop;
 import io.freshpipe.server.network.Sockets;
 import io.freshpipe.server.security.NodeSecurity;
 import io.netty.channel.Channel;
@@ -15,14 +18,15 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 
-/** Accepts HTTP/1.1 connections on an event loop of its own, and serves a router's routes. */
+/** Accepts HTTP/1.1 connections on one event loop, and serves a router's routes. */
 final class HttpListener implements AutoCloseable {
   private static final int MAX_CHUNK_BYTES = 64 << 10;
 
-  private final EventLoopGroup eventLoop = Sockets.createEventLoops("freshpipe-http", 1);
+  private final ChannelGroup channels;
   private final int port;
 
   HttpListener(
+      EventLoop eventLoop,
       InetSocketAddress address,
       NodeSecurity security,
       HttpLimits limits,
@@ -45,20 +49,18 @@ final class HttpListener implements AutoCloseable {
             new ConnectionLimiter(limits.maxConnections()),
             new AtomicLong(),
             new AtomicLong());
-    try {
+    channels = new DefaultChannelGroup(eventLoop, true);
       Channel listener =
           Sockets.bindListener(
               eventLoop,
               address,
               channel -> {
+                channels.add(channel);
                 security.transport().acceptPublicConnection(channel.pipeline());
                 addHandlers(channel, shared);
               });
       this.port = ((InetSocketAddress) listener.localAddress()).getPort();
-    } catch (IOException e) {
-      close();
-      throw e;
-    }
+    channels.add(listener);
   }
 
   int getPort() {
@@ -67,7 +69,7 @@ final class HttpListener implements AutoCloseable {
 
   @Override
   public void close() {
-    eventLoop.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
+    channels.close().awaitUninterruptibly();
   }
 
   private static void addHandlers(Channel channel, ConnectionHandler.SharedState shared) {

@@ -4,6 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import java.util.concurrent.TimeUnit;
+import io.freshpipe.server.network.Sockets;
+import io.netty.channel.EventLoop;
 import io.freshpipe.server.http.RawConnection.Reply;
 import io.freshpipe.server.security.NodeSecurity;
 import io.netty.handler.codec.http.HttpMethod;
@@ -32,6 +35,7 @@ final class HttpListenerTest {
   private final CompletableFuture<ApiResponse> heldResponse = new CompletableFuture<>();
   private final CountDownLatch heldRequestArrived = new CountDownLatch(1);
   private final Router router = new Router();
+  private final EventLoop eventLoop = Sockets.createEventLoops("test-http", 1).next();
   private HttpListener listener;
 
   @BeforeEach
@@ -58,6 +62,7 @@ final class HttpListenerTest {
   @AfterEach
   void closeListener() {
     listener.close();
+    eventLoop.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
   }
 
   @Test
@@ -260,7 +265,7 @@ final class HttpListenerTest {
       throws IOException {
     HttpLimits limits =
         new HttpLimits(MAX_BODY_BYTES, 150_000, maxConnections, requestTimeout, idleTimeout);
-    return new HttpListener(
+    return new HttpListener(eventLoop, 
         new InetSocketAddress(InetAddress.getLoopbackAddress(), port),
         NodeSecurity.NONE,
         limits,

@@ -1,5 +1,7 @@
 package io.freshpipe.server.http;
 
+import java.util.concurrent.TimeUnit;
+import io.freshpipe.server.network.Sockets;
 import io.freshpipe.client.FreshpipeClient;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -15,7 +17,7 @@ record UnreachableCluster(ServerSocket silentNode, FreshpipeClient client)
     return new UnreachableCluster(
         socket,
         settings
-            .apply(FreshpipeClient.builder())
+            .apply(FreshpipeClient.builder().eventLoop(Sockets.createEventLoops("test-client", 1).next()))
             .bootstrap("localhost:" + socket.getLocalPort())
             .build());
   }
@@ -23,6 +25,7 @@ record UnreachableCluster(ServerSocket silentNode, FreshpipeClient client)
   @Override
   public void close() throws IOException {
     client.close();
+    client.getEventLoop().shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
     silentNode.close();
   }
 }
