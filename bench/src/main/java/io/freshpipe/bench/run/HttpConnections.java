@@ -11,6 +11,7 @@ import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.pool.AbstractChannelPoolHandler;
+import io.netty.channel.pool.FixedChannelPool;
 import io.netty.channel.pool.SimpleChannelPool;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.handler.codec.http.DefaultFullHttpRequest;
@@ -42,6 +43,8 @@ import tools.jackson.databind.json.JsonMapper;
 @SuppressWarnings("FutureReturnValueIgnored") // A failed write or close ends in channelInactive.
 final class HttpConnections implements AutoCloseable {
   private static final int MAX_RESPONSE_BYTES = 64 << 20;
+  // Further requests queue, and that time counts in their latency.
+  private static final int MAX_CONNECTIONS_PER_NODE = 128;
 
   private final EventLoop eventLoop =
       new MultiThreadIoEventLoopGroup(1, NioIoHandler.newFactory()).next();
@@ -99,7 +102,11 @@ final class HttpConnections implements AutoCloseable {
       this.sslContext = sslContext;
       authorization = credentials.createAuthorization(uri);
       Bootstrap bootstrap = new Bootstrap().group(eventLoop).channel(NioSocketChannel.class);
-      pool = new SimpleChannelPool(bootstrap.remoteAddress(uri.getHost(), uri.getPort()), this);
+      pool =
+          new FixedChannelPool(
+              bootstrap.remoteAddress(uri.getHost(), uri.getPort()),
+              this,
+              MAX_CONNECTIONS_PER_NODE);
     }
 
     @Override
@@ -136,6 +143,10 @@ final class HttpConnections implements AutoCloseable {
               return;
             }
             Channel channel = acquisition.getNow();
+            if (response.isDone()) {
+              eventLoop.execute(() -> pool.release(channel));
+              return;
+            }
             channel.pipeline().get(ResponseHandler.class).response = response;
             channel.writeAndFlush(request);
           });

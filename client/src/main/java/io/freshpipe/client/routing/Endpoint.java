@@ -158,7 +158,8 @@ final class Endpoint {
     closeConnection();
     failure = address + ": " + reason;
     reconnectDelay =
-        Math.min(MAX_RECONNECT_DELAY_NANOS, Math.max(MIN_RECONNECT_DELAY_NANOS, reconnectDelay * 2));
+        Math.min(
+            MAX_RECONNECT_DELAY_NANOS, Math.max(MIN_RECONNECT_DELAY_NANOS, reconnectDelay * 2));
     reconnectAt = scheduler.getNow() + reconnectDelay;
     failAllRequests(failure);
   }

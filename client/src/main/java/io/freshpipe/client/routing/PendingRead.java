@@ -175,7 +175,9 @@ final class PendingRead {
         && !selector.getHedgeBudget().tryAcquire(now - firstAttemptAt >= OVERDUE_DELAY)) {
       context.counters().refusedHedgeCount.increment();
       nextAttemptAt =
-          now < firstAttemptAt + OVERDUE_DELAY ? firstAttemptAt + OVERDUE_DELAY : now + Math.min(MAX_BACKOFF, (now - firstAttemptAt) / 2);
+          now < firstAttemptAt + OVERDUE_DELAY
+              ? firstAttemptAt + OVERDUE_DELAY
+              : now + Math.min(MAX_BACKOFF, (now - firstAttemptAt) / 2);
       return List.of();
     }
     return candidates;

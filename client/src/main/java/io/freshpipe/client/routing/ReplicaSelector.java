@@ -46,7 +46,9 @@ final class ReplicaSelector {
     }
   }
 
-  /** A node's average queueing delay. It decays while unobserved, so that the node is tried again. */
+  /**
+   * A node's average queueing delay. It decays while unobserved, so that the node is tried again.
+   */
   private static final class LatencyAverage {
     static final long DECAY_NANOS = 10 * SECOND;
     long nanos;
@@ -154,11 +156,15 @@ final class ReplicaSelector {
     return healthiest;
   }
 
-  /** Orders nodes by preference: the preferred node, then the least loaded, then by how many keys each can serve. */
+  /**
+   * Orders nodes by preference: the preferred node, then the least loaded, then by how many keys
+   * each can serve.
+   */
   Comparator<Integer> createOrder(Map<Integer, Integer> keyCountByNode, long now) {
     return Comparator.comparing((Integer nodeId) -> nodeId != preferredNodeId)
         // Small differences are ignored, so that clients do not all move to one node.
-        .thenComparingLong(nodeId -> getHealth(nodeId).roundTrip.getExcessNanos(now) / LOAD_STEP_NANOS)
+        .thenComparingLong(
+            nodeId -> getHealth(nodeId).roundTrip.getExcessNanos(now) / LOAD_STEP_NANOS)
         .thenComparingInt(nodeId -> -keyCountByNode.getOrDefault(nodeId, 0))
         .thenComparingLong(nodeId -> getHealth(nodeId).rank);
   }
@@ -188,7 +194,9 @@ final class ReplicaSelector {
 
   /** Records the round trip of any session read, whose excess over the fastest shows the load. */
   void recordNodeRoundTrip(int nodeId, long nanos, long now) {
-    getHealth(nodeId).roundTrip.addSample(Math.min(LATE_MARGIN_NANOS, Math.max(0, nanos - sessionRoundTrip.floor)), now);
+    getHealth(nodeId)
+        .roundTrip
+        .addSample(Math.min(LATE_MARGIN_NANOS, Math.max(0, nanos - sessionRoundTrip.floor)), now);
   }
 
   void recordResponse(int nodeId) {
@@ -199,7 +207,8 @@ final class ReplicaSelector {
     NodeHealth health = getHealth(nodeId);
     if (boundNanos > LAG_THRESHOLD) {
       long penalty = Math.min(boundNanos, FAILURE_PENALTY_NANOS);
-      health.lagByPartition.put(partition, new Observation(penalty, now + REPLICA_LAG_LIFETIME_NANOS));
+      health.lagByPartition.put(
+          partition, new Observation(penalty, now + REPLICA_LAG_LIFETIME_NANOS));
       // The cause is often the whole node, so its other partitions get a small, short penalty.
       health.lag = new Observation(LAG_THRESHOLD / 4, now + NODE_LAG_LIFETIME_NANOS);
     } else {

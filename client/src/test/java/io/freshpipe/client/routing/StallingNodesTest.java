@@ -8,7 +8,6 @@ import io.freshpipe.client.KeyRead;
 import io.freshpipe.client.ReadOptions;
 import io.freshpipe.protocol.message.NodeAddress;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
@@ -49,12 +48,14 @@ class StallingNodesTest {
       for (FakeCluster.Node node : cluster.nodes) {
         double share = stallShares[node.id - 1];
         node.delay = Math.max(0, node.delay - MILLISECOND);
-        if (node.delay == 0 && random.nextDouble() < share / (1 - share) * MILLISECOND / MEAN_STALL_NANOS) {
+        if (node.delay == 0
+            && random.nextDouble() < share / (1 - share) * MILLISECOND / MEAN_STALL_NANOS) {
           node.delay = (long) (random.nextExponential() * MEAN_STALL_NANOS);
         }
       }
       long sentAt = cluster.now;
-      cluster.core.read(READS, ReadOptions.DEFAULT, decision -> latencies.add(cluster.now - sentAt));
+      cluster.core.read(
+          READS, ReadOptions.DEFAULT, decision -> latencies.add(cluster.now - sentAt));
       cluster.runFor(1);
     }
     cluster.runFor(1000);

@@ -1,13 +1,12 @@
 package io.freshpipe.server.http;
 
-import io.netty.channel.group.DefaultChannelGroup;
-import io.netty.channel.group.ChannelGroup;
-import io.netty.channel.EventLoop;
 import io.freshpipe.server.network.Sockets;
 import io.freshpipe.server.security.NodeSecurity;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelOption;
-import io.netty.channel.EventLoopGroup;
+import io.netty.channel.EventLoop;
+import io.netty.channel.group.ChannelGroup;
+import io.netty.channel.group.DefaultChannelGroup;
 import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.codec.http.HttpRequestDecoder;
 import io.netty.handler.codec.http.HttpResponseEncoder;
@@ -50,16 +49,16 @@ final class HttpListener implements AutoCloseable {
             new AtomicLong(),
             new AtomicLong());
     channels = new DefaultChannelGroup(eventLoop, true);
-      Channel listener =
-          Sockets.bindListener(
-              eventLoop,
-              address,
-              channel -> {
-                channels.add(channel);
-                security.transport().acceptPublicConnection(channel.pipeline());
-                addHandlers(channel, shared);
-              });
-      this.port = ((InetSocketAddress) listener.localAddress()).getPort();
+    Channel listener =
+        Sockets.bindListener(
+            eventLoop,
+            address,
+            channel -> {
+              channels.add(channel);
+              security.transport().acceptPublicConnection(channel.pipeline());
+              addHandlers(channel, shared);
+            });
+    this.port = ((InetSocketAddress) listener.localAddress()).getPort();
     channels.add(listener);
   }
 

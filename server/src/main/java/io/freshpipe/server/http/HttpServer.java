@@ -12,9 +12,10 @@ import java.util.concurrent.Executors;
 /**
  * A node's HTTP API.
  *
- * <p>It runs on the client's event loop, so a request changes threads only to reach the node, and JSON never delays replication. Large bodies are parsed on
- * worker threads, so they do not delay small reads. The workers' queue is bounded by the connection
- * limit, since a connection has one request in progress.
+ * <p>It runs on the client's event loop, so a request changes threads only to reach the node, and
+ * JSON never delays replication. Large bodies are parsed on worker threads, so they do not delay
+ * small reads. The workers' queue is bounded by the connection limit, since a connection has one
+ * request in progress.
  */
 public final class HttpServer implements AutoCloseable {
   private static final int MAX_WORKER_COUNT = 4;
@@ -45,7 +46,8 @@ public final class HttpServer implements AutoCloseable {
     SecurityMetrics.registerGauges(security, metrics.getRegistry());
     Router router = createRouter(isFaultInjectionEnabled, node, client, metrics, workers);
     this.listener =
-        new HttpListener(client.getEventLoop(), address, security, HttpLimits.DEFAULT, router, workers, metrics);
+        new HttpListener(
+            client.getEventLoop(), address, security, HttpLimits.DEFAULT, router, workers, metrics);
   }
 
   static Router createRouter(

@@ -4,11 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
-import java.util.concurrent.TimeUnit;
-import io.freshpipe.server.network.Sockets;
-import io.netty.channel.EventLoop;
 import io.freshpipe.server.http.RawConnection.Reply;
+import io.freshpipe.server.network.Sockets;
 import io.freshpipe.server.security.NodeSecurity;
+import io.netty.channel.EventLoop;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.io.ByteArrayOutputStream;
@@ -21,6 +20,7 @@ import java.util.Arrays;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ForkJoinPool;
+import java.util.concurrent.TimeUnit;
 import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -265,7 +265,8 @@ final class HttpListenerTest {
       throws IOException {
     HttpLimits limits =
         new HttpLimits(MAX_BODY_BYTES, 150_000, maxConnections, requestTimeout, idleTimeout);
-    return new HttpListener(eventLoop, 
+    return new HttpListener(
+        eventLoop,
         new InetSocketAddress(InetAddress.getLoopbackAddress(), port),
         NodeSecurity.NONE,
         limits,

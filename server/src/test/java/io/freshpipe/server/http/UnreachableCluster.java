@@ -1,11 +1,11 @@
 package io.freshpipe.server.http;
 
-import java.util.concurrent.TimeUnit;
-import io.freshpipe.server.network.Sockets;
 import io.freshpipe.client.FreshpipeClient;
+import io.freshpipe.server.network.Sockets;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
+import java.util.concurrent.TimeUnit;
 import java.util.function.UnaryOperator;
 
 /** A client whose only bootstrap address accepts connections and never answers. */
@@ -17,7 +17,9 @@ record UnreachableCluster(ServerSocket silentNode, FreshpipeClient client)
     return new UnreachableCluster(
         socket,
         settings
-            .apply(FreshpipeClient.builder().eventLoop(Sockets.createEventLoops("test-client", 1).next()))
+            .apply(
+                FreshpipeClient.builder()
+                    .eventLoop(Sockets.createEventLoops("test-client", 1).next()))
             .bootstrap("localhost:" + socket.getLocalPort())
             .build());
   }
