@@ -37,6 +37,8 @@ public final class HistoryChecker {
   private final EventCounts eventCounts;
   private final ValueChecker valueChecker;
   private @Nullable EventTimeChecker eventTimeChecker;
+  // Without offsets, only the read-back is known to include a given set of events.
+  private boolean hasAllOffsets = true;
   private long answerCount;
   private long acknowledgmentCount;
   private long readBackCount;
@@ -109,6 +111,10 @@ public final class HistoryChecker {
           }
           case DUPLICATE ->
               recordAcknowledgment(write, outcome.offsets()[slot], false, receivedNanos);
+          case ACKNOWLEDGED -> {
+            hasAllOffsets = false;
+            recordAcknowledgment(write, KeyWrite.UNKNOWN, false, receivedNanos);
+          }
           case REJECTED -> {
             write.rejected = !write.isAcknowledged();
             reportWrite(Violation.Kind.VALID_EVENT_REJECTED, write, outcome.error());
@@ -192,7 +198,7 @@ public final class HistoryChecker {
           Violation.Kind.BACKWARD_READ, answer, "the client had already read offset " + seenOffset);
     }
     readOffsets.recordOffset(localIndex, answer.receivedNanos(), answer.offset());
-    if (keySpace.isSampled(answer.keyIndex())) {
+    if (keySpace.isSampled(answer.keyIndex()) && (hasAllOffsets || readBackCount > 0)) {
       valueChecker.offerAnswer(answer);
       if (eventTimeChecker != null) {
         eventTimeChecker.offerAnswer(answer);

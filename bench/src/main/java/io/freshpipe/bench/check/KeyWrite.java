@@ -6,7 +6,7 @@ import io.freshpipe.bench.workload.KeySpace;
 
 /** An event's record for one of its keys, and what its acknowledgments have shown. */
 final class KeyWrite {
-  private static final long UNKNOWN = Long.MAX_VALUE;
+  static final long UNKNOWN = Long.MAX_VALUE;
 
   final GeneratedEvent event;
   final KeySpace keySpace;

@@ -11,11 +11,13 @@ public record WriteOutcome(TrackedWrite write, Status status, long[] offsets, St
   public enum Status {
     ACCEPTED,
     DUPLICATE,
+    /** A Kafka acknowledgment, which is either of the above and has no offsets. */
+    ACKNOWLEDGED,
     REJECTED,
     UNKNOWN
   }
 
   public boolean isAcknowledged() {
-    return status == Status.ACCEPTED || status == Status.DUPLICATE;
+    return status == Status.ACCEPTED || status == Status.DUPLICATE || status == Status.ACKNOWLEDGED;
   }
 }

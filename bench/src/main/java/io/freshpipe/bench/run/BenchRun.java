@@ -24,6 +24,7 @@ import io.freshpipe.protocol.catalog.Catalog;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -47,6 +48,7 @@ public final class BenchRun {
   private final RunResult result;
   private final List<FreshpipeClient> clients = new ArrayList<>();
   private final List<HttpConnections> httpClients = new ArrayList<>();
+  private final Map<Integer, KafkaEventSender> kafkaSenders = new HashMap<>();
   private final Map<String, Double> usageFigures = new ConcurrentHashMap<>();
   private final AtomicLong backfillRate = new AtomicLong();
   private final Map<Integer, Map<String, Object>> faultEntries = new ConcurrentSkipListMap<>();
@@ -80,6 +82,9 @@ public final class BenchRun {
       throws InterruptedException, ExecutionException {
     if (workload.getFile().sources() != null && options.loadInterface() != LoadInterface.JAVA) {
       throw new IllegalArgumentException("a workload with sources needs --interface java");
+    }
+    if (options.loadInterface() == LoadInterface.KAFKA && options.url().startsWith("https:")) {
+      throw new IllegalArgumentException("--interface kafka needs a cluster without TLS");
     }
     RunClock clock = new RunClock();
     Recorder recorder = new Recorder(workload, options.decisionClientCount() + 1, listener);
@@ -130,6 +135,7 @@ public final class BenchRun {
     } finally {
       clients.forEach(FreshpipeClient::close);
       httpClients.forEach(HttpConnections::close);
+      kafkaSenders.values().forEach(KafkaEventSender::close);
     }
   }
 
@@ -147,9 +153,16 @@ public final class BenchRun {
     return httpClients.getLast();
   }
 
-  private EventSender createSender(FreshpipeClient client) {
+  private EventSender createSender(FreshpipeClient client, int producerIndex) {
     return switch (options.loadInterface()) {
       case HTTP -> new HttpEventSender(connectHttpClient(), context.tasks());
+      case KAFKA ->
+          kafkaSenders.computeIfAbsent(
+              producerIndex,
+              index ->
+                  new KafkaEventSender(
+                      client.getRoutingTable().nodes(),
+                      "producer-" + workload.getScale().generatorIndex() + "-" + index));
       case JAVA -> {
         EventEncoder encoder = new EventEncoder(workload, client::newEventBuilder);
         yield writes ->
@@ -249,7 +262,7 @@ public final class BenchRun {
                   measurements,
                   probes,
                   observer.getRoutingTable(),
-                  producer -> createSender(producers.get(producer)),
+                  producer -> createSender(producers.get(producer), producer),
                   index,
                   sources.get(index))
               ::sendEvents);

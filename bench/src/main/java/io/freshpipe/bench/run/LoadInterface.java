@@ -3,5 +3,7 @@ package io.freshpipe.bench.run;
 /** The interface that carries a run's live events and decisions. */
 public enum LoadInterface {
   JAVA,
-  HTTP
+  HTTP,
+  /** Carries only the events. Decisions use the Java client. */
+  KAFKA
 }

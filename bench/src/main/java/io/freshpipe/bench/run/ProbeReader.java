@@ -5,6 +5,7 @@ import io.freshpipe.bench.check.WriteOutcome;
 import io.freshpipe.bench.report.Measurements;
 import io.freshpipe.bench.workload.GeneratedEvent;
 import io.freshpipe.bench.workload.ViewModel;
+import io.freshpipe.client.Consistency;
 import io.freshpipe.client.FreshpipeClient;
 import io.freshpipe.client.ReadResult;
 import io.freshpipe.client.ReadStatus;
@@ -17,6 +18,7 @@ import java.util.concurrent.TimeUnit;
 /**
  * Measures send-to-visible time. After a probe's acknowledgment, a client that has not seen it
  * polls the event's first key until an answer includes it. The time ends at that answer's delivery.
+ * Without an offset, the first {@code latest} answer includes it, which adds a quorum round trip.
  */
 final class ProbeReader {
   private static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(30);
@@ -25,7 +27,8 @@ final class ProbeReader {
   /** The poll interval grows to this fraction of the time so far, which limits the extra load. */
   private static final int POLL_INTERVAL_DIVISOR = 20;
 
-  private record Probe(ViewModel view, int keyIndex, long offset, long dueNanos) {}
+  private record Probe(
+      ViewModel view, int keyIndex, long offset, boolean isLatest, long dueNanos) {}
 
   private final RunContext context;
   private final Measurements measurements;
@@ -48,7 +51,14 @@ final class ProbeReader {
     if (view.isPresent()) {
       pending.addRequest();
       if (outcome.isAcknowledged()) {
-        pollKey(new Probe(view.get(), event.keyIndexes()[0], outcome.offsets()[0], dueNanos));
+        boolean isLatest = outcome.offsets().length == 0;
+        pollKey(
+            new Probe(
+                view.get(),
+                event.keyIndexes()[0],
+                isLatest ? 0 : outcome.offsets()[0],
+                isLatest,
+                dueNanos));
       } else {
         finishProbe(dueNanos, Measurements.FAILED);
       }
@@ -66,12 +76,15 @@ final class ProbeReader {
             probe.view,
             probe.keyIndex,
             context.clock().getNanos(),
-            false);
+            probe.isLatest);
     context
         .tasks()
         .handleResult(
             client.read(
-                List.of(request.toKeyRead(Catalog.ACTIVE_VERSION)), DecisionDriver.READ_OPTIONS),
+                List.of(request.toKeyRead(Catalog.ACTIVE_VERSION)),
+                probe.isLatest
+                    ? DecisionDriver.READ_OPTIONS.withConsistency(Consistency.LATEST)
+                    : DecisionDriver.READ_OPTIONS),
             decision -> handleAnswer(probe, request, decision.results().getFirst()));
   }
 

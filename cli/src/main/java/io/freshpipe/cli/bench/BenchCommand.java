@@ -141,7 +141,7 @@ public final class BenchCommand implements Callable<Integer> {
 
   @Option(
       names = "--interface",
-      paramLabel = "java|http",
+      paramLabel = "java|http|kafka",
       description = "What carries the live events and the decisions. Default: java.")
   LoadInterface loadInterface = LoadInterface.JAVA;
 

@@ -51,6 +51,20 @@ class BenchCommandTest {
     assertThat(Files.readAllLines(timeline)).hasSize(51);
   }
 
+  @Test
+  void readsBackKafkaWritesAfterAKilledNode() {
+    int exitCode =
+        runBench(
+            "--interface kafka --partitions 6 --history-events 5000 --load-factor 0.05 --warm-up 1s --duration 4s --replay-rate 0 --fault kill@1s+1s --json");
+
+    assertThat(exitCode).as(errors.toString()).isZero();
+    JsonNode report = JsonMapper.shared().readTree(output.toString());
+    assertThat(report.get("acknowledged_event_count").asLong())
+        .isPositive()
+        .isEqualTo(report.get("due_event_count").asLong());
+    assertThat(report.get("checked_value_count").asLong()).isPositive();
+  }
+
   /** Without replays the read-back checks the seeded rows, and with them the seeded history. */
   @ParameterizedTest
   @CsvSource({"0, 0", "max, 1"})
