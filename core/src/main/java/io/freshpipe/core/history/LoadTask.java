@@ -2,7 +2,6 @@ package io.freshpipe.core.history;
 
 import io.freshpipe.core.runtime.FileStore;
 import io.freshpipe.core.runtime.SlicedTask;
-import io.freshpipe.protocol.MalformedDataException;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Iterator;
@@ -10,15 +9,19 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** Lists a partition's segments. It reads the footers of those that the manifest lacks. */
-final class LoadTask implements SlicedTask<List<Segment>> {
+/** Lists a partition's segments, and takes their summaries from the manifest. */
+final class LoadTask implements SlicedTask<LoadTask.Result> {
   private static final int FILES_PER_SLICE = 256;
 
   private final SegmentDirectory directory;
   private final List<Segment> segments = new ArrayList<>();
+  private final List<FileStore.FileInfo> unreadFiles = new ArrayList<>();
   private final SegmentManifest.ReadTask manifestTask;
   private @Nullable Map<SegmentName, SegmentManifest.Entry> manifest;
   private @Nullable Iterator<FileStore.FileInfo> files;
+
+  /** {@code unreadFiles} are the segments that the manifest lacks. */
+  record Result(List<Segment> segments, List<FileStore.FileInfo> unreadFiles) {}
 
   LoadTask(SegmentDirectory directory) {
     this.directory = directory;
@@ -26,7 +29,7 @@ final class LoadTask implements SlicedTask<List<Segment>> {
   }
 
   @Override
-  public @Nullable List<Segment> runSlice() throws IOException {
+  public @Nullable Result runSlice() throws IOException {
     if (manifest == null) {
       manifest = manifestTask.runSlice();
       return null;
@@ -42,21 +45,12 @@ final class LoadTask implements SlicedTask<List<Segment>> {
       }
       SegmentManifest.Entry entry = manifest.get(name);
       if (entry == null || entry.sizeBytes() != file.sizeBytes()) {
-        segments.add(readSegment(file, name));
-        break;
+        unreadFiles.add(file);
+        continue;
       }
       segments.add(new Segment(directory, name, file.sizeBytes(), entry.summary()));
       segments.getLast().setVerifiedMillis(entry.verifiedMillis());
     }
-    return files.hasNext() ? null : segments;
-  }
-
-  private Segment readSegment(FileStore.FileInfo file, SegmentName name) {
-    try (FileStore.Reader reader = directory.getFiles().openFile(file.name())) {
-      return new Segment(
-          directory, name, file.sizeBytes(), SegmentFooter.read(reader, name).summary());
-    } catch (IOException | MalformedDataException e) {
-      return Segment.createDamaged(directory, name, file.sizeBytes(), e);
-    }
+    return files.hasNext() ? null : new Result(segments, unreadFiles);
   }
 }

@@ -19,10 +19,13 @@ public final class OfflineHistory {
 
   /** Returns the offsets of the intact segments, in order. */
   public static List<SegmentRange> listRanges(FileStore files, int partition) throws IOException {
+    SegmentDirectory directory = new SegmentDirectory(files, partition);
+    LoadTask.Result listed = SlicedTask.runToCompletion(new LoadTask(directory));
+    listed
+        .segments()
+        .addAll(SlicedTask.runToCompletion(new FooterReadTask(directory, listed.unreadFiles())));
     return Coverage.EMPTY
-        .reassignOffsets(
-            OffsetRange.ALL,
-            SlicedTask.runToCompletion(new LoadTask(new SegmentDirectory(files, partition))))
+        .reassignOffsets(OffsetRange.ALL, listed.segments())
         .findRanges(OffsetRange.ALL);
   }
 }

@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import java.util.stream.Gatherers;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -23,6 +24,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class PartitionHistory {
   private static final Logger LOGGER = LoggerFactory.getLogger(PartitionHistory.class);
+  private static final int FOOTERS_PER_TASK = 1024;
   private static final long LOAD_RETRY_DELAY_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   private final int partition;
@@ -258,7 +260,27 @@ public final class PartitionHistory {
     loadRetryNanos = Long.MAX_VALUE;
     submitLoadStep(
         recoveredLog.baseDeletion(),
-        _ -> submitLoadStep(new LoadTask(segments.getDirectory()), this::onSegmentsListed));
+        _ -> submitLoadStep(new LoadTask(segments.getDirectory()), this::readFooters));
+  }
+
+  private void readFooters(LoadTask.Result listed) {
+    List<Segment> found = listed.segments();
+    int segmentCount = found.size() + listed.unreadFiles().size();
+    if (listed.unreadFiles().isEmpty()) {
+      onSegmentsListed(found);
+    }
+    listed.unreadFiles().stream()
+        .gather(Gatherers.windowFixed(FOOTERS_PER_TASK))
+        .forEach(
+            files ->
+                submitLoadStep(
+                    new FooterReadTask(segments.getDirectory(), files),
+                    read -> {
+                      found.addAll(read);
+                      if (found.size() == segmentCount) {
+                        onSegmentsListed(found);
+                      }
+                    }));
   }
 
   private void onSegmentsListed(List<Segment> found) {
@@ -291,6 +313,7 @@ public final class PartitionHistory {
         onSuccess,
         cause -> {
           LOGGER.warn("Cannot load the history of partition {}: {}", partition, cause.toString());
+          tasks.cancelAll();
           loadRetryNanos = runtime.clock().getMonotonicNanos() + LOAD_RETRY_DELAY_NANOS;
         });
   }
