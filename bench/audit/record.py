@@ -286,7 +286,8 @@ class Recorder:
                 return exchange
 
     def build_version(self, connections: list[Connection], version: int) -> bool:
-        self.send_command(connections, "POST", "/v1/pipeline", build_pipeline(version))
+        query = "?rebuild=true" if version % 3 else ""
+        self.send_command(connections, "POST", "/v1/pipeline" + query, build_pipeline(version))
         names = {get_view_name(entity) for entity in ENTITIES}
         while not self.stopped.wait(0.5):
             views = self.send_command(connections, "GET", "/v1/views")["response"].get("views", [])

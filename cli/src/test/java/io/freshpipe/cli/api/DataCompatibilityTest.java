@@ -62,7 +62,8 @@ class DataCompatibilityTest {
       assertResults(fixture, 1, expected.path("results"));
 
       String nextVersions = Files.readString(archive.getPath("next-versions.yaml"));
-      fixture.runSuccessfully("apply", fixture.writeFile("next.yaml", nextVersions), "--wait");
+      fixture.runSuccessfully(
+          "apply", fixture.writeFile("next.yaml", nextVersions), "--rebuild", "--wait");
       assertResults(fixture, 2, expected.path("results"));
 
       ObjectNode newEvent = ((ObjectNode) JSON.readTree(events.getFirst())).put("event_id", "new");
