@@ -72,10 +72,11 @@ class Cluster:
     def __init__(self, drill: Drill, node_java_options: str) -> None:
         self.drill = drill
         self.directory = drill.directory / "cluster"
+        self.launcher = LAUNCHER
         self.environment = {**os.environ, "FRESHPIPE_NODE_JAVA_OPTIONS": node_java_options}
 
     def run_command(self, *arguments: object) -> str:
-        command = [LAUNCHER, *map(str, arguments)]
+        command = [self.launcher, *map(str, arguments)]
         result = subprocess.run(command, env=self.environment, capture_output=True, text=True, check=False)
         if result.returncode != 0:
             raise RuntimeError(f"{command} exited with {result.returncode}: {result.stderr}")

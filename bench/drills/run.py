@@ -13,9 +13,13 @@ import recovery
 import resources
 import scale
 import sources
+import upgrade
 from harness import Drill
 
-DRILLS = {**scale.DRILLS, **recovery.DRILLS, **membership.DRILLS, **resources.DRILLS, **overload.DRILLS, **sources.DRILLS}
+DRILLS = {
+    **scale.DRILLS, **recovery.DRILLS, **membership.DRILLS, **resources.DRILLS, **overload.DRILLS, **sources.DRILLS,
+    **upgrade.DRILLS,
+}
 
 
 def main() -> int:

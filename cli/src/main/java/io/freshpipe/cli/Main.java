@@ -1,5 +1,7 @@
 package io.freshpipe.cli;
 
+import io.freshpipe.cli.admin.FinalizeUpgradeCommand;
+import io.freshpipe.cli.node.RestoreCommand;
 import io.freshpipe.cli.admin.ApplyCommand;
 import io.freshpipe.cli.admin.DrainCommand;
 import io.freshpipe.cli.admin.DropCommand;
@@ -58,6 +60,8 @@ import picocli.CommandLine.UnmatchedArgumentException;
       RejectedRecordsCommand.class,
       DrainCommand.class,
       RecoverCommand.class,
+      FinalizeUpgradeCommand.class,
+      RestoreCommand.class,
       CompletionCommand.class,
     })
 public final class Main {

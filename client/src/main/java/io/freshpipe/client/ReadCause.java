@@ -13,5 +13,10 @@ public enum ReadCause {
   /** A node refused the request as malformed. */
   INVALID_REQUEST,
   /** The client's token does not permit reads. */
-  FORBIDDEN
+  FORBIDDEN,
+  /**
+   * The cluster was restored from a backup, so events that the session observed may be lost. This
+   * occurs once; the session then continues on the restored data.
+   */
+  CLUSTER_RESTORED
 }

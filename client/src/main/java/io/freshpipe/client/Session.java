@@ -1,5 +1,6 @@
 package io.freshpipe.client;
 
+import io.freshpipe.protocol.message.MetadataVersions;
 import io.freshpipe.protocol.ByteReader;
 import io.freshpipe.protocol.ByteWriter;
 import io.freshpipe.protocol.MalformedDataException;
@@ -15,21 +16,25 @@ import java.util.OptionalLong;
 
 /**
  * The highest offset that a reader has observed in each partition. Within a session, a key's offset
- * never decreases. A session belongs to no client, and moves between processes as a token.
+ * never decreases, unless the cluster is restored ({@link ReadCause#CLUSTER_RESTORED}). A session belongs to no client, and moves between processes as a token.
  * Thread-safe.
  */
 public final class Session {
   /** A token is shorter than this many characters. */
   public static final int TOKEN_LENGTH_LIMIT = 2048;
 
+  // Version 2 adds the restore epoch. Only a restored cluster needs it.
   private static final int TOKEN_VERSION = 1;
+  private static final int RESTORED_TOKEN_VERSION = 2;
   // Leaves room for the header and one more entry in the 1,535 bytes that 2,047 characters encode.
   private static final int MAX_TOKEN_ENTRY_BYTES = 1500;
 
   // In order of update, so that a token omits the least recently used partitions.
   private final Map<Integer, Long> offsets = new LinkedHashMap<>();
   private final Map<PartitionKey, KeyFloor> floors = new HashMap<>();
-  private final boolean hasOmittedPartitions;
+  private boolean hasOmittedPartitions;
+  private int restoreEpoch;
+  private boolean hasUnreportedReset;
 
   private record PartitionKey(int partition, String key) {}
 
@@ -108,9 +113,13 @@ public final class Session {
       body.writeVarLong(entry.getValue());
     }
     ByteWriter token = new ByteWriter();
-    token.writeByte(TOKEN_VERSION);
+    token.writeByte(restoreEpoch == 0 ? TOKEN_VERSION : RESTORED_TOKEN_VERSION);
     token.writeBoolean(hasOmittedPartitions || entryCount < entries.size());
     token.writeBytes(body.getArray(), 0, body.getSize());
+    if (restoreEpoch != 0) {
+      token.writeVarLong(restoreEpoch);
+      token.writeBoolean(hasUnreportedReset);
+    }
     return Base64.getUrlEncoder().withoutPadding().encodeToString(token.toByteArray());
   }
 
@@ -130,6 +139,28 @@ public final class Session {
     }
   }
 
+  /**
+   * Discards the offsets if {@code metadataVersion} is from after a restore and they are not, since
+   * their events may be lost. For the routing core.
+   */
+  public synchronized void observeVersion(long metadataVersion) {
+    int epoch = MetadataVersions.getRestoreEpoch(metadataVersion);
+    if (epoch > restoreEpoch) {
+      restoreEpoch = epoch;
+      hasUnreportedReset |= !offsets.isEmpty();
+      hasOmittedPartitions |= hasUnreportedReset;
+      offsets.clear();
+      floors.values().forEach(floor -> floor.offset = 0);
+    }
+  }
+
+  /** Returns true once after each restore that discarded offsets. For the routing core. */
+  public synchronized boolean takeUnreportedReset() {
+    boolean wasReset = hasUnreportedReset;
+    hasUnreportedReset = false;
+    return wasReset;
+  }
+
   /** Registers an in-flight read. For the routing core. */
   public synchronized KeyFloor beginRead(int partition, String key) {
     KeyFloor floor = floors.computeIfAbsent(new PartitionKey(partition, key), KeyFloor::new);
@@ -144,11 +175,14 @@ public final class Session {
 
   private static Session readToken(ByteReader reader) {
     int version = reader.readByte();
-    if (version != TOKEN_VERSION) {
-      throw new MalformedDataException("its version is " + version + "; expected " + TOKEN_VERSION);
+    if (version != TOKEN_VERSION && version != RESTORED_TOKEN_VERSION) { throw new MalformedDataException("its version is " + version + "; expected " + TOKEN_VERSION + " or " + RESTORED_TOKEN_VERSION);
     }
     Session session = new Session(reader.readBoolean());
     ByteReader body = new ByteReader(reader.readBytes());
+    if (version == RESTORED_TOKEN_VERSION) {
+      session.restoreEpoch = reader.readVarInt();
+      session.hasUnreportedReset = reader.readBoolean();
+    }
     if (reader.hasRemaining()) {
       throw new MalformedDataException("it has trailing bytes");
     }

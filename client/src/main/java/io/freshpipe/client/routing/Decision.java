@@ -42,6 +42,7 @@ final class Decision {
   // By index in reads. A read of an unknown view has no entry.
   private final Map<Integer, PendingRead> pendingReads = new LinkedHashMap<>();
   private boolean isStarted;
+  private boolean isSessionReset;
   private boolean isComplete;
 
   Decision(
@@ -99,8 +100,13 @@ final class Decision {
 
   private void startReads() {
     isStarted = true;
+    RoutingTable table = context.routing().findTable();
+    if (table != null && !reads.isEmpty()) {
+      session.observeVersion(table.metadataVersion());
+      isSessionReset = session.takeUnreportedReset();
+    }
     Map<EntityKey, PendingRead> lastReadByKey = new HashMap<>();
-    for (int i = 0; i < reads.size(); i++) {
+    for (int i = 0; i < reads.size() && !isSessionReset; i++) {
       ViewEntry view = findView(reads.get(i));
       if (view != null) {
         EntityKey key = new EntityKey(view.definition().entityId(), reads.get(i).key());
@@ -199,6 +205,10 @@ final class Decision {
   }
 
   private ReadResult refuseUnroutedRead(KeyRead read) {
+    if (isSessionReset) {
+      return createRefusal(read, UNKNOWN_PARTITION, ReadCause.CLUSTER_RESTORED,
+          "the cluster was restored from a backup, so events that this session observed may be lost; read again to continue on the restored data");
+    }
     if (!isStarted) {
       return createRefusal(
           read,

@@ -137,7 +137,7 @@ final class PendingRead {
     }
     if (bestAnswer == null) {
       return switch (failureCause) {
-        case FORBIDDEN, INVALID_REQUEST -> true;
+        case FORBIDDEN, INVALID_REQUEST, CLUSTER_RESTORED -> true;
         case UNKNOWN_VIEW, VIEW_NOT_READY ->
             !isViewReady() && (haveAllResponded() || now >= graceEndsAt);
         case UNAVAILABLE, BOUND_EXCEEDED -> isRowTooLarge && haveAllResponded();

@@ -1,5 +1,6 @@
 package io.freshpipe.client.routing;
 
+import org.jspecify.annotations.Nullable;
 import io.freshpipe.client.ClientMetrics;
 import io.freshpipe.client.DecisionContext;
 import io.freshpipe.client.EncodedEvent;
@@ -130,6 +131,7 @@ public final class RoutingCore {
   public void write(
       List<EncodedEvent> events, WriteOptions options, Consumer<List<WriteResult>> callback) {
     checkOpen();
+    updateSessionEpoch(options.session());
     liveWrites.write(
         events,
         options.session() == null ? options.withSession(defaultSession) : options,
@@ -142,7 +144,15 @@ public final class RoutingCore {
   public void writeBackfill(
       List<EncodedEvent> events, WriteOptions options, Consumer<List<WriteResult>> callback) {
     checkOpen();
+    updateSessionEpoch(options.session());
     backfillWrites.write(events, options, callback);
+  }
+
+  private void updateSessionEpoch(@Nullable Session session) {
+    RoutingTable table = context.routing().findTable();
+    if (session != null && table != null) {
+      session.observeVersion(table.metadataVersion());
+    }
   }
 
   /** Reads one decision. Throws {@link IllegalArgumentException} for too many reads. */

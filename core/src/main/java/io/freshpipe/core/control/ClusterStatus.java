@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
 public record ClusterStatus(
     String clusterId,
     long metadataVersion,
+    int featureLevel,
     int metadataLeaderId,
     @Nullable String warning,
     List<Node> nodes,
@@ -30,6 +31,7 @@ public record ClusterStatus(
     return new ClusterStatus(
         clusterId,
         metadataVersion,
+ featureLevel,
         metadataLeaderId,
         warning,
         topology.nodes(),

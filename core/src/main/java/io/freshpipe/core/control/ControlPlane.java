@@ -172,9 +172,20 @@ public final class ControlPlane {
     return peerGate.admitFrame(peerId, metadataVersion, featureLevel, store.getVersion());
   }
 
-  /** Returns why this node refuses some peer's frames, or null. */
-  public @Nullable String findPeerRefusal() {
-    return peerGate.findAnyRefusal();
+  /**
+   * Returns why the node is not ready, or null. {@code replicaReason} is why its replicas are not. A
+   * ready node's release is known to the cluster, so an upgrade can be finalized at once.
+   */
+  public @Nullable String findUnreadyReason(@Nullable String replicaReason) {
+    if (replicaReason != null) {
+      String refusal = peerGate.findAnyRefusal();
+      return refusal == null ? replicaReason : replicaReason + "; " + refusal;
+    }
+    ClusterMetadata metadata = store.getMetadata();
+    NodeEntry entry = metadata == null ? null : metadata.findNode(self.id());
+    return entry != null && entry.info().featureLevels().equals(self.featureLevels())
+        ? null
+        : "the cluster's metadata still has the feature levels of the node's previous release";
   }
 
   /** Returns the newest metadata that this node has, or null until it has any. */
@@ -446,7 +457,7 @@ public final class ControlPlane {
     ClusterMetadata metadata = store.getMetadata();
     if (metadata == null) {
       return new ClusterStatus(
-          clusterId, 0, NodeAddress.NO_NODE, warning, List.of(), List.of(), List.of());
+          clusterId, 0, 0, NodeAddress.NO_NODE, warning, List.of(), List.of(), List.of());
     }
     Map<Integer, IndexedReport> reports =
         Map.of(self.id(), new IndexedReport(host.collectReport()));

@@ -222,9 +222,7 @@ public final class Node {
 
   /** Returns null if every replica serves fresh reads and knows a leader, or else the reason. */
   public @Nullable String findUnreadyReason() {
-    String reason = monitor.findUnreadyReason();
-    String refusal = control.findPeerRefusal();
-    return reason == null || refusal == null ? reason : reason + "; " + refusal;
+    return control.findUnreadyReason(monitor.findUnreadyReason());
   }
 
   /**

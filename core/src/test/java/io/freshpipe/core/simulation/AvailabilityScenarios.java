@@ -164,7 +164,7 @@ final class AvailabilityScenarios {
   }
 
   /** Requires a fresh read of every key by every client. A session's first read needs a leader. */
-  private static void openSessions(ScenarioContext context) {
+  static void openSessions(ScenarioContext context) {
     List<ReadResult> results = new ArrayList<>();
     List<KeyRead> reads = context.workload.listAllReads();
     context.workload.readByAllClients(reads, results::add);

@@ -37,6 +37,7 @@ enum Scenario {
   SUSPENDED_MACHINE(3, 1, WatermarkScenarios::suspendMachine),
   OUTDATED_CATALOG(3, 2, RetentionScenarios::isolateNodeWithClient),
   BACKFILL_RETENTION(0, 0, RetentionScenarios::expireBackfilledEvents),
+  ROLLING_UPGRADE(0, 0, UpgradeScenarios::upgradeNodeByNode),
   // The remaining scenarios simulate several minutes.
   ID_EVICTION(3, 1, AvailabilityScenarios::resendAfterEviction),
   LIVE_OVERLOAD(3, 1, AvailabilityScenarios::overloadSmallHeap),

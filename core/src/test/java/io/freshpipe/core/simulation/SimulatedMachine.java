@@ -12,6 +12,7 @@ final class SimulatedMachine {
   private long extraDiskNanos;
   private double ioErrorProbability;
   private boolean isCongested;
+  private boolean runsNextRelease;
   private boolean isFileTransferBlocked;
 
   SimulatedMachine(SimulatedCluster cluster, int id) {
@@ -81,6 +82,15 @@ final class SimulatedMachine {
             process != null
                 && ioErrorProbability > 0
                 && cluster.getRandom().nextDouble() < ioErrorProbability);
+  }
+
+  /** Returns whether the node supports a further feature level, and sends unknown fields. */
+  boolean runsNextRelease() {
+    return runsNextRelease;
+  }
+
+  void setNextRelease(boolean isNextRelease) {
+    runsNextRelease = isNextRelease;
   }
 
   long drawDiskNanos() {

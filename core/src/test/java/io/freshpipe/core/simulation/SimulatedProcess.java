@@ -1,5 +1,6 @@
 package io.freshpipe.core.simulation;
 
+import io.freshpipe.core.transport.NextReleaseFrames;
 import io.freshpipe.core.node.Node;
 import io.freshpipe.core.runtime.FileStore;
 import io.freshpipe.core.runtime.NodeRuntime;
@@ -150,7 +151,8 @@ final class SimulatedProcess implements PeerTransport, RemoteFiles {
   }
 
   @Override
-  public void sendFrame(int nodeId, byte[] frame) {
+  public void sendFrame(int nodeId, byte[] encodedFrame) {
+byte[] frame = machine.runsNextRelease() ? NextReleaseFrames.addUnknownFields(encodedFrame) : encodedFrame;
     lastSentFrame = frame;
     traffic.recordSentFrame(nodeId, frame);
     cluster

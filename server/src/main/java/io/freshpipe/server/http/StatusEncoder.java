@@ -1,5 +1,7 @@
 package io.freshpipe.server.http;
 
+import java.time.Instant;
+import io.freshpipe.protocol.message.MetadataVersions;
 import io.freshpipe.core.control.BlockedProducer;
 import io.freshpipe.core.control.ClusterStatus;
 import io.freshpipe.core.control.NodeHealth;
@@ -31,7 +33,9 @@ final class StatusEncoder {
     }
     json.writeEndArray();
     json.writeStringProperty("cluster_id", status.clusterId());
-    json.writeNumberProperty("metadata_version", status.metadataVersion());
+    json.writeNumberProperty("metadata_version", MetadataVersions.getSequence(status.metadataVersion()));
+    json.writeNumberProperty("feature_level", status.featureLevel());
+    json.writeStringProperty("restored_at", MetadataVersions.findRestoreTime(status.metadataVersion()).map(Instant::toString).orElse(null));
     writeNodeId(json, "metadata_leader", status.metadataLeaderId());
     json.writeArrayPropertyStart("nodes");
     status.nodes().forEach(node -> writeNode(json, node));
@@ -80,6 +84,7 @@ final class StatusEncoder {
     json.writeStringProperty("role", node.info().role().name().toLowerCase(Locale.ROOT));
     json.writeStringProperty("http_url", node.info().address().httpUrl());
     json.writeStringProperty("kafka_address", node.info().address().kafkaAddress());
+    json.writeNumberProperty("max_feature_level", node.info().featureLevels().max());
     json.writeNumberProperty("replica_count", node.replicaCount());
     json.writeNumberProperty("leader_count", node.leaderCount());
     writeQuantity(json, "used_memory_bytes", node.usedMemoryBytes());

@@ -356,6 +356,14 @@ paths:
         "200": {$ref: "#/components/responses/CommandResult"}
         default: {$ref: "#/components/responses/Error"}
 
+  /v1/upgrade/finalize:
+    post:
+      operationId: finalizeUpgrade
+      summary: Raises the feature level once all nodes are upgraded. Earlier releases can then no longer join.
+      responses:
+        "200": {$ref: "#/components/responses/CommandResult"}
+        default: {$ref: "#/components/responses/Error"}
+
   /v1/partitions/{partition}/recover:
     post:
       operationId: recoverReplicas
@@ -534,7 +542,7 @@ components:
           description: The reason for each feature that is null because it could not be evaluated.
           type: object
           additionalProperties: {type: string}
-        cause: {type: string, enum: [BOUND_EXCEEDED, UNAVAILABLE, VIEW_NOT_READY, FORBIDDEN]}
+        cause: {type: string, enum: [BOUND_EXCEEDED, UNAVAILABLE, VIEW_NOT_READY, FORBIDDEN, CLUSTER_RESTORED]}
         error: {type: string, description: Why the result is REFUSED.}
         warning: {type: string, description: Why the result is STALE.}
 
@@ -548,6 +556,8 @@ components:
       properties:
         cluster_id: {type: string}
         metadata_version: {type: integer, format: int64}
+        feature_level: {type: integer, description: Which formats the nodes use. 0 if this node has no metadata.}
+        restored_at: {type: [string, "null"], format: date-time, description: The last restore from a backup.}
         metadata_leader: {type: [integer, "null"]}
         warning: {$ref: "#/components/schemas/StatusWarning"}
         problems:
@@ -569,6 +579,7 @@ components:
       properties:
         id: {type: integer}
         state: {type: string, enum: [STARTING, UP, UNKNOWN, DOWN, DRAINING, REMOVED]}
+        max_feature_level: {type: integer, description: The highest that the node's release supports.}
         blocked_producers:
           type: array
           description: The producers whose live writes failed or waited on this node within the last 10 s.

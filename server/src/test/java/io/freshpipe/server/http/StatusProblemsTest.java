@@ -16,8 +16,7 @@ class StatusProblemsTest {
   @Test
   void failedActiveViewIsCriticalAndPrecedesWarnings() {
     ClusterStatus status =
-        new ClusterStatus(
-            "test",
+        new ClusterStatus("test", 1,
             1,
             1,
             null,
