@@ -104,7 +104,7 @@ public final class ByteReader {
     return Collections.unmodifiableList(elements);
   }
 
-  /** Reads an ordinal of one byte, and returns its constant. */
+  /** Reads an index into {@code constants} of one byte, and returns that constant. */
   public <E extends Enum<E>> E readEnum(E[] constants) {
     int ordinal = readByte();
     if (ordinal >= constants.length) {

@@ -81,12 +81,6 @@ public final class ByteWriter {
     writeBytes(value.getBytes(StandardCharsets.UTF_8));
   }
 
-  /** Writes an ordinal of one byte. Constants of such an enum may only be appended. */
-  @SuppressWarnings("EnumOrdinal")
-  public void writeEnum(Enum<?> constant) {
-    writeByte(constant.ordinal());
-  }
-
   public void writeCode(CodedEnum constant) {
     writeByte(constant.getCode());
   }

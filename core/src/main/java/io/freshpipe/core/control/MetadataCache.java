@@ -100,7 +100,12 @@ final class MetadataCache {
       if (computeChecksum(encoded) != expectedChecksum) {
         throw new MalformedDataException("checksum mismatch");
       }
-      return MetadataCodec.decodeMetadata(encoded);
+      try {
+        return MetadataCodec.decodeMetadata(encoded);
+      } catch (MalformedDataException e) {
+        // The checksum is right, so this is no damage. The node's other files may be as new.
+        throw new IllegalStateException(FILE_NAME + " is from a later release (" + e.getMessage() + "); upgrade the node", e);
+      }
     }
   }
 

@@ -1,5 +1,7 @@
 package io.freshpipe.core.control;
 
+import java.util.Map;
+import java.util.HashMap;
 import com.fasterxml.jackson.annotation.JsonAutoDetect.Visibility;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonSetter;
@@ -62,7 +64,7 @@ final class RecordCodec<T> {
     this.formatVersion = formatVersion;
     reader = MAPPER.readerFor(type);
     writer = MAPPER.writerFor(type);
-    preloadType(type, new HashSet<>());
+    warmUpType(type, new HashMap<>());
   }
 
   byte[] encodeValue(T value) {
@@ -87,21 +89,39 @@ final class RecordCodec<T> {
     }
   }
 
-  /** Fills the mapper's caches, which would otherwise inspect a subtype at its first use. */
-  private static void preloadType(Type type, Set<Type> visitedTypes) {
+  /**
+   * Decodes and encodes a minimal value of each record below {@code type}, since Jackson's first use
+   * of a record takes milliseconds. Returns that of {@code type}, or null if it may be absent.
+   */
+  private static @Nullable Object warmUpType(Type type, Map<Type, @Nullable Object> samples) {
     if (type instanceof ParameterizedType parameterized) {
-      Arrays.stream(parameterized.getActualTypeArguments())
-          .forEach(argument -> preloadType(argument, visitedTypes));
-    } else if (type instanceof Class<?> rawType && visitedTypes.add(type)) {
-      if (rawType.isSealed()) {
-        Arrays.stream(rawType.getPermittedSubclasses())
-            .forEach(subtype -> preloadType(subtype, visitedTypes));
+      Arrays.stream(parameterized.getActualTypeArguments()).forEach(argument -> warmUpType(argument, samples));
+    } else if (type instanceof Class<?> rawType && !samples.containsKey(type)) {
+      samples.put(type, type == String.class ? "" : null);
+      if (rawType.isEnum()) {
+        samples.put(type, rawType.getEnumConstants()[0]);
+      } else if (rawType.isSealed()) {
+        for (Class<?> subtype : rawType.getPermittedSubclasses()) {
+          samples.putIfAbsent(type, warmUpType(subtype, samples));
+        }
       } else if (rawType.isRecord()) {
-        ObjectReader _ = MAPPER.readerFor(rawType);
-        ObjectWriter _ = MAPPER.writerFor(rawType);
-        Arrays.stream(rawType.getRecordComponents())
-            .forEach(component -> preloadType(component.getGenericType(), visitedTypes));
+        Map<String, @Nullable Object> components = new HashMap<>();
+        for (RecordComponent component : rawType.getRecordComponents()) {
+          components.put(component.getName(), warmUpType(component.getGenericType(), samples));
+        }
+        samples.put(type, convertSample(components, rawType));
       }
+    }
+    return samples.get(type);
+  }
+
+  /** Returns null if the record refuses the minimal value. Its codec is loaded even so. */
+  private static @Nullable Object convertSample(Map<String, @Nullable Object> components, Class<?> type) {
+    try {
+      Object sample = MAPPER.readValue(MAPPER.writeValueAsBytes(components), type);
+      return MAPPER.readValue(MAPPER.writeValueAsBytes(sample), type);
+    } catch (JacksonException e) {
+      return null;
     }
   }
 

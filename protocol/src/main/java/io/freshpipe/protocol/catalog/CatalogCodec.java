@@ -74,7 +74,7 @@ public final class CatalogCodec {
         stream.fields(),
         field -> {
           output.writeString(field.name());
-          output.writeByte(field.type().ordinal());
+          output.writeCode(field.type());
         });
     output.writeList(
         stream.keys(),
@@ -93,7 +93,7 @@ public final class CatalogCodec {
         input.readVarInt(),
         input.readString(),
         input.readVarLong(),
-        input.readList(() -> new Field(input.readString(), input.readEnum(FieldType.values()))),
+        input.readList(() -> new Field(input.readString(), input.readCode(FieldType.values()))),
         input.readList(
             () -> new KeyBinding(input.readVarInt(), input.readString(), input.readVarInt())),
         input.readString(),
@@ -115,7 +115,7 @@ public final class CatalogCodec {
           output.writeString(derived.name());
           output.writeString(derived.expression());
         });
-    output.writeByte(view.state().ordinal());
+    output.writeCode(view.state());
     output.writeBoolean(view.active());
     output.writeVarLong(view.maxReplayRate());
     writeOptionalString(view.failure(), output);
@@ -133,7 +133,7 @@ public final class CatalogCodec {
             input.readList(() -> new Derived(input.readString(), input.readString())));
     return new ViewEntry(
         definition,
-        input.readEnum(ViewState.values()),
+        input.readCode(ViewState.values()),
         input.readBoolean(),
         input.readVarLong(),
         readOptionalString(input));

@@ -79,7 +79,7 @@ class ReleasedClientFixturesTest {
         .containsExactly(2, "view", 3, new byte[] {4}, 5L, true, 6);
     assertThat(readRequest("inspect")).extracting("partition").isEqualTo(2);
     assertThat(readRequest("report-source"))
-        .extracting("streamId", "source", "eventTime")
+        .extracting("streamId", "source", "watermark.commonValue")
         .containsExactly(2, "source", 3L);
   }
 

@@ -1,0 +1,29 @@
+package io.freshpipe.core.control;
+
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import io.freshpipe.core.runtime.ManualTaskExecutor;
+import java.util.zip.CRC32C;
+import java.io.IOException;
+import io.freshpipe.core.runtime.MemoryFileStore;
+import io.freshpipe.protocol.ByteWriter;
+import io.freshpipe.core.runtime.FileStore;
+import org.junit.jupiter.api.Test;
+class MetadataCacheTest {
+  @Test
+  void intactFileOfALaterFormatIsNotTreatedAsDamaged() throws IOException {
+    byte[] encoded = {99};
+    CRC32C checksum = new CRC32C();
+    checksum.update(encoded);
+    ByteWriter contents = new ByteWriter();
+    contents.writeLong(checksum.getValue());
+    contents.writeBytes(encoded);
+    MemoryFileStore files = new MemoryFileStore();
+    try (FileStore.Writer writer = files.createFile(MetadataCache.FILE_NAME)) {
+      writer.write(contents.getArray(), 0, contents.getSize());
+      writer.publish();
+    }
+
+    assertThatThrownBy(new MetadataCache(files, new ManualTaskExecutor())::loadMetadata)
+        .hasMessageContainingAll("version is 99", "upgrade the node");
+  }
+}
