@@ -22,6 +22,12 @@ public interface ControlHost {
   /** Returns this node's replica of the metadata group, or null if it hosts none. */
   @Nullable RaftGroup getMetadataGroup();
 
-  /** Describes the node's replicas and views. Called as often as every 30 ms. */
+  /**
+   * Hashes whether the node has started, what its replicas lead and serve, and which builds have
+   * failed. It is polled as often as every 30 ms; a report is collected early only if it changes.
+   */
+  long computeStateHash();
+
+  /** Describes the node's replicas and views. */
   NodeReport collectReport();
 }

@@ -50,6 +50,8 @@ final class NodeReporter {
   private long reportDeadlineNanos;
   private long keepaliveDeadlineNanos;
   private long pollDeadlineNanos;
+  private long polledStateHash;
+  private int replicaCount;
   private long reportedDigest;
   private long reportedVersion;
 
@@ -171,14 +173,19 @@ final class NodeReporter {
   }
 
   private void sendReportIfNeeded(ClusterMetadata metadata, long nowNanos) {
-    NodeReport report = removeReadyViews(host.collectReport(), metadata.catalog());
+    boolean isReplaying = metadata.catalog().views().stream().anyMatch(view -> view.state() != ViewState.READY);
     pollDeadlineNanos =
         nowNanos
             + Math.max(
-                report.views().isEmpty() ? IDLE_POLL_INTERVAL_NANOS : REPLAY_POLL_INTERVAL_NANOS,
-                Math.min(
-                    MIN_REPORT_INTERVAL_NANOS / 2,
-                    report.replicas().size() * POLL_INTERVAL_PER_REPLICA_NANOS));
+                isReplaying ? REPLAY_POLL_INTERVAL_NANOS : IDLE_POLL_INTERVAL_NANOS,
+                Math.min(MIN_REPORT_INTERVAL_NANOS / 2, replicaCount * POLL_INTERVAL_PER_REPLICA_NANOS));
+    long stateHash = host.computeStateHash();
+    if (nowNanos < reportDeadlineNanos && stateHash == polledStateHash) {
+      return;
+    }
+    polledStateHash = stateHash;
+    NodeReport report = removeReadyViews(host.collectReport(), metadata.catalog());
+    replicaCount = report.replicas().size();
     long digest = computeDigest(report);
     if (nowNanos >= reportDeadlineNanos || digest != reportedDigest) {
       reportedDigest = digest;

@@ -518,6 +518,11 @@ public final class Node {
     }
 
     @Override
+    public long computeStateHash() {
+      return monitor.computeStateHash();
+    }
+
+    @Override
     public NodeReport collectReport() {
       return monitor.createReport();
     }

@@ -1,5 +1,6 @@
 package io.freshpipe.core.node;
 
+import com.dynatrace.hash4j.hashing.Hashing;
 import io.freshpipe.core.admission.AdmissionController;
 import io.freshpipe.core.control.ClusterMetadata;
 import io.freshpipe.core.control.NodeHealth;
@@ -143,6 +144,20 @@ final class NodeMonitor {
             context.getCatalog(),
             context.getClusterClock().getTimeMillis(),
             TimeUnit.NANOSECONDS.toMillis(AdmissionController.BUDGET_NANOS));
+  }
+
+  long computeStateHash() {
+    if (self.role() == NodeRole.INDEX || !hasBeenReady) {
+      // Always a change: an index node's report is cheap, and a start is short.
+      return context.getNowNanos();
+    }
+    long hash = views.computeBuildStateHash();
+    for (Replica replica : replicaSet.getReplicas()) {
+      RaftGroup group = replica.getGroup();
+      long leaderState = group.isLeader() ? 1 + group.getSettledEpoch() : 0;
+      hash = Hashing.komihash5_0().hashLongLongLongToLong(hash, group.getGroupId(), 2 * leaderState + (replica.findBlockedReason() == null ? 1 : 0));
+    }
+    return hash;
   }
 
   NodeReport createReport() {

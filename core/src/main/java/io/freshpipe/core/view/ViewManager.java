@@ -1,5 +1,6 @@
 package io.freshpipe.core.view;
 
+import com.dynatrace.hash4j.hashing.Hashing;
 import io.freshpipe.core.control.NodeReport;
 import io.freshpipe.core.feature.ViewProgram;
 import io.freshpipe.core.partition.PartitionHost;
@@ -236,6 +237,19 @@ public final class ViewManager {
                   programs.findFailure(view.job().getViewId()));
             })
         .toList();
+  }
+
+  /** Hashes which replicas serve each group that is not yet {@code READY}, and its failure. */
+  public long computeBuildStateHash() {
+    var stream = Hashing.komihash5_0().hashStream();
+    for (LocalView view : views.values()) {
+      if (view.job().getState() != ViewState.READY) {
+        int viewId = view.job().getViewId();
+        stream.putInt(viewId).putBoolean(programs.findFailure(viewId) != null);
+        view.replicas().values().forEach(replica -> stream.putBoolean(replica.isCaughtUp()));
+      }
+    }
+    return stream.getAsLong();
   }
 
   private @Nullable String findThrottleReason(

@@ -198,6 +198,11 @@ final class TestNode implements ControlHost, RaftHost, NodeClock, PeerTransport,
   }
 
   @Override
+  public long computeStateHash() {
+    return collectReport().hashCode();
+  }
+
+  @Override
   public NodeReport collectReport() {
     ClusterMetadata metadata = control.getMetadata();
     List<NodeReport.View> views = new ArrayList<>();
