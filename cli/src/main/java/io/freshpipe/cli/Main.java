@@ -1,10 +1,9 @@
 package io.freshpipe.cli;
 
-import io.freshpipe.cli.admin.FinalizeUpgradeCommand;
-import io.freshpipe.cli.node.RestoreCommand;
 import io.freshpipe.cli.admin.ApplyCommand;
 import io.freshpipe.cli.admin.DrainCommand;
 import io.freshpipe.cli.admin.DropCommand;
+import io.freshpipe.cli.admin.FinalizeUpgradeCommand;
 import io.freshpipe.cli.admin.GetCommand;
 import io.freshpipe.cli.admin.RecoverCommand;
 import io.freshpipe.cli.admin.RejectedRecordsCommand;
@@ -18,6 +17,7 @@ import io.freshpipe.cli.cluster.ClusterCommand;
 import io.freshpipe.cli.deploy.InitCommand;
 import io.freshpipe.cli.node.FormatCommand;
 import io.freshpipe.cli.node.NodeCommand;
+import io.freshpipe.cli.node.RestoreCommand;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.FileSystemException;
 import java.nio.file.NoSuchFileException;

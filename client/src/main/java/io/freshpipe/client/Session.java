@@ -1,9 +1,9 @@
 package io.freshpipe.client;
 
-import io.freshpipe.protocol.message.MetadataVersions;
 import io.freshpipe.protocol.ByteReader;
 import io.freshpipe.protocol.ByteWriter;
 import io.freshpipe.protocol.MalformedDataException;
+import io.freshpipe.protocol.message.MetadataVersions;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Base64;
@@ -16,8 +16,8 @@ import java.util.OptionalLong;
 
 /**
  * The highest offset that a reader has observed in each partition. Within a session, a key's offset
- * never decreases, unless the cluster is restored ({@link ReadCause#CLUSTER_RESTORED}). A session belongs to no client, and moves between processes as a token.
- * Thread-safe.
+ * never decreases, unless the cluster is restored ({@link ReadCause#CLUSTER_RESTORED}). A session
+ * belongs to no client, and moves between processes as a token. Thread-safe.
  */
 public final class Session {
   /** A token is shorter than this many characters. */
@@ -175,7 +175,14 @@ public final class Session {
 
   private static Session readToken(ByteReader reader) {
     int version = reader.readByte();
-    if (version != TOKEN_VERSION && version != RESTORED_TOKEN_VERSION) { throw new MalformedDataException("its version is " + version + "; expected " + TOKEN_VERSION + " or " + RESTORED_TOKEN_VERSION);
+    if (version != TOKEN_VERSION && version != RESTORED_TOKEN_VERSION) {
+      throw new MalformedDataException(
+          "its version is "
+              + version
+              + "; expected "
+              + TOKEN_VERSION
+              + " or "
+              + RESTORED_TOKEN_VERSION);
     }
     Session session = new Session(reader.readBoolean());
     ByteReader body = new ByteReader(reader.readBytes());

@@ -1,35 +1,37 @@
 package io.freshpipe.cli.api;
 
-import java.io.IOException;
-import org.junit.jupiter.api.io.TempDir;
-import io.freshpipe.client.KeyRead;
-import java.nio.file.Files;
-import io.freshpipe.client.ReadStatus;
-import io.freshpipe.cli.cluster.LocalCluster;
 import static org.assertj.core.api.Assertions.assertThat;
-import java.util.List;
-import io.freshpipe.client.FreshpipeClient;
-import java.time.Duration;
-import java.io.PrintWriter;
-import java.nio.file.Path;
-import java.io.StringWriter;
-import io.freshpipe.cli.cluster.LocalNode;
-import org.junit.jupiter.api.Test;
-import java.time.Instant;
-import io.freshpipe.cli.Main;
-import io.freshpipe.client.ReadOptions;
-import io.freshpipe.client.ReadCause;
-import tools.jackson.databind.JsonNode;
-import io.freshpipe.client.Consistency;
-import java.time.temporal.ChronoUnit;
-import io.freshpipe.protocol.message.MetadataVersions;
-import io.freshpipe.client.ReadResult;
 import static org.awaitility.Awaitility.await;
+
+import io.freshpipe.cli.Main;
+import io.freshpipe.cli.cluster.LocalCluster;
+import io.freshpipe.cli.cluster.LocalNode;
+import io.freshpipe.client.Consistency;
+import io.freshpipe.client.FreshpipeClient;
+import io.freshpipe.client.KeyRead;
+import io.freshpipe.client.ReadCause;
+import io.freshpipe.client.ReadOptions;
+import io.freshpipe.client.ReadResult;
+import io.freshpipe.client.ReadStatus;
+import io.freshpipe.protocol.message.MetadataVersions;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.JsonNode;
 
 /** Follows docs/backups.md, with a Java client and an HTTP session that stay open throughout. */
 class RestoreIntegrationTest {
   private static final List<KeyRead> READS = List.of(new KeyRead("cards", "c"));
-  private static final ReadOptions READ_OPTIONS = ReadOptions.DEFAULT.withTimeout(Duration.ofSeconds(20));
+  private static final ReadOptions READ_OPTIONS =
+      ReadOptions.DEFAULT.withTimeout(Duration.ofSeconds(20));
 
   @TempDir private Path directory;
 
@@ -41,31 +43,55 @@ class RestoreIntegrationTest {
       fixture.writePayments(ClusterFixture.createPayment("kept", System.currentTimeMillis(), "c"));
       cluster.stopAllNodes();
       for (LocalNode node : cluster.getNodes()) {
-        assertThat(new ProcessBuilder("cp", "-a", node.dataDir(), getBackup(node).toString()).start().waitFor()).isZero();
+        assertThat(
+                new ProcessBuilder("cp", "-a", node.dataDir(), getBackup(node).toString())
+                    .start()
+                    .waitFor())
+            .isZero();
       }
       cluster.startAllNodes();
       Object lostEvent = ClusterFixture.createPayment("lost", System.currentTimeMillis(), "c");
       fixture.writePayments(lostEvent);
-      String token = fixture.readCard(1, "c", ",\"timeout_ms\":20000").json().path("session_token").asString();
+      String token =
+          fixture.readCard(1, "c", ",\"timeout_ms\":20000").json().path("session_token").asString();
 
-      try (FreshpipeClient client = FreshpipeClient.builder().bootstrap(cluster.getNode(1).httpUrl()).connect()) {
-        assertThat(readCount(client, READ_OPTIONS.withConsistency(Consistency.LATEST))).isEqualTo(2L);
+      try (FreshpipeClient client =
+          FreshpipeClient.builder().bootstrap(cluster.getNode(1).httpUrl()).connect()) {
+        assertThat(readCount(client, READ_OPTIONS.withConsistency(Consistency.LATEST)))
+            .isEqualTo(2L);
 
         Instant time = Instant.now().truncatedTo(ChronoUnit.MINUTES);
         restoreCluster(cluster, time);
 
-        assertThat(fixture.callRoute(1, "GET", "/v1/status", "").json().path("restored_at").asString()).isEqualTo(time.toString());
-        await().atMost(Duration.ofSeconds(30)).until(() -> MetadataVersions.findRestoreTime(client.getRoutingTable().metadataVersion()).isPresent());
-        assertThat(client.readBlocking(READS).results().getFirst().cause()).isEqualTo(ReadCause.CLUSTER_RESTORED);
+        assertThat(
+                fixture.callRoute(1, "GET", "/v1/status", "").json().path("restored_at").asString())
+            .isEqualTo(time.toString());
+        await()
+            .atMost(Duration.ofSeconds(30))
+            .until(
+                () ->
+                    MetadataVersions.findRestoreTime(client.getRoutingTable().metadataVersion())
+                        .isPresent());
+        assertThat(client.readBlocking(READS).results().getFirst().cause())
+            .isEqualTo(ReadCause.CLUSTER_RESTORED);
         assertThat(readCount(client, READ_OPTIONS)).isEqualTo(1L);
       }
 
       JsonNode refusal = readWithToken(fixture, token);
       assertThat(refusal.at("/results/0/cause").asString()).isEqualTo("CLUSTER_RESTORED");
-      assertThat(readWithToken(fixture, refusal.path("session_token").asString()).at("/results/0/features/count_1d").asInt()).isOne();
+      assertThat(
+              readWithToken(fixture, refusal.path("session_token").asString())
+                  .at("/results/0/features/count_1d")
+                  .asInt())
+          .isOne();
 
-      JsonNode written = fixture.callRoute(1, "POST", "/v1/streams/payments/events", lostEvent.toString()).json();
-      assertThat(readWithToken(fixture, written.path("session_token").asString()).at("/results/0/features/count_1d").asInt()).isEqualTo(2);
+      JsonNode written =
+          fixture.callRoute(1, "POST", "/v1/streams/payments/events", lostEvent.toString()).json();
+      assertThat(
+              readWithToken(fixture, written.path("session_token").asString())
+                  .at("/results/0/features/count_1d")
+                  .asInt())
+          .isEqualTo(2);
     }
   }
 
@@ -76,7 +102,8 @@ class RestoreIntegrationTest {
       Files.move(Path.of(node.dataDir()), directory.resolve("discarded-" + node.id()));
       assertThat(runRestore(node, time)).contains("is empty");
       Files.move(getBackup(node), Path.of(node.dataDir()));
-      assertThat(runRestore(node, time.minus(Duration.ofDays(2)))).contains("within the day before");
+      assertThat(runRestore(node, time.minus(Duration.ofDays(2))))
+          .contains("within the day before");
       assertThat(runRestore(node, time)).startsWith("Marked");
       assertThat(runRestore(node, time)).contains("already marked");
     }
@@ -91,7 +118,10 @@ class RestoreIntegrationTest {
   private static String runRestore(LocalNode node, Instant time) {
     StringWriter output = new StringWriter();
     PrintWriter printer = new PrintWriter(output, true);
-    Main.createCommandLine().setOut(printer).setErr(printer).execute("restore", "--config", node.configFile(), "--time", time.toString());
+    Main.createCommandLine()
+        .setOut(printer)
+        .setErr(printer)
+        .execute("restore", "--config", node.configFile(), "--time", time.toString());
     return output.toString();
   }
 
@@ -102,6 +132,8 @@ class RestoreIntegrationTest {
   }
 
   private static JsonNode readWithToken(ClusterFixture fixture, String token) throws Exception {
-    return fixture.readCard(2, "c", ",\"timeout_ms\":20000,\"session_token\":\"" + token + "\"").json();
+    return fixture
+        .readCard(2, "c", ",\"timeout_ms\":20000,\"session_token\":\"" + token + "\"")
+        .json();
   }
 }

@@ -206,7 +206,10 @@ final class Decision {
 
   private ReadResult refuseUnroutedRead(KeyRead read) {
     if (isSessionReset) {
-      return createRefusal(read, UNKNOWN_PARTITION, ReadCause.CLUSTER_RESTORED,
+      return createRefusal(
+          read,
+          UNKNOWN_PARTITION,
+          ReadCause.CLUSTER_RESTORED,
           "the cluster was restored from a backup, so events that this session observed may be lost; read again to continue on the restored data");
     }
     if (!isStarted) {

@@ -1,6 +1,5 @@
 package io.freshpipe.client.routing;
 
-import org.jspecify.annotations.Nullable;
 import io.freshpipe.client.ClientMetrics;
 import io.freshpipe.client.DecisionContext;
 import io.freshpipe.client.EncodedEvent;
@@ -25,6 +24,7 @@ import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The client's logic, with no I/O and no threads. Given the same clock readings, random numbers and

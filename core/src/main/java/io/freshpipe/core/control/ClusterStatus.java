@@ -31,7 +31,7 @@ public record ClusterStatus(
     return new ClusterStatus(
         clusterId,
         metadataVersion,
- featureLevel,
+        featureLevel,
         metadataLeaderId,
         warning,
         topology.nodes(),

@@ -173,8 +173,8 @@ public final class ControlPlane {
   }
 
   /**
-   * Returns why the node is not ready, or null. {@code replicaReason} is why its replicas are not. A
-   * ready node's release is known to the cluster, so an upgrade can be finalized at once.
+   * Returns why the node is not ready, or null. {@code replicaReason} is why its replicas are not.
+   * A ready node's release is known to the cluster, so an upgrade can be finalized at once.
    */
   public @Nullable String findUnreadyReason(@Nullable String replicaReason) {
     if (replicaReason != null) {

@@ -104,7 +104,8 @@ final class MetadataCache {
         return MetadataCodec.decodeMetadata(encoded);
       } catch (MalformedDataException e) {
         // The checksum is right, so this is no damage. The node's other files may be as new.
-        throw new IllegalStateException(FILE_NAME + " is from a later release (" + e.getMessage() + "); upgrade the node", e);
+        throw new IllegalStateException(
+            FILE_NAME + " is from a later release (" + e.getMessage() + "); upgrade the node", e);
       }
     }
   }

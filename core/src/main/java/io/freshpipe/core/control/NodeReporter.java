@@ -173,12 +173,14 @@ final class NodeReporter {
   }
 
   private void sendReportIfNeeded(ClusterMetadata metadata, long nowNanos) {
-    boolean isReplaying = metadata.catalog().views().stream().anyMatch(view -> view.state() != ViewState.READY);
+    boolean isReplaying =
+        metadata.catalog().views().stream().anyMatch(view -> view.state() != ViewState.READY);
     pollDeadlineNanos =
         nowNanos
             + Math.max(
                 isReplaying ? REPLAY_POLL_INTERVAL_NANOS : IDLE_POLL_INTERVAL_NANOS,
-                Math.min(MIN_REPORT_INTERVAL_NANOS / 2, replicaCount * POLL_INTERVAL_PER_REPLICA_NANOS));
+                Math.min(
+                    MIN_REPORT_INTERVAL_NANOS / 2, replicaCount * POLL_INTERVAL_PER_REPLICA_NANOS));
     long stateHash = host.computeStateHash();
     if (nowNanos < reportDeadlineNanos && stateHash == polledStateHash) {
       return;

@@ -1,7 +1,5 @@
 package io.freshpipe.core.control;
 
-import java.util.Map;
-import java.util.HashMap;
 import com.fasterxml.jackson.annotation.JsonAutoDetect.Visibility;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonSetter;
@@ -13,9 +11,9 @@ import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.RecordComponent;
 import java.lang.reflect.Type;
 import java.util.Arrays;
-import java.util.HashSet;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.DeserializationFeature;
@@ -90,12 +88,13 @@ final class RecordCodec<T> {
   }
 
   /**
-   * Decodes and encodes a minimal value of each record below {@code type}, since Jackson's first use
-   * of a record takes milliseconds. Returns that of {@code type}, or null if it may be absent.
+   * Decodes and encodes a minimal value of each record below {@code type}, since Jackson's first
+   * use of a record takes milliseconds. Returns that of {@code type}, or null if it may be absent.
    */
   private static @Nullable Object warmUpType(Type type, Map<Type, @Nullable Object> samples) {
     if (type instanceof ParameterizedType parameterized) {
-      Arrays.stream(parameterized.getActualTypeArguments()).forEach(argument -> warmUpType(argument, samples));
+      Arrays.stream(parameterized.getActualTypeArguments())
+          .forEach(argument -> warmUpType(argument, samples));
     } else if (type instanceof Class<?> rawType && !samples.containsKey(type)) {
       samples.put(type, type == String.class ? "" : null);
       if (rawType.isEnum()) {
@@ -116,7 +115,8 @@ final class RecordCodec<T> {
   }
 
   /** Returns null if the record refuses the minimal value. Its codec is loaded even so. */
-  private static @Nullable Object convertSample(Map<String, @Nullable Object> components, Class<?> type) {
+  private static @Nullable Object convertSample(
+      Map<String, @Nullable Object> components, Class<?> type) {
     try {
       Object sample = MAPPER.readValue(MAPPER.writeValueAsBytes(components), type);
       return MAPPER.readValue(MAPPER.writeValueAsBytes(sample), type);

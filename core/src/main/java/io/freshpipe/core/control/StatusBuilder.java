@@ -34,7 +34,8 @@ final class StatusBuilder {
     StatusBuilder builder = new StatusBuilder(metadata, reports);
     return new ClusterStatus(
         metadata.clusterId(),
-        metadata.version(), metadata.featureLevel(),
+        metadata.version(),
+        metadata.featureLevel(),
         metadataLeaderId,
         warning,
         List.of(),
@@ -83,7 +84,8 @@ final class StatusBuilder {
     }
     return new ClusterStatus(
         status.clusterId(),
-        status.metadataVersion(), status.featureLevel(),
+        status.metadataVersion(),
+        status.featureLevel(),
         status.metadataLeaderId(),
         status.warning(),
         status.nodes(),

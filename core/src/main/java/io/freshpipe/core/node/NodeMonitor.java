@@ -155,7 +155,12 @@ final class NodeMonitor {
     for (Replica replica : replicaSet.getReplicas()) {
       RaftGroup group = replica.getGroup();
       long leaderState = group.isLeader() ? 1 + group.getSettledEpoch() : 0;
-      hash = Hashing.komihash5_0().hashLongLongLongToLong(hash, group.getGroupId(), 2 * leaderState + (replica.findBlockedReason() == null ? 1 : 0));
+      hash =
+          Hashing.komihash5_0()
+              .hashLongLongLongToLong(
+                  hash,
+                  group.getGroupId(),
+                  2 * leaderState + (replica.findBlockedReason() == null ? 1 : 0));
     }
     return hash;
   }

@@ -1,13 +1,15 @@
 package io.freshpipe.core.control;
 
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.freshpipe.core.runtime.FileStore;
 import io.freshpipe.core.runtime.ManualTaskExecutor;
-import java.util.zip.CRC32C;
-import java.io.IOException;
 import io.freshpipe.core.runtime.MemoryFileStore;
 import io.freshpipe.protocol.ByteWriter;
-import io.freshpipe.core.runtime.FileStore;
+import java.io.IOException;
+import java.util.zip.CRC32C;
 import org.junit.jupiter.api.Test;
+
 class MetadataCacheTest {
   @Test
   void intactFileOfALaterFormatIsNotTreatedAsDamaged() throws IOException {

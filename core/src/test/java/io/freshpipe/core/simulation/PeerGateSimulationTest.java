@@ -1,23 +1,26 @@
 package io.freshpipe.core.simulation;
 
-import java.io.IOException;
-import io.freshpipe.core.control.AdminCommand;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import io.freshpipe.core.control.NodeState;
-import org.junit.jupiter.api.Test;
-import java.time.Instant;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.freshpipe.core.control.AdminCommand;
 import io.freshpipe.core.control.AdminResult;
-import io.freshpipe.protocol.message.MetadataVersions;
-import org.junit.jupiter.api.AfterEach;
-import java.util.List;
 import io.freshpipe.core.control.ClusterMetadata;
 import io.freshpipe.core.control.ControlPlane;
+import io.freshpipe.core.control.NodeState;
+import io.freshpipe.protocol.message.MetadataVersions;
+import java.io.IOException;
+import java.time.Instant;
 import java.util.ArrayList;
+import java.util.List;
 import java.util.SplittableRandom;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
 /** Nodes whose release or restore epoch does not match the cluster's. */
 class PeerGateSimulationTest {
-  private final SimulatedCluster cluster = new SimulatedCluster(new SplittableRandom(1), SimulatedCluster.Shape.SINGLE_PARTITION);
+  private final SimulatedCluster cluster =
+      new SimulatedCluster(new SplittableRandom(1), SimulatedCluster.Shape.SINGLE_PARTITION);
   private final SimulatedMachine lastMachine = cluster.getMachines().getLast();
   private final Instant restoreTime = Instant.parse("2030-01-02T03:04:00Z");
 
@@ -71,7 +74,8 @@ class PeerGateSimulationTest {
     lastMachine.startProcess();
     runForSeconds(5);
     assertThat(lastMachine.getProcess().getNode().findUnreadyReason()).endsWith("upgrade the node");
-    assertThat(cluster.getNewestMetadata().findNode(lastMachine.getId()).state()).isEqualTo(NodeState.DOWN);
+    assertThat(cluster.getNewestMetadata().findNode(lastMachine.getId()).state())
+        .isEqualTo(NodeState.DOWN);
 
     lastMachine.killProcess();
     lastMachine.replaceDisk(diskAfterUpgrade);
@@ -82,7 +86,8 @@ class PeerGateSimulationTest {
   void nodeThatIsNotRestoredIsRefused() throws IOException {
     runForSeconds(5);
     restoreMachines(cluster.getMachines().subList(0, 2));
-    assertThat(lastMachine.getProcess().getNode().findUnreadyReason()).contains("was restored at " + restoreTime + ", but node 3 was never restored");
+    assertThat(lastMachine.getProcess().getNode().findUnreadyReason())
+        .contains("was restored at " + restoreTime + ", but node 3 was never restored");
 
     restoreMachines(List.of(lastMachine));
     assertAllRestoredAndReady();

@@ -1,17 +1,17 @@
 package io.freshpipe.core.simulation;
 
-import io.freshpipe.protocol.VersionRange;
-import io.freshpipe.core.control.FeatureLevels;
 import io.freshpipe.core.admission.AdmissionPolicy;
 import io.freshpipe.core.control.AdminCommand;
 import io.freshpipe.core.control.AdminResult;
 import io.freshpipe.core.control.ClusterMetadata;
+import io.freshpipe.core.control.FeatureLevels;
 import io.freshpipe.core.control.NodeInfo;
 import io.freshpipe.core.control.NodeRole;
 import io.freshpipe.core.freshness.Watermark;
 import io.freshpipe.core.node.FoundingStorage;
 import io.freshpipe.core.node.NodeSettings;
 import io.freshpipe.core.partition.LogTuning;
+import io.freshpipe.protocol.VersionRange;
 import io.freshpipe.protocol.message.NodeAddress;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -71,13 +71,17 @@ final class SimulatedCluster implements AutoCloseable {
         shape.indexNodeCount() > 0
             && nodeId > shape.nodeCount()
             && (joinNumber <= 0 || joinNumber % 2 == 1);
-    boolean runsNextRelease = nodeId <= machines.size() && machines.get(nodeId - 1).runsNextRelease();
+    boolean runsNextRelease =
+        nodeId <= machines.size() && machines.get(nodeId - 1).runsNextRelease();
     String host = "machine-" + nodeId;
     return new NodeInfo(
         new NodeAddress(nodeId, host + ":4", host + ":3", "http://" + host + ":1", host + ":2"),
         host,
         "zone",
-        isIndexNode ? NodeRole.INDEX : NodeRole.REPLICA, new VersionRange(FeatureLevels.SUPPORTED.min(), FeatureLevels.SUPPORTED.max() + (runsNextRelease ? 1 : 0)));
+        isIndexNode ? NodeRole.INDEX : NodeRole.REPLICA,
+        new VersionRange(
+            FeatureLevels.SUPPORTED.min(),
+            FeatureLevels.SUPPORTED.max() + (runsNextRelease ? 1 : 0)));
   }
 
   static int parseNodeId(String address) {

@@ -1,12 +1,12 @@
 package io.freshpipe.core.simulation;
 
-import io.freshpipe.core.transport.NextReleaseFrames;
 import io.freshpipe.core.node.Node;
 import io.freshpipe.core.runtime.FileStore;
 import io.freshpipe.core.runtime.NodeRuntime;
 import io.freshpipe.core.runtime.PeerTransport;
 import io.freshpipe.core.runtime.RemoteFiles;
 import io.freshpipe.core.runtime.WorkClass;
+import io.freshpipe.core.transport.NextReleaseFrames;
 import io.freshpipe.protocol.message.NodeAddress;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -152,7 +152,8 @@ final class SimulatedProcess implements PeerTransport, RemoteFiles {
 
   @Override
   public void sendFrame(int nodeId, byte[] encodedFrame) {
-byte[] frame = machine.runsNextRelease() ? NextReleaseFrames.addUnknownFields(encodedFrame) : encodedFrame;
+    byte[] frame =
+        machine.runsNextRelease() ? NextReleaseFrames.addUnknownFields(encodedFrame) : encodedFrame;
     lastSentFrame = frame;
     traffic.recordSentFrame(nodeId, frame);
     cluster

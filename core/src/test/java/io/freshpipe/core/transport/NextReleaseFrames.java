@@ -2,6 +2,7 @@ package io.freshpipe.core.transport;
 
 import io.freshpipe.protocol.ByteReader;
 import io.freshpipe.protocol.ByteWriter;
+
 /** Rewrites peer frames as a later release might send them. */
 public final class NextReleaseFrames {
   private static final int UNKNOWN_TAG = 99;

@@ -1,6 +1,7 @@
 package io.freshpipe.protocol.catalog;
 
 import io.freshpipe.protocol.CodedEnum;
+
 /** The type of a stream field, an expression or a feature value. */
 public enum FieldType implements CodedEnum {
   STRING(0),
@@ -8,10 +9,14 @@ public enum FieldType implements CodedEnum {
   DOUBLE(2),
   BOOLEAN(3);
 
-private final int code;
+  private final int code;
 
-FieldType(int code) { this.code = code; }
+  FieldType(int code) {
+    this.code = code;
+  }
 
-@Override
-public int getCode() { return code; }
+  @Override
+  public int getCode() {
+    return code;
+  }
 }

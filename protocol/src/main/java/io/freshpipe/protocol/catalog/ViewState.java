@@ -1,6 +1,7 @@
 package io.freshpipe.protocol.catalog;
 
 import io.freshpipe.protocol.CodedEnum;
+
 /** The cluster-wide state of a view version. */
 public enum ViewState implements CodedEnum {
   REPLAYING(0),
@@ -8,10 +9,14 @@ public enum ViewState implements CodedEnum {
   READY(2),
   FAILED(3);
 
-private final int code;
+  private final int code;
 
-ViewState(int code) { this.code = code; }
+  ViewState(int code) {
+    this.code = code;
+  }
 
-@Override
-public int getCode() { return code; }
+  @Override
+  public int getCode() {
+    return code;
+  }
 }

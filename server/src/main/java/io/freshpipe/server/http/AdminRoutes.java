@@ -54,7 +54,10 @@ final class AdminRoutes {
         "/v1/nodes/{node}/drain",
         request ->
             submitCommand(new AdminCommand.Drain(request.getInt("node", 1, Integer.MAX_VALUE))));
-    router.addRoute(HttpMethod.POST, "/v1/upgrade/finalize", _ -> submitCommand(new AdminCommand.FinalizeUpgrade()));
+    router.addRoute(
+        HttpMethod.POST,
+        "/v1/upgrade/finalize",
+        _ -> submitCommand(new AdminCommand.FinalizeUpgrade()));
     router.addRoute(HttpMethod.POST, "/v1/partitions/{partition}/recover", this::recoverReplicas);
   }
 

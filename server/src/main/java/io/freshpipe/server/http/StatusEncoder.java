@@ -1,14 +1,14 @@
 package io.freshpipe.server.http;
 
-import java.time.Instant;
-import io.freshpipe.protocol.message.MetadataVersions;
 import io.freshpipe.core.control.BlockedProducer;
 import io.freshpipe.core.control.ClusterStatus;
 import io.freshpipe.core.control.NodeHealth;
 import io.freshpipe.core.freshness.SourceWatermarks;
+import io.freshpipe.protocol.message.MetadataVersions;
 import io.freshpipe.protocol.message.NodeAddress;
 import io.freshpipe.protocol.message.Response;
 import io.freshpipe.protocol.message.Stage;
+import java.time.Instant;
 import java.util.EnumMap;
 import java.util.EnumSet;
 import java.util.Iterator;
@@ -33,9 +33,14 @@ final class StatusEncoder {
     }
     json.writeEndArray();
     json.writeStringProperty("cluster_id", status.clusterId());
-    json.writeNumberProperty("metadata_version", MetadataVersions.getSequence(status.metadataVersion()));
+    json.writeNumberProperty(
+        "metadata_version", MetadataVersions.getSequence(status.metadataVersion()));
     json.writeNumberProperty("feature_level", status.featureLevel());
-    json.writeStringProperty("restored_at", MetadataVersions.findRestoreTime(status.metadataVersion()).map(Instant::toString).orElse(null));
+    json.writeStringProperty(
+        "restored_at",
+        MetadataVersions.findRestoreTime(status.metadataVersion())
+            .map(Instant::toString)
+            .orElse(null));
     writeNodeId(json, "metadata_leader", status.metadataLeaderId());
     json.writeArrayPropertyStart("nodes");
     status.nodes().forEach(node -> writeNode(json, node));

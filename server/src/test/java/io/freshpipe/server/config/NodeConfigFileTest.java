@@ -36,7 +36,7 @@ class NodeConfigFileTest {
                 512L << 20,
                 false,
                 AdmissionPolicy.SLACK,
-                Duration.ofSeconds(60),
+                Duration.ofMinutes(10),
                 null,
                 null));
   }

@@ -16,7 +16,9 @@ class StatusProblemsTest {
   @Test
   void failedActiveViewIsCriticalAndPrecedesWarnings() {
     ClusterStatus status =
-        new ClusterStatus("test", 1,
+        new ClusterStatus(
+            "test",
+            1,
             1,
             1,
             null,
