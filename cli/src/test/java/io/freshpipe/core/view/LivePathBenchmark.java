@@ -135,7 +135,7 @@ final class LivePathBenchmark {
       updates.get(i).clear();
       RecordBatch batch = batches.get(i);
       for (long offset = batch.firstOffset() - 1; offset < batch.getLastOffset(); ) {
-        offset = projection.projectRecords(batch, offset, updates.get(i), () -> true);
+        offset = projection.projectRecords(batch, offset, updates.get(i));
       }
     }
     long projectedNanos = getCpuNanos();

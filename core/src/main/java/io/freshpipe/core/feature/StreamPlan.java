@@ -37,6 +37,9 @@ final class StreamPlan {
   /** The operands that have such inputs. */
   final int[] storedOperands;
 
+  /** The field index for each use of a field by an operand that is more than that field. */
+  final int[] evaluatedFields;
+
   StreamPlan(
       int streamId,
       int index,
@@ -48,6 +51,11 @@ final class StreamPlan {
     this.streamId = streamId;
     this.index = index;
     this.operands = operands.toArray(Operand[]::new);
+    evaluatedFields =
+        operands.stream()
+            .filter(operand -> operand.fieldIndex() < 0)
+            .flatMapToInt(operand -> Arrays.stream(operand.expression().getInputIndexes()))
+            .toArray();
     this.inputs = inputs.toArray(Input[]::new);
     this.sectionIndexes = sectionIndexes.stream().toArray();
     this.extensionSectionIndexes = extensionSectionIndexes.stream().toArray();

@@ -4,6 +4,8 @@ import io.freshpipe.protocol.catalog.Catalog;
 import io.freshpipe.protocol.catalog.FieldType;
 import io.freshpipe.protocol.catalog.ViewDefinition;
 import io.freshpipe.protocol.catalog.ViewDefinition.Feature;
+import io.freshpipe.protocol.record.RecordCursor;
+import io.freshpipe.protocol.record.ValueTag;
 import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
@@ -82,6 +84,20 @@ public final class ViewProgram {
       }
     }
     return minEventTime;
+  }
+
+  /** Returns whether the expressions together read more than {@code maxBytes} of a record. */
+  public boolean exceedsEvaluatedBytes(RecordCursor record, long maxBytes) {
+    StreamPlan stream = findStream(record.getStreamId());
+    if (stream == null
+        || (long) record.getRecordLength() * stream.evaluatedFields.length <= maxBytes) {
+      return false;
+    }
+    return Arrays.stream(stream.evaluatedFields)
+            .filter(field -> !record.isNull(field) && record.getTag(field) == ValueTag.STRING)
+            .mapToLong(record::getStringLength)
+            .sum()
+        > maxBytes;
   }
 
   public Projector createProjector() {

@@ -166,7 +166,7 @@ final class Subscription {
     long previousCount = projection.getInputCount();
     while (!joiner.batches.isEmpty() && joiner.offset < endOffset && !updates.isFull()) {
       RecordBatch batch = joiner.batches.getFirst();
-      joiner.offset = projection.projectRecords(batch, joiner.offset, updates, () -> true);
+      joiner.offset = projection.projectRecords(batch, joiner.offset, updates);
       if (joiner.offset == batch.getLastOffset()) {
         joiner.batches.removeFirst();
       }

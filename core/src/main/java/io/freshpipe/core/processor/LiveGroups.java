@@ -26,6 +26,9 @@ public final class LiveGroups {
   /** Leaves the other half of the budget for the index's own age. */
   private static final long MAX_LAG_NANOS = AdmissionController.BUDGET_NANOS / 2;
 
+  /** One record cannot be interrupted, and evaluating this much can take tens of milliseconds. */
+  private static final long MAX_INACTIVE_EVALUATED_BYTES = 4 << 20;
+
   private final PartitionLog log;
   private final Processor processor;
   private final Index index;
@@ -35,7 +38,7 @@ public final class LiveGroups {
   private static final class Group {
     final ViewProjection projection;
     final BooleanSupplier isActive;
-    final Runnable onCompacted;
+    final Runnable onStalled;
     boolean isDeferred;
     // While deferred: the last entry that is applied whole. The offset may be in the next one.
     IndexedWatermark mark;
@@ -46,11 +49,11 @@ public final class LiveGroups {
     Group(
         ViewProjection projection,
         BooleanSupplier isActive,
-        Runnable onCompacted,
+        Runnable onStalled,
         IndexedWatermark mark) {
       this.projection = projection;
       this.isActive = isActive;
-      this.onCompacted = onCompacted;
+      this.onStalled = onStalled;
       this.mark = mark;
       target = mark;
     }
@@ -77,20 +80,21 @@ public final class LiveGroups {
    * Adds a group whose rows the index holds.
    *
    * @param offset that of the rows, from the log's snapshot to the index's offset
-   * @param onCompacted must detach the group, because the log no longer has the records it needs
+   * @param onStalled must detach the group and let it catch up in the background. The log no longer
+   *     has its next record, or that is too costly for the event loop.
    */
   public void attachGroup(
       ViewProjection projection,
       long offset,
       BooleanSupplier isActive,
-      Runnable onCompacted,
+      Runnable onStalled,
       long nowNanos) {
     IndexedWatermark mark =
         offset == index.getMark().getOffset()
             ? index.getMark()
             : new IndexedWatermark(
                 log.getGroup().getSnapshot().index(), new Watermark(offset, 0, Watermark.NO_PROOF));
-    Group group = new Group(projection, isActive, onCompacted, mark);
+    Group group = new Group(projection, isActive, onStalled, mark);
     group.deferFrom(mark, nowNanos);
     groups.add(group);
     updateGroup(group, nowNanos);
@@ -177,7 +181,7 @@ public final class LiveGroups {
     long snapshotIndex = log.getGroup().getSnapshot().index();
     if (group.mark.index() < snapshotIndex) {
       if (group.mark.getOffset() < log.getSnapshotWatermark().getOffset()) {
-        group.onCompacted.run();
+        group.onStalled.run();
         return false;
       }
       group.mark = new IndexedWatermark(snapshotIndex, group.mark.watermark());
@@ -187,8 +191,14 @@ public final class LiveGroups {
     Watermark watermark = group.mark.watermark();
     if (batch != null && watermark.offset() < batch.getLastOffset()) {
       UpdateBatch updates = pool.takeBatch();
+      long maxBytes = group.isActive.getAsBoolean() ? Long.MAX_VALUE : MAX_INACTIVE_EVALUATED_BYTES;
       long offset =
-          group.projection.projectRecords(batch, watermark.offset(), updates, canContinue);
+          group.projection.projectRecords(
+              batch, watermark.offset(), updates, maxBytes, canContinue);
+      if (offset == watermark.offset()) {
+        group.onStalled.run();
+        return false;
+      }
       Objects.requireNonNull(index.findRows(group.projection.getViewId()))
           .applyUpdates(updates, batch.sourceTime());
       pool.returnBatch(updates);

@@ -68,18 +68,33 @@ public final class ViewProjection {
     return inputCount;
   }
 
+  /** Projects records until {@code output} is full, and returns the offset of the last. */
+  public long projectRecords(RecordBatch batch, long afterOffset, UpdateBatch output) {
+    return projectRecords(batch, afterOffset, output, Long.MAX_VALUE, () -> true);
+  }
+
   /**
    * Projects at least one record of a committed batch after {@code afterOffset}, and more while
    * {@code output} is not full and {@code canContinue} allows. Returns the offset of the last.
+   *
+   * @param maxEvaluatedBytes stops before a record, even the first, of which the expressions would
+   *     read more
    */
-  public long projectRecords(
-      RecordBatch batch, long afterOffset, UpdateBatch output, BooleanSupplier canContinue) {
+  long projectRecords(
+      RecordBatch batch,
+      long afterOffset,
+      UpdateBatch output,
+      long maxEvaluatedBytes,
+      BooleanSupplier canContinue) {
     if (afterOffset < batch.firstOffset() || cursorOffset != afterOffset) {
       batch.resetCursor(cursor);
       cursorOffset = batch.firstOffset() - 1;
     }
     while (cursor.next()) {
       if (++cursorOffset > afterOffset && isInput(cursor)) {
+        if (program.exceedsEvaluatedBytes(cursor, maxEvaluatedBytes)) {
+          return cursorOffset - 1;
+        }
         projectRecord(cursor, cursorOffset, batch.backfill(), output);
         inputCount++;
         if (output.isFull() || !canContinue.getAsBoolean()) {

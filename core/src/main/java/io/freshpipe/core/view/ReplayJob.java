@@ -74,7 +74,7 @@ final class ReplayJob implements JobThrottle {
     hasLagged &= !isActive;
   }
 
-  /** Records that the rows fell behind the log's memory. */
+  /** Records that the rows could not keep up on the event loop. */
   void recordLag() {
     hasLagged = !isActive;
   }

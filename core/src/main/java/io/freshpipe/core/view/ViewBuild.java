@@ -95,7 +95,7 @@ final class ViewBuild implements AutoCloseable {
     }
     projection.getProjector().setEvictionTime(evictionTime);
     long previousCount = projection.getInputCount();
-    offset = projection.projectRecords(batch, offset, updates, () -> true);
+    offset = projection.projectRecords(batch, offset, updates);
     int inputCount = (int) (projection.getInputCount() - previousCount);
     rows.applyUpdates(updates, evictionTime);
     rows.addFoldedCount(inputCount - updates.getUpdateCount());

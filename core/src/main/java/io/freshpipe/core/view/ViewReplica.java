@@ -335,13 +335,13 @@ final class ViewReplica implements LiveRows.Owner {
             build.getProjection(),
             build.getOffset(),
             job::isActive,
-            this::onLogCompacted,
+            this::onGroupStalled,
             host.getNowNanos());
     sharing.cancelCopy();
     setState(new Live(rows, build.getRows().getFoldedCount()));
   }
 
-  private void onLogCompacted() {
+  private void onGroupStalled() {
     job.recordLag();
     leaveLivePath();
   }

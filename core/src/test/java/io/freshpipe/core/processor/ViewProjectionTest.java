@@ -38,7 +38,7 @@ final class ViewProjectionTest {
     long updateCount = 0;
     for (long offset = startOffset; offset < RECORD_COUNT; ) {
       UpdateBatch updates = new UpdateBatch();
-      offset = projection.projectRecords(batch, offset, updates, () -> true);
+      offset = projection.projectRecords(batch, offset, updates);
       updateCount += updates.getUpdateCount();
       assertThat(updates.getByteCount()).isBetween(8000, 300_000);
       assertThat(updateCount).isEqualTo(offset - startOffset);

@@ -19,6 +19,8 @@ import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -125,6 +127,26 @@ final class FeatureGroupsTest {
     test.timeline.runFor(2 * SECOND);
 
     assertThat(readFeatures(2).getValue("codes")).isEqualTo(9L);
+  }
+
+  @Test
+  void inactiveGroupEvaluatesACostlyRecordInTheBackground() {
+    startCluster(0);
+    String keywords =
+        IntStream.range(0, 30)
+            .mapToObj(
+                i ->
+                    "k%d: {stream: payments, function: count, window: 1h, where: note ILIKE '%%w%d'}"
+                        .formatted(i, i))
+            .collect(Collectors.joining("\n      "));
+    applyVersion(2, keywords, false);
+    long replayedCount = NodeInspector.getLocallyFoldedCount(getNode(), 2);
+
+    writeEvents(1, "x".repeat(200_000) + "w7");
+    test.timeline.runFor(2 * SECOND);
+
+    assertThat(NodeInspector.getLocallyFoldedCount(getNode(), 2)).isGreaterThan(replayedCount);
+    assertThat(readFeatures(2).getValue("k7")).isEqualTo(1L);
   }
 
   @Test
