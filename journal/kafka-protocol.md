@@ -14,7 +14,7 @@ These were settled by reading the Java producer's source, not by measurement.
 | Partitions of a topic | Several: a record has one Kafka key but several entity keys, and default partitioners disagree, so no choice orders all keys. | One. |
 | Leader | The answering node: it is alive, but changes at each metadata refresh, which reorders a pipelining producer. The metadata's `UP` state alone: it takes seconds to change. | Rendezvous hash of the producer, probed before it is named. |
 | Pipelining | One write for each request: the first can time out while the second commits. | One write at a time, holding all queued requests. An unknown outcome closes the connection. |
-| A batch that overtakes one in flight to another node | `OUT_OF_ORDER_SEQUENCE_NUMBER`: Java recovers, but other clients may treat it as fatal. | Refuse it once with a retriable error, and accept the resend. |
+| A batch that overtakes one in flight to another node | `OUT_OF_ORDER_SEQUENCE_NUMBER`: Java recovers, but other clients may treat it as fatal. | Refuse it once with a retriable error, and accept the resend. This lost events; see [Kafka sequences](kafka-sequences.md). |
 
 One wrong guess: `INVALID_REQUEST` refuses a transactional Java producer with the reason, but kcat retried it until its
 timeout. Only the authorization error is fatal in librdkafka, and Java discards that one's message. The code now depends on the client's name.
@@ -46,3 +46,19 @@ events/s against 69,300, 49,100 and 51,000 without. An earlier set, on a cluster
 
 **Remaining gap.** At 124,000 events/s the connection's event loop was 44% busy, about 3.5 µs an event, so one connection's roofline is near
 280,000. It parses and then waits for the commit. Parsing the next requests during that wait is not tried; it needs their decoded size charged to the node's limit.
+
+## CPU beside the Java client
+
+`kestrel.yaml` at load factor 1 with no replay, on three local nodes, with `--interface java` and `kafka` in turn; 35 s of
+warm-up and 20 s measured. The first pair ran on a slightly earlier commit. No run had a violation. The 32-core host was
+overloaded, so the latencies show only that Kafka suffers more from it.
+
+| pair | load average | nodes' cores, Java; Kafka | ratio | acknowledgment p50, ms | p99, ms | decisions not fresh |
+| --- | --- | --- | --- | --- | --- | --- |
+| 1 | 68; 83 | 2.89; 2.87 | 0.99 | 12; 33 | 35; 139 | 0; 0 |
+| 2 | 95; 113 | 2.70; 2.63 | 0.98 | 16; 64 | 62; 795 | 59; 514 |
+| 3 | 93; 74 | 2.51; 3.37 | 1.34 | 14; 16 | 191; 38 | 0; 0 |
+
+The listener and its client used 0.36 to 0.59 core, which is 14 to 18% of the total. That is within the target of 1.5x, so
+nothing was optimized. The low ratios come with slower, larger writes. A batch still waits for the connection's previous
+write, and then for its own commit and the sequence's round trip. Overlapping those is the next step for latency.
