@@ -1,0 +1,38 @@
+# The hedge budget, and routing by load
+
+On 100 machines, 1.5% of decisions were late. That run had no hedge counts, so the client now counts the hedges that are
+sent, won and refused.
+
+The figures are from the real routing core in virtual time, as in `StallingNodesTest`: three nodes that stall independently
+for 20 ms on average, and 100,000 decisions of three keys, with one seed. The model gives a hedge no cost.
+
+## The budget ran dry
+
+| time that each node stalls | late decisions | sent | won | refused | with tokens for fast answers: late | sent | refused |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 15% | 0 | 30,556 | 25,437 | 14,597 | 0 | 37,269 | 0 |
+| 30% | 983 | 31,859 | 24,283 | 88,857 | 0 | 95,853 | 0 |
+| 45% | 2,175 | 31,954 | 21,983 | 160,633 | 21 | 141,294 | 31,287 |
+
+The hedges were capped at a tenth of the 300,000 keys, although about three in four won. Each key that is answered within
+15 ms now earns 0.4 hedges more. An overloaded cluster gives no such answers, so its limit stays at a tenth. A larger fixed
+share lacks that property.
+
+A refused overdue hedge was next tried at 65 ms, after a 50 ms deadline. It is now tried at 22, 34 and 51 ms. This was
+expected to matter, and hardly does: it changed nothing at up to 45%, and 929 late decisions to 894 at 60%. The tokens that
+it takes are missing for another read.
+
+## Routing by load
+
+A lost hedge already makes a client avoid a node for 1 s, which covers a node that stalls often. It misses one that stalls
+every few seconds. Healthy replicas are now also ordered by their average delay, in steps of 1 ms.
+
+| stalls of one node; of the others | that node's requests for 100 keys, before; after | hedges, before; after |
+| --- | --- | --- |
+| 5%; 0.2% | 36; 12 | 798; 270 |
+| 30%; 2% | 4.2; 2.8 | 2,922; 2,952 |
+| 45%; 10% | 13.5; 13.3 | 33,069; 32,301 |
+
+A hyperbolic decay of the average gave 6 requests in the first row, but would avoid a node for minutes after one slow
+period. The linear decay ends after 10 s. Load reports from the nodes were not built: they miss the network's share of
+the delay, and need a new field in every answer.
