@@ -64,10 +64,21 @@ final class EventRoutes {
   /** The connection limit already bounds the small requests, so they never wait. */
   private CompletableFuture<ApiResponse> admitWrite(
       ApiRequest request, Supplier<CompletableFuture<ApiResponse>> write) {
-    return request.body().length > RequestBody.SMALL_BODY_BYTES
-        ? admission.submitWrite(request.body().length, request.executor(), write)
-        : CompletableFuture.completedFuture(write)
-            .thenComposeAsync(Supplier::get, request.executor());
+    if (request.body().length <= RequestBody.SMALL_BODY_BYTES) {
+      return CompletableFuture.completedFuture(write)
+          .thenComposeAsync(Supplier::get, request.executor());
+    }
+    long startNanos = System.nanoTime();
+    return admission
+        .submitWrite(request.body().length, request.executor(), write)
+        .exceptionally(
+            failure -> {
+              ApiResponse response = ConnectionHandler.describeHandlerFailure(failure);
+              if (response.status().equals(HttpResponseStatus.SERVICE_UNAVAILABLE)) {
+                recordBlockedProducer(request, startNanos, "writes exceed the node's capacity");
+              }
+              return response;
+            });
   }
 
   private CompletableFuture<Optional<PartitionedWatermark<Long>>> findWatermark(
@@ -92,14 +103,17 @@ final class EventRoutes {
         .filter(result -> result.status() == WriteStatus.UNKNOWN)
         .findFirst()
         .ifPresent(
-            result ->
-                node.recordBlockedProducer(
-                    new BlockedProducer(
-                        BlockedProducer.Protocol.HTTP,
-                        Objects.requireNonNullElse(source, ""),
-                        stream,
-                        TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos),
-                        String.valueOf(result.error()))));
+            result -> recordBlockedProducer(request, startNanos, String.valueOf(result.error())));
+  }
+
+  private void recordBlockedProducer(ApiRequest request, long startNanos, String reason) {
+    node.recordBlockedProducer(
+        new BlockedProducer(
+            BlockedProducer.Protocol.HTTP,
+            Objects.requireNonNullElse(request.findString("source"), ""),
+            request.getString("stream"),
+            TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos),
+            reason));
   }
 
   private CompletableFuture<ApiResponse> writeBatch(

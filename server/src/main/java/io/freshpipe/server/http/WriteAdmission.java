@@ -64,11 +64,13 @@ final class WriteAdmission {
       int byteCount, Executor executor, Supplier<CompletableFuture<T>> write) {
     CompletableFuture<T> result =
         CompletableFuture.completedFuture(write).thenComposeAsync(Supplier::get, executor);
-    // A write that waits for a stalled partition must not keep the other requests out.
+    // A write that waits for a stalled partition must not keep the other requests out. So
+    // its bytes expire, and at least maxActiveBytes are admitted in each fifth of the maximum wait.
+    long leaseNanos = maxWait.toNanos() / 5 * Math.max(1, byteCount / maxActiveBytes);
     var _ =
         result
             .copy()
-            .orTimeout(maxWait.toNanos() / 2, TimeUnit.NANOSECONDS)
+            .orTimeout(leaseNanos, TimeUnit.NANOSECONDS)
             .whenComplete((_, _) -> releaseBytes(byteCount));
     return result;
   }

@@ -191,6 +191,18 @@ final class HttpListenerTest {
   }
 
   @Test
+  void unreadResponseRefusesOnlyLargeResponses() throws IOException {
+    router.addRoute(HttpMethod.GET, "/large", _ -> answerWith("x".repeat(64 << 20)));
+    try (RawConnection holder = openConnection()) {
+      holder.sendRequest("GET /large", new byte[0]);
+      assertThat(holder.readHead().status()).isEqualTo(200);
+      assertThat(sendRequest("GET /large", "").status()).isEqualTo(503);
+      assertThat(sendRequest("POST /echo", "small").status()).isEqualTo(200);
+    }
+    await().until(() -> sendRequest("POST /echo", "x".repeat(MAX_BODY_BYTES)).status() == 200);
+  }
+
+  @Test
   void malformedHttpGetsJsonError() throws IOException {
     assertThat(sendRequest("GET /names/" + "x".repeat(20_000), "").status()).isEqualTo(414);
     assertThat(sendRequest("GET /names/a", "", "Cookie: " + "x".repeat(20_000)).status())

@@ -12,6 +12,7 @@ import io.freshpipe.protocol.message.ErrorCode;
 import io.freshpipe.protocol.message.Handshake;
 import io.freshpipe.protocol.message.Request;
 import io.freshpipe.protocol.message.Response;
+import io.freshpipe.protocol.message.Stage;
 import io.freshpipe.protocol.message.WireCodec;
 import io.freshpipe.server.security.NodeSecurity;
 import java.io.IOException;
@@ -35,7 +36,10 @@ class ClientListenerTest {
   private TestNode node;
   private Socket socket;
 
-  /** Answers an Inspect with a message whose length is the request's partition. */
+  /**
+   * Answers an Inspect with a message whose length is the request's partition, and a Read with 1
+   * MiB.
+   */
   @BeforeEach
   void startListener() throws IOException {
     node = new TestNode(root, "test", 1, 0);
@@ -47,6 +51,22 @@ class ClientListenerTest {
                 NodeSecurity.NONE,
                 (request, reply) -> {
                   requestCount.incrementAndGet();
+                  if (request instanceof Request.Read read) {
+                    reply.accept(
+                        new Response.Context(
+                            read.requestId(),
+                            1,
+                            1,
+                            0,
+                            0,
+                            0,
+                            1,
+                            0,
+                            Stage.LOG,
+                            null,
+                            new byte[1 << 20]));
+                    return;
+                  }
                   reply.accept(
                       new Response.Failure(
                           request.requestId(),
@@ -122,6 +142,26 @@ class ClientListenerTest {
       readFrame(socket);
     }
     assertThat(requestCount).hasValue(largeResponseCount + 1);
+  }
+
+  @Test
+  void refusesLargeAnswersInsteadOfClosingTheConnection() throws IOException {
+    completeHandshake();
+    ByteWriter requests = new ByteWriter();
+    for (int requestId = 0; requestId < 200; requestId++) {
+      WireCodec.writeRequest(
+          new Request.Read(requestId, 0, "view", 1, new byte[1], 0, false, 0), requests);
+    }
+    writeFrame(socket, requests.toByteArray());
+    await().until(() -> requestCount.get() == 200);
+
+    Response last = null;
+    while (last == null || last.requestId() < 199) {
+      for (ByteReader frame = new ByteReader(readFrame(socket)); frame.hasRemaining(); ) {
+        last = WireCodec.readResponse(frame);
+      }
+    }
+    assertThat(((Response.Failure) last).code()).isEqualTo(ErrorCode.OVERLOADED);
   }
 
   private void completeHandshake() throws IOException {
