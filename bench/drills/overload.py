@@ -10,7 +10,7 @@ from concurrent.futures import ProcessPoolExecutor
 from urllib.parse import urlsplit
 
 from harness import Cluster, Drill, run_cluster
-from resources import MAX_COMMIT_GAP_SECONDS
+from resources import MAX_COMMIT_GAP_SECONDS, MIB
 
 PIPELINE = """
 streams:
@@ -33,6 +33,8 @@ BATCH_EVENT_COUNT = 500
 MAX_CONNECTIONS_PER_PRODUCER = 64
 PHASE_SECONDS = 20
 MIN_GOODPUT_SHARE = 0.8
+# In this phase, a new cluster is still electing its preferred leaders.
+WARM_UP = "warm-up"
 
 
 def create_template(generator: random.Random) -> bytes:
@@ -112,7 +114,10 @@ def run_phase(cluster: Cluster, name: str, events_per_second: float, connection_
                          for first, last in zip(first_positions, fetch_log_positions(cluster, partition_count)))
     drill.record_figure(name, {
         "accepted_per_second": sum(rates), "slowest_producer": rates[0], "fastest_producer": rates[-1],
-        "longest_commit_gap_s": round(longest_gap_seconds, 1), "election_count": election_count})
+        "longest_commit_gap_s": round(longest_gap_seconds, 1), "election_count": election_count,
+        "log_tail_mib": [round(cluster.fetch_metric(node_id, "log_tail_bytes") / MIB) for node_id in cluster.get_node_ids()]})
+    if name == WARM_UP:
+        return sum(rates)
     drill.check_condition(election_count == 0, f"{name}: no election starts")
     drill.check_condition(
         longest_gap_seconds <= MAX_COMMIT_GAP_SECONDS,
@@ -124,8 +129,8 @@ def run_phase(cluster: Cluster, name: str, events_per_second: float, connection_
 def check_overload(cluster: Cluster) -> None:
     """Measures the peak with producers that wait for each answer, and then offers twice and ten times that."""
     cluster.fetch_json(1, "/v1/pipeline", PIPELINE)
-    run_phase(cluster, "warm-up", float("inf"), 1)
-    peak = max(run_phase(cluster, f"{count} connections a producer", float("inf"), count) for count in (1, 4))
+    run_phase(cluster, WARM_UP, float("inf"), 1)
+    peak = max(run_phase(cluster, f"{count} connections a producer", float("inf"), count) for count in (4, 16))
     for factor in (2, 10):
         goodput = run_phase(cluster, f"{factor} times the peak", factor * peak, MAX_CONNECTIONS_PER_PRODUCER)
         cluster.drill.check_condition(

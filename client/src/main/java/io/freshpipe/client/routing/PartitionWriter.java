@@ -41,6 +41,7 @@ final class PartitionWriter {
   private final Scheduler.Timer probeTimer;
   private final Scheduler.Timer backoffTimer;
   private final BatchSizer sizer;
+  private final DrainRate drainRate = new DrainRate();
   private final DeferredKeys deferredKeys = new DeferredKeys();
   private final Scheduler.Timer releaseTimer;
   // The writer whose deferred records this one sends, and the one that sends this one's.
@@ -107,6 +108,10 @@ final class PartitionWriter {
     return isActive && waitingSince <= time;
   }
 
+  long estimateQueueDelayNanos() {
+    return drainRate.estimateDelayNanos(queuedRecords.size());
+  }
+
   void addRecord(PendingRecord record) {
     if (deferredKeys.tryHoldRecord(record)) {
       return;
@@ -114,6 +119,7 @@ final class PartitionWriter {
     queuedRecords.add(record);
     if (!isActive) {
       waitingSince = context.scheduler().getNow();
+      drainRate.startBacklog(waitingSince);
       startNextBatch();
     }
   }
@@ -264,6 +270,7 @@ final class PartitionWriter {
     }
     startNextBatch();
     waitingSince = context.scheduler().getNow();
+    drainRate.recordAcknowledgment(sentBatch.records.size(), waitingSince);
     router.recordAcknowledgment();
     long offset =
         written.lastOffset()
@@ -327,6 +334,7 @@ final class PartitionWriter {
         if (nodeId == leaderId) {
           startBackoff();
           if (failure.code() == ErrorCode.OVERLOADED) {
+            drainRate.recordRefusal();
             sizer.recordRefusal(sentBatch.bytes.length);
             dissolveBatch(sentBatch);
           }

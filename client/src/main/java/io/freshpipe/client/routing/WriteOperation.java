@@ -197,8 +197,8 @@ final class WriteOperation {
     return records;
   }
 
-  /** Settles which events are valid, and passes their records to {@code sink} in order. */
-  void dispatch(RoutingTable table, Consumer<PendingRecord> sink) {
+  /** Settles which events are valid, and passes each one's records to {@code sink} in order. */
+  void dispatch(RoutingTable table, Consumer<List<PendingRecord>> sink) {
     dispatchCatalog = table.catalog();
     events.replaceAll(encoder::encodeAgain);
     if (options.rejectsWholeBatch()) {
@@ -210,7 +210,12 @@ final class WriteOperation {
       }
     }
     unresolvedCount = records.size() + 1;
-    records.forEach(sink);
+    int start = 0;
+    for (EncodedEvent event : events) {
+      int end = start + event.getRecords().size();
+      sink.accept(records.subList(start, end));
+      start = end;
+    }
     countResolvedRecord();
   }
 

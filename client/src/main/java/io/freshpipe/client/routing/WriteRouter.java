@@ -7,6 +7,7 @@ import io.freshpipe.client.EventEncoder;
 import io.freshpipe.client.Limits;
 import io.freshpipe.client.WriteOptions;
 import io.freshpipe.client.WriteResult;
+import io.freshpipe.client.routing.WriteOperation.PendingRecord;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -186,19 +187,42 @@ final class WriteRouter {
     boolean skipsStalled = lastAcknowledgedAt > stallStart && isBufferShort.getAsBoolean();
     operation.dispatch(
         context.routing().getTable(),
-        record -> {
-          PartitionWriter writer = getWriter(record.getPartition());
-          if (skipsStalled && writer.isStalledSince(stallStart)) {
-            record.fail(
-                "the event was not sent to partition "
-                    + record.getPartition()
-                    + ", which is stalled while half of the client's write buffer is in use: "
-                    + writer.getLastError(),
-                false);
-          } else {
-            writer.addRecord(record);
-          }
-        });
+        records ->
+            dispatchEvent(
+                records,
+                operation.getTimeout().toNanos() / 2,
+                skipsStalled ? stallStart : Long.MIN_VALUE));
+  }
+
+  /**
+   * An event that one overloaded partition would not take in time goes to none. Otherwise each
+   * partition would take a different subset of the events, and few would be acknowledged for all of
+   * their keys.
+   */
+  private void dispatchEvent(List<PendingRecord> records, long maxDelayNanos, long stallStart) {
+    for (PendingRecord record : records) {
+      if (getWriter(record.getPartition()).estimateQueueDelayNanos() > maxDelayNanos) {
+        String error =
+            "the event was not sent: partition "
+                + record.getPartition()
+                + " is overloaded, and its backlog would take over half of the timeout";
+        records.forEach(each -> each.fail(error, false));
+        return;
+      }
+    }
+    for (PendingRecord record : records) {
+      PartitionWriter writer = getWriter(record.getPartition());
+      if (writer.isStalledSince(stallStart)) {
+        record.fail(
+            "the event was not sent to partition "
+                + record.getPartition()
+                + ", which is stalled while half of the client's write buffer is in use: "
+                + writer.getLastError(),
+            false);
+      } else {
+        writer.addRecord(record);
+      }
+    }
   }
 
   private void dispatchQueuedOperations() {

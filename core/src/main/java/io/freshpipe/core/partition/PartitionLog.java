@@ -155,7 +155,7 @@ public final class PartitionLog implements RaftListener {
   public void runHousekeeping(long nowNanos) {
     isServing = downstream.isServing();
     updateHistoryContext();
-    if (recentIds.getTable() != null) {
+    if (recentIds.isLoaded()) {
       recentIds.evictIds(writes.computeEvictionLimit(), nowNanos);
     } else if (offeredSnapshot == null) {
       recentIds.loadIfCovered();
@@ -196,8 +196,8 @@ public final class PartitionLog implements RaftListener {
     }
     boolean wasSealed = lastOffset == getSealedMark().getOffset();
     trackLastBatch(batch);
-    RecentIds idTable = recentIds.getTable();
-    if (wasSealed && idTable != null) {
+    RecentIds idTable = wasSealed ? recentIds.getTable() : null;
+    if (idTable != null) {
       idTable.setEvictionLimit(writes.computeEvictionLimit());
     }
     if (!batch.backfill()) {
@@ -301,7 +301,7 @@ public final class PartitionLog implements RaftListener {
         || writes.hasRecentSlowLookup()) {
       return LeaderEligibility.STALLED;
     }
-    if (recentIds.getTable() == null || !isHistoryComplete) {
+    if (!recentIds.isLoaded() || !isHistoryComplete) {
       return LeaderEligibility.INCOMPLETE;
     }
     return isServing ? LeaderEligibility.SERVING : LeaderEligibility.COMPLETE;
@@ -357,7 +357,7 @@ public final class PartitionLog implements RaftListener {
     }
     List<Integer> peerIds = group.getHostPeerIds();
     long urgentAfterOffset = Math.min(sealedOffset, downstream.getUrgentAfterOffset());
-    if (recentIds.getTable() == null && history.isLoaded()) {
+    if (!recentIds.isLoaded() && history.isLoaded()) {
       urgentAfterOffset = Math.min(urgentAfterOffset, recentIds.findLoadAfterOffset());
     }
     // The expiry of recent ids follows the log's time. Cluster time advances it while

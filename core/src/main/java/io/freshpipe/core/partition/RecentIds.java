@@ -56,6 +56,10 @@ final class RecentIds {
   private final int[] usedSlotCounts = new int[SHARD_COUNT];
   private final ByteWriter identity = new ByteWriter();
   private final FutureEventTimes futureTimes = new FutureEventTimes();
+  private final Identities buffer = new Identities(PREFETCH_COUNT);
+  private final boolean[] bufferedLiveFlags = new boolean[PREFETCH_COUNT];
+  private final long[] bufferedSourceTimes = new long[PREFETCH_COUNT];
+  private int bufferedCount;
   private long hashHigh;
   private long hashLow;
   private int fieldsHash;
@@ -94,12 +98,8 @@ final class RecentIds {
   /** Hashes the next {@code recordCount} records of {@code cursor}. */
   Identities hashRecords(RecordCursor cursor, int recordCount) {
     Identities identities = new Identities(recordCount);
-    for (int i = 0; i < identities.values.length && cursor.next(); i += 3) {
-      selectIdentity(cursor);
-      identities.values[i] = hashHigh;
-      identities.values[i + 1] = hashLow;
-      identities.values[i + 2] = cursor.getTimeMillis();
-      identities.fieldsHashes[i / 3] = fieldsHash;
+    for (int i = 0; i < recordCount && cursor.next(); i++) {
+      hashRecord(cursor, identities, i);
     }
     return identities;
   }
@@ -107,8 +107,23 @@ final class RecentIds {
   /** Selects a hashed record. Selecting them in order overlaps their cache misses. */
   void selectIdentity(Identities identities, int recordIndex) {
     if (recordIndex % PREFETCH_COUNT == 0) {
-      prefetchSlots(identities.values, 3 * recordIndex);
+      prefetchSlots(
+          identities.values,
+          recordIndex,
+          Math.min(identities.fieldsHashes.length, recordIndex + PREFETCH_COUNT));
     }
+    loadIdentity(identities, recordIndex);
+  }
+
+  private void hashRecord(RecordCursor record, Identities identities, int recordIndex) {
+    selectIdentity(record);
+    identities.values[3 * recordIndex] = hashHigh;
+    identities.values[3 * recordIndex + 1] = hashLow;
+    identities.values[3 * recordIndex + 2] = record.getTimeMillis();
+    identities.fieldsHashes[recordIndex] = fieldsHash;
+  }
+
+  private void loadIdentity(Identities identities, int recordIndex) {
     hashHigh = identities.values[3 * recordIndex];
     hashLow = identities.values[3 * recordIndex + 1];
     fieldsHash = identities.fieldsHashes[recordIndex];
@@ -184,21 +199,51 @@ final class RecentIds {
     }
     long seconds = sourceTime / 1000;
     newestSeconds = Math.max(newestSeconds, seconds);
-    int slot =
-        insertSlot(
-            shards[shardIndex],
-            hashHigh,
-            (eventTime << Integer.SIZE)
-                | (hashLow & HASH_MASK)
-                | (isLive ? LIVE_FLAG : 0)
-                | (seconds & SECONDS_MASK));
+    long[] slots = shards[shardIndex];
+    int slot = getHomeSlot(hashHigh, slots);
+    // Reusing an expired slot shortens the search, and postpones the next rebuild.
+    while (slots[slot] != 0 && !isEvictable(slots[slot + 1])) {
+      slot = getNextSlot(slot, slots);
+    }
+    usedSlotCounts[shardIndex] += slots[slot] == 0 ? 1 : 0;
+    slots[slot] = hashHigh;
+    slots[slot + 1] =
+        (eventTime << Integer.SIZE)
+            | (hashLow & HASH_MASK)
+            | (isLive ? LIVE_FLAG : 0)
+            | (seconds & SECONDS_MASK);
     fieldsHashes[shardIndex][slot / SLOT_LONGS] = fieldsHash;
-    usedSlotCounts[shardIndex]++;
     if (!isLive) {
       raiseHorizon(eventTime);
     } else if (eventTime / 1000 > seconds) {
       futureTimes.addRecord(eventTime, sourceTime);
     }
+  }
+
+  /**
+   * Adds a follower's record, which {@link #flushBuffer} makes visible. Entries are small, so only
+   * a buffer across entries lets the cache misses of their records overlap.
+   */
+  void bufferRecord(RecordCursor record, boolean isLive, long sourceTime) {
+    hashRecord(record, buffer, bufferedCount);
+    bufferedLiveFlags[bufferedCount] = isLive;
+    bufferedSourceTimes[bufferedCount] = sourceTime;
+    if (++bufferedCount == PREFETCH_COUNT) {
+      flushBuffer();
+    }
+  }
+
+  /**
+   * Must precede every search, removal and change of the eviction limit. It changes the selected
+   * identity.
+   */
+  void flushBuffer() {
+    prefetchSlots(buffer.values, 0, bufferedCount);
+    for (int i = 0; i < bufferedCount; i++) {
+      loadIdentity(buffer, i);
+      addRecord(buffer.getEventTime(i), bufferedLiveFlags[i], bufferedSourceTimes[i]);
+    }
+    bufferedCount = 0;
   }
 
   /** Accounts for a sealed live record whose resend window has ended, without storing its id. */
@@ -259,14 +304,16 @@ final class RecentIds {
     return memoryBytes;
   }
 
-  private void prefetchSlots(long[] identities, int start) {
+  private void prefetchSlots(long[] identities, int startIndex, int endIndex) {
     long checksum = 0;
-    for (int i = start; i < Math.min(identities.length, start + 3 * PREFETCH_COUNT); i += 3) {
-      long[] slots = shards[getShardIndex(identities[i + 1])];
+    for (int i = 3 * startIndex; i < 3 * endIndex; i += 3) {
+      int shardIndex = getShardIndex(identities[i + 1]);
+      long[] slots = shards[shardIndex];
       if (slots.length > 0) {
         int slot = getHomeSlot(identities[i], slots);
         // A probe sequence often reaches the next cache line.
         checksum += slots[slot] + slots[Math.min(slot + 4 * SLOT_LONGS, slots.length - 1)];
+        checksum += fieldsHashes[shardIndex][slot / SLOT_LONGS];
       }
     }
     prefetchChecksum = checksum;
@@ -307,16 +354,18 @@ final class RecentIds {
 
   /** Returns the number of entries that remain. Their probe sequences are left broken. */
   private int clearEvictableSlots(long[] slots) {
-    long sealedLimit = evictionLimit.sealedBeforeMillis();
-    long liveLimit = Math.min(sealedLimit, evictionLimit.logTimeMillis() - RESEND_WINDOW_MILLIS);
     int keptCount = 0;
     for (int slot = 0; slot < slots.length; slot += SLOT_LONGS) {
-      long fields = slots[slot + 1];
-      slots[slot] =
-          getTimeMillis(fields) < (isLive(fields) ? liveLimit : sealedLimit) ? 0 : slots[slot];
+      slots[slot] = isEvictable(slots[slot + 1]) ? 0 : slots[slot];
       keptCount += slots[slot] == 0 ? 0 : 1;
     }
     return keptCount;
+  }
+
+  private boolean isEvictable(long fields) {
+    long sealedLimit = evictionLimit.sealedBeforeMillis();
+    long liveLimit = Math.min(sealedLimit, evictionLimit.logTimeMillis() - RESEND_WINDOW_MILLIS);
+    return getTimeMillis(fields) < (isLive(fields) ? liveLimit : sealedLimit);
   }
 
   private boolean matchesIdentity(long[] slots, int slot) {

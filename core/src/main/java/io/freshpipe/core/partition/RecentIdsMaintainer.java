@@ -30,7 +30,14 @@ final class RecentIdsMaintainer {
 
   /** Returns the table, or null until it is loaded. */
   @Nullable RecentIds getTable() {
+    if (table != null) {
+      table.flushBuffer();
+    }
     return table;
+  }
+
+  boolean isLoaded() {
+    return table != null;
   }
 
   boolean isLoading() {
@@ -54,15 +61,16 @@ final class RecentIdsMaintainer {
 
   void discardBatch(RecordBatch batch) {
     batch.resetCursor(cursor);
-    while (table != null && cursor.next()) {
-      table.selectIdentity(cursor);
-      table.discardRecord(cursor.getTimeMillis());
+    RecentIds ids = getTable();
+    while (ids != null && cursor.next()) {
+      ids.selectIdentity(cursor);
+      ids.discardRecord(cursor.getTimeMillis());
     }
   }
 
   /** Sets the loaded table's eviction limit, and sweeps a shard if one is due. */
   void evictIds(RecentIds.EvictionLimit limit, long nowNanos) {
-    RecentIds ids = Objects.requireNonNull(table);
+    RecentIds ids = Objects.requireNonNull(getTable());
     ids.setEvictionLimit(limit);
     if (nowNanos >= sweepDeadlineNanos) {
       sweepDeadlineNanos =
@@ -151,10 +159,8 @@ final class RecentIdsMaintainer {
 
   private void addIds(RecordBatch batch, RecentIds ids) {
     batch.resetCursor(cursor);
-    RecentIds.Identities identities = ids.hashRecords(cursor, batch.recordCount());
-    for (int i = 0; i < batch.recordCount(); i++) {
-      ids.selectIdentity(identities, i);
-      ids.addRecord(identities.getEventTime(i), !batch.backfill(), batch.sourceTime());
+    while (cursor.next()) {
+      ids.bufferRecord(cursor, !batch.backfill(), batch.sourceTime());
     }
   }
 }

@@ -4,11 +4,14 @@ import static io.freshpipe.core.simulation.Timeline.SECOND;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.freshpipe.client.EncodedEvent;
 import io.freshpipe.client.WriteOptions;
 import io.freshpipe.client.WriteResult;
 import io.freshpipe.client.WriteStatus;
 import io.freshpipe.core.node.NodeInspector;
 import io.freshpipe.protocol.Partitioner;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -80,6 +83,44 @@ class WriteFairnessTest {
     assertThat(test.writeEvents(client, "payments", firstEvents))
         .extracting(WriteResult::status)
         .containsOnly(WriteStatus.DUPLICATE);
+  }
+
+  @Test
+  void goodputOfEventsWithSeveralKeysHoldsAtTenTimesTheCapacity() {
+    test.applyPipeline(
+        1,
+        "streams: {orders: {retention: 35d, fields: {fee: long, card: string, shop: string}, keys: {card: card, shop: shop}}}");
+    SimulatedClient client = test.connectClient();
+    WriteOptions options = WriteOptions.DEFAULT.withTimeout(Duration.ofSeconds(5));
+    List<WriteResult> results = new ArrayList<>();
+    for (int second = 0; second < 40; second++) {
+      if (second == 20) {
+        results.clear();
+      }
+      for (int batchIndex = 0; batchIndex < 10; batchIndex++) {
+        List<EncodedEvent> events =
+            IntStream.range(0, MAX_RECORDS_PER_SECOND / 2)
+                .mapToObj(
+                    index ->
+                        Map.of(
+                            "event_id",
+                            "e-" + eventCount++,
+                            "event_time",
+                            test.timeline.getWallMillis(),
+                            "card",
+                            "c-" + eventCount,
+                            "shop",
+                            "s-" + (index % 2) * eventCount))
+                .map(event -> client.getCore().getEncoder().encode("orders", event))
+                .toList();
+        client.runOnLoop(() -> client.getCore().write(events, options, results::addAll));
+        test.timeline.runFor(SECOND / 10);
+      }
+    }
+
+    double recordsPerSecond =
+        results.stream().filter(WriteResult::isAcknowledged).count() * 2 / 20.0;
+    assertThat(recordsPerSecond).isGreaterThan(0.8 * MAX_RECORDS_PER_SECOND);
   }
 
   /** Writes large batches to partition 0 without pause. */

@@ -1,0 +1,44 @@
+package io.freshpipe.client.routing;
+
+/** The rate at which an overloaded leader takes one partition's records from this client. */
+final class DrainRate {
+  private static final long WINDOW = Scheduler.SECOND;
+
+  private long windowStartedAt;
+  private long recordCount;
+  private boolean hasRefusal;
+  private long nanosPerRecord;
+
+  /** Starts to measure when the partition's queue stops being empty. */
+  void startBacklog(long now) {
+    nanosPerRecord = 0;
+    startWindow(now);
+  }
+
+  void recordRefusal() {
+    hasRefusal = true;
+  }
+
+  void recordAcknowledgment(int acknowledgedCount, long now) {
+    recordCount += acknowledgedCount;
+    if (now - windowStartedAt >= WINDOW) {
+      // A backlog with no refusal may come from an election, and then drains far faster than it
+      // grew.
+      nanosPerRecord = hasRefusal || nanosPerRecord > 0 ? (now - windowStartedAt) / recordCount : 0;
+      startWindow(now);
+    }
+  }
+
+  /**
+   * Returns how long {@code queuedCount} records will take, or 0 unless the leader is overloaded.
+   */
+  long estimateDelayNanos(int queuedCount) {
+    return queuedCount * nanosPerRecord;
+  }
+
+  private void startWindow(long now) {
+    windowStartedAt = now;
+    recordCount = 0;
+    hasRefusal = false;
+  }
+}
