@@ -160,11 +160,16 @@ public final class RowState {
   private void enforceSizeLimit() {
     long byteCount = estimateHeapBytes();
     wasEverLarge |= byteCount > LARGE_ROW_BYTES;
+    if (byteCount > maxBytes) {
+      dropLargestSections();
+    }
+    growthAllowanceBytes = Math.max(LARGE_ROW_BYTES, Math.min(byteCount, maxBytes) / 8);
+  }
+
+  private void dropLargestSections() {
     // Sections that are not decoded still hold an earlier row's content.
     long[] sectionBytes = new long[sectionLimit];
-    if (byteCount > maxBytes) {
-      Arrays.setAll(sectionBytes, i -> states[i] == ENCODED ? 0 : sections[i].estimateHeapBytes());
-    }
+    Arrays.setAll(sectionBytes, i -> states[i] == ENCODED ? 0 : sections[i].estimateHeapBytes());
     while (Arrays.stream(sectionBytes).sum() > maxBytes) {
       int largest = 0;
       for (int i = 1; i < sectionLimit; i++) {
@@ -176,7 +181,6 @@ public final class RowState {
       sectionBytes[largest] = 0;
       markOversized(maxAges[largest]);
     }
-    growthAllowanceBytes = Math.max(LARGE_ROW_BYTES, Math.min(byteCount, maxBytes) / 8);
   }
 
   /** Sections that all updates are too old for stay encoded. */

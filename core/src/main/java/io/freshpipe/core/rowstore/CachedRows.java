@@ -6,8 +6,7 @@ import io.freshpipe.core.feature.ViewProgram;
 import io.freshpipe.protocol.ByteWriter;
 
 /**
- * Whole, mutable copies of some rows, which take every update of their keys. Any of them may be
- * dropped at any time.
+ * Whole, mutable copies of some rows. Any of them may be dropped at any time.
  *
  * <p>A row is normally packed off the heap, as its encoded state followed by pending updates. An
  * update is appended; when the pending ones outgrow a share of the state, they are folded into it.
@@ -72,8 +71,8 @@ final class CachedRows implements AutoCloseable {
     updateHeapAccounting();
   }
 
-  /** Moves a row to {@code target}, and returns its location there. */
-  int moveRow(int location, int hash, CachedRows target, RowWorkspace workspace) {
+  /** Moves a row to {@code target}. */
+  void moveRow(int location, int hash, CachedRows target, RowWorkspace workspace) {
     byte[] key = table.copyKey(location);
     int stateLength = table.getStateLength(location);
     int dataLength = table.getDataLength(location);
@@ -84,9 +83,8 @@ final class CachedRows implements AutoCloseable {
     }
     removeRow(location);
     updateHeapAccounting();
-    int moved = target.table.addRow(hash, key, 0, key.length, stateLength, data, 0, dataLength);
+    target.table.addRow(hash, key, 0, key.length, stateLength, data, 0, dataLength);
     target.updateHeapAccounting();
-    return moved;
   }
 
   /** Applies the encoded updates in {@code array}. */
@@ -98,9 +96,7 @@ final class CachedRows implements AutoCloseable {
       long evictionTime,
       RowWorkspace workspace) {
     int stateLength = table.getStateLength(location);
-    if (HeapRows.isHeapRowId(stateLength) && memory.getHeapFraction() > 1) {
-      removeRow(location);
-    } else if (HeapRows.isHeapRowId(stateLength)) {
+    if (HeapRows.isHeapRowId(stateLength)) {
       workspace.addUpdates(openRow(location, evictionTime, workspace), array, start, length);
       heapRows.recordUpdates(stateLength, length);
     } else if (isFoldDue(stateLength, table.getDataLength(location) + length)) {

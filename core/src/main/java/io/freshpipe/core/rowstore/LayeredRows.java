@@ -6,13 +6,14 @@ import io.freshpipe.core.feature.UpdateBatch;
 import io.freshpipe.core.feature.ViewProgram;
 import io.freshpipe.core.runtime.SlicedTask;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
  * One program's rows in one partition: an immutable base, the chains that a merge is folding into
- * the next base, and the newest chains. An update touches only the last, and a cached copy of its
- * row if there is one. Used by one thread at a time. See journal/base-files.md.
+ * the next base, and the newest chains. An update touches only the last. Used by one thread at a
+ * time. See journal/base-files.md.
  */
 public final class LayeredRows implements RowStore, AutoCloseable {
   /** Positions in chains have 31 bits, and a merge lists their keys on the heap. */
@@ -24,6 +25,9 @@ public final class LayeredRows implements RowStore, AutoCloseable {
   // A read caches the row if its chains or its base row are larger than these.
   private static final int MAX_UNCACHED_CHAIN_BYTES = 1 << 10;
   private static final int MAX_UNCACHED_BASE_BYTES = 4 << 10;
+
+  /** A cached row takes its updates whenever its chain passes a multiple of this size. */
+  private static final int MAX_CACHED_ROW_LAG_BYTES = 2 << 10;
 
   private final ViewProgram program;
   private final RowMemory memory;
@@ -94,15 +98,18 @@ public final class LayeredRows implements RowStore, AutoCloseable {
       int keyStart = batch.getKeyStart(run);
       int keyLength = batch.getKeyLength(run);
       int hash = RowTable.hashKey(array, keyStart, keyLength);
-      chains.appendUpdates(
-          hash,
-          array,
-          keyStart,
-          keyLength,
-          array,
-          batch.getUpdatesStart(run),
-          batch.getUpdatesLength(run));
-      cache.applyRun(hash, batch, run, evictionTime);
+      int chainBytes =
+          chains.appendUpdates(
+              hash,
+              array,
+              keyStart,
+              keyLength,
+              array,
+              batch.getUpdatesStart(run),
+              batch.getUpdatesLength(run));
+      if (chainBytes % MAX_CACHED_ROW_LAG_BYTES < batch.getUpdatesLength(run)) {
+        refreshCachedRow(hash, Arrays.copyOfRange(array, keyStart, keyStart + keyLength));
+      }
     }
   }
 
@@ -144,16 +151,21 @@ public final class LayeredRows implements RowStore, AutoCloseable {
   public void replaceBase(RowBase newBase) {
     base.close();
     base = newBase;
-    releaseFrozenChains();
+    if (frozen != null) {
+      cache.retireChains(frozen.chains());
+      frozen = null;
+    }
   }
 
   /** Returns to the base's offset. */
   public void discardUpdates() {
-    releaseFrozenChains();
+    if (frozen != null) {
+      frozen.chains().release();
+      frozen = null;
+    }
     chains.release();
     chains = new UpdateChains(memory);
-    cache.evictOldRows();
-    cache.evictOldRows();
+    cache.evictAllRows();
     foldedCount = base.getSummary().foldedCount();
   }
 
@@ -183,7 +195,7 @@ public final class LayeredRows implements RowStore, AutoCloseable {
   @Override
   public RowState openRow(byte[] key, RowWorkspace workspace) {
     int hash = RowTable.hashKey(key, 0, key.length);
-    RowState row = cache.findRow(hash, key, evictionTime, workspace);
+    RowState row = cache.findRow(hash, key, listChainLayers(), evictionTime, workspace);
     if (row != null) {
       return row;
     }
@@ -207,7 +219,7 @@ public final class LayeredRows implements RowStore, AutoCloseable {
             || cursor.dataLength > MAX_UNCACHED_BASE_BYTES)
         && memory.getHeapFraction() < 1) {
 
-      cache.addRow(hash, key, row, workspace);
+      cache.addRow(hash, key, listChainLayers(), row, workspace);
     }
     return row;
   }
@@ -240,7 +252,17 @@ public final class LayeredRows implements RowStore, AutoCloseable {
       int previousHead = i == firstLayer ? lastHead.node() : UpdateChains.NO_NODE;
       layers.get(i).foldChain(hash, key, previousHead, row, workspace);
     }
-    cache.addRow(hash, key, row, workspace);
+    cache.addRow(hash, key, layers, row, workspace);
+    program.releaseWorkspace(workspace);
+  }
+
+  private void refreshCachedRow(int hash, byte[] key) {
+    // Rows that grow fast could otherwise fill the heap before the next housekeeping.
+    if (memory.getHeapFraction() > 1) {
+      cache.evictAllRows();
+    }
+    RowWorkspace workspace = program.acquireWorkspace();
+    cache.tryRefreshRow(hash, key, listChainLayers(), evictionTime, workspace);
     program.releaseWorkspace(workspace);
   }
 
@@ -266,12 +288,5 @@ public final class LayeredRows implements RowStore, AutoCloseable {
         evictionTime,
         isDurable ? durableTarget : BaseWriter.Target.IMAGE,
         compactsAllRows);
-  }
-
-  private void releaseFrozenChains() {
-    if (frozen != null) {
-      frozen.chains().release();
-      frozen = null;
-    }
   }
 }

@@ -27,6 +27,9 @@ public final class LiveRows implements RowStore, AutoCloseable {
   private static final long RETRY_NANOS = TimeUnit.SECONDS.toNanos(1);
   private static final int MAX_ROW_LOADS = 256;
 
+  /** A cached row that is not used within this time after a merge is dropped. */
+  private static final long MERGED_CHAIN_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
+
   private final LayeredRows rows;
   private final Owner owner;
   private final RowStoreManager manager;
@@ -36,6 +39,7 @@ public final class LiveRows implements RowStore, AutoCloseable {
   private TaskExecutor.@Nullable Handle imageLoad;
   private long compactionDeadlineNanos;
   private long retryNanos;
+  private long mergedNanos;
   private boolean isMergeRequested;
   private boolean hasFailed;
 
@@ -176,6 +180,12 @@ public final class LiveRows implements RowStore, AutoCloseable {
                 });
   }
 
+  void releaseMergedChainsIfDue(long nowNanos) {
+    if (nowNanos - mergedNanos > MERGED_CHAIN_TIMEOUT_NANOS) {
+      getCache().releaseMergedChains();
+    }
+  }
+
   void startImageLoad() {
     imageLoad =
         manager
@@ -214,9 +224,9 @@ public final class LiveRows implements RowStore, AutoCloseable {
     merge = null;
     hasFailed = false;
     rows.replaceBase(base);
+    mergedNanos = manager.getNowNanos();
     if (hasCompacted) {
       compactionDeadlineNanos = manager.drawCompactionDeadline();
-      getCache().evictOldRows();
     }
     owner.onBaseWritten(base.getOffset());
     manager.onMergeFinished(base);

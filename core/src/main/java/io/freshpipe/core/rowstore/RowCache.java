@@ -4,19 +4,24 @@ import static io.freshpipe.core.rowstore.RowIndex.NO_LOCATION;
 
 import io.freshpipe.core.feature.RowState;
 import io.freshpipe.core.feature.RowWorkspace;
-import io.freshpipe.core.feature.UpdateBatch;
 import io.freshpipe.core.feature.ViewProgram;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The rows that are expensive to assemble from a base and chains, in two generations. A read moves
- * a row to the young one, so dropping the old one evicts the least recently read in constant time.
+ * The rows that are expensive to assemble from a base and chains. A row takes its updates from the
+ * chains when it is used, so many of them share the cache misses of opening it.
+ *
+ * <p>There are two generations. A use moves a row to the young one, so dropping the old one evicts
+ * the least recently used rows in constant time.
  */
-final class RowCache implements AutoCloseable {
+final class RowCache {
   private final ViewProgram program;
   private final RowMemory memory;
   private CachedRows young;
   private CachedRows old;
+  // Chains that are in the base by now, and that the rows of the old generation may still lack.
+  private @Nullable UpdateChains mergedChains;
 
   RowCache(ViewProgram program, RowMemory memory) {
     this.program = program;
@@ -30,65 +35,99 @@ final class RowCache implements AutoCloseable {
         || old.findRow(hash, key, 0, key.length) != NO_LOCATION;
   }
 
-  @Nullable RowState findRow(int hash, byte[] key, long evictionTime, RowWorkspace workspace) {
-    int location = young.findRow(hash, key, 0, key.length);
-    if (location == NO_LOCATION) {
-      location = old.findRow(hash, key, 0, key.length);
+  /** Returns a row with all updates of {@code layers}, or null if it is not cached. */
+  @Nullable RowState findRow(
+      int hash, byte[] key, List<UpdateChains> layers, long evictionTime, RowWorkspace workspace) {
+    return tryRefreshRow(hash, key, layers, evictionTime, workspace)
+        ? young.openRow(young.findRow(hash, key, 0, key.length), evictionTime, workspace)
+        : null;
+  }
+
+  /** Applies the updates of {@code layers} that a row lacks. Returns false if it is not cached. */
+  boolean tryRefreshRow(
+      int hash, byte[] key, List<UpdateChains> layers, long evictionTime, RowWorkspace workspace) {
+    if (young.findRow(hash, key, 0, key.length) == NO_LOCATION) {
+      int location = old.findRow(hash, key, 0, key.length);
       if (location == NO_LOCATION) {
-        return null;
+        return false;
       }
-      location = old.moveRow(location, hash, young, workspace);
+      old.moveRow(location, hash, young, workspace);
+      if (mergedChains != null) {
+        applyChain(hash, key, mergedChains, evictionTime, workspace);
+      }
     }
-    return young.openRow(location, evictionTime, workspace);
+    for (UpdateChains layer : layers) {
+      applyChain(hash, key, layer, evictionTime, workspace);
+    }
+    return true;
   }
 
-  void addRow(int hash, byte[] key, RowState row, RowWorkspace workspace) {
+  /** Adds a row that has all updates of {@code layers}. */
+  void addRow(
+      int hash, byte[] key, List<UpdateChains> layers, RowState row, RowWorkspace workspace) {
     young.addRow(hash, key, row, workspace);
+    layers.forEach(layer -> layer.advanceCachedHead(layer.findKeyNode(hash, key)));
   }
 
-  /** Applies a run of {@code batch} if its key is cached. */
-  void applyRun(int hash, UpdateBatch batch, int run, long evictionTime) {
-    if (!tryApplyRun(young, hash, batch, run, evictionTime)) {
-      tryApplyRun(old, hash, batch, run, evictionTime);
-    }
-  }
-
-  /** Drops the rows that were not read since the previous call. */
+  /** Drops the rows that were not used since the previous call or merge. */
   void evictOldRows() {
-    old.close();
+    closeOldRows();
     old = young;
     young = new CachedRows(program, memory);
   }
 
+  /** Takes over chains that are no longer among the layers. */
+  void retireChains(UpdateChains chains) {
+    evictOldRows();
+    chains.markMerged();
+    mergedChains = chains;
+    if (old.getMemoryBytes() == 0) {
+      releaseMergedChains();
+    }
+  }
+
+  /** Frees the chains of the last merge, and the rows that were not used since then. */
+  void releaseMergedChains() {
+    if (mergedChains != null) {
+      closeOldRows();
+      old = new CachedRows(program, memory);
+    }
+  }
+
   long getMemoryBytes() {
-    return young.getMemoryBytes() + old.getMemoryBytes();
+    return young.getMemoryBytes()
+        + old.getMemoryBytes()
+        + (mergedChains == null ? 0 : mergedChains.getMemoryBytes());
   }
 
   long getHeapBytes() {
     return young.getHeapBytes() + old.getHeapBytes();
   }
 
-  @Override
-  public void close() {
-    young.close();
-    old.close();
+  void evictAllRows() {
+    evictOldRows();
+    evictOldRows();
   }
 
-  private boolean tryApplyRun(
-      CachedRows rows, int hash, UpdateBatch batch, int run, long evictionTime) {
-    byte[] array = batch.getArray();
-    int location = rows.findRow(hash, array, batch.getKeyStart(run), batch.getKeyLength(run));
-    if (location != NO_LOCATION) {
-      RowWorkspace workspace = program.acquireWorkspace();
-      rows.applyUpdates(
-          location,
-          array,
-          batch.getUpdatesStart(run),
-          batch.getUpdatesLength(run),
-          evictionTime,
-          workspace);
-      program.releaseWorkspace(workspace);
+  private void closeOldRows() {
+    old.close();
+    if (mergedChains != null) {
+      mergedChains.release();
+      mergedChains = null;
     }
-    return location != NO_LOCATION;
+  }
+
+  private void applyChain(
+      int hash, byte[] key, UpdateChains chains, long evictionTime, RowWorkspace workspace) {
+    int keyNode = chains.findKeyNode(hash, key);
+    int cachedHead = chains.advanceCachedHead(keyNode);
+    if (cachedHead != chains.getHead(keyNode)) {
+      UpdateChains.Reader reader = new UpdateChains.Reader();
+      reader.selectNodes(chains, chains.getHead(keyNode), cachedHead);
+      for (int size = reader.readChunk(); size > 0; size = reader.readChunk()) {
+        int location = young.findRow(hash, key, 0, key.length);
+        young.applyUpdates(location, reader.getChunk(), 0, size, evictionTime, workspace);
+      }
+    }
   }
 }

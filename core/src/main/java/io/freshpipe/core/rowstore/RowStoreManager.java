@@ -81,6 +81,8 @@ public final class RowStoreManager {
 
   /** Called about every 100 ms. */
   public void runHousekeeping() {
+    long nowNanos = getNowNanos();
+    stores.forEach(store -> store.releaseMergedChainsIfDue(nowNanos));
     discardExcessChains();
     startMerges();
     evictHeapRows();

@@ -8,11 +8,12 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The encoded updates that follow a base, in one backward-linked list for each key. A node never
- * changes, so a task may read a chain from a head that it was given while the owner appends.
+ * The encoded updates that follow a base, in one backward-linked list for each key. An update node
+ * never changes, so a task may read a chain from a head that it was given while the owner appends.
  *
  * <pre>
- * key node     int32 newest update node; int32 key length; int32 bytes of all updates; key
+ * key node     int32 newest update node; int32 key length; int32 bytes of all updates;
+ *              int32 newest update node in the cached row; key
  * update node  int32 previous update node, or 0; int32 length; updates
  * </pre>
  */
@@ -22,7 +23,8 @@ final class UpdateChains {
   private static final long LINK = 0;
   private static final long LENGTH = 4;
   private static final long CHAIN_BYTES = 8;
-  private static final int KEY_HEADER_BYTES = 12;
+  private static final long CACHED_HEAD = 12;
+  private static final int KEY_HEADER_BYTES = 16;
   private static final int UPDATE_HEADER_BYTES = 8;
 
   private final RowMemory memory;
@@ -31,6 +33,7 @@ final class UpdateChains {
   private byte[] keyBuffer = new byte[0];
   private long accountedPageBytes;
   private long accountedIndexBytes;
+  private boolean isMerged;
 
   /** A key, with its newest update node. */
   @SuppressWarnings("ArrayRecordComponent")
@@ -89,12 +92,14 @@ final class UpdateChains {
     nodes = new PagedBuffer(memory);
   }
 
-  void appendUpdates(
+  /** Appends to a key's chain, and returns the bytes of all its updates. */
+  int appendUpdates(
       int hash, byte[] keyArray, int keyStart, int keyLength, byte[] array, int start, int length) {
     int keyNode = findKeyNode(hash, keyArray, keyStart, keyLength);
     if (keyNode == NO_NODE) {
       keyNode = addNode(NO_NODE, KEY_HEADER_BYTES, keyArray, keyStart, keyLength);
       nodes.setInt(keyNode + CHAIN_BYTES, 0);
+      nodes.setInt(keyNode + CACHED_HEAD, NO_NODE);
       index.addLocation(hash, keyNode);
     }
     nodes.setInt(
@@ -103,6 +108,7 @@ final class UpdateChains {
     if (nodes.getCapacity() != accountedPageBytes) {
       updateAccounting(nodes.getCapacity(), index.getHeapBytes());
     }
+    return getChainBytes(keyNode);
   }
 
   /** Returns the node of {@code key}, or {@link #NO_NODE}, which stands for an empty chain. */
@@ -116,6 +122,22 @@ final class UpdateChains {
 
   int getChainBytes(int keyNode) {
     return keyNode == NO_NODE ? 0 : nodes.getInt(keyNode + CHAIN_BYTES);
+  }
+
+  /** Records that the cached row has the whole chain, and returns the newest node that it had. */
+  int advanceCachedHead(int keyNode) {
+    if (keyNode == NO_NODE) {
+      return NO_NODE;
+    }
+    int cachedHead = nodes.getInt(keyNode + CACHED_HEAD);
+    nodes.setInt(keyNode + CACHED_HEAD, getHead(keyNode));
+    return cachedHead;
+  }
+
+  /** Stops counting the memory in {@link RowMemory#getChainBytes}. */
+  void markMerged() {
+    memory.addChainBytes(-getMemoryBytes());
+    isMerged = true;
   }
 
   /** Folds the updates of {@code key} after the node {@code previousHead} into {@code row}. */
@@ -192,7 +214,7 @@ final class UpdateChains {
   }
 
   private void updateAccounting(long pageBytes, long indexBytes) {
-    memory.addChainBytes(pageBytes + indexBytes - getMemoryBytes());
+    memory.addChainBytes(isMerged ? 0 : pageBytes + indexBytes - getMemoryBytes());
     memory.addIndexBytes(indexBytes - accountedIndexBytes);
     accountedPageBytes = pageBytes;
     accountedIndexBytes = indexBytes;

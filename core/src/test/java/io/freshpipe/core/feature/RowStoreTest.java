@@ -120,7 +120,7 @@ class RowStoreTest {
   }
 
   @Test
-  void cachedRowTakesUpdatesInBothGenerations() {
+  void cachedRowTakesEachUpdateOnceAcrossAMerge() {
     view.applyEvents(NOW, Collections.nCopies(500, createLive("k", NOW, 1)));
     assertThat(readSum("k", NOW)).isEqualTo(500);
     view.applyEvents(NOW, createLive("k", NOW, 1));
@@ -128,6 +128,7 @@ class RowStoreTest {
     view.applyEvents(NOW, createLive("k", NOW, 1));
 
     assertThat(view.rows.manager.collectStatistics().cachedRowBytes()).isPositive();
+    assertThat(readSum("k", NOW)).isEqualTo(502);
     assertThat(readSum("k", NOW)).isEqualTo(502);
   }
 
