@@ -43,6 +43,19 @@ public final class UpdateBatch {
     return bytes.getSize();
   }
 
+  /** Appends the updates of {@code later}. */
+  public void addBatch(UpdateBatch later) {
+    if (positions.length < 2 * (runCount + later.runCount)) {
+      positions = Arrays.copyOf(positions, 4 * (runCount + later.runCount));
+    }
+    for (int i = 0; i < 2 * later.runCount; i++) {
+      positions[2 * runCount + i] = bytes.getSize() + later.positions[i];
+    }
+    bytes.writeRaw(later.getArray(), 0, later.getByteCount());
+    runCount += later.runCount;
+    updateCount += later.updateCount;
+  }
+
   public void writeTo(ByteWriter output) {
     output.writeByte(FORMAT_VERSION);
     output.writeVarLong(updateCount);

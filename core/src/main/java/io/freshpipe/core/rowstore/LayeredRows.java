@@ -29,9 +29,15 @@ public final class LayeredRows implements RowStore, AutoCloseable {
   /** A cached row takes its updates whenever its chain passes a multiple of this size. */
   private static final int MAX_CACHED_ROW_LAG_BYTES = 2 << 10;
 
+  /** A live batch has about two updates, which alone cannot overlap their cache misses. */
+  private static final int MAX_BUFFER_BYTES = 2 << 10;
+
   private final ViewProgram program;
   private final RowMemory memory;
   private final RowCache cache;
+  // The newest updates, which enter the chains before any use of those.
+  private final UpdateBatch buffer = new UpdateBatch();
+  private final int[] keyHashes = new int[32];
   private RowBase base;
   private @Nullable Frozen frozen;
   private UpdateChains chains;
@@ -86,30 +92,22 @@ public final class LayeredRows implements RowStore, AutoCloseable {
 
   /** Returns the memory of the updates that are not in the base. */
   public long getChainBytes() {
-    return chains.getMemoryBytes() + (frozen == null ? 0 : frozen.chains().getMemoryBytes());
+    return buffer.getByteCount()
+        + chains.getMemoryBytes()
+        + (frozen == null ? 0 : frozen.chains().getMemoryBytes());
   }
 
   @Override
   public void applyUpdates(UpdateBatch batch, long newEvictionTime) {
     raiseEvictionTime(newEvictionTime);
     foldedCount += batch.getUpdateCount();
-    byte[] array = batch.getArray();
-    for (int run = 0; run < batch.getRunCount(); run++) {
-      int keyStart = batch.getKeyStart(run);
-      int keyLength = batch.getKeyLength(run);
-      int hash = RowTable.hashKey(array, keyStart, keyLength);
-      int chainBytes =
-          chains.appendUpdates(
-              hash,
-              array,
-              keyStart,
-              keyLength,
-              array,
-              batch.getUpdatesStart(run),
-              batch.getUpdatesLength(run));
-      if (chainBytes % MAX_CACHED_ROW_LAG_BYTES < batch.getUpdatesLength(run)) {
-        refreshCachedRow(hash, Arrays.copyOfRange(array, keyStart, keyStart + keyLength));
-      }
+    if (buffer.getByteCount() + batch.getByteCount() > MAX_BUFFER_BYTES) {
+      flushBuffer();
+    }
+    if (batch.getByteCount() > MAX_BUFFER_BYTES) {
+      appendToChains(batch);
+    } else {
+      buffer.addBatch(batch);
     }
   }
 
@@ -117,6 +115,7 @@ public final class LayeredRows implements RowStore, AutoCloseable {
    * Returns a sink that appends to the chains. It bypasses the cache, so no row may have been read.
    */
   public RowSink createChainSink() {
+    flushBuffer();
     return new ChainSink(chains);
   }
 
@@ -138,6 +137,7 @@ public final class LayeredRows implements RowStore, AutoCloseable {
    */
   public SlicedTask<RowBase> startMerge(long offset, boolean compactsAllRows) {
     if (frozen == null) {
+      flushBuffer();
       frozen = new Frozen(chains, offset, foldedCount);
       chains = new UpdateChains(memory);
     }
@@ -159,6 +159,7 @@ public final class LayeredRows implements RowStore, AutoCloseable {
 
   /** Returns to the base's offset. */
   public void discardUpdates() {
+    buffer.clear();
     if (frozen != null) {
       frozen.chains().release();
       frozen = null;
@@ -182,6 +183,7 @@ public final class LayeredRows implements RowStore, AutoCloseable {
   /** Returns whether {@link #openRow} needs no I/O and little time, and loads nothing. */
   @Override
   public boolean prepareRow(byte[] key, Runnable onLoaded) {
+    flushBuffer();
     int hash = RowTable.hashKey(key, 0, key.length);
     if (cache.hasRow(hash, key)) {
       return true;
@@ -194,6 +196,7 @@ public final class LayeredRows implements RowStore, AutoCloseable {
 
   @Override
   public RowState openRow(byte[] key, RowWorkspace workspace) {
+    flushBuffer();
     int hash = RowTable.hashKey(key, 0, key.length);
     RowState row = cache.findRow(hash, key, listChainLayers(), evictionTime, workspace);
     if (row != null) {
@@ -254,6 +257,41 @@ public final class LayeredRows implements RowStore, AutoCloseable {
     }
     cache.addRow(hash, key, layers, row, workspace);
     program.releaseWorkspace(workspace);
+  }
+
+  private void flushBuffer() {
+    if (!buffer.isEmpty()) {
+      appendToChains(buffer);
+      buffer.clear();
+    }
+  }
+
+  private void appendToChains(UpdateBatch batch) {
+    for (int firstRun = 0; firstRun < batch.getRunCount(); firstRun += keyHashes.length) {
+      int runCount = Math.min(keyHashes.length, batch.getRunCount() - firstRun);
+      for (int i = 0; i < runCount; i++) {
+        int run = firstRun + i;
+        keyHashes[i] =
+            RowTable.hashKey(batch.getArray(), batch.getKeyStart(run), batch.getKeyLength(run));
+      }
+      chains.prefetchKeys(keyHashes, runCount);
+      for (int i = 0; i < runCount; i++) {
+        appendRun(keyHashes[i], batch, firstRun + i);
+      }
+    }
+  }
+
+  private void appendRun(int hash, UpdateBatch batch, int run) {
+    byte[] array = batch.getArray();
+    int keyStart = batch.getKeyStart(run);
+    int keyLength = batch.getKeyLength(run);
+    int length = batch.getUpdatesLength(run);
+    int chainBytes =
+        chains.appendUpdates(
+            hash, array, keyStart, keyLength, array, batch.getUpdatesStart(run), length);
+    if (chainBytes % MAX_CACHED_ROW_LAG_BYTES < length) {
+      refreshCachedRow(hash, Arrays.copyOfRange(array, keyStart, keyStart + keyLength));
+    }
   }
 
   private void refreshCachedRow(int hash, byte[] key) {

@@ -13,6 +13,7 @@ public final class RowBase implements AutoCloseable {
   private final BaseIndex index;
   private final RowMemory memory;
   private final boolean isDurable;
+  private final long sizeBytes;
   private @Nullable PagedBuffer image;
   private long accountedIndexBytes;
 
@@ -24,6 +25,7 @@ public final class RowBase implements AutoCloseable {
       @Nullable PagedBuffer image) {
     this.directory = directory;
     this.index = index;
+    sizeBytes = index.getPosition(index.getBlockCount());
     this.memory = memory;
     this.isDurable = isDurable;
     this.image = image;
@@ -77,7 +79,7 @@ public final class RowBase implements AutoCloseable {
 
   /** Returns the size of the rows, in the file or in memory. */
   public long getSizeBytes() {
-    return index.getPosition(index.getBlockCount());
+    return sizeBytes;
   }
 
   /** Returns false for an intermediate result that is only in memory. */

@@ -55,6 +55,12 @@ final class RowIndex {
     return NO_LOCATION;
   }
 
+  /** Returns the first slot of the hash's probe sequence, to bring it into the CPU's cache. */
+  long loadFirstSlot(int hash) {
+    long[] slots = getShard(hash).slots;
+    return slots[hash & (slots.length - 1)];
+  }
+
   void forEachLocation(IntConsumer action) {
     for (int i = 0; i < directory.length; i += 1 << (directoryDepth - directory[i].depth)) {
       for (long entry : directory[i].slots) {

@@ -35,6 +35,10 @@ final class UpdateChains {
   private long accountedIndexBytes;
   private boolean isMerged;
 
+  // Keeps the compiler from removing the loads of prefetchKeys.
+  @SuppressWarnings("UnusedVariable")
+  private long prefetchChecksum;
+
   /** A key, with its newest update node. */
   @SuppressWarnings("ArrayRecordComponent")
   record Chain(byte[] key, int head) {}
@@ -90,6 +94,18 @@ final class UpdateChains {
   UpdateChains(RowMemory memory) {
     this.memory = memory;
     nodes = new PagedBuffer(memory);
+  }
+
+  /** Loads index slots, then key nodes, in short loops whose cache misses overlap. */
+  void prefetchKeys(int[] hashes, int count) {
+    long checksum = 0;
+    for (int i = 0; i < count; i++) {
+      checksum += index.loadFirstSlot(hashes[i]);
+    }
+    for (int i = 0; i < count; i++) {
+      checksum += getHead(index.findLocation(hashes[i], 0));
+    }
+    prefetchChecksum = checksum;
   }
 
   /** Appends to a key's chain, and returns the bytes of all its updates. */
