@@ -16,9 +16,11 @@ import io.freshpipe.protocol.message.Request.Read;
 import io.freshpipe.protocol.message.Response;
 import io.freshpipe.protocol.message.Stage;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -33,8 +35,7 @@ final class ReadQueue implements ReadHandler {
 
   private final NodeContext context;
   private final ReadSource stages;
-  private final List<PendingRead> waitingReads = new ArrayList<>();
-  private final Runnable onRowLoaded;
+  private final Set<PendingRead> waitingReads = new LinkedHashSet<>();
 
   /** A read whose answer needs a proof instant after {@code minProofNanos}. */
   private record PendingRead(
@@ -44,10 +45,19 @@ final class ReadQueue implements ReadHandler {
     }
   }
 
+  /** Retries only one read, so that the cost of a loaded row does not grow with the queue. */
+  private record RowListener(ReadQueue queue, PendingRead read) implements Runnable {
+    @Override
+    public void run() {
+      if (queue.waitingReads.contains(read) && queue.tryAnswer(read, queue.context.getNowNanos())) {
+        queue.waitingReads.remove(read);
+      }
+    }
+  }
+
   ReadQueue(NodeContext context, ReadSource stages) {
     this.context = context;
     this.stages = stages;
-    onRowLoaded = () -> answerWaitingReads(context.getNowNanos());
   }
 
   @Override
@@ -215,7 +225,7 @@ final class ReadQueue implements ReadHandler {
         Math.max(
             context.getClusterClock().getTimeMillis(), stages.index().getMark().getSourceTime());
     for (RowStore rows : groups) {
-      isPrepared &= rows.prepareRow(key, onRowLoaded);
+      isPrepared &= rows.prepareRow(key, new RowListener(this, read));
       evaluatedAt = Math.max(evaluatedAt, rows.getEvictionTime());
     }
     if (composer == null || !isPrepared) {

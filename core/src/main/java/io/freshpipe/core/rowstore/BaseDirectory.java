@@ -21,6 +21,7 @@ public record BaseDirectory(FileStore files, String path, int partition) {
   /** Bases can be recomputed, so they leave this much free space to the log's history. */
   private static final long DISK_RESERVE_BYTES = 256 << 20;
 
+  private static final long REPLAY_DISK_RESERVE_BYTES = 2L << 30;
   private static final String BASE_SUFFIX = ".base";
   private static final Pattern NAME_PATTERN =
       Pattern.compile(".*/(\\d{1,9})-(\\d{1,18})\\.(base|checkpoint)");
@@ -47,11 +48,12 @@ public record BaseDirectory(FileStore files, String path, int partition) {
 
   /** Returns whether the disk has space for new bases. It does not block. */
   public boolean hasFreeSpace() {
-    return hasFreeSpace(files);
+    return files.getFreeBytes() >= DISK_RESERVE_BYTES;
   }
 
-  public static boolean hasFreeSpace(FileStore files) {
-    return files.getFreeBytes() >= DISK_RESERVE_BYTES;
+  /** Returns whether a base that no read waits for may be started. It does not block. */
+  public static boolean hasSpaceForReplay(FileStore files) {
+    return files.getFreeBytes() >= REPLAY_DISK_RESERVE_BYTES;
   }
 
   /** Returns the file with the highest offset of a program, and of two the first listed. */

@@ -82,6 +82,16 @@ final class BuildInput {
     return createSearch(List.of(), 0);
   }
 
+  /** Returns whether a base may be written, or the records after {@code offset} fit in chains. */
+  boolean hasSpaceToFoldAfter(long offset) {
+    long chainBytes = estimateCountAfter(offset) * BuildTask.TYPICAL_UPDATE_BYTES;
+    if (job.isRequired()) {
+      return getDirectory().hasFreeSpace() || chainBytes <= LayeredRows.MAX_CHAIN_BYTES;
+    }
+    return BaseDirectory.hasSpaceForReplay(host.getRuntime().files())
+        || chainBytes <= host.getRowStores().getTuning().minChainBytes();
+  }
+
   BaseDirectory getDirectory() {
     return BaseDirectory.forReplica(host.getRuntime().files(), log.getGroup().getGroupId());
   }

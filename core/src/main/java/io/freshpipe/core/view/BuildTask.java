@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class BuildTask implements SlicedTask<ViewBuild> {
   private static final long PROGRESS_BASE_NANOS = TimeUnit.SECONDS.toNanos(30);
-  private static final int TYPICAL_UPDATE_BYTES = 32;
+  static final int TYPICAL_UPDATE_BYTES = 32;
 
   private final NodeClock clock;
   private final ReplayJob job;

@@ -169,7 +169,9 @@ final class SharedBuild {
    */
   void startCopyIfCheaper(
       ViewBuild.Progress local, boolean isFolding, long appliedOffset, long totalCount) {
-    if (job.isPaused() || !job.hasSlack()) {
+    if (job.isPaused()
+        || !job.hasSlack()
+        || !BaseDirectory.hasSpaceForReplay(host.getRuntime().files())) {
       return;
     }
     double recordsPerOffset = (double) totalCount / Math.max(1, appliedOffset);

@@ -258,7 +258,7 @@ public final class ViewManager {
     if (job.getState() != ViewState.REPLAYING) {
       return null;
     }
-    if (!BaseDirectory.hasFreeSpace(host.getRuntime().files())) {
+    if (!BaseDirectory.hasSpaceForReplay(host.getRuntime().files())) {
       return BaseDirectory.NO_SPACE_REASON;
     }
     if (admissionThrottleReason != null) {

@@ -280,6 +280,7 @@ final class ViewReplica implements LiveRows.Owner {
   /** The index may have yet to reach a base, or to leave entries that are compacted. */
   private boolean canFoldAfter(long offset) {
     return input.isCompleteAfter(offset)
+        && input.hasSpaceToFoldAfter(offset)
         && offset <= getIndexOffset()
         && stages.index().getMark().index() >= log.getGroup().getSnapshot().index();
   }

@@ -144,6 +144,25 @@ class RowStoreFaultTest {
     requireCurrentRows(1);
   }
 
+  @Test
+  void replayLeavesTheLastDiskSpaceToTheLog() {
+    for (int round = 0; round < 20; round++) {
+      writeRound();
+    }
+    List<MemoryFileStore> disks =
+        directed.cluster.getMachines().stream().map(each -> each.getDisk().getFiles()).toList();
+    disks.forEach(disk -> disk.setCapacityBytes(1 << 30));
+    directed.runCommand(1, new AdminCommand.Apply(PIPELINE.formatted(2), 0, true, false));
+    directed.timeline.runFor(10 * SECOND);
+    assertThat(disks.stream().flatMap(disk -> disk.listAllFiles().stream()))
+        .noneMatch(file -> file.name().contains("/bases/2-"));
+
+    disks.forEach(disk -> disk.setCapacityBytes(1L << 40));
+    directed.waitUntilReady("card", 2);
+    assertThat(listBases()).anyMatch(file -> file.name().contains("/bases/2-"));
+    requireCurrentRows(2);
+  }
+
   private void restartNode() {
     machine.killProcess();
     machine.setExtraDiskNanos(0);
