@@ -7,7 +7,7 @@ import java.util.concurrent.TimeUnit;
  * resend window, so tables that a burst had filled would refuse every write until the window ended.
  *
  * <p>Most of the capacity is released evenly over the window, and the rest is for bursts. So any
- * steady rate that fits passes, and {@link #STEADY_SHARE} of the highest such rate passes at all
+ * steady rate that fits passes, and {@link #steadyShare} of the highest such rate passes at all
  * times. Each of the node's partitions is guaranteed an equal part of that; see {@link
  * LiveAdmission}.
  */
@@ -15,12 +15,20 @@ final class RecentIdPacer {
   static final String REASON =
       "the event rate is above what the memory for recent event ids can sustain";
 
-  private static final double STEADY_SHARE = 0.85;
+  private static final double BURST_SHARE = 0.15;
+
+  /**
+   * About one full batch of a client, which would otherwise be paced on an idle node with a small
+   * heap.
+   */
+  private static final double MIN_BURST_COUNT = 8192;
+
   private static final long SECOND = TimeUnit.SECONDS.toNanos(1);
   private static final long UPDATE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
   private static final int WINDOW_SECONDS = (int) (RecentIds.RESEND_WINDOW_MILLIS / 1000) + 1;
 
   private final long capacity;
+  private final double steadyShare;
   private final long[] countsBySecond = new long[WINDOW_SECONDS];
   private long currentSecond = Long.MIN_VALUE;
   private long updateDeadlineNanos = Long.MIN_VALUE;
@@ -30,6 +38,7 @@ final class RecentIdPacer {
   /** {@code capacity} is the number of ids that the node's tables can hold. */
   RecentIdPacer(long capacity) {
     this.capacity = capacity;
+    steadyShare = 1 - Math.clamp(MIN_BURST_COUNT / capacity, BURST_SHARE, 0.5);
   }
 
   /** Counts ids of live records that the node has stored, as a leader or as a follower. */
@@ -61,7 +70,7 @@ final class RecentIdPacer {
 
   /** Returns the ids a second that the node's partitions together may add at all times. */
   double getGuaranteedRate() {
-    return capacity * STEADY_SHARE / WINDOW_SECONDS;
+    return capacity * steadyShare / WINDOW_SECONDS;
   }
 
   /** Returns whether a write was not allowed within the last second. */
@@ -85,7 +94,7 @@ final class RecentIdPacer {
       idCount += countsBySecond[Math.floorMod(start, WINDOW_SECONDS)];
       double windowShare = (double) (nowNanos - start * SECOND) / SECOND / WINDOW_SECONDS;
       allowedCount =
-          Math.min(allowedCount, capacity * (1 - STEADY_SHARE * (1 - windowShare)) - idCount);
+          Math.min(allowedCount, capacity * (1 - steadyShare * (1 - windowShare)) - idCount);
     }
   }
 }

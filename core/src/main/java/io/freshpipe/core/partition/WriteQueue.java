@@ -311,6 +311,9 @@ final class WriteQueue {
    * Returns whether a live write has lately waited so long for the disk that another should lead.
    */
   boolean hasRecentSlowLookup() {
+    if (lookups.isEmpty() && slowLookupExpiryNanos == 0) {
+      return false;
+    }
     long nowNanos = host.getNowNanos();
     if (hasLiveLookupOlderThan(SLOW_LOOKUP_NANOS)) {
       slowLookupExpiryNanos = nowNanos + SLOW_LOOKUP_MEMORY_NANOS;
