@@ -17,6 +17,7 @@ from model import (ACKNOWLEDGED, BUDGET_MS, BULK_STREAM, NEWEST_COUNT, STREAM_EN
 from values import compute_features, is_value_correct
 
 UNKNOWN_DELAY_MS = 5000
+MAX_ORDER_LEAD_MS = 100
 MAX_TOKEN_LENGTH = 2047
 
 
@@ -63,6 +64,7 @@ class Key:
 class Checker:
     def __init__(self, clock_error_ms: float) -> None:
         self.clock_error_ms = clock_error_ms
+        self.epoch_offset_ms = 0.0
         self.keys: dict[tuple[str, str], Key] = {}
         self.events: dict[str, dict[str, tuple[Key, Event]]] = {}
         self.nodes: set[int] = set()
@@ -96,6 +98,7 @@ class Checker:
                 event.acknowledged, event.session = received, session
 
     def add_write(self, record: Record) -> None:
+        self.epoch_offset_ms = record["sent_epoch"] - record["sent"]
         results = record["response"].get("results")
         self.counts[f"write requests with HTTP status {record['http_status']}"] += 1
         self.require(not 400 <= record["http_status"] < 500, "VALID_REQUEST_REFUSED", record)
@@ -124,10 +127,12 @@ class Checker:
 
     def add_kafka_result(self, record: Record) -> None:
         self.counts[f"Kafka results {record['status']}"] += 1
+        is_valid = all(event.valid for _, event in self.events[record["id"]].values())
         if record["status"] != "OK":
-            is_valid = all(event.valid for _, event in self.events[record["id"]].values())
             self.require(not is_valid or record["status"] == "TimeoutException", "WRONG_REJECTION", record)
             return
+        if not is_valid and record["client"] != "kafka-forbidden":
+            return  # An invalid record is acknowledged with its batch, but no answer may include it.
         self.acknowledge_event(record["id"], record["received"])
         for key, event in self.events[record["id"]].values() if record["ordered"] else ():
             event.earlier_mask |= sum(
@@ -231,6 +236,9 @@ class Checker:
             events = {event.serial: event for event in key.events if event.bit & answer.mask and event.stream == stream}
 
             def is_before(left: Event, right: Event) -> bool:
+                (left_min, left_max), (right_min, _) = self.get_order_range(left), self.get_order_range(right)
+                if left_min < left.event_time or right_min < right.event_time:
+                    return left_max < right_min
                 left_rank, right_rank = ((e.event_time, e.origin != "backfill") for e in (left, right))
                 if left_rank != right_rank:
                     return left_rank < right_rank
@@ -247,6 +255,12 @@ class Checker:
                 event = events.pop(serial, None)
                 is_valid = is_valid and event is not None and not any(is_before(event, other) for other in events.values())
             self.require(is_valid, "WRONG_ORDERED_VALUE", stream, answer)
+
+    def get_order_range(self, event: Event) -> tuple[float, float]:
+        """Returns the limits of the time that orders an event: for a live one, min(event_time, source_time + 100 ms)."""
+        lead_ms = math.inf if event.origin == "backfill" else self.epoch_offset_ms + MAX_ORDER_LEAD_MS
+        return (min(event.event_time, event.sent + lead_ms - self.clock_error_ms),
+                min(event.event_time, event.acknowledged + lead_ms + self.clock_error_ms))
 
     def check_membership(self, key: Key, answer: Answer) -> None:
         offset, covered = answer.result["offset"], answer.sent - answer.result["staleness_bound_ms"]

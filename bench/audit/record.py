@@ -217,7 +217,7 @@ class Recorder:
             stream = random.choice(list(STREAM_ENTITIES))
             invalid_index = random.randrange(3 * batch_size) if batch_size > 1 else batch_size
             for index in range(batch_size):
-                event = self.create_event(stream, client, index != invalid_index, invalid_index < batch_size or role != "write")
+                event = self.create_event(stream, client, index != invalid_index, role != "write")
                 pending_ids.add(event["event_id"])
                 process.stdin.write(f"{stream}\t{event['event_id']}\t{json.dumps(event)}\n")
             if batch_size > 1:
@@ -274,7 +274,10 @@ class Recorder:
             rows = events + [row for _ in range(20) for row in self.choose_resends(stream, False)]
             if stream == BULK_STREAM:
                 rows += [row | {"label": "resent"} for row in random.sample(self.bulk_sample, 50)]
-            self.write_record("backfill", self.import_rows(stream, rows) | {"ids": [event["event_id"] for event in events]})
+            event_ids = [event["event_id"] for event in events]
+            # The altered resends are conflicts, so only the first import can exit 0.
+            for imported_rows in (events, rows):
+                self.write_record("backfill", self.import_rows(stream, imported_rows) | {"ids": event_ids})
 
     def send_command(self, connections: list[Connection], method: str, path: str, body: object = None) -> Record:
         """Sends a command to random nodes until one gives a definite answer."""
