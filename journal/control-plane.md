@@ -76,3 +76,13 @@ was `READY` 38 to 46 ms after its last replica finished.
 One status of 2,000 partitions holds the leader's event loop for 6 to 10 ms (34 ms the first time).
 These figures are from before the relays, the slower reports and the status workers of
 [thousand-processes.md](thousand-processes.md).
+
+## Collecting reports only on change
+
+The reporter built a whole report every 30 ms during a replay, to compare its digest. With 35 days of history that was
+0.056 of a core on the event loop, of which 0.024 summed segment sizes. It now polls a hash of the few facts that matter,
+and builds a report when that changes or one is due.
+
+Thread CPU time in one run of the `upgrade` drill, with little history on a busy machine: 16,901 polls took 188 µs each,
+and 4,388 reports 1,285 µs each. That is 8.8 s, where a report at each poll would have taken about 21.7 s. Starting nodes and
+index nodes still build one at each poll.

@@ -18,11 +18,18 @@ A new error code names an old one, which is what an older client sees. An unknow
 
 These had about 650 lines of hand-written codecs, with each component listed three times. Now Jackson encodes the records.
 
-@@TABLE@@
+| message | hand-written: bytes; encode and decode | Smile: bytes; encode and decode |
+| --- | --- | --- |
+| A report of 60 replicas and one replay | 1,477; 6 and 7 µs | 4,406; 44 and 75 µs |
+| Metadata of 1,000 nodes and 20,000 partitions | 301,096; 3.3 and 3.5 ms | 897,659; 7.3 and 17 ms |
+
+That is one run's thread CPU time on a busy machine, and the Smile side has a few more components. At 1,000 nodes the leader
+takes 250 periodic reports a second, so about 1.1 MB/s and 0.02 of a core.
 
 Smile was chosen over CBOR because a repeated name costs it one byte. Positional arrays are smaller still, but reordering
-two components would then swap stored values silently. Jackson inspects a type at its first use, which would stall the
-event loop, so `RecordCodec` walks all types when the node starts.
+two components would then swap stored values silently. Jackson's first use of a type would stall the event loop.
+Fetching each type's reader at start was not enough: the first report still took 75 ms to decode. So `RecordCodec` now
+decodes and encodes a minimal value of each record, which leaves 11 ms.
 
 The names are now the format, and a renamed component would read as its default. `RecordNamesTest` catches that.
 
@@ -35,4 +42,15 @@ nodes report it would end the chance to roll back just when the new release is f
 A node may be rolled back while the level is being raised, or come back with an old disk. So each frame carries the
 sender's level, and a node drops frames of a level that it does not support.
 
-@@DRILL@@
+## What the tests found
+
+- `ROLLING_UPGRADE` failed in 14 of 40 seeds at first. A node was ready before the metadata had its new range of levels, so
+  finalizing gave the wrong answer. Readiness now waits for that.
+- In the `upgrade` drill, a build that was rolled back too late took the newer metadata file for a damaged one, and ran on.
+  An intact file of an unknown format now stops the node.
+
+The drill makes ten restarts between two builds, at 9,000 events and 1,800 decisions a second. On a machine with 32 cores
+and a load average of 51 to 86, it had no violation and no refused write, and the longest gap between acknowledgments was
+416 ms. But 1,607 of 432,125 decisions were late, so it **failed** its check that every decision is fresh. None was stale
+or refused. Late ones were as frequent after the last restart (6.5 a second) as during the restarts (6.7), so the run cannot
+tell the upgrade's effect from the machine's.

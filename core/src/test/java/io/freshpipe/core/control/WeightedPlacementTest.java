@@ -48,14 +48,18 @@ class WeightedPlacementTest {
   }
 
   @Test
-  void rebootOfABusyNodeMovesNothing() {
-    PlacementSimulation cluster = createCluster(12);
-    cluster.setWeight(7, 400);
-    cluster.runToCompletion();
-    int nodeId = cluster.metadata.getPlacement(7).target().getFirst();
-    cluster.killNode(nodeId);
-    cluster.expiredIds.clear();
-    assertThat(cluster.runToCompletion()).isZero();
+  void rebootOfAnyNodeMovesNothing() {
+    for (int weight = 20; weight <= 140; weight += 10) {
+      PlacementSimulation balanced = createCluster(12);
+      balanced.setWeight(7, weight);
+      balanced.runToCompletion();
+      for (NodeEntry node : balanced.metadata.nodes()) {
+        PlacementSimulation cluster = new PlacementSimulation(balanced.metadata);
+        cluster.killNode(node.id());
+        cluster.expiredIds.clear();
+        assertThat(cluster.runToCompletion()).as("weight %d, node %d", weight, node.id()).isZero();
+      }
+    }
   }
 
   @Test
