@@ -24,6 +24,11 @@ public final class WatermarkAggregator {
     }
   }
 
+  /** Adds replicas that were fresh and had no work at their last tick. */
+  public void addQuiescentReplicas(int count) {
+    replicaCount += count;
+  }
+
   public long getWorstBacklogNanos() {
     return worstBacklogNanos;
   }

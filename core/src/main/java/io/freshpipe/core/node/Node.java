@@ -21,6 +21,7 @@ import io.freshpipe.core.indexnode.FeedService;
 import io.freshpipe.core.indexnode.IndexCopy;
 import io.freshpipe.core.indexnode.IndexService;
 import io.freshpipe.core.raft.FrameStamp;
+import io.freshpipe.core.raft.Heartbeat;
 import io.freshpipe.core.raft.RaftGroup;
 import io.freshpipe.core.raft.RaftMessage;
 import io.freshpipe.core.raft.RaftMessageCodec;
@@ -342,7 +343,10 @@ public final class Node {
             indexes.onTick(nowNanos, tick.intervalNanos(), tick.latenessNanos()),
             feeds.computeWorstDelayNanos(nowNanos));
     WatermarkAggregator survey = new WatermarkAggregator();
-    for (Replica replica : replicas) {
+    List<Replica> tickReplicas =
+        replicaSet.selectTickReplicas(tick.intervalNanos() + tick.latenessNanos());
+    survey.addQuiescentReplicas(replicas.size() - tickReplicas.size());
+    for (Replica replica : tickReplicas) {
       replica.onTick(nowNanos);
       // A new learner has no watermark yet, and serves nobody.
       if (replica.getGroup().getMembership().isVoter(context.getNodeId())) {
@@ -381,6 +385,7 @@ public final class Node {
     if (metadataGroup != null) {
       metadataGroup.onTick(nowNanos);
     }
+    context.getHeartbeats().onTick(nowNanos);
     sources.onTick(nowNanos);
     control.onTick();
     routing.onTick(nowNanos);
@@ -430,6 +435,10 @@ public final class Node {
               ErrorCode.NOT_REPLICA,
               "node " + context.getNodeId() + " has no replica of partition " + partition));
     } else {
+      if (!(request instanceof Request.Write)) {
+        replica.refreshWatermarks(context.getNowNanos());
+      }
+      replica.requestTicks();
       action.accept(replica);
     }
   }
@@ -475,6 +484,10 @@ public final class Node {
                   stamp -> feeds.onMessage(message, stamp, admission.getThrottleReason());
               case FeedMessage.Downstream message -> stamp -> indexes.onMessage(message, stamp);
             };
+        case HEARTBEAT -> {
+          Heartbeat heartbeat = Heartbeat.readFrom(reader);
+          yield stamp -> context.getHeartbeats().onHeartbeat(heartbeat, stamp);
+        }
         case BUILD -> {
           BuildStatus status = BuildStatus.readFrom(reader);
           yield stamp -> views.onBuildStatus(stamp.senderId(), status);

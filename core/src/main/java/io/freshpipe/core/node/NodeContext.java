@@ -10,11 +10,11 @@ import io.freshpipe.core.indexnode.ServingHost;
 import io.freshpipe.core.partition.IngestStatistics;
 import io.freshpipe.core.partition.ResourceLimits;
 import io.freshpipe.core.raft.CatchUpBudget;
+import io.freshpipe.core.raft.Heartbeats;
 import io.freshpipe.core.raft.RaftGroup;
 import io.freshpipe.core.raft.RaftHost;
 import io.freshpipe.core.raft.RaftMessage;
 import io.freshpipe.core.raft.RaftMessageCodec;
-import io.freshpipe.core.raft.RoundTripMonitor;
 import io.freshpipe.core.raft.SharedWal;
 import io.freshpipe.core.rowstore.RowMemory;
 import io.freshpipe.core.rowstore.RowStoreManager;
@@ -50,7 +50,7 @@ final class NodeContext implements RaftHost, ServingHost {
   private final int nodeId;
   private final NodeRuntime runtime;
   private final SharedWal wal;
-  private final RoundTripMonitor roundTrips = new RoundTripMonitor();
+  private final Heartbeats heartbeats = new Heartbeats();
   private final RecoveryMonitor recoveryMonitor = new RecoveryMonitor();
   private final CatchUpBudget catchUpBudget;
   private final NetworkFaults faults;
@@ -115,14 +115,8 @@ final class NodeContext implements RaftHost, ServingHost {
   }
 
   @Override
-  public RoundTripMonitor getRoundTrips() {
-    return roundTrips;
-  }
-
-  @Override
-  public boolean isRecovering() {
-    return recoveryMonitor.checkRecovering(
-        scheduler.getUsedNanos(WorkClass.RECOVERY), getNowNanos());
+  public Heartbeats getHeartbeats() {
+    return heartbeats;
   }
 
   @Override
@@ -140,6 +134,7 @@ final class NodeContext implements RaftHost, ServingHost {
     ByteWriter writer = network.beginMessage(peerId, PeerChannel.REPLICATION);
     writer.writeSignedVarLong(groupId);
     RaftMessageCodec.writeMessage(message, writer);
+    heartbeats.scheduleHeartbeat(peerId);
   }
 
   @Override
@@ -315,6 +310,7 @@ final class NodeContext implements RaftHost, ServingHost {
     return !stagedAppends.isEmpty()
         || !unflushedGroups.isEmpty()
         || wal.hasUnflushedWork()
+        || heartbeats.hasDueHeartbeats()
         || network.hasScheduledFrames();
   }
 
@@ -331,6 +327,12 @@ final class NodeContext implements RaftHost, ServingHost {
   int sendFrames() {
     unflushedGroups.forEach(RaftGroup::flush);
     unflushedGroups.clear();
+    long nowNanos = getNowNanos();
+    heartbeats.sendHeartbeats(
+        recoveryMonitor.checkRecovering(scheduler.getUsedNanos(WorkClass.RECOVERY), nowNanos),
+        nowNanos,
+        (heartbeat, peerId) ->
+            heartbeat.writeTo(network.beginMessage(peerId, PeerChannel.HEARTBEAT)));
     return network.sendFrames(getMetadataVersion(), metadata == null ? 0 : metadata.featureLevel());
   }
 }

@@ -90,6 +90,10 @@ final class ReadQueue implements ReadHandler {
     }
   }
 
+  public boolean hasWaitingReads() {
+    return !waitingReads.isEmpty();
+  }
+
   @Override
   public void failAll() {
     waitingReads.forEach(read -> fail(read, ErrorCode.NOT_REPLICA, "the replica has moved"));

@@ -35,6 +35,7 @@ final class Replica implements PartitionLog.Downstream {
   private @Nullable IndexBatch processed;
   private @Nullable IndexBatch committed;
   private boolean isScheduled;
+  private boolean needsTicks = true;
   private long scheduledOffset;
   private long caughtUpNanos;
 
@@ -101,6 +102,7 @@ final class Replica implements PartitionLog.Downstream {
   @Override
   public void onLogAdvanced() {
     long logOffset = log.getMark().getOffset();
+    needsTicks |= logOffset != scheduledOffset;
     liveScheduler.addCommittedRecords(Math.max(0, logOffset - scheduledOffset));
     scheduledOffset = logOffset;
     if (!isScheduled) {
@@ -184,7 +186,32 @@ final class Replica implements PartitionLog.Downstream {
         : 0;
   }
 
+  boolean needsTicks() {
+    return needsTicks;
+  }
+
+  void requestTicks() {
+    needsTicks = true;
+  }
+
+  /**
+   * Brings the latest heartbeat's proof to the log, and at once through the stages if they have no
+   * other work.
+   */
+  void refreshWatermarks(long nowNanos) {
+    boolean runsInline =
+        !isScheduled && !context.hasIndexNodes() && index.getMark().equals(log.getMark());
+    isScheduled |= runsInline;
+    getGroup().applyHeartbeats(nowNanos);
+    if (runsInline) {
+      advanceStages(nowNanos);
+      isScheduled = false;
+      reads.answerWaitingReads(nowNanos);
+    }
+  }
+
   void onTick(long nowNanos) {
+    refreshWatermarks(nowNanos);
     log.onTick(nowNanos);
     liveScheduler.getDeferredScheduler().scheduleReplica(this, nowNanos);
     if (index.getMark().equals(log.getMark())) {
@@ -193,6 +220,12 @@ final class Replica implements PartitionLog.Downstream {
       onLogAdvanced();
     }
     reads.answerWaitingReads(nowNanos);
+    // Index nodes get a watermark in every tick, since their reads cannot refresh it.
+    needsTicks =
+        isScheduled
+            || context.hasIndexNodes()
+            || reads.hasWaitingReads()
+            || !log.isQuiescent(nowNanos);
   }
 
   void runHousekeeping(long nowNanos) {
@@ -219,10 +252,12 @@ final class Replica implements PartitionLog.Downstream {
   }
 
   List<Response.StageWatermark> describeWatermarks(long nowNanos) {
+    refreshWatermarks(nowNanos);
     return stages.describeWatermarks(nowNanos);
   }
 
   NodeReport.Replica createReport(long nowNanos) {
+    refreshWatermarks(nowNanos);
     RaftGroup group = getGroup();
     String reason = findBlockedReason();
     return new NodeReport.Replica(

@@ -45,6 +45,7 @@ final class ReplicaSet {
   // Partitions that may have files but no group.
   private final Set<Integer> orphanPartitions = new TreeSet<>();
   private long nextDeletionNanos;
+  private int nextTickIndex;
   private boolean isMetadataCurrent;
 
   ReplicaSet(
@@ -57,6 +58,20 @@ final class ReplicaSet {
 
   List<Replica> getReplicas() {
     return replicas;
+  }
+
+  /** Returns the replicas that need a tick. Quiescent ones take turns, unless a frame was lost. */
+  List<Replica> selectTickReplicas(long elapsedNanos) {
+    int count = replicas.size();
+    long turnCount =
+        context.getHeartbeats().takeLossFlag()
+            ? count
+            : Math.min(count, Math.ceilDiv(count * elapsedNanos, RaftGroup.QUIESCENT_TICK_NANOS));
+    for (long turn = 0; turn < turnCount; turn++) {
+      nextTickIndex = (nextTickIndex + 1) % count;
+      replicas.get(nextTickIndex).requestTicks();
+    }
+    return replicas.stream().filter(Replica::needsTicks).toList();
   }
 
   @Nullable Replica findReplica(int partition) {

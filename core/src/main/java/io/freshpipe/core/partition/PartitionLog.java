@@ -45,8 +45,8 @@ public final class PartitionLog implements RaftListener {
   private long lastOffset;
   private long lastSourceTime;
   private long logTime;
-  // When the last published commit was sampled, and its age at the last call of onProgress.
-  private long publishedSampleNanos;
+  // Since when commits are unpublished, if any are, and that age at the last call of onProgress.
+  private long unpublishedSinceNanos = Long.MAX_VALUE;
   private long publicationLagNanos;
   private boolean isHistoryComplete;
   // Sampled by housekeeping, since every frame asks for the eligibility.
@@ -78,7 +78,7 @@ public final class PartitionLog implements RaftListener {
   public PartitionLog(PartitionHost host, GroupStorage storage, Downstream downstream) {
     this.host = host;
     this.downstream = downstream;
-    publishedSampleNanos = host.getNowNanos();
+
     group = new RaftGroup(host.getRaftHost(), storage, this);
 
     mark = SnapshotStateCodec.decodeMark(group.getSnapshot());
@@ -143,6 +143,13 @@ public final class PartitionLog implements RaftListener {
    */
   public List<RecordBatch> collectBatches(long afterOffset, long throughIndex) {
     return new BatchSnapshot(group.getEntriesThrough(throughIndex), afterOffset);
+  }
+
+  /** Returns whether, just after a tick, nothing waits for the next one. */
+  public boolean isQuiescent(long nowNanos) {
+    return unpublishedSinceNanos == Long.MAX_VALUE
+        && !writes.hasWaitingWrites()
+        && group.isQuiescent(nowNanos);
   }
 
   public void onTick(long nowNanos) {
@@ -228,8 +235,13 @@ public final class PartitionLog implements RaftListener {
             new Commit(
                 group.getCommitIndex(), group.getReadableIndex(), group.getProofNanos(), nowNanos),
             nowNanos);
-    publishedSampleNanos = commit == null ? publishedSampleNanos : commit.sampledNanos();
-    publicationLagNanos = nowNanos - publishedSampleNanos;
+    if (commit == null) {
+      unpublishedSinceNanos = Math.min(unpublishedSinceNanos, nowNanos);
+    } else {
+      unpublishedSinceNanos =
+          commit.sampledNanos() < nowNanos ? commit.sampledNanos() : Long.MAX_VALUE;
+    }
+    publicationLagNanos = Math.max(0, nowNanos - unpublishedSinceNanos);
     if (commit == null) {
       return;
     }

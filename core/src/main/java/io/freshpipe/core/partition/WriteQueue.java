@@ -254,6 +254,14 @@ final class WriteQueue {
     }
   }
 
+  boolean hasWaitingWrites() {
+    return !(catalogQueue.isEmpty()
+        && liveQueue.isEmpty()
+        && backfillQueue.isEmpty()
+        && lookups.isEmpty()
+        && stagedWrites.isEmpty());
+  }
+
   void onTick() {
     admitLiveWrites();
     admitBackfill();

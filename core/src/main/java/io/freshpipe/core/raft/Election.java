@@ -56,7 +56,11 @@ final class Election {
   }
 
   void resetTimer() {
-    timer.startElectionTimeout(roles.getStaggerCount());
+    timer.startElectionTimeout(host.getNowNanos());
+  }
+
+  void onLeaderContact(long contactNanos) {
+    timer.startElectionTimeout(contactNanos);
   }
 
   void onLeaderFound() {
@@ -85,7 +89,7 @@ final class Election {
 
   /** Starts a pre-vote if the timer has expired. The replica must not be the leader. */
   void onTick(long nowNanos) {
-    if (timer.isExpired(nowNanos) && recovery.isParticipating()) {
+    if (timer.isExpired(nowNanos, roles::getStaggerCount) && recovery.isParticipating()) {
       roles.clearRole();
       if (canCampaign()) {
         startPreVote();

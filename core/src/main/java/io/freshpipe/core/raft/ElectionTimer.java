@@ -1,6 +1,7 @@
 package io.freshpipe.core.raft;
 
 import java.util.concurrent.TimeUnit;
+import java.util.function.IntSupplier;
 
 /** The deadline of a replica's next campaign. */
 final class ElectionTimer {
@@ -11,26 +12,30 @@ final class ElectionTimer {
 
   private final RaftHost host;
   private long deadlineNanos;
+  private boolean isStaggerPending;
   private int failedElectionCount;
 
   ElectionTimer(RaftHost host) {
     this.host = host;
   }
 
-  boolean isExpired(long nowNanos) {
+  /** Staggering avoids split votes, and lets the preferred and eligible replicas win. */
+  boolean isExpired(long nowNanos, IntSupplier staggerCount) {
+    if (isStaggerPending && nowNanos >= deadlineNanos) {
+      isStaggerPending = false;
+      deadlineNanos +=
+          staggerCount.getAsInt() * STAGGER_NANOS + host.getRandom().nextLong(STAGGER_NANOS / 2);
+    }
     return nowNanos >= deadlineNanos;
   }
 
-  /** Staggering avoids split votes, and lets the preferred and fit replicas win. */
-  void startElectionTimeout(int staggerCount) {
-    deadlineNanos =
-        host.getNowNanos()
-            + ELECTION_TIMEOUT_NANOS
-            + staggerCount * STAGGER_NANOS
-            + host.getRandom().nextLong(STAGGER_NANOS / 2);
+  void startElectionTimeout(long startNanos) {
+    deadlineNanos = startNanos + ELECTION_TIMEOUT_NANOS;
+    isStaggerPending = true;
   }
 
   void startCampaignTimeout() {
+    isStaggerPending = false;
     long timeoutNanos = CAMPAIGN_TIMEOUT_NANOS << Math.min(failedElectionCount, MAX_BACKOFF_SHIFT);
     deadlineNanos = host.getNowNanos() + timeoutNanos + host.getRandom().nextLong(timeoutNanos);
   }

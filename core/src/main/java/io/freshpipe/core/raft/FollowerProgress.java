@@ -8,10 +8,9 @@ import org.jspecify.annotations.Nullable;
 final class FollowerProgress {
   private static final long RESPONSIVE_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
-  /** A cold JVM or a lossy link shows in longer gaps between replies. */
-  private static final long MAX_STABLE_GAP_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
-
   final int nodeId;
+  final HeartbeatLink.Attachment attachment;
+  private final HeartbeatLink link;
   private final long createdNanos;
   long nextIndex;
   long matchIndex;
@@ -32,6 +31,11 @@ final class FollowerProgress {
   /** The highest index that the follower has been told is committed, or durable on the leader. */
   long announcedIndex;
 
+  /**
+   * The {@code lastIndex} of the last append, which heartbeats repeat; or 0 if they repeat none.
+   */
+  long claimedIndex;
+
   boolean isHeartbeatDue = true;
 
   /** The latest reply in this term. */
@@ -39,14 +43,8 @@ final class FollowerProgress {
 
   long repliedNanos;
 
-  /**
-   * Since when the follower has replied promptly and with the same eligibility, and rebuilt no
-   * replica.
-   */
-  long stableSinceNanos;
-
-  // The last reply at which the leader's round trips were not far longer than the follower's.
-  private long comparableLinkNanos;
+  // Since when the follower has been responsive, with the same eligibility.
+  private long stableSinceNanos;
 
   /** The latest reading of the leader's clock that the follower echoed in this term. */
   long echoedNanos;
@@ -56,32 +54,24 @@ final class FollowerProgress {
   @Nullable FrameStamp unconfirmedStamp;
   long confirmedFollowerNanos;
 
-  FollowerProgress(int nodeId, long nextIndex, int probeId, long nowNanos) {
+  FollowerProgress(HeartbeatLink link, long nextIndex, int probeId, long nowNanos) {
     createdNanos = nowNanos;
-    this.nodeId = nodeId;
+    this.link = link;
+    nodeId = link.peerId;
+    attachment = link.new Attachment();
     this.nextIndex = nextIndex;
     this.windowStartIndex = nextIndex - 1;
     this.offeredIndex = nextIndex - 1;
     this.probeId = probeId;
   }
 
-  void recordReply(AppendReply newReply, FrameStamp stamp, int leaderRoundTripMillis) {
-    if (reply == null
-        || !RoundTripMonitor.exceedsLatencyRatio(
-            leaderRoundTripMillis, newReply.roundTripMillis())) {
-      comparableLinkNanos = stamp.receivedNanos();
-    }
-    boolean hasSlowerLink =
-        RoundTripMonitor.exceedsLatencyRatio(newReply.roundTripMillis(), leaderRoundTripMillis);
-    if (hasSlowerLink
-        || newReply.isNodeRecovering()
-        || getEligibility(stamp.receivedNanos()) != newReply.eligibility()
-        || stamp.receivedNanos() - repliedNanos > MAX_STABLE_GAP_NANOS) {
+  void recordReply(AppendReply newReply, FrameStamp stamp) {
+    if (getEligibility(stamp.receivedNanos()) != newReply.eligibility()) {
       stableSinceNanos = stamp.receivedNanos();
     }
     reply = newReply;
-    repliedNanos = stamp.receivedNanos();
-    echoedNanos = Math.max(echoedNanos, stamp.echoNanos());
+    attachment.attach();
+    recordContact(stamp);
     matchIndex = Math.max(matchIndex, newReply.matchIndex());
     isProbing &= matchIndex <= windowStartIndex;
     windowStartIndex = Math.max(windowStartIndex, matchIndex);
@@ -96,6 +86,15 @@ final class FollowerProgress {
     }
   }
 
+  void recordContact(FrameStamp stamp) {
+    repliedNanos = stamp.receivedNanos();
+    echoedNanos = Math.max(echoedNanos, stamp.echoNanos());
+  }
+
+  long getStableSinceNanos() {
+    return Math.max(stableSinceNanos, link.getStableSinceNanos());
+  }
+
   void restartAfter(long index) {
     nextIndex = index + 1;
     windowStartIndex = index;
@@ -103,9 +102,8 @@ final class FollowerProgress {
     isProbing = true;
   }
 
-  /** The two nodes' windows are not aligned, so only a difference that outlasts one counts. */
   boolean hasFasterLink() {
-    return repliedNanos - comparableLinkNanos > RoundTripMonitor.WINDOW_NANOS;
+    return link.isPeerFaster();
   }
 
   long getUnresponsiveNanos(long nowNanos) {

@@ -2,11 +2,13 @@ package io.freshpipe.core.raft;
 
 import io.freshpipe.core.raft.RaftMessage.Append;
 import io.freshpipe.core.raft.RaftMessage.AppendReply;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Replication from one leader in one term: storing its entries, and replying. */
 final class FollowerState {
   private final int leaderId;
+  private final HeartbeatLink.Attachment attachment;
   private final GroupStorage storage;
   private final RaftLog log;
   private final RaftListener listener;
@@ -15,14 +17,16 @@ final class FollowerState {
   private long rejectedAfterIndex = RaftMessage.NOT_REJECTED;
   private long leaderDurableIndex;
   private int probeId;
-  private long repliedMatchIndex;
-  private long repliedCommitIndex;
+  private long claimedIndex;
+  private @Nullable AppendReply lastReply;
+  private boolean hasRepliedSinceTick;
   private boolean isReplyDue;
   private boolean isProofDue;
   private long contactNanos;
 
-  FollowerState(int leaderId, GroupStorage storage, RaftListener listener) {
-    this.leaderId = leaderId;
+  FollowerState(HeartbeatLink link, GroupStorage storage, RaftListener listener) {
+    leaderId = link.peerId;
+    attachment = link.new Attachment();
     this.storage = storage;
     this.log = storage.getLog();
     this.listener = listener;
@@ -44,6 +48,34 @@ final class FollowerState {
     contactNanos = nowNanos;
   }
 
+  HeartbeatLink.Attachment getAttachment() {
+    return attachment;
+  }
+
+  /** Returns the {@code lastIndex} of the leader's last append. */
+  long getClaimedIndex() {
+    return claimedIndex;
+  }
+
+  /** Makes a reply due if the replica's status has changed, and returns whether one is due. */
+  boolean checkStatus(Supplier<LeaderEligibility> eligibility) {
+    AppendReply reply = lastReply;
+    isReplyDue |=
+        !hasRepliedSinceTick
+            && reply != null
+            && (reply.eligibility() != eligibility.get()
+                || reply.archivedOffset() != listener.getArchivedOffset()
+                || reply.acceptsWrites() != listener.acceptsWrites()
+                || reply.acceptsBackfill() != listener.acceptsBackfill());
+    hasRepliedSinceTick = false;
+    return isReplyDue;
+  }
+
+  /** Returns whether the leader may be waiting for this replica's status to change. */
+  boolean isThrottlingLeader() {
+    return lastReply == null || !lastReply.acceptsWrites() || !lastReply.acceptsBackfill();
+  }
+
   /** Asks the leader to echo a new clock reading at once. */
   void requestProof() {
     isProofDue = true;
@@ -52,6 +84,12 @@ final class FollowerState {
   void storeEntries(Append append, long commitIndex) {
     if (append.lastIndex() < commitIndex) {
       throw createDivergenceError("ends at index " + append.lastIndex(), commitIndex);
+    }
+    claimedIndex = append.lastIndex();
+    if (append.echoNanos() == RaftMessage.FRAME_ECHO) {
+      attachment.attach();
+    } else {
+      attachment.detach();
     }
     probeId = append.probeId();
     leaderDurableIndex = append.durableIndex();
@@ -90,12 +128,13 @@ final class FollowerState {
   }
 
   /** Returns the reply to send now, or null if the leader already knows everything. */
-  @Nullable AppendReply takeReply(long commitIndex, LeaderEligibility eligibility, RaftHost host) {
+  @Nullable AppendReply takeReply(long commitIndex, Supplier<LeaderEligibility> eligibility) {
     long matchIndex = Math.min(verifiedIndex, storage.getDurableIndex());
     if (!isReplyDue
         && !isProofDue
-        && matchIndex == repliedMatchIndex
-        && commitIndex == repliedCommitIndex) {
+        && lastReply != null
+        && matchIndex == lastReply.matchIndex()
+        && commitIndex == lastReply.commitIndex()) {
       return null;
     }
     AppendReply reply =
@@ -106,14 +145,12 @@ final class FollowerState {
             rejectedAfterIndex,
             probeId,
             listener.getArchivedOffset(),
-            eligibility,
-            host.getRoundTrips().getMinMillis(),
-            host.isRecovering(),
+            eligibility.get(),
             listener.acceptsWrites(),
             listener.acceptsBackfill(),
             isProofDue);
-    repliedMatchIndex = matchIndex;
-    repliedCommitIndex = commitIndex;
+    lastReply = reply;
+    hasRepliedSinceTick = true;
     rejectedAfterIndex = RaftMessage.NOT_REJECTED;
     isReplyDue = false;
     isProofDue = false;

@@ -25,6 +25,7 @@ final class Leadership {
   private final List<FollowerProgress> followers = new ArrayList<>();
   private final ArrayDeque<AppendTime> unconfirmedAppends = new ArrayDeque<>();
   private long lastConfirmedIndex;
+  private long previousTickIndex;
   private Membership membership = Membership.UNKNOWN;
 
   private record AppendTime(long index, long nanos) {}
@@ -67,10 +68,18 @@ final class Leadership {
     membership = log.getMembership();
     List<Integer> members =
         Stream.concat(membership.getMembers().stream(), targetIds.stream()).toList();
+    followers.stream()
+        .filter(follower -> !members.contains(follower.nodeId))
+        .forEach(this::withdrawClaim);
     followers.removeIf(follower -> !members.contains(follower.nodeId));
     for (int member : members) {
       if (member != host.getNodeId() && findFollower(member) == null) {
-        followers.add(new FollowerProgress(member, log.getLastIndex() + 1, 0, host.getNowNanos()));
+        followers.add(
+            new FollowerProgress(
+                host.getHeartbeats().getLink(member),
+                log.getLastIndex() + 1,
+                0,
+                host.getNowNanos()));
       }
     }
   }
@@ -81,7 +90,10 @@ final class Leadership {
         follower ->
             follower.nodeId == nodeId
                 ? new FollowerProgress(
-                    nodeId, log.getLastIndex() + 1, follower.probeId + 1, host.getNowNanos())
+                    host.getHeartbeats().getLink(nodeId),
+                    log.getLastIndex() + 1,
+                    follower.probeId + 1,
+                    host.getNowNanos())
                 : follower);
   }
 
@@ -174,6 +186,46 @@ final class Leadership {
         .orElseThrow();
   }
 
+  /** Takes the followers' new echoes from their links, and returns whether there is one. */
+  boolean pollHeartbeats(long nowNanos) {
+    boolean hasEcho = false;
+    for (FollowerProgress follower : followers) {
+      FrameStamp stamp = follower.attachment.pollStamp(nowNanos);
+      if (stamp != null) {
+        follower.recordContact(stamp);
+        hasEcho = true;
+      }
+    }
+    return hasEcho;
+  }
+
+  /**
+   * Makes an append due for each follower that needs more than its link's heartbeat. Returns
+   * whether one is due.
+   */
+  boolean requestMissingReplies() {
+    boolean isAnyDue = false;
+    for (FollowerProgress follower : followers) {
+      follower.isHeartbeatDue |=
+          !follower.attachment.isAttached()
+              || follower.matchIndex < previousTickIndex
+              || !formsMajorityWith(follower);
+      isAnyDue |= follower.isHeartbeatDue;
+    }
+    previousTickIndex = log.getLastIndex();
+    return isAnyDue;
+  }
+
+  /** Keeps later heartbeats from repeating this leadership's claims. */
+  void withdrawClaims() {
+    followers.forEach(this::withdrawClaim);
+  }
+
+  private void withdrawClaim(FollowerProgress follower) {
+    follower.claimedIndex = 0;
+    sendMessage(follower, new RaftMessage.Detach());
+  }
+
   void requestHeartbeats() {
     for (FollowerProgress follower : followers) {
       follower.isHeartbeatDue = true;
@@ -186,6 +238,9 @@ final class Leadership {
       if (follower.nextIndex <= log.getSnapshot().index()) {
         // An offer that the follower turns down is repeated with each heartbeat, not at once.
         if (!follower.isHeartbeatDue) {
+          if (follower.claimedIndex != 0 && follower.claimedIndex < log.getLastIndex()) {
+            withdrawClaim(follower);
+          }
           continue;
         }
         sendMessage(
@@ -199,6 +254,7 @@ final class Leadership {
       List<LogEntry> entries = selectEntries(follower, commitIndex);
       if (follower.isHeartbeatDue
           || !entries.isEmpty()
+          || follower.claimedIndex < log.getLastIndex()
           || follower.announcedIndex < Math.max(commitIndex, getPairDurableIndex(follower))) {
         sendAppend(follower, entries, commitIndex);
       }
@@ -274,6 +330,7 @@ final class Leadership {
             follower.probeId,
             follower.isHeartbeatDue));
     follower.nextIndex += entries.size();
+    follower.claimedIndex = log.getLastIndex();
     follower.announcedIndex = Math.max(commitIndex, getPairDurableIndex(follower));
     follower.isHeartbeatDue = false;
   }

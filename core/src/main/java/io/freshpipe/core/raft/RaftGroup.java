@@ -33,6 +33,10 @@ public final class RaftGroup {
 
   private static final Logger LOGGER = LoggerFactory.getLogger(RaftGroup.class);
   private static final long MILLISECOND = 1_000_000;
+
+  /** The longest interval between the ticks of a group that {@link #isQuiescent}. */
+  public static final long QUIESCENT_TICK_NANOS = 50 * MILLISECOND;
+
   private static final long LEADER_LEASE_NANOS = 250 * MILLISECOND;
   private static final long CHECK_QUORUM_NANOS = 500 * MILLISECOND;
   private static final long RECONFIGURATION_INTERVAL_NANOS = 50 * MILLISECOND;
@@ -287,7 +291,7 @@ public final class RaftGroup {
 
   public void onMessage(RaftMessage message, FrameStamp stamp) {
     int peerId = stamp.senderId();
-    host.getRoundTrips().addSample(stamp);
+
     if (!recovery.isParticipating()
         && !(message instanceof ReportRequest || message instanceof Report)) {
       return;
@@ -296,7 +300,11 @@ public final class RaftGroup {
       case Append append -> onAppend(append, stamp);
       case AppendReply reply -> onAppendReply(reply, stamp);
       case InstallSnapshot install -> onInstallSnapshot(install, stamp);
-      case VoteRequest request -> election.onVoteRequest(request, stamp);
+      case RaftMessage.Detach _ -> onDetach(peerId);
+      case VoteRequest request -> {
+        applyHeartbeats(stamp.receivedNanos());
+        election.onVoteRequest(request, stamp);
+      }
       case VoteReply reply -> election.onVoteReply(reply, peerId);
       case TimeoutNow timeout -> election.onTimeoutNow(timeout.term());
       case ReportRequest request -> {
@@ -314,8 +322,46 @@ public final class RaftGroup {
     }
   }
 
-  /** Runs the timers, and sends heartbeats. */
+  /**
+   * Advances the proof instant and the contact times to the latest heartbeats of the group's links.
+   */
+  public void applyHeartbeats(long nowNanos) {
+    if (leadership != null && leadership.pollHeartbeats(nowNanos)) {
+      addLeaderClaim(leadership);
+      advanceReadableIndex(readableIndex);
+    } else if (followership != null) {
+      FrameStamp stamp = followership.getAttachment().pollStamp(nowNanos);
+      if (stamp != null) {
+        followership.recordContact(stamp.receivedNanos());
+        election.onLeaderContact(stamp.receivedNanos());
+        proofs.addClaim(stamp.echoNanos(), followership.getClaimedIndex());
+        advanceReadableIndex(readableIndex);
+      }
+    }
+  }
+
+  /**
+   * Returns whether, just after a tick, heartbeats alone maintain the group and no timer is near.
+   */
+  public boolean isQuiescent(long nowNanos) {
+    if (isFlushScheduled || readableIndex < log.getLastIndex() || !recovery.isComplete()) {
+      return false;
+    }
+    if (leadership != null) {
+      return !transfer.isActive()
+          && nowNanos - leadership.computeQuorumContactNanos() < QUIESCENT_TICK_NANOS;
+    }
+    return followership != null
+        && !followership.isThrottlingLeader()
+        && nowNanos - followership.getContactNanos() < QUIESCENT_TICK_NANOS;
+  }
+
+  /** Runs the timers, and sends the messages that heartbeats cannot replace. */
   public void onTick(long nowNanos) {
+    applyHeartbeats(nowNanos);
+    if (followership != null && followership.checkStatus(this::getEligibility)) {
+      scheduleFlush();
+    }
     storage.storeCommitIndex(commitIndex);
     lastLeaderNanos = leadership != null || followership != null ? nowNanos : lastLeaderNanos;
     recovery.onTick(hostPeerIds, followership != null, nowNanos);
@@ -343,11 +389,7 @@ public final class RaftGroup {
     if (leadership != null) {
       leadership.sendAppends(commitIndex);
     } else if (followership != null) {
-      AppendReply reply =
-          followership.takeReply(
-              commitIndex,
-              recovery.isComplete() ? listener.getEligibility() : LeaderEligibility.STALLED,
-              host);
+      AppendReply reply = followership.takeReply(commitIndex, this::getEligibility);
       if (reply != null) {
         sendMessage(followership.getLeaderId(), reply);
       }
@@ -410,6 +452,11 @@ public final class RaftGroup {
 
   private void clearRole() {
     boolean wasLeader = leadership != null;
+    if (leadership != null) {
+      leadership.withdrawClaims();
+    } else if (followership != null) {
+      sendMessage(followership.getLeaderId(), new RaftMessage.Detach());
+    }
     followership = null;
     election.cancelCampaign();
     leadership = null;
@@ -438,10 +485,11 @@ public final class RaftGroup {
     if (followership == null) {
       clearRole();
       election.onLeaderFound();
-      followership = new FollowerState(stamp.senderId(), storage, listener);
+      followership =
+          new FollowerState(host.getHeartbeats().getLink(stamp.senderId()), storage, listener);
     }
     followership.recordContact(stamp.receivedNanos());
-    election.resetTimer();
+    election.onLeaderContact(stamp.receivedNanos());
     scheduleFlush();
     return followership;
   }
@@ -509,13 +557,17 @@ public final class RaftGroup {
     if (leader == null || follower == null) {
       return;
     }
-    follower.recordReply(reply, stamp, host.getRoundTrips().getMinMillis());
-    long confirmedNanos = leader.computeConfirmedNanos();
-    proofs.addClaim(confirmedNanos, leader.findLastIndexBefore(confirmedNanos));
+    follower.recordReply(reply, stamp);
+    addLeaderClaim(leader);
     if (follower.isHeartbeatDue || follower.nextIndex <= log.getLastIndex()) {
       scheduleFlush();
     }
     advanceLeaderCommit(leader);
+  }
+
+  private void addLeaderClaim(Leadership leader) {
+    long confirmedNanos = leader.computeConfirmedNanos();
+    proofs.addClaim(confirmedNanos, leader.findLastIndexBefore(confirmedNanos));
   }
 
   private void onEntriesDurable() {
@@ -545,8 +597,9 @@ public final class RaftGroup {
       election.resetTimer();
       return;
     }
-    leader.requestHeartbeats();
-    scheduleFlush();
+    if (leader.requestMissingReplies()) {
+      scheduleFlush();
+    }
     transfer.cancelIfExpired(nowNanos);
     if (transfer.isActive()
         || nowNanos < reconfigurationDeadlineNanos
@@ -573,6 +626,19 @@ public final class RaftGroup {
   }
 
   // Shared
+
+  private void onDetach(int peerId) {
+    FollowerProgress follower = leadership == null ? null : leadership.findFollower(peerId);
+    if (follower != null) {
+      follower.attachment.detach();
+    } else if (followership != null && followership.getLeaderId() == peerId) {
+      followership.getAttachment().detach();
+    }
+  }
+
+  private LeaderEligibility getEligibility() {
+    return recovery.isComplete() ? listener.getEligibility() : LeaderEligibility.STALLED;
+  }
 
   private void advanceReadableIndex(long index) {
     readableIndex = Math.max(readableIndex, index);

@@ -14,12 +14,9 @@ public interface RaftHost {
 
   CatchUpBudget getCatchUpBudget();
 
-  RoundTripMonitor getRoundTrips();
+  Heartbeats getHeartbeats();
 
-  /** Returns whether workers are rebuilding replicas, which leaves little CPU for leading. */
-  boolean isRecovering();
-
-  /** Adds a message to the next frame for a peer. */
+  /** Adds a message to the next frame for a peer, which must end with a {@link Heartbeat}. */
   void sendMessage(int peerId, int groupId, RaftMessage message);
 
   /** Returns false while the connection or the next frame for a peer is full. */

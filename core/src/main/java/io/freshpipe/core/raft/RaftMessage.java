@@ -40,7 +40,6 @@ public sealed interface RaftMessage {
    * @param rejectedAfterIndex the index after which the leader should resend, or {@link
    *     #NOT_REJECTED}
    * @param archivedOffset the offset up to which the follower has all history sealed
-   * @param roundTripMillis the shortest recent round trip of the follower's node to any peer
    */
   record AppendReply(
       long term,
@@ -50,8 +49,6 @@ public sealed interface RaftMessage {
       int probeId,
       long archivedOffset,
       LeaderEligibility eligibility,
-      int roundTripMillis,
-      boolean isNodeRecovering,
       boolean acceptsWrites,
       boolean acceptsBackfill,
       boolean requestsProof)
@@ -75,6 +72,9 @@ public sealed interface RaftMessage {
 
   /** The answer to a {@link VoteRequest}: a grant has the request's term, a denial the voter's. */
   record VoteReply(long term, boolean preVote, boolean granted) implements RaftMessage {}
+
+  /** Withdraws the sender's last append or reply, which a {@link Heartbeat} would repeat. */
+  record Detach() implements RaftMessage {}
 
   /** Tells a caught-up follower to take over the leadership. */
   record TimeoutNow(long term) implements RaftMessage {}

@@ -22,12 +22,14 @@ public final class RaftMessageCodec {
   private static final int TIMEOUT_NOW = 6;
   private static final int REPORT_REQUEST = 7;
   private static final int REPORT = 8;
+  private static final int DETACH = 9;
   private static final LeaderEligibility[] ELIGIBILITY_LEVELS = LeaderEligibility.values();
 
   private RaftMessageCodec() {}
 
   public static void writeMessage(RaftMessage message, ByteWriter writer) {
     switch (message) {
+      case RaftMessage.Detach _ -> writer.writeByte(DETACH);
       case Append append -> writeAppend(append, writer);
       case AppendReply reply -> writeAppendReply(reply, writer);
       case InstallSnapshot install -> {
@@ -91,8 +93,6 @@ public final class RaftMessageCodec {
               reader.readVarInt(),
               reader.readVarLong(),
               reader.readCode(ELIGIBILITY_LEVELS),
-              reader.readVarInt(),
-              reader.readBoolean(),
               reader.readBoolean(),
               reader.readBoolean(),
               reader.readBoolean());
@@ -107,6 +107,7 @@ public final class RaftMessageCodec {
               reader.readBoolean());
       case VOTE_REPLY ->
           new VoteReply(reader.readVarLong(), reader.readBoolean(), reader.readBoolean());
+      case DETACH -> new RaftMessage.Detach();
       case TIMEOUT_NOW -> new TimeoutNow(reader.readVarLong());
       case REPORT_REQUEST -> new ReportRequest(reader.readLong());
       case REPORT ->
@@ -142,8 +143,7 @@ public final class RaftMessageCodec {
     writer.writeVarLong(reply.probeId());
     writer.writeVarLong(reply.archivedOffset());
     writer.writeCode(reply.eligibility());
-    writer.writeVarLong(reply.roundTripMillis());
-    writer.writeBoolean(reply.isNodeRecovering());
+
     writer.writeBoolean(reply.acceptsWrites());
     writer.writeBoolean(reply.acceptsBackfill());
     writer.writeBoolean(reply.requestsProof());

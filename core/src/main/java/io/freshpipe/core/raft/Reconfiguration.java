@@ -144,7 +144,7 @@ record Reconfiguration(List<Integer> voters, long epoch) {
       LeaderEligibility eligibility = follower.getEligibility(nowNanos);
       boolean isPreferred =
           getRank(follower.nodeId) < getRank(leaderId)
-              && nowNanos - follower.stableSinceNanos > PREFERRED_LEADER_STABLE_NANOS;
+              && nowNanos - follower.getStableSinceNanos() > PREFERRED_LEADER_STABLE_NANOS;
       boolean winsTie =
           eligibility == leaderEligibility
               && eligibility != LeaderEligibility.STALLED

@@ -6,7 +6,7 @@ import java.util.concurrent.TimeUnit;
  * A node's shortest recent round trip to any peer. If it is long, while a follower's is short, the
  * delay is on this node's own link, and the follower would lead better.
  */
-public final class RoundTripMonitor {
+final class RoundTripMonitor {
   static final long WINDOW_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
   private static final long SLOW_MILLIS = 40;
   private static final long SLOW_RATIO = 3;

@@ -13,7 +13,9 @@ public enum PeerChannel implements CodedEnum {
   /** A {@code FeedMessage}, between a replica and an index node. */
   FEED(3),
   /** A {@code BuildStatus}, between the replicas of a partition. */
-  BUILD(4);
+  BUILD(4),
+  /** A {@code Heartbeat} for all Raft groups. */
+  HEARTBEAT(5);
 
   private final int code;
 

@@ -6,12 +6,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.freshpipe.core.raft.CatchUpBudget;
 import io.freshpipe.core.raft.FrameStamp;
 import io.freshpipe.core.raft.GroupStorage;
+import io.freshpipe.core.raft.Heartbeat;
+import io.freshpipe.core.raft.Heartbeats;
 import io.freshpipe.core.raft.LogSnapshot;
 import io.freshpipe.core.raft.RaftGroup;
 import io.freshpipe.core.raft.RaftHost;
 import io.freshpipe.core.raft.RaftListener;
 import io.freshpipe.core.raft.RaftMessage;
-import io.freshpipe.core.raft.RoundTripMonitor;
 import io.freshpipe.core.raft.SharedWal;
 import io.freshpipe.core.runtime.ManualTaskExecutor;
 import io.freshpipe.core.runtime.MemoryFileStore;
@@ -29,6 +30,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Queue;
 import java.util.Set;
 import java.util.TreeMap;
@@ -62,7 +64,8 @@ final class TestNode implements ControlHost, RaftHost, NodeClock, PeerTransport,
   long freeDiskBytes = 1L << 30;
 
   private final TestCluster cluster;
-  private final RoundTripMonitor roundTrips = new RoundTripMonitor();
+  private final Heartbeats heartbeats = new Heartbeats();
+  private final Map<Integer, List<RaftMessage>> unsentMessages = new HashMap<>();
   private final CatchUpBudget catchUpBudget = new CatchUpBudget(0);
   private final SharedWal wal;
   private final ManualTaskExecutor executor = new ManualTaskExecutor();
@@ -142,6 +145,7 @@ final class TestNode implements ControlHost, RaftHost, NodeClock, PeerTransport,
       if (group != null) {
         group.onTick(getNowNanos());
       }
+      heartbeats.onTick(getNowNanos());
       control.onTick();
     }
     executor.runUntilIdle();
@@ -149,6 +153,7 @@ final class TestNode implements ControlHost, RaftHost, NodeClock, PeerTransport,
       callbacks.remove().run();
     }
     wal.flush();
+    heartbeats.sendHeartbeats(false, getNowNanos(), this::sendRaftFrame);
   }
 
   @Override
@@ -280,13 +285,8 @@ final class TestNode implements ControlHost, RaftHost, NodeClock, PeerTransport,
   }
 
   @Override
-  public RoundTripMonitor getRoundTrips() {
-    return roundTrips;
-  }
-
-  @Override
-  public boolean isRecovering() {
-    return false;
+  public Heartbeats getHeartbeats() {
+    return heartbeats;
   }
 
   @Override
@@ -301,6 +301,13 @@ final class TestNode implements ControlHost, RaftHost, NodeClock, PeerTransport,
 
   @Override
   public void sendMessage(int peerId, int groupId, RaftMessage message) {
+    unsentMessages.computeIfAbsent(peerId, _ -> new ArrayList<>()).add(message);
+    heartbeats.scheduleHeartbeat(peerId);
+  }
+
+  private void sendRaftFrame(Heartbeat heartbeat, int peerId) {
+    List<RaftMessage> messages =
+        Objects.requireNonNullElse(unsentMessages.remove(peerId), List.of());
     long sentNanos = getNowNanos();
     long sentVersion = version;
     cluster.sendFrame(
@@ -308,10 +315,11 @@ final class TestNode implements ControlHost, RaftHost, NodeClock, PeerTransport,
         peerId,
         recipient -> {
           recipient.control.onPeerVersion(info.id(), sentVersion);
+          FrameStamp stamp = new FrameStamp(info.id(), sentNanos, sentNanos, getNowNanos());
           if (recipient.group != null) {
-            recipient.group.onMessage(
-                message, new FrameStamp(info.id(), sentNanos, sentNanos, getNowNanos()));
+            messages.forEach(message -> recipient.group.onMessage(message, stamp));
           }
+          recipient.heartbeats.onHeartbeat(heartbeat, stamp);
         });
   }
 

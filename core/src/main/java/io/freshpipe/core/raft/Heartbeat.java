@@ -1,0 +1,39 @@
+package io.freshpipe.core.raft;
+
+import io.freshpipe.protocol.ByteReader;
+import io.freshpipe.protocol.ByteWriter;
+
+/**
+ * Ends every frame that has Raft messages, and is also sent in each tick. For every group that the
+ * two nodes share, it repeats the sender's last append or reply as of this frame. See
+ * journal/shared-heartbeat.md.
+ *
+ * @param sequence consecutive, so that a gap reveals a lost frame
+ * @param gapCount how many gaps the sender has seen in the receiver's sequence
+ * @param roundTripMillis the sender's shortest recent round trip to any peer
+ * @param isRecovering whether the sender is rebuilding replicas, which leaves little CPU for
+ *     leading
+ */
+public record Heartbeat(
+    long sequence,
+    long gapCount,
+    int roundTripMillis,
+    boolean isRecovering,
+    boolean requestsAnswer) {
+  public void writeTo(ByteWriter writer) {
+    writer.writeVarLong(sequence);
+    writer.writeVarLong(gapCount);
+    writer.writeVarLong(roundTripMillis);
+    writer.writeBoolean(isRecovering);
+    writer.writeBoolean(requestsAnswer);
+  }
+
+  public static Heartbeat readFrom(ByteReader reader) {
+    return new Heartbeat(
+        reader.readVarLong(),
+        reader.readVarLong(),
+        reader.readVarInt(),
+        reader.readBoolean(),
+        reader.readBoolean());
+  }
+}

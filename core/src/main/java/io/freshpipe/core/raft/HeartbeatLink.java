@@ -1,0 +1,114 @@
+package io.freshpipe.core.raft;
+
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** The {@link Heartbeat}s between this node and one peer. */
+final class HeartbeatLink {
+  /** A cold JVM or a lossy link shows in longer gaps between heartbeats. */
+  private static final long MAX_STABLE_GAP_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
+  /** Only an immediate answer measures the round trip. */
+  private static final long ANSWER_INTERVAL_NANOS = RoundTripMonitor.WINDOW_NANOS / 3;
+
+  final int peerId;
+  boolean isDue;
+  long lastUsedNanos;
+
+  private long sentCount;
+  private long answerDeadlineNanos;
+  private long gapCount;
+  private Heartbeat received = new Heartbeat(0, 0, 0, false, false);
+  private FrameStamp stamp;
+  private long receivedCount;
+  // The first heartbeat since which no frame is known to be lost, in either direction.
+  private long firstLosslessCount;
+  private long stableSinceNanos;
+  // The last heartbeat at which this node's round trips were not far longer than the peer's.
+  private long comparableLinkNanos;
+
+  /**
+   * One group's use of the link. While it is attached, heartbeats repeat the group's last message.
+   */
+  final class Attachment {
+    private static final long DETACHED = -1;
+
+    private long attachedCount = DETACHED;
+    private long polledCount;
+
+    /** Must be called for a message in the current frame, whose heartbeat is still to come. */
+    void attach() {
+      attachedCount = receivedCount + 1;
+      polledCount = attachedCount;
+    }
+
+    void detach() {
+      attachedCount = DETACHED;
+    }
+
+    boolean isAttached() {
+      return attachedCount >= firstLosslessCount;
+    }
+
+    /**
+     * Keeps the link's heartbeats running, and returns the stamp of the latest if it is new and
+     * applies.
+     */
+    @Nullable FrameStamp pollStamp(long nowNanos) {
+      lastUsedNanos = nowNanos;
+      if (!isAttached() || polledCount >= receivedCount) {
+        return null;
+      }
+      polledCount = receivedCount;
+      return stamp;
+    }
+  }
+
+  HeartbeatLink(int peerId) {
+    this.peerId = peerId;
+    stamp = new FrameStamp(peerId, 0, 0, 0);
+  }
+
+  Heartbeat createHeartbeat(int roundTripMillis, boolean isRecovering, long nowNanos) {
+    boolean requestsAnswer =
+        nowNanos >= answerDeadlineNanos && nowNanos - lastUsedNanos < Heartbeats.UNUSED_LINK_NANOS;
+    answerDeadlineNanos = requestsAnswer ? nowNanos + ANSWER_INTERVAL_NANOS : answerDeadlineNanos;
+    return new Heartbeat(++sentCount, gapCount, roundTripMillis, isRecovering, requestsAnswer);
+  }
+
+  /**
+   * Returns whether a frame was lost, which detaches every group that has no message in this one.
+   */
+  boolean receiveHeartbeat(Heartbeat heartbeat, FrameStamp newStamp, int ownRoundTripMillis) {
+    boolean hasGap = heartbeat.sequence() != received.sequence() + 1;
+    boolean hasLoss = hasGap || heartbeat.gapCount() != received.gapCount();
+    gapCount += hasGap ? 1 : 0;
+    receivedCount++;
+    firstLosslessCount = hasLoss ? receivedCount : firstLosslessCount;
+
+    long nowNanos = newStamp.receivedNanos();
+    long gapNanos = nowNanos - stamp.receivedNanos();
+    if (gapNanos > Heartbeats.UNUSED_LINK_NANOS
+        || !RoundTripMonitor.exceedsLatencyRatio(ownRoundTripMillis, heartbeat.roundTripMillis())) {
+      comparableLinkNanos = nowNanos;
+    }
+    if (gapNanos > MAX_STABLE_GAP_NANOS
+        || heartbeat.isRecovering()
+        || RoundTripMonitor.exceedsLatencyRatio(heartbeat.roundTripMillis(), ownRoundTripMillis)) {
+      stableSinceNanos = nowNanos;
+    }
+    received = heartbeat;
+    stamp = newStamp;
+    return hasLoss;
+  }
+
+  /** Returns since when the peer has sent heartbeats promptly, and rebuilt no replica. */
+  long getStableSinceNanos() {
+    return stableSinceNanos;
+  }
+
+  /** The two nodes' windows are not aligned, so only a difference that outlasts one counts. */
+  boolean isPeerFaster() {
+    return stamp.receivedNanos() - comparableLinkNanos > RoundTripMonitor.WINDOW_NANOS;
+  }
+}

@@ -1,0 +1,79 @@
+package io.freshpipe.core.raft;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import java.util.function.ObjIntConsumer;
+
+/**
+ * A node's {@link Heartbeat}s: one for each peer, whatever the number of groups that they share.
+ */
+public final class Heartbeats {
+  /** A link that no group has polled for this long sends no more heartbeats. */
+  static final long UNUSED_LINK_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  private final Map<Integer, HeartbeatLink> links = new HashMap<>();
+  private final List<HeartbeatLink> dueLinks = new ArrayList<>();
+  private final RoundTripMonitor roundTrips = new RoundTripMonitor();
+  private boolean hasLoss;
+
+  /** Must be called for every Raft message to {@code peerId}. */
+  public void scheduleHeartbeat(int peerId) {
+    HeartbeatLink link = getLink(peerId);
+    if (!link.isDue) {
+      link.isDue = true;
+      dueLinks.add(link);
+    }
+  }
+
+  public void onTick(long nowNanos) {
+    for (HeartbeatLink link : links.values()) {
+      if (nowNanos - link.lastUsedNanos < UNUSED_LINK_NANOS) {
+        scheduleHeartbeat(link.peerId);
+      }
+    }
+  }
+
+  public boolean hasDueHeartbeats() {
+    return !dueLinks.isEmpty();
+  }
+
+  /**
+   * Returns whether a frame was lost since the previous call, so that groups must repeat their
+   * messages.
+   */
+  public boolean takeLossFlag() {
+    boolean hadLoss = hasLoss;
+    hasLoss = false;
+    return hadLoss;
+  }
+
+  /**
+   * Passes each due heartbeat and its peer's id to {@code sender}. All groups must have been
+   * flushed.
+   */
+  public void sendHeartbeats(
+      boolean isRecovering, long nowNanos, ObjIntConsumer<Heartbeat> sender) {
+    for (HeartbeatLink link : dueLinks) {
+      link.isDue = false;
+      sender.accept(
+          link.createHeartbeat(roundTrips.getMinMillis(), isRecovering, nowNanos), link.peerId);
+    }
+    dueLinks.clear();
+  }
+
+  public void onHeartbeat(Heartbeat heartbeat, FrameStamp stamp) {
+    roundTrips.addSample(stamp);
+    hasLoss |=
+        getLink(stamp.senderId()).receiveHeartbeat(heartbeat, stamp, roundTrips.getMinMillis());
+    if (heartbeat.requestsAnswer()) {
+      scheduleHeartbeat(stamp.senderId());
+    }
+  }
+
+  HeartbeatLink getLink(int peerId) {
+    return links.computeIfAbsent(peerId, HeartbeatLink::new);
+  }
+}
