@@ -52,5 +52,5 @@ sender's level, and a node drops frames of a level that it does not support.
 The drill makes ten restarts between two builds, at 9,000 events and 1,800 decisions a second. On a machine with 32 cores
 and a load average of 51 to 86, it had no violation and no refused write, and the longest gap between acknowledgments was
 416 ms. But 1,607 of 432,125 decisions were late, so it **failed** its check that every decision is fresh. None was stale
-or refused. Late ones were as frequent after the last restart (6.5 a second) as during the restarts (6.7), so the run cannot
-tell the upgrade's effect from the machine's.
+or refused. They came in about ten bursts. None was at a node's exit, most were while one was down or had just started,
+and one, of 214, was 22 s after the last restart. So the run cannot tell the upgrade's effect from the machine's.
