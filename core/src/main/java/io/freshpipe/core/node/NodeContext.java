@@ -16,6 +16,7 @@ import io.freshpipe.core.raft.RaftHost;
 import io.freshpipe.core.raft.RaftMessage;
 import io.freshpipe.core.raft.RaftMessageCodec;
 import io.freshpipe.core.raft.SharedWal;
+import io.freshpipe.core.raft.TransferReason;
 import io.freshpipe.core.rowstore.RowMemory;
 import io.freshpipe.core.rowstore.RowStoreManager;
 import io.freshpipe.core.runtime.NodeRuntime;
@@ -34,7 +35,9 @@ import io.freshpipe.protocol.message.Request;
 import io.freshpipe.protocol.message.Response;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.EnumMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.TimeUnit;
 import java.util.random.RandomGenerator;
@@ -63,6 +66,7 @@ final class NodeContext implements RaftHost, ServingHost {
   private final IngestStatistics ingestStatistics = new IngestStatistics();
   private final PeerMetadataVersions peerVersions = new PeerMetadataVersions();
   private final RowStoreManager rowStores;
+  private final Map<TransferReason, Long> transferCounts = new EnumMap<>(TransferReason.class);
   private final ByteWriter scratchBuffer = new ByteWriter();
   private final AnswerComposers composers = new AnswerComposers();
   private final List<RaftGroup> unflushedGroups = new ArrayList<>();
@@ -222,8 +226,20 @@ final class NodeContext implements RaftHost, ServingHost {
   }
 
   @Override
-  public boolean isIneligibleToLead() {
-    return isShuttingDown || isDiskStalled;
+  public @Nullable TransferReason findImpairment() {
+    if (isShuttingDown) {
+      return TransferReason.SHUTDOWN;
+    }
+    return isDiskStalled ? TransferReason.SLOW_WAL : null;
+  }
+
+  @Override
+  public void countTransfer(TransferReason reason) {
+    transferCounts.merge(reason, 1L, Long::sum);
+  }
+
+  Map<TransferReason, Long> copyTransferCounts() {
+    return Map.copyOf(transferCounts);
   }
 
   @Override

@@ -4,6 +4,7 @@ import io.freshpipe.core.control.NodeReport;
 import io.freshpipe.core.freshness.SourceWatermarks;
 import io.freshpipe.core.partition.HotKeyTracker;
 import io.freshpipe.core.partition.IngestStatistics;
+import io.freshpipe.core.raft.TransferReason;
 import io.freshpipe.core.rejected.RejectedStore;
 import io.freshpipe.core.rowstore.RowStoreManager;
 import io.freshpipe.core.runtime.WorkClass;
@@ -29,6 +30,7 @@ public record NodeMetrics(
     RowStoreManager.Statistics rows,
     long logTailBytes,
     long recentIdBytes,
+    Map<TransferReason, Long> transferCounts,
     long sentFrameCount,
     long sentFrameBytes,
     long clockErrorMillis,

@@ -125,6 +125,7 @@ final class NodeMonitor {
         context.getRowStores().collectStatistics(),
         limits.getTailBytes(),
         limits.getRecentIdBytes(),
+        context.copyTransferCounts(),
         network.getSentFrameCount(),
         network.getSentBytes(),
         context.getClusterClock().getOwnErrorMillis(),

@@ -6,10 +6,10 @@ import io.freshpipe.core.control.NodeRole;
 import io.freshpipe.core.control.Placement;
 import io.freshpipe.core.indexnode.FeedService;
 import io.freshpipe.core.raft.GroupStorage;
-import io.freshpipe.core.raft.LeaderEligibility;
 import io.freshpipe.core.raft.LogSnapshot;
 import io.freshpipe.core.raft.RaftGroup;
 import io.freshpipe.core.raft.RaftListener;
+import io.freshpipe.core.raft.TransferReason;
 import io.freshpipe.core.runtime.WorkClass;
 import io.freshpipe.core.view.ViewManager;
 import java.util.ArrayList;
@@ -105,10 +105,8 @@ final class ReplicaSet {
               storage,
               new RaftListener() {
                 @Override
-                public LeaderEligibility getEligibility() {
-                  return context.isIneligibleToLead()
-                      ? LeaderEligibility.STALLED
-                      : LeaderEligibility.SERVING;
+                public @Nullable TransferReason findImpairment() {
+                  return context.findImpairment();
                 }
               }));
     } else {

@@ -3,10 +3,12 @@ package io.freshpipe.core.partition;
 import io.freshpipe.core.admission.BackgroundScheduler;
 import io.freshpipe.core.history.HistoryResources;
 import io.freshpipe.core.raft.RaftHost;
+import io.freshpipe.core.raft.TransferReason;
 import io.freshpipe.core.rowstore.RowStoreManager;
 import io.freshpipe.core.runtime.NodeRuntime;
 import io.freshpipe.core.transport.ClusterClock;
 import io.freshpipe.protocol.catalog.Catalog;
+import org.jspecify.annotations.Nullable;
 
 /** What a node provides to the stages of its partitions, on the event loop. */
 public interface PartitionHost {
@@ -40,8 +42,8 @@ public interface PartitionHost {
 
   HistoryResources getHistoryResources();
 
-  /** Returns whether the node's disk is stalled or the node is shutting down. */
-  boolean isIneligibleToLead();
+  /** Returns why this node should lead no group, or null. */
+  @Nullable TransferReason findImpairment();
 
   /** Returns whether index nodes hold the rows, and follow the log from a distance. */
   boolean hasIndexNodes();

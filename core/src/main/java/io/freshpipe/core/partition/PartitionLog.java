@@ -6,11 +6,11 @@ import io.freshpipe.core.history.HistoryContext;
 import io.freshpipe.core.history.PartitionHistory;
 import io.freshpipe.core.history.RecoveredLog;
 import io.freshpipe.core.raft.GroupStorage;
-import io.freshpipe.core.raft.LeaderEligibility;
 import io.freshpipe.core.raft.LogEntry;
 import io.freshpipe.core.raft.LogSnapshot;
 import io.freshpipe.core.raft.RaftGroup;
 import io.freshpipe.core.raft.RaftListener;
+import io.freshpipe.core.raft.TransferReason;
 import io.freshpipe.core.runtime.SlicedTask;
 import io.freshpipe.protocol.ByteWriter;
 import io.freshpipe.protocol.message.Request;
@@ -306,17 +306,24 @@ public final class PartitionLog implements RaftListener {
   }
 
   @Override
-  public LeaderEligibility getEligibility() {
-    if (host.isIneligibleToLead()
-        || publicationLagNanos > STALL_NANOS
-        || findExceededLimit() != null
-        || writes.hasRecentSlowLookup()) {
-      return LeaderEligibility.STALLED;
+  public @Nullable TransferReason findImpairment() {
+    TransferReason nodeImpairment = host.findImpairment();
+    if (nodeImpairment != null) {
+      return nodeImpairment;
+    }
+    if (publicationLagNanos > STALL_NANOS) {
+      return TransferReason.SLOW_LOG_STAGE;
+    }
+    if (findExceededLimit() != null) {
+      return TransferReason.MEMORY_LIMIT;
+    }
+    if (writes.hasRecentSlowLookup()) {
+      return TransferReason.SLOW_LOOKUP;
     }
     if (!recentIds.isLoaded() || !isHistoryComplete) {
-      return LeaderEligibility.INCOMPLETE;
+      return TransferReason.INCOMPLETE_HISTORY;
     }
-    return isServing ? LeaderEligibility.SERVING : LeaderEligibility.COMPLETE;
+    return isServing ? null : TransferReason.VIEWS_NOT_SERVED;
   }
 
   @Override

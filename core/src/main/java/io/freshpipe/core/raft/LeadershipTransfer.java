@@ -3,12 +3,15 @@ package io.freshpipe.core.raft;
 import io.freshpipe.core.raft.RaftMessage.TimeoutNow;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * A leader's transfer of its role: it stops proposing, and tells a successor that has caught up to
  * campaign.
  */
 final class LeadershipTransfer {
+  private static final Logger LOGGER = LoggerFactory.getLogger(LeadershipTransfer.class);
   private static final long TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(300);
   private static final long RETRY_DELAY_NANOS = TimeUnit.SECONDS.toNanos(3);
 
@@ -33,7 +36,14 @@ final class LeadershipTransfer {
         || nowNanos - startedNanos > RETRY_DELAY_NANOS;
   }
 
-  void start(FollowerProgress follower, long nowNanos) {
+  /** Tells {@code follower} to campaign at once, because the leader has lost its quorum. */
+  void abandonLeadership(FollowerProgress follower) {
+    recordTransfer(follower, TransferReason.LOST_QUORUM);
+    host.sendMessage(follower.nodeId, storage.getGroupId(), new TimeoutNow(storage.getTerm()));
+  }
+
+  void start(FollowerProgress follower, TransferReason reason, long nowNanos) {
+    recordTransfer(follower, reason);
     successor = follower;
     startedNanos = nowNanos;
     isTimeoutNowSent = false;
@@ -55,6 +65,16 @@ final class LeadershipTransfer {
     long lastIndex = storage.getLog().getLastIndex();
     return follower.matchIndex == lastIndex
         || (follower.hasFasterLink() && !follower.isProbing && follower.nextIndex > lastIndex);
+  }
+
+  private void recordTransfer(FollowerProgress follower, TransferReason reason) {
+    LOGGER.info(
+        "group {}: transferring the leadership of term {} to node {}: {}",
+        storage.getGroupId(),
+        storage.getTerm(),
+        follower.nodeId,
+        reason);
+    host.countTransfer(reason);
   }
 
   void cancel() {

@@ -592,7 +592,7 @@ public final class RaftGroup {
   private void tickLeader(Leadership leader, long nowNanos) {
     if (nowNanos - leader.computeQuorumContactNanos() > CHECK_QUORUM_NANOS) {
       // Followers that still hear this leader would otherwise wait a full election timeout.
-      sendMessage(leader.findLastRespondingVoter().nodeId, new TimeoutNow(getTerm()));
+      transfer.abandonLeadership(leader.findLastRespondingVoter());
       clearRole();
       election.resetTimer();
       return;
@@ -617,10 +617,11 @@ public final class RaftGroup {
     if (next != null) {
       appendMembership(leader, next);
     } else if (transfer.canStart(leader, nowNanos)) {
-      FollowerProgress successor =
-          target.selectSuccessor(nodeId, listener.getEligibility(), leader, log, nowNanos);
-      if (successor != null) {
-        transfer.start(successor, nowNanos);
+      LeadershipPolicy.Transfer selected =
+          LeadershipPolicy.selectTransfer(
+              nodeId, listener.findImpairment(), leader, target, log, nowNanos);
+      if (selected != null) {
+        transfer.start(selected.successor(), selected.reason(), nowNanos);
       }
     }
   }

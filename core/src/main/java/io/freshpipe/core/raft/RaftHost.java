@@ -24,6 +24,8 @@ public interface RaftHost {
 
   boolean isRefusingConnections(int peerId);
 
+  default void countTransfer(TransferReason reason) {}
+
   /** Asks for one call of {@link RaftGroup#flush} before the next frames are sent. */
   void scheduleFlush(RaftGroup group);
 

@@ -1,5 +1,7 @@
 package io.freshpipe.core.raft;
 
+import org.jspecify.annotations.Nullable;
+
 /** The state machine's side of a {@link RaftGroup}. The defaults suit one that only polls. */
 public interface RaftListener {
   /** Reports an entry that joined the log, committed or not. */
@@ -39,8 +41,14 @@ public interface RaftListener {
     return true;
   }
 
+  /** Returns the most severe reason why another replica should lead, or null. */
+  default @Nullable TransferReason findImpairment() {
+    return null;
+  }
+
   default LeaderEligibility getEligibility() {
-    return LeaderEligibility.SERVING;
+    TransferReason impairment = findImpairment();
+    return impairment == null ? LeaderEligibility.SERVING : impairment.getEligibility();
   }
 
   /** Returns the offset up to which all history is sealed on this replica. */

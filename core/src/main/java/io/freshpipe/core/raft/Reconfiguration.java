@@ -21,7 +21,6 @@ import org.jspecify.annotations.Nullable;
 record Reconfiguration(List<Integer> voters, long epoch) {
   static final Reconfiguration NONE = new Reconfiguration(List.of(), -1);
 
-  private static final long PREFERRED_LEADER_STABLE_NANOS = TimeUnit.SECONDS.toNanos(2);
   private static final long CAUGHT_UP_BYTES = 1 << 20;
 
   /** A process that has ended must pass the restart rule anyway, so its removal costs nothing. */
@@ -132,40 +131,13 @@ record Reconfiguration(List<Integer> voters, long epoch) {
             && host.isRefusingConnections(follower.nodeId));
   }
 
-  /** Returns the follower that should take over from the leader, or null. */
-  @Nullable FollowerProgress selectSuccessor(
-      int leaderId,
-      LeaderEligibility leaderEligibility,
-      Leadership leadership,
-      RaftLog log,
-      long nowNanos) {
-    FollowerProgress successor = null;
-    for (FollowerProgress follower : leadership.getFollowers()) {
-      LeaderEligibility eligibility = follower.getEligibility(nowNanos);
-      boolean isPreferred =
-          getRank(follower.nodeId) < getRank(leaderId)
-              && nowNanos - follower.getStableSinceNanos() > PREFERRED_LEADER_STABLE_NANOS;
-      boolean winsTie =
-          eligibility == leaderEligibility
-              && eligibility != LeaderEligibility.STALLED
-              && (isPreferred || follower.hasFasterLink());
-      if ((leaderEligibility.isBelow(eligibility) || winsTie)
-          && log.getMembership().isVoter(follower.nodeId)
-          && isCaughtUp(follower, leadership, log)
-          && (successor == null || getRank(follower.nodeId) < getRank(successor.nodeId))) {
-        successor = follower;
-      }
-    }
-    return successor;
-  }
-
   /** Returns a node's index in the order of preference for leading. */
   int getRank(int nodeId) {
     int index = voters.indexOf(nodeId);
     return index < 0 ? voters.size() : index;
   }
 
-  private static boolean isCaughtUp(FollowerProgress follower, Leadership leadership, RaftLog log) {
+  static boolean isCaughtUp(FollowerProgress follower, Leadership leadership, RaftLog log) {
     return follower.matchIndex >= Math.max(leadership.getFirstIndex(), log.getSnapshot().index())
         && log.getBytesBetween(follower.matchIndex, log.getLastIndex()) < CAUGHT_UP_BYTES;
   }

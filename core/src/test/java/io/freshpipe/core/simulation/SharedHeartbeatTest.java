@@ -45,6 +45,8 @@ class SharedHeartbeatTest {
   @Test
   void entriesThatCannotBeSentStillHoldTheFollowersWatermarksBack() {
     SimulatedProcess follower = fixture.cluster.findProcess(firstId);
+    // The end of a sync causes an append too, so the sync must be slow.
+    fixture.getMachine(leaderId).setExtraDiskNanos(20 * MILLISECOND);
     for (int round = 0; round < 20; round++) {
       fixture.getMachine(leaderId).setCongested(true);
       for (int millis = 0; millis < 40; millis++) {

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.freshpipe.core.node.Fault;
 import io.freshpipe.core.partition.LogTuning;
+import io.freshpipe.core.raft.TransferReason;
 import io.freshpipe.core.runtime.WorkClass;
 import io.freshpipe.protocol.message.Stage;
 import org.junit.jupiter.api.AfterEach;
@@ -39,6 +40,8 @@ class SlowLeaderTest {
     fixture.timeline.runFor(15 * SECOND);
     assertThat(fixture.getGroup(leaderId).isLeader()).isFalse();
     assertThat(fixture.getGroup(leaderId).getTerm()).isEqualTo(term);
+    assertThat(leader.getNode().collectMetrics().transferCounts())
+        .containsEntry(TransferReason.SLOW_LOG_STAGE, 1L);
   }
 
   @Test
@@ -51,6 +54,8 @@ class SlowLeaderTest {
     leader.setWorkersStalled(WorkClass.LIVE, true);
 
     assertThat(fixture.measureWriteMillis(ageMillis)).isBetween(250L, 1000L);
+    assertThat(leader.getNode().collectMetrics().transferCounts())
+        .containsEntry(TransferReason.SLOW_LOOKUP, 1L);
     assertThat(fixture.getGroup(leaderId).isLeader()).isFalse();
   }
 }

@@ -7,6 +7,7 @@ import io.freshpipe.core.freshness.SourceWatermarks;
 import io.freshpipe.core.node.NodeMetrics;
 import io.freshpipe.core.partition.HotKeyTracker;
 import io.freshpipe.core.partition.IngestStatistics;
+import io.freshpipe.core.raft.TransferReason;
 import io.freshpipe.core.rejected.RejectedStore;
 import io.freshpipe.core.rowstore.RowStoreManager;
 import io.freshpipe.protocol.catalog.Catalog;
@@ -371,6 +372,14 @@ final class NodeMetricsEncoder {
         "clock_error_seconds",
         "How far this node's wall clock is ahead of cluster time.",
         (double) sample.clockErrorMillis() / MILLIS_PER_SECOND);
+    Map<Labels, Double> transferCounts = new HashMap<>();
+    for (TransferReason reason : TransferReason.values()) {
+      transferCounts.put(
+          Labels.of("reason", reason.name().toLowerCase(Locale.ROOT)),
+          (double) sample.transferCounts().getOrDefault(reason, 0L));
+    }
+    addCounters(
+        "leadership_transfers", "Leadership transfers that this node started.", transferCounts);
     addCounters(
         "peer_sent_frames",
         "Frames sent to peers.",

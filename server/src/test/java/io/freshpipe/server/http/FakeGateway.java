@@ -98,6 +98,7 @@ final class FakeGateway implements NodeGateway {
             new RowStoreManager.Statistics(0, 0, 0, 0, 0, 0, 0, 0),
             0,
             0,
+            Map.of(),
             0,
             0,
             0,

@@ -1,0 +1,25 @@
+package io.freshpipe.core.raft;
+
+/** Why a leader transfers its leadership. Most reasons also lower the replica's eligibility. */
+public enum TransferReason {
+  SHUTDOWN(LeaderEligibility.STALLED),
+  SLOW_WAL(LeaderEligibility.STALLED),
+  SLOW_LOG_STAGE(LeaderEligibility.STALLED),
+  MEMORY_LIMIT(LeaderEligibility.STALLED),
+  SLOW_LOOKUP(LeaderEligibility.STALLED),
+  INCOMPLETE_HISTORY(LeaderEligibility.INCOMPLETE),
+  VIEWS_NOT_SERVED(LeaderEligibility.COMPLETE),
+  PREFERRED_LEADER(LeaderEligibility.SERVING),
+  FASTER_LINK(LeaderEligibility.SERVING),
+  LOST_QUORUM(LeaderEligibility.SERVING);
+
+  private final LeaderEligibility eligibility;
+
+  TransferReason(LeaderEligibility eligibility) {
+    this.eligibility = eligibility;
+  }
+
+  LeaderEligibility getEligibility() {
+    return eligibility;
+  }
+}
