@@ -28,12 +28,19 @@ final class CpuController {
   /** Longer than a collector's cycle, which the ceiling should not follow. */
   private static final double RUN_QUEUE_SMOOTHING_SECONDS = 1;
 
-  private final NodeClock clock;
+  /** The share of the machine or the CPU quota that background work may fill. */
+private static final double MAX_CPU_LOAD = 0.82;
+
+private static final double LOAD_SMOOTHING_SECONDS = 0.3;
+
+private final NodeClock clock;
   private final int workerCount;
   private final RateLimit limit;
   private final DelaySignal lateness = new DelaySignal(1e6, 1e6, 0.15, 3);
   private long previousRunQueueNanos = -1;
   private double runQueueShare;
+private double previousUsedSeconds;
+private double unmeteredCpus;
 
   CpuController(NodeClock clock, int workerCount) {
     this.clock = clock;
@@ -59,12 +66,19 @@ final class CpuController {
         workerCount
             * (HIGH_RUN_QUEUE_SHARE - weight * runQueueShare)
             / (HIGH_RUN_QUEUE_SHARE - LOW_RUN_QUEUE_SHARE);
-    return pressure > AdmissionController.CUTOFF_PRESSURE
+    ceiling = Math.min(ceiling, computeSpareCpus(usedSeconds, weight, elapsedSeconds));
+return pressure > AdmissionController.CUTOFF_PRESSURE
         ? MIN_WORKERS
         : Math.clamp(ceiling, MIN_WORKERS, limit.getRate());
   }
 
-  private void updateRunQueueShare(double elapsedSeconds) {
+  private double computeSpareCpus(double usedSeconds, double weight, double elapsedSeconds) {
+double meteredCpus = (usedSeconds - previousUsedSeconds) / elapsedSeconds;
+previousUsedSeconds = usedSeconds;
+unmeteredCpus = DelaySignal.updateMean(unmeteredCpus, clock.getCpuLoad() * workerCount - meteredCpus, elapsedSeconds, LOAD_SMOOTHING_SECONDS);
+return weight < 1 ? workerCount : MAX_CPU_LOAD * workerCount - unmeteredCpus; }
+
+private void updateRunQueueShare(double elapsedSeconds) {
     long totalNanos = clock.getThreadRunQueueNanos();
     long waitNanos = previousRunQueueNanos < 0 ? 0 : totalNanos - previousRunQueueNanos;
     previousRunQueueNanos = totalNanos;

@@ -1,5 +1,6 @@
 package io.freshpipe.server.process;
 
+import com.sun.management.OperatingSystemMXBean;
 import io.freshpipe.core.runtime.NodeClock;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
@@ -12,6 +13,12 @@ public final class SystemClock implements NodeClock {
 
   private final ThreadMXBean threads = ManagementFactory.getThreadMXBean();
   private final long originNanos = System.nanoTime() - FIRST_READING_NANOS;
+private volatile double cpuLoad;
+
+/** Measures the load since the previous call. It reads files, so the event loop must not call it. */
+public void sampleCpuLoad() { cpuLoad = Math.max(0, ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getCpuLoad()); }
+
+@Override public double getCpuLoad() { return cpuLoad; }
 
   @Override
   public long getMonotonicNanos() {
