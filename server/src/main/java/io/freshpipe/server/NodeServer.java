@@ -70,8 +70,8 @@ public final class NodeServer {
   private static final long MAX_CLIENT_BUFFER_BYTES = 256L << 20;
   private static final long TOKEN_RELOAD_SECONDS = 2;
   private static final long FREE_SPACE_SAMPLE_MILLIS = 500;
-// A multiple of the 100 ms period in which Linux accounts for a CPU quota.
-private static final long CPU_LOAD_SAMPLE_MILLIS = 200;
+  // A multiple of the 100 ms period in which Linux accounts for a CPU quota.
+  private static final long CPU_LOAD_SAMPLE_MILLIS = 200;
   private static final Duration HANDOVER_TIMEOUT = Duration.ofSeconds(2);
   private static final Duration HANDOVER_POLL_INTERVAL = Duration.ofMillis(20);
   private static final Duration RESPONSE_DRAIN_TIME = Duration.ofMillis(100);
@@ -143,8 +143,10 @@ private static final long CPU_LOAD_SAMPLE_MILLIS = 200;
     Future<?> _ =
         fileLoops.scheduleWithFixedDelay(
             () -> sampleFreeSpace(files), 0, FREE_SPACE_SAMPLE_MILLIS, TimeUnit.MILLISECONDS);
-    Future<?> _ = fileLoops.scheduleWithFixedDelay(clock::sampleCpuLoad, 0, CPU_LOAD_SAMPLE_MILLIS, TimeUnit.MILLISECONDS);
-Future<?> _ = fileLoops.scheduleWithFixedDelay(new HeapSizer(), 0, 250, TimeUnit.MILLISECONDS);
+    Future<?> _ =
+        fileLoops.scheduleWithFixedDelay(
+            clock::sampleCpuLoad, 0, CPU_LOAD_SAMPLE_MILLIS, TimeUnit.MILLISECONDS);
+    Future<?> _ = fileLoops.scheduleWithFixedDelay(new HeapSizer(), 0, 250, TimeUnit.MILLISECONDS);
     NodeEndpoint endpoint = config.endpoint();
     transport.bindListener(
         getListenAddress(endpoint.getPeerPort()),

@@ -9,6 +9,9 @@ import io.freshpipe.core.runtime.NodeClock;
  * <p>The loop's lateness is held within a margin of its baseline. Its wait in the kernel's run
  * queue sets a ceiling that has no baseline: a long wait shows that the CPUs are oversubscribed, by
  * whatever, and a loop that is late only through its own work does not have it.
+ *
+ * <p>A second ceiling keeps the total load below saturation, where a hypervisor or a CPU quota
+ * delays live threads whatever their priority. See journal/cpu-headroom.md.
  */
 final class CpuController {
   private static final double MIN_WORKERS = WorkQueue.GUARANTEED_WORKERS;
@@ -29,18 +32,18 @@ final class CpuController {
   private static final double RUN_QUEUE_SMOOTHING_SECONDS = 1;
 
   /** The share of the machine or the CPU quota that background work may fill. */
-private static final double MAX_CPU_LOAD = 0.82;
+  private static final double MAX_CPU_LOAD = 0.82;
 
-private static final double LOAD_SMOOTHING_SECONDS = 0.3;
+  private static final double LOAD_SMOOTHING_SECONDS = 0.3;
 
-private final NodeClock clock;
+  private final NodeClock clock;
   private final int workerCount;
   private final RateLimit limit;
   private final DelaySignal lateness = new DelaySignal(1e6, 1e6, 0.15, 3);
   private long previousRunQueueNanos = -1;
   private double runQueueShare;
-private double previousUsedSeconds;
-private double unmeteredCpus;
+  private double previousUsedSeconds;
+  private double unmeteredCpus;
 
   CpuController(NodeClock clock, int workerCount) {
     this.clock = clock;
@@ -67,18 +70,24 @@ private double unmeteredCpus;
             * (HIGH_RUN_QUEUE_SHARE - weight * runQueueShare)
             / (HIGH_RUN_QUEUE_SHARE - LOW_RUN_QUEUE_SHARE);
     ceiling = Math.min(ceiling, computeSpareCpus(usedSeconds, weight, elapsedSeconds));
-return pressure > AdmissionController.CUTOFF_PRESSURE
+    return pressure > AdmissionController.CUTOFF_PRESSURE
         ? MIN_WORKERS
         : Math.clamp(ceiling, MIN_WORKERS, limit.getRate());
   }
 
   private double computeSpareCpus(double usedSeconds, double weight, double elapsedSeconds) {
-double meteredCpus = (usedSeconds - previousUsedSeconds) / elapsedSeconds;
-previousUsedSeconds = usedSeconds;
-unmeteredCpus = DelaySignal.updateMean(unmeteredCpus, clock.getCpuLoad() * workerCount - meteredCpus, elapsedSeconds, LOAD_SMOOTHING_SECONDS);
-return weight < 1 ? workerCount : MAX_CPU_LOAD * workerCount - unmeteredCpus; }
+    double meteredCpus = (usedSeconds - previousUsedSeconds) / elapsedSeconds;
+    previousUsedSeconds = usedSeconds;
+    unmeteredCpus =
+        DelaySignal.updateMean(
+            unmeteredCpus,
+            clock.getCpuLoad() * workerCount - meteredCpus,
+            elapsedSeconds,
+            LOAD_SMOOTHING_SECONDS);
+    return weight < 1 ? workerCount : MAX_CPU_LOAD * workerCount - unmeteredCpus;
+  }
 
-private void updateRunQueueShare(double elapsedSeconds) {
+  private void updateRunQueueShare(double elapsedSeconds) {
     long totalNanos = clock.getThreadRunQueueNanos();
     long waitNanos = previousRunQueueNanos < 0 ? 0 : totalNanos - previousRunQueueNanos;
     previousRunQueueNanos = totalNanos;

@@ -19,6 +19,7 @@ import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Closes the loop around one replay worker, whose full rate is 1 and reads 200 MB/s. */
@@ -118,6 +119,20 @@ class AdmissionControllerTest {
 
     runLoop(2000, _ -> createRunQueueSample(0.05));
     assertThat(runLoop(5000, _ -> createRunQueueSample(0.05)).getMin()).isEqualTo(1);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0.3, 0.52", "0.6, 0.22", "0.88, 0.1"})
+  void leavesCpuHeadroomThatNoDelayShows(double liveLoad, double expectedRate) {
+    DoubleFunction<Sample> machine =
+        rate -> {
+          workers.cpuLoad = Math.min(1, liveLoad + rate);
+          return createSample(15, 0, 1);
+        };
+    runLoop(5000, machine);
+
+    assertThat(runLoop(5000, machine).getAverage())
+        .isBetween(expectedRate - 0.02, expectedRate + 0.02);
   }
 
   @Test

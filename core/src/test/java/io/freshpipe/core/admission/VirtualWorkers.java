@@ -21,6 +21,7 @@ final class VirtualWorkers {
   private long cpuNanos;
   long runQueueNanosPerSlice;
   long eventLoopRunQueueNanos;
+  double cpuLoad;
   boolean isGuaranteeOnly;
   final BackgroundScheduler scheduler =
       new BackgroundScheduler(
@@ -38,6 +39,11 @@ final class VirtualWorkers {
             @Override
             public long getThreadRunQueueNanos() {
               return eventLoopRunQueueNanos;
+            }
+
+            @Override
+            public double getCpuLoad() {
+              return cpuLoad;
             }
 
             @Override

@@ -13,12 +13,20 @@ public final class SystemClock implements NodeClock {
 
   private final ThreadMXBean threads = ManagementFactory.getThreadMXBean();
   private final long originNanos = System.nanoTime() - FIRST_READING_NANOS;
-private volatile double cpuLoad;
+  private volatile double cpuLoad;
 
-/** Measures the load since the previous call. It reads files, so the event loop must not call it. */
-public void sampleCpuLoad() { cpuLoad = Math.max(0, ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getCpuLoad()); }
+  /**
+   * Measures the load since the previous call. It reads files, so the event loop must not call it.
+   */
+  public void sampleCpuLoad() {
+    cpuLoad =
+        Math.max(0, ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getCpuLoad());
+  }
 
-@Override public double getCpuLoad() { return cpuLoad; }
+  @Override
+  public double getCpuLoad() {
+    return cpuLoad;
+  }
 
   @Override
   public long getMonotonicNanos() {
