@@ -62,4 +62,4 @@ Single runs, with three nodes on a machine at over twice its CPU capacity, so on
 - A replica projects all groups for an index node in one feed, so there a costly inactive version still delays the others.
 - A read whose groups are at different offsets waits or is refused, even if its own key has no event between them.
 - `promote` waits for the offset, but not for the base to be in memory.
-- After a restart, inactive groups load at the same priority as active ones.
+- After a restart, inactive groups share the recovery workers until 2 s after the active ones are loaded.

@@ -36,6 +36,12 @@ class ClientTest(unittest.TestCase):
             Client("http://127.0.0.1:7001", auth_token="secret\n")
         self.assertNotIn("secret", str(caught.exception))
 
+    def test_reports_incomplete_features(self) -> None:
+        result = {"view": "card_risk", "key": "c-1", "status": "FRESH", "staleness_bound_ms": 5}
+        answer = {"session_token": "a", "results": [{**result, "incomplete_features": ["count"]}]}
+        context = self.create_client(StubNode(Reply(answer))).read_context(READS)
+        self.assertEqual(context.results[0].incomplete_features, ("count",))
+
     def test_passes_the_newest_token_to_reads_and_writes(self) -> None:
         node = StubNode(
             create_write_reply("ACCEPTED", token="first"),

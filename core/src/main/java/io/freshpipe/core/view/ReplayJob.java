@@ -1,5 +1,6 @@
 package io.freshpipe.core.view;
 
+import io.freshpipe.core.admission.AdmissionController;
 import io.freshpipe.core.admission.JobThrottle;
 import io.freshpipe.core.admission.PermitBucket;
 import io.freshpipe.core.feature.ViewProgram;
@@ -33,6 +34,7 @@ final class ReplayJob implements JobThrottle {
   private double inputShare;
   private boolean isActive;
   private boolean hasLagged;
+  private long recoveryDeadlineNanos = Long.MAX_VALUE;
   private int activeBuildCount;
   private int sharedFoldCount;
   private long measuredRecordCount;
@@ -77,6 +79,20 @@ final class ReplayJob implements JobThrottle {
   /** Records that the rows could not keep up on the event loop. */
   void recordLag() {
     hasLagged = !isActive;
+  }
+
+  /**
+   * Moves an inactive group's recovery to slack once it has outlasted that of the active groups by
+   * the freshness budget, so that a costly group cannot keep the node from becoming ready.
+   */
+  void limitInactiveRecovery(boolean delaysReadiness, long nowNanos) {
+    recoveryDeadlineNanos =
+        delaysReadiness
+            ? Math.min(recoveryDeadlineNanos, nowNanos + AdmissionController.BUDGET_NANOS)
+            : Long.MAX_VALUE;
+    if (nowNanos >= recoveryDeadlineNanos) {
+      recordLag();
+    }
   }
 
   /**

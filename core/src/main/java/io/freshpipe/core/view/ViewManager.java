@@ -37,7 +37,11 @@ public final class ViewManager {
   private final Set<Integer> deferredViewIds = new TreeSet<>();
 
   /** A view version with its replicas, by partition. */
-  private record LocalView(ReplayJob job, Map<Integer, ViewReplica> replicas) {}
+  private record LocalView(ReplayJob job, Map<Integer, ViewReplica> replicas) {
+    boolean isRecovering() {
+      return job.isRequired() && !replicas.values().stream().allMatch(ViewReplica::isAttached);
+    }
+  }
 
   /** A replica that waits to start a build. */
   private record Candidate(ViewReplica replica, BuildPriority priority) {
@@ -126,8 +130,11 @@ public final class ViewManager {
 
   /** Starts the builds that are due. Called every 100 to 500 ms. */
   public void runHousekeeping(boolean hasSlack) {
-
+    boolean hasActiveRecovery =
+        views.values().stream().anyMatch(view -> view.job().isActive() && view.isRecovering());
     for (LocalView view : views.values()) {
+      view.job()
+          .limitInactiveRecovery(!hasActiveRecovery && view.isRecovering(), host.getNowNanos());
       view.job().setHasSlack(hasSlack);
       view.replicas().values().forEach(ViewReplica::runHousekeeping);
       continueBuilds(view);

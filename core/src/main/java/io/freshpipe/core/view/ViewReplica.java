@@ -209,7 +209,7 @@ final class ViewReplica implements LiveRows.Owner {
    * @param canStartBuild false if no new build could start now, which makes the call cheap
    */
   @Nullable BuildPriority continueBuild(boolean canStartBuild) {
-    if (isRunningReplayTask() && job.getWorkClass() != WorkClass.REPLAY) {
+    if (hasTaskOutside(job.getWorkClass())) {
       resetState();
     }
     if (isAttached() || host.getNowNanos() < retryNanos || !input.isUsable() || job.isPaused()) {
@@ -398,9 +398,9 @@ final class ViewReplica implements LiveRows.Owner {
     return stages.index().getMark().getOffset();
   }
 
-  private boolean isRunningReplayTask() {
-    return (state instanceof Locating locating && locating.workClass() == WorkClass.REPLAY)
-        || (state instanceof Building building && building.workClass() == WorkClass.REPLAY);
+  private boolean hasTaskOutside(WorkClass workClass) {
+    return (state instanceof Locating locating && locating.workClass() != workClass)
+        || (state instanceof Building building && building.workClass() != workClass);
   }
 
   private static boolean isForPeers(@Nullable BuildPriority priority) {

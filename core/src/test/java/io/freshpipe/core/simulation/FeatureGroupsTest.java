@@ -8,9 +8,11 @@ import io.freshpipe.client.Features;
 import io.freshpipe.client.WriteResult;
 import io.freshpipe.core.control.AdminCommand;
 import io.freshpipe.core.control.AdminResult;
+import io.freshpipe.core.control.NodeReport;
 import io.freshpipe.core.node.Node;
 import io.freshpipe.core.node.NodeInspector;
 import io.freshpipe.core.partition.LogTuning;
+import io.freshpipe.core.runtime.WorkClass;
 import io.freshpipe.protocol.catalog.Catalog;
 import io.freshpipe.protocol.message.ErrorCode;
 import io.freshpipe.protocol.message.Request;
@@ -30,6 +32,10 @@ import org.junit.jupiter.params.provider.ValueSource;
 final class FeatureGroupsTest {
   private static final String NEW_FEATURE =
       "codes: {stream: payments, function: max, value: CAST(note AS BIGINT), window: 1h}";
+
+  private static final String LARGE_FEATURE =
+      "notes: {stream: payments, function: last, window: 1h, value: note%s}"
+          .formatted(" || note".repeat(39));
 
   private DirectedCluster test;
   private SimulatedClient client;
@@ -150,13 +156,25 @@ final class FeatureGroupsTest {
   }
 
   @Test
+  void slowRecoveryOfAnInactiveGroupDoesNotDelayReadiness() {
+    startCluster(0);
+    applyVersion(2, LARGE_FEATURE, false);
+    writeEvents(500, "x".repeat(200));
+    getMachine().killProcess();
+    getMachine().startProcess();
+    test.waitUntil(() -> isGroupServed(1));
+    getMachine().getProcess().setWorkersStalled(WorkClass.RECOVERY, true);
+    assertThat(isGroupServed(2)).isFalse();
+
+    test.waitUntil(() -> getNode().findUnreadyReason() == null && isGroupServed(2));
+
+    assertThat(readFeatures(2).getValue("notes")).isEqualTo("x".repeat(8000));
+  }
+
+  @Test
   void entryWithLargeComputedStringsIsAppliedOnceInParts() {
     startCluster(0);
-    applyVersion(
-        2,
-        "notes: {stream: payments, function: last, window: 1h, value: note%s}"
-            .formatted(" || note".repeat(39)),
-        true);
+    applyVersion(2, LARGE_FEATURE, true);
     runCommand(new AdminCommand.Promote("card", 2));
 
     writeEvents(500, "x".repeat(200));
@@ -227,6 +245,13 @@ final class FeatureGroupsTest {
               eventCount));
     }
     assertThat(test.writeEvents(client, "payments", events)).allMatch(WriteResult::isAcknowledged);
+  }
+
+  private boolean isGroupServed(int groupId) {
+    return getNode().collectMetrics().report().views().stream()
+        .filter(view -> view.viewId() == groupId)
+        .flatMap(view -> view.partitions().stream())
+        .anyMatch(NodeReport.ViewPartition::serving);
   }
 
   private void stallInactiveGroups(long chargedNanos) {
