@@ -13,6 +13,10 @@ final class CyclePacer {
   private static final long MAX_TICK_NANOS = 50 * MILLISECOND;
   private static final long TICK_NANOS_PER_REPLICA = 20_000;
 
+// Ticks are nearly all of an idle node's work (journal/shared-heartbeat.md).
+private static final long MIN_IDLE_TICK_NANOS = 25 * MILLISECOND;
+private static final long IDLE_TIMEOUT_NANOS = 5000 * MILLISECOND;
+
   // A message costs far more than an event, so the interval after a flush is proportional to its
   // frames.
   private static final long MAX_FRAME_INTERVAL_NANOS = 1_250_000;
@@ -27,6 +31,7 @@ final class CyclePacer {
 
   private long frameIntervalNanos = MAX_FRAME_INTERVAL_NANOS;
   private long tickDeadlineNanos;
+private long lastActivityNanos;
   private long flushAllowedNanos;
   private long flushStartNanos;
   private boolean isFlushing;
@@ -35,8 +40,9 @@ final class CyclePacer {
   record Tick(long intervalNanos, long latenessNanos) {}
 
   CyclePacer(long nowNanos) {
-    tickDeadlineNanos = nowNanos;
-  }
+    tickDeadlineNanos = nowNanos; lastActivityNanos = nowNanos; }
+
+void recordActivity() { lastActivityNanos = tickDeadlineNanos; }
 
   void setNodeCount(int nodeCount) {
     frameIntervalNanos =
@@ -71,8 +77,8 @@ final class CyclePacer {
 
   Tick startTick(int replicaCount, long nowNanos) {
     long latenessNanos = nowNanos - tickDeadlineNanos;
-    long intervalNanos =
-        Math.clamp(replicaCount * TICK_NANOS_PER_REPLICA, MIN_TICK_NANOS, MAX_TICK_NANOS);
+    long minNanos = nowNanos - lastActivityNanos > IDLE_TIMEOUT_NANOS ? MIN_IDLE_TICK_NANOS : MIN_TICK_NANOS;
+long intervalNanos = Math.clamp(replicaCount * TICK_NANOS_PER_REPLICA, minNanos, MAX_TICK_NANOS);
     tickDeadlineNanos = nowNanos + intervalNanos;
     return new Tick(intervalNanos, latenessNanos);
   }

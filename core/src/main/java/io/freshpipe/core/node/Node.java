@@ -1,5 +1,6 @@
 package io.freshpipe.core.node;
 
+import io.freshpipe.protocol.catalog.ViewState;
 import io.freshpipe.core.admission.AdmissionController;
 import io.freshpipe.core.admission.AdmissionPolicy;
 import io.freshpipe.core.admission.BackgroundScheduler;
@@ -386,6 +387,7 @@ public final class Node {
       metadataGroup.onTick(nowNanos);
     }
     context.getHeartbeats().onTick(nowNanos);
+if (context.hasIndexNodes() || context.getLimits().getLiveRecordRate(nowNanos) > 0 || tickReplicas.stream().anyMatch(Replica::needsTicks) || context.getCatalog().views().stream().anyMatch(view -> view.state() == ViewState.REPLAYING)) { pacer.recordActivity(); }
     sources.onTick(nowNanos);
     control.onTick();
     routing.onTick(nowNanos);
@@ -438,7 +440,7 @@ public final class Node {
       if (!(request instanceof Request.Write)) {
         replica.refreshWatermarks(context.getNowNanos());
       }
-      replica.requestTicks();
+      replica.requestTicks(); pacer.recordActivity();
       action.accept(replica);
     }
   }

@@ -12,7 +12,8 @@ final class FollowerProgress {
   final HeartbeatLink.Attachment attachment;
   private final HeartbeatLink link;
   private final long createdNanos;
-  long nextIndex;
+  boolean isVoter;
+long nextIndex;
   long matchIndex;
 
   /** Entries after this index count as in flight. */

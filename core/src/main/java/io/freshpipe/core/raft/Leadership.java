@@ -26,7 +26,9 @@ final class Leadership {
   private final ArrayDeque<AppendTime> unconfirmedAppends = new ArrayDeque<>();
   private long lastConfirmedIndex;
   private long previousTickIndex;
-  private Membership membership = Membership.UNKNOWN;
+  // Copies of the membership's sizes, since each message would miss the cache on its lists.
+private int voterCount;
+private int quorumSize;
 
   private record AppendTime(long index, long nanos) {}
 
@@ -65,7 +67,7 @@ final class Leadership {
 
   /** Replicates to the members, and to the {@code targetIds}, which may become members. */
   void updateFollowers(List<Integer> targetIds) {
-    membership = log.getMembership();
+    Membership membership = log.getMembership(); voterCount = membership.voters().size(); quorumSize = membership.getQuorumSize();
     List<Integer> members =
         Stream.concat(membership.getMembers().stream(), targetIds.stream()).toList();
     followers.stream()
@@ -81,7 +83,9 @@ final class Leadership {
                 0,
                 host.getNowNanos()));
       }
-    }
+    } markVoters(); }
+
+private void markVoters() { followers.forEach(follower -> follower.isVoter = log.getMembership().isVoter(follower.nodeId));
   }
 
   /** Voids everything that a restarted follower has acknowledged. */
@@ -94,7 +98,7 @@ final class Leadership {
                     log.getLastIndex() + 1,
                     follower.probeId + 1,
                     host.getNowNanos())
-                : follower);
+                : follower); markVoters();
   }
 
   /**
@@ -137,7 +141,7 @@ final class Leadership {
   long computeSharedCommitIndex() {
     long index = 0;
     for (FollowerProgress follower : followers) {
-      if (follower.reply != null && membership.isVoter(follower.nodeId)) {
+      if (follower.reply != null && follower.isVoter) {
         index = Math.max(index, follower.reply.commitIndex());
       }
     }
@@ -151,12 +155,12 @@ final class Leadership {
     int acceptingCount = 1;
     for (FollowerProgress follower : followers) {
       AppendReply reply = follower.reply;
-      if (reply != null && follower.isResponsive(nowNanos) && membership.isVoter(follower.nodeId)) {
+      if (reply != null && follower.isResponsive(nowNanos) && follower.isVoter) {
         hasRefusal |= !reply.acceptsWrites();
         acceptingCount += reply.acceptsWrites() ? 1 : 0;
       }
     }
-    return hasRefusal && acceptingCount < membership.getQuorumSize();
+    return hasRefusal && acceptingCount < quorumSize;
   }
 
   /** Returns the lowest index that a responsive follower has, or {@link Long#MAX_VALUE}. */
@@ -181,7 +185,7 @@ final class Leadership {
 
   FollowerProgress findLastRespondingVoter() {
     return followers.stream()
-        .filter(follower -> membership.isVoter(follower.nodeId))
+        .filter(follower -> follower.isVoter)
         .max(Comparator.comparingLong(follower -> follower.repliedNanos))
         .orElseThrow();
   }
@@ -306,12 +310,12 @@ final class Leadership {
     int healthyCount = 1;
     for (FollowerProgress other : followers) {
       if (other.nodeId != follower.nodeId
-          && membership.isVoter(other.nodeId)
+          && other.isVoter
           && other.getEligibility(host.getNowNanos()) != LeaderEligibility.STALLED) {
         healthyCount++;
       }
     }
-    return membership.isVoter(follower.nodeId) && healthyCount < membership.getQuorumSize();
+    return follower.isVoter && healthyCount < quorumSize;
   }
 
   private void sendAppend(FollowerProgress follower, List<LogEntry> entries, long commitIndex) {
@@ -336,7 +340,7 @@ final class Leadership {
   }
 
   private boolean formsMajorityWith(FollowerProgress follower) {
-    return membership.getQuorumSize() <= 2 && membership.isVoter(follower.nodeId);
+    return quorumSize <= 2 && follower.isVoter;
   }
 
   private long getPairDurableIndex(FollowerProgress follower) {
@@ -377,15 +381,15 @@ final class Leadership {
 
   /** Returns the highest value that a majority of the voters has reached. A leader is a voter. */
   private long computeQuorumValue(long ownValue, ToLongFunction<FollowerProgress> followerValue) {
-    long[] values = new long[membership.voters().size()];
+    long[] values = new long[voterCount];
     int valueCount = 0;
     values[valueCount++] = ownValue;
     for (FollowerProgress follower : followers) {
-      if (membership.isVoter(follower.nodeId)) {
+      if (follower.isVoter) {
         values[valueCount++] = followerValue.applyAsLong(follower);
       }
     }
     Arrays.sort(values);
-    return values[values.length - membership.getQuorumSize()];
+    return values[values.length - quorumSize];
   }
 }
