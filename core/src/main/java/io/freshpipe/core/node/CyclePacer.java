@@ -13,9 +13,9 @@ final class CyclePacer {
   private static final long MAX_TICK_NANOS = 50 * MILLISECOND;
   private static final long TICK_NANOS_PER_REPLICA = 20_000;
 
-// Ticks are nearly all of an idle node's work (journal/shared-heartbeat.md).
-private static final long MIN_IDLE_TICK_NANOS = 25 * MILLISECOND;
-private static final long IDLE_TIMEOUT_NANOS = 5000 * MILLISECOND;
+  // Ticks are nearly all of an idle node's work (journal/shared-heartbeat.md).
+  private static final long MIN_IDLE_TICK_NANOS = 25 * MILLISECOND;
+  private static final long IDLE_TIMEOUT_NANOS = 5000 * MILLISECOND;
 
   // A message costs far more than an event, so the interval after a flush is proportional to its
   // frames.
@@ -31,7 +31,7 @@ private static final long IDLE_TIMEOUT_NANOS = 5000 * MILLISECOND;
 
   private long frameIntervalNanos = MAX_FRAME_INTERVAL_NANOS;
   private long tickDeadlineNanos;
-private long lastActivityNanos;
+  private long lastActivityNanos;
   private long flushAllowedNanos;
   private long flushStartNanos;
   private boolean isFlushing;
@@ -40,9 +40,13 @@ private long lastActivityNanos;
   record Tick(long intervalNanos, long latenessNanos) {}
 
   CyclePacer(long nowNanos) {
-    tickDeadlineNanos = nowNanos; lastActivityNanos = nowNanos; }
+    tickDeadlineNanos = nowNanos;
+    lastActivityNanos = nowNanos;
+  }
 
-void recordActivity() { lastActivityNanos = tickDeadlineNanos; }
+  void recordActivity() {
+    lastActivityNanos = tickDeadlineNanos;
+  }
 
   void setNodeCount(int nodeCount) {
     frameIntervalNanos =
@@ -77,8 +81,10 @@ void recordActivity() { lastActivityNanos = tickDeadlineNanos; }
 
   Tick startTick(int replicaCount, long nowNanos) {
     long latenessNanos = nowNanos - tickDeadlineNanos;
-    long minNanos = nowNanos - lastActivityNanos > IDLE_TIMEOUT_NANOS ? MIN_IDLE_TICK_NANOS : MIN_TICK_NANOS;
-long intervalNanos = Math.clamp(replicaCount * TICK_NANOS_PER_REPLICA, minNanos, MAX_TICK_NANOS);
+    long minNanos =
+        nowNanos - lastActivityNanos > IDLE_TIMEOUT_NANOS ? MIN_IDLE_TICK_NANOS : MIN_TICK_NANOS;
+    long intervalNanos =
+        Math.clamp(replicaCount * TICK_NANOS_PER_REPLICA, minNanos, MAX_TICK_NANOS);
     tickDeadlineNanos = nowNanos + intervalNanos;
     return new Tick(intervalNanos, latenessNanos);
   }

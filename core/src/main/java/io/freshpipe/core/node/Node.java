@@ -1,6 +1,5 @@
 package io.freshpipe.core.node;
 
-import io.freshpipe.protocol.catalog.ViewState;
 import io.freshpipe.core.admission.AdmissionController;
 import io.freshpipe.core.admission.AdmissionPolicy;
 import io.freshpipe.core.admission.BackgroundScheduler;
@@ -36,6 +35,7 @@ import io.freshpipe.core.view.BuildStatus;
 import io.freshpipe.core.view.ViewManager;
 import io.freshpipe.protocol.ByteReader;
 import io.freshpipe.protocol.MalformedDataException;
+import io.freshpipe.protocol.catalog.ViewState;
 import io.freshpipe.protocol.message.ErrorCode;
 import io.freshpipe.protocol.message.PartitionedWatermark;
 import io.freshpipe.protocol.message.Request;
@@ -387,7 +387,13 @@ public final class Node {
       metadataGroup.onTick(nowNanos);
     }
     context.getHeartbeats().onTick(nowNanos);
-if (context.hasIndexNodes() || context.getLimits().getLiveRecordRate(nowNanos) > 0 || tickReplicas.stream().anyMatch(Replica::needsTicks) || context.getCatalog().views().stream().anyMatch(view -> view.state() == ViewState.REPLAYING)) { pacer.recordActivity(); }
+    if (context.hasIndexNodes()
+        || context.getLimits().getLiveRecordRate(nowNanos) > 0
+        || tickReplicas.stream().anyMatch(Replica::needsTicks)
+        || context.getCatalog().views().stream()
+            .anyMatch(view -> view.state() == ViewState.REPLAYING)) {
+      pacer.recordActivity();
+    }
     sources.onTick(nowNanos);
     control.onTick();
     routing.onTick(nowNanos);
@@ -440,7 +446,8 @@ if (context.hasIndexNodes() || context.getLimits().getLiveRecordRate(nowNanos) >
       if (!(request instanceof Request.Write)) {
         replica.refreshWatermarks(context.getNowNanos());
       }
-      replica.requestTicks(); pacer.recordActivity();
+      replica.requestTicks();
+      pacer.recordActivity();
       action.accept(replica);
     }
   }

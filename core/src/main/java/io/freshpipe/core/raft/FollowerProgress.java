@@ -13,7 +13,7 @@ final class FollowerProgress {
   private final HeartbeatLink link;
   private final long createdNanos;
   boolean isVoter;
-long nextIndex;
+  long nextIndex;
   long matchIndex;
 
   /** Entries after this index count as in flight. */

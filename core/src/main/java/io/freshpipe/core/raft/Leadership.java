@@ -27,8 +27,8 @@ final class Leadership {
   private long lastConfirmedIndex;
   private long previousTickIndex;
   // Copies of the membership's sizes, since each message would miss the cache on its lists.
-private int voterCount;
-private int quorumSize;
+  private int voterCount;
+  private int quorumSize;
 
   private record AppendTime(long index, long nanos) {}
 
@@ -67,7 +67,9 @@ private int quorumSize;
 
   /** Replicates to the members, and to the {@code targetIds}, which may become members. */
   void updateFollowers(List<Integer> targetIds) {
-    Membership membership = log.getMembership(); voterCount = membership.voters().size(); quorumSize = membership.getQuorumSize();
+    Membership membership = log.getMembership();
+    voterCount = membership.voters().size();
+    quorumSize = membership.getQuorumSize();
     List<Integer> members =
         Stream.concat(membership.getMembers().stream(), targetIds.stream()).toList();
     followers.stream()
@@ -83,9 +85,12 @@ private int quorumSize;
                 0,
                 host.getNowNanos()));
       }
-    } markVoters(); }
+    }
+    markVoters();
+  }
 
-private void markVoters() { followers.forEach(follower -> follower.isVoter = log.getMembership().isVoter(follower.nodeId));
+  private void markVoters() {
+    followers.forEach(follower -> follower.isVoter = log.getMembership().isVoter(follower.nodeId));
   }
 
   /** Voids everything that a restarted follower has acknowledged. */
@@ -98,7 +103,8 @@ private void markVoters() { followers.forEach(follower -> follower.isVoter = log
                     log.getLastIndex() + 1,
                     follower.probeId + 1,
                     host.getNowNanos())
-                : follower); markVoters();
+                : follower);
+    markVoters();
   }
 
   /**

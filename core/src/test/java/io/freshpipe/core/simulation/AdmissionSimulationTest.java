@@ -94,6 +94,18 @@ class AdmissionSimulationTest {
     assertThat(sampleAllowance(1, 5 * SECOND).getAverage()).isGreaterThan(0.9 * FULL_ALLOWANCE);
   }
 
+  @Test
+  void replayThatTakesTheEventLoopsCpuIsSlowedButNotStopped() {
+    cluster.findProcess(1).getClock().setSliceCpuNanos(20 * MILLISECOND);
+    timeline.runFor(3 * SECOND);
+    long startCount = sliceCountsByNodeId[1];
+
+    timeline.runFor(10 * SECOND);
+
+    // 500 slices would be all of the core's time.
+    assertThat(sliceCountsByNodeId[1] - startCount).isBetween(10L, 250L);
+  }
+
   private boolean isIndexBehindLog(int nodeId) {
     return getNode(nodeId).collectMetrics().partitions().stream()
         .map(NodeMetrics.Partition::watermarks)

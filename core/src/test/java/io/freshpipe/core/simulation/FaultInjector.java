@@ -60,6 +60,7 @@ final class FaultInjector {
     FULL_DISK,
     IO_ERRORS,
     LOST_ROW_FILES,
+    SHARED_CPU,
     SLOW_STAGE,
     COSTLY_INACTIVE_GROUPS,
     SLOW_CLIENT,
@@ -205,6 +206,12 @@ final class FaultInjector {
       case LOST_ROW_FILES -> {
         restartAfter(machine, durationNanos);
         machine.getDisk().deleteRowFiles();
+      }
+      case SHARED_CPU -> {
+        if (process != null) {
+          process.getClock().setSliceCpuNanos(random.nextLong(100_000, 20 * MILLISECOND));
+          timeline.schedule(durationNanos, () -> process.getClock().setSliceCpuNanos(0));
+        }
       }
       case SLOW_CLIENT -> {
         Link link = new Link(cluster.pickOne(clientIds), machine.getId());

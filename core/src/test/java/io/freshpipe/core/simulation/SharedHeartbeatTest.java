@@ -43,17 +43,17 @@ class SharedHeartbeatTest {
   }
 
   @Test
-void idleNodeSendsFewerFramesUntilItsNextRequest() {
-SimulatedProcess process = fixture.cluster.findProcess(firstId);
-fixture.timeline.runFor(10 * SECOND);
-long idleFrameCount = countFramesInOneSecond(process);
+  void idleNodeSendsFewerFramesUntilItsNextRequest() {
+    SimulatedProcess process = fixture.cluster.findProcess(firstId);
+    fixture.timeline.runFor(10 * SECOND);
+    long idleFrameCount = countFramesInOneSecond(process);
 
-assertThat(measureAgeMillis(process)).isBetween(0L, 60L);
+    assertThat(measureAgeMillis(process)).isBetween(0L, 60L);
 
-assertThat(countFramesInOneSecond(process)).isGreaterThan(idleFrameCount * 3 / 2);
-}
+    assertThat(countFramesInOneSecond(process)).isGreaterThan(idleFrameCount * 3 / 2);
+  }
 
-@Test
+  @Test
   void entriesThatCannotBeSentStillHoldTheFollowersWatermarksBack() {
     SimulatedProcess follower = fixture.cluster.findProcess(firstId);
     // The end of a sync causes an append too, so the sync must be slow.
@@ -100,12 +100,12 @@ assertThat(countFramesInOneSecond(process)).isGreaterThan(idleFrameCount * 3 / 2
   }
 
   private long countFramesInOneSecond(SimulatedProcess process) {
-long startCount = process.getNode().collectMetrics().sentFrameCount();
-fixture.timeline.runFor(SECOND);
-return process.getNode().collectMetrics().sentFrameCount() - startCount;
-}
+    long startCount = process.getNode().collectMetrics().sentFrameCount();
+    fixture.timeline.runFor(SECOND);
+    return process.getNode().collectMetrics().sentFrameCount() - startCount;
+  }
 
-private static long measureAgeMillis(SimulatedProcess process) {
+  private static long measureAgeMillis(SimulatedProcess process) {
     List<Response> responses = new ArrayList<>();
     process.runOnLoop(
         () -> process.getNode().onClientRequest(new Request.Inspect(1, 0), responses::add));

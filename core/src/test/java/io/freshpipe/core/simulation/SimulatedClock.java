@@ -16,6 +16,8 @@ final class SimulatedClock implements NodeClock {
   private final double rate;
   private final List<Suspension> suspensions = new ArrayList<>();
   private long suspendedNanos;
+  private long sliceCpuNanos;
+  private long cpuNanos;
 
   private record Suspension(long startNanos, long durationNanos) {}
 
@@ -34,6 +36,22 @@ final class SimulatedClock implements NodeClock {
   @Override
   public long getWallMillis() {
     return timeline.getWallMillis() + wallErrorMillis.getAsLong();
+  }
+
+  /** A slice is charged the difference of two readings. */
+  @Override
+  public long getThreadCpuNanos() {
+    cpuNanos += sliceCpuNanos;
+    return cpuNanos;
+  }
+
+  /** Sets the CPU time of each background slice, during which the event loop cannot run. */
+  void setSliceCpuNanos(long nanos) {
+    sliceCpuNanos = nanos;
+  }
+
+  long getSliceCpuNanos() {
+    return sliceCpuNanos;
   }
 
   /** Returns the true instant of a monotonic reading. */

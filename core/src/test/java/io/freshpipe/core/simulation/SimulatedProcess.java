@@ -29,6 +29,7 @@ final class SimulatedProcess implements PeerTransport, RemoteFiles {
   private PeerTraffic traffic = new PeerTraffic();
   private boolean isAlive = true;
   private boolean isPaused;
+  private boolean isCpuBusy;
   private final Set<WorkClass> stalledClasses = EnumSet.noneOf(WorkClass.class);
   private long timerDueNanos = Long.MAX_VALUE;
   private long workerDueNanos = Long.MAX_VALUE;
@@ -114,7 +115,11 @@ final class SimulatedProcess implements PeerTransport, RemoteFiles {
 
   void resume() {
     isPaused = false;
-    while (!deferredActions.isEmpty()) {
+    runDeferredActions();
+  }
+
+  private void runDeferredActions() {
+    while (!deferredActions.isEmpty() && !isPaused && !isCpuBusy) {
       runInProcess(deferredActions.removeFirst());
     }
   }
@@ -214,11 +219,30 @@ final class SimulatedProcess implements PeerTransport, RemoteFiles {
   }
 
   private void runInProcess(Runnable action) {
-    if (isAlive && isPaused) {
+    if (isAlive && (isPaused || isCpuBusy)) {
       deferredActions.addLast(action);
     } else if (isAlive) {
       action.run();
     }
+  }
+
+  private long sumWorkerCpuNanos() {
+    long totalNanos = 0;
+    for (WorkClass each : WorkClass.values()) {
+      totalNanos += node.getScheduler().getUsedNanos(each);
+    }
+    return totalNanos;
+  }
+
+  /** Models one core on which thread priorities have no effect, as under a CPU quota. */
+  private void occupyCpu(long durationNanos) {
+    isCpuBusy = true;
+    timeline.schedule(
+        durationNanos,
+        () -> {
+          isCpuBusy = false;
+          runDeferredActions();
+        });
   }
 
   private void scheduleSync(Runnable onSynced) {
@@ -237,10 +261,14 @@ final class SimulatedProcess implements PeerTransport, RemoteFiles {
               runInProcess(
                   () -> {
                     workerDueNanos = Long.MAX_VALUE;
+                    long startCpuNanos = sumWorkerCpuNanos();
                     for (WorkClass workClass : WorkClass.values()) {
                       if (!stalledClasses.contains(workClass)) {
                         scheduleWorker(node.getScheduler().runNextSlice(workClass));
                       }
+                    }
+                    if (clock.getSliceCpuNanos() > 0) {
+                      occupyCpu(sumWorkerCpuNanos() - startCpuNanos);
                     }
                   });
             }
