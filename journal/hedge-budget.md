@@ -36,3 +36,21 @@ every few seconds. Healthy replicas are now also ordered by their average delay,
 A hyperbolic decay of the average gave 6 requests in the first row, but would avoid a node for minutes after one slow
 period. The linear decay ends after 10 s. Load reports from the nodes were not built: they miss the network's share of
 the delay, and need a new field in every answer.
+
+## Busy keys overtook each other
+
+On 12 machines, late decisions then fell from 0.51% to 0.02%. Of the rest, 78% were at the one client that read the busiest
+keys. A session's offset for a key never decreases, so an answer was discarded when a later decision delivered that key
+first. While it was read again, the decision's other keys were overtaken in turn.
+
+An overtaken read now takes the overtaking answer. The first model missed this fault, since its offsets never advanced. With
+advancing offsets, 6 ms of jitter and 30% of the keys busy, in 50,000 decisions:
+
+| time that each node stalls | late, before; after | extra requests, before; after |
+| --- | --- | --- |
+| 10% | 537; 1 | 93,995; 38,898 |
+| 30% | 4,035; 4 | 107,388; 60,622 |
+
+Those machines also hedged a quarter of all keys. Letting fast answers refill only the reserve for overdue reads cut these
+requests to 24,436 and 41,182, but made 2 and 13 decisions late. It was not kept. It could win on saturated nodes, where a
+hedge has a cost.

@@ -85,3 +85,32 @@ in ms, before and during the import:
 
 An import raises the read tail by 1.3 to 1.6 times instead of 3.5, and still doubles that of acknowledgments. The first row was
 not run alternately with the last, and the two changes were not measured apart.
+
+## Overload by HTTP producers
+
+Every request was parsed at once and then queued in the node's client, so small writes waited behind large ones. Large
+requests now wait unparsed, in a fair queue. Slicing a batch was rejected: after one `UNKNOWN` slice, sending the later ones
+would reorder a key's events.
+
+Two versions of the queue's virtual time failed the fairness test. The finish time of the request in service gave a producer
+of large batches 1.8 times its share, and its start time starved that producer. It now advances by the admitted bytes over
+the number of waiting requests.
+
+Closed-loop producers of 20,000 events a request, on three nodes that shared six CPUs of a busy machine; one run each:
+
+| producers | events/s, before; after | median of a single event's write, before; after |
+| --- | --- | --- |
+| 1 | 88,000; 66,000 | 40; 30 ms |
+| 9 | 105,000; 103,000 | 560; 160 ms |
+| 40 | 146,000; 154,000 | 3,040; 210 ms |
+
+"Before" is 42ce57c, so the figures include other changes. It started 86 elections, against at most 3 now.
+
+## The cost of HTTP
+
+`bench --interface http` offers `kestrel.yaml` over HTTP. With no replay, a node used 1.87 cores against 1.08 with the Java
+client. Its HTTP and client threads woke 4,300 times a second for 1,600 requests, so they are now one thread. Three later pairs
+gave 1.02 and 0.82, 1.44 and 1.07, and 1.42 and 0.86 cores. They do not isolate that change: the machine's load average had
+risen from 28 to between 56 and 108 on 32 cores, which batches work by itself. The profile is otherwise flat.
+
+A read with no token is `latest`, and waits for a quorum: its median was 6.7 ms against 1.0 ms in the first pair.

@@ -53,6 +53,7 @@ final class PendingRead {
   private final byte[] key;
   private final int partition;
   private final Session.KeyFloor floor;
+  private final DeliveredAnswers.Entry equalReads;
   private final long sessionOffset;
   private final boolean isLatest;
   // The decision's previous read of the same key, whose offset this one must not be below.
@@ -92,6 +93,7 @@ final class PendingRead {
     key = read.key().getBytes(StandardCharsets.UTF_8);
     partition =
         Partitioner.computePartition(entityId, key, context.routing().getTable().replicas().size());
+    equalReads = context.deliveredAnswers().beginRead(read);
     // The floor is registered first, so that no concurrent delivery falls between the two calls.
     floor = session.beginRead(partition, read.key());
     OptionalLong knownOffset = session.getOffset(partition);
@@ -117,7 +119,7 @@ final class PendingRead {
   }
 
   /**
-   * Discards an answer that a concurrent read has overtaken, and returns whether the read can be
+   * Replaces or discards an answer that a concurrent read has overtaken, and returns whether the read can be
    * delivered. A decision calls it for its reads in order.
    */
   boolean checkSettled(long now) {
@@ -128,6 +130,7 @@ final class PendingRead {
               ? previousRead.previousReadOffset
               : previousAnswer.context().offset();
     }
+    adoptOvertakingAnswer(now);
     if (bestAnswer != null && bestAnswer.context().offset() < getMinOffset()) {
       errorsByNode.put(
           bestAnswer.nodeId(),
@@ -233,6 +236,7 @@ final class PendingRead {
       floor.recordDelivery(result.offset());
     }
     floor.release();
+    equalReads.endRead(result.status() == ReadStatus.REFUSED ? null : bestAnswer);
     return result;
   }
 
@@ -333,6 +337,26 @@ final class PendingRead {
         // ranking.
       }
       default -> selector.recordFailure(nodeId, partition, now);
+    }
+  }
+
+  /**
+   * Takes the answer of an equal read that overtook this one. On a busy key, a second request would
+   * often be overtaken again.
+   */
+  private void adoptOvertakingAnswer(long now) {
+    Answer other = equalReads.findAnswer();
+    if (other == null || other.context().offset() < getMinOffset() || !isFresh(other, now)) {
+      return;
+    }
+    // A higher offset covers all that the read's own answer did. Without one, only a request that
+    // was sent no earlier shows the active version, and none shows the latest writes.
+    boolean isUsable =
+        bestAnswer == null
+            ? !isLatest && isSent() && other.sentAt() >= firstAttemptAt && other.view().entityId() == entityId
+            : bestAnswer.context().offset() < getMinOffset() && other.view().id() == bestAnswer.view().id();
+    if (isUsable) {
+      bestAnswer = other;
     }
   }
 

@@ -91,7 +91,7 @@ public final class RoutingCore {
     preferredNodeId = config.preferredNodeId();
     pool = new ConnectionPool(scheduler, transport, config.blockedNodes(), counters);
     routing = new RoutingCache(scheduler, pool, random, config.bootstrapAddresses());
-    context = new CoreContext(scheduler, pool, routing, counters);
+    context = new CoreContext(scheduler, pool, routing, counters, new DeliveredAnswers());
     encoder = new EventEncoder(routing::findTable, routing::getClusterTimeMillis);
     liveWrites = new WriteRouter(context, WriteRouter.LIVE, encoder, config.maxLinger());
     backfillWrites = new WriteRouter(context, WriteRouter.BACKFILL, encoder, config.maxLinger());

@@ -2,6 +2,7 @@ package io.freshpipe.client.routing;
 
 import static io.freshpipe.client.routing.Scheduler.MILLISECOND;
 
+import java.util.function.LongSupplier;
 import io.freshpipe.client.Fixtures;
 import io.freshpipe.protocol.ByteReader;
 import io.freshpipe.protocol.ByteWriter;
@@ -45,6 +46,7 @@ final class FakeCluster implements ClientTransport {
   RoutingTable table = createTable(1);
   int leaderId = 1;
   long term = 1;
+  LongSupplier jitterNanos = () -> 0;
   int answerBytes = 2;
   long now;
 
@@ -170,7 +172,7 @@ final class FakeCluster implements ClientTransport {
           }
           if (frame.getSize() > 0) {
             scheduleTask(
-                TRANSIT + node.delay, () -> core.onFrame(connectionId, frame.toByteArray()));
+                TRANSIT + node.delay + jitterNanos.getAsLong(), () -> core.onFrame(connectionId, frame.toByteArray()));
           }
         });
   }
