@@ -2,4 +2,8 @@ package io.freshpipe.client.routing;
 
 /** The parts of a {@link RoutingCore} that its read and write paths share. */
 record CoreContext(
-    Scheduler scheduler, ConnectionPool pool, RoutingCache routing, Counters counters, DeliveredAnswers deliveredAnswers) {}
+    Scheduler scheduler,
+    ConnectionPool pool,
+    RoutingCache routing,
+    Counters counters,
+    DeliveredAnswers deliveredAnswers) {}

@@ -119,8 +119,8 @@ final class PendingRead {
   }
 
   /**
-   * Replaces or discards an answer that a concurrent read has overtaken, and returns whether the read can be
-   * delivered. A decision calls it for its reads in order.
+   * Replaces or discards an answer that a concurrent read has overtaken, and returns whether the
+   * read can be delivered. A decision calls it for its reads in order.
    */
   boolean checkSettled(long now) {
     if (previousRead != null) {
@@ -353,8 +353,12 @@ final class PendingRead {
     // was sent no earlier shows the active version, and none shows the latest writes.
     boolean isUsable =
         bestAnswer == null
-            ? !isLatest && isSent() && other.sentAt() >= firstAttemptAt && other.view().entityId() == entityId
-            : bestAnswer.context().offset() < getMinOffset() && other.view().id() == bestAnswer.view().id();
+            ? !isLatest
+                && isSent()
+                && other.sentAt() >= firstAttemptAt
+                && other.view().entityId() == entityId
+            : bestAnswer.context().offset() < getMinOffset()
+                && other.view().id() == bestAnswer.view().id();
     if (isUsable) {
       bestAnswer = other;
     }

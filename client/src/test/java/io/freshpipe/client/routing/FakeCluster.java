@@ -2,7 +2,6 @@ package io.freshpipe.client.routing;
 
 import static io.freshpipe.client.routing.Scheduler.MILLISECOND;
 
-import java.util.function.LongSupplier;
 import io.freshpipe.client.Fixtures;
 import io.freshpipe.protocol.ByteReader;
 import io.freshpipe.protocol.ByteWriter;
@@ -30,6 +29,7 @@ import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
+import java.util.function.LongSupplier;
 
 /**
  * Three fake nodes around one {@link RoutingCore}, in virtual time. Transit takes 0.5 ms each way.
@@ -172,7 +172,8 @@ final class FakeCluster implements ClientTransport {
           }
           if (frame.getSize() > 0) {
             scheduleTask(
-                TRANSIT + node.delay + jitterNanos.getAsLong(), () -> core.onFrame(connectionId, frame.toByteArray()));
+                TRANSIT + node.delay + jitterNanos.getAsLong(),
+                () -> core.onFrame(connectionId, frame.toByteArray()));
           }
         });
   }

@@ -16,11 +16,10 @@ import org.junit.jupiter.api.Test;
 class HedgeBudgetTest {
   private static final int KEY_COUNT = 10;
   private static final int BURST_COUNT = 2000;
-  private static final List<KeyRead> READS =
-      IntStream.range(0, KEY_COUNT).mapToObj(key -> new KeyRead("cards", "c-" + key)).toList();
 
   private final FakeCluster cluster = new FakeCluster();
   private final SplittableRandom random = new SplittableRandom(1);
+  private int nextKey;
 
   @Test
   void overloadOfAllNodesAddsATenthToTheReads() {
@@ -54,7 +53,7 @@ class HedgeBudgetTest {
     List<DecisionContext> decisions = new ArrayList<>();
     cluster.getNode(1).isPaused = true;
     for (int i = 0; i < 100; i++) {
-      cluster.core.read(READS, ReadOptions.DEFAULT, decisions::add);
+      cluster.core.read(createReads(), ReadOptions.DEFAULT, decisions::add);
       sendDecisions(1, 20, 200);
     }
     cluster.runFor(1000);
@@ -108,7 +107,7 @@ class HedgeBudgetTest {
     for (int i = 0; i < count; i++) {
       cluster.nodes.forEach(
           node -> node.delay = random.nextLong(minDelayMillis, maxDelayMillis + 1) * MILLISECOND);
-      cluster.core.read(READS, ReadOptions.DEFAULT, decisions::add);
+      cluster.core.read(createReads(), ReadOptions.DEFAULT, decisions::add);
       cluster.runFor(1);
     }
     return decisions;
@@ -116,10 +115,18 @@ class HedgeBudgetTest {
 
   private DecisionContext readDecision(long timeoutMillis) {
     return cluster.awaitResult(
-        timeoutMillis, callback -> cluster.core.read(READS, ReadOptions.DEFAULT, callback));
+        timeoutMillis, callback -> cluster.core.read(createReads(), ReadOptions.DEFAULT, callback));
   }
 
   private long getHedgeCount() {
     return cluster.core.getMetrics(0).hedgedReadCount();
+  }
+
+  /** Returns new keys, so that no read can take another's answer in place of a hedge. */
+  private List<KeyRead> createReads() {
+    nextKey += KEY_COUNT;
+    return IntStream.range(nextKey - KEY_COUNT, nextKey)
+        .mapToObj(key -> new KeyRead("cards", "c-" + key))
+        .toList();
   }
 }

@@ -3,16 +3,16 @@ package io.freshpipe.client.routing;
 import static io.freshpipe.client.routing.Scheduler.MILLISECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.freshpipe.client.ReadStatus;
-import io.freshpipe.client.Consistency;
-import java.util.EnumMap;
-import java.util.Map;
 import io.freshpipe.client.ClientMetrics;
+import io.freshpipe.client.Consistency;
 import io.freshpipe.client.KeyRead;
 import io.freshpipe.client.ReadOptions;
+import io.freshpipe.client.ReadStatus;
 import io.freshpipe.protocol.message.NodeAddress;
 import java.util.ArrayList;
+import java.util.EnumMap;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 
@@ -57,13 +57,18 @@ class StallingNodesTest {
     Map<Consistency, ReadStatus> statuses = new EnumMap<>(Consistency.class);
     cluster.nodes.forEach(node -> node.delay = 2000 * MILLISECOND);
     for (Consistency consistency : Consistency.values()) {
-      cluster.core.read(reads, ReadOptions.DEFAULT.withConsistency(consistency), decision -> statuses.put(consistency, decision.getStatus()));
+      cluster.core.read(
+          reads,
+          ReadOptions.DEFAULT.withConsistency(consistency),
+          decision -> statuses.put(consistency, decision.getStatus()));
     }
     cluster.runFor(200);
     cluster.nodes.forEach(node -> node.delay = 0);
     cluster.core.read(reads, ReadOptions.DEFAULT, decision -> {});
     cluster.runFor(1000);
-    assertThat(statuses).isEqualTo(Map.of(Consistency.SESSION, ReadStatus.FRESH, Consistency.LATEST, ReadStatus.REFUSED));
+    assertThat(statuses)
+        .isEqualTo(
+            Map.of(Consistency.SESSION, ReadStatus.FRESH, Consistency.LATEST, ReadStatus.REFUSED));
   }
 
   /** Sends a decision each millisecond. Each node stalls for its share of the time. */
@@ -86,7 +91,8 @@ class StallingNodesTest {
       }
       List<KeyRead> reads = new ArrayList<>();
       for (int key = 0; key < KEY_COUNT; key++) {
-        reads.add(new KeyRead("cards", key + "/" + (keyRandom.nextDouble() < hotKeyShare ? "hot" : i)));
+        reads.add(
+            new KeyRead("cards", key + "/" + (keyRandom.nextDouble() < hotKeyShare ? "hot" : i)));
       }
       long sentAt = cluster.now;
       cluster.core.read(
