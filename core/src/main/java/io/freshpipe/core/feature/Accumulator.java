@@ -13,6 +13,12 @@ abstract class Accumulator {
     void addValue(long[] cells, int index, long value, int target);
   }
 
+  /** An accumulator that does not depend on order, and can add a run of updates in registers. */
+  interface RunAdder {
+    /** Adds the updates from {@code start} to {@code end - 1} in which the input is present. */
+    void addRun(long[] cells, int base, Updates updates, int start, int end);
+  }
+
   final Input input;
   final int column;
 

@@ -33,6 +33,7 @@ final class BucketLayout {
   private int[] similarColumns = new int[1];
   private boolean hasStrings;
   private boolean hasOnlyIntegers = true;
+  private boolean canAddRuns = true;
 
   /** Returns the group of {@code input}, and adds it if it is new. */
   Group addGroup(Input input) {
@@ -54,6 +55,7 @@ final class BucketLayout {
     if (accumulator == null) {
       accumulator = createAccumulator(group, stored, resolutionMillis);
       stride += accumulator.getCellCount();
+      canAddRuns &= accumulator instanceof Accumulator.RunAdder;
       hasStrings |= group.input.type() == FieldType.STRING;
       hasOnlyIntegers &= group.input.type() == FieldType.LONG;
       group.accumulatorsByFunction.put(stored, accumulator);
@@ -90,6 +92,25 @@ final class BucketLayout {
       }
     }
     return false;
+  }
+
+  boolean canAddRuns() {
+    return canAddRuns;
+  }
+
+  /** Adds consecutive updates to the bucket at {@code base}, if {@link #canAddRuns}. */
+  void addRun(BucketPage page, int base, Updates updates, int start, int end) {
+    for (Group group : groups) {
+      byte[] presence = updates.presence[group.input.index()];
+      int presentCount = 0;
+      for (int i = start; i < end; i++) {
+        presentCount += presence[i];
+      }
+      page.cells[base + group.countColumn] += presentCount;
+      for (Accumulator accumulator : group.accumulators) {
+        ((Accumulator.RunAdder) accumulator).addRun(page.cells, base, updates, start, end);
+      }
+    }
   }
 
   /** Adds the updates of {@code targets} to their buckets, one column at a time, and empties it. */

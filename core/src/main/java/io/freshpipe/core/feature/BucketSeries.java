@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class BucketSeries extends RowSection {
   private static final int MAX_SINGLE_LEVEL_BUCKET_COUNT = 2048;
+  private static final int MIN_RUN_LENGTH = 4;
 
   private final BucketLayout layout;
   private final Window window;
@@ -80,6 +81,12 @@ final class BucketSeries extends RowSection {
         page = level.openBucket(bucket >> shift);
         base = level.getOpenedSnapshot();
         bucketStartTime = bucket * resolution;
+        int runEnd = layout.canAddRuns() ? findRunEnd(updates, i + 1, end, bucketStartTime) : i;
+        if (runEnd - i >= MIN_RUN_LENGTH) {
+          layout.addRun(page, base, updates, i, runEnd);
+          i = runEnd - 1;
+          continue;
+        }
       }
       targets.updateIndexes[targets.size] = i;
       targets.bases[targets.size] = base;
@@ -90,6 +97,19 @@ final class BucketSeries extends RowSection {
     if (targets.size > 0) {
       layout.addUpdates(page, updates, targets);
     }
+  }
+
+  /** Returns the first update from {@code start} on that is outside a bucket, or {@code end}. */
+  private int findRunEnd(Updates updates, int start, int end, long bucketStartTime) {
+    long resolution = window.resolutionMillis();
+    int index = start;
+    while (index < end
+        && Long.compareUnsigned(
+                Updates.extractEventTime(updates.ranks[index]) - bucketStartTime, resolution)
+            < 0) {
+      index++;
+    }
+    return index;
   }
 
   /** Adds {@code delta} to a count cell of {@code bucket}, unless that bucket has expired. */

@@ -53,20 +53,16 @@ final class DistinctCounter extends RowSection {
 
   @Override
   void addUpdates(Updates updates, int start, int end, SectionScratch scratch) {
-    byte[] presence = updates.presence[input.index()];
+
     long[] values = updates.values[input.valueIndex()];
     byte[] strings = updates.stringArrays[input.valueIndex()];
     long minEventTime = firstBucket * window.resolutionMillis();
-    // Going backward, a repeated value is usually older than its neighbor, and changes nothing.
-    long previousValue = 0;
-    long previousTime = Long.MIN_VALUE;
-    for (int i = end - 1; i >= start; i--) {
-      long eventTime = Updates.extractEventTime(updates.ranks[i]);
-      if (presence[i] != 0
-          && eventTime >= minEventTime
-          && (values[i] != previousValue || eventTime > previousTime)) {
-        previousValue = values[i];
-        previousTime = eventTime;
+    for (int chunkEnd = end; chunkEnd > start; chunkEnd -= RepeatFilter.CAPACITY) {
+      int chunkStart = Math.max(start, chunkEnd - RepeatFilter.CAPACITY);
+      int count = scratch.repeats.selectUpdates(updates, input, chunkStart, chunkEnd, minEventTime);
+      for (int selected = 0; selected < count; selected++) {
+        int i = scratch.repeats.updateIndexes[selected];
+        long eventTime = Updates.extractEventTime(updates.ranks[i]);
         long fingerprint = Fingerprints.computeFingerprint(input.type(), values[i], strings);
         addOccurrence(fingerprint, window.computeBucket(eventTime), scratch);
       }

@@ -1,6 +1,7 @@
 package io.freshpipe.core.feature;
 
 import io.freshpipe.core.expression.Value;
+import io.freshpipe.protocol.BitPacking;
 import io.freshpipe.protocol.ByteReader;
 import io.freshpipe.protocol.ByteWriter;
 import io.freshpipe.protocol.catalog.FeatureFunction;
@@ -11,7 +12,7 @@ import java.nio.ByteBuffer;
  * An exact sum of squares in three unsigned words, so that the variance has no cancellation. That
  * of one value is not stored, since the bucket's sum precedes it.
  */
-final class LongSquareSum extends Accumulator {
+final class LongSquareSum extends Accumulator implements Accumulator.RunAdder {
   private static final int WORD_COUNT = 3;
 
   /** Precedes a sum in fixed width. Other sums are stored doubled, and so are even. */
@@ -32,6 +33,27 @@ final class LongSquareSum extends Accumulator {
   @Override
   void addUpdates(BucketPage page, Updates updates, BucketTargets targets) {
     addValues(page, updates, targets, (cells, index, value, _) -> addSquare(cells, index, value));
+  }
+
+  @Override
+  public void addRun(long[] cells, int base, Updates updates, int start, int end) {
+    byte[] presence = updates.presence[input.index()];
+    long[] values = updates.values[input.valueIndex()];
+    long squareSum = 0;
+    long combinedBits = 0;
+    for (int i = start; i < end; i++) {
+      long value = values[i] & -presence[i];
+      squareSum += value * value;
+      combinedBits |= Math.abs(value);
+    }
+    if (2 * BitPacking.computeWidth(combinedBits) + BitPacking.computeWidth((long) end - start)
+        <= Long.SIZE) {
+      addWord(cells, base + column, 0, squareSum);
+      return;
+    }
+    for (int i = start; i < end; i++) {
+      addSquare(cells, base + column, values[i] & -presence[i]);
+    }
   }
 
   @Override

@@ -7,7 +7,7 @@ import io.freshpipe.protocol.catalog.FeatureFunction;
 import java.math.BigInteger;
 
 /** An exact integer sum, as a signed low word and a signed multiple of 2^64. */
-final class LongSum extends Accumulator {
+final class LongSum extends Accumulator implements Accumulator.RunAdder {
   /** Precedes a sum in fixed width. Other sums are stored doubled, and so are even. */
   private static final int WIDE_MARKER = 1;
 
@@ -23,6 +23,23 @@ final class LongSum extends Accumulator {
   @Override
   void addUpdates(BucketPage page, Updates updates, BucketTargets targets) {
     addValues(page, updates, targets, (cells, index, value, _) -> addTerm(cells, index, value));
+  }
+
+  @Override
+  public void addRun(long[] cells, int base, Updates updates, int start, int end) {
+    byte[] presence = updates.presence[input.index()];
+    long[] values = updates.values[input.valueIndex()];
+    // The sums of the values' low and high 32 bits cannot overflow.
+    long lowSum = 0;
+    long highSum = 0;
+    for (int i = start; i < end; i++) {
+      long value = values[i] & -presence[i];
+      lowSum += Integer.toUnsignedLong((int) value);
+      highSum += value >> Integer.SIZE;
+    }
+    addTerm(cells, base + column, lowSum);
+    addTerm(cells, base + column, highSum << Integer.SIZE);
+    cells[base + column + 1] += (highSum - (int) highSum) >> Integer.SIZE;
   }
 
   @Override

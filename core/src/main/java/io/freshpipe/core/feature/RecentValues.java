@@ -52,10 +52,11 @@ final class RecentValues extends RowSection {
   @Override
   void addUpdates(Updates updates, int updateStart, int updateEnd, SectionScratch scratch) {
     byte[] presence = updates.presence[input.index()];
+    boolean hasExtension = updates.hasExtension(updateStart, updateEnd);
     int newest = -1;
     long newestRank = Long.MIN_VALUE;
     for (int i = updateStart; i < updateEnd; i++) {
-      UpdateExtension extension = updates.extensions[i];
+      UpdateExtension extension = hasExtension ? updates.extensions[i] : null;
       boolean isCandidate =
           extension == null
               ? presence[i] != 0

@@ -6,6 +6,7 @@ final class SectionScratch {
   final BucketTargets targets = new BucketTargets();
 
   final BucketEntries entries = new BucketEntries();
+  final RepeatFilter repeats = new RepeatFilter();
 
   /** One column of a {@link BucketPage}. */
   final long[] column = new long[BucketList.MAX_PAGE_BUCKET_COUNT];

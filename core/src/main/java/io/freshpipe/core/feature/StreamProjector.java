@@ -69,6 +69,7 @@ final class StreamProjector {
     hasError = false;
     long eventTime = event.getTimeMillis();
     long age = Window.computeAge(eventTime, evictionTime);
+    updates.clearExtensions();
     setTimes(0, eventTime, event.getSourceTimeMillis(), backfill);
     for (int i = 0; i < stream.operands.length; i++) {
       states[i + 1][0] = age <= stream.operands[i].maxAge() ? evaluateOperand(i, event, 0) : NULL;
@@ -89,13 +90,16 @@ final class StreamProjector {
     projectedEnd = 0;
     int count = newBlock.getRecordCount();
     long[] times = newBlock.getEventTimes();
-    minBlockTime = Long.MAX_VALUE;
-    maxBlockTime = Long.MIN_VALUE;
+    long minTime = Long.MAX_VALUE;
+    long maxTime = Long.MIN_VALUE;
+    updates.clearExtensions();
     for (int i = 0; i < count; i++) {
       setTimes(i, times[i], newBlock.getSourceTime(i), newBlock.isBackfill(i));
-      minBlockTime = Math.min(minBlockTime, times[i]);
-      maxBlockTime = Math.max(maxBlockTime, times[i]);
+      minTime = Math.min(minTime, times[i]);
+      maxTime = Math.max(maxTime, times[i]);
     }
+    minBlockTime = minTime;
+    maxBlockTime = maxTime;
     computedOperands.clear();
     for (int i = 0; i < stream.operands.length; i++) {
       StreamPlan.Operand operand = stream.operands[i];
@@ -128,14 +132,19 @@ final class StreamProjector {
       projectedEnd =
           computedOperands.isEmpty() ? records.getRecordCount() : evaluateStrings(records, start);
       computePresence(records.getEventTimes(), start, projectedEnd);
-      completeExtensions(start, projectedEnd);
+      if (hasError
+          || hasKeptNulls
+          || minBlockTime < maxMinOrderTime
+          || updates.hasExtension(start, projectedEnd)) {
+        completeExtensions(start, projectedEnd);
+      }
     }
     return Math.min(end, projectedEnd);
   }
 
   private void setTimes(int update, long eventTime, long sourceTime, boolean backfill) {
     updates.ranks[update] = Updates.computeRank(eventTime, backfill);
-    updates.extensions[update] = null;
+
     long maxOrderTime = RecordTimes.computeOrderTime(Long.MAX_VALUE, sourceTime, backfill);
     if (eventTime >= maxOrderTime) {
       UpdateExtension extension = updates.openExtension(update);

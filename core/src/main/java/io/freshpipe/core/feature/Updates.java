@@ -39,6 +39,9 @@ final class Updates {
   /** For each operand, the array that holds its strings. */
   final byte[][] stringArrays;
 
+  // False only if every element of extensions is null, which spares a fold several passes over it.
+  private boolean mayHaveExtensions;
+
   Updates(StreamPlan stream, int capacity) {
     this.stream = stream;
     ranks = new long[capacity];
@@ -92,8 +95,15 @@ final class Updates {
         || (extension != null && extension.nullInputs.get(input.index()));
   }
 
+  void clearExtensions() {
+    if (mayHaveExtensions) {
+      Arrays.fill(extensions, null);
+      mayHaveExtensions = false;
+    }
+  }
+
   boolean hasExtension(int start, int end) {
-    for (int i = start; i < end; i++) {
+    for (int i = start; mayHaveExtensions && i < end; i++) {
       if (extensions[i] != null) {
         return true;
       }
@@ -106,6 +116,7 @@ final class Updates {
     UpdateExtension extension =
         Objects.requireNonNullElseGet(extensions[index], UpdateExtension::new);
     extensions[index] = extension;
+    mayHaveExtensions = true;
     return extension;
   }
 
@@ -160,6 +171,7 @@ final class Updates {
     boolean isExtended = (encodedRank ^ (encodedRank << 1)) < 0;
     ranks[index] = isExtended ? encodedRank ^ EXTENSION_BIT : encodedRank;
     extensions[index] = isExtended ? UpdateExtension.readFrom(input) : null;
+    mayHaveExtensions |= isExtended;
     int mask = 0;
     for (int i = 0; i < presence.length; i++) {
       mask = i % Byte.SIZE == 0 ? input.readByte() : mask >>> 1;

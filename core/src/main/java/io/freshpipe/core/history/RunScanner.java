@@ -18,6 +18,7 @@ public final class RunScanner implements RecordBlock {
   private final DecodedColumn keys;
   private final long[] runLengths;
   private final long[] positions;
+  private final long[] times;
   private final OffsetRange offsets;
   private final boolean coversWholeSegment;
   private int recordCount;
@@ -33,6 +34,7 @@ public final class RunScanner implements RecordBlock {
     keys = records.selectColumn(SegmentFormat.KEY_COLUMN);
     runLengths = records.selectColumn(SegmentFormat.RUN_LENGTH_COLUMN).numbers;
     positions = records.selectColumn(SegmentFormat.OFFSET_COLUMN).numbers;
+    times = records.selectColumn(SegmentFormat.TIME_COLUMN).numbers;
     offsets = range.getOffsets();
     coversWholeSegment = range.coversWholeSegment();
   }
@@ -64,7 +66,7 @@ public final class RunScanner implements RecordBlock {
 
   @Override
   public long[] getEventTimes() {
-    return records.selectColumn(SegmentFormat.TIME_COLUMN).numbers;
+    return times;
   }
 
   @Override
