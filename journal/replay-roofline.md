@@ -168,3 +168,22 @@ Only the first row has checkpoints written in memory order; hash order took 516 
 
 At the dense figures, a node with 23 billion card records and 21 billion device records needs about 100 minutes of one
 core for these two views, and about 35 with shipping. Shipping has since been built: see [fold once](fold-once.md).
+
+## Runs of one key, on dense history
+
+A template of `bench seed` at 40% density (445 million records) was folded on one thread. Builds ran side by side on a
+busy machine. The figures are CPU ns a record in the second pass, one for each trial. The kept builds wrote identical bases.
+
+| build | card | device | merchant |
+| --- | --- | --- | --- |
+| before | 129, 142, 125 | 49, 51, 45 | 43, 45, 38 |
+| no passes over absent extensions; repeated distinct values dropped before hashing (trial 1) | 122 | 46 | 39 |
+| also a run's sums in registers, and no map lookup for the time column (trials 2 and 3) | 121, 111 | 42, 37 | 29, 27 |
+| also 30 sections in a merge instead of 16 (trial 2; dropped) | 118 | 48 | 35 |
+
+- We expected the wider merge to halve the sixth of the time that decodes and encodes rows. It gained nothing overall,
+  probably because its blocks no longer fit the cache.
+- A thin template overstates the cost: a card record took 190 ns at 10% density. The last 25 hours are never thinned,
+  and feed all 20 features.
+- Decoding pages is now a quarter of the time, and distinct counts a fifth. Offsets are decoded only because they predict
+  event times.

@@ -5,7 +5,6 @@ import io.freshpipe.cli.cluster.ClusterOptions;
 import io.freshpipe.cli.cluster.LocalCluster;
 import io.freshpipe.cli.cluster.LocalNode;
 import io.freshpipe.client.FreshpipeClient;
-import io.freshpipe.client.WriteStatus;
 import io.freshpipe.core.freshness.Watermark;
 import io.freshpipe.core.pipeline.PipelineCompiler;
 import io.freshpipe.protocol.catalog.Catalog;
@@ -203,8 +202,9 @@ final class BusiestKeyBenchmark {
                       BusiestKeyHistory.KEY))
               .whenComplete(
                   (result, _) -> {
-                    boolean isAccepted = result != null && result.status() == WriteStatus.ACCEPTED;
-                    latencyNanos.set(eventIndex, isAccepted ? System.nanoTime() - dueNanos : -1);
+                    boolean isAcknowledged = result != null && result.isAcknowledged();
+                    latencyNanos.set(
+                        eventIndex, isAcknowledged ? System.nanoTime() - dueNanos : -1);
                     remaining.countDown();
                   });
     }
@@ -217,7 +217,7 @@ final class BusiestKeyBenchmark {
             .sorted()
             .toArray();
     System.out.printf(
-        "  %s: %d of %d accepted, %.0f/s; p50 %.2f, p99 %.2f, p99.9 %.2f ms%n",
+        "  %s: %d of %d acknowledged, %.0f/s; p50 %.2f, p99 %.2f, p99.9 %.2f ms%n",
         phase,
         sorted.length,
         eventCount,

@@ -62,7 +62,9 @@ final class GapFetcher {
   }
 
   private void startFetches() {
-    while (claimedOffsets.size() < MAX_CONCURRENT_COPIES
+    // Each urgent file can show that no older one is urgent, so none is fetched ahead.
+    int maxCopyCount = workClass == WorkClass.RECOVERY ? 1 : MAX_CONCURRENT_COPIES;
+    while (claimedOffsets.size() < maxCopyCount
         && !peerIds.isEmpty()
         && runtime.clock().getMonotonicNanos() >= retryNanos) {
       List<OffsetRange> gaps = findUnclaimedGaps();
