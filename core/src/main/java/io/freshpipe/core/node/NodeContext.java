@@ -97,7 +97,7 @@ final class NodeContext implements RaftHost, ServingHost {
             scheduler,
             runtime.clock(),
             runtime.random(),
-            settings.tuning().deriveMergeTuning(Math.ceilDiv(settings.computeMaxFoldCount(), 2)));
+            settings.tuning().deriveMergeTuning(settings.computeMaxFoldCount() / 2 + 1));
     limits =
         new ResourceLimits(
             settings.heapBytes(), settings.tuning(), rowMemory, wal, runtime.files());

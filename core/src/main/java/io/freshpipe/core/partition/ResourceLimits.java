@@ -145,7 +145,7 @@ public final class ResourceLimits {
       return "free disk space is down to the reserve for live writes";
     }
     if (rowMemory.hasChainBacklog()) {
-      return "merges of feature rows are behind";
+      return RowMemory.CHAIN_BACKLOG_REASON;
     }
     if (isUnderRecentIdMemoryPressure()) {
       return "free memory is down to the reserve for live writes";

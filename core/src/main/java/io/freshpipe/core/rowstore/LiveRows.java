@@ -197,7 +197,7 @@ public final class LiveRows implements RowStore, AutoCloseable {
                 image -> {
                   imageLoad = null;
                   getBase().setImage(image);
-                  manager.startImageLoad();
+                  manager.startNextImageLoad();
                 },
                 failure -> {
                   imageLoad = null;

@@ -17,6 +17,8 @@ import java.util.stream.Stream;
  * access after that throws instead of reading freed memory.
  */
 public final class RowMemory implements AutoCloseable {
+  public static final String CHAIN_BACKLOG_REASON = "merges of feature rows are behind";
+
   private static final int COLLECTED_PAGES_PER_ALLOCATION = 256;
   private static final double HEAP_PRESSURE_START_FRACTION = 0.5;
   private static final double HEAP_FRACTION_PER_PRESSURE = 0.08;
@@ -53,6 +55,10 @@ public final class RowMemory implements AutoCloseable {
     heapLimitBytes = Math.max(javaHeapBytes / 5, 2 * maxRowBytes);
   }
 
+  long getHeapLimitBytes() {
+    return heapLimitBytes;
+  }
+
   public long getLimitBytes() {
     return limitBytes;
   }
@@ -75,6 +81,16 @@ public final class RowMemory implements AutoCloseable {
   /** Returns whether merges are so far behind that only live writes may add to the chains. */
   public boolean hasChainBacklog() {
     return getChainBytes() > getTargetChainBytes() / 2 * 3;
+  }
+
+  /**
+   * Returns whether further rows may be built. Rows that were discarded for their chains would
+   * otherwise return at once, and displace others.
+   *
+   * @param isRequired whether reads wait for the rows
+   */
+  public boolean canAddStore(boolean isRequired) {
+    return isRequired ? getChainBytes() <= getMaxChainBytes() / 4 * 3 : !hasChainBacklog();
   }
 
   /** Returns the size of all chains above which the largest are discarded. */

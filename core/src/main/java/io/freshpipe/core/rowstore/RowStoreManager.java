@@ -2,13 +2,15 @@ package io.freshpipe.core.rowstore;
 
 import io.freshpipe.core.runtime.NodeClock;
 import io.freshpipe.core.runtime.TaskExecutor;
+import java.util.ArrayDeque;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
-import java.util.Objects;
+import java.util.List;
+import java.util.Queue;
 import java.util.Set;
 import java.util.function.ToLongFunction;
 import java.util.random.RandomGenerator;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps a node's live rows within {@code memory_limit}, on the event loop. It schedules merges,
@@ -30,6 +32,9 @@ public final class RowStoreManager {
   private final RandomGenerator random;
   private final MergeTuning tuning;
   private final Set<LiveRows> stores = new LinkedHashSet<>();
+  // Housekeeping fills these, so that the end of a task does not visit every store.
+  private final Queue<LiveRows> mergeQueue = new ArrayDeque<>();
+  private final Queue<LiveRows> imageLoadQueue = new ArrayDeque<>();
   private long rowLoadCount;
   private long mergedBytes;
   private long rebuildCount;
@@ -84,10 +89,10 @@ public final class RowStoreManager {
     long nowNanos = getNowNanos();
     stores.forEach(store -> store.releaseMergedChainsIfDue(nowNanos));
     discardExcessChains();
-    startMerges();
+    planMerges();
     evictHeapRows();
     evictToLimit();
-    startImageLoad();
+    planImageLoads();
   }
 
   public Statistics collectStatistics() {
@@ -117,6 +122,8 @@ public final class RowStoreManager {
 
   void removeStore(LiveRows store) {
     stores.remove(store);
+    mergeQueue.remove(store);
+    imageLoadQueue.remove(store);
   }
 
   void recordRebuild() {
@@ -125,7 +132,7 @@ public final class RowStoreManager {
 
   void onMergeFinished(RowBase base) {
     mergedBytes += base.getSizeBytes();
-    startMerges();
+    startNextMerge();
   }
 
   /** Makes room for a row that is about to be cached. */
@@ -134,27 +141,46 @@ public final class RowStoreManager {
     evictHeapRows();
   }
 
-  /** Loads one base at a time, if it fits: active ones first, and smaller ones first. */
-  void startImageLoad() {
-    long nowNanos = getNowNanos();
-    LiveRows next =
-        stores.stream()
-            .filter(store -> !store.getBase().isResident() && store.canStartTask(nowNanos))
-            .min(
-                Comparator.comparing((LiveRows store) -> !store.isActive())
-                    .thenComparingLong(store -> store.getBase().getSizeBytes()))
-            .orElse(null);
-    if (next == null || stores.stream().anyMatch(LiveRows::isLoadingImage)) {
+  void startNextImageLoad() {
+    imageLoadQueue.removeIf(store -> store.isMerging() || store.getBase().isResident());
+    if (!imageLoadQueue.isEmpty()) {
+      imageLoadQueue.remove().startImageLoad();
+    }
+  }
+
+  /** Queues the bases that fit: active ones first, and smaller ones first. */
+  private void planImageLoads() {
+    if (stores.stream().anyMatch(LiveRows::isLoadingImage)) {
       return;
     }
-    long evictableBytes =
-        next.isActive()
-            ? sumBytes(store -> getImageBytes(store, false)) + countExcessCachedRowBytes()
-            : 0;
-    if (memory.getUsedBytes() - evictableBytes + next.getBase().getSizeBytes()
-        <= memory.getLimitBytes() * LOAD_FRACTION) {
-      next.startImageLoad();
+    imageLoadQueue.clear();
+    long nowNanos = getNowNanos();
+    List<LiveRows> candidates =
+        stores.stream()
+            .filter(store -> !store.getBase().isResident() && store.canStartTask(nowNanos))
+            .toList();
+    boolean hasActive = candidates.stream().anyMatch(LiveRows::isActive);
+    double freeBytes = memory.getLimitBytes() * LOAD_FRACTION - (double) memory.getUsedBytes();
+    if (hasActive) {
+      freeBytes +=
+          (double) (sumBytes(store -> getImageBytes(store, false)) + countExcessCachedRowBytes());
     }
+    // A long queue would outlast the free memory that it was planned for.
+    long queuedBytes = 0;
+    for (LiveRows store :
+        sortDescending(
+                candidates,
+                each -> each.isActive() == hasActive ? 1 + each.getBase().getSizeBytes() : 0)
+            .reversed()) {
+      if (queuedBytes > tuning.maxChainBytes()) {
+        break;
+      }
+      queuedBytes += store.getBase().getSizeBytes();
+      if (queuedBytes <= freeBytes) {
+        imageLoadQueue.add(store);
+      }
+    }
+    startNextImageLoad();
   }
 
   /**
@@ -162,84 +188,113 @@ public final class RowStoreManager {
    * largest give way, inactive ones first.
    */
   private void discardExcessChains() {
-    while (true) {
-      LiveRows victim = findLargest(LiveRows::getChainBytes);
-      if (victim == null) {
-        return;
+    if (memory.getChainBytes()
+        <= Math.min(memory.getMaxChainBytes(), LayeredRows.MAX_CHAIN_BYTES)) {
+      return;
+    }
+    long excessBytes = sumBytes(LiveRows::getChainBytes) - memory.getMaxChainBytes();
+    for (LiveRows store :
+        sortDescending(stores, LiveRows::getChainBytes).stream()
+            .sorted(Comparator.comparing(LiveRows::isActive))
+            .toList()) {
+      long chainBytes = store.getChainBytes();
+      if (excessBytes > 0 || chainBytes > LayeredRows.MAX_CHAIN_BYTES) {
+        excessBytes -= chainBytes;
+        store.discardRows(
+            chainBytes + " bytes of updates are not merged; the disk is slow or full");
       }
-      if (victim.getChainBytes() <= LayeredRows.MAX_CHAIN_BYTES) {
-        if (sumBytes(LiveRows::getChainBytes) <= memory.getMaxChainBytes()) {
-          return;
-        }
-        victim =
-            Objects.requireNonNullElse(
-                findLargest(store -> store.isActive() ? 0 : store.getChainBytes()), victim);
-      }
-      victim.discardRows(
-          victim.getChainBytes() + " bytes of updates are not merged; the disk is slow or full");
     }
   }
 
-  private void startMerges() {
+  /** Queues the merges that are due, and the largest others until the chains meet their target. */
+  private void planMerges() {
+    mergeQueue.clear();
     long nowNanos = getNowNanos();
-    for (long mergeCount = countMerges(); mergeCount < tuning.maxMergeCount(); mergeCount++) {
-      boolean isOverTarget =
-          sumBytes(store -> store.isMerging() ? 0 : store.getChainBytes())
-              > memory.getTargetChainBytes();
-      LiveRows next =
-          findLargest(
-              store -> shouldMerge(store, isOverTarget, nowNanos) ? 1 + store.getChainBytes() : 0);
-      if (next == null) {
-        return;
+    long excessBytes =
+        sumBytes(store -> store.isMerging() ? 0 : store.getChainBytes())
+            - memory.getTargetChainBytes();
+    boolean isOverTarget = excessBytes > 0;
+    for (LiveRows store :
+        sortDescending(
+            stores,
+            each -> isOverTarget || isMergeDue(each, nowNanos) ? 1 + each.getChainBytes() : 0)) {
+      if (((excessBytes > 0 && store.getChainBytes() > 0) || isMergeDue(store, nowNanos))
+          && store.canStartTask(nowNanos)
+          && store.getBase().getDirectory().hasFreeSpace()) {
+        excessBytes -= store.getChainBytes();
+        mergeQueue.add(store);
       }
-      next.startMerge(nowNanos);
+    }
+    for (long count = countMerges(); count < tuning.maxMergeCount(); count++) {
+      startNextMerge();
     }
   }
 
-  private boolean shouldMerge(LiveRows store, boolean isOverTarget, long nowNanos) {
-    RowBase base = store.getBase();
-    long thresholdBytes =
-        isOverTarget
-            ? 1
-            : Math.clamp(base.getSizeBytes() / 2, tuning.minChainBytes(), tuning.maxChainBytes());
-    return (store.getChainBytes() >= thresholdBytes || store.isMergeDue(nowNanos))
-        && store.canStartTask(nowNanos)
-        && base.getDirectory().hasFreeSpace();
+  private void startNextMerge() {
+    if (!mergeQueue.isEmpty()) {
+      mergeQueue.remove().startMerge(getNowNanos());
+    }
+  }
+
+  private boolean isMergeDue(LiveRows store, long nowNanos) {
+    return store.isMergeDue(nowNanos)
+        || store.getChainBytes()
+            >= Math.clamp(
+                store.getBase().getSizeBytes() / 2, tuning.minChainBytes(), tuning.maxChainBytes());
   }
 
   private void evictHeapRows() {
-    boolean canEvict = true;
-    while (canEvict && memory.getHeapFraction() > HEAP_EVICTION_FRACTION) {
-      canEvict = tryEvictCachedRows(RowCache::getHeapBytes);
-    }
+    evictCachedRows(
+        RowCache::getHeapBytes,
+        memory.getHeapBytes() - (long) (memory.getHeapLimitBytes() * HEAP_EVICTION_FRACTION));
   }
 
   private void evictToLimit() {
-    double limitBytes = memory.getLimitBytes() * EVICTION_FRACTION;
-    boolean canEvict = true;
-    while (canEvict && memory.getUsedBytes() > limitBytes) {
+    long limitBytes = (long) (memory.getLimitBytes() * EVICTION_FRACTION);
+    if (memory.getUsedBytes() > limitBytes) {
+      evictImages(false, memory.getUsedBytes() - limitBytes);
+      evictCachedRows(
+          RowCache::getMemoryBytes,
+          Math.min(memory.getUsedBytes() - limitBytes, countExcessCachedRowBytes()));
       // The memory of background work displaces no active base: that work spills to disk instead.
-      canEvict =
-          tryEvictImage(false)
-              || (countExcessCachedRowBytes() > 0 && tryEvictCachedRows(RowCache::getMemoryBytes))
-              || (sumBytes(LiveRows::getMemoryBytes) > limitBytes && tryEvictImage(true));
+      evictImages(true, sumBytes(LiveRows::getMemoryBytes) - limitBytes);
     }
   }
 
-  private boolean tryEvictImage(boolean isActive) {
-    LiveRows victim = findLargest(store -> getImageBytes(store, isActive));
-    if (victim != null) {
-      victim.getBase().setImage(null);
+  private void evictImages(boolean isActive, long byteCount) {
+    long remainingBytes = byteCount;
+    for (LiveRows store : sortDescending(stores, each -> getImageBytes(each, isActive))) {
+      if (remainingBytes > 0) {
+        remainingBytes -= store.getBase().getImageBytes();
+        store.getBase().setImage(null);
+      }
     }
-    return victim != null;
   }
 
-  private boolean tryEvictCachedRows(ToLongFunction<RowCache> getBytes) {
-    LiveRows victim = findLargest(store -> getBytes.applyAsLong(store.getCache()));
-    if (victim != null) {
-      victim.getCache().evictOldRows();
+  /** Takes the old generations first, and the young ones in a second pass. */
+  private void evictCachedRows(ToLongFunction<RowCache> getBytes, long byteCount) {
+    long remainingBytes = byteCount;
+    for (int pass = 0; pass < 2 && remainingBytes > 0; pass++) {
+      for (LiveRows store : sortDescending(stores, each -> getBytes.applyAsLong(each.getCache()))) {
+        if (remainingBytes > 0) {
+          remainingBytes -= getBytes.applyAsLong(store.getCache());
+          store.getCache().evictOldRows();
+          remainingBytes += getBytes.applyAsLong(store.getCache());
+        }
+      }
     }
-    return victim != null;
+  }
+
+  /** Returns the stores that have any bytes, largest first. */
+  private static List<LiveRows> sortDescending(
+      Collection<LiveRows> candidates, ToLongFunction<LiveRows> getBytes) {
+    record Sized(LiveRows store, long byteCount) {}
+    return candidates.stream()
+        .map(store -> new Sized(store, getBytes.applyAsLong(store)))
+        .filter(sized -> sized.byteCount() > 0)
+        .sorted(Comparator.comparingLong(sized -> -sized.byteCount()))
+        .map(Sized::store)
+        .toList();
   }
 
   private long countMerges() {
@@ -262,19 +317,5 @@ public final class RowStoreManager {
 
   private long sumBytes(ToLongFunction<LiveRows> getBytes) {
     return stores.stream().mapToLong(getBytes).sum();
-  }
-
-  /** Returns the store with the most bytes, or null if all have 0. */
-  private @Nullable LiveRows findLargest(ToLongFunction<LiveRows> getBytes) {
-    LiveRows largest = null;
-    long largestBytes = 0;
-    for (LiveRows store : stores) {
-      long byteCount = getBytes.applyAsLong(store);
-      if (byteCount > largestBytes) {
-        largest = store;
-        largestBytes = byteCount;
-      }
-    }
-    return largest;
   }
 }

@@ -6,6 +6,7 @@ import io.freshpipe.core.feature.ViewProgram;
 import io.freshpipe.core.partition.PartitionHost;
 import io.freshpipe.core.rowstore.BaseDirectory;
 import io.freshpipe.core.rowstore.LiveRows;
+import io.freshpipe.core.rowstore.RowMemory;
 import io.freshpipe.core.runtime.SlicedTask;
 import io.freshpipe.protocol.catalog.Catalog;
 import io.freshpipe.protocol.catalog.FeatureGroup;
@@ -264,6 +265,9 @@ public final class ViewManager {
     ReplayJob job = view.job();
     if (job.getState() != ViewState.REPLAYING) {
       return null;
+    }
+    if (host.getRowStores().getMemory().hasChainBacklog()) {
+      return RowMemory.CHAIN_BACKLOG_REASON;
     }
     if (!BaseDirectory.hasSpaceForReplay(host.getRuntime().files())) {
       return BaseDirectory.NO_SPACE_REASON;

@@ -108,6 +108,7 @@ final class ViewReplica implements LiveRows.Owner {
 
   @Override
   public void onRowsLost() {
+    job.recordLag();
     leaveLivePath();
   }
 
@@ -213,6 +214,11 @@ final class ViewReplica implements LiveRows.Owner {
       resetState();
     }
     if (isAttached() || host.getNowNanos() < retryNanos || !input.isUsable() || job.isPaused()) {
+      return null;
+    }
+    // Built rows go on, since only live rows have their chains merged.
+    if (!(state instanceof Built)
+        && !host.getRowStores().getMemory().canAddStore(job.isRequired())) {
       return null;
     }
     if (state instanceof Unlocated
@@ -336,15 +342,10 @@ final class ViewReplica implements LiveRows.Owner {
             build.getProjection(),
             build.getOffset(),
             job::isActive,
-            this::onGroupStalled,
+            this::onRowsLost,
             host.getNowNanos());
     sharing.cancelCopy();
     setState(new Live(rows, build.getRows().getFoldedCount()));
-  }
-
-  private void onGroupStalled() {
-    job.recordLag();
-    leaveLivePath();
   }
 
   /** Gives up a fold that a peer has overtaken, and starts a copy that is due. */
