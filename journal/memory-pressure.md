@@ -1,5 +1,7 @@
 # Memory pressure from finished replays
 
+[Base files](base-files.md) have since replaced the eviction of versions.
+
 **Problem.** The `memory` drill starts 12 replays in 400 MiB of rows. It passed on busy hosts, and on a quiet one refused 450,556 live
 writes. It failed twice more in two tries on such a machine.
 

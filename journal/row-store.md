@@ -1,5 +1,7 @@
 # Row store
 
+This entry describes the encoding of rows. [Base files](base-files.md) have since replaced its checkpoints and sweeps.
+
 ## Problem
 
 A node holds more than a million rows for each view version. A card's row should take 1.5 KiB with full windows, and
