@@ -22,7 +22,7 @@ the upgrade would take about 80 core-hours a node.
 
 To compare fields, the table of recent ids could point to the stored record, or hold a hash. A pointer makes each resend
 after a failover read history. The table has a 32-bit hash, which grew a slot from 16 to 20 bytes. Taking 16 bits from the
-identity instead would lose an event to a collision about every three years on the busiest partition.
+identity instead would lose an event to a collision about every two years on the busiest partition.
 
 ## Overlapping segments
 
