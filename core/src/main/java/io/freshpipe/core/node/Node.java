@@ -386,7 +386,7 @@ public final class Node {
     if (metadataGroup != null) {
       metadataGroup.onTick(nowNanos);
     }
-    context.getHeartbeats().onTick(nowNanos);
+    context.getHeartbeats().onTick(nowNanos, tick.latenessNanos());
     if (context.hasIndexNodes()
         || context.getLimits().getLiveRecordRate(nowNanos) > 0
         || tickReplicas.stream().anyMatch(Replica::needsTicks)

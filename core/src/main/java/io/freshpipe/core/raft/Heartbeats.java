@@ -28,7 +28,8 @@ public final class Heartbeats {
     }
   }
 
-  public void onTick(long nowNanos) {
+  public void onTick(long nowNanos, long latenessNanos) {
+    roundTrips.recordLoopLateness(latenessNanos);
     for (HeartbeatLink link : links.values()) {
       if (nowNanos - link.lastUsedNanos < UNUSED_LINK_NANOS) {
         scheduleHeartbeat(link.peerId);

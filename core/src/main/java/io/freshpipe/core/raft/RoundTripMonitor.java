@@ -11,13 +11,26 @@ final class RoundTripMonitor {
   private static final long SLOW_MILLIS = 40;
   private static final long SLOW_RATIO = 3;
 
+  /**
+   * In an overloaded cluster, each node's loop is the slowest in turn, and a transfer gains
+   * nothing.
+   */
+  private static final int MAX_IGNORED_BUSY_WINDOWS = 20;
+
+  private static final int UNKNOWN = 0;
+
   private long windowEndNanos;
+  private long windowLatenessNanos;
+  private long previousLatenessNanos;
+  private int busyWindowCount;
   private long windowMinNanos;
   private int minMillis;
 
   /** Returns whether a node's round trip is far longer than another's. */
   static boolean exceedsLatencyRatio(int roundTripMillis, int otherMillis) {
-    return roundTripMillis > SLOW_MILLIS && roundTripMillis > SLOW_RATIO * otherMillis;
+    return otherMillis != UNKNOWN
+        && roundTripMillis > SLOW_MILLIS
+        && roundTripMillis > SLOW_RATIO * otherMillis;
   }
 
   void addSample(FrameStamp stamp) {
@@ -25,13 +38,32 @@ final class RoundTripMonitor {
     if (stamp.receivedNanos() < windowEndNanos) {
       windowMinNanos = Math.min(windowMinNanos, roundTripNanos);
     } else {
-      minMillis = Math.clamp(TimeUnit.NANOSECONDS.toMillis(windowMinNanos), 0, Integer.MAX_VALUE);
+      closeWindow();
       windowMinNanos = roundTripNanos;
       windowEndNanos = stamp.receivedNanos() + WINDOW_NANOS;
     }
   }
 
-  /** Returns the minimum of the last complete window. */
+  void recordLoopLateness(long latenessNanos) {
+    windowLatenessNanos = Math.max(windowLatenessNanos, latenessNanos);
+  }
+
+  private void closeWindow() {
+    minMillis = Math.clamp(TimeUnit.NANOSECONDS.toMillis(windowMinNanos), 1, Integer.MAX_VALUE);
+    boolean isLoopTheCause =
+        minMillis > SLOW_MILLIS
+            && SLOW_RATIO * Math.max(windowLatenessNanos, previousLatenessNanos) > windowMinNanos;
+    busyWindowCount = isLoopTheCause ? busyWindowCount + 1 : 0;
+    if (isLoopTheCause && busyWindowCount <= MAX_IGNORED_BUSY_WINDOWS) {
+      minMillis = UNKNOWN;
+    }
+    previousLatenessNanos = windowLatenessNanos;
+    windowLatenessNanos = 0;
+  }
+
+  /**
+   * Returns the minimum of the last complete window, or 0 if a briefly busy event loop explains it.
+   */
   int getMinMillis() {
     return minMillis;
   }

@@ -145,7 +145,7 @@ final class TestNode implements ControlHost, RaftHost, NodeClock, PeerTransport,
       if (group != null) {
         group.onTick(getNowNanos());
       }
-      heartbeats.onTick(getNowNanos());
+      heartbeats.onTick(getNowNanos(), 0);
       control.onTick();
     }
     executor.runUntilIdle();

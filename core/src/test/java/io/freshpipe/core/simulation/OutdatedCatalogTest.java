@@ -1,5 +1,6 @@
 package io.freshpipe.core.simulation;
 
+import io.freshpipe.protocol.message.RoutingTable;
 import static io.freshpipe.core.simulation.Timeline.MILLISECOND;
 import static io.freshpipe.core.simulation.Timeline.SECOND;
 import static java.nio.charset.StandardCharsets.UTF_8;
@@ -253,6 +254,33 @@ class OutdatedCatalogTest {
     assertThat(results)
         .extracting(WriteResult::status)
         .containsExactly(WriteStatus.REJECTED, WriteStatus.DUPLICATE);
+  }
+
+  @Test
+  void outdatedReplicaDoesNotDenyAViewThatTheClientKnows() {
+    List<Integer> isolatedIds = replicaIds.subList(2, 3);
+    test.cutLinks(isolatedIds, test.listNodesExcept(isolatedIds));
+    test.applyPipeline(metadataIds.getFirst(), NEW_FIELD);
+    assertThat(readTotal()).isEqualTo(0L);
+    test.cutLinks(List.of(client.getId()), test.listNodesExcept(isolatedIds));
+
+    assertThat(test.readKey(client, new KeyRead("totals", 1, key)).cause()).isEqualTo(ReadCause.UNAVAILABLE);
+  }
+
+  /** An import, or a client that cannot encode again, acts on the first answer to its refresh. */
+  @Test
+  void nodeWithAMetadataLeaderAnswersARefreshFirst() {
+    List<SimulatedClient> clients = Stream.generate(test::connectClient).limit(10).toList();
+    test.cutLinks(replicaIds, test.listNodesExcept(replicaIds));
+    test.runCommand(metadataIds.getFirst(), new AdminCommand.Apply(NEW_FIELD, 0));
+
+    List<RoutingTable> tables = new ArrayList<>();
+    for (SimulatedClient each : clients) {
+      each.runOnLoop(() -> each.getCore().refreshRouting(Duration.ofSeconds(1), tables::add, _ -> {}));
+    }
+    test.waitUntil(() -> tables.size() == clients.size());
+
+    assertThat(tables).allMatch(table -> table.catalog().findView("totals", 1) != null);
   }
 
   private Map<String, Object> createEvent(String eventId, Object amount) {
