@@ -47,10 +47,13 @@ client can still lose a field if it reaches only nodes that are cut off together
 ## Results
 
 No event of 160 lost its field, under a partition, a pause and a restart. No answer of 600 was wrong after a partition, and
-none after a pause. With the committed horizon alone, replicas still differed for 158 of 200 keys; the feature's filter is
-what removes that.
+none after a pause. With the committed horizon alone, replicas still differed for 158 of 200 keys; with the feature's filter,
+for none. The Java clients of 42ce57c and fb65eb3, held to an isolated node, each lost the field in 40 of 40 events against
+42ce57c, and in none afterwards.
 
 ## Left open
 
+- A node confirms a metadata version before its cache is on disk. Two replicas that both crash in between, and restart cut
+  off from all other nodes, could still drop a field.
 - An import that starts on nodes that are cut off together ignores a new column. It reports the column as ignored.
 - For up to 5 s after a stream is dropped and created again, a client can reject an event by the old field types.

@@ -1,6 +1,5 @@
 package io.freshpipe.core.simulation;
 
-import io.freshpipe.protocol.message.RoutingTable;
 import static io.freshpipe.core.simulation.Timeline.MILLISECOND;
 import static io.freshpipe.core.simulation.Timeline.SECOND;
 import static java.nio.charset.StandardCharsets.UTF_8;
@@ -20,6 +19,7 @@ import io.freshpipe.protocol.Partitioner;
 import io.freshpipe.protocol.message.ErrorCode;
 import io.freshpipe.protocol.message.Request;
 import io.freshpipe.protocol.message.Response;
+import io.freshpipe.protocol.message.RoutingTable;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -264,7 +264,8 @@ class OutdatedCatalogTest {
     assertThat(readTotal()).isEqualTo(0L);
     test.cutLinks(List.of(client.getId()), test.listNodesExcept(isolatedIds));
 
-    assertThat(test.readKey(client, new KeyRead("totals", 1, key)).cause()).isEqualTo(ReadCause.UNAVAILABLE);
+    assertThat(test.readKey(client, new KeyRead("totals", 1, key)).cause())
+        .isEqualTo(ReadCause.UNAVAILABLE);
   }
 
   /** An import, or a client that cannot encode again, acts on the first answer to its refresh. */
@@ -276,7 +277,8 @@ class OutdatedCatalogTest {
 
     List<RoutingTable> tables = new ArrayList<>();
     for (SimulatedClient each : clients) {
-      each.runOnLoop(() -> each.getCore().refreshRouting(Duration.ofSeconds(1), tables::add, _ -> {}));
+      each.runOnLoop(
+          () -> each.getCore().refreshRouting(Duration.ofSeconds(1), tables::add, _ -> {}));
     }
     test.waitUntil(() -> tables.size() == clients.size());
 

@@ -4,9 +4,13 @@ import static io.freshpipe.core.simulation.Timeline.MILLISECOND;
 import static io.freshpipe.core.simulation.Timeline.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.freshpipe.client.Consistency;
+import io.freshpipe.client.DecisionContext;
 import io.freshpipe.client.EncodedEvent;
 import io.freshpipe.client.KeyRead;
 import io.freshpipe.client.ReadOptions;
+import io.freshpipe.client.ReadResult;
+import io.freshpipe.client.ReadStatus;
 import io.freshpipe.client.WriteOptions;
 import io.freshpipe.client.WriteResult;
 import io.freshpipe.client.WriteStatus;
@@ -61,6 +65,45 @@ class OverloadTest {
     assertThat(writeBatch(batchCount - 50, timeline.getWallMillis()).status())
         .isEqualTo(WriteStatus.DUPLICATE);
     assertThat(writeBatch(0, startMillis).status()).isEqualTo(WriteStatus.DUPLICATE);
+  }
+
+  /**
+   * The pacing starts with a full burst allowance, while the ids of the window are loaded again.
+   */
+  @Test
+  void fullIdTableRefusesWritesKeepsReadsFreshAndEmptiesByItself() {
+    startCluster(1L << 30, HEAP_BYTES, SimulatedPipeline.createFile("card", 1));
+    long eventTime = timeline.getWallMillis();
+    int batchCount = 0;
+    WriteResult result = writeBatch(batchCount, eventTime);
+    while (result.isAcknowledged() && batchCount < 1000) {
+      if (++batchCount % 90 == 0) {
+        cluster.getMachines().forEach(SimulatedMachine::killProcess);
+        cluster.getMachines().forEach(SimulatedMachine::startProcess);
+        timeline.runFor(3 * SECOND);
+      }
+      result = writeBatch(batchCount, eventTime);
+    }
+
+    assertThat(result.status()).isEqualTo(WriteStatus.UNKNOWN);
+    assertThat(result.error()).contains("recent event ids have reached their memory limit");
+    ReadResult read = readCard();
+    assertThat(read.status()).isEqualTo(ReadStatus.FRESH);
+    assertThat(read.features().getValues())
+        .containsEntry("payment_count", (long) batchCount * BATCH_EVENT_COUNT);
+
+    timeline.runFor(140 * SECOND);
+    assertThat(writeBatch(batchCount, eventTime).status()).isEqualTo(WriteStatus.ACCEPTED);
+    assertThat(writeBatch(0, eventTime).status()).isEqualTo(WriteStatus.DUPLICATE);
+  }
+
+  private ReadResult readCard() {
+    List<DecisionContext> decisions = new ArrayList<>();
+    ReadOptions options = ReadOptions.DEFAULT.withConsistency(Consistency.LATEST);
+    client.runOnLoop(
+        () -> client.getCore().read(List.of(new KeyRead("card", "c")), options, decisions::add));
+    assertThat(timeline.runUntil(() -> !decisions.isEmpty(), 60 * SECOND)).isTrue();
+    return decisions.getFirst().results().getFirst();
   }
 
   private void startCluster(long rowMemoryLimitBytes, long heapBytes, String pipelineFile) {

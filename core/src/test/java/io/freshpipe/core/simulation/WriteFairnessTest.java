@@ -14,6 +14,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -42,16 +43,19 @@ class WriteFairnessTest {
   }
 
   @Test
-  void smallWritesPassBesideProducersThatFloodOnePartition() {
-    startFlood(test.connectClient(), 0);
-    startFlood(test.connectClient(), 0);
+  void lightProducerPassesBesideProducersThatExceedTheCapacity() {
+    // Small writes take the shared allowance as soon as it appears.
+    for (int i = 0; i < 4; i++) {
+      startFlood(test.connectClient(), () -> createEvents(0, 5, 0));
+      startFlood(test.connectClient(), () -> createEvents(2, 2000, 0));
+    }
     SimulatedClient client = test.connectClient();
-    test.timeline.runFor(10 * SECOND);
+    test.timeline.runFor(20 * SECOND);
 
     long startCount = countStoredRecords();
     long startMillis = test.timeline.getWallMillis();
     for (int round = 0; round < 20; round++) {
-      assertThat(measureWriteMillis(client, 0, 1)).as("the flooded partition").isLessThan(2000);
+      assertThat(measureWriteMillis(client, 2, 1)).as("the flooded partition").isLessThan(2000);
       assertThat(measureWriteMillis(client, 1, 80)).as("another partition").isLessThan(100);
       test.timeline.runFor(SECOND);
     }
@@ -67,7 +71,7 @@ class WriteFairnessTest {
     SimulatedClient client = test.connectClient();
     List<Map<String, Object>> firstEvents = createEvents(0, 10, 290_000);
     test.writeEvents(client, "payments", firstEvents);
-    startFlood(test.connectClient(), 290_000);
+    startFlood(test.connectClient(), () -> createEvents(0, 2000, 290_000));
 
     for (int round = 0; round < 27; round++) {
       test.timeline.runFor(10 * SECOND);
@@ -123,18 +127,16 @@ class WriteFairnessTest {
     assertThat(recordsPerSecond).isGreaterThan(0.8 * MAX_RECORDS_PER_SECOND);
   }
 
-  /** Writes large batches to partition 0 without pause. */
-  private void startFlood(SimulatedClient client, long clockErrorMillis) {
+  /** Writes batches without pause. */
+  private void startFlood(SimulatedClient client, Supplier<List<Map<String, Object>>> batches) {
     client.runOnLoop(
         () ->
             client
                 .getCore()
                 .write(
-                    createEvents(0, 2000, clockErrorMillis).stream()
-                        .map(client::encodePayment)
-                        .toList(),
+                    batches.get().stream().map(client::encodePayment).toList(),
                     WriteOptions.DEFAULT,
-                    _ -> test.timeline.schedule(1, () -> startFlood(client, clockErrorMillis))));
+                    _ -> test.timeline.schedule(1, () -> startFlood(client, batches))));
   }
 
   private long measureWriteMillis(SimulatedClient client, int partition, int count) {
