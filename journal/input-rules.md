@@ -26,6 +26,8 @@ one of its keys.
 - Chosen: the leader returns the stored copy's age. A duplicate is the batch's own if an earlier attempt may have
   committed, the copy is no older than the batch, and the batch does not hold the record twice. The age can be 1 s too low,
   so a copy stored within a second before a batch that is then resent counts as added.
+- That window was thought to need a fault. But a new client's first attempt is often only redirected, and an integration
+  test then counted a copy from just before as added. A redirect now has its own error code, and is no such attempt.
 
 ## Testing with variants
 

@@ -68,6 +68,8 @@ final class PartitionWriter {
     int failureCount;
     // The attempts that are unanswered, or that failed in a way that allows a commit.
     int ambiguousAttemptCount;
+    // Those of them that a follower only redirected.
+    int redirectCount;
     long highestTerm;
 
     Batch(List<PendingRecord> records, byte[] bytes, long formedAt, long provisionalVersion) {
@@ -281,7 +283,7 @@ final class PartitionWriter {
         RecordOutcome.classifyRecords(
             sentBatch.records,
             written,
-            sentBatch.ambiguousAttemptCount > 1,
+            sentBatch.ambiguousAttemptCount - sentBatch.redirectCount > 1,
             (context.scheduler().getNow() - sentBatch.formedAt) / MILLISECOND + 1);
     for (int i = 0; i < sentBatch.records.size(); i++) {
       if (!written.deferred().get(i)) {
@@ -341,6 +343,7 @@ final class PartitionWriter {
         }
       }
       default -> {
+        sentBatch.redirectCount += failure.code() == ErrorCode.REDIRECTED ? 1 : 0;
         // After a few failures the probes set the pace, so that stale hints cannot form a loop.
         if (nodeId == leaderId && sentBatch.failureCount++ < MAX_UNPROBED_REDIRECTS) {
           if (failure.leaderId() != nodeId && context.pool().hasNode(failure.leaderId())) {

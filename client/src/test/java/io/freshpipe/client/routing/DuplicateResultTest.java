@@ -33,6 +33,13 @@ class DuplicateResultTest {
         .containsExactly(0, 1, 0, 1);
   }
 
+  @Test
+  void redirectedBatchDoesNotClaimARecentCopy() {
+    writeEvents("recent");
+    cluster.leaderId = 2;
+    assertThat(writeEvents("recent").get(0).addedKeyCount()).isZero();
+  }
+
   private List<WriteResult> writeEvents(String... eventIds) {
     List<EncodedEvent> events =
         Stream.of(eventIds)

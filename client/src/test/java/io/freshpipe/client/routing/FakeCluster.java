@@ -216,7 +216,7 @@ final class FakeCluster implements ClientTransport {
       ErrorCode error =
           node.id == leaderId
               ? node.writeErrorByPartition.apply(write.partition())
-              : ErrorCode.NOT_LEADER;
+              : ErrorCode.REDIRECTED;
       return error == null ? appendRecords(write) : createFailure(id, error);
     }
     return new Response.ReplicaStatus(
@@ -246,10 +246,13 @@ final class FakeCluster implements ClientTransport {
                   StandardCharsets.UTF_8);
       if (log.contains(identity)) {
         duplicates.set(i);
-        details.add(new Response.Duplicate(false, (now - appendTimes.get(identity)) / MILLISECOND));
+        details.add(
+            new Response.Duplicate(
+                false, Math.max(0, now - appendTimes.get(identity)) / MILLISECOND));
       } else {
         log.add(identity);
-        appendTimes.put(identity, now);
+        // Nodes round this time up to the end of its second.
+        appendTimes.put(identity, now + 999 * MILLISECOND);
       }
     }
     return new Response.Written(

@@ -150,7 +150,7 @@ class WritePathTest {
     WriteResult result =
         write(5001, WriteOptions.DEFAULT.withTimeout(Duration.ofSeconds(5)), encode("a")).get(0);
     assertThat(result.status()).isEqualTo(WriteStatus.UNKNOWN);
-    assertThat(result.error()).contains("partition " + CARD_PARTITION, "5000 ms", "NOT_LEADER");
+    assertThat(result.error()).contains("partition " + CARD_PARTITION, "5000 ms", "REDIRECTED");
     cluster.leaderId = 2;
     write(20, encode("b"));
     assertThat(cluster.logs.get(CARD_PARTITION)).containsExactly("1/c-1/b");

@@ -357,7 +357,7 @@ final class WriteQueue {
   private boolean checkWritable(PendingWrite write) {
     String shortage = findExceededMemoryLimit();
     if (!log.getGroup().canPropose()) {
-      fail(write, ErrorCode.NOT_LEADER, "this replica does not lead");
+      fail(write, ErrorCode.REDIRECTED, "this replica does not lead");
     } else if (log.getRecentIds() == null || !host.getClusterClock().isTrusted()) {
       fail(
           write,

@@ -28,6 +28,8 @@ public enum ErrorCode implements CodedEnum {
   INVALID_REQUEST(8),
   /** The connection's token lacks the role that the request needs. */
   FORBIDDEN(9),
+  /** The replica does not lead, and appended nothing. Resend to the leader. */
+  REDIRECTED(30, NOT_LEADER),
   /** The key's row has exceeded the size limit, and lacks events. Other keys are not affected. */
   ROW_TOO_LARGE(20, BEHIND),
   /**
