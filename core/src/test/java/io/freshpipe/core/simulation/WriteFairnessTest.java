@@ -50,7 +50,10 @@ class WriteFairnessTest {
       startFlood(test.connectClient(), () -> createEvents(2, 2000, 0));
     }
     SimulatedClient client = test.connectClient();
-    test.timeline.runFor(20 * SECOND);
+    for (int round = 0; round < 20; round++) {
+      assertThat(measureWriteMillis(client, 2, 1)).as("while the pacing begins").isLessThan(2000);
+      test.timeline.runFor(SECOND);
+    }
 
     long startCount = countStoredRecords();
     long startMillis = test.timeline.getWallMillis();
