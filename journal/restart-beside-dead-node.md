@@ -43,6 +43,8 @@ survivor campaign with the removed replica. The survivor has every commit, so no
 
 With one node killed and another restarted 5 s later, every key was fresh and writable 4.7 s after the restart on three nodes,
 and 8.2 s after it on five. Each is one run on a busy machine, and includes the start of the JVM.
+The drill `dead-peer` passed with no violation in 360,000 acknowledged events: beside a dead node, a clean restart, both survivors
+killed, and an emptied disk. Writes stop while one of the two survivors is down, since a quorum needs both.
 
 ## Limits
 
