@@ -11,6 +11,12 @@ final class HeartbeatLink {
   /** Only an immediate answer measures the round trip. */
   private static final long ANSWER_INTERVAL_NANOS = RoundTripMonitor.WINDOW_NANOS / 3;
 
+  /**
+   * The time integral of excess round trip that justifies a transfer: 0.6 s at 120 ms, or 5 s at 50
+   * ms.
+   */
+  private static final double MAX_EXCESS_MILLISECOND_SECONDS = 50;
+
   final int peerId;
   boolean isDue;
   long lastUsedNanos;
@@ -26,6 +32,7 @@ final class HeartbeatLink {
   private long stableSinceNanos;
   // The last heartbeat at which this node's round trips were not far longer than the peer's.
   private long comparableLinkNanos;
+  private double excessMillisecondSeconds;
 
   /**
    * One group's use of the link. While it is attached, heartbeats repeat the group's last message.
@@ -91,6 +98,10 @@ final class HeartbeatLink {
     if (gapNanos > Heartbeats.UNUSED_LINK_NANOS
         || !RoundTripMonitor.exceedsLatencyRatio(ownRoundTripMillis, heartbeat.roundTripMillis())) {
       comparableLinkNanos = nowNanos;
+      excessMillisecondSeconds = 0;
+    } else {
+      excessMillisecondSeconds +=
+          (ownRoundTripMillis - RoundTripMonitor.SLOW_MILLIS) * (gapNanos / 1e9);
     }
     if (gapNanos > MAX_STABLE_GAP_NANOS
         || heartbeat.isRecovering()
@@ -107,8 +118,9 @@ final class HeartbeatLink {
     return stableSinceNanos;
   }
 
-  /** The two nodes' windows are not aligned, so only a difference that outlasts one counts. */
+  /** One stall can inflate two windows, so only a difference that outlasts them counts. */
   boolean isPeerFaster() {
-    return stamp.receivedNanos() - comparableLinkNanos > RoundTripMonitor.WINDOW_NANOS;
+    return excessMillisecondSeconds > MAX_EXCESS_MILLISECOND_SECONDS
+        && stamp.receivedNanos() - comparableLinkNanos > RoundTripMonitor.WINDOW_NANOS * 5 / 2;
   }
 }

@@ -8,7 +8,7 @@ import java.util.concurrent.TimeUnit;
  */
 final class RoundTripMonitor {
   static final long WINDOW_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
-  private static final long SLOW_MILLIS = 40;
+  static final long SLOW_MILLIS = 40;
   private static final long SLOW_RATIO = 3;
 
   /**

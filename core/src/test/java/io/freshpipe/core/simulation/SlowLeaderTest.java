@@ -9,8 +9,11 @@ import io.freshpipe.core.partition.LogTuning;
 import io.freshpipe.core.raft.TransferReason;
 import io.freshpipe.core.runtime.WorkClass;
 import io.freshpipe.protocol.message.Stage;
+import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A leader must detect its own delay by measuring it, and then transfer its leadership. */
 class SlowLeaderTest {
@@ -42,6 +45,37 @@ class SlowLeaderTest {
     assertThat(fixture.getGroup(leaderId).getTerm()).isEqualTo(term);
     assertThat(leader.getNode().collectMetrics().transferCounts())
         .containsEntry(TransferReason.SLOW_LOG_STAGE, 1L);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"50, 3000, false", "200, 500, false", "50, 8000, true"})
+  void slowLinkCausesTransferOnlyIfItPersists(
+      long delayMillis, long durationMillis, boolean expectsTransfer) {
+    try (ClusterFixture threeGroups =
+        new ClusterFixture(
+            new SimulatedCluster.Shape(
+                3, 0, 3, MILLISECOND / 4, 1L << 30, 1L << 30, 60_000, LogTuning.DEFAULT))) {
+      for (int peerId : List.of(2, 3)) {
+        threeGroups
+            .cluster
+            .getNetwork()
+            .delayLink(
+                new SimulatedNetwork.Link(1, peerId),
+                delayMillis * MILLISECOND,
+                durationMillis * MILLISECOND);
+      }
+      threeGroups.timeline.runFor(10 * SECOND);
+
+      assertThat(
+              threeGroups
+                  .cluster
+                  .findProcess(1)
+                  .getNode()
+                  .collectMetrics()
+                  .transferCounts()
+                  .containsKey(TransferReason.FASTER_LINK))
+          .isEqualTo(expectsTransfer);
+    }
   }
 
   @Test
