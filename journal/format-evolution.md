@@ -54,3 +54,10 @@ and a load average of 51 to 86, it had no violation and no refused write, and th
 416 ms. But 1,607 of 432,125 decisions were late, so it **failed** its check that every decision is fresh. None was stale
 or refused. They came in about ten bursts. None was at a node's exit, most were while one was down or had just started,
 and one, of 214, was 22 s after the last restart. So the run cannot tell the upgrade's effect from the machine's.
+
+A second run, on a later build at a load average of 23 to 44, also **failed**: 329 of 430,589 decisions were late, with no
+violation and no refused write. Its nine restarts of the upgrade, the rollback and the second upgrade had none. 321 came in
+the second after the tenth stop, which followed the previous node's readiness at once. That node had served for 6 s, and took
+all 20 of the stopping node's leaderships, and others by `PREFERRED_LEADER` and `FASTER_LINK`. Its event loop then stalled three
+times for over 100 ms, twice in the read path, which was probably not compiled yet. So `/readyz` comes too early for a node to
+replace a peer. Not tried: handing leaderships to the peer that has run longer, and warming up the read path before readiness.
