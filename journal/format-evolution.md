@@ -61,3 +61,6 @@ the second after the tenth stop, which followed the previous node's readiness at
 all 20 of the stopping node's leaderships, and others by `PREFERRED_LEADER` and `FASTER_LINK`. Its event loop then stalled three
 times for over 100 ms, twice in the read path, which was probably not compiled yet. So `/readyz` comes too early for a node to
 replace a peer. Not tried: handing leaderships to the peer that has run longer, and warming up the read path before readiness.
+
+A third run, on a quiet machine with the nodes on 6 cores, **failed** with 15 late decisions of 432,313. All were in one second,
+while one node restarted and another had been up for 6 s. The drill's other checks passed.
