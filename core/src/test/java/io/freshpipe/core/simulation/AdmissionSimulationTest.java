@@ -65,7 +65,7 @@ class AdmissionSimulationTest {
 
   @Test
   void slowNetworkNeitherStarvesReplayNorMakesItOscillate() {
-    assertThat(sampleAllowance(1, 20 * SECOND).getMin()).isGreaterThan(0.75 * FULL_ALLOWANCE);
+    assertThat(sampleAllowance(1, 20 * SECOND).getMin()).isGreaterThan(0.92 * FULL_ALLOWANCE);
   }
 
   @Test
