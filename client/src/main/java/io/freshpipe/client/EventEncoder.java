@@ -53,7 +53,7 @@ public final class EventEncoder {
         if (match.isExact()) {
           return event;
         }
-        unknownFieldCount = match.unknownCount();
+        unknownFieldCount = match.unknownNames().size();
       } catch (InvalidInputException e) {
         event = EncodedEvent.createInvalid(String.valueOf(e.getMessage()));
       }

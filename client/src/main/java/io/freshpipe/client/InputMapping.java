@@ -36,11 +36,7 @@ public final class InputMapping {
    * @param isExact whether all names were exact, so that no added field can change the match
    */
   @SuppressWarnings("ArrayRecordComponent") // The values are handed over, not copied or compared.
-  public record Match(@Nullable Object[] values, List<String> unknownNames, boolean isExact) {
-    int unknownCount() {
-      return unknownNames.size();
-    }
-  }
+  public record Match(@Nullable Object[] values, List<String> unknownNames, boolean isExact) {}
 
   public InputMapping(StreamSchema schema) {
     this.schema = schema;

@@ -26,7 +26,7 @@ class InputRulesTest {
     for (String name : List.of("amountMinor", "AMOUNT_MINOR", "Amount Minor", "amount-minor")) {
       InputMapping.Match match = mapping.matchNames(Map.of(name, 5));
       assertThat(match.values()).startsWith(5);
-      assertThat(match.unknownCount()).isZero();
+      assertThat(match.unknownNames().size()).isZero();
       assertThat(match.isExact()).isFalse();
     }
   }
@@ -36,7 +36,7 @@ class InputRulesTest {
     InputMapping mapping = createMapping("amount");
     InputMapping.Match match = mapping.matchNames(Map.of("Amount", 1, "amount", 2, "AMOUNT", 3));
     assertThat(match.values()).startsWith(2);
-    assertThat(match.unknownCount()).isEqualTo(2);
+    assertThat(match.unknownNames().size()).isEqualTo(2);
     assertThatThrownBy(() -> mapping.matchNames(Map.of("Amount", 1, "AMOUNT", 3)))
         .hasMessageContaining("both name field 'amount'");
     assertThatThrownBy(() -> createMapping("a_b", "ab").matchNames(Map.of("AB", 1)))
@@ -50,7 +50,7 @@ class InputRulesTest {
             .matchNames(
                 Map.of("Merchant", Map.of("ID", "m", "name", "n"), "card", Map.of("id", "c")));
     assertThat(match.values()).startsWith("m", null, null);
-    assertThat(match.unknownCount()).isEqualTo(2);
+    assertThat(match.unknownNames().size()).isEqualTo(2);
   }
 
   @Test

@@ -13,16 +13,13 @@ public record NodeReport(
     long memoryLimitBytes,
     long freeDiskBytes,
     NodeHealth health) {
-  /** The {@code watermarkAgeMillis} of a replica that has no watermark. */
-  public static final long UNKNOWN_AGE = -1;
-
   /**
    * One replica of a partition. A replica of the metadata group is ignored.
    *
    * @param leaderId {@link NodeAddress#NO_NODE} if unknown
    * @param serving whether the replica answers reads
    * @param blockedReason why it does not, or else why it takes no writes
-   * @param watermarkAgeMillis the age of its index watermark, or {@link #UNKNOWN_AGE}
+   * @param watermarkAgeMillis the age of its index watermark, or -1 if that has no proof
    * @param slowestStage the stage that adds the most to that age
    * @param offset that of its index watermark
    * @param failedEventCounts by group id, the events for which an expression has failed here

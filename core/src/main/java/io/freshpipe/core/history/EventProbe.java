@@ -41,11 +41,6 @@ final class EventProbe {
     return eventTime;
   }
 
-  /** Returns the highest event time that a copy can have. */
-  long getMaxTime() {
-    return maxTime;
-  }
-
   long getIdHash() {
     return idHash;
   }

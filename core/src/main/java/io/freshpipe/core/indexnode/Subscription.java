@@ -82,10 +82,6 @@ final class Subscription {
     return isEnded ? Long.MAX_VALUE : committedIndex;
   }
 
-  boolean hasAttachedView(int viewId) {
-    return !isEnded && attachedViewIds.contains(viewId);
-  }
-
   void acknowledgeIndex(long index) {
     // If a newer subscription was lost, the copy may be ahead of this one.
     committedIndex = Math.min(index, sentIndex);

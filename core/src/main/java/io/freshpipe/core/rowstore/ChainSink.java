@@ -27,7 +27,7 @@ final class ChainSink implements RowSink {
 
   @Override
   public void addUpdates(byte[] array, int length) {
-    chains.appendUpdates(RowTable.hashKey(key, 0, keyLength), key, 0, keyLength, array, 0, length);
+    chains.appendUpdates(key, keyLength, array, length);
   }
 
   @Override

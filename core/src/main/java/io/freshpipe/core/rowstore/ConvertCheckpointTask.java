@@ -123,14 +123,7 @@ public final class ConvertCheckpointTask implements SlicedTask<RowBase> {
 
   private void addRow(byte[] key, int stateLength) {
     rowData.writeLong(stateLength);
-    rows.appendUpdates(
-        RowTable.hashKey(key, 0, key.length),
-        key,
-        0,
-        key.length,
-        rowData.getArray(),
-        0,
-        rowData.getSize());
+    rows.appendUpdates(key, key.length, rowData.getArray(), rowData.getSize());
     rowData.truncate(0);
   }
 

@@ -198,7 +198,8 @@ public final class LayeredRows implements RowStore, AutoCloseable {
   public RowState openRow(byte[] key, RowWorkspace workspace) {
     flushBuffer();
     int hash = RowTable.hashKey(key, 0, key.length);
-    RowState row = cache.findRow(hash, key, listChainLayers(), evictionTime, workspace);
+    List<UpdateChains> layers = listChainLayers();
+    RowState row = cache.findRow(hash, key, layers, evictionTime, workspace);
     if (row != null) {
       return row;
     }
@@ -211,10 +212,9 @@ public final class LayeredRows implements RowStore, AutoCloseable {
       cursor.seekRow(key);
     }
     row = cursor.decodeRow(workspace, evictionTime, memory);
-    if (frozen != null) {
-      frozen.chains().foldChain(hash, key, UpdateChains.NO_NODE, row, workspace);
+    for (UpdateChains layer : layers) {
+      layer.foldChain(hash, key, UpdateChains.NO_NODE, row, workspace);
     }
-    chains.foldChain(hash, key, UpdateChains.NO_NODE, row, workspace);
     // A short encoding can hold many equal buckets, so only the decoded size shows a large row.
     row.decodeAllSections();
     if ((row.wasEverLarge()
@@ -222,7 +222,7 @@ public final class LayeredRows implements RowStore, AutoCloseable {
             || cursor.dataLength > MAX_UNCACHED_BASE_BYTES)
         && memory.getHeapFraction() < 1) {
 
-      cache.addRow(hash, key, listChainLayers(), row, workspace);
+      cache.addRow(hash, key, layers, row, workspace);
     }
     return row;
   }

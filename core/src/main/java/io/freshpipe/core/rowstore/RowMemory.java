@@ -144,19 +144,19 @@ public final class RowMemory implements AutoCloseable {
       page = arena.allocate(byteCount, Long.BYTES);
       reservedBytes.addAndGet(byteCount);
     }
-    addPageBytes(byteCount);
+    pageBytes.addAndGet(byteCount);
     return page;
   }
 
   void releasePage(MemorySegment page) {
     getFreePages(page.byteSize()).addLast(page);
-    addPageBytes(-page.byteSize());
+    pageBytes.addAndGet(-page.byteSize());
   }
 
   /** Releases pages of {@code byteCount} in all, in constant time. */
   void releasePages(Iterator<MemorySegment> pages, long byteCount) {
     releasedTables.addLast(pages);
-    addPageBytes(-byteCount);
+    pageBytes.addAndGet(-byteCount);
   }
 
   void addChainBytes(long delta) {
@@ -166,10 +166,6 @@ public final class RowMemory implements AutoCloseable {
   /** Accounts for the heap of a base's block index, or of the key index of chains. */
   void addIndexBytes(long delta) {
     indexBytes.addAndGet(delta);
-  }
-
-  private void addPageBytes(long delta) {
-    pageBytes.addAndGet(delta);
   }
 
   void addHeapBytes(long delta) {

@@ -108,6 +108,11 @@ final class UpdateChains {
     prefetchChecksum = checksum;
   }
 
+  /** Appends the first {@code length} bytes of {@code array} to a key's chain. */
+  void appendUpdates(byte[] key, int keyLength, byte[] array, int length) {
+    appendUpdates(RowTable.hashKey(key, 0, keyLength), key, 0, keyLength, array, 0, length);
+  }
+
   /** Appends to a key's chain, and returns the bytes of all its updates. */
   int appendUpdates(
       int hash, byte[] keyArray, int keyStart, int keyLength, byte[] array, int start, int length) {

@@ -95,7 +95,7 @@ public final class ViewManager {
       host.getScheduler().setReplayThrottle(viewId, null);
     }
     if (!removedIds.isEmpty()) {
-      partitions.keySet().forEach(partition -> deleteObsoleteBases(partition));
+      partitions.keySet().forEach(this::deleteObsoleteBases);
     }
     for (FeatureGroup entry : catalog.groups()) {
       if (isBuilt(entry)) {
