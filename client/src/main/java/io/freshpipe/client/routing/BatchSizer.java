@@ -9,7 +9,7 @@ import static io.freshpipe.client.routing.Scheduler.MILLISECOND;
  */
 final class BatchSizer {
   private static final int MIN_OVERLOAD_LIMIT_BYTES = 1 << 10;
-  private static final long MAX_QUEUE_DELAY = 20 * MILLISECOND;
+  private static final long MAX_QUEUE_DELAY_NANOS = 20 * MILLISECOND;
 
   private final int minBytes;
   private final int maxBytes;
@@ -41,7 +41,7 @@ final class BatchSizer {
   void recordAcknowledgment(int byteCount, long latency) {
     overloadLimitBytes = Math.min(maxBytes, 2 * overloadLimitBytes);
     minLatency = Math.min(minLatency, latency);
-    if (latency - minLatency > MAX_QUEUE_DELAY + minLatency / 2) {
+    if (latency - minLatency > MAX_QUEUE_DELAY_NANOS + minLatency / 2) {
       targetBytes = Math.max(minBytes, targetBytes / 2);
     } else if (byteCount >= targetBytes) {
       targetBytes = Math.min(maxBytes, targetBytes + targetBytes / 4);

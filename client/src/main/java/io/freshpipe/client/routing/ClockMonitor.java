@@ -9,7 +9,7 @@ import java.util.Deque;
  * a node understates the age of every proof that precedes the suspension.
  */
 final class ClockMonitor {
-  private static final long MIN_RECORDED_SHORTFALL = Scheduler.MILLISECOND;
+  private static final long MIN_RECORDED_SHORTFALL_NANOS = Scheduler.MILLISECOND;
   private static final int MAX_SHORTFALL_COUNT = 8;
 
   private final Deque<Shortfall> shortfalls = new ArrayDeque<>();
@@ -32,7 +32,7 @@ final class ClockMonitor {
     }
     // The node read its clock between sentAt and receivedAt, so transit never looks like a loss.
     long shortfall = Math.max(0, minClockDifference - (clockNanos - sentAt));
-    if (shortfall >= MIN_RECORDED_SHORTFALL) {
+    if (shortfall >= MIN_RECORDED_SHORTFALL_NANOS) {
       recordShortfall(clockNanos, shortfall);
       shortfall = 0;
     } else if (clockNanos - receivedAt - minClockDifference > 0) {

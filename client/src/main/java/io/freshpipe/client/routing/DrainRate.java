@@ -2,7 +2,7 @@ package io.freshpipe.client.routing;
 
 /** The rate at which an overloaded leader takes one partition's records from this client. */
 final class DrainRate {
-  private static final long WINDOW = Scheduler.SECOND;
+  private static final long WINDOW_NANOS = Scheduler.SECOND;
 
   private long windowStartedAt;
   private long recordCount;
@@ -21,7 +21,7 @@ final class DrainRate {
 
   void recordAcknowledgment(int acknowledgedCount, long now) {
     recordCount += acknowledgedCount;
-    if (now - windowStartedAt >= WINDOW) {
+    if (now - windowStartedAt >= WINDOW_NANOS) {
       // A backlog with no refusal may come from an election, and then drains far faster than it
       // grew.
       nanosPerRecord = hasRefusal || nanosPerRecord > 0 ? (now - windowStartedAt) / recordCount : 0;

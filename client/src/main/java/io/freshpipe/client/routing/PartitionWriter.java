@@ -28,8 +28,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class PartitionWriter {
   private static final int MAX_UNPROBED_REDIRECTS = 2;
-  private static final long MIN_BACKOFF = 10 * MILLISECOND;
-  private static final long MAX_BACKOFF = 200 * MILLISECOND;
+  private static final long MIN_BACKOFF_NANOS = 10 * MILLISECOND;
+  private static final long MAX_BACKOFF_NANOS = 200 * MILLISECOND;
   private static final String NO_RESPONSE = "no response from the leader";
 
   private final CoreContext context;
@@ -358,7 +358,7 @@ final class PartitionWriter {
 
   private void startBackoff() {
     probeTimer.cancel();
-    backoff = Math.min(MAX_BACKOFF, Math.max(MIN_BACKOFF, backoff * 2));
+    backoff = Math.min(MAX_BACKOFF_NANOS, Math.max(MIN_BACKOFF_NANOS, backoff * 2));
     backoffTimer.scheduleAfter(backoff);
   }
 

@@ -36,10 +36,10 @@ import org.jspecify.annotations.Nullable;
  */
 final class PendingRead {
   // How long a stale answer waits for a silent replica that might be fresh.
-  private static final long GRACE_PERIOD = 100 * MILLISECOND;
-  private static final long OVERDUE_DELAY = 15 * MILLISECOND;
-  private static final long MIN_BACKOFF = 5 * MILLISECOND;
-  private static final long MAX_BACKOFF = 50 * MILLISECOND;
+  private static final long GRACE_PERIOD_NANOS = 100 * MILLISECOND;
+  private static final long OVERDUE_DELAY_NANOS = 15 * MILLISECOND;
+  private static final long MIN_BACKOFF_NANOS = 5 * MILLISECOND;
+  private static final long MAX_BACKOFF_NANOS = 50 * MILLISECOND;
   private static final int MAX_SESSION_WAIT_MILLIS = 50;
   private static final int MAX_LATEST_WAIT_MILLIS = 500;
   private static final int MAX_EXPIRED_ANSWER_COUNT = 3;
@@ -111,7 +111,7 @@ final class PendingRead {
 
   /** Returns false after the grace period, so that an unavailable partition defers no other key. */
   boolean expectsFirstAnswer(long now) {
-    return !isSent() || (bestAnswer == null && now - firstAttemptAt < GRACE_PERIOD);
+    return !isSent() || (bestAnswer == null && now - firstAttemptAt < GRACE_PERIOD_NANOS);
   }
 
   long getNextAttemptAt() {
@@ -154,7 +154,7 @@ final class PendingRead {
         && respondedNodes.contains(bestAnswer.nodeId())
         && expiredAnswerCount++ < MAX_EXPIRED_ANSWER_COUNT) {
       restartRound(now);
-      graceEndsAt = now + GRACE_PERIOD;
+      graceEndsAt = now + GRACE_PERIOD_NANOS;
       return false;
     }
     if (options.onStale() == OnStale.MARK) {
@@ -162,7 +162,7 @@ final class PendingRead {
     }
     // A healthy replica's bound varies from tick to tick, so a retry may meet a tight maximum.
     return haveAllResponded()
-        && (bestAnswer.nodeBoundNanos() > ReplicaSelector.LAG_THRESHOLD || now >= graceEndsAt);
+        && (bestAnswer.nodeBoundNanos() > ReplicaSelector.LAG_THRESHOLD_NANOS || now >= graceEndsAt);
   }
 
   /**
@@ -172,15 +172,15 @@ final class PendingRead {
     List<Integer> candidates = selector.selectHealthiest(listUntriedReplicas(), partition, now);
     if (candidates.isEmpty()) {
       triedNodes.clear();
-      backoff = Math.min(MAX_BACKOFF, Math.max(MIN_BACKOFF, backoff * 2));
+      backoff = Math.min(MAX_BACKOFF_NANOS, Math.max(MIN_BACKOFF_NANOS, backoff * 2));
       nextAttemptAt = now + backoff;
     } else if (isHedge(now)
-        && !selector.getHedgeBudget().tryAcquire(now - firstAttemptAt >= OVERDUE_DELAY)) {
+        && !selector.getHedgeBudget().tryAcquire(now - firstAttemptAt >= OVERDUE_DELAY_NANOS)) {
       context.counters().refusedHedgeCount.increment();
       nextAttemptAt =
-          now < firstAttemptAt + OVERDUE_DELAY
-              ? firstAttemptAt + OVERDUE_DELAY
-              : now + Math.min(MAX_BACKOFF, (now - firstAttemptAt) / 2);
+          now < firstAttemptAt + OVERDUE_DELAY_NANOS
+              ? firstAttemptAt + OVERDUE_DELAY_NANOS
+              : now + Math.min(MAX_BACKOFF_NANOS, (now - firstAttemptAt) / 2);
       return List.of();
     }
     return candidates;
@@ -292,7 +292,7 @@ final class PendingRead {
     if (bestAnswer == null) {
       recordFirstAnswer(sentAt, now);
       if (isLimitedByReplica
-          && nodeBound > ReplicaSelector.LAG_THRESHOLD
+          && nodeBound > ReplicaSelector.LAG_THRESHOLD_NANOS
           && hasFresherReplica(nodeBound, now)
           && selector.getHedgeBudget().tryAcquire(false)) {
         secondAnswerDeadline = now + selector.getHedgeDelay(isLatest);
@@ -306,9 +306,9 @@ final class PendingRead {
   }
 
   private void recordFirstAnswer(long sentAt, long now) {
-    graceEndsAt = now + GRACE_PERIOD + 2 * selector.getHedgeDelay(isLatest);
+    graceEndsAt = now + GRACE_PERIOD_NANOS + 2 * selector.getHedgeDelay(isLatest);
     selector.recordRoundTrip(isLatest, now - sentAt);
-    if (now - firstAttemptAt < OVERDUE_DELAY) {
+    if (now - firstAttemptAt < OVERDUE_DELAY_NANOS) {
       selector.getHedgeBudget().recordFastAnswer();
     }
     if (sentAt > firstAttemptAt) {
@@ -329,7 +329,7 @@ final class PendingRead {
       case UNKNOWN_VIEW, VIEW_NOT_READY -> {
         failureCause =
             code == ErrorCode.UNKNOWN_VIEW ? ReadCause.UNKNOWN_VIEW : ReadCause.VIEW_NOT_READY;
-        graceEndsAt = Math.min(graceEndsAt, now + GRACE_PERIOD);
+        graceEndsAt = Math.min(graceEndsAt, now + GRACE_PERIOD_NANOS);
       }
       case ROW_TOO_LARGE -> isRowTooLarge = true;
       case BEHIND -> {

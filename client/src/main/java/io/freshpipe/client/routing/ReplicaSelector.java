@@ -11,13 +11,13 @@ import java.util.Map;
 import java.util.random.RandomGenerator;
 
 /**
- * Remembers how nodes and replicas answered, and ranks them. A penalty is the context age, in
+ * Records how nodes and replicas answered, and ranks them. A penalty is the context age, in
  * nanoseconds, that a replica is expected to add; it is 0 for a healthy one. Observations expire,
  * so that a recovered replica is used again.
  */
 final class ReplicaSelector {
   /** A bound above this marks a replica as lagging, even if the answer is fresh. */
-  static final long LAG_THRESHOLD = 150 * MILLISECOND;
+  static final long LAG_THRESHOLD_NANOS = 150 * MILLISECOND;
 
   private static final long MIN_HEDGE_DELAY_NANOS = 3 * MILLISECOND;
   private static final long MAX_HEDGE_MARGIN_NANOS = 15 * MILLISECOND;
@@ -205,12 +205,12 @@ final class ReplicaSelector {
 
   void recordBound(int nodeId, int partition, long boundNanos, long now) {
     NodeHealth health = getHealth(nodeId);
-    if (boundNanos > LAG_THRESHOLD) {
+    if (boundNanos > LAG_THRESHOLD_NANOS) {
       long penalty = Math.min(boundNanos, FAILURE_PENALTY_NANOS);
       health.lagByPartition.put(
           partition, new Observation(penalty, now + REPLICA_LAG_LIFETIME_NANOS));
       // The cause is often the whole node, so its other partitions get a small, short penalty.
-      health.lag = new Observation(LAG_THRESHOLD / 4, now + NODE_LAG_LIFETIME_NANOS);
+      health.lag = new Observation(LAG_THRESHOLD_NANOS / 4, now + NODE_LAG_LIFETIME_NANOS);
     } else {
       health.lagByPartition.remove(partition);
     }

@@ -28,11 +28,11 @@ import org.jspecify.annotations.Nullable;
  * therefore sees every command that was answered before its registration.
  */
 final class RoutingCache {
-  private static final long PERIODIC_INTERVAL = 5 * SECOND;
-  private static final long HINTED_INTERVAL = 100 * MILLISECOND;
-  private static final long AWAITED_INTERVAL = 10 * MILLISECOND;
-  private static final long NEXT_SOURCE_DELAY = 50 * MILLISECOND;
-  private static final long MAX_CLOCK_SAMPLE_ROUND_TRIP = SECOND;
+  private static final long PERIODIC_INTERVAL_NANOS = 5 * SECOND;
+  private static final long HINTED_INTERVAL_NANOS = 100 * MILLISECOND;
+  private static final long AWAITED_INTERVAL_NANOS = 10 * MILLISECOND;
+  private static final long NEXT_SOURCE_DELAY_NANOS = 50 * MILLISECOND;
+  private static final long MAX_CLOCK_SAMPLE_ROUND_TRIP_NANOS = SECOND;
   private static final int CLOCK_SAMPLE_COUNT = 3;
 
   private final Scheduler scheduler;
@@ -112,8 +112,8 @@ final class RoutingCache {
     if (!isRefreshing) {
       long interval =
           !nextWaiters.isEmpty()
-              ? AWAITED_INTERVAL
-              : hintSource != null ? HINTED_INTERVAL : PERIODIC_INTERVAL;
+              ? AWAITED_INTERVAL_NANOS
+              : hintSource != null ? HINTED_INTERVAL_NANOS : PERIODIC_INTERVAL_NANOS;
       startTimer.scheduleNoLaterThan(lastStartedAt + interval);
     }
   }
@@ -147,7 +147,7 @@ final class RoutingCache {
 
   private void applyRouting(Response.Routing routing, long sentAt) {
     long now = scheduler.getNow();
-    if (clockOffsetSamples.isEmpty() || now - sentAt <= MAX_CLOCK_SAMPLE_ROUND_TRIP) {
+    if (clockOffsetSamples.isEmpty() || now - sentAt <= MAX_CLOCK_SAMPLE_ROUND_TRIP_NANOS) {
       if (clockOffsetSamples.size() == CLOCK_SAMPLE_COUNT) {
         clockOffsetSamples.removeFirst();
       }
@@ -187,7 +187,7 @@ final class RoutingCache {
             id -> new Request.GetRouting(id, knownVersion),
             response -> onResponse(source, sentAt, response));
       }
-      queryTimer.scheduleAfter(NEXT_SOURCE_DELAY);
+      queryTimer.scheduleAfter(NEXT_SOURCE_DELAY_NANOS);
     }
 
     private void onResponse(Endpoint source, long sentAt, Response response) {

@@ -123,8 +123,8 @@ public final class RoutingCore {
   }
 
   /** Sets the test of whether the owner's buffer for live events is more than half full. */
-  public void setBufferMonitor(BooleanSupplier isBufferShort) {
-    liveWrites.setBufferMonitor(isBufferShort);
+  public void setBufferMonitor(BooleanSupplier isBufferHalfFull) {
+    liveWrites.setBufferMonitor(isBufferHalfFull);
   }
 
   /** Writes live events. A key's events are appended in the order of the calls and of the list. */

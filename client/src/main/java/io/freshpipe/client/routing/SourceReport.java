@@ -15,7 +15,7 @@ import java.util.random.RandomGenerator;
  * goes to one more node at each interval until one answers.
  */
 final class SourceReport {
-  private static final long RESEND_INTERVAL = 100 * Scheduler.MILLISECOND;
+  private static final long RESEND_INTERVAL_NANOS = 100 * Scheduler.MILLISECOND;
 
   private final CoreContext context;
   private final List<NodeAddress> nodes;
@@ -56,7 +56,7 @@ final class SourceReport {
     for (int count = 1; count < nodes.size() && endpoint.assessPenalty(now) > 0; count++) {
       endpoint = takeNextEndpoint();
     }
-    resendTimer.scheduleAfter(RESEND_INTERVAL);
+    resendTimer.scheduleAfter(RESEND_INTERVAL_NANOS);
     endpoint.send(requestFactory, this::onResponse);
   }
 

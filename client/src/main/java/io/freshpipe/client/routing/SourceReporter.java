@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Reports a {@link SourceTracker}'s watermark at a fixed interval. */
 public final class SourceReporter {
-  private static final long INTERVAL = 50 * Scheduler.MILLISECOND;
+  private static final long INTERVAL_NANOS = 50 * Scheduler.MILLISECOND;
   private static final Duration TIMEOUT = Duration.ofMillis(500);
 
   /** Nodes do not store watermarks, so an unchanged one is repeated after this many intervals. */
@@ -45,7 +45,7 @@ public final class SourceReporter {
 
   private void reportWatermark() {
     if (!isStopped) {
-      timer.scheduleAfter(INTERVAL);
+      timer.scheduleAfter(INTERVAL_NANOS);
     }
     PartitionedWatermark<Long> watermark = tracker.publishWatermark();
     boolean isRepeatDue = ++intervalCount % REPEAT_INTERVAL_COUNT == 0;

@@ -30,14 +30,14 @@ final class WriteRouter {
       new Profile(true, 32 << 10, 512 << 10, 1 << 20, 250 * MILLISECOND);
 
   // Holds a busy client near 1,000 frames a second, until the linger reaches its limit.
-  private static final long LINGER_PER_NODE = MILLISECOND;
+  private static final long LINGER_PER_NODE_NANOS = MILLISECOND;
 
   // A smaller cluster has few producers, so each may send more frames (journal/live-path.md).
   private static final int FULL_LINGER_NODE_COUNT = 10;
 
   // A partition with a batch in flight misses a frame, and then waits for the next. So where frames
   // are rare, one also waits for the first answer to its predecessor, up to this many lingers.
-  private static final long MIN_SELF_CLOCKED_LINGER = 10 * MILLISECOND;
+  private static final long MIN_SELF_CLOCKED_LINGER_NANOS = 10 * MILLISECOND;
   private static final int UNANSWERED_LINGER_FACTOR = 3;
 
   private final CoreContext context;
@@ -47,7 +47,7 @@ final class WriteRouter {
   private final Deque<QueuedOperation> queuedOperations = new ArrayDeque<>();
   private final Map<Integer, PartitionWriter> writers = new HashMap<>();
   private final Map<Integer, NodeQueue> nodeQueues = new HashMap<>();
-  private BooleanSupplier isBufferShort = () -> false;
+  private BooleanSupplier isBufferHalfFull = () -> false;
   private long lastAcknowledgedAt = Scheduler.DISTANT_PAST;
   private long lastThrottledAt = Scheduler.DISTANT_PAST;
 
@@ -115,7 +115,7 @@ final class WriteRouter {
     private void scheduleFlush() {
       if (!readyWriters.isEmpty() && inFlightBytes < profile.targetNodeBytes()) {
         long linger = computeLinger();
-        boolean awaitsAnswer = isFrameUnanswered && linger >= MIN_SELF_CLOCKED_LINGER;
+        boolean awaitsAnswer = isFrameUnanswered && linger >= MIN_SELF_CLOCKED_LINGER_NANOS;
         flushTimer.scheduleNoLaterThan(
             lastFlushedAt + (awaitsAnswer ? UNANSWERED_LINGER_FACTOR * linger : linger));
       }
@@ -124,7 +124,7 @@ final class WriteRouter {
     private long computeLinger() {
       long nodeCount = context.routing().getTable().nodes().size();
       long lingerPerNode =
-          LINGER_PER_NODE * Math.min(nodeCount, FULL_LINGER_NODE_COUNT) / FULL_LINGER_NODE_COUNT;
+          LINGER_PER_NODE_NANOS * Math.min(nodeCount, FULL_LINGER_NODE_COUNT) / FULL_LINGER_NODE_COUNT;
       return Math.min(maxLingerNanos, lingerPerNode * nodeCount);
     }
 
@@ -174,17 +174,17 @@ final class WriteRouter {
     lastAcknowledgedAt = context.scheduler().getNow();
   }
 
-  void setBufferMonitor(BooleanSupplier isBufferShort) {
-    this.isBufferShort = isBufferShort;
+  void setBufferMonitor(BooleanSupplier isBufferHalfFull) {
+    this.isBufferHalfFull = isBufferHalfFull;
   }
 
   /**
    * An operation holds its part of the buffer until its last record is answered. So while the
-   * buffer is short and other partitions work, a stalled one gets no more records.
+   * buffer is half full and other partitions work, a stalled one gets no more records.
    */
   private void dispatchOperation(WriteOperation operation) {
     long stallStart = context.scheduler().getNow() - Limits.STALENESS_BUDGET.toNanos();
-    boolean skipsStalled = lastAcknowledgedAt > stallStart && isBufferShort.getAsBoolean();
+    boolean skipsStalled = lastAcknowledgedAt > stallStart && isBufferHalfFull.getAsBoolean();
     operation.dispatch(
         context.routing().getTable(),
         records ->

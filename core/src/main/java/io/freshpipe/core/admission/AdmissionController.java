@@ -37,7 +37,7 @@ public final class AdmissionController {
   private final BackgroundScheduler scheduler;
   private final int workerCount;
   private final DelaySignal watermarkAge = new DelaySignal(25e6, 125e6, 0.05, 3);
-  // It is normally near 0, so its baseline can soon forget a stall.
+  // It is normally near 0, so its baseline can decay quickly after a stall.
   private final DelaySignal backlog = new DelaySignal(15e6, 100e6, 0.05, 0.3);
   private final DelaySignal diskDelay = new DelaySignal(15e6, 75e6, 0.1, 3);
   private final CpuController cpuController;

@@ -21,7 +21,7 @@ final class PartitionWeigher {
   /** A partition's rate is its lowest in this many intervals, so a burst has no effect. */
   static final int INTERVAL_COUNT = 3;
 
-  // Differences between partitions that are far below these are not worth a move.
+  // Differences between partitions that are far below these do not justify a move.
   private static final double MIN_TYPICAL_HISTORY_BYTES = 64 << 20;
   private static final double MIN_TYPICAL_RECORDS_PER_SECOND = 50;
 

@@ -12,7 +12,7 @@ final class BucketEntries {
 
   private long[] sorted = new long[0];
 
-  /** Empties the list, and makes room for {@code capacity} entries. */
+  /** Empties the list, and ensures space for {@code capacity} entries. */
   void reset(int capacity) {
     size = 0;
     if (keys.length < capacity) {

@@ -149,7 +149,7 @@ public final class SourceWatermarks {
     return statuses;
   }
 
-  /** Forgets the claims of the sources that {@code catalog} does not declare. */
+  /** Removes the claims of the sources that {@code catalog} does not declare. */
   public void retainDeclared(Catalog catalog) {
     receiptsBySource.keySet().removeIf(id -> !isDeclared(id, catalog));
   }

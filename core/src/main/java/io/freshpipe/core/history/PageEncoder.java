@@ -18,7 +18,7 @@ final class PageEncoder implements Closeable {
     return writePage(raw, 0, output);
   }
 
-  /** Appends a page whose first {@code plainLength} bytes are not worth compressing. */
+  /** Appends a page whose first {@code plainLength} bytes are stored uncompressed. */
   int writePage(ByteWriter raw, int plainLength, ByteWriter output) {
     int start = output.getSize();
     int maxLength = Math.toIntExact(Zstd.compressBound(raw.getSize()));

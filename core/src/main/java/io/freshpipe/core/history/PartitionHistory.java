@@ -141,7 +141,7 @@ public final class PartitionHistory {
     return segments.refreshCoverage().covers(new OffsetRange(afterOffset, throughOffset));
   }
 
-  /** Pins the segments that the preceding call of {@link #covers} judged. */
+  /** Pins the segments that the preceding call of {@link #covers} checked. */
   public HistorySnapshot pinSnapshot() {
     return segments.pinSnapshot();
   }

@@ -60,7 +60,7 @@ final class RetainedRecords {
     return false;
   }
 
-  /** Judges the next record of the second pass. */
+  /** Classifies the next record of the second pass. */
   boolean isKept(SortedRecords record) {
     if (record.getOffset() == nextRetainedOffset) {
       advanceRetainedOffset();

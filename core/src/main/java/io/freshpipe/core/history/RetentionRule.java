@@ -25,7 +25,7 @@ record RetentionRule(
   }
 
   /**
-   * Returns true if a section is worth rewriting: all of it has expired, a part has been expired
+   * Returns true if a section should be rewritten: all of it has expired, a part has been expired
    * for a quarter of the retention, or it keeps newest values for another set of fields.
    */
   boolean requiresRewrite(SectionSummary section) {

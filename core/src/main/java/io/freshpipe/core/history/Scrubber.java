@@ -31,7 +31,7 @@ final class Scrubber {
     tasksByPartition.put(segments, tasks);
   }
 
-  /** Forgets a partition whose tasks have been cancelled. */
+  /** Removes a partition whose tasks have been cancelled. */
   void removePartition(SegmentSet segments) {
     tasksByPartition.remove(segments);
     if (segments.equals(activePartition)) {

@@ -28,9 +28,9 @@ final class BaseExporter {
   }
 
   /**
-   * Renews an index node's request, and returns how far the base has come.
+   * Renews an index node's request, and returns the base's offset or the replay's progress.
    *
-   * @param admissionThrottleReason what the admission controller says holds replay back
+   * @param admissionThrottleReason why the admission controller throttles replay, or null
    */
   BaseOffer handleRequest(
       FeedMessage.BaseRequest request,

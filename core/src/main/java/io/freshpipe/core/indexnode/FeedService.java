@@ -44,13 +44,13 @@ public final class FeedService {
     subscribers.values().forEach(subscriber -> subscriber.getSubscriptions().remove(partition));
   }
 
-  /** Forgets an earlier incarnation, whose clock readings mean nothing to the new one. */
+  /** Discards an earlier incarnation's state, whose clock readings are invalid in the new one. */
   public void onPeerRestarted(int peerId) {
     subscribers.remove(peerId);
   }
 
   /**
-   * Handles a message. {@code admissionThrottleReason} says what holds replay back on this node.
+   * Handles a message. {@code admissionThrottleReason} is why this node throttles replay.
    */
   public void onMessage(
       FeedMessage.Upstream message, FrameStamp stamp, @Nullable String admissionThrottleReason) {

@@ -170,7 +170,7 @@ public final class IndexService {
     return worstAgeNanos;
   }
 
-  /** Describes each version's progress, with what the admission controller says holds it back. */
+  /** Describes each version's progress, with the reason for which it is throttled. */
   public List<NodeReport.View> createViewReports(@Nullable String admissionThrottleReason) {
     List<NodeReport.View> reports = new ArrayList<>();
     for (int viewId : programs.getViewIds()) {

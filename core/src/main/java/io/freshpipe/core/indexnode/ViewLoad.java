@@ -104,7 +104,7 @@ final class ViewLoad implements LiveRows.Owner {
         : null;
   }
 
-  /** Returns what holds the replay back, here or on the feeder. */
+  /** Returns why the replay is throttled, here or on the feeder. */
   @Nullable String getThrottleReason() {
     if (isAttached()) {
       return null;

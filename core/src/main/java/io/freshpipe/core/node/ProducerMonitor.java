@@ -11,7 +11,7 @@ import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
-/** Remembers the producers that were recently blocked on this node, and since when. */
+/** Tracks the producers that were recently blocked on this node, and since when. */
 final class ProducerMonitor {
   /** Longer than a write's timeout, so that a producer that retries stays listed. */
   private static final long RETENTION_NANOS = TimeUnit.SECONDS.toNanos(10);

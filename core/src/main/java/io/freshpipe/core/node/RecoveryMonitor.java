@@ -11,7 +11,7 @@ final class RecoveryMonitor {
   private long windowStartUsedNanos;
   private boolean isRecovering;
 
-  /** Judges the last window, given the recovery workers' total CPU time {@code usedNanos}. */
+  /** Evaluates the last window, given the recovery workers' total CPU time {@code usedNanos}. */
   boolean checkRecovering(long usedNanos, long nowNanos) {
     long elapsedNanos = nowNanos - windowStartNanos;
     if (elapsedNanos >= WINDOW_NANOS) {

@@ -288,9 +288,9 @@ final class Replica implements PartitionLog.Downstream {
   }
 
   private @Nullable String findWriteBlockedReason() {
-    String shortage = log.findExceededLimit();
-    if (shortage != null) {
-      return shortage;
+    String exceededLimit = log.findExceededLimit();
+    if (exceededLimit != null) {
+      return exceededLimit;
     }
     return context.isDiskStalled()
         ? "the write-ahead log is stalled; the disk is slow or full"

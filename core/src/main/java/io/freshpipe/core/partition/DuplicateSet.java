@@ -19,7 +19,7 @@ final class DuplicateSet {
     historyCopies = copiesByIndex;
   }
 
-  /** Judges the next record, which arrives at {@code nowMillis}. Returns null if it is new. */
+  /** Returns the stored copy of the next record, which arrives at {@code nowMillis}, or null. */
   @Nullable StoredCopy checkRecord(
       int recordIndex, @Nullable StoredCopy recentCopy, long nowMillis) {
     StoredCopy copy =

@@ -19,7 +19,7 @@ final class LiveAdmission {
   private double allowedCount;
   private long refilledNanos;
 
-  enum Verdict {
+  enum Outcome {
     ADMIT,
     WAIT,
     TOO_LARGE
@@ -30,22 +30,22 @@ final class LiveAdmission {
     refilledNanos = nowNanos;
   }
 
-  /** Judges the oldest waiting write, and charges it if it is admitted. */
-  Verdict judgeWrite(PendingWrite write, long nowNanos) {
+  /** Checks the oldest waiting write, and charges it if it is admitted. */
+  Outcome checkWrite(PendingWrite write, long nowNanos) {
     if (limits.getIdPacer().tryReserveIds(write.recordCount, nowNanos)) {
-      return Verdict.ADMIT;
+      return Outcome.ADMIT;
     }
     double rate = limits.getGuaranteedRecordRate();
     if (write.recordCount > Math.max(MIN_TURN_RECORDS, rate * MAX_TURN_SECONDS)) {
-      return Verdict.TOO_LARGE;
+      return Outcome.TOO_LARGE;
     }
     allowedCount =
         Math.min(rate * BURST_SECONDS, allowedCount + rate * (nowNanos - refilledNanos) / 1e9);
     refilledNanos = nowNanos;
     if (allowedCount <= 0) {
-      return Verdict.WAIT;
+      return Outcome.WAIT;
     }
     allowedCount -= write.recordCount;
-    return Verdict.ADMIT;
+    return Outcome.ADMIT;
   }
 }

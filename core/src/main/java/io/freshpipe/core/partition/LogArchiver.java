@@ -70,7 +70,7 @@ final class LogArchiver {
   }
 
   /**
-   * Drops the sealed entries once the processor and the followers have them, or memory is short.
+   * Drops the sealed entries once the processor and the followers have them, or under memory pressure.
    * Whoever still needs them then reads history.
    */
   void compactIfDue(long processedIndex) {

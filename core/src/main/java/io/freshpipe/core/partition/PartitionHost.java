@@ -45,7 +45,7 @@ public interface PartitionHost {
   /** Returns why this node should lead no group, or null. */
   @Nullable TransferReason findImpairment();
 
-  /** Returns whether index nodes hold the rows, and follow the log from a distance. */
+  /** Returns whether index nodes serve the reads, and subscribe to the log over the network. */
   boolean hasIndexNodes();
 
   default long getNowNanos() {

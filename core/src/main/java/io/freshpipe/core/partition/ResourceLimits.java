@@ -6,7 +6,7 @@ import io.freshpipe.core.runtime.FileStore;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A node's use of memory and disk against its limits. As a resource runs short, backfill stops
+ * A node's use of memory and disk against its limits. As usage approaches a limit, backfill stops
  * first, and live writes last. Rows never stop a live write.
  */
 public final class ResourceLimits {
@@ -91,7 +91,7 @@ public final class ResourceLimits {
     recentIdBytes += recentIdDeltaBytes;
   }
 
-  /** Returns whether memory is short enough that a log with this much unsealed should seal now. */
+  /** Returns whether memory pressure requires a log with this much unsealed data to seal now. */
   boolean isEarlySealDue(long unsealedBytes) {
     return tailBytes > tailLimitBytes / 3 && unsealedBytes * replicaCount >= tailBytes;
   }
@@ -114,19 +114,19 @@ public final class ResourceLimits {
 
   /** Returns why the node admits no more writes, or null. */
   public @Nullable String findExceededLiveLimit() {
-    return findShortageAbove(LIVE_STOP_FRACTION);
+    return findExceededLimitAt(LIVE_STOP_FRACTION);
   }
 
   /** Returns whether the node cannot even store the entries that a leader has admitted. */
   boolean isExhausted() {
-    return findShortageAbove(1) != null;
+    return findExceededLimitAt(1) != null;
   }
 
   boolean isUnderRecentIdMemoryPressure() {
     return recentIdBytes > recentIdLimitBytes * BACKGROUND_STOP_FRACTION;
   }
 
-  private @Nullable String findShortageAbove(double fraction) {
+  private @Nullable String findExceededLimitAt(double fraction) {
     if (tailBytes > tailLimitBytes * fraction) {
       return "unsealed log entries have reached their memory limit; the disk is slow or full";
     }

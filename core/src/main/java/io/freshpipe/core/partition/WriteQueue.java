@@ -43,7 +43,7 @@ final class WriteQueue {
    */
   private static final long BACKFILL_RECORD_COST_NANOS = 4000;
 
-  /** A deferral costs its keys a round trip, which a lookup in cached pages is not worth. */
+  /** A deferral costs its keys a round trip, which is longer than a lookup in cached pages. */
   private static final long DEFERRAL_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
 
   private static final long SLOW_LOOKUP_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
@@ -236,13 +236,13 @@ final class WriteQueue {
     while (!liveQueue.isEmpty()) {
       PendingWrite write = liveQueue.getFirst();
       long nowNanos = host.getNowNanos();
-      LiveAdmission.Verdict verdict = liveAdmission.judgeWrite(write, nowNanos);
-      if (verdict == LiveAdmission.Verdict.WAIT
+      LiveAdmission.Outcome outcome = liveAdmission.checkWrite(write, nowNanos);
+      if (outcome == LiveAdmission.Outcome.WAIT
           && nowNanos - write.arrivalNanos <= MAX_WAIT_NANOS) {
         return;
       }
       liveQueue.removeFirst();
-      if (verdict == LiveAdmission.Verdict.ADMIT) {
+      if (outcome == LiveAdmission.Outcome.ADMIT) {
         if (stagedWrites.isEmpty()) {
           host.scheduleAppend(appendTask);
         }
@@ -302,13 +302,13 @@ final class WriteQueue {
   private void admitBackfill() {
     while (!backfillQueue.isEmpty()) {
       PendingWrite write = backfillQueue.getFirst();
-      String shortage = findExceededBackfillLimit(write);
-      if (shortage == null) {
+      String exceededLimit = findExceededBackfillLimit(write);
+      if (exceededLimit == null) {
         if (!tryStartLookup(backfillQueue.removeFirst())) {
           appendWrite(write);
         }
       } else if (host.getNowNanos() - write.arrivalNanos > MAX_WAIT_NANOS) {
-        fail(backfillQueue.removeFirst(), ErrorCode.THROTTLED, shortage);
+        fail(backfillQueue.removeFirst(), ErrorCode.THROTTLED, exceededLimit);
       } else {
         return;
       }
@@ -355,7 +355,7 @@ final class WriteQueue {
 
   /** Returns whether the write may go on; otherwise fails it. */
   private boolean checkWritable(PendingWrite write) {
-    String shortage = findExceededMemoryLimit();
+    String exceededLimit = findExceededMemoryLimit();
     if (!log.getGroup().canPropose()) {
       fail(write, ErrorCode.REDIRECTED, "this replica does not lead");
     } else if (log.getRecentIds() == null || !host.getClusterClock().isTrusted()) {
@@ -363,8 +363,8 @@ final class WriteQueue {
           write,
           ErrorCode.UNAVAILABLE,
           "the leader is still loading recent event ids or the cluster time");
-    } else if (shortage != null) {
-      refuseForLoad(write, shortage);
+    } else if (exceededLimit != null) {
+      refuseForLoad(write, exceededLimit);
     } else {
       return true;
     }
@@ -393,16 +393,16 @@ final class WriteQueue {
   }
 
   private @Nullable String findExceededMemoryLimit() {
-    String shortage = log.findExceededLimit();
-    return shortage == null && log.getGroup().isQuorumUnderMemoryPressure()
+    String exceededLimit = log.findExceededLimit();
+    return exceededLimit == null && log.getGroup().isQuorumUnderMemoryPressure()
         ? "the followers have reached a memory limit"
-        : shortage;
+        : exceededLimit;
   }
 
   private @Nullable String findExceededBackfillLimit(PendingWrite write) {
-    String shortage = host.getLimits().findExceededBackfillLimit();
-    if (shortage != null) {
-      return shortage;
+    String exceededLimit = host.getLimits().findExceededBackfillLimit();
+    if (exceededLimit != null) {
+      return exceededLimit;
     }
     if (!log.getGroup().doFollowersAcceptBackfill()) {
       return "a follower has no slack, memory or disk space to spare";

@@ -6,7 +6,7 @@ import io.freshpipe.protocol.CodedEnum;
 public enum LeaderEligibility implements CodedEnum {
   /** Its disk or log stage is stalled, or its node is shutting down. */
   STALLED(0),
-  /** It lacks history or the table of recent ids, so it cannot judge every duplicate. */
+  /** It lacks history or the table of recent ids, so it cannot detect every duplicate. */
   INCOMPLETE(1),
   /** It holds all data, but does not serve every view yet. */
   COMPLETE(2),

@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Writes a base from rows in ascending key order. It needs constant memory: an image that does not
- * fit in {@code memory_limit} is given up for the file.
+ * fit in {@code memory_limit} is discarded, and the file is written instead.
  */
 final class BaseWriter implements Closeable {
   /** A larger row has a block to itself, so that it slows no other key's reads. */
@@ -33,7 +33,7 @@ final class BaseWriter implements Closeable {
   private int blockBytes;
   private long rowCount;
 
-  /** Where a new base is stored. Either image is dropped for a file if memory is short. */
+  /** Where a new base is stored. Either image is replaced by a file above memory_limit. */
   enum Target {
     IMAGE,
     FILE,

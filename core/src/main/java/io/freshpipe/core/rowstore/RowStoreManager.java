@@ -135,7 +135,7 @@ public final class RowStoreManager {
     startNextMerge();
   }
 
-  /** Makes room for a row that is about to be cached. */
+  /** Frees heap for a row that is about to be cached. */
   void onRowLoaded() {
     rowLoadCount++;
     evictHeapRows();
@@ -185,7 +185,7 @@ public final class RowStoreManager {
 
   /**
    * Chains grow without limit while merges fail or lag. They can be recomputed from the log, so the
-   * largest give way, inactive ones first.
+   * largest are discarded, inactive ones first.
    */
   private void discardExcessChains() {
     if (memory.getChainBytes()

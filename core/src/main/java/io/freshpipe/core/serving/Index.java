@@ -89,7 +89,7 @@ public final class Index {
     rowsByViewId.put(viewId, rows);
   }
 
-  /** Gives up a view's rows, which are at the index's offset; or returns null. */
+  /** Detaches a view's rows, which are at the index's offset; or returns null. */
   public @Nullable RowStore detachRows(int viewId) {
     return rowsByViewId.remove(viewId);
   }

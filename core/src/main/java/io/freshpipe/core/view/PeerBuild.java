@@ -51,7 +51,7 @@ final class PeerBuild {
     return nowNanos - receivedNanos > STATUS_TIMEOUT_NANOS;
   }
 
-  /** Returns whether the peer's fold, or the copy of its base, is not worth waiting for. */
+  /** Returns whether the peer's fold, or the copy of its base, is too slow to wait for. */
   boolean isSlow() {
     return isSlow;
   }

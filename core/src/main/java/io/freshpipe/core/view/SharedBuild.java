@@ -84,7 +84,7 @@ final class SharedBuild {
     log.getGroup().getHostPeerIds().forEach(peerId -> sender.sendStatus(peerId, status));
   }
 
-  /** Forgets silent peers, and judges the speed of the others; see {@link PeerBuild}. */
+  /** Removes unresponsive peers, and measures the speed of the others; see {@link PeerBuild}. */
   void measurePeers(long totalCount, long remainingCount) {
     long nowNanos = host.getNowNanos();
     peers.values().removeIf(peer -> peer.isExpired(nowNanos));

@@ -86,7 +86,7 @@ public final class ViewManager {
     programs.applyCatalog();
     Catalog catalog = host.getCatalog();
     List<Integer> removedIds =
-        views.keySet().stream().filter(viewId -> !isBuilt(catalog.findGroup(viewId))).toList();
+        views.keySet().stream().filter(viewId -> !needsRows(catalog.findGroup(viewId))).toList();
     for (int viewId : removedIds) {
       Objects.requireNonNull(views.remove(viewId))
           .replicas()
@@ -98,7 +98,7 @@ public final class ViewManager {
       partitions.keySet().forEach(this::deleteObsoleteBases);
     }
     for (FeatureGroup entry : catalog.groups()) {
-      if (isBuilt(entry)) {
+      if (needsRows(entry)) {
         LocalView view = views.computeIfAbsent(entry.definition().id(), this::createView);
         updateJob(view, entry);
 
@@ -224,24 +224,24 @@ public final class ViewManager {
         : getReplica(view, partition).findLiveRows();
   }
 
-  /** Returns what holds a program's replay back on this node, or null. */
+  /** Returns why a program's replay is throttled on this node, or null. */
   public @Nullable String findThrottleReason(int viewId, @Nullable String admissionThrottleReason) {
     LocalView view = views.get(viewId);
     return view == null ? null : findThrottleReason(view, admissionThrottleReason);
   }
 
-  /** Describes each version's progress, with what the admission controller says holds it back. */
+  /** Describes each version's progress, with the reason for which it is throttled. */
   public List<NodeReport.View> createReports(@Nullable String admissionThrottleReason) {
     return views.values().stream()
         .map(
             view -> {
               List<NodeReport.ViewPartition> reports =
                   view.replicas().values().stream().map(ViewReplica::createReport).toList();
-              boolean isBuilt = reports.stream().allMatch(NodeReport.ViewPartition::serving);
+              boolean isServed = reports.stream().allMatch(NodeReport.ViewPartition::serving);
               return new NodeReport.View(
                   view.job().getViewId(),
                   reports,
-                  isBuilt ? null : findThrottleReason(view, admissionThrottleReason),
+                  isServed ? null : findThrottleReason(view, admissionThrottleReason),
                   programs.findFailure(view.job().getViewId()));
             })
         .toList();
@@ -378,14 +378,14 @@ public final class ViewManager {
             host.getScheduler(),
             file ->
                 file.programId() < catalog.nextViewId()
-                    && !isBuilt(catalog.findGroup(file.programId())));
+                    && !needsRows(catalog.findGroup(file.programId())));
   }
 
   private BaseDirectory getDirectory(int partition) {
     return BaseDirectory.forReplica(host.getRuntime().files(), partition);
   }
 
-  static boolean isBuilt(@Nullable FeatureGroup entry) {
+  static boolean needsRows(@Nullable FeatureGroup entry) {
     return entry != null && entry.state() != ViewState.FAILED;
   }
 

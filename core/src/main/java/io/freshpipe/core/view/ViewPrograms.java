@@ -42,12 +42,12 @@ public final class ViewPrograms {
 
   public void applyCatalog() {
     Catalog catalog = host.getCatalog();
-    viewIds.removeIf(viewId -> !ViewManager.isBuilt(catalog.findGroup(viewId)));
+    viewIds.removeIf(viewId -> !ViewManager.needsRows(catalog.findGroup(viewId)));
     programs.keySet().retainAll(viewIds);
     failures.keySet().retainAll(viewIds);
     for (FeatureGroup entry : catalog.groups()) {
       int viewId = entry.definition().id();
-      if (ViewManager.isBuilt(entry) && viewIds.add(viewId)) {
+      if (ViewManager.needsRows(entry) && viewIds.add(viewId)) {
         host.getScheduler()
             .submitTask(
                 WorkClass.RECOVERY,

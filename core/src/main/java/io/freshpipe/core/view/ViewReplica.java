@@ -210,7 +210,7 @@ final class ViewReplica implements LiveRows.Owner {
    * @param canStartBuild false if no new build could start now, which makes the call cheap
    */
   @Nullable BuildPriority continueBuild(boolean canStartBuild) {
-    if (hasTaskOutside(job.getWorkClass())) {
+    if (hasTaskOfOtherClass(job.getWorkClass())) {
       resetState();
     }
     if (isAttached() || host.getNowNanos() < retryNanos || !input.isUsable() || job.isPaused()) {
@@ -234,7 +234,7 @@ final class ViewReplica implements LiveRows.Owner {
       case Waiting waiting -> {
         return canStartBuild ? planFirstPass(waiting) : null;
       }
-      case Built built -> approachIndex(built.build());
+      case Built built -> catchUpOrAttach(built.build());
       case Locating _, Building _, Live _ -> {}
     }
     return null;
@@ -273,7 +273,7 @@ final class ViewReplica implements LiveRows.Owner {
     if (offset == getIndexOffset()) {
       ViewBuild build = input.createBuild(waiting.base());
       setState(new Built(build));
-      approachIndex(build);
+      catchUpOrAttach(build);
       return null;
     }
     return job.isShared()
@@ -291,7 +291,7 @@ final class ViewReplica implements LiveRows.Owner {
         && stages.index().getMark().index() >= log.getGroup().getSnapshot().index();
   }
 
-  private void approachIndex(ViewBuild build) {
+  private void catchUpOrAttach(ViewBuild build) {
     if (!canFoldAfter(build.getOffset())) {
       return;
     }
@@ -348,7 +348,7 @@ final class ViewReplica implements LiveRows.Owner {
     setState(new Live(rows, build.getRows().getFoldedCount()));
   }
 
-  /** Gives up a fold that a peer has overtaken, and starts a copy that is due. */
+  /** Cancels a fold that a peer has overtaken, and starts a copy that is due. */
   private void continueSharing() {
     if (state instanceof Building building && isForPeers(building.priority())) {
       if (building.priority() != BuildPriority.TAKEOVER
@@ -399,7 +399,7 @@ final class ViewReplica implements LiveRows.Owner {
     return stages.index().getMark().getOffset();
   }
 
-  private boolean hasTaskOutside(WorkClass workClass) {
+  private boolean hasTaskOfOtherClass(WorkClass workClass) {
     return (state instanceof Locating locating && locating.workClass() != workClass)
         || (state instanceof Building building && building.workClass() != workClass);
   }

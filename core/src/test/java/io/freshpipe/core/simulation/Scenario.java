@@ -97,24 +97,24 @@ enum Scenario {
   }
 
   private LogTuning createTuning(RandomGenerator random) {
-    long checkpointRecords = random.nextLong(5, 200);
+    long minCopiedRecords = random.nextLong(5, 200);
     long maxAppendBytes = random.nextInt(3) == 0 ? random.nextLong(1, 2000) : 1 << 20;
     return switch (this) {
       case RETURNING_LEADER, HIDDEN_PROMOTION ->
-          new LogTuning(1 << 20, 60 * SECOND, checkpointRecords, 1);
+          new LogTuning(1 << 20, 60 * SECOND, minCopiedRecords, 1);
       case LAST_COPY_IN_LOG, ALL_WALS_DAMAGED ->
-          new LogTuning(300, 300 * MILLISECOND, checkpointRecords, maxAppendBytes);
+          new LogTuning(300, 300 * MILLISECOND, minCopiedRecords, maxAppendBytes);
       case OUTDATED_CATALOG, BACKFILL_RETENTION ->
           new LogTuning(
               random.nextLong(300, 3000),
               random.nextLong(300, 1500) * MILLISECOND,
-              checkpointRecords,
+              minCopiedRecords,
               maxAppendBytes);
       default ->
           new LogTuning(
               random.nextLong(300, 10_000),
               random.nextLong(300, 8000) * MILLISECOND,
-              checkpointRecords,
+              minCopiedRecords,
               maxAppendBytes);
     };
   }

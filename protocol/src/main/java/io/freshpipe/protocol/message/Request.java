@@ -12,7 +12,7 @@ public sealed interface Request {
   record GetRouting(long requestId, long knownMetadataVersion) implements Request {}
 
   /**
-   * Appends records, in order, at a partition's leader. The client has judged their event times. A
+   * Appends records, in order, at a partition's leader. The client has validated their event times. A
    * backfill write can wait up to a second for admission before it fails with {@code THROTTLED}.
    *
    * @param metadataVersion the version whose catalog encoded the records
@@ -49,7 +49,7 @@ public sealed interface Request {
   /**
    * Reads one key at any replica. The replica answers as soon as its index has reached {@code
    * minOffset} and, with {@code latest}, a proof instant after the request's arrival. It answers
-   * whatever its bound is; the client judges freshness.
+   * whatever its bound is; the client classifies freshness.
    *
    * @param version a view version, or {@code Catalog.ACTIVE_VERSION}
    * @param waitMillis how long the replica may wait before it fails with {@code BEHIND}

@@ -134,7 +134,7 @@ final class RecordBatchReader {
     return byteCount;
   }
 
-  /** Only damage in transit, which a checksum shows, is worth a retry. */
+  /** Only damage in transit, which a checksum shows, is retriable. */
   private static ApiException convertFailure(Exception failure) {
     return failure instanceof ApiException known
         ? known
