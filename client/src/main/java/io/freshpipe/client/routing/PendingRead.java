@@ -162,7 +162,8 @@ final class PendingRead {
     }
     // A healthy replica's bound varies from tick to tick, so a retry may meet a tight maximum.
     return haveAllResponded()
-        && (bestAnswer.nodeBoundNanos() > ReplicaSelector.LAG_THRESHOLD_NANOS || now >= graceEndsAt);
+        && (bestAnswer.nodeBoundNanos() > ReplicaSelector.LAG_THRESHOLD_NANOS
+            || now >= graceEndsAt);
   }
 
   /**

@@ -124,7 +124,9 @@ final class WriteRouter {
     private long computeLinger() {
       long nodeCount = context.routing().getTable().nodes().size();
       long lingerPerNode =
-          LINGER_PER_NODE_NANOS * Math.min(nodeCount, FULL_LINGER_NODE_COUNT) / FULL_LINGER_NODE_COUNT;
+          LINGER_PER_NODE_NANOS
+              * Math.min(nodeCount, FULL_LINGER_NODE_COUNT)
+              / FULL_LINGER_NODE_COUNT;
       return Math.min(maxLingerNanos, lingerPerNode * nodeCount);
     }
 

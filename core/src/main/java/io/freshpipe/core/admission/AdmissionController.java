@@ -1,5 +1,6 @@
 package io.freshpipe.core.admission;
 
+import io.freshpipe.core.freshness.FreshnessBudget;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -14,8 +15,6 @@ import org.jspecify.annotations.Nullable;
  * CpuController} lowers the worker limit further, for the event loop's delays.
  */
 public final class AdmissionController {
-  public static final long BUDGET_NANOS = TimeUnit.SECONDS.toNanos(2);
-
   private static final long ELECTION_RESERVE_NANOS = TimeUnit.SECONDS.toNanos(1);
   private static final double MIN_WORKERS = 0.05;
   private static final double MIN_BYTES_PER_SECOND = 4e6;
@@ -86,9 +85,9 @@ public final class AdmissionController {
     workerLimit.recordUsage(usedSeconds, elapsedSeconds);
     byteLimit.recordUsage((double) scheduler.getMeteredBytes(), elapsedSeconds);
     slackNanos =
-        BUDGET_NANOS
+        FreshnessBudget.NANOS
             - ELECTION_RESERVE_NANOS
-            - Math.min(sample.worstAgeNanos(), BUDGET_NANOS)
+            - Math.min(sample.worstAgeNanos(), FreshnessBudget.NANOS)
             - sample.loopDelayNanos();
     long diskNanos = Math.max(sample.syncNanos(), scheduler.computeLiveTaskAgeNanos(nowNanos));
     if (policy != AdmissionPolicy.SLACK) {

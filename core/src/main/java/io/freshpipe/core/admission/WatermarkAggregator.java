@@ -1,5 +1,7 @@
 package io.freshpipe.core.admission;
 
+import io.freshpipe.core.freshness.FreshnessBudget;
+
 /**
  * Finds the worst index watermark age and backlog among a node's replicas.
  *
@@ -16,7 +18,7 @@ public final class WatermarkAggregator {
   /** Adds a replica. An age is {@link Long#MAX_VALUE} if the stage has no watermark. */
   public void addReplica(long logAgeNanos, long indexAgeNanos, long backlogNanos) {
     replicaCount++;
-    if (logAgeNanos > AdmissionController.BUDGET_NANOS) {
+    if (logAgeNanos > FreshnessBudget.NANOS) {
       stalledCount++;
     } else {
       worstAgeNanos = Math.max(worstAgeNanos, indexAgeNanos);

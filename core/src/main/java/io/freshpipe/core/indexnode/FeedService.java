@@ -49,9 +49,7 @@ public final class FeedService {
     subscribers.remove(peerId);
   }
 
-  /**
-   * Handles a message. {@code admissionThrottleReason} is why this node throttles replay.
-   */
+  /** Handles a message. {@code admissionThrottleReason} is why this node throttles replay. */
   public void onMessage(
       FeedMessage.Upstream message, FrameStamp stamp, @Nullable String admissionThrottleReason) {
     Subscriber subscriber = subscribers.computeIfAbsent(stamp.senderId(), Subscriber::new);

@@ -1,9 +1,9 @@
 package io.freshpipe.core.indexnode;
 
-import io.freshpipe.core.admission.AdmissionController;
 import io.freshpipe.core.control.ClusterMetadata;
 import io.freshpipe.core.control.NodeReport;
 import io.freshpipe.core.control.Placement;
+import io.freshpipe.core.freshness.FreshnessBudget;
 import io.freshpipe.core.freshness.IndexedWatermark;
 import io.freshpipe.core.raft.FrameStamp;
 import io.freshpipe.core.serving.ReadHandler;
@@ -85,7 +85,7 @@ public final class IndexService {
       String reason = copy.getBlockedReason();
       if (reason == null
           && copy.index().getMark().watermark().computeBoundNanos(host.getNowNanos())
-              > AdmissionController.BUDGET_NANOS) {
+              > FreshnessBudget.NANOS) {
         reason = "the watermark is older than the budget";
       }
       if (reason != null) {
@@ -159,8 +159,8 @@ public final class IndexService {
       // Reporting no slack stops backfill until the merges have caught up.
       long delayNanos =
           host.getRowStores().getMemory().hasChainBacklog()
-              ? AdmissionController.BUDGET_NANOS
-              : Math.min(AdmissionController.BUDGET_NANOS, feed.worstAgeNanos) + latenessNanos;
+              ? FreshnessBudget.NANOS
+              : Math.min(FreshnessBudget.NANOS, feed.worstAgeNanos) + latenessNanos;
       host.sendFeedMessage(
           entry.getKey(), new FeedMessage.Progress(delayNanos, feed.acknowledgments));
       worstAgeNanos = Math.max(worstAgeNanos, feed.worstAgeNanos);

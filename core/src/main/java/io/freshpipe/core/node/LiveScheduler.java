@@ -1,7 +1,7 @@
 package io.freshpipe.core.node;
 
-import io.freshpipe.core.admission.AdmissionController;
 import io.freshpipe.core.admission.BackgroundScheduler;
+import io.freshpipe.core.freshness.FreshnessBudget;
 import io.freshpipe.core.freshness.Watermark;
 import io.freshpipe.core.runtime.NodeClock;
 import io.freshpipe.core.runtime.ParallelRunner;
@@ -80,7 +80,7 @@ final class LiveScheduler {
 
   private void enqueueReplica(Replica replica) {
     Watermark watermark = replica.getIndexWatermark();
-    if (watermark.computeBoundNanos(clock.getMonotonicNanos()) > AdmissionController.BUDGET_NANOS) {
+    if (watermark.computeBoundNanos(clock.getMonotonicNanos()) > FreshnessBudget.NANOS) {
       lateReplicas.addLast(replica);
     } else {
       onTimeReplicas.add(new Entry(replica, watermark.proofNanos()));

@@ -7,6 +7,7 @@ import io.freshpipe.core.control.NodeHealth;
 import io.freshpipe.core.control.NodeInfo;
 import io.freshpipe.core.control.NodeReport;
 import io.freshpipe.core.control.NodeRole;
+import io.freshpipe.core.freshness.FreshnessBudget;
 import io.freshpipe.core.freshness.SourceWatermarks;
 import io.freshpipe.core.indexnode.IndexService;
 import io.freshpipe.core.partition.ResourceLimits;
@@ -22,7 +23,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -82,7 +82,7 @@ final class NodeMonitor {
       String reason = replica.findBlockedReason();
       if (reason == null
           && replica.getIndexWatermark().computeBoundNanos(context.getNowNanos())
-              > AdmissionController.BUDGET_NANOS) {
+              > FreshnessBudget.NANOS) {
         reason = "the watermark is older than the budget";
       }
       if (reason != null) {
@@ -144,7 +144,7 @@ final class NodeMonitor {
         .listStatuses(
             context.getCatalog(),
             context.getClusterClock().getTimeMillis(),
-            TimeUnit.NANOSECONDS.toMillis(AdmissionController.BUDGET_NANOS));
+            FreshnessBudget.MILLIS);
   }
 
   long computeStateHash() {

@@ -70,8 +70,8 @@ final class LogArchiver {
   }
 
   /**
-   * Drops the sealed entries once the processor and the followers have them, or under memory pressure.
-   * Whoever still needs them then reads history.
+   * Drops the sealed entries once the processor and the followers have them, or under memory
+   * pressure. Whoever still needs them then reads history.
    */
   void compactIfDue(long processedIndex) {
     // An index copy that changes feeders continues from the new one's log, or else must reload.

@@ -13,7 +13,8 @@ import org.jspecify.annotations.Nullable;
 final class RecordValidator {
   private static final int MAX_KEY_BYTES = 4096;
   private static final int MAX_RECORD_BYTES = 2 << 20;
-  // The client validates times once for all keys of an event. This limit only stops a broken client.
+  // The client validates times once for all keys of an event. This limit only stops a broken
+  // client.
   private static final long MAX_LEAD_MILLIS = TimeUnit.HOURS.toMillis(1);
 
   /** A write has a record of a dropped stream. Its other records may be valid. */

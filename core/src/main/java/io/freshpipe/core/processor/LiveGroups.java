@@ -1,7 +1,7 @@
 package io.freshpipe.core.processor;
 
-import io.freshpipe.core.admission.AdmissionController;
 import io.freshpipe.core.feature.UpdateBatch;
+import io.freshpipe.core.freshness.FreshnessBudget;
 import io.freshpipe.core.freshness.IndexedWatermark;
 import io.freshpipe.core.freshness.Watermark;
 import io.freshpipe.core.partition.PartitionLog;
@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class LiveGroups {
   /** Leaves the other half of the budget for the index's own age. */
-  private static final long MAX_LAG_NANOS = AdmissionController.BUDGET_NANOS / 2;
+  private static final long MAX_LAG_NANOS = FreshnessBudget.NANOS / 2;
 
   /** One record cannot be interrupted, and evaluating this much can take tens of milliseconds. */
   private static final long MAX_INACTIVE_EVALUATED_BYTES = 4 << 20;

@@ -1,9 +1,9 @@
 package io.freshpipe.core.view;
 
-import io.freshpipe.core.admission.AdmissionController;
 import io.freshpipe.core.admission.JobThrottle;
 import io.freshpipe.core.admission.PermitBucket;
 import io.freshpipe.core.feature.ViewProgram;
+import io.freshpipe.core.freshness.FreshnessBudget;
 import io.freshpipe.core.runtime.WorkClass;
 import io.freshpipe.protocol.catalog.ViewState;
 import java.util.HashMap;
@@ -88,7 +88,7 @@ final class ReplayJob implements JobThrottle {
   void limitInactiveRecovery(boolean delaysReadiness, long nowNanos) {
     recoveryDeadlineNanos =
         delaysReadiness
-            ? Math.min(recoveryDeadlineNanos, nowNanos + AdmissionController.BUDGET_NANOS)
+            ? Math.min(recoveryDeadlineNanos, nowNanos + FreshnessBudget.NANOS)
             : Long.MAX_VALUE;
     if (nowNanos >= recoveryDeadlineNanos) {
       recordLag();

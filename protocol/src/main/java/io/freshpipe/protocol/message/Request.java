@@ -12,8 +12,8 @@ public sealed interface Request {
   record GetRouting(long requestId, long knownMetadataVersion) implements Request {}
 
   /**
-   * Appends records, in order, at a partition's leader. The client has validated their event times. A
-   * backfill write can wait up to a second for admission before it fails with {@code THROTTLED}.
+   * Appends records, in order, at a partition's leader. The client has validated their event times.
+   * A backfill write can wait up to a second for admission before it fails with {@code THROTTLED}.
    *
    * @param metadataVersion the version whose catalog encoded the records
    * @param records concatenated records in the format of {@code RecordCursor}

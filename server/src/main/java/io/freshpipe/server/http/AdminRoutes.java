@@ -62,8 +62,7 @@ final class AdminRoutes {
   }
 
   private CompletableFuture<ApiResponse> applyPipeline(ApiRequest request) {
-    long maxRate =
-        request.findString("max_rate") == null ? 0 : request.getLong("max_rate", 1, Long.MAX_VALUE);
+    long maxRate = request.getOptionalLong("max_rate", 1, Long.MAX_VALUE, 0);
     byte[] body = request.body();
     int start = Json.skipByteOrderMark(body);
     try {

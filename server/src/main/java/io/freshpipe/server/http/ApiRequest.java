@@ -43,6 +43,10 @@ record ApiRequest(Map<String, String> parameters, byte[] body, Executor executor
     return value;
   }
 
+  long getOptionalLong(String name, long minimum, long maximum, long defaultValue) {
+    return findString(name) == null ? defaultValue : getLong(name, minimum, maximum);
+  }
+
   int getInt(String name, int minimum, int maximum) {
     return (int) getLong(name, minimum, maximum);
   }

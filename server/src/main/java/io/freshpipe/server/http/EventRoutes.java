@@ -131,14 +131,11 @@ final class EventRoutes {
                 });
     metrics.recordUnknownFields(
         schema.name(), events.stream().mapToLong(EncodedEvent::getUnknownFieldCount).sum());
+    long timeoutMillis =
+        request.getOptionalLong(
+            "timeout_ms", 1, WRITE_TIMEOUT.toMillis(), WRITE_TIMEOUT.toMillis());
     WriteOptions options =
-        WriteOptions.DEFAULT
-            .withSession(session)
-            .withTimeout(
-                request.findString("timeout_ms") == null
-                    ? WRITE_TIMEOUT
-                    : Duration.ofMillis(
-                        request.getLong("timeout_ms", 1, WRITE_TIMEOUT.toMillis())));
+        WriteOptions.DEFAULT.withSession(session).withTimeout(Duration.ofMillis(timeoutMillis));
     SourceWrite sourceWrite =
         request.findString("source") == null
             ? null

@@ -380,14 +380,8 @@ final class NodeMetricsEncoder {
     }
     addCounters(
         "leadership_transfers", "Leadership transfers that this node started.", transferCounts);
-    addCounters(
-        "peer_sent_frames",
-        "Frames sent to peers.",
-        Map.of(Labels.EMPTY, (double) sample.sentFrameCount()));
-    addCounters(
-        "peer_sent_bytes",
-        "Bytes sent to peers.",
-        Map.of(Labels.EMPTY, (double) sample.sentFrameBytes()));
+    addCounter("peer_sent_frames", "Frames sent to peers.", sample.sentFrameCount());
+    addCounter("peer_sent_bytes", "Bytes sent to peers.", sample.sentFrameBytes());
   }
 
   private long sumPartitions(ToLongFunction<NodeMetrics.Partition> getValue) {

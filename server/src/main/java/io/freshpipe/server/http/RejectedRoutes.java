@@ -29,13 +29,13 @@ final class RejectedRoutes {
   }
 
   private CompletableFuture<ApiResponse> listRecords(ApiRequest request) {
-    return readPage(request, readId(request, "after_id", 0))
+    return readPage(request, request.getOptionalLong("after_id", 0, Long.MAX_VALUE, 0))
         .thenApplyAsync(RejectedRoutes::encodePage, request.executor());
   }
 
   /** Limits the command to existing ids, so that a delayed copy of it removes no later entry. */
   private CompletableFuture<ApiResponse> clearRecords(ApiRequest request) {
-    long throughId = readId(request, "through_id", Long.MAX_VALUE);
+    long throughId = request.getOptionalLong("through_id", 0, Long.MAX_VALUE, Long.MAX_VALUE);
     return readPage(request, Long.MAX_VALUE)
         .thenCompose(
             page ->
@@ -47,10 +47,6 @@ final class RejectedRoutes {
                 ApiResponse.createJson(
                     json ->
                         json.writeStringProperty("message", "the rejected records are removed")));
-  }
-
-  private static long readId(ApiRequest request, String name, long defaultId) {
-    return request.findString(name) == null ? defaultId : request.getLong(name, 0, Long.MAX_VALUE);
   }
 
   private CompletableFuture<RejectedResult.Page> readPage(ApiRequest request, long afterId) {
