@@ -21,7 +21,8 @@ import org.junit.jupiter.api.Test;
 
 /** Whole nodes under load, with a round trip of 40 to 80 ms, and endless replay work on each. */
 class AdmissionSimulationTest {
-  private static final int FULL_ALLOWANCE = 2;
+  /** Beside live traffic, background work may fill 82% of the two workers' CPUs. */
+  private static final double FULL_ALLOWANCE = 0.82 * 2;
 
   private final SimulatedCluster cluster =
       new SimulatedCluster(
