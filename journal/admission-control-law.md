@@ -100,7 +100,8 @@ minority of stalled logs is ignored, since less replay cannot supply a quorum. A
 machine of its own, and each cell has three alternating runs of 30 s over 6 million events of history. In the shaded 14 s, live
 rates triple; or three busy loops run on the nodes' CPUs; or, in a burst, a node is killed and restarted. The slow disk is capped
 at 25 MiB/s each way throughout, of which the three WALs need 14. Replays are uncapped, except that `static-rate` has 90x, what
-`slack` reaches in a steady run. Times are in ms. No run broke a promise. The build lacks only the lateness cutoff above.
+`slack` reaches in a steady run. Times are in ms. No run broke a promise. The build, `4e20dcf`, lacks only the lateness cutoff above.
+The workload is `kestrel.yaml` with three replays, on three nodes that share six CPUs of an 8-core virtual machine.
 
 | scenario | policy | age p99.9 | not fresh | read p99 | read p99.9 | ack p99.9 | replay multiple |
 | --- | --- | --- | --- | --- | --- | --- | --- |

@@ -23,6 +23,7 @@ replicas keep the last seal in memory for 30 s.
 
 ## Measurements
 
+These figures are from commit `04d7048`, which lacks the idle priority and the shipped checkpoints of replays.
 Three runs each, alternating, on `kestrel.yaml`: 3 replica nodes, with and without 2 index nodes, all pinned to the
 same 6 cores of an AMD EPYC machine with one disk; 9,000 events and 1,800 decisions a second; 1,000,000 events of
 history. Other work kept the machine's load average at 25 to 56 on 32 cores, so the tails are pessimistic and noisy.
@@ -75,7 +76,8 @@ processes, so that five get more than three. Repeat the comparison on a quiet ma
   first ran as recovery, with no permits. Running them as repair while the other copy serves is right in principle, and
   was kept, but by itself gained nothing beyond the noise (last two columns). No replica's event loop logged a stall in
   that period, so the suspect is WAL syncs queuing behind checkpoint syncs on the one disk. That is not confirmed.
-  Streaming the checkpoint instead of publishing it as a file would test it.
+  Streaming the checkpoint instead of publishing it as a file would test it. On separate machines, the slowest
+  acknowledgment during four restarts took 124 ms.
 - **`SCHED_IDLE` would starve a node.** It did nothing, because each node has its own scheduler autogroup.
 
 ## Starvation, with no injection

@@ -18,19 +18,8 @@ Delay before the log is real, but only the producer knows it. Declared sources c
 
 ## The proof
 
-Every frame echoes the latest clock reading `t` that its sender has received from the receiver. If
-leader and follower are both still in one term after `t`, they are a majority, so no newer leader
-existed at `t`. Whatever was accepted before `t` and ever commits is then at or below the leader's last
-appended index. Once that index commits in that term, `t` is proven.
-
-- It is the last *appended* index. With the commit index, a stalled disk would keep the watermark fresh
-  while accepted events wait.
-- At first the leader claimed its last index at the time of the reply, which is one rule for both roles. It now
-  claims its index at `t`; see [context-age.md](context-age.md).
-- With four voters, or for a learner, two replicas are no majority. The leader then holds the
-  follower's reading until a real majority has echoed a later reading of its own.
-- Appends and replies are created only when the frame is built, on the thread that owns the group, so
-  the echo is always older than the term and index beside it.
+[The manual](../docs/watermarks.md) has it. At first the leader claimed its last index at the time of the reply, which is one
+rule for both roles. It now claims its index at the echoed instant; see [context-age.md](context-age.md).
 
 The proof costs no disk write and no message of its own. On an idle partition the bound moves between
 one and two heartbeat intervals.
@@ -46,4 +35,5 @@ watermarks. This was decided by reasoning; the copying variant was not built.
 
 A checkpoint never reads live rows. It is the previous checkpoint plus sealed history, folded on a
 worker by the task that also runs replays and restarts. Each record is folded twice, which costs about
-as much as a 1x replay, and live reads see no pause.
+as much as a 1x replay, and live reads see no pause. [Base files](base-files.md) have since replaced checkpoints and
+updates in place.
