@@ -84,7 +84,9 @@ final class CpuController {
             clock.getCpuLoad() * workerCount - meteredCpus,
             elapsedSeconds,
             LOAD_SMOOTHING_SECONDS);
-    return weight < 1 ? workerCount : MAX_CPU_LOAD * workerCount - unmeteredCpus;
+    return (weight < 1 || clock.getCpuLoad() == 0)
+        ? workerCount
+        : MAX_CPU_LOAD * workerCount - unmeteredCpus;
   }
 
   private void updateRunQueueShare(double elapsedSeconds) {
