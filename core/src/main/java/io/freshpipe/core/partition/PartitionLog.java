@@ -340,7 +340,7 @@ public final class PartitionLog implements RaftListener {
   }
 
   RecentIds.EvictionLimit getEvictionLimit() {
-    // The table's times can be after the source times, so an idle log needs a limit beyond those.
+    // The table rounds source times up, so an idle log needs a limit beyond the last one.
     long sealedTime = getSealedMark().getSourceTime();
     long expiredTime = logTime - RecentIds.RESEND_WINDOW_MILLIS;
     boolean isIdle = lastOffset == getSealedMark().getOffset() && expiredTime > sealedTime;

@@ -103,7 +103,6 @@ class OutdatedCatalogTest {
 
   @Test
   void queuedWriteNamesTheVersionThatEncodedIt() {
-    test.applyPipeline(1, NEW_FIELD);
     test.cutLinks(List.of(client.getId()), replicaIds);
     test.startWrite(
         client,
@@ -111,9 +110,14 @@ class OutdatedCatalogTest {
         List.of(Map.of("event_id", "a", "event_time", test.timeline.getWallMillis(), "card", key)));
     test.timeline.runFor(20 * MILLISECOND);
     List<WriteResult> results = test.startWrite(client, "payments", List.of(createEvent("b", 500)));
+    test.applyPipeline(1, NEW_FIELD);
     client.runOnLoop(
         () -> client.getCore().refreshRouting(Duration.ofSeconds(1), _ -> {}, _ -> {}));
-    test.timeline.runFor(SECOND);
+    test.waitUntil(
+        () -> client.getCore().getRoutingTable().catalog().findView("totals", 1) != null);
+    // The leader checks any write below its own version, so the client must reach that.
+    test.timeline.runFor(10 * SECOND);
+    assertThat(client.getCore().getRoutingTable().metadataVersion()).isEqualTo(getVersion(1));
     test.restoreLinks();
     test.waitUntil(() -> !results.isEmpty());
 
@@ -127,7 +131,13 @@ class OutdatedCatalogTest {
                 test.cluster.findProcess(replicaIds.getFirst()).getNode(), partition)
             .getLeaderId();
     long oldVersion = test.cluster.getNewestMetadata().version();
-    test.cutLinks(List.of(leaderId), test.listNodesExcept(List.of(leaderId)));
+    // The followers' confirmation then arrives about 100 ms before the metadata that they name.
+    test.cutLinks(List.of(leaderId), test.listNodesExcept(replicaIds));
+    replicaIds.forEach(
+        id ->
+            test.cluster
+                .getNetwork()
+                .delayLink(new SimulatedNetwork.Link(id, leaderId), 100 * MILLISECOND, SECOND));
     test.cluster.sendAdminCommand(
         test.cluster.getMachines().get(metadataIds.getFirst() - 1),
         new AdminCommand.Apply(NEW_FIELD, 0),
@@ -151,9 +161,6 @@ class OutdatedCatalogTest {
                 .onClientRequest(
                     new Request.Write(1, partition, oldVersion, false, record, true),
                     responses::add));
-    test.timeline.runFor(30 * MILLISECOND);
-    test.restoreLinks();
-    test.cutLinks(List.of(leaderId), metadataIds);
     test.waitUntil(() -> !responses.isEmpty());
 
     assertFailure(responses.getFirst(), ErrorCode.STALE_CATALOG);

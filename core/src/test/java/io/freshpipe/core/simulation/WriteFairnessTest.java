@@ -130,6 +130,18 @@ class WriteFairnessTest {
     assertThat(recordsPerSecond).isGreaterThan(0.8 * MAX_RECORDS_PER_SECOND);
   }
 
+  @Test
+  void idlePartitionReleasesTheIdsOfItsLastSecond() {
+    test.writeEvents(test.connectClient(), "payments", createEvents(0, 5000, 0));
+    test.timeline.runFor(SECOND);
+    long fullBytes = test.cluster.findProcess(1).getNode().collectMetrics().recentIdBytes();
+
+    test.timeline.runFor(270 * SECOND);
+
+    assertThat(test.cluster.findProcess(1).getNode().collectMetrics().recentIdBytes())
+        .isLessThan(fullBytes / 5);
+  }
+
   /** Writes batches without pause. */
   private void startFlood(SimulatedClient client, Supplier<List<Map<String, Object>>> batches) {
     client.runOnLoop(
