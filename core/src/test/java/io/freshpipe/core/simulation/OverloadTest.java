@@ -87,6 +87,19 @@ class OverloadTest {
 
     assertThat(result.status()).isEqualTo(WriteStatus.UNKNOWN);
     assertThat(result.error()).contains("recent event ids have reached their memory limit");
+    assertThat(cluster.getMachines())
+        .anySatisfy(
+            machine ->
+                assertThat(
+                        machine
+                            .getProcess()
+                            .getNode()
+                            .collectMetrics()
+                            .report()
+                            .replicas()
+                            .getFirst()
+                            .blockedReason())
+                    .contains("recent event ids"));
     ReadResult read = readCard();
     assertThat(read.status()).isEqualTo(ReadStatus.FRESH);
     assertThat(read.features().getValues())
