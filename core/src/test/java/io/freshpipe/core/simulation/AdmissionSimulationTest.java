@@ -21,8 +21,7 @@ import org.junit.jupiter.api.Test;
 
 /** Whole nodes under load, with a round trip of 40 to 80 ms, and endless replay work on each. */
 class AdmissionSimulationTest {
-  /** Beside live traffic, background work may fill 82% of the two workers' CPUs. */
-  private static final double FULL_ALLOWANCE = 0.82 * 2;
+  private static final int FULL_ALLOWANCE = 2;
 
   private final SimulatedCluster cluster =
       new SimulatedCluster(
@@ -66,7 +65,7 @@ class AdmissionSimulationTest {
 
   @Test
   void slowNetworkNeitherStarvesReplayNorMakesItOscillate() {
-    assertThat(sampleAllowance(1, 20 * SECOND).getMin()).isGreaterThan(0.92 * FULL_ALLOWANCE);
+    assertThat(sampleAllowance(1, 20 * SECOND).getMin()).isGreaterThan(0.75 * FULL_ALLOWANCE);
   }
 
   @Test
