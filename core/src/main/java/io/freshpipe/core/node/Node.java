@@ -389,7 +389,7 @@ public final class Node {
     context.getHeartbeats().onTick(nowNanos, tick.latenessNanos());
     if (context.hasIndexNodes()
         || context.getLimits().getLiveRecordRate(nowNanos) > 0
-        || tickReplicas.stream().anyMatch(Replica::needsTicks)
+        || tickReplicas.stream().anyMatch(replica -> !replica.isServing())
         || context.getCatalog().views().stream()
             .anyMatch(view -> view.state() == ViewState.REPLAYING)) {
       pacer.recordActivity();
