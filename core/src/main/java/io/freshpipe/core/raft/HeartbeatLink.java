@@ -11,13 +11,8 @@ final class HeartbeatLink {
   /** Only an immediate answer measures the round trip. */
   private static final long ANSWER_INTERVAL_NANOS = RoundTripMonitor.WINDOW_NANOS / 3;
 
-  /**
-   * The time integral of excess round trip that justifies a transfer: 0.6 s at 120 ms, or 5 s at 50
-   * ms.
-   */
-  private static final double MAX_EXCESS_MILLISECOND_SECONDS = 50;
-
   final int peerId;
+  private final RoundTripMonitor roundTrips;
   boolean isDue;
   long lastUsedNanos;
 
@@ -32,7 +27,6 @@ final class HeartbeatLink {
   private long stableSinceNanos;
   // The last heartbeat at which this node's round trips were not far longer than the peer's.
   private long comparableLinkNanos;
-  private double excessMillisecondSeconds;
 
   /**
    * One group's use of the link. While it is attached, heartbeats repeat the group's last message.
@@ -71,7 +65,8 @@ final class HeartbeatLink {
     }
   }
 
-  HeartbeatLink(int peerId) {
+  HeartbeatLink(int peerId, RoundTripMonitor roundTrips) {
+    this.roundTrips = roundTrips;
     this.peerId = peerId;
     stamp = new FrameStamp(peerId, 0, 0, 0);
   }
@@ -86,7 +81,8 @@ final class HeartbeatLink {
   /**
    * Returns whether a frame was lost, which detaches every group that has no message in this one.
    */
-  boolean receiveHeartbeat(Heartbeat heartbeat, FrameStamp newStamp, int ownRoundTripMillis) {
+  boolean receiveHeartbeat(Heartbeat heartbeat, FrameStamp newStamp) {
+    int ownRoundTripMillis = roundTrips.getMinMillis();
     boolean hasGap = heartbeat.sequence() != received.sequence() + 1;
     boolean hasLoss = hasGap || heartbeat.gapCount() != received.gapCount();
     gapCount += hasGap ? 1 : 0;
@@ -98,10 +94,6 @@ final class HeartbeatLink {
     if (gapNanos > Heartbeats.UNUSED_LINK_NANOS
         || !RoundTripMonitor.exceedsLatencyRatio(ownRoundTripMillis, heartbeat.roundTripMillis())) {
       comparableLinkNanos = nowNanos;
-      excessMillisecondSeconds = 0;
-    } else {
-      excessMillisecondSeconds +=
-          (ownRoundTripMillis - RoundTripMonitor.SLOW_MILLIS) * (gapNanos / 1e9);
     }
     if (gapNanos > MAX_STABLE_GAP_NANOS
         || heartbeat.isRecovering()
@@ -118,9 +110,9 @@ final class HeartbeatLink {
     return stableSinceNanos;
   }
 
-  /** One stall can inflate two windows, so only a difference that outlasts them counts. */
+  /** The two nodes' windows are not aligned, so only a difference that outlasts one counts. */
   boolean isPeerFaster() {
-    return excessMillisecondSeconds > MAX_EXCESS_MILLISECOND_SECONDS
-        && stamp.receivedNanos() - comparableLinkNanos > RoundTripMonitor.WINDOW_NANOS * 5 / 2;
+    return roundTrips.isPersistentlySlow()
+        && stamp.receivedNanos() - comparableLinkNanos > RoundTripMonitor.WINDOW_NANOS;
   }
 }

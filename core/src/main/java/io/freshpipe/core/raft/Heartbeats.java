@@ -67,14 +67,13 @@ public final class Heartbeats {
 
   public void onHeartbeat(Heartbeat heartbeat, FrameStamp stamp) {
     roundTrips.addSample(stamp);
-    hasLoss |=
-        getLink(stamp.senderId()).receiveHeartbeat(heartbeat, stamp, roundTrips.getMinMillis());
+    hasLoss |= getLink(stamp.senderId()).receiveHeartbeat(heartbeat, stamp);
     if (heartbeat.requestsAnswer()) {
       scheduleHeartbeat(stamp.senderId());
     }
   }
 
   HeartbeatLink getLink(int peerId) {
-    return links.computeIfAbsent(peerId, HeartbeatLink::new);
+    return links.computeIfAbsent(peerId, id -> new HeartbeatLink(id, roundTrips));
   }
 }

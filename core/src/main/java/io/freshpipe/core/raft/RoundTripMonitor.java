@@ -8,7 +8,7 @@ import java.util.concurrent.TimeUnit;
  */
 final class RoundTripMonitor {
   static final long WINDOW_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
-  static final long SLOW_MILLIS = 40;
+  private static final long SLOW_MILLIS = 40;
   private static final long SLOW_RATIO = 3;
 
   /**
@@ -17,12 +17,23 @@ final class RoundTripMonitor {
    */
   private static final int MAX_IGNORED_BUSY_WINDOWS = 20;
 
+  /**
+   * The sum of the windows' excess over {@link #SLOW_MILLIS} that justifies a transfer: 5 s at 50
+   * ms.
+   */
+  private static final long MIN_EXCESS_MILLIS = 200;
+
+  /** One stall can inflate two windows. */
+  private static final int MIN_SLOW_WINDOWS = 3;
+
   private static final int UNKNOWN = 0;
 
   private long windowEndNanos;
   private long windowLatenessNanos;
   private long previousLatenessNanos;
   private int busyWindowCount;
+  private int slowWindowCount;
+  private long excessMillis;
   private long windowMinNanos;
   private int minMillis;
 
@@ -48,6 +59,11 @@ final class RoundTripMonitor {
     windowLatenessNanos = Math.max(windowLatenessNanos, latenessNanos);
   }
 
+  /** Returns whether the round trips have been long for longer than a busy network explains. */
+  boolean isPersistentlySlow() {
+    return slowWindowCount >= MIN_SLOW_WINDOWS && excessMillis >= MIN_EXCESS_MILLIS;
+  }
+
   private void closeWindow() {
     minMillis = Math.clamp(TimeUnit.NANOSECONDS.toMillis(windowMinNanos), 1, Integer.MAX_VALUE);
     boolean isLoopTheCause =
@@ -57,6 +73,8 @@ final class RoundTripMonitor {
     if (isLoopTheCause && busyWindowCount <= MAX_IGNORED_BUSY_WINDOWS) {
       minMillis = UNKNOWN;
     }
+    slowWindowCount = minMillis > SLOW_MILLIS ? slowWindowCount + 1 : 0;
+    excessMillis = minMillis > SLOW_MILLIS ? excessMillis + minMillis - SLOW_MILLIS : 0;
     previousLatenessNanos = windowLatenessNanos;
     windowLatenessNanos = 0;
   }
