@@ -5,6 +5,8 @@ import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Reports the watermark of a Kafka producer whose {@code client.id} is a declared source of a
@@ -17,12 +19,15 @@ final class ProducerSource {
 
   static final long NO_WATERMARK = Long.MIN_VALUE;
 
+  private static final Logger LOGGER = LoggerFactory.getLogger(ProducerSource.class);
+
   private final KafkaBackend backend;
   private final Executor eventLoop;
   private final SourceWatermarks.SourceId id;
   private long watermark = NO_WATERMARK;
   private long reportedWatermark = NO_WATERMARK;
   private boolean isReporting;
+  private boolean hasLoggedWarning;
 
   ProducerSource(KafkaBackend backend, Executor eventLoop, SourceWatermarks.SourceId id) {
     this.backend = backend;
@@ -30,7 +35,7 @@ final class ProducerSource {
     this.id = id;
   }
 
-  /** Advances the watermark past a batch that is stored, as all earlier ones are. */
+  /** Advances the watermark past a batch that is stored, as all earlier ones are. A batch without a producer id has no such order, and advances nothing. */
   void addStoredBatch(ProduceBatch batch) {
     backend
         .getMetrics()
@@ -38,8 +43,23 @@ final class ProducerSource {
             batch.getTopic(),
             id.source(),
             batch.getEvents().stream().filter(event -> event.getEventTime() <= watermark).count());
+    if (batch.getRange() == null) {
+      logMissingIdempotence(batch.getTopic());
+      return;
+    }
     watermark = Math.max(watermark, batch.getWatermark());
     reportWatermark();
+  }
+
+  private void logMissingIdempotence(String stream) {
+    if (!hasLoggedWarning) {
+      hasLoggedWarning = true;
+      LOGGER.warn(
+          "The Kafka producer of source {}/{} is not idempotent: its events are stored, but its"
+              + " watermark does not advance, so views stay stale; set enable.idempotence=true",
+          stream,
+          id.source());
+    }
   }
 
   private void reportWatermark() {

@@ -37,6 +37,7 @@ class ProduceHandlerTest {
 
   private final FakeBackend backend = new FakeBackend();
   private ProduceHandler handler = createHandler();
+  private int nextSequence;
 
   @BeforeEach
   void createCluster() {
@@ -156,6 +157,20 @@ class ProduceHandlerTest {
   }
 
   @Test
+  void storesANonIdempotentSourcesEventsWithoutAdvancingItsWatermark() {
+    MemoryRecords heartbeat =
+        MemoryRecords.withRecords(
+            Compression.NONE,
+            new SimpleRecord(System.currentTimeMillis(), "freshpipe-watermark".getBytes(UTF_8), null));
+    ProduceRequestData request = createRequest(createBatch("none", createEvent("a")), heartbeat);
+
+    assertThat(listErrors(handler.writeRequests("switch", List.of(request)).join()))
+        .containsExactly(Errors.NONE, Errors.NONE);
+    assertThat(backend.getStoredIds()).containsExactly("a");
+    assertThat(backend.reportedWatermarks).isEmpty();
+  }
+
+  @Test
   void continuesASequenceThatWrapsToZero() {
     backend
         .advanceSequence(new ProducerSequence(TestRequests.PRODUCER_ID, 0, 1, 0), Integer.MAX_VALUE)
@@ -260,7 +275,7 @@ class ProduceHandlerTest {
             timestamp, key.getBytes(UTF_8), value == null ? null : value.getBytes(UTF_8));
     handler
         .writeRequests(
-            clientId, List.of(createRequest(MemoryRecords.withRecords(Compression.NONE, record))))
+            clientId, List.of(createRequest(MemoryRecords.withIdempotentRecords(Compression.NONE, TestRequests.PRODUCER_ID, (short) 0, nextSequence++, record))))
         .join();
   }
 
