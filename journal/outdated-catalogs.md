@@ -38,7 +38,10 @@ the filter, lose to a filtered record in retention's order, and be visible only 
 | Compare with the partition leader's catalog | That leader can itself be cut off. It appends, the network heals, and the entry commits. |
 | **Compare after a round trip with a majority** | Chosen. Peer frames already carry metadata versions, and the watermark proof is that round trip. |
 
-This needs `apply` to succeed only once at most one replica of each partition lacks it.
+This needs `apply` to succeed only once at most one replica of each partition lacks it on disk. At first a version in
+memory counted, so two replicas that crashed before writing it, and restarted isolated, could drop a field. Nodes now
+report their stored version too, which costs one more acknowledgment for each version. Using a version only after writing
+it was rejected: with full disks, no `drop` could free space.
 
 Released clients do not say that they dropped a property, and cannot encode again. But they refresh first. So an isolated
 node now refuses the refresh, and a node without a metadata leader answers 200 ms late, after any that has one. Such a
@@ -53,7 +56,5 @@ for none. The Java clients of 42ce57c and fb65eb3, held to an isolated node, eac
 
 ## Left open
 
-- A node confirms a metadata version before its cache is on disk. Two replicas that both crash in between, and restart cut
-  off from all other nodes, could still drop a field.
 - An import that starts on nodes that are cut off together ignores a new column. It reports the column as ignored.
 - For up to 5 s after a stream is dropped and created again, a client can reject an event by the old field types.

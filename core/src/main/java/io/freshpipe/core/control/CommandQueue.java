@@ -135,16 +135,24 @@ final class CommandQueue {
     boolean isFinished =
         outcome.result().status() != Status.OK
             || nowNanos - command.committedNanos > PROPAGATION_TIMEOUT_NANOS
-            || tracker.findNodesBelowVersion(metadata, outcome.version(), nowNanos).isEmpty();
+            || isPropagationFinished(command.request.command(), outcome, metadata, nowNanos);
     if (isFinished) {
       sendReply(command, checkPropagation(command.request.command(), outcome, metadata));
     }
     return isFinished;
   }
 
+  /** Returns whether every running node has the outcome, and no disk write can change the reply. */
+  private boolean isPropagationFinished(
+      AdminCommand command, CommandOutcome outcome, ClusterMetadata metadata, long nowNanos) {
+    return tracker.findNodesBelowVersion(metadata, outcome.version(), nowNanos).isEmpty()
+        && (tracker.findNodesBelowStoredVersion(metadata, outcome.version(), nowNanos).isEmpty()
+            || checkPropagation(command, outcome, metadata).status() == Status.OK);
+  }
+
   /**
-   * Withholds the success of an {@code apply} while two replicas of a partition lack it, since they
-   * could acknowledge events without a new field.
+   * Withholds the success of an {@code apply} while two replicas of a partition lack it on disk,
+   * since after a restart they could acknowledge events without a new field.
    */
   private AdminResult checkPropagation(
       AdminCommand command, CommandOutcome outcome, ClusterMetadata metadata) {
@@ -156,13 +164,13 @@ final class CommandQueue {
     for (int partition = 0; partition < metadata.getPartitionCount(); partition++) {
       List<Integer> outdatedIds =
           metadata.getPlacement(partition).hosts().stream()
-              .filter(nodeId -> !tracker.hasVersion(nodeId, outcome.version()))
+              .filter(nodeId -> !tracker.hasStoredVersion(nodeId, outcome.version()))
               .toList();
       if (outdatedIds.size() > 1) {
         return AdminResult.of(
             Status.UNAVAILABLE,
-            ("the command is committed, but nodes %s, which hold partition %d, have not received it;"
-                    + " send new fields only after apply succeeds")
+            ("the command is committed, but nodes %s, which hold partition %d, have not received it"
+                    + " or cannot write it to disk; send new fields only after apply succeeds")
                 .formatted(outdatedIds, partition));
       }
     }

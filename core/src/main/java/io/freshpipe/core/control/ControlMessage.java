@@ -28,11 +28,15 @@ sealed interface ControlMessage {
    *
    * @param term the term of the latest heartbeat received before the report was collected
    * @param round that heartbeat's round
+   * @param storedVersion the metadata version on the sender's disk
    */
-  record Report(long term, long round, NodeReport report) implements PeriodicRequest {}
+  record Report(long term, long round, long storedVersion, NodeReport report)
+      implements PeriodicRequest {}
 
-  /** Tells the leader the envelope's metadata version, and that the sender is running. */
-  record VersionAck() implements PeriodicRequest {}
+  /**
+   * Tells the leader the sender's metadata versions, in memory and on disk, and that it is running.
+   */
+  record VersionAck(long storedVersion) implements PeriodicRequest {}
 
   /**
    * An admin command.

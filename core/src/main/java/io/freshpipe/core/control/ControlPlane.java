@@ -129,7 +129,7 @@ public final class ControlPlane {
             envelope -> dispatchMessage(self.id(), self.id(), envelope));
     relay = new ControlRelay(channel);
     rejectedRecords = new RejectedStoreService(channel, host, runtime);
-    reporter = new NodeReporter(self, seedIds, channel, relay, host);
+    reporter = new NodeReporter(self, seedIds, channel, relay, host, cache::getStoredVersion);
     adminRequests = new RequestForwarder<>(channel, CommandQueue.COMMAND_TIMEOUT_NANOS);
     statusRequests = new RequestForwarder<>(channel, STATUS_TIMEOUT_NANOS);
     if (cached != null) {

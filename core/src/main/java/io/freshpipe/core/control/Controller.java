@@ -92,10 +92,11 @@ final class Controller {
     switch (request) {
       case Registration registration -> topology.recordRegistration(registration.node(), metadata);
       case Report report -> {
+        tracker.recordStoredVersion(senderId, report.storedVersion());
         tracker.recordReport(senderId, report.term() == term ? report.round() : 0, report.report());
         topology.recordReport(report.report(), metadata);
       }
-      case VersionAck _ -> {}
+      case VersionAck ack -> tracker.recordStoredVersion(senderId, ack.storedVersion());
       case AdminRequest admin -> commands.addCommand(senderId, admin, nowNanos);
       case StatusRequest statusRequest -> {
         // A new leader stays silent until it has the reports; the sender then asks again.
@@ -150,7 +151,7 @@ final class Controller {
       ClusterMetadata metadata, RaftGroup group, long timeMillis, long nowNanos) {
     MetadataDelta delta = readiness.createReadyDelta(metadata, nowNanos);
     if (delta == null && nowNanos >= scanDeadlineNanos) {
-      // Every delta costs two messages for each node, so large clusters batch more changes.
+      // Every delta costs several messages for each node, so large clusters batch more changes.
       scanDeadlineNanos =
           nowNanos
               + Math.max(

@@ -51,6 +51,11 @@ final class MetadataCache {
     }
   }
 
+  /** Returns the version that a restart would at least load, or 0 if none is stored. */
+  long getStoredVersion() {
+    return storedVersion;
+  }
+
   /** Starts to write {@code metadata}, unless it is stored or a write is in progress. */
   void storeInBackground(ClusterMetadata metadata, long nowNanos) {
     if (isWriting || metadata.version() <= storedVersion || nowNanos < retryNanos) {

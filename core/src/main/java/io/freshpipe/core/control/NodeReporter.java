@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Finds the metadata leader, keeps this node registered with it, and sends it reports. */
@@ -39,6 +40,7 @@ final class NodeReporter {
   private final ControlChannel channel;
   private final ControlRelay relay;
   private final ControlHost host;
+  private final LongSupplier storedVersionSupplier;
   private int leaderId = NodeAddress.NO_NODE;
   private int hintedLeaderId = NodeAddress.NO_NODE;
   private long term;
@@ -54,18 +56,21 @@ final class NodeReporter {
   private int replicaCount;
   private long reportedDigest;
   private long reportedVersion;
+  private long reportedStoredVersion;
 
   NodeReporter(
       NodeInfo self,
       List<Integer> seedIds,
       ControlChannel channel,
       ControlRelay relay,
-      ControlHost host) {
+      ControlHost host,
+      LongSupplier storedVersionSupplier) {
     this.relay = relay;
     this.self = self;
     this.seedIds = seedIds.stream().filter(seedId -> seedId != self.id()).toList();
     this.channel = channel;
     this.host = host;
+    this.storedVersionSupplier = storedVersionSupplier;
   }
 
   /** Returns an interval that keeps the leader at 1,000 periodic messages a second or fewer. */
@@ -126,9 +131,11 @@ final class NodeReporter {
     if (nowNanos >= pollDeadlineNanos) {
       sendReportIfNeeded(metadata, nowNanos);
     }
+    long storedVersion = storedVersionSupplier.getAsLong();
     if (reportedVersion != metadata.version()
+        || reportedStoredVersion != storedVersion
         || (nowNanos >= keepaliveDeadlineNanos && keepaliveDeadlineNanos < reportDeadlineNanos)) {
-      sendToLeader(new VersionAck(), metadata, nowNanos);
+      sendToLeader(new VersionAck(storedVersion), metadata, nowNanos);
     }
   }
 
@@ -138,6 +145,7 @@ final class NodeReporter {
 
   private void sendToLeader(PeriodicRequest request, ClusterMetadata metadata, long nowNanos) {
     reportedVersion = metadata.version();
+    reportedStoredVersion = storedVersionSupplier.getAsLong();
     keepaliveDeadlineNanos = nowNanos + computeReportIntervalNanos(metadata);
     relay.sendUpstream(List.of(leaderId), request, nowNanos);
   }
@@ -196,7 +204,8 @@ final class NodeReporter {
               + Math.max(
                   MIN_REPORT_INTERVAL_NANOS,
                   metadata.nodes().size() * FULL_REPORT_INTERVAL_PER_NODE_NANOS);
-      sendToLeader(new Report(term, round, report), metadata, nowNanos);
+      sendToLeader(
+          new Report(term, round, storedVersionSupplier.getAsLong(), report), metadata, nowNanos);
     }
   }
 

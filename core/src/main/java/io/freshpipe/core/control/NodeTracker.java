@@ -20,6 +20,7 @@ final class NodeTracker {
   private static final class Contact {
     long receivedNanos;
     long metadataVersion;
+    long storedVersion;
     long reportRound;
   }
 
@@ -33,6 +34,12 @@ final class NodeTracker {
     Contact contact = getContact(nodeId);
     contact.receivedNanos = nowNanos;
     contact.metadataVersion = metadataVersion;
+    // A node that has lost its disk registers with a lower version.
+    contact.storedVersion = Math.min(contact.storedVersion, metadataVersion);
+  }
+
+  void recordStoredVersion(int nodeId, long storedVersion) {
+    getContact(nodeId).storedVersion = storedVersion;
   }
 
   /** Stores a report that was collected after the heartbeat of {@code round}. */
@@ -82,14 +89,19 @@ final class NodeTracker {
         && getSilenceNanos(node.id(), nowNanos) <= silenceTimeoutNanos;
   }
 
-  boolean hasVersion(int nodeId, long version) {
+  boolean hasStoredVersion(int nodeId, long version) {
     Contact contact = contacts.get(nodeId);
-    return contact != null && contact.metadataVersion >= version;
+    return contact != null && contact.storedVersion >= version;
   }
 
   /** Returns the running nodes that have not confirmed {@code version}. */
   List<Integer> findNodesBelowVersion(ClusterMetadata metadata, long version, long nowNanos) {
     return findRunningNodes(metadata, contact -> contact.metadataVersion < version, nowNanos);
+  }
+
+  /** Returns the running nodes that have not confirmed that {@code version} is on their disk. */
+  List<Integer> findNodesBelowStoredVersion(ClusterMetadata metadata, long version, long nowNanos) {
+    return findRunningNodes(metadata, contact -> contact.storedVersion < version, nowNanos);
   }
 
   /** Returns the running nodes that have not answered {@code round} with a report. */

@@ -60,10 +60,10 @@ class ControlMessageCodecTest {
         adminRequests,
         Stream.of(
             new ControlMessage.Registration(TestNodes.createNode(9, 2, 2)),
-            new ControlMessage.Report(1, 2, report),
-            new ControlMessage.VersionAck(),
+            new ControlMessage.Report(1, 2, 5, report),
+            new ControlMessage.VersionAck(5),
             new ControlMessage.StatusRequest(-3, true),
-            new ControlMessage.RelayRequest(List.of(1, 2), new ControlMessage.VersionAck()),
+            new ControlMessage.RelayRequest(List.of(1, 2), new ControlMessage.VersionAck(5)),
             new ControlMessage.Relayed(3, 4, new ControlMessage.LeaderHint(2)),
             new ControlMessage.Heartbeat(1, 2, Map.of(3, 4L), Map.of(3, 5L)),
             new ControlMessage.LeaderHint(2),

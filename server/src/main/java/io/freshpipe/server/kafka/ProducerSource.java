@@ -35,7 +35,10 @@ final class ProducerSource {
     this.id = id;
   }
 
-  /** Advances the watermark past a batch that is stored, as all earlier ones are. A batch without a producer id has no such order, and advances nothing. */
+  /**
+   * Advances the watermark past a batch that is stored, as all earlier ones are. A batch without a
+   * producer id has no such order, and advances nothing.
+   */
   void addStoredBatch(ProduceBatch batch) {
     backend
         .getMetrics()

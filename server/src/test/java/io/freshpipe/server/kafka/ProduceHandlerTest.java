@@ -161,7 +161,8 @@ class ProduceHandlerTest {
     MemoryRecords heartbeat =
         MemoryRecords.withRecords(
             Compression.NONE,
-            new SimpleRecord(System.currentTimeMillis(), "freshpipe-watermark".getBytes(UTF_8), null));
+            new SimpleRecord(
+                System.currentTimeMillis(), "freshpipe-watermark".getBytes(UTF_8), null));
     ProduceRequestData request = createRequest(createBatch("none", createEvent("a")), heartbeat);
 
     assertThat(listErrors(handler.writeRequests("switch", List.of(request)).join()))
@@ -275,7 +276,15 @@ class ProduceHandlerTest {
             timestamp, key.getBytes(UTF_8), value == null ? null : value.getBytes(UTF_8));
     handler
         .writeRequests(
-            clientId, List.of(createRequest(MemoryRecords.withIdempotentRecords(Compression.NONE, TestRequests.PRODUCER_ID, (short) 0, nextSequence++, record))))
+            clientId,
+            List.of(
+                createRequest(
+                    MemoryRecords.withIdempotentRecords(
+                        Compression.NONE,
+                        TestRequests.PRODUCER_ID,
+                        (short) 0,
+                        nextSequence++,
+                        record))))
         .join();
   }
 
