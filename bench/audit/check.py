@@ -6,19 +6,22 @@ import gc
 import itertools
 import json
 import math
+import re
 import sys
 from collections import Counter, defaultdict
 from collections.abc import Iterable
 from dataclasses import dataclass, field
 from pathlib import Path
 
-from model import (ACKNOWLEDGED, BUDGET_MS, BULK_STREAM, NEWEST_COUNT, STREAM_ENTITIES, WINDOW_MS, Record, get_streams,
-                   get_view_name, read_records)
+from model import (ACKNOWLEDGED, BUDGET_MS, BULK_STREAM, MASK_COPY_COUNT, NEWEST_COUNT, STREAM_ENTITIES, WINDOW_MS, Record,
+                   get_streams, get_view_name, read_records)
+from schema_changes import SchemaChecker
 from values import compute_features, is_value_correct
 
 UNKNOWN_DELAY_MS = 5000
 MAX_ORDER_LEAD_MS = 100
 MAX_TOKEN_LENGTH = 2047
+BACKFILL_SUMMARY = re.compile(r"(?P<accepted>\d+) accepted.* rejected\.( Rows that conflict\D+(?P<conflicts>\d+))?")
 
 
 @dataclass
@@ -36,6 +39,7 @@ class Event:
     acknowledged: float = math.inf
     first_seen: float = math.inf
     offset: int | None = None
+    source_time: int | None = None
     offset_limit: float = math.inf
     earlier_mask: int = 0
     session: str = ""
@@ -72,6 +76,9 @@ class Checker:
         self.load_start = math.inf
         self.counts: Counter[str] = Counter()
         self.violations: dict[str, list[str]] = defaultdict(list)
+        self.acknowledged_invalid_ids: set[str] = set()
+        self.stored_invalid_ids: set[str] = set()
+        self.schema_checker = SchemaChecker(self.require, self.counts, clock_error_ms)
 
     def require(self, condition: bool, kind: str, *details: object) -> None:
         self.counts[f"checked {kind}"] += 1
@@ -105,8 +112,12 @@ class Checker:
         if results is None:
             return
         batch_offsets: dict[int, int] = {}
-        for event_id, result in zip(record["ids"], results, strict=True):
+        has_unknown = any(result["status"] == "UNKNOWN" for result in results)
+        self.require(record["http_status"] == (503 if has_unknown else 200), "RESPONSE_SUMMARY", record)
+        for event_id, is_altered, result in zip(record["ids"], record["altered"], results, strict=True):
             status = result["status"]
+            if status == "DUPLICATE":
+                self.require(result.get("conflict", False) == is_altered, "WRONG_CONFLICT", event_id, record)
             self.counts[f"write results {status}"] += 1
             for entity, (key, event) in self.events[event_id].items():
                 self.require((status == "REJECTED") != event.valid or status == "UNKNOWN", "WRONG_REJECTION", event_id, result)
@@ -114,7 +125,10 @@ class Checker:
                     offset = result["offsets"][entity]
                     self.require(event.acknowledged > record["sent"], "ACCEPTED_TWICE", event_id, result)
                     self.require(offset > batch_offsets.get(id(key), -1), "BATCH_ORDER", event_id, result)
+                    self.counts["events after another of their key in a batch"] += id(key) in batch_offsets
                     event.offset = batch_offsets[id(key)] = offset
+                    # With several keys, the result has only the latest source time.
+                    event.source_time = result["source_time"] if len(result["offsets"]) == 1 else None
                 if status in ACKNOWLEDGED:
                     event.offset_limit = min(event.offset_limit, result["offsets"][entity])
             if status == "ACCEPTED":
@@ -132,7 +146,8 @@ class Checker:
             self.require(not is_valid or record["status"] == "TimeoutException", "WRONG_REJECTION", record)
             return
         if not is_valid and record["client"] != "kafka-forbidden":
-            return  # An invalid record is acknowledged with its batch, but no answer may include it.
+            self.acknowledged_invalid_ids.add(record["id"])
+            return
         self.acknowledge_event(record["id"], record["received"])
         for key, event in self.events[record["id"]].values() if record["ordered"] else ():
             event.earlier_mask |= sum(
@@ -143,8 +158,18 @@ class Checker:
         self.counts[f"backfills with exit code {record['exit_code']}"] += 1
         is_valid = all(event.valid for _, event in self.events[record["ids"][0]].values())
         self.require("REJECTED" not in record["error"] or not is_valid, "WRONG_REJECTION", record["error"])
+        if is_valid and (summary := BACKFILL_SUMMARY.search(record["summary"])):
+            self.counts["altered rows in backfills"] += (altered_count := record["altered_count"])
+            self.require(int(summary["conflicts"] or 0) == altered_count and record["exit_code"] == int(altered_count > 0),
+                         "WRONG_CONFLICT", altered_count, record["summary"], record["error"])
+            self.require(int(summary["accepted"]) <= len(record["ids"]), "ACCEPTED_TWICE", record["summary"])
         for event_id in record["ids"] if record["exit_code"] == 0 else ():
             self.acknowledge_event(event_id, record["received"])
+
+    def add_rejected_records(self, record: Record) -> None:
+        self.stored_invalid_ids.update(record["ids"])
+        for event_id in record["ids"]:
+            self.require(not any(event.valid for _, event in self.events[event_id].values()), "WRONG_REJECTION", event_id)
 
     def add_role_probe(self, record: Record) -> None:
         if record["http_status"]:
@@ -205,6 +230,8 @@ class Checker:
         for stream in get_streams(key.entity):
             mask = features[f"{stream}_mask"]
             answer.mask |= mask
+            self.require(all(features[f"{stream}_mask_copy_{index}"] == mask for index in range(MASK_COPY_COUNT)),
+                         "GROUPS_DIFFER", answer)
             events = [event for event in key.events if event.bit & mask and event.stream == stream and event.valid]
             self.require(features[f"{stream}_count"] == mask.bit_count(), "DOUBLE_COUNT", answer)
             self.require(sum(event.bit for event in events if event.sent < answer.received) == mask, "UNSENT_EVENT", answer)
@@ -258,6 +285,9 @@ class Checker:
 
     def get_order_range(self, event: Event) -> tuple[float, float]:
         """Returns the limits of the time that orders an event: for a live one, min(event_time, source_time + 100 ms)."""
+        if event.source_time is not None:
+            order_time = min(event.event_time, event.source_time + MAX_ORDER_LEAD_MS)
+            return order_time, order_time
         lead_ms = math.inf if event.origin == "backfill" else self.epoch_offset_ms + MAX_ORDER_LEAD_MS
         return (min(event.event_time, event.sent + lead_ms - self.clock_error_ms),
                 min(event.event_time, event.acknowledged + lead_ms + self.clock_error_ms))
@@ -305,7 +335,9 @@ class Checker:
     def check_records(self, records: Iterable[Record]) -> None:
         handlers = {"event": self.add_event, "write": self.add_write, "kafka": self.add_kafka_result,
                     "backfill": self.add_backfill, "read": self.add_read, "role_probe": self.add_role_probe,
-                    "bulk_key": self.add_bulk_key, "read_back": self.add_read_back}
+                    "bulk_key": self.add_bulk_key, "read_back": self.add_read_back, "rejected": self.add_rejected_records,
+                    "schema_change": self.schema_checker.add_change, "profile_write": self.schema_checker.add_write,
+                    "profile_read": self.schema_checker.reads.append}
         for record in records:
             if record["kind"] == "command":
                 command = record["path"].split("/")[-1].strip("0123456789") or "drop"
@@ -315,6 +347,9 @@ class Checker:
             else:
                 handlers[record["kind"]](record)
         self.require(bool(self.nodes and self.events), "INCOMPLETE_RECORD", "the record has no reads or no events")
+        for event_id in self.acknowledged_invalid_ids:
+            self.require(event_id in self.stored_invalid_ids, "LOST_INVALID_RECORD", event_id)
+        self.schema_checker.check_reads()
         self.counts["keys"] = len(self.keys)
         for (_, name), key in self.keys.items():
             self.check_key(name, key)

@@ -17,6 +17,7 @@ STREAM_ENTITIES = {"audit_transfers": ENTITIES, "audit_changes": ("account",)}
 BULK_STREAM = "audit_transfers"
 BITS_PER_KEY = 60
 NEWEST_COUNT = 4
+MASK_COPY_COUNT = 3
 WINDOW_MS = 3000
 BUDGET_MS = 2000
 ACKNOWLEDGED = ("ACCEPTED", "DUPLICATE")
@@ -31,7 +32,10 @@ def get_streams(entity: str) -> list[str]:
 
 
 def build_pipeline(version: int) -> Record:
-    """Returns a pipeline file whose views differ between versions only in the derived feature `version_tag`."""
+    """Returns a pipeline file whose views have equal values in all versions, except for `version_tag`.
+
+    Each version redefines one copy of the mask, so a version that reuses features reads it from several feature groups.
+    """
     streams = {
         stream: {
             "retention": "35d",
@@ -56,6 +60,9 @@ def build_pipeline(version: int) -> Record:
                 "newest_labels": {"function": "last_n", "value": "label", "window": "30d", "n": NEWEST_COUNT},
             } | {f"{function}_{name}": {"function": function, "value": name, "window": "30d"}
                  for function, name in VALUE_FEATURES}
+            for index in range(MASK_COPY_COUNT):
+                definitions[f"mask_copy_{(version - index) % MASK_COPY_COUNT}"] = definitions["mask"] | {
+                    "where": f"serial > {index - version - MASK_COPY_COUNT}"}
             features |= {f"{stream}_{name}": {"stream": stream} | body for name, body in definitions.items()}
         views[get_view_name(entity)] = {
             "version": version, "entity": entity, "features": features, "derived": {"version_tag": f"0 + {version}"}}

@@ -122,7 +122,38 @@ def apply_refused_event(origin: str) -> Mutation:
     return mutate
 
 
+def swap_tied_events(records: list[Record]) -> None:
+    """Swaps the two newest events of each answer if their times are equal, so that only log order is violated."""
+    event_times = {r["event"]["serial"]: r["event"]["event_time"] for r in records if r["kind"] == "event"}
+    for _, result in find_answers(records, "latest"):
+        features = result["features"]
+        serials = features[f"{STREAM}_newest"]
+        if len(serials) > 1 and event_times[serials[0]] == event_times[serials[1]]:
+            serials[:2] = serials[1::-1]
+            features[f"{STREAM}_last"] = serials[0]
+
+
+def remove_profile_features(prefix: str) -> Mutation:
+    """Makes the features whose names start with `prefix` null in the first node's answers."""
+
+    def mutate(records: list[Record]) -> None:
+        for record in records:
+            for result in record["results"] if record["kind"] == "profile_read" and record["node"] == 0 else ():
+                result["features"] = {name: value for name, value in result["features"].items() if not name.startswith(prefix)}
+
+    return mutate
+
+
 MUTATIONS: list[tuple[str, Mutation]] = [
+    ("LOST_FIELD", remove_profile_features("immediate")),
+    ("WRONG_RETENTION", remove_profile_features("delayed")),
+    ("REPLICAS_DIFFER", remove_profile_features("delayed")),
+    ("WRONG_WINDOW", remove_profile_features("event_count")),
+    ("WRONG_ORDERED_VALUE", swap_tied_events),
+    ("GROUPS_DIFFER", change_feature(f"{MASK}_copy_1", lambda mask: mask & mask - 1)),
+    ("LOST_INVALID_RECORD", lambda records: find_record(records, "rejected")["ids"].clear()),
+    ("WRONG_CONFLICT", lambda records: (result := find_write(records, "DUPLICATE")[1]).update(conflict="conflict" not in result)),
+    ("WRONG_CONFLICT", lambda records: find_record(records, "backfill", exit_code=0).update(altered_count=1)),
     ("UNSENT_EVENT", apply_refused_event("kafka-batch")),
     ("UNSENT_EVENT", apply_refused_event("kafka-forbidden")),
     ("UNSENT_EVENT", apply_refused_event("forbidden")),
@@ -175,7 +206,7 @@ def find_violations(lines: list[str], mutation: Mutation) -> set[str]:
 
 def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("record", type=Path, help="a record of about 15 s that check.py accepts")
+    parser.add_argument("record", type=Path, help="a record of about 30 s that check.py accepts")
     lines = parser.parse_args().record.read_text().splitlines()
     if violations := find_violations(lines, lambda _: None):
         parser.error(f"the unaltered record has violations: {sorted(violations)}")

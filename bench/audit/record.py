@@ -24,6 +24,7 @@ from urllib.parse import urlsplit
 
 from model import (ACKNOWLEDGED, BITS_PER_KEY, BUDGET_MS, BULK_STREAM, ENTITIES, STREAM_ENTITIES, Record, build_pipeline,
                    get_view_name)
+from schema_changes import EXPIRING_STREAM, PROFILE_VIEW, RETENTION_MS, build_profile_pipeline, create_profile_events
 from values import compute_features, create_identifier, create_values
 
 OPEN_KEY_COUNT = 40
@@ -33,6 +34,8 @@ KAFKA_DRAIN_TIMEOUT_SECONDS = 30
 BULK_EVENTS_PER_KEY = 4000
 BULK_CARDINALITIES = (1, 2, 64, 65, 236, 255, 256, 257, 300, 1000, 100_000)
 DAY_MS = 86_400_000
+# With this age, `event_time` is below `source_time` + 100 ms at any permitted clock error, so it alone orders the event.
+MIN_AGE_MS = 160
 
 
 def get_monotonic_ms() -> float:
@@ -83,6 +86,8 @@ class Recorder:
         self.bit_counts: dict[str, int] = {}
         self.acknowledged: list[tuple[float, str, Record]] = []
         self.active_version = 1
+        self.schema_version = 0
+        self.profile_keys: list[str] = []
 
     def connect_all(self) -> list[Connection]:
         return [Connection(url, self.ca_file, self.tokens) for url in self.arguments.urls]
@@ -112,7 +117,7 @@ class Recorder:
         """Records and returns a new event. With `is_refused`, its request or batch must fail, so it is never applied."""
         # Times are multiples of 250 ms, so that events tie. Backfill rows overlap the live events' times.
         age_ms = random.choice((0, 0, 0, 0, 0, -1500, random.randrange(4000), random.randrange(20 * DAY_MS)))
-        event_time = (get_epoch_ms() - (abs(age_ms) + 1000 if origin == "backfill" else age_ms)) // 250 * 250
+        event_time = (get_epoch_ms() - (abs(age_ms) + 1000 if origin == "backfill" else age_ms + MIN_AGE_MS)) // 250 * 250
         with self.lock:
             serial = next(self.serials)
             event: Record = {"event_id": create_identifier("e", serial), "event_time": event_time, "serial": serial}
@@ -134,7 +139,9 @@ class Recorder:
             if event_stream != stream or (not is_live and event["event_time"] > get_epoch_ms() - 1000):
                 continue
             is_restamped = is_live and get_monotonic_ms() - created < 90_000 and random.random() < 0.5
-            resends.append(event | {"serial": -1} | ({"event_time": get_epoch_ms()} if is_restamped else {}))
+            event_time = get_epoch_ms() if is_restamped else event["event_time"]
+            is_truncated = not is_live and random.random() < 0.5
+            resends.append(event | {"serial": -1, "event_time": event_time // 1000 * 1000 if is_truncated else event_time})
         return resends
 
     def read_context(self, connections: list[Connection], node: int, client: str, request: Record) -> Record:
@@ -162,7 +169,8 @@ class Recorder:
         while not self.stopped.wait(0.05):
             stream = random.choice(list(STREAM_ENTITIES))
             created = get_monotonic_ms()
-            events = [self.create_event(stream, "http", random.random() > 0.01) for _ in range(random.randint(1, 5))]
+            batch_size = 20 if random.random() < 0.05 else random.randint(1, 4)
+            events = [self.create_event(stream, "http", random.random() > 0.01) for _ in range(batch_size)]
             pending = events + (self.choose_resends(stream, True) if random.random() < 0.3 else [])
             while pending and not self.stopped.is_set():
                 node = random.randrange(len(connections))
@@ -170,7 +178,8 @@ class Recorder:
                 exchange = connections[node].send_request("write", "POST", f"/v1/streams/{stream}/events{query}", pending)
                 token = exchange["response"].pop("session_token", token)
                 self.write_record("write", exchange | {"node": node, "client": client,
-                                                       "ids": [event["event_id"] for event in pending]})
+                                                       "ids": [event["event_id"] for event in pending],
+                                                       "altered": [event["serial"] == -1 for event in pending]})
                 results = exchange["response"].get("results") or [{"status": "UNKNOWN"}] * len(pending)
                 self.acknowledged += [(created, stream, event) for event, result in zip(pending, results)
                                       if result["status"] in ACKNOWLEDGED and event in events]
@@ -237,7 +246,8 @@ class Recorder:
             file.flush()
             command = [self.arguments.freshpipe, "backfill", stream, file.name, "--url", url]
             result = subprocess.run(command, capture_output=True, text=True, check=False, env=self.get_environment(role))
-        return {"exit_code": result.returncode, "error": result.stderr[-300:], "received": get_monotonic_ms()}
+        return {"exit_code": result.returncode, "error": result.stderr[-300:], "summary": result.stdout[-300:],
+                "received": get_monotonic_ms()}
 
     def get_lasting_urls(self) -> list[str]:
         return [url for url in self.arguments.urls if url not in self.arguments.transient_urls]
@@ -277,7 +287,8 @@ class Recorder:
             event_ids = [event["event_id"] for event in events]
             # The altered resends are conflicts, so only the first import can exit 0.
             for imported_rows in (events, rows):
-                self.write_record("backfill", self.import_rows(stream, imported_rows) | {"ids": event_ids})
+                self.write_record("backfill", self.import_rows(stream, imported_rows)
+                                  | {"ids": event_ids, "altered_count": len(imported_rows) - len(events)})
 
     def send_command(self, connections: list[Connection], method: str, path: str, body: object = None) -> Record:
         """Sends a command to random nodes until one gives a definite answer."""
@@ -289,9 +300,11 @@ class Recorder:
                 return exchange
 
     def build_version(self, connections: list[Connection], version: int) -> bool:
-        query = "?rebuild=true" if version % 3 else ""
+        query = "" if version % 4 else "?rebuild=true"
         self.send_command(connections, "POST", "/v1/pipeline" + query, build_pipeline(version))
-        names = {get_view_name(entity) for entity in ENTITIES}
+        return self.wait_until_ready(connections, {get_view_name(entity) for entity in ENTITIES}, version)
+
+    def wait_until_ready(self, connections: list[Connection], names: set[str], version: int) -> bool:
         while not self.stopped.wait(0.5):
             views = self.send_command(connections, "GET", "/v1/views")["response"].get("views", [])
             if names <= {view["name"] for view in views if view["version"] == version and view["state"] == "READY"}:
@@ -307,6 +320,58 @@ class Recorder:
             for view in map(get_view_name, ENTITIES if version > 2 else ()):
                 self.send_command(connections, "DELETE", f"/v1/views/{view}/versions/{version - 2}")
 
+    def run_schema_changes(self) -> None:
+        """Adds fields and features to a stream with a short retention. Writers use a field once its apply has succeeded."""
+        connections = self.connect_all()
+        while not self.stopped.wait(3):
+            version, sent_epoch = self.schema_version + 1, get_epoch_ms()
+            path = "/v1/pipeline" + ("" if version % 3 else "?rebuild=true")
+            exchange = self.send_command(connections, "POST", path, build_profile_pipeline(version))
+            self.write_record("schema_change", {"version": version, "sent_epoch": sent_epoch, "received_epoch": get_epoch_ms()})
+            if exchange["http_status"] != 200 and not self.stopped.is_set():
+                raise RuntimeError(f"apply of {PROFILE_VIEW} version {version} failed: {exchange}")
+            self.schema_version += exchange["http_status"] == 200
+            if self.wait_until_ready(connections, {PROFILE_VIEW}, version) and version > 1:
+                self.send_command(connections, "POST", f"/v1/views/{PROFILE_VIEW}/versions/{version}/promote")
+                self.send_command(connections, "DELETE", f"/v1/views/{PROFILE_VIEW}/versions/{version - 1}")
+
+    def run_profile_writer(self, node: int) -> None:
+        connection = self.connect_all()[node]
+        while not self.stopped.wait(0.1):
+            if version := self.schema_version:
+                serial, event_time = next(self.serials), get_epoch_ms() - random.randrange(MIN_AGE_MS, RETENTION_MS // 2)
+                events = create_profile_events(serial, event_time, version)
+                exchange = connection.send_request("write", "POST", f"/v1/streams/{EXPIRING_STREAM}/events", events)
+                if exchange["http_status"] == 200 and all(r["status"] in ACKNOWLEDGED for r in exchange["response"]["results"]):
+                    self.write_record("profile_write", exchange | {"node": node, "serial": serial, "event_time": event_time,
+                                                                   "version": version})
+                    self.profile_keys.append(str(serial))
+
+    def run_profile_reader(self, node: int) -> None:
+        """Reads the same keys as the other nodes' readers in the same 200 ms, so that replicas can be compared."""
+        connection = self.connect_all()[node]
+        while not self.stopped.wait(0.2):
+            if key_count := len(self.profile_keys) // 50 * 50:
+                generator = random.Random(get_epoch_ms() // 200)
+                indexes = [key_count - 1 - generator.randrange(min(depth, key_count)) for depth in (50, 500, 1500, key_count)]
+                self.read_profiles(connection, node, [self.profile_keys[index] for index in indexes], "session")
+
+    def read_profiles(self, connection: Connection, node: int, keys: list[str], consistency: str) -> bool:
+        request = {"reads": [{"view": PROFILE_VIEW, "key": key} for key in keys], "consistency": consistency, "on_stale": "mark"}
+        exchange = connection.send_request("read", "POST", "/v1/context", request)
+        results = [result | {"features": {name: value for name, value in result["features"].items() if value is not None}}
+                   for result in exchange["response"].get("results", ()) if "features" in result]
+        self.write_record("profile_read", {"node": node, "sent": exchange["sent"], "results": results})
+        return len(results) == len(keys)
+
+    def read_rejected_records(self, connection: Connection) -> None:
+        for stream in STREAM_ENTITIES:
+            path = f"/v1/streams/{stream}/rejected"
+            query = ""
+            while entries := connection.send_request("read", "GET", path + query)["response"]["records"]:
+                self.write_record("rejected", {"ids": [json.loads(entry["value"])["event_id"] for entry in entries]})
+                query = f"?after_id={entries[-1]['id']}"
+
     def read_back(self) -> None:
         """Reads every key through every lasting node, with both consistencies."""
         connections, deadline = self.connect_all(), time.monotonic() + READ_BACK_TIMEOUT_SECONDS
@@ -319,6 +384,11 @@ class Recorder:
             client = "read-back" if consistency == "latest" else ""
             while self.read_context(connections, node, client, request)["http_status"] != 200 and time.monotonic() < deadline:
                 time.sleep(0.5)
+        for node, start in zip(itertools.cycle(nodes), range(0, len(self.profile_keys), 200)):
+            keys = self.profile_keys[start:start + 200]
+            while not self.read_profiles(connections[node], node, keys, "latest") and time.monotonic() < deadline:
+                time.sleep(0.5)
+        self.read_rejected_records(connections[nodes[0]])
 
     def run_all(self) -> None:
         if not self.build_version(self.connect_all(), 1):
@@ -327,13 +397,14 @@ class Recorder:
             raise RuntimeError(f"the bulk import failed: {result['error']}")
         print("The bulk rows are imported, and the load starts.", flush=True)
         tasks: list[tuple[Callable[..., None], tuple[object, ...]]] = [
-            (self.run_backfill, ()), (self.run_replays, ()), (self.run_role_probes, ()),
+            (self.run_backfill, ()), (self.run_replays, ()), (self.run_role_probes, ()), (self.run_schema_changes, ()),
             (self.run_kafka_producer, ("kafka-all", "all", "write", 1)),
             (self.run_kafka_producer, ("kafka-one", "1", "write", 1)),
             (self.run_kafka_producer, ("kafka-batch", "all", "write", 4)),
             (self.run_kafka_producer, ("kafka-forbidden", "1", "read", 1))]
         for node in range(len(self.arguments.urls)):
             tasks += [(self.run_http_writer, (f"writer-{node}",)),
+                      (self.run_profile_writer, (node,)), (self.run_profile_reader, (node,)),
                       (self.run_reader, (f"latest-{node}", "latest", node, False)),
                       (self.run_reader, (f"tokenless-{node}", "session", node, False)),
                       (self.run_reader, (f"session-{node}", "session", None, True))]
