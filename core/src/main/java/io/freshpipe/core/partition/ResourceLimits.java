@@ -123,7 +123,12 @@ public final class ResourceLimits {
   }
 
   boolean isUnderRecentIdMemoryPressure() {
-    return recentIdBytes > recentIdLimitBytes * BACKGROUND_STOP_FRACTION;
+    return !hasRoomForBackfillIds(0);
+  }
+
+  boolean hasRoomForBackfillIds(int idCount) {
+    return recentIdBytes + idCount * RecentIds.BYTES_PER_ID
+        <= recentIdLimitBytes * BACKGROUND_STOP_FRACTION;
   }
 
   private @Nullable String findExceededLimitAt(double fraction) {

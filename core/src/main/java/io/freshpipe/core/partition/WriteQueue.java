@@ -466,7 +466,15 @@ final class WriteQueue {
   }
 
   private void appendWrite(PendingWrite write) {
-    if (checkWritable(write)) {
+    if (write.request.backfill() && !host.getLimits().hasRoomForBackfillIds(write.recordCount)) {
+      // Unlike THROTTLED, this makes the client halve the batch, which might otherwise never fit.
+      fail(
+          write,
+          ErrorCode.OVERLOADED,
+          "the ids of "
+              + write.recordCount
+              + " backfill records would take the memory reserved for live writes");
+    } else if (checkWritable(write)) {
       OpenEntry entry = new OpenEntry(write.request.backfill(), write.getByteCount());
       addRecords(write, entry);
       entry.close();

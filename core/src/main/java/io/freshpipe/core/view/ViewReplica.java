@@ -175,6 +175,12 @@ final class ViewReplica implements LiveRows.Owner {
 
   /** Reviews the peers' builds and the files. Called every 100 to 500 ms. */
   void runHousekeeping() {
+    // Nothing merges a paused build's chains, which would block backfill and other replays.
+    if (job.isPaused()
+        && (state instanceof Building || state instanceof Built)
+        && host.getRowStores().getMemory().hasChainBacklog()) {
+      resetState();
+    }
     cleaner.deleteOlderBases(getProgress().baseOffset());
     if (job.isShared()) {
       sharing.measurePeers(getInputCount(), input.estimateCountAfter(getProgress().baseOffset()));

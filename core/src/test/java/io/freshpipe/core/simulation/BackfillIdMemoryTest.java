@@ -1,0 +1,48 @@
+package io.freshpipe.core.simulation;
+
+import static io.freshpipe.core.simulation.Timeline.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.freshpipe.client.EncodedEvent;
+import io.freshpipe.client.KeyRead;
+import io.freshpipe.client.WriteOptions;
+import io.freshpipe.client.WriteStatus;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+
+class BackfillIdMemoryTest {
+  /** Its tables hold about 400 ids, fewer than one backfill batch has. */
+  private static final long HEAP_BYTES = 160_000;
+
+  @AutoClose private final DirectedCluster fixture = new DirectedCluster(3, 1, HEAP_BYTES);
+
+  @Test
+  void backfillBatchWhoseIdsDoNotFitIsSplitAndBlocksNoLiveWrite() {
+    fixture.applyPipeline(1, SimulatedPipeline.createFile("card", 1));
+    fixture.waitUntilReady("card", 1);
+    SimulatedClient client = fixture.connectClient();
+    List<EncodedEvent> events =
+        IntStream.range(0, 2000)
+            .mapToObj(index -> client.encodePayment(createEvent("b" + index)))
+            .toList();
+
+    client.runOnLoop(() -> client.getCore().writeBackfill(events, WriteOptions.DEFAULT, _ -> {}));
+    fixture.timeline.runFor(3 * SECOND);
+
+    assertThat(
+            fixture
+                .writeEvents(client, SimulatedPipeline.PAYMENTS, List.of(createEvent("live")))
+                .getFirst()
+                .status())
+        .isEqualTo(WriteStatus.ACCEPTED);
+    assertThat(fixture.readKey(client, new KeyRead("card", "c")).offset()).isGreaterThan(100);
+  }
+
+  private Map<String, Object> createEvent(String eventId) {
+    return Map.of(
+        "event_id", eventId, "event_time", fixture.timeline.getWallMillis() - 1000, "card", "c");
+  }
+}
