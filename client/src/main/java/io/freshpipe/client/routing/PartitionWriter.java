@@ -336,7 +336,10 @@ final class PartitionWriter {
         if (nodeId == leaderId) {
           startBackoff();
           if (failure.code() == ErrorCode.OVERLOADED) {
-            drainRate.recordRefusal();
+            // A backfill has no deadline, so its backlog never makes the router refuse an event.
+            if (!profile.isBackfill()) {
+              drainRate.recordRefusal();
+            }
             sizer.recordRefusal(sentBatch.bytes.length);
             dissolveBatch(sentBatch);
           }
