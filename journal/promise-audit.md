@@ -1,93 +1,132 @@
 # Promise audit
 
-An independent check of the promises, from what clients sent and received while nodes failed under load. No run lost an
-acknowledged event or gave a wrong value. One answer's bound was too low, with a fast producer clock, and one Kafka producer
-stalled. See [Misses](#misses).
+An independent check of the promises, from what clients sent and received while nodes failed under load. In five runs with 9.7
+million answers, no acknowledged event was lost, and no bound or value was wrong. Availability missed its targets: see
+[Misses](#misses). The last run was on 3395fc9.
 
 ## Method
 
-Each node had a virtual machine with 2 cores, and the clients one with 4. TLS was on, with 24 partitions. The co-located
-cluster had 4 nodes and a spare; the other had 3 replicas, 2 index nodes, and a spare of each kind. The network is a
-tunnel that takes about half a core, and the machines' speeds differ, so latencies are high and noisy.
+Each of five nodes had a virtual machine with 2 cores, and the clients one with 8. TLS was on, with 24 partitions.
+`memory_limit` was 64 MiB, the minimum, so that merges, evictions and reads from disk were frequent. The network is a tunnel that
+uses the nodes' cores, and the machines' speeds differ, so latencies are high and noisy.
 
-- **Java client:** `freshpipe bench --url`, at 2,100 to 3,600 events a second, with resends and continuous replays at 5x.
-- **HTTP, Kafka and backfill:** [`bench/audit`](../bench/audit/README.md), at about 200 events a second through every node.
-  It sent late, invalid, altered and restamped events, and promoted a new version about every 10 s.
+- **Java client:** `freshpipe bench --url --load-factor 0.3`, which is 3,600 events and 720 decisions a second (900 and 270 in run 3),
+  with resends and continuous replays.
+- **HTTP, Kafka and backfill:** [`bench/audit`](../bench/audit/README.md), through every node, with late, invalid, altered,
+  restamped and truncated events.
 
-The benchmark's checker cannot place a `DUPLICATE` or `UNKNOWN` write exactly, and Kafka and backfill give no offsets. The
-recorder therefore gives each of a key's 60 events its own bit in a sum, so every answer lists its events, and none is
-undecided. A tenth of the values are extreme, such as `-2^63`, `-0.0`, `c-017` and a NUL character, and keys and ids change
-form, so that the row and history encodings vary. Another 132 keys (44 in run 10) have 4,000 events each and up to about 3,900
-distinct values, which makes partitions large enough for replays to ship checkpoints. `mutate.py` altered a valid record in
-38 ways, at least one for each check, and each was detected.
+The benchmark's checker cannot order a `DUPLICATE` or `UNKNOWN` write exactly, and Kafka and backfill give no offsets. The
+recorder therefore gives each of a key's 60 events its own bit in a sum, so every answer lists its events. Each version redefines one
+of three copies of that sum, so an answer compares reused and rebuilt feature groups. A tenth of the values are extreme. Another
+stream has a 20 s retention, and gains two fields and two features with each version. `mutate.py` altered a valid record in 47
+ways, and each was detected.
 
 | faults | content |
 | --- | --- |
-| sequence | One at a time: kill, pause, a clock wrong by +1 h, -1 h and -700 ms, index commits of 3 s, an old, emptied, damaged and full disk, an added node, a kill during the moves, a revoked or dead node with automatic replacement, a drain, three network partitions, and a power loss on one node and on all. |
-| overlapping | Drawn on each node independently for 280 s: link cuts, pauses, stalls and kills; on one node also old or damaged disks and wrong clocks. Nodes were added and drained meanwhile. |
-| power | A power loss behind a partition; lost, duplicated and reordered packets; then four power losses on all nodes. One came at 100 IOPS, and one 15 s into the previous recovery. |
-
-After each power loss on all nodes in the sequence, and two of the four in the power runs, one node's disk was emptied too. A
-write that had been synced on only one replica would then be lost.
+| sequence | The 17 phases under [Availability](#availability), on four nodes and a spare. |
+| overlapping | Drawn on each node independently for 200 to 220 s: link cuts, pauses, stalls, kills, and damaged or deleted bases; on one node also old and empty disks. |
 
 ## Runs
 
-| run | commit | cluster | workload | faults | Java: events | answers | violations | HTTP and Kafka: events | answers | violations |
-| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
-| 1 | 473b08c | co-located | kestrel | sequence | 2,016,000 | 2,709,738 | 0 | 96,599 | 386,227 | 0 |
-| 2 | 473b08c | index nodes | declared-sources | sequence | 1,176,000 | 899,528 | 0 | 110,901 | 463,458 | 0 |
-| 3 | 4fefcbf | co-located | declared-sources | overlapping | 1,036,000 | 796,589 | 0 | 55,017 | 203,626 | 0 |
-| 4 | 4fefcbf | index nodes | kestrel | overlapping | 998,950 | 1,727,446 | 0 | 62,468 | 287,472 | 0 |
-| 5 | 3b140cf | co-located | declared-sources | power | 798,037 | 519,982 | 0 | 31,901 | 137,781 | 0 |
-| 6 | 3b140cf | index nodes | declared-sources | power | 640,527 | 426,744 | 0 | 42,455 | 191,602 | 0 |
-| 7 | d888b16 | co-located | kestrel | sequence | 1,548,000 | 1,975,064 | 0 | 83,816 | 334,614 | 0 |
-| 8 | d888b16 | index nodes | declared-sources | sequence | 1,155,000 | 882,339 | **1** | 135,808 | 577,672 | 0 |
-| 9 | d888b16 | index nodes | declared-sources | sequence, without partitions and power losses | 735,000 | 601,464 | 0 | 91,533 | 394,743 | 0 |
-| 10 | 9ff6b2b | index nodes | declared-sources | the sequence's partitions and power losses | 357,000 | 308,597 | 0 | 41,148 | 174,176 | 0 |
-
-Some clients were still importing when the first four faults came: the Java client in run 7, and the others in runs 8 and 9.
-Runs 1 and 2 cover those. In run 2, the recorder missed the network partitions, which run 8 covers.
-After run 10, one change moved the client's TLS handshakes to their own thread. On 9ff6b2b and
-after that change, the recorder also ran on one machine, co-located, while each node was killed and one emptied, with no violation.
-Changes from 03e30e5 on were not audited.
+| run | commit | workload | faults | Java: events | answers | HTTP and Kafka: acknowledgments | answers | violations |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 1 | ccb0aa1 | kestrel | sequence, with shorter gaps | 1,813,982 | 2,418,529 | 72,122 | 257,881 | 0, but see miss 5 |
+| 2 | 463f78e | wide | overlapping, and an added node | 1,018,101 | 921,044 | 31,113 | 146,466 | 0 |
+| 3 | 7085f72 | declared-sources, on 2 index nodes | overlapping, one-way partitions, a power loss on all | 288,189 | 314,028 | 54,501 | 211,429 | 0 |
+| 4 | a23a557 | kestrel | sequence | 1,880,133 | 2,481,692 | 72,415 | 231,167 | 0 |
+| 5 | 3395fc9 | kestrel | sequence, and 7 replay pauses of 25 s | 1,892,395 | 2,473,506 | 72,796 | 243,399 | 0 |
 
 ## Promises
 
-Counts are totals of the ten runs, from `bench/audit` unless they say Java.
+Counts are from run 5 and `bench/audit`, unless they say otherwise. Every run had every check, except the last two.
 
 | promise | result | evidence |
 | --- | --- | --- |
-| An acknowledged write survives one node's crash, pause, partition, or empty, old, damaged or full disk, and a power loss on all. | held | 427,722 `ACCEPTED` events; 21,162 keys read back through each node. Java: 10,460,514 events; 3,913,990 keys read back. |
-| A Kafka acknowledgment is the same promise, with `acks=1` too. | held | 323,924 acknowledgments. |
-| An invalid event fails its whole Kafka batch, and none of it is applied. | held | 15,540 records, in batches of 4 with one invalid event. |
-| A Kafka producer leaves a failed node. | **miss 1**, fixed | In runs 7 and 8, with one faulty node, the longest gap was 10.6 s at a request timeout of 6 s. |
-| A backfill's rows count in every `READY` version when it returns. | held | 295 completed imports of 150 new rows, with resends. |
-| The bound is true. | held | 2,991,687 answers, of which 3,478 lacked an acknowledged event within their bound. Java: 10,847,491. |
-| With declared sources, the bound covers `event_time`. | **miss 2** | Java: 2,441,695 answers, with one node's clock fast and slow. |
-| An answer over the budget or the read's limit is never `FRESH`; `STALE` needs `mark`; `REFUSED` has no features. | held | 50,226 `STALE` and 54,435 `REFUSED` results. |
-| A key has one order across streams and versions, which follows acknowledgments, batches and an idempotent producer. An answer is the prefix up to its `offset`. | held | The same 2,991,687 answers, each against every known offset of its key. |
-| A client's offset for a key never decreases, on failover, `promote` or `STALE`. | held | 1,857,597 answers, over 667 promotions. Java: every answer. |
-| `latest` includes every earlier acknowledgment, and is monotonic on any node. | held | 789,856 answers. |
-| A token makes reads include its writes, and stays under 2 KiB. | held | 1,067,509 answers with a token. No token had to omit a partition. |
-| A resend counts once, live, by backfill or restamped, across restarts; the stored copy wins. | held | 50,370 `DUPLICATE` results; 4,544,643 counts against their sets. |
-| A `READY` version equals a recomputation; replay and backfill never overwrite a newer live value; `first`, `last` and `last_n` have the stated order. | held | 4,544,643 sets of 18 features, with ties and extreme values. Java: 3,087,499 answers against the oracle, and 112,599 undecided. |
-| `count_distinct` is exact up to 256 values, and then within 3%. | held | 159,663 answers for the large keys, with 255, 256 and 257 values among them. |
-| Replays and backfills never cause a live write to be refused. | held | Java: no write was refused in runs 1 to 3 and 7 to 10. Runs 4 to 6 refused 50, 6,963 and 3,473, while overlapping restarts or repeated power losses outlasted the 30 s timeout. |
-| An unread version fails before a live write is refused. | held | The `memory-growth` drill on 9ff6b2b, on one machine: 1,350,000 events, and none refused. |
-| Windows follow the formula, and `source_time` is between send and acknowledgment, even with one wrong clock. | held | 4,544,643 values of a 3 s window; 427,722 times, within 250 ms. |
-| An invalid event is `REJECTED` and never applied, and its batch is unaffected. `UNKNOWN` comes only after 5 s. | held | 4,284 and 1,416 results. |
-| The top-level status and bound are the worst, with 503 for a refusal; a read gets the version that it names. | held; see miss 3 | 821,925 responses. |
-| Index nodes give the same guarantees. | held | Runs 2, 4, 6 and 8 to 10. |
-| Nodes can be added, drained and replaced under load. | held | Runs 1 to 4 and 7 to 9 ended with every key read back through each remaining node. |
-| A token without the role is refused, and its events are never applied. | held | 1,816 HTTP requests, 1,848 Kafka records, and backfills through the Java client. |
-| A revoked node is refused within 2 s. | held | In runs 1 and 7, its last acknowledged write was sent at most 0.2 s after the revocation, and its last `FRESH` read 2.4 s after. |
+| An acknowledged write survives a crash, pause, partition, old or empty disk, and a power loss on all nodes. | held | 27,819 `ACCEPTED` events, read back through each node. Java: 1,249,994 keys read back. |
+| That also holds beside a removed voter, and during a replacement. | held | The same events. No `recover` command was needed. |
+| A Kafka acknowledgment is the same promise, with `acks=1` too. An idempotent producer keeps its order. | held | 44,977 acknowledgments. |
+| An invalid Kafka record is stored and never applied, and the rest of its batch is applied. | held | 438 records, all listed after the last power loss. |
+| The bound is true. | held | 195,395 answers, of which 137 lacked an acknowledged event within their bound. Java: 2,473,506. |
+| An answer over the limit is never `FRESH`; `STALE` needs `mark`; `REFUSED` has no features. | held | 13,841 `STALE` and 14,596 `REFUSED` results. |
+| A key has one order, which follows acknowledgments and batches, late events included. An answer is the prefix up to its `offset`. | held | 195,395 answers; 4,521 events followed another of their key in a batch. |
+| A client's offset never decreases. `latest` includes every earlier acknowledgment, and a token its writes. | held | 117,620, 42,506 and 75,102 answers, over 67 promotions. Java: every answer's offset. |
+| A resend counts once, live, by backfill, restamped or truncated to seconds. Exactly the altered ones are conflicts. | held | 2,993 `DUPLICATE` results, and 1,727 altered backfill rows. |
+| A `READY` version equals a recomputation; replay and backfill overwrite no newer value; `first`, `last` and `last_n` have the stated order. | held | 306,823 sets of features. Java: 205,421 answers against the oracle, and 94,692 undecided. |
+| Reused features equal rebuilt ones, at one offset. | held | 297,295 comparisons of four sums. |
+| An event sent after `apply` keeps the new fields. Replicas agree, and a windowless `last` outlives retention. | held | 27 schema changes; 38,474 answers, 25,477 of them past retention. |
+| Rows beyond `memory_limit` fail no version. | held | Each node ended with 68 MiB of bases, and over 80,000 reads from disk since its last start. |
+| Replays and backfills never cause a live write to be refused. | no counterexample | With at most one faulty node, every Java write was acknowledged. 15,259 timed out in the outages of miss 1. There was no run without replays to compare. |
+| An invalid event is `REJECTED` alone. `UNKNOWN` comes only after 5 s, with status 503. | held; see miss 4 | 256 and 302 results. |
+| A token without the role is refused, and its events are never applied. | held | 322 HTTP requests and 268 Kafka records. |
+| With declared sources, the bound covers `event_time`. | held | Run 3, Java: 145,981 answers. |
+| Index nodes give the same guarantees. | held | Run 3. |
 
-Not checked here: two nodes losing data, retention and the windowless `last` beyond it, `stddev` of extreme values, tokens that
-omit partitions, a suspended machine, a failed fsync, `recover --trust-disk`, rotating the authority, the Python client, Kafka
-clients other than Java's, CSV and Parquet, the input limits, and every figure for speed. The
+Not checked: wrong clocks, full disks, damaged WALs or segments, a failed fsync, a suspended machine, revocation, automatic replacement
+after its delay, `recover`, upgrades and restores, new fields through Kafka or the Java client, HTTP and Kafka declared sources, a full
+rejected store, oversized rows, `incomplete_features`, `nulls: keep`, day-35 data, and other clients and file formats. The
 [drills](../docs/guarantees.md#drills) and the test suite have most of those.
 
+## Availability
+
+A phase includes the recovery. HTTP figures leave out requests to the faulty node. A Java write times out after 30 s.
+
+| phase | run 5: not fresh in 50 ms | longest read, ms | longest ack, ms | over HTTP | run 4: not fresh | longest ack, ms |
+| --- | --- | --- | --- | --- | --- | --- |
+| a pause of 1 s | 2 of 7,210 | 51 | 574 | 557 | 75 | 812 |
+| a pause of 4 s | 100 of 8,759 | 113 | 643 | 540 | 0 | 649 |
+| a pause of 14 s | 4 of 16,516 | 63 | 533 | 534 | 34 | 509 |
+| cut off from its peers for 25 s | 117 of 23,713 | 104 | 810 | 754 | 131 | 560 |
+| index commits of 3 s | 15 of 8,614 | 70 | 272 | 212 | 7 | 456 |
+| killed | 2 of 7,295 | 56 | 468 | 434 | 3 | 760 |
+| a restart beside the dead node | 6,935 of 19,524 | 279 | 14,715 | `UNKNOWN` | 6,884 | 12,187 |
+| an old disk beside it | 19,153 of 34,596 | 1,005 | timeout | `UNKNOWN` | 13,250 | 21,821 |
+| an empty disk beside it | 19,202 of 32,555 | 570 | timeout | `UNKNOWN` | 24,128 | timeout |
+| the dead node returns | 410 of 21,453 | 173 | 1,004 | 783 | 47 | 2,034 |
+| it is killed and drained, and the spare joins and is killed once | 1,100 of 28,939 | 164 | 1,236 | 2,122 | 2,453 | 5,197 |
+| an empty disk, during the drain in run 5 and 4 s after it in run 4 | 1,212 of 28,980 | 200 | 1,071 | 922 | 1,715 | 1,113 |
+| a node cannot send for 8 s | 34 of 12,864 | 68 | 607 | 583 | 69 | 847 |
+| a node cannot receive for 13 s | 103 of 15,666 | 93 | 840 | 636 | 111 | 781 |
+| one link cut one way for 13 s | 9 of 17,910 | 62 | 485 | `UNKNOWN` | 88 | 498 |
+| power loss on one node | 230 of 25,419 | 103 | 743 | 474 | 137 | 861 |
+| power loss on all, and one disk emptied | 35,312 of 44,499 | 1,021 | timeout | `UNKNOWN` | 32,055 | 29,375 |
+
 ## Misses
+
+1. **Outages with two or more faulty nodes are long.** Beside a dead node, a restart stopped the shared partitions for 12 to 14 s,
+   an old disk for 22 to 30 s, and an empty one for 33 to 43 s. After the power loss on all nodes, the decisions that were not fresh
+   amount to 37, 45 and 49 s of load in runs 1, 4 and 5, against 24 s in the audit of 0.1.0. The data and `memory_limit` differ, and
+   the cause was not isolated. In run 2, restarted nodes had almost no idle CPU, and compiler threads took 0.4 to 0.7 of a core.
+2. **With one faulty node, 616 of 143,966 decisions took over 50 ms** (655 of 144,049 in run 4). No bound exceeded 870 ms. There was
+   no phase without faults, so the share that the small `memory_limit` causes is unknown.
+3. **Writes took over 1 s while a node returned, was replaced or was emptied:** up to 1.2 s in run 5, and 5.2 s in run 4.
+4. **One cut link blocks some HTTP writes.** A node forwards only to a partition's leader, so writes through either end of the link were
+   `UNKNOWN` although every partition had a quorum. The guarantees now state this.
+5. **The manual was wrong about a new feature's oldest event (corrected).** It excluded events that had expired at `apply`, and a check
+   of that failed 3,082 times in run 1. The minimum is the retention horizon, which lagged by 1.3 to 5.0 s. The values were the keys' true
+   last ones, and replicas agreed. The check now requires every unexpired event, and one minimum time for all keys.
+6. **Replays averaged 2.3 to 4.1 times the live rate,** outages and pauses included, so `bench` reports no run as valid.
+
+## Changed tests
+
+The edits to existing drills, fault tests and this checker from 42ce57c to 3395fc9:
+
+| change | verdict |
+| --- | --- |
+| bfbb30d adapts the checker to the new input and ordering rules. | **Looser in three ways, all fixed.** It skipped the order of ties for any event under 150 ms old, ignored whether an acknowledged invalid record was stored, and accepted any result of the import with conflicts. |
+| `OverloadTest` lost its case for a full id table. | **Looser, and restored.** No other test reached that limit. |
+| Cases in which row memory refuses writes or fails versions are gone, and so is the `memory-growth` drill. | Right: that behavior is gone, and the replacements require the opposite at a smaller limit. |
+| `FaultIntegrationTest` pauses one node before it kills both. | As strict. It prevents the voter's removal, so the same blocked state is tested. |
+| The membership drill waits 600 s. | As strict. It follows the new default, and also checks that nothing moves early. |
+| The simulator's rule that kept voters store each membership follows the voters, within a leader's term. | Adapted to voter removal. Its mutation is still listed, but was not run here. |
+| `SimulationTest` has no pinned seeds. | No loss, since new faults change every seed's schedule. |
+| `HedgeBudgetTest` uses distinct keys (1fd8d22). | As strict. No assertion changed. |
+| `HistoryLookupTest` allows 5 reads a lookup instead of 4. | Looser by the new column of source times. |
+| `BenchCommandTest` accepts Poisson counts. | Every due event must still be acknowledged. The range for decisions no longer shows that each was counted. |
+
+## Earlier audits
+
+The audit of 0.1.0 (473b08c to 9ff6b2b) had ten runs and 14 million answers, and included wrong clocks, full and damaged disks, and
+revocation. Run numbers in this section are its own.
 
 1. **A Kafka producer stalled (run 1, fixed).** It was connected to the revoked node, which reached no peer and so always
    named the same other node as leader. Once that node was drained and stopped, the producer got no acknowledgment until the
@@ -98,9 +137,9 @@ clients other than Java's, CSV and Parquet, the input limits, and every figure f
    26 and 38 ms ahead of three of the five nodes, and so about 22 ms ahead of their median. A fast producer clock understates
    the age by its error. With all clocks set to within 1 ms and the same tolerance, runs 9 and 10 had no violation in 499,533
    answers. At a rate of one in 500,000, that alone would prove little; the measured offsets are the evidence.
-3. **An isolated node answers 404 for a version that was created since (open).** The revoked node's catalog was old, and runs 1
+3. **An isolated node answers 404 for a version that was created since (changed after 0.1.0).** The revoked node's catalog was old, and runs 1
    and 7 had 292 and 393 such answers. No features are returned, but a 503 would tell a client to try another node.
-4. **One write took over 1 s with one faulty node (run 9, open).** The longest was 1.57 s, when a replica was killed while
+4. **One write took over 1 s with one faulty node (run 9).** The longest was 1.57 s, when a replica was killed while
    partitions moved to a new node. The cause was not isolated.
 
 An earlier audit, with five co-located nodes and 100 partitions, had 10.7 million answers and found these:
@@ -112,33 +151,6 @@ An earlier audit, with five co-located nodes and 100 partitions, had 10.7 millio
 - Writes took 1.0 to 1.6 s with one faulty node, and replays ran at 0.85 times the live rate across the sequence. See
   [one-node failure](one-node-failure.md). In runs 7 and 8, the slowest view averaged 4.6 and 4.2 times.
 
-## Availability
-
-These are the Java client's figures in runs 7 and 8. A phase includes the recovery.
-
-| phase | co-located: not fresh in 50 ms | longest ack, ms | index nodes: not fresh in 50 ms | longest ack, ms |
-| --- | --- | --- | --- | --- |
-| an index node killed, paused, slowed or with a wrong clock | | | 0 of 40,950 | 191 |
-| old disk | 643 of 7,416 | 320 | 252 of 12,852 | 458 |
-| a replica paused | | | 3 of 9,198 | 620 |
-| emptied disk | 135 of 21,600 | 457 | 0 of 15,750 | 583 |
-| damaged files | 0 of 27,864 | 482 | 0 of 15,750 | 499 |
-| emptied index node | | | 0 of 10,458 | 305 |
-| full disk | 0 of 25,056 | 91 | 0 of 19,971 | 266 |
-| a node added, and a kill during the moves | 0 of 33,624 | 584 | 0 of 20,223 | 536 |
-| a replica's clock wrong | | | 2 of 12,096 | 315 |
-| revoked or dead, and replaced | 12 of 38,520 | 625 | 0 of 31,500 | 256 |
-| drain | 0 of 35,208 | 380 | 0 of 25,137 | 593 |
-| three network partitions | 0 of 37,440 | 558 | 0 of 32,760 | 555 |
-| power loss on one node | 0 of 23,760 | 481 | 0 of 20,790 | 479 |
-| power loss on all, and one disk emptied | 17,486 of 38,592 | 23,156 | 11,265 of 33,768 | 13,543 |
-| none | 0 of 24,120 | 142 | 0 of 40,005 | 103 |
-
-The old disk coincided with the benchmark's warm-up in run 7, and with the start of the recorder's JVMs on the same machine in run
-8. No HTTP read through another node was stale then. In run 1, the old and the emptied disk cost 3 decisions, and in run 2 none.
-
-## Review of the code
-
 The changes from fb65eb3 to 23db87e to the log, partitions, replay, history, rows, disk, network and client were read for wrong answers,
 lost data, unbounded queues and unversioned formats, and none was found. No logic was written twice.
 
@@ -147,9 +159,7 @@ lost data, unbounded queues and unversioned formats, and none was found. No logi
 | The event loop took `ReplayJob`'s lock, which a `SCHED_IDLE` worker can hold while it is descheduled. | Fixed. |
 | Such a worker also shares `LookupCache`'s lock with live lookups, and `DiskFileStore`'s with sealing. | Found by reading; no stall was measured. |
 | The client ran TLS handshakes on the application's common pool. | Fixed. |
-| The id pacer assumes that an id is kept for 126 s, but an event dated 5 minutes ahead keeps it for 425 s. | Open, and found by reading. Writes would then stop at the memory limit instead of slowing. |
-
-## Changed tests
+| The id pacer assumes that an id is kept for 126 s, but an event dated 5 minutes ahead keeps it for 425 s. | Fixed after 0.1.0. |
 
 No fault test's limits, timing or seed were eased between fb65eb3 and 473b08c. These earlier changes were judged too:
 
