@@ -47,7 +47,8 @@ def record_state(cluster: Cluster, name: str) -> None:
 
 def write_payment(cluster: Cluster) -> Json:
     event = {"event_id": str(time.time_ns()), "event_time": int(time.time() * 1000), "card_id": "drill"}
-    return dict(cluster.fetch_json(1, "/v1/streams/payments/events", [event])["results"][0])
+    # An UNKNOWN result comes with status code 503, which fetch_json would raise.
+    return dict(json.loads(cluster.send_request(1, "/v1/streams/payments/events", [event])[1])["results"][0])
 
 
 def move_to_volume(cluster: Cluster, node_id: int, stack: ExitStack) -> None:
