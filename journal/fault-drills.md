@@ -116,9 +116,34 @@ name recent event ids. One check is new: every partition commits a write at leas
 
 Its two runs were on 6282061, on a shared machine with the nodes on 8 cores. Ids peaked at 28.5 of 51 MiB, no decision was
 late, and the checker found no violation. Of 1.89 million events, 13% were acknowledged. In the second run, 18 of 60 partitions
-had a gap of 12 s or more, while 23 had none above 2 s. So pacing starves some partitions; this is not fixed. On d888b16,
+had a gap of 12 s or more, while 23 had none above 2 s. So pacing starved some partitions; the next section has the run after its fix. On d888b16,
 without that check, the longest acknowledgment gap was 30 s, and 53 s in an earlier run.
 
 In `scale`, 2,000 replicas saturate each node's event loop, and about three quarters of the load's decisions are not
 fresh even with no fault. In one profile, 31% of the loop's samples were in `ViewManager.continueBuilds`, which passes over
 all replicas whenever one build's status changes. That was not measured again.
+
+## After release 0.1.0
+
+Up to four jobs ran at once on an otherwise idle 32-vCPU machine with one disk. Each drill had 8 CPUs, with its nodes on 6. Each row
+is one run. No checked load that finished had a violation; `write-overload` and `paced-overload` have no checker. `scale`,
+`restart-times` and `metadata-outage` were not run.
+
+| drill | commit | result |
+| --- | --- | --- |
+| `full-id-table` | 1fd8d22 | Passed. Every partition's longest commit gap was 1 s, and 0 decisions were not fresh. |
+| `paced-overload` | 1fd8d22 | Passed. The peak was 12,552 events/s; 12,790 and 12,478 were accepted at 2 and 10 times that. |
+| `write-overload` | 1fd8d22 | **Failed:** 40 elections in each overload phase. Peak 245,675 events/s, then 242,275 and 255,125. Sweeps of recent ids stalled the event loop for 105 to 142 ms. |
+| `write-overload` | 463f78e | Passed, after 9940e38 kept a briefly busy loop from moving leaderships. Peak 306,200, then 320,150 and 313,900. |
+| `overload` | 463f78e | Passed: a write was accepted at once afterwards. At 20x load, 99% of decisions were not fresh, and the generator was up to 20 s late. |
+| `upgrade` | 1fd8d22 | **Failed:** 15 of 432,313 decisions were late, all within one second of node 2's first restart and answered by node 3. The cause is unknown. Its other checks passed. |
+| `dead-peer` | 1fd8d22 | Passed. Ready after 8.0 s (clean restart), 11.7 s (both killed) and 8.1 s (empty disk). |
+| `stalled-source` | 1fd8d22 | Passed. Over HTTP only the partition's 12 keys were stale; over Kafka all 200 were, and the status named the producer. |
+| `memory` | 1fd8d22 | Passed, with 0 of 270,152 decisions not fresh and no refused write. |
+| `one-node` | 1fd8d22 | Passed, with 0 of 270,406 not fresh. The longest acknowledgment gap was 473 ms. |
+| `corruption` | 463f78e | Passed. Ready after 17.6 s (WAL), 19.9 s (bases and segments) and 25.6 s (all killed). 100 decisions were not fresh before any fault. |
+| `failed-sync` | 463f78e | Passed. Exit within 0.5 s, ready after 12 s, 16 decisions late. |
+| `slow-clients` | 463f78e | Passed, but 2,472 decisions were late and acknowledgments took up to 1.7 s while those clients were connected. |
+| `full-disk` | 463f78e | **Aborted:** the drill raised on status code 503, which now accompanies an `UNKNOWN` write. |
+| `full-disk` | 7085f72 | Passed, once the drill read that response's results. One full disk left every decision fresh. With all full, the nodes were ready 1.5 s after space was freed. |
+| `membership` | 463f78e | **Not finished:** it waits for the 600 s replacement delay, and the run had a 330 s timeout. Adding a node took 15.9 s. Of 522,472 decisions, 2,246 were not fresh. |

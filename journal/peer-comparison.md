@@ -1,5 +1,27 @@
 # Comparison with Kafka, Flink and Redis
 
+## With equal replay priority
+
+The later sections ran the peer's replay at normal priority. With both at `SCHED_IDLE`, **freshpipe's lead in read p99 is gone.**
+This is commit 7085f72, with one run of the peer between two of freshpipe, so it is short of three alternated runs. Another cluster
+ran on other CPUs and tmpfs for much of the time.
+
+```sh
+bench/peers/compare.py --duration 15 --warm-up 20 --rounds 1 --large-history-events 100000 paced small
+```
+
+| system | replay | replay, thousand/s | send-to-visible p99.9, ms | read p99, ms | cores |
+| --- | --- | --- | --- | --- | --- |
+| peer, 1 producer | 5x | 24.8 (invalid) | 89.3 | 1.28 | 3.71 |
+| peer, 6 producers | 5x | 6.7 (invalid) | 96.4 | 3.59 | 5.36 |
+| freshpipe | 5x | 47.6; 48.9 | 11.4; 11.8 | 2.03; 1.33 | 2.19; 2.23 |
+| peer | 4 million | 597 | 177.2 | 2.81 | 5.10 |
+| freshpipe | 4 million | 4,498; 4,498 | 17.8; 21.1 | 3.03; 3.05 | 4.81; 4.77 |
+
+The ratios are 7.6x for send-to-visible (target 15x), 7.5x for the uncapped replay (7x) and 0.9x for read p99 during it (10x).
+At that priority the peer's replay does not reach 5x. With `--peer-partitions 6`, its live job did not process the preloaded
+events within the script's 60 s, so there is no figure for fewer partitions.
+
 ## Problem
 
 The targets are four ratios against the usual stack, on the same 6 cores with fsync. Two are met. The replay rate is met
