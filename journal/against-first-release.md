@@ -1,7 +1,7 @@
 # Against the first release
 
 Under load, commit `a23a557` uses as much CPU as release 0.1.0 (`42ce57c`), where the target was half. Its read p99 is higher in four of
-five scenarios. **One of its 30 runs had [8 checker violations](#an-unexplained-run), whose cause is unknown.**
+five scenarios. **One of its 30 runs had [8 checker violations](#checker-violations).**
 
 ## Method
 
@@ -76,10 +76,18 @@ This experiment had another such machine, and `--warm-up 20s`.
 
 The 5x read p99 of `a23a557` is 2.4 ms here and 6.0 ms above, so compare only within one experiment.
 
-### An unexplained run
+### Checker violations
 
 The script that summarized the runs kept only `violation_count`, so the kind and details of the 8 violations are lost. The run had no
-injected fault. Whether the nodes or the checker were wrong is not known.
+injected fault.
+
+On 3395fc9, with four clusters on one disk, 1 of 8 further runs reported `WRONG_VALUE`. Only the order of events in `last` and `last_n`
+differed, such as `[639, 28642]` where `[28642, 639]` was expected. The nodes were stalled then: bounds reached 134 ms.
+
+The likely cause comes from reading the code, and no test confirms it. `ClusterClock.getTimeMillis` is the median of each peer's latest
+lower limit, which lags by the frame's queueing delay during a stall. That value is the source time, and events are ordered by
+`min(event_time, source_time + 100 ms)`, so a lag above 100 ms clamps correct event times. The defect is not fixed. The next step is a
+directed test with delayed frames, then keeping each peer's highest recent lower limit.
 
 ## The busiest key
 
