@@ -81,7 +81,8 @@ The 5x read p99 of `a23a557` is 2.4 ms here and 6.0 ms above, so compare only wi
 The script that summarized the runs kept only `violation_count`, so the kind and details of the 8 violations are lost. The run had no
 injected fault.
 
-On 3395fc9, with four clusters on one disk, 1 of 8 further runs reported `WRONG_VALUE`. Only the order of events in `last` and `last_n`
+On 3395fc9, with four clusters on one disk, 1 of 12 further runs had 22 violations. The 10 that `bench` printed were `WRONG_VALUE`.
+In them, only the order of events in `last` and `last_n`
 differed, such as `[639, 28642]` where `[28642, 639]` was expected. The nodes were stalled then: bounds reached 134 ms.
 
 The likely cause comes from reading the code, and no test confirms it. `ClusterClock.getTimeMillis` is the median of each peer's latest
