@@ -2,7 +2,8 @@
 
 An independent check of the promises, from what clients sent and received while nodes failed under load. In five runs with 9.7
 million answers, no acknowledged event was lost, and no bound or value was wrong. Availability missed its targets: see
-[Misses](#misses). The last run was on 3395fc9.
+[Misses](#misses). The last run was on 3395fc9. A later benchmark run on that commit did report
+[wrong values](against-first-release.md#checker-violations).
 
 ## Method
 
