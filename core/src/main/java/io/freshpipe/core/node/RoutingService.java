@@ -30,6 +30,10 @@ final class RoutingService {
 
   private record DelayedRequest(GetRouting request, Consumer<Response> reply, long deadlineNanos) {}
 
+  RoutingService(NodeContext context, ControlPlane control, ReplicaSet replicaSet) {
+    this(context, control);
+  }
+
   RoutingService(NodeContext context, ControlPlane control) {
     this.context = context;
     this.control = control;
