@@ -13,7 +13,6 @@ import io.freshpipe.protocol.ByteWriter;
 import io.freshpipe.protocol.message.NodeAddress;
 import java.util.List;
 import java.util.Objects;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -39,8 +38,6 @@ public final class RaftGroup {
 
   private static final long LEADER_LEASE_NANOS = 250 * MILLISECOND;
   private static final long CHECK_QUORUM_NANOS = 500 * MILLISECOND;
-  private static final long RECONFIGURATION_INTERVAL_NANOS = 50 * MILLISECOND;
-  private static final long PAIR_BLOCKED_NANOS = 2000 * MILLISECOND;
   private static final int INELIGIBLE_RANK_PENALTY = 2;
 
   private final RaftHost host;
@@ -52,15 +49,13 @@ public final class RaftGroup {
   private final RestartRecovery recovery;
   private final Election election;
   private final LeadershipTransfer transfer;
-  private Reconfiguration target = Reconfiguration.NONE;
+  private final PairOverride pairOverride;
+  private final LeaderPlanner planner;
   private List<Integer> hostPeerIds = List.of();
   private @Nullable FollowerState followership;
   private @Nullable Leadership leadership;
   private long commitIndex;
   private long readableIndex;
-  private long reconfigurationDeadlineNanos;
-  private long settledEpoch;
-  private long lastLeaderNanos;
   private boolean isFlushScheduled;
 
   public RaftGroup(RaftHost host, GroupStorage storage, RaftListener listener) {
@@ -69,10 +64,11 @@ public final class RaftGroup {
     this.log = storage.getLog();
     this.listener = listener;
     nodeId = host.getNodeId();
-    lastLeaderNanos = host.getNowNanos();
     recovery = new RestartRecovery(host, storage);
     election = new Election(host, storage, recovery, new ElectionRoles());
     transfer = new LeadershipTransfer(host, storage);
+    pairOverride = new PairOverride(host, storage, election);
+    planner = new LeaderPlanner(host, log, listener, transfer, this::appendMembership);
     commitIndex = log.getSnapshot().index();
     readableIndex = commitIndex;
   }
@@ -160,11 +156,8 @@ public final class RaftGroup {
 
   /** Sets the voters, preferred leader first, toward which a leader moves the group. */
   public void setTarget(List<Integer> voters, long epoch) {
-    if (epoch != target.epoch() || !voters.equals(target.voters())) {
-      target = new Reconfiguration(voters, epoch);
-      if (leadership != null) {
-        leadership.updateFollowers(voters);
-      }
+    if (planner.updateTarget(voters, epoch) && leadership != null) {
+      leadership.updateFollowers(voters);
     }
   }
 
@@ -183,14 +176,15 @@ public final class RaftGroup {
    * data; or 0.
    */
   public long getSettledEpoch() {
-    return settledEpoch;
+    return planner.getSettledEpoch();
   }
 
   /** Returns whether the group has too few voters, and this replica is to become one. */
   public boolean isAwaitingPromotion() {
     Membership membership = log.getMembership();
-    return membership.voters().size() < target.voters().size()
-        && target.voters().contains(nodeId)
+    List<Integer> targetVoters = planner.getTarget().voters();
+    return membership.voters().size() < targetVoters.size()
+        && targetVoters.contains(nodeId)
         && !membership.isVoter(nodeId);
   }
 
@@ -214,10 +208,7 @@ public final class RaftGroup {
   /** Returns which peer this replica cannot proceed without, and why; or null. */
   public @Nullable String getBlockedReason() {
     String reason = recovery.getBlockedReason();
-    return reason == null && isPairBlocked()
-        ? "the group has no leader, and needs both of its remaining voters, nodes "
-            + log.getMembership().voters()
-        : reason;
+    return reason == null ? pairOverride.getBlockedReason() : reason;
   }
 
   /**
@@ -230,24 +221,7 @@ public final class RaftGroup {
     if (wasBlocked) {
       election.resetTimer();
     }
-    if (!isPairBlocked()) {
-      return wasBlocked;
-    }
-    Membership pair = log.getMembership();
-    List<Integer> voters =
-        Stream.concat(
-                storage.getReportedMembership().getMembers().stream(), target.voters().stream())
-            .distinct()
-            .limit(3)
-            .toList();
-    election.forceMembership(new Membership(voters, List.of(), pair.epoch()));
-    return true;
-  }
-
-  private boolean isPairBlocked() {
-    return log.getMembership().isPair()
-        && log.getMembership().isVoter(nodeId)
-        && host.getNowNanos() - lastLeaderNanos > PAIR_BLOCKED_NANOS;
+    return pairOverride.forceElection(planner.getTarget().voters()) || wasBlocked;
   }
 
   /** Appends an entry, and returns its index; or 0 unless {@link #canPropose}. */
@@ -363,7 +337,9 @@ public final class RaftGroup {
       scheduleFlush();
     }
     storage.storeCommitIndex(commitIndex);
-    lastLeaderNanos = leadership != null || followership != null ? nowNanos : lastLeaderNanos;
+    if (leadership != null || followership != null) {
+      pairOverride.recordKnownLeader(nowNanos);
+    }
     recovery.onTick(hostPeerIds, followership != null, nowNanos);
     if (leadership != null) {
       tickLeader(leadership, nowNanos);
@@ -414,7 +390,7 @@ public final class RaftGroup {
 
     @Override
     public int getStaggerCount() {
-      return target.getRank(nodeId)
+      return planner.getTarget().getRank(nodeId)
           + (listener.getEligibility().isBelow(LeaderEligibility.COMPLETE)
               ? INELIGIBLE_RANK_PENALTY
               : 0);
@@ -433,9 +409,9 @@ public final class RaftGroup {
     @Override
     public void becomeLeader() {
       clearRole();
-      leadership = new Leadership(host, storage, listener, target.voters());
+      leadership = new Leadership(host, storage, listener, planner.getTarget().voters());
       if (!election.getMembership().equals(log.getMembership())) {
-        appendMembership(leadership, election.getMembership());
+        appendMembership(election.getMembership());
       }
       appendOwnEntry(LogEntry.Kind.EMPTY, new byte[0]);
     }
@@ -538,7 +514,7 @@ public final class RaftGroup {
     return entry.index();
   }
 
-  private void appendMembership(Leadership leader, Membership membership) {
+  private void appendMembership(Membership membership) {
     LOGGER.info(
         "group {}: the voters become {}, and the learners {}",
         getGroupId(),
@@ -547,7 +523,7 @@ public final class RaftGroup {
     ByteWriter payload = new ByteWriter();
     membership.writeTo(payload);
     appendOwnEntry(LogEntry.Kind.MEMBERSHIP, payload.toByteArray());
-    leader.updateFollowers(target.voters());
+    Objects.requireNonNull(leadership).updateFollowers(planner.getTarget().voters());
   }
 
   private void onAppendReply(AppendReply reply, FrameStamp stamp) {
@@ -600,30 +576,7 @@ public final class RaftGroup {
     if (leader.requestMissingReplies()) {
       scheduleFlush();
     }
-    transfer.cancelIfExpired(nowNanos);
-    if (transfer.isActive()
-        || nowNanos < reconfigurationDeadlineNanos
-        || commitIndex < Math.max(leader.getFirstIndex(), log.getMembershipIndex())) {
-      return;
-    }
-    reconfigurationDeadlineNanos = nowNanos + RECONFIGURATION_INTERVAL_NANOS;
-    if (settledEpoch != target.epoch()
-        && target.isReachedBy(log.getMembership())
-        && !listener.getEligibility().isBelow(LeaderEligibility.COMPLETE)
-        && Reconfiguration.areFollowersComplete(leader, log, nowNanos)) {
-      settledEpoch = target.epoch();
-    }
-    Membership next = target.planMembership(leader, log, host);
-    if (next != null) {
-      appendMembership(leader, next);
-    } else if (transfer.canStart(leader, nowNanos)) {
-      LeadershipPolicy.Transfer selected =
-          LeadershipPolicy.selectTransfer(
-              nodeId, listener.findImpairment(), leader, target, log, nowNanos);
-      if (selected != null) {
-        transfer.start(selected.successor(), selected.reason(), nowNanos);
-      }
-    }
+    planner.onTick(leader, commitIndex, nowNanos);
   }
 
   // Shared

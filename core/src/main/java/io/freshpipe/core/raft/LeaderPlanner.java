@@ -1,0 +1,75 @@
+package io.freshpipe.core.raft;
+
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+
+/** Schedules a leader's membership changes and transfers toward the group's target placement. */
+final class LeaderPlanner {
+
+  private static final long STEP_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+
+  private final RaftHost host;
+  private final RaftLog log;
+  private final RaftListener listener;
+  private final LeadershipTransfer transfer;
+  private final Consumer<Membership> membershipAppender;
+  private Reconfiguration target = Reconfiguration.NONE;
+  private long stepDeadlineNanos;
+  private long settledEpoch;
+
+  LeaderPlanner(
+      RaftHost host,
+      RaftLog log,
+      RaftListener listener,
+      LeadershipTransfer transfer,
+      Consumer<Membership> membershipAppender) {
+    this.host = host;
+    this.log = log;
+    this.listener = listener;
+    this.transfer = transfer;
+    this.membershipAppender = membershipAppender;
+  }
+
+  Reconfiguration getTarget() {
+    return target;
+  }
+
+  /** Returns whether the target has changed. */
+  boolean updateTarget(List<Integer> voters, long epoch) {
+    Reconfiguration previousTarget = target;
+    target = new Reconfiguration(voters, epoch);
+    return !target.equals(previousTarget);
+  }
+
+  long getSettledEpoch() {
+    return settledEpoch;
+  }
+
+  void onTick(Leadership leader, long commitIndex, long nowNanos) {
+    transfer.cancelIfExpired(nowNanos);
+    if (transfer.isActive()
+        || nowNanos < stepDeadlineNanos
+        || commitIndex < Math.max(leader.getFirstIndex(), log.getMembershipIndex())) {
+      return;
+    }
+    stepDeadlineNanos = nowNanos + STEP_INTERVAL_NANOS;
+    if (settledEpoch != target.epoch()
+        && target.isReachedBy(log.getMembership())
+        && !listener.getEligibility().isBelow(LeaderEligibility.COMPLETE)
+        && Reconfiguration.areFollowersComplete(leader, log, nowNanos)) {
+      settledEpoch = target.epoch();
+    }
+    Membership next = target.planMembership(leader, log, host);
+    if (next != null) {
+      membershipAppender.accept(next);
+    } else if (transfer.canStart(leader, nowNanos)) {
+      LeadershipPolicy.Transfer selected =
+          LeadershipPolicy.selectTransfer(
+              host.getNodeId(), listener.findImpairment(), leader, target, log, nowNanos);
+      if (selected != null) {
+        transfer.start(selected.successor(), selected.reason(), nowNanos);
+      }
+    }
+  }
+}
