@@ -116,7 +116,7 @@ public final class Node {
             context.getScheduler(),
             new ControlAdapter(),
             Duration.ofMillis(settings.replacementDelayMillis()));
-    routing = new RoutingService(context, control);
+    routing = new RoutingService(context, control, replicaSet);
     ClusterMetadata metadata = control.getMetadata();
     if (metadata != null) {
       applyMetadata(metadata);
