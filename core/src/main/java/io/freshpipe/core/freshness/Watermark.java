@@ -12,7 +12,7 @@ public record Watermark(long offset, long sourceTime, long proofNanos) {
   public static final Watermark INITIAL = new Watermark(0, 0, NO_PROOF);
 
   /** The monotonic clock may run slow by 1 part in this many: twice the limit of NTP's slew. */
-  private static final long DRIFT_DIVISOR = 1000;
+  public static final long DRIFT_DIVISOR = 1000;
 
   public boolean hasProof() {
     return proofNanos != NO_PROOF;

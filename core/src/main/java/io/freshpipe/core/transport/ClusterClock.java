@@ -1,5 +1,6 @@
 package io.freshpipe.core.transport;
 
+import io.freshpipe.core.freshness.Watermark;
 import io.freshpipe.core.raft.FrameStamp;
 import io.freshpipe.core.runtime.NodeClock;
 import java.util.Arrays;
@@ -13,9 +14,13 @@ import java.util.function.ToLongFunction;
  * The median of this node's wall clock and its peers', so that one wrong clock changes no answer
  * and deletes nothing. Each clock is kept as an offset from the local monotonic clock, so a peer
  * that is down still counts in the median.
+ *
+ * <p>A frame gives only limits on its sender's clock, since its transit time is unknown. A peer
+ * counts as agreeing with the local clock as far as its limits allow. So if the local clock and one
+ * of two peers' are right, no delay changes the time.
  */
 public final class ClusterClock {
-  private static final long MAX_SAMPLE_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+  private static final long MAX_SAMPLE_DELAY_MILLIS = 500;
   private static final long SAMPLE_LIFETIME_NANOS = TimeUnit.MINUTES.toNanos(10);
   private static final long SAMPLE_REFRESH_NANOS = TimeUnit.SECONDS.toNanos(2);
   private static final long AGREEMENT_MILLIS = 1000;
@@ -28,13 +33,22 @@ public final class ClusterClock {
   private long ownErrorMillis;
   private boolean isTrusted;
 
-  /**
-   * A peer's clock, as limits on its offset.
-   *
-   * @param upperOffsetMillis the lowest upper limit since {@code upperSinceNanos}
-   */
-  private record Sample(
-      long offsetMillis, long receivedNanos, long upperOffsetMillis, long upperSinceNanos) {}
+  /** Limits on the offset of a peer's clock, as known at {@code receivedNanos}. */
+  private record Sample(double lowerMillis, double upperMillis, long receivedNanos) {
+    /** Narrows these limits by earlier ones, unless they conflict because a clock was stepped. */
+    Sample intersectWith(Sample earlier) {
+      double driftMillis = (receivedNanos - earlier.receivedNanos) / 1e6 / Watermark.DRIFT_DIVISOR;
+      double lower = Math.max(lowerMillis, earlier.lowerMillis - driftMillis);
+      double upper = Math.min(upperMillis, earlier.upperMillis + driftMillis);
+      return lower <= upper ? new Sample(lower, upper, receivedNanos) : this;
+    }
+
+    long clampOffset(long offsetMillis) {
+      // A first sample is accepted with any echo, so its upper limit can be far ahead.
+      double limitMillis = Math.min(upperMillis, lowerMillis + MAX_SAMPLE_DELAY_MILLIS);
+      return Math.round(Math.max(lowerMillis, Math.min((double) offsetMillis, limitMillis)));
+    }
+  }
 
   ClusterClock(NodeClock clock) {
     this.clock = clock;
@@ -47,9 +61,8 @@ public final class ClusterClock {
   }
 
   /**
-   * Returns the time to use for an age that must not be understated. Peers' samples are old by
-   * their transit time, so {@link #getTimeMillis} lags even if all clocks are right. This is the
-   * median of upper limits instead, which is not behind unless two clocks are.
+   * Returns the time to use for an age that must not be understated. It is the median of upper
+   * limits, which is not behind unless two clocks are.
    */
   public long getUpperTimeMillis() {
     return getMonotonicMillis() + upperOffsetMillis;
@@ -78,19 +91,15 @@ public final class ClusterClock {
   void addSample(FrameStamp stamp, long peerWallMillis) {
     Sample previous = samples.get(stamp.senderId());
     // The frame was built after the echoed reading, which bounds how long it was in transit.
-    if (previous == null || stamp.receivedNanos() - stamp.echoNanos() < MAX_SAMPLE_DELAY_NANOS) {
-      long lowerMillis = peerWallMillis - TimeUnit.NANOSECONDS.toMillis(stamp.receivedNanos());
-      long upperMillis = peerWallMillis - TimeUnit.NANOSECONDS.toMillis(stamp.echoNanos());
-      long upperSinceNanos = stamp.receivedNanos();
-      if (previous != null
-          && previous.upperOffsetMillis() < upperMillis
-          && stamp.receivedNanos() - previous.upperSinceNanos() < SAMPLE_REFRESH_NANOS) {
-        upperMillis = Math.max(lowerMillis, previous.upperOffsetMillis());
-        upperSinceNanos = previous.upperSinceNanos();
-      }
-      samples.put(
-          stamp.senderId(),
-          new Sample(lowerMillis, stamp.receivedNanos(), upperMillis, upperSinceNanos));
+    Sample sample =
+        new Sample(
+            (double) (peerWallMillis - TimeUnit.NANOSECONDS.toMillis(stamp.receivedNanos())),
+            (double) (peerWallMillis - TimeUnit.NANOSECONDS.toMillis(stamp.echoNanos())),
+            stamp.receivedNanos());
+    if (previous == null) {
+      samples.put(stamp.senderId(), sample);
+    } else if (sample.upperMillis() - sample.lowerMillis() < MAX_SAMPLE_DELAY_MILLIS) {
+      samples.put(stamp.senderId(), sample.intersectWith(previous));
     }
     if (previous == null && !isTrusted) {
       updateMedian();
@@ -106,12 +115,13 @@ public final class ClusterClock {
       }
     }
     long ownOffsetMillis = clock.getWallMillis() - getMonotonicMillis();
-    long[] offsets = sortOffsets(ownOffsetMillis, Sample::offsetMillis);
+    long[] offsets = sortOffsets(ownOffsetMillis, sample -> sample.clampOffset(ownOffsetMillis));
     if (samples.size() >= MIN_PEER_COUNT
         || (samples.size() == 1 && offsets[1] - offsets[0] < AGREEMENT_MILLIS)) {
       offsetMillis = offsets[offsets.length / 2];
       upperOffsetMillis =
-          sortOffsets(ownOffsetMillis, Sample::upperOffsetMillis)[offsets.length / 2];
+          sortOffsets(ownOffsetMillis, sample -> (long) Math.ceil(sample.upperMillis()))[
+              offsets.length / 2];
       isTrusted = true;
     }
     ownErrorMillis = ownOffsetMillis - offsetMillis;

@@ -48,16 +48,57 @@ class ClusterClockTest {
   void upperTimeDoesNotLagByThePeersTransitTime(long ownErrorMillis) {
     clock.stepWallClock(ownErrorMillis);
     ClusterClock clusterClock = new ClusterClock(clock);
+
+    addDelayedSamples(clusterClock, 400);
+
+    assertThat(clusterClock.getUpperTimeMillis()).isEqualTo(trueMillis + 400);
+  }
+
+  @Test
+  void correctClocksGiveTheTrueTimeIfEveryFrameIsDelayed() {
+    ClusterClock clusterClock = new ClusterClock(clock);
+
+    addDelayedSamples(clusterClock, 400);
+
+    assertThat(clusterClock.getTimeMillis()).isEqualTo(trueMillis + 400);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {0, -300, 300, -3_600_000, 3_600_000})
+  void stallDoesNotChangeTheTime(long ownErrorMillis) {
+    clock.stepWallClock(ownErrorMillis);
+    ClusterClock clusterClock = new ClusterClock(clock);
+    addSample(clusterClock, 2, trueMillis);
+    addSample(clusterClock, 3, trueMillis);
+
+    addDelayedSamples(clusterClock, 400);
+
+    assertThat(clusterClock.getTimeMillis()).isEqualTo(trueMillis + 400);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {-3_600_000, 3_600_000})
+  void followsAStepOfBothPeersClocks(long stepMillis) {
+    ClusterClock clusterClock = new ClusterClock(clock);
+    addSample(clusterClock, 2, trueMillis);
+    addSample(clusterClock, 3, trueMillis);
+
+    addSample(clusterClock, 2, trueMillis + stepMillis);
+    addSample(clusterClock, 3, trueMillis + stepMillis);
+    clusterClock.updateMedian();
+
+    assertThat(clusterClock.getTimeMillis()).isEqualTo(trueMillis + stepMillis);
+  }
+
+  /** Delivers frames that both peers built at {@code trueMillis}, after {@code delayMillis}. */
+  private void addDelayedSamples(ClusterClock clusterClock, long delayMillis) {
     long echoNanos = clock.getMonotonicNanos();
-    clock.advanceMillis(400);
+    clock.advanceMillis(delayMillis);
     for (int peerId = 2; peerId <= 3; peerId++) {
       clusterClock.addSample(
           new FrameStamp(peerId, 1, echoNanos, clock.getMonotonicNanos()), trueMillis);
     }
     clusterClock.updateMedian();
-
-    assertThat(clusterClock.getTimeMillis()).isEqualTo(trueMillis);
-    assertThat(clusterClock.getUpperTimeMillis()).isEqualTo(trueMillis + 400);
   }
 
   private void addSample(ClusterClock clusterClock, int peerId, long wallMillis) {
