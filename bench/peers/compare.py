@@ -28,7 +28,7 @@ HIGH_RATE_REPLAY_CAP = 6
 RATE_TOLERANCE = 0.98
 MAX_VISIBLE_MS = 2000
 MAX_NOT_FRESH_SHARE = 0.001
-PEER_WARM_UP_PHASE = "rate=60000,linger_ms=5,replay=max,warmup_s=40,duration_s=1"
+PEER_WARM_UP_PHASE = "rate=60000,linger_ms=5,replay=max,history=small,warmup_s=40,duration_s=1"
 # Longer sink intervals and more replay threads raise the peer's highest rate, at a cost in latency.
 PEER_HIGH_RATE_OPTIONS = ["--flink-linger-ms=100", "--replay-linger-ms=1000", "--replay-parallelism=6"]
 TARGET_LIMIT_MULTIPLE = 2.0
@@ -115,9 +115,10 @@ def run_peer(options: argparse.Namespace, scenarios: list[Scenario]) -> list[Res
 def run_peer_stack(options: argparse.Namespace, scenarios: list[Scenario], stack_options: list[str]) -> list[Result]:
     cases = [(scenario, settings) for scenario in scenarios for settings in list_peer_settings(scenario)]
     phases = [
-        f"rate={scenario.rate},fsync=1,replay_idle=1,warmup_s=6,duration_s={options.duration},{settings}"
+        f"rate={scenario.rate},fsync=1,replay_idle=1,history=small,warmup_s=6,duration_s={options.duration},{settings}"
         for scenario, settings in cases
     ]
+    uses_large_history = any("history=large" in settings for _, settings in cases)
     report = run_json_command(
         [
             str(PEERS_DIRECTORY / "kafka-flink-redis/run"),
@@ -129,7 +130,8 @@ def run_peer_stack(options: argparse.Namespace, scenarios: list[Scenario], stack
             f"--load-cpus={options.load_cpus}",
             f"--partitions={options.peer_partitions}",
             f"--small-history-events={options.small_history_events}",
-            f"--large-history-events={options.large_history_events}",
+            f"--large-history-events={options.large_history_events if uses_large_history else 0}",
+            *options.peer_option,
         ]
     )
     return [
@@ -157,7 +159,7 @@ def run_freshpipe(options: argparse.Namespace, scenario: Scenario) -> Result:
             "taskset",
             "-c",
             f"{options.server_cpus},{options.load_cpus}",
-            "./freshpipe",
+            options.freshpipe,
             "bench",
             "--workload=bench/workloads/card-only.yaml",
             f"--server-cpus={options.server_cpus}",
@@ -213,6 +215,8 @@ def main() -> None:
     parser.add_argument("--warm-up", type=int, default=30, help="freshpipe's warm-up seconds, after the history")
     parser.add_argument("--small-history-events", type=int, default=4_000_000)
     parser.add_argument("--large-history-events", type=int, default=24_000_000)
+    parser.add_argument("--freshpipe", default="./freshpipe", help="the command to measure")
+    parser.add_argument("--peer-option", action="append", default=[], help="passed to the peer's `run`")
     parser.add_argument("--bench-option", action="append", default=[], help="passed to `freshpipe bench`")
     options = parser.parse_args()
     if options.only and "limit" in options.scenarios:

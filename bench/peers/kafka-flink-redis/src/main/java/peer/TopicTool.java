@@ -18,6 +18,8 @@ public final class TopicTool {
   private static final String BOOTSTRAP = System.getProperty("bootstrap");
   private static final long HISTORY_MS = 30L * 24 * 3600 * 1000;
   private static final String FETCHERS = "num.replica.fetchers";
+  // More than the preloaded events, which must not expire before the live job reads them.
+  private static final long RETAINED_LIVE_BYTES = 720L << 20;
   private static final int CHUNK_SIZE = 10_000;
 
   public static void main(String[] arguments) throws Exception {
@@ -36,7 +38,7 @@ public final class TopicTool {
           attempt++) {
         Thread.sleep(200);
       }
-      // The size limits keep the 180 replicas of "live" under about 5 GB.
+      // The size limits keep the replicas of "live" under about 5 GB.
       List<NewTopic> topics = new ArrayList<>();
       topics.add(
           new NewTopic("live", Workload.PARTITION_COUNT, (short) 3)
@@ -47,7 +49,7 @@ public final class TopicTool {
                       "segment.bytes",
                       "16777216",
                       "retention.bytes",
-                      "12582912",
+                      Long.toString(RETAINED_LIVE_BYTES / Workload.PARTITION_COUNT),
                       "file.delete.delay.ms",
                       "1000")));
       if (Boolean.getBoolean("with_history")) {
