@@ -1,16 +1,24 @@
 package io.freshpipe.cli.admin;
 
+import io.freshpipe.cli.CommandException;
 import java.io.PrintWriter;
 import java.util.function.Supplier;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
+import tools.jackson.core.json.JsonWriteFeature;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.ObjectWriter;
+import tools.jackson.databind.json.JsonMapper;
 
 /** The options and output streams that all client commands share. */
 @SuppressWarnings("NullAway.Init") // picocli sets the fields.
 public final class ClientOptions {
+  // Standard output has the locale's encoding, which would replace other characters with '?'.
+  private static final ObjectWriter ASCII_WRITER =
+      JsonMapper.shared().writer().with(JsonWriteFeature.ESCAPE_NON_ASCII);
+
   @Spec(Spec.Target.MIXEE)
   private CommandSpec command;
 
@@ -45,11 +53,15 @@ public final class ClientOptions {
 
   /**
    * Prints {@code result} under {@code --json}, and otherwise the text that {@code formatText}
-   * returns.
+   * returns. Throws {@link CommandException} if the output is incomplete.
    */
   public void printResult(JsonNode result, Supplier<String> formatText) {
-    getOut().println(isJson ? result.toString() : formatText.get().stripTrailing());
-    getOut().flush();
+    getOut()
+        .println(isJson ? ASCII_WRITER.writeValueAsString(result) : formatText.get().stripTrailing());
+    // Each of the two swallows its own I/O errors.
+    if (getOut().checkError() || System.out.checkError()) {
+      throw new CommandException("the result could not be written to standard output");
+    }
   }
 
   void printMessage(JsonNode result) {

@@ -1,7 +1,5 @@
 package io.freshpipe.cli.admin;
 
-import java.net.URLEncoder;
-import java.nio.charset.StandardCharsets;
 import java.time.Instant;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -33,7 +31,7 @@ public final class RejectedRecordsCommand implements Runnable {
 
   @Override
   public void run() {
-    String path = "/v1/streams/" + URLEncoder.encode(stream, StandardCharsets.UTF_8) + "/rejected";
+    String path = "/v1/streams/" + ApiClient.encodePathSegment(stream) + "/rejected";
     try (ApiClient api = options.createApiClient()) {
       ArrayNode records = JsonMapper.shared().createArrayNode();
       ObjectNode page;
