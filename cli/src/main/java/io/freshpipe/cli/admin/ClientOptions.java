@@ -57,7 +57,8 @@ public final class ClientOptions {
    */
   public void printResult(JsonNode result, Supplier<String> formatText) {
     getOut()
-        .println(isJson ? ASCII_WRITER.writeValueAsString(result) : formatText.get().stripTrailing());
+        .println(
+            isJson ? ASCII_WRITER.writeValueAsString(result) : formatText.get().stripTrailing());
     // Each of the two swallows its own I/O errors.
     if (getOut().checkError() || System.out.checkError()) {
       throw new CommandException("the result could not be written to standard output");

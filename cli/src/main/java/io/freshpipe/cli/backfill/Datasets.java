@@ -25,6 +25,13 @@ final class Datasets {
     for (Path path : paths) {
       int previousCount = files.size();
       addFiles(path, files);
+      if (Files.isDirectory(path)) {
+        for (Path parent = path.toRealPath().getParent();
+            parent != null;
+            parent = parent.getParent()) {
+          checkNotVersionedTable(parent);
+        }
+      }
       if (files.size() == previousCount) {
         throw new CommandException(path + ": the directory has no data files");
       }
@@ -53,10 +60,7 @@ final class Datasets {
       files.add(path);
       return;
     }
-    if (Files.exists(path.resolve("_delta_log")) || Files.exists(path.resolve(".hoodie"))) {
-      throw new CommandException(
-          path + ": a Delta or Hudi table's files include deleted rows; export the table first");
-    }
+    checkNotVersionedTable(path);
     try (Stream<Path> children = Files.list(path)) {
       for (Path child : children.sorted().toList()) {
         // Writers give their markers and checksums these prefixes.
@@ -64,6 +68,18 @@ final class Datasets {
           addFiles(child, files);
         }
       }
+    }
+  }
+
+  private static void checkNotVersionedTable(Path directory) {
+    String[] icebergVersions =
+        directory.resolve("metadata").toFile().list((_, name) -> name.contains(".metadata.json"));
+    if (Files.exists(directory.resolve("_delta_log"))
+        || Files.exists(directory.resolve(".hoodie"))
+        || (icebergVersions != null && icebergVersions.length > 0)) {
+      throw new CommandException(
+          directory
+              + ": a Delta, Hudi or Iceberg table's files include deleted rows; export the table first");
     }
   }
 

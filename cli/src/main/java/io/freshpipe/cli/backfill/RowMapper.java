@@ -109,6 +109,12 @@ final class RowMapper {
     }
     String integer = text.substring(0, text.length() - 2);
     if (file.options().hasIntegerKeys) {
+      if (Math.abs(Double.parseDouble(text)) >= 0x1p53) {
+        throw new InvalidInputException(
+            property.name(),
+            text,
+            "a floating-point number that may have been rounded; export the column as text");
+      }
       return integer;
     }
     if (file.options().stringMode == InputOptions.StringMode.VERBATIM) {
