@@ -111,17 +111,18 @@ public final class LocalCluster {
     return new LocalCluster(new ClusterDirectory(root));
   }
 
-  /** Returns a base port from which the ports of {@code nodeCount} nodes are free now. */
+  /** Reserves the ports of {@code nodeCount} nodes for this process, and returns the first. */
   public static int findFreeBasePort(int nodeCount) {
     SplittableRandom random = new SplittableRandom();
+    int stride = ClusterOptions.PORT_STRIDE;
     for (int attempt = 0; attempt < MAX_PORT_SEARCH_ATTEMPTS; attempt++) {
-      ClusterOptions options = ClusterOptions.createDefault(nodeCount, 1, FIRST_AUTOMATIC_PORT);
       int basePort =
-          random.nextInt(
-              options.basePort(), LAST_AUTOMATIC_PORT - nodeCount * ClusterOptions.PORT_STRIDE);
+          stride
+              * random.nextInt(
+                  FIRST_AUTOMATIC_PORT / stride, LAST_AUTOMATIC_PORT / stride - nodeCount);
       ClusterOptions candidate = ClusterOptions.createDefault(nodeCount, 1, basePort);
       if (IntStream.rangeClosed(1, nodeCount)
-          .allMatch(id -> NodeProbes.findUnavailablePort(candidate.getEndpoint(id)).isEmpty())) {
+          .allMatch(id -> PortReservations.tryReservePorts(candidate.getEndpoint(id)))) {
         return basePort;
       }
     }

@@ -18,6 +18,9 @@ import io.freshpipe.core.simulation.SimulatedNetwork.Link;
 import io.freshpipe.protocol.catalog.ViewState;
 import io.freshpipe.protocol.message.Request;
 import io.freshpipe.protocol.message.Response;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import java.util.stream.IntStream;
+import io.freshpipe.protocol.Partitioner;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
@@ -54,6 +57,15 @@ final class DirectedCluster implements AutoCloseable {
     cluster = new SimulatedCluster(new SplittableRandom(1), shape);
     timeline = cluster.getTimeline();
     timeline.runFor(3 * SECOND);
+  }
+
+  /** Returns a key of the pipeline's first entity that belongs to {@code partition}. */
+  static String findKey(int partition, int partitionCount) {
+    return IntStream.range(0, 1000)
+        .mapToObj(index -> "c-" + index)
+        .filter(key -> Partitioner.computePartition(1, key.getBytes(UTF_8), partitionCount) == partition)
+        .findFirst()
+        .orElseThrow();
   }
 
   /** Returns a client that has the current routing table. */
@@ -107,6 +119,11 @@ final class DirectedCluster implements AutoCloseable {
   /** Starts a write, and returns the list that receives its results. */
   List<WriteResult> startWrite(
       SimulatedClient client, String stream, List<? extends Map<String, ?>> events) {
+    return startWrite(client, stream, events, WriteOptions.DEFAULT);
+  }
+
+  List<WriteResult> startWrite(
+      SimulatedClient client, String stream, List<? extends Map<String, ?>> events, WriteOptions options) {
     List<WriteResult> results = new ArrayList<>();
     client.runOnLoop(
         () ->
@@ -116,7 +133,7 @@ final class DirectedCluster implements AutoCloseable {
                     events.stream()
                         .map(event -> client.getCore().getEncoder().encode(stream, event))
                         .toList(),
-                    WriteOptions.DEFAULT,
+                    options,
                     results::addAll));
     return results;
   }

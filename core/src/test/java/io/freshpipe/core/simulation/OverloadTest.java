@@ -24,24 +24,36 @@ import java.util.SplittableRandom;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 class OverloadTest {
   private static final int BATCH_EVENT_COUNT = 50;
   private static final long HEAP_BYTES = 4 << 20;
 
-  private SimulatedCluster cluster;
+  private DirectedCluster test;
   private Timeline timeline;
   private SimulatedClient client;
 
+  @BeforeEach
+  void startCluster() {
+    test =
+        new DirectedCluster(
+            new SimulatedCluster.Shape(
+                3, 0, 1, MILLISECOND, 1L << 30, HEAP_BYTES, 60_000, new LogTuning(10_000, SECOND, 1_000_000)));
+    timeline = test.timeline;
+    test.applyPipeline(1, SimulatedPipeline.createFile("card", 1));
+    test.waitUntilReady("card", 1);
+    client = test.connectClient();
+  }
+
   @AfterEach
   void closeCluster() {
-    cluster.close();
+    test.close();
   }
 
   @Test
   void rateAboveTheIdCapacityIsSlowedAndNeverStopped() {
-    startCluster(1L << 30, HEAP_BYTES, SimulatedPipeline.createFile("card", 1));
     long startMillis = timeline.getWallMillis();
     int batchCount = 0;
     long longestWaitMillis = 0;
@@ -51,7 +63,7 @@ class OverloadTest {
       longestWaitMillis = Math.max(longestWaitMillis, timeline.getWallMillis() - sentMillis);
     }
 
-    assertThat(cluster.getMachines())
+    assertThat(test.cluster.getMachines())
         .anyMatch(
             machine ->
                 machine.getProcess().getNode().collectMetrics().report().replicas().stream()
@@ -72,14 +84,13 @@ class OverloadTest {
    */
   @Test
   void fullIdTableRefusesWritesKeepsReadsFreshAndEmptiesByItself() {
-    startCluster(1L << 30, HEAP_BYTES, SimulatedPipeline.createFile("card", 1));
     long eventTime = timeline.getWallMillis();
     int batchCount = 0;
     WriteResult result = writeBatch(batchCount, eventTime);
     while (result.isAcknowledged() && batchCount < 1000) {
       if (++batchCount % 90 == 0) {
-        cluster.getMachines().forEach(SimulatedMachine::killProcess);
-        cluster.getMachines().forEach(SimulatedMachine::startProcess);
+        test.cluster.getMachines().forEach(SimulatedMachine::killProcess);
+        test.cluster.getMachines().forEach(SimulatedMachine::startProcess);
         timeline.runFor(3 * SECOND);
       }
       result = writeBatch(batchCount, eventTime);
@@ -87,7 +98,7 @@ class OverloadTest {
 
     assertThat(result.status()).isEqualTo(WriteStatus.UNKNOWN);
     assertThat(result.error()).contains("recent event ids have reached their memory limit");
-    assertThat(cluster.getMachines())
+    assertThat(test.cluster.getMachines())
         .anySatisfy(
             machine ->
                 assertThat(
@@ -100,7 +111,7 @@ class OverloadTest {
                             .getFirst()
                             .blockedReason())
                     .contains("recent event ids"));
-    ReadResult read = readCard();
+    ReadResult read = test.readKey(client, new KeyRead("card", "c"));
     assertThat(read.status()).isEqualTo(ReadStatus.FRESH);
     assertThat(read.features().getValues())
         .containsEntry("payment_count", (long) batchCount * BATCH_EVENT_COUNT);
@@ -110,70 +121,15 @@ class OverloadTest {
     assertThat(writeBatch(0, eventTime).status()).isEqualTo(WriteStatus.DUPLICATE);
   }
 
-  private ReadResult readCard() {
-    List<DecisionContext> decisions = new ArrayList<>();
-    ReadOptions options = ReadOptions.DEFAULT.withConsistency(Consistency.LATEST);
-    client.runOnLoop(
-        () -> client.getCore().read(List.of(new KeyRead("card", "c")), options, decisions::add));
-    assertThat(timeline.runUntil(() -> !decisions.isEmpty(), 60 * SECOND)).isTrue();
-    return decisions.getFirst().results().getFirst();
-  }
-
-  private void startCluster(long rowMemoryLimitBytes, long heapBytes, String pipelineFile) {
-    cluster =
-        new SimulatedCluster(
-            new SplittableRandom(1),
-            new SimulatedCluster.Shape(
-                3,
-                0,
-                1,
-                MILLISECOND,
-                rowMemoryLimitBytes,
-                heapBytes,
-                60_000,
-                new LogTuning(10_000, SECOND, 1_000_000)));
-    timeline = cluster.getTimeline();
-    client = new SimulatedClient(cluster, 101);
-    cluster.sendAdminCommand(
-        cluster.pickMachine(), new AdminCommand.Apply(pipelineFile, 0), _ -> {});
-    timeline.runFor(5 * SECOND);
-    client.runOnLoop(
-        () ->
-            client.getCore().read(List.of(new KeyRead("card", "c")), ReadOptions.DEFAULT, _ -> {}));
-    timeline.runFor(SECOND);
-  }
-
   /** Writes the numbered batch to one card, and returns the result of its first event. */
   private WriteResult writeBatch(int batchIndex, long eventTime) {
-    return writeBatch(batchIndex, eventTime, _ -> "c");
-  }
-
-  private WriteResult writeBatch(
-      int batchIndex, long eventTime, UnaryOperator<String> cardOfEventId) {
-    List<EncodedEvent> events =
+    List<Map<String, Object>> events =
         IntStream.range(0, BATCH_EVENT_COUNT)
-            .mapToObj(index -> batchIndex + "-" + index)
-            .map(
-                eventId ->
-                    Map.of(
-                        "event_id",
-                        eventId,
-                        "event_time",
-                        eventTime,
-                        "card",
-                        cardOfEventId.apply(eventId)))
-            .map(event -> client.encodePayment(event))
+            .mapToObj(index -> Map.<String, Object>of("event_id", batchIndex + "-" + index, "event_time", eventTime, "card", "c"))
             .toList();
-    List<WriteResult> results = new ArrayList<>();
-    client.runOnLoop(
-        () ->
-            client
-                .getCore()
-                .write(
-                    events,
-                    WriteOptions.DEFAULT.withTimeout(Duration.ofSeconds(5)),
-                    results::addAll));
-    assertThat(timeline.runUntil(() -> !results.isEmpty(), 60 * SECOND)).isTrue();
+    List<WriteResult> results =
+        test.startWrite(client, SimulatedPipeline.PAYMENTS, events, WriteOptions.DEFAULT.withTimeout(Duration.ofSeconds(5)));
+    test.waitUntil(() -> !results.isEmpty());
     return results.getFirst();
   }
 }

@@ -172,15 +172,7 @@ class WriteFairnessTest {
   }
 
   private List<Map<String, Object>> createEvents(int partition, int count, long clockErrorMillis) {
-    String key =
-        IntStream.range(0, 100)
-            .mapToObj(index -> "c-" + index)
-            .filter(
-                each ->
-                    Partitioner.computePartition(1, each.getBytes(UTF_8), PARTITION_COUNT)
-                        == partition)
-            .findFirst()
-            .orElseThrow();
+    String key = DirectedCluster.findKey(partition, PARTITION_COUNT);
     long eventTime = test.timeline.getWallMillis() + clockErrorMillis;
     return IntStream.range(0, count)
         .mapToObj(
