@@ -1,11 +1,13 @@
 """Drills that change the cluster's nodes, or stop its metadata group."""
 
 import math
-import shutil
 import signal
 import time
 
-from harness import Cluster, Drill, run_cluster, run_load, wait_until
+from cluster import Cluster, open_cluster, run_cluster
+from harness import Drill, get_time_ms, wait_until
+from load import run_load
+from monitor import run_monitor
 
 # The placement planner moves no replica of a node that is this close to the mean.
 REPLICA_TOLERANCE = 0.1
@@ -60,7 +62,7 @@ def run_membership(drill: Drill) -> None:
         load.begin_phase("rolling restart")
         for node_id in (1, 4, 5):
             cluster.stop_nodes(node_id, signal_number=signal.SIGTERM)
-            drill.record_figure(f"node_{node_id}_ready_s", cluster.start_node(node_id))
+            drill.record_figure(f"node_{node_id}_ready_s", cluster.start_nodes(node_id))
         wait_until_settled(cluster, [1, 4, 5], "rolling_restart")
         load.begin_phase("no fault")
         result = load.collect_result()
@@ -86,7 +88,7 @@ def run_metadata_outage(drill: Drill) -> None:
         drill.record_figure("warning", cluster.fetch_json(survivor_id, "/v1/status")["warning"])
         cluster.stop_nodes(voter_ids[2])
         start = time.monotonic()
-        events = [{"event_id": key, "event_time": int(time.time() * 1000), "card_id": key} for key in keys]
+        events = [{"event_id": key, "event_time": get_time_ms(), "card_id": key} for key in keys]
         writes = cluster.fetch_json(survivor_id, "/v1/streams/payments/events", events)["results"]
         drill.record_figure("write_s", time.monotonic() - start)
         reads = cluster.fetch_json(
@@ -101,30 +103,55 @@ def run_metadata_outage(drill: Drill) -> None:
         load.collect_result()
 
 
+def measure_restart(cluster: Cluster, name: str, *node_ids: int) -> None:
+    """Starts the nodes. Records the seconds until they listen, until every partition takes writes, and until they are ready."""
+    start = time.monotonic()
+    events = [{"event_id": name, "event_time": get_time_ms(), "card_id": f"probe-{index}"} for index in range(500)]
+    writer_id = 3 if 2 in node_ids else 2
+    for node_id in node_ids:
+        cluster.spawn_node(node_id)
+    wait_until(lambda: all(map(cluster.is_running, node_ids)), f"nodes {node_ids} to listen")
+    seconds = {"listening_s": time.monotonic() - start}
+    wait_until(lambda: cluster.fetch_json(writer_id, "/v1/streams/payments/events", events), "acknowledged writes")
+    seconds["writable_s"] = time.monotonic() - start
+    cluster.wait_until_ready(*node_ids)
+    seconds["ready_s"] = time.monotonic() - start
+    cluster.drill.record_figure(name, {milestone: round(value, 1) for milestone, value in seconds.items()})
+    wait_until(lambda: cluster.fetch_json(writer_id, "/v1/status")["metadata_leader"], "a metadata leader")
+
+
 def run_dead_peer(drill: Drill) -> None:
-    """With node 1 dead, restarts node 2 cleanly, kills both survivors at once, and empties node 3. No operator acts."""
-    with run_cluster(drill) as cluster, run_load(cluster, 100, "--load-factor", 0.4) as load:
+    """With node 1 dead, restarts node 2, kills both survivors, and gives node 3 an old and an empty disk. Needs no `recover`."""
+    with (open_cluster(drill) as cluster, run_monitor(cluster, 2) as monitor,
+          run_load(cluster, 240, "--load-factor", 0.4) as load):
+        load.begin_phase("backup")
+        cluster.stop_nodes(3, signal_number=signal.SIGTERM)
+        cluster.back_up_data(3)
+        measure_restart(cluster, "backup", 3)
+
         load.begin_phase("dead node")
         cluster.stop_nodes(1)
         time.sleep(5)
+        monitor.check_problem("dead node", "Node 1: ", "FreshpipeNodeDown")
 
         load.begin_phase("clean restart")
         cluster.stop_nodes(2, signal_number=signal.SIGTERM)
-        drill.record_figure("clean_restart_ready_s", cluster.start_node(2))
+        measure_restart(cluster, "clean restart", 2)
 
         load.begin_phase("both killed")
         cluster.stop_nodes(2, 3)
-        cluster.run_cluster_command("start-node", "--node", 2)
-        drill.record_figure("both_killed_ready_s", cluster.start_node(3) + cluster.wait_until_ready(2))
+        measure_restart(cluster, "both killed", 2, 3)
 
-        load.begin_phase("empty disk")
-        cluster.stop_nodes(3)
-        shutil.rmtree(cluster.get_data_directory(3))
-        drill.record_figure("empty_disk_ready_s", cluster.start_node(3))
-        wait_until(lambda: cluster.fetch_json(3, "/v1/status")["metadata_leader"], "a metadata leader")
+        for name, change_data in (("old disk", cluster.restore_data), ("empty disk", cluster.delete_data)):
+            load.begin_phase(name)
+            cluster.stop_nodes(3)
+            change_data(3)
+            measure_restart(cluster, name, 3)
 
         load.begin_phase("return")
-        drill.record_figure("return_ready_s", cluster.start_node(1))
+        measure_restart(cluster, "return", 1)
+        monitor.check_healthy("return")
+        # The read-back then depends on the node that was dead and on the one that was emptied.
         load.begin_phase("another node killed")
         cluster.stop_nodes(2)
         load.collect_result()

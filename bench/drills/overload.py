@@ -9,24 +9,27 @@ import time
 from concurrent.futures import ProcessPoolExecutor
 from urllib.parse import urlsplit
 
-from harness import Cluster, Drill, run_cluster
-from resources import MAX_COMMIT_GAP_SECONDS, MIB
+from cluster import HEADERS, TLS_CONTEXT, Cluster, open_cluster
+from harness import MIB, Drill
+from load import Load, run_load
+from monitor import run_monitor
+from resources import MAX_COMMIT_GAP_SECONDS
 
 PIPELINE = """
 streams:
-  payments:
+  orders:
     retention: 35d
     fields: {card_id: string, merchant_id: string, amount_minor: long}
-    keys: {card: card_id, merchant: merchant_id}
+    keys: {buyer: card_id, seller: merchant_id}
 views:
-  card_activity:
+  buyer_orders:
     version: 1
-    entity: card
-    features: {spend_1h: {stream: payments, function: sum, value: amount_minor, window: 1h}}
-  merchant_activity:
+    entity: buyer
+    features: {spend_1h: {stream: orders, function: sum, value: amount_minor, window: 1h}}
+  seller_orders:
     version: 1
-    entity: merchant
-    features: {payment_count_1h: {stream: payments, function: count, window: 1h}}
+    entity: seller
+    features: {order_count_1h: {stream: orders, function: count, window: 1h}}
 """
 PRODUCER_COUNT = 9
 BATCH_EVENT_COUNT = 500
@@ -54,7 +57,9 @@ def run_producer(url: str, events_per_second: float, connection_count: int, dead
     start = time.monotonic()
 
     def send_batches() -> None:
-        connection = http.client.HTTPConnection(urlsplit(url).netloc, timeout=20)
+        scheme, address = urlsplit(url)[:2]
+        connection = (http.client.HTTPSConnection(address, timeout=20, context=TLS_CONTEXT) if scheme == "https"
+                      else http.client.HTTPConnection(address, timeout=20))
         while time.monotonic() < deadline:
             due_time = start + next(batch_indexes) * BATCH_EVENT_COUNT / events_per_second
             if due_time >= deadline:
@@ -63,7 +68,7 @@ def run_producer(url: str, events_per_second: float, connection_count: int, dead
             body = (generator.choice(templates).replace(b"@ID", os.urandom(8).hex().encode())
                     .replace(b"@TIME", b"%d" % (time.time() * 1000)))
             try:
-                connection.request("POST", "/v1/streams/payments/events", body)
+                connection.request("POST", "/v1/streams/orders/events", body, HEADERS)
                 answer = connection.getresponse().read()
             except (OSError, http.client.HTTPException):
                 connection.close()
@@ -90,15 +95,16 @@ def fetch_log_positions(cluster: Cluster, partition_count: int) -> list[tuple[in
     return positions
 
 
-def run_phase(cluster: Cluster, name: str, events_per_second: float, connection_count: int) -> float:
+def run_phase(cluster: Cluster, load: Load, name: str, events_per_second: float, connection_count: int) -> float:
     """Offers load for PHASE_SECONDS, checks every partition's commits and term, and returns the goodput."""
     drill = cluster.drill
+    load.begin_phase(name)
     partition_count = len(cluster.fetch_json(1, "/v1/status")["partitions"])
     first_positions = positions = fetch_log_positions(cluster, partition_count)
     commit_times = [time.monotonic()] * partition_count
     longest_gap_seconds = 0.0
     deadline = time.monotonic() + PHASE_SECONDS
-    urls = itertools.cycle(node["http_url"] for node in cluster.get_nodes())
+    urls = itertools.cycle(map(cluster.get_url, cluster.get_node_ids()))
     with ProcessPoolExecutor(PRODUCER_COUNT) as executor:
         futures = [executor.submit(run_producer, next(urls), events_per_second / PRODUCER_COUNT, connection_count, deadline)
                    for _ in range(PRODUCER_COUNT)]
@@ -129,24 +135,31 @@ def run_phase(cluster: Cluster, name: str, events_per_second: float, connection_
 def check_overload(cluster: Cluster) -> None:
     """Measures the peak with producers that wait for each answer, and then offers twice and ten times that."""
     cluster.fetch_json(1, "/v1/pipeline", PIPELINE)
-    run_phase(cluster, WARM_UP, float("inf"), 1)
-    peak = max(run_phase(cluster, f"{count} connections a producer", float("inf"), count) for count in (4, 16))
-    for factor in (2, 10):
-        goodput = run_phase(cluster, f"{factor} times the peak", factor * peak, MAX_CONNECTIONS_PER_PRODUCER)
-        cluster.drill.check_condition(
-            goodput > MIN_GOODPUT_SHARE * peak, f"goodput at {factor} times the peak stays above {MIN_GOODPUT_SHARE:.0%} of it")
+    with (run_monitor(cluster, 1) as monitor,
+          run_load(cluster, 8 * PHASE_SECONDS, "--load-factor", 0.1, "--replay-rate", 0) as load):
+        run_phase(cluster, load, WARM_UP, float("inf"), 1)
+        peak = max(run_phase(cluster, load, f"{count} connections a producer", float("inf"), count) for count in (4, 16))
+        for factor in (2, 10):
+            goodput = run_phase(cluster, load, f"{factor} times the peak", factor * peak, MAX_CONNECTIONS_PER_PRODUCER)
+            cluster.drill.check_condition(
+                goodput > MIN_GOODPUT_SHARE * peak,
+                f"goodput at {factor} times the peak stays above {MIN_GOODPUT_SHARE:.0%} of it")
+        if monitor.evaluate_query('freshpipe_http_requests_total{route=~".*events",code="503"} > 0'):
+            monitor.check_problem("overloaded", "have been blocked", "FreshpipeProducerBlocked")
+        load.begin_phase("recovery")
+        cluster.drill.check_condition(load.collect_result()["refused_write_count"] == 0, "no checked write is refused")
     cluster.check_nodes_running()
 
 
 def run_write_overload(drill: Drill) -> None:
     """Nine HTTP producers offer twice and ten times what the nodes' CPUs can take. Pin the nodes with --server-cpus."""
-    with run_cluster(drill, node_java_options="-Xms2g -Xmx8g") as cluster:
+    with open_cluster(drill, node_java_options="-Xms2g -Xmx8g") as cluster:
         check_overload(cluster)
 
 
 def run_paced_overload(drill: Drill) -> None:
     """Nine HTTP producers offer twice and ten times what the memory for recent ids can take."""
-    with run_cluster(drill, node_java_options="-Xms128m -Xmx512m") as cluster:
+    with open_cluster(drill, node_java_options="-Xms128m -Xmx512m") as cluster:
         check_overload(cluster)
 
 

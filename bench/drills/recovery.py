@@ -2,15 +2,15 @@
 
 import mmap
 import os
-import shutil
 import signal
 import time
 from collections.abc import Callable
 from pathlib import Path
 
-from harness import Cluster, Drill, Json, measure_directory_bytes, run_cluster, run_load, wait_until
+from cluster import LocalCluster, run_cluster
+from harness import MIB, Drill, Json, measure_directory_bytes, wait_until
+from load import run_load
 
-MIB = 1 << 20
 FAULT_SECONDS = 5
 
 
@@ -22,7 +22,7 @@ def corrupt_file(file: Path, position: int) -> None:
         stream.write(bytes(byte ^ 0xFF for byte in original))
 
 
-def corrupt_all_files(cluster: Cluster, node_id: int, pattern: str) -> int:
+def corrupt_all_files(cluster: LocalCluster, node_id: int, pattern: str) -> int:
     files = list(cluster.get_data_directory(node_id).rglob(pattern))
     cluster.drill.check_condition(bool(files), f"node {node_id} has files that match {pattern}")
     for file in files:
@@ -30,42 +30,38 @@ def corrupt_all_files(cluster: Cluster, node_id: int, pattern: str) -> int:
     return len(files)
 
 
-def inject_fault(cluster: Cluster, fault: Json) -> None:
+def inject_fault(cluster: LocalCluster, fault: Json) -> None:
     cluster.fetch_json(2, "/v1/faults", {**fault, "duration_ms": FAULT_SECONDS * 1000})
     time.sleep(FAULT_SECONDS)
 
 
-def pause_node(cluster: Cluster, action: Callable[[], object]) -> None:
-    os.kill(cluster.get_node(2)["pid"], signal.SIGSTOP)
-    action()
-    os.kill(cluster.get_node(2)["pid"], signal.SIGCONT)
+def pause_and_back_up_node(cluster: LocalCluster) -> None:
+    cluster.send_signal(2, signal.SIGSTOP)
+    cluster.back_up_data(2)
+    time.sleep(FAULT_SECONDS)
+    cluster.send_signal(2, signal.SIGCONT)
 
 
-def restart_node(cluster: Cluster, replacement: Path | None) -> None:
+def restart_nodes(cluster: LocalCluster, change_data: Callable[[int], None]) -> None:
     cluster.stop_nodes(2)
-    if replacement:
-        shutil.rmtree(cluster.get_data_directory(2))
-        replacement.rename(cluster.get_data_directory(2))
+    change_data(2)
     time.sleep(2)
-    cluster.start_node(2)
+    cluster.start_nodes(2)
 
 
 def run_one_node(drill: Drill) -> None:
     """Pauses, cuts off, slows, kills, empties and rolls back one node. Every decision must stay fresh."""
-    old_disk, empty_disk = drill.directory / "old-disk", drill.directory / "empty-disk"
-    empty_disk.mkdir()
     with run_cluster(drill) as cluster, run_load(cluster, 150) as load:
         faults: dict[str, Callable[[], object]] = {
             "no fault": lambda: time.sleep(FAULT_SECONDS),
-            "pause": lambda: pause_node(
-                cluster, lambda: (shutil.copytree(cluster.get_data_directory(2), old_disk), time.sleep(FAULT_SECONDS))),
+            "pause": lambda: pause_and_back_up_node(cluster),
             "cut off": lambda: inject_fault(cluster, {"stage": "network", "peers": [1, 3]}),
             "slow log": lambda: inject_fault(cluster, {"stage": "log", "delay_ms": 3000}),
             "slow processor": lambda: inject_fault(cluster, {"stage": "processor", "delay_ms": 3000}),
             "slow index": lambda: inject_fault(cluster, {"stage": "index", "delay_ms": 3000}),
-            "kill": lambda: restart_node(cluster, None),
-            "empty disk": lambda: restart_node(cluster, empty_disk),
-            "old disk": lambda: restart_node(cluster, old_disk),
+            "kill": lambda: restart_nodes(cluster, lambda _: None),
+            "empty disk": lambda: restart_nodes(cluster, cluster.delete_data),
+            "old disk": lambda: restart_nodes(cluster, cluster.restore_data),
         }
         for name, run_fault in faults.items():
             load.begin_phase(name)
@@ -90,13 +86,13 @@ def run_corruption(drill: Drill) -> None:
         # The last files are spares.
         wal_files = sorted((cluster.get_data_directory(2) / "wal").glob("*.wal"))
         corrupt_file(wal_files[-4], MIB)
-        drill.record_figure("corrupt_wal_ready_s", cluster.start_node(2))
+        drill.record_figure("corrupt_wal_ready_s", cluster.start_nodes(2))
 
         load.begin_phase("corrupt bases and segments")
         cluster.stop_nodes(2)
         drill.record_figure("corrupt_base_count", corrupt_all_files(cluster, 2, "*.base"))
         drill.record_figure("corrupt_segment_count", corrupt_all_files(cluster, 2, "*.segment"))
-        drill.record_figure("corrupt_files_ready_s", cluster.start_node(2))
+        drill.record_figure("corrupt_files_ready_s", cluster.start_nodes(2))
         wait_until(lambda: cluster.fetch_metric(2, "history_missing_offsets") == 0, "the repair")
 
         load.begin_phase("all killed")
@@ -134,7 +130,7 @@ def run_restart_times(drill: Drill) -> None:
 
         load.begin_phase("restart")
         cluster.stop_nodes(2)
-        ready_seconds = cluster.start_node(2)
+        ready_seconds = cluster.start_nodes(2)
         drill.record_figure("restart_ready_s", ready_seconds)
         drill.check_condition(ready_seconds <= 30, "a restarted node serves within 30 s")
         time.sleep(5)
@@ -142,9 +138,9 @@ def run_restart_times(drill: Drill) -> None:
         load.begin_phase("emptied")
         cluster.stop_nodes(2)
         history_bytes = measure_directory_bytes(data_directory, "*.segment")
-        shutil.rmtree(data_directory)
+        cluster.delete_data(2)
         start = time.monotonic()
-        cluster.run_cluster_command("start-node", "--node", 2)
+        cluster.spawn_node(2)
         times: dict[str, float] = {}
 
         def record_progress() -> bool:

@@ -3,21 +3,24 @@
 import json
 import os
 import resource
-import socket
+import ssl
 import subprocess
 import time
 from contextlib import ExitStack, suppress
-from urllib.parse import urlsplit
 
-from harness import Cluster, Drill, Json, Load, run_cluster, run_load, wait_until
+from cluster import HEADERS, Cluster, LocalCluster, open_cluster, run_cluster
+from harness import MIB, Drill, Json, get_time_ms, wait_until
+from load import Load, run_load
+from monitor import run_monitor
 
-MIB = 1 << 20
+# More than a node's limit of 4,096.
+IDLE_CONNECTION_COUNT = 4300
 # Two fifths of a 256 MiB heap's part above 128 MiB.
 MAX_RECENT_ID_BYTES = 128 * MIB * 2 // 5
 MAX_COMMIT_GAP_SECONDS = 10
 
 
-def set_free_bytes(cluster: Cluster, node_id: int, free_bytes: int | None) -> None:
+def set_free_bytes(cluster: LocalCluster, node_id: int, free_bytes: int | None) -> None:
     """Resizes a filler file on the node's volume so that free_bytes are left; None removes it."""
     filler = cluster.get_data_directory(node_id).parent / "filler"
     filler.unlink(missing_ok=True)
@@ -46,12 +49,12 @@ def record_state(cluster: Cluster, name: str) -> None:
 
 
 def write_payment(cluster: Cluster) -> Json:
-    event = {"event_id": str(time.time_ns()), "event_time": int(time.time() * 1000), "card_id": "drill"}
+    event = {"event_id": str(time.time_ns()), "event_time": get_time_ms(), "card_id": "drill"}
     # An UNKNOWN result comes with status code 503, which fetch_json would raise.
     return dict(json.loads(cluster.send_request(1, "/v1/streams/payments/events", [event])[1])["results"][0])
 
 
-def move_to_volume(cluster: Cluster, node_id: int, stack: ExitStack) -> None:
+def move_to_volume(cluster: LocalCluster, node_id: int, stack: ExitStack) -> None:
     """Replaces a stopped node's directory by a tmpfs with the same contents."""
     directory = cluster.get_data_directory(node_id).parent
     original = directory.rename(directory.with_suffix(".original"))
@@ -94,13 +97,13 @@ def run_full_disk(drill: Drill) -> None:
             cluster.check_nodes_running()
 
 
-def fill_disks(cluster: Cluster, load: Load, phase: str, node_ids: list[int], free_bytes: int | None) -> None:
+def fill_disks(cluster: LocalCluster, load: Load, phase: str, node_ids: list[int], free_bytes: int | None) -> None:
     load.begin_phase(phase)
     for node_id in node_ids:
         set_free_bytes(cluster, node_id, free_bytes)
 
 
-def count_stalled_nodes(cluster: Cluster) -> int:
+def count_stalled_nodes(cluster: LocalCluster) -> int:
     """Counts the nodes whose newest log message about WAL files is a failure to prepare one."""
     logs = map(cluster.read_log, cluster.get_node_ids())
     return sum(log.rfind("Cannot prepare WAL file") > log.rfind("Prepared WAL file") for log in logs)
@@ -129,18 +132,18 @@ def run_failed_sync(drill: Drill) -> None:
                 "-e", "trace=fdatasync", "-e", "inject=fdatasync:error=EIO"]):
             drill.record_figure("failed_sync_exit_s", wait_until(lambda: not cluster.is_running(2), "the exit"))
         drill.record_figure("failed_sync_log", find_error_line(cluster, 2))
-        drill.record_figure("failed_sync_ready_s", cluster.start_node(2))
+        drill.record_figure("failed_sync_ready_s", cluster.start_nodes(2))
         time.sleep(5)
 
         load.begin_phase("failed write")
         resource.prlimit(cluster.get_node(3)["pid"], resource.RLIMIT_FSIZE, (MIB // 2, MIB // 2))
         drill.record_figure("failed_write_exit_s", wait_until(lambda: not cluster.is_running(3), "the exit"))
         drill.record_figure("failed_write_log", find_error_line(cluster, 3))
-        drill.record_figure("failed_write_ready_s", cluster.start_node(3))
+        drill.record_figure("failed_write_ready_s", cluster.start_nodes(3))
         drill.check_condition(load.collect_result()["refused_write_count"] == 0, "no write is refused")
 
 
-def find_error_line(cluster: Cluster, node_id: int) -> list[str]:
+def find_error_line(cluster: LocalCluster, node_id: int) -> list[str]:
     return [line for line in cluster.read_log(node_id).splitlines() if "ERROR" in line or "Exception" in line][-2:]
 
 
@@ -176,22 +179,31 @@ def create_wide_view(index: int) -> str:
 
 
 def run_slow_clients(drill: Drill) -> None:
-    """Connects clients that never read their answers, and clients that never finish a request."""
-    with run_cluster(drill, node_java_options="-Xms128m -Xmx512m") as cluster, run_load(cluster, 45) as load:
+    """Connects clients that never read their answers or never finish a request, and then idle ones."""
+    with open_cluster(drill, node_java_options="-Xms128m -Xmx512m") as cluster, run_load(cluster, 120) as load:
         load.begin_phase("no fault")
         time.sleep(10)
         load.begin_phase("slow clients")
-        address = urlsplit(cluster.get_node(1)["http_url"])
         body = json.dumps({"reads": [{"view": "card_activity", "key": f"c-{index}"} for index in range(1000)]})
-        request = f"POST /v1/context HTTP/1.1\r\nHost: localhost\r\nContent-Length: {len(body)}\r\n\r\n{body}".encode()
+        headers = {**HEADERS, "Host": "localhost", "Content-Length": len(body)}
+        header_lines = "".join(f"{name}: {value}\r\n" for name, value in headers.items())
+        request = f"POST /v1/context HTTP/1.1\r\n{header_lines}\r\n{body}".encode()
         with ExitStack() as connections:
             for index in range(200):
-                connection = connections.enter_context(socket.create_connection((address.hostname, address.port)))
+                connection = connections.enter_context(cluster.open_connection(1))
                 connection.setblocking(False)
-                connection.send(request * 20 if index % 2 else request[:-10])
+                with suppress(ssl.SSLWantWriteError):
+                    connection.send(request * 20 if index % 2 else request[:-10])
                 time.sleep(0.05)
             time.sleep(10)
             record_state(cluster, "slow clients")
+        load.begin_phase("idle connections")
+        resource.setrlimit(resource.RLIMIT_NOFILE, (2 * IDLE_CONNECTION_COUNT, 2 * IDLE_CONNECTION_COUNT))
+        with ExitStack() as connections:
+            for _ in range(IDLE_CONNECTION_COUNT):
+                connections.enter_context(cluster.open_connection(1))
+            drill.check_condition(cluster.send_request(1, "/healthz")[0] == 200, "/healthz succeeds beside idle connections")
+            drill.check_condition(write_payment(cluster)["status"] == "ACCEPTED", "a new connection's write is accepted")
         load.begin_phase("disconnected")
         drill.check_condition(load.collect_result()["refused_write_count"] == 0, "no write is refused")
         cluster.check_nodes_running()
@@ -221,7 +233,7 @@ def fetch_log_offset(cluster: Cluster, partition_id: int) -> int:
 
 def run_full_id_table(drill: Drill) -> None:
     """Offers three times the per-node rates to nodes whose heap cannot hold two minutes of event ids."""
-    with run_cluster(drill, node_java_options="-Xms128m -Xmx256m") as cluster:
+    with open_cluster(drill, node_java_options="-Xms128m -Xmx256m") as cluster, run_monitor(cluster, 1) as monitor:
         with run_load(cluster, 70, "--load-factor", 3, "--replay-rate", 0) as load:
             load.begin_phase("overloaded")
             peak_id_bytes = 0.0
@@ -243,6 +255,7 @@ def run_full_id_table(drill: Drill) -> None:
                     if offset > last_offset:
                         last_commits[partition_id] = (offset, now)
             record_state(cluster, "overloaded")
+            monitor.check_problem("overloaded", "recent event ids", "FreshpipeProducerBlocked")
             drill.record_figure("peak_recent_id_mib", peak_id_bytes / MIB)
             drill.record_figure("blocked_reasons", sorted(blocked_reasons - {""}))
             drill.record_figure("longest_commit_gaps_s", sorted(map(round, commit_gap_seconds.values())))

@@ -7,6 +7,7 @@ import sys
 import tempfile
 from pathlib import Path
 
+import backup
 import membership
 import overload
 import recovery
@@ -18,7 +19,7 @@ from harness import Drill
 
 DRILLS = {
     **scale.DRILLS, **recovery.DRILLS, **membership.DRILLS, **resources.DRILLS, **overload.DRILLS, **sources.DRILLS,
-    **upgrade.DRILLS,
+    **upgrade.DRILLS, **backup.DRILLS,
 }
 
 
@@ -28,6 +29,7 @@ def main() -> int:
         epilog="drills:\n" + "\n".join(f"  {name}: {drill.__doc__}" for name, drill in DRILLS.items()))
     parser.add_argument("drill", choices=DRILLS, metavar="DRILL")
     parser.add_argument("--output-directory", type=Path, help="a new directory for data and logs")
+    parser.add_argument("--url", help="a running cluster's node; set FRESHPIPE_CA_FILE and FRESHPIPE_TOKEN for TLS")
     parser.add_argument("--base-port", type=int, default=7001)
     parser.add_argument("--server-cpus", help="pins the nodes, such as 0-5")
     parser.add_argument("--history-events", type=int, default=300_000)
@@ -37,7 +39,7 @@ def main() -> int:
         arguments.output_directory.mkdir(parents=True)
     directory = Path(arguments.output_directory or tempfile.mkdtemp(prefix="freshpipe-drill-")).resolve()
     print(f"logs: {directory}", flush=True)
-    drill = Drill(directory, arguments.base_port, arguments.server_cpus, arguments.history_events)
+    drill = Drill(directory, arguments.base_port, arguments.server_cpus, arguments.history_events, arguments.url)
     DRILLS[arguments.drill](drill)
     (directory / "result.json").write_text(json.dumps({**drill.figures, "failures": drill.failures}, indent=2))
     print(f"{len(drill.failures)} expectations failed")

@@ -9,7 +9,9 @@ import uuid
 from collections import Counter
 from dataclasses import dataclass
 
-from harness import Cluster, Drill, Json, run_cluster, run_load, wait_until
+from cluster import Cluster, run_cluster
+from harness import Drill, Json, wait_until
+from load import run_load
 
 PARTITION_COUNT = 2000
 BUDGET_MS = 2000

@@ -21,7 +21,8 @@ from contextlib import suppress
 from datetime import datetime
 from pathlib import Path
 
-from harness import LAUNCHER, REPOSITORY_ROOT, Cluster, Drill, Json, run_cluster, wait_until
+from cluster import LocalCluster, run_cluster
+from harness import LAUNCHER, REPOSITORY_ROOT, Drill, Json, wait_until
 
 MIB = 1 << 20
 WARM_UP_SECONDS = 30
@@ -49,7 +50,7 @@ def create_workload() -> str:
     return text + "        last_channel: {stream: payments, function: last, value: channel}\n"
 
 
-def sample_node(cluster: Cluster, node_id: int) -> Sample:
+def sample_node(cluster: LocalCluster, node_id: int) -> Sample:
     process = Path(f"/proc/{cluster.get_node(node_id)['pid']}")
     metrics = dict(re.findall(r"^freshpipe_(\w+) (\S+)$", cluster.send_request(node_id, "/metrics")[1], re.M))
     sample = {name: float(metrics[metric]) / MIB for name, metric in METRICS.items()}
@@ -68,7 +69,7 @@ def sample_node(cluster: Cluster, node_id: int) -> Sample:
     return sample
 
 
-def collect_samples(cluster: Cluster, duration_seconds: int, load: subprocess.Popen[bytes]) -> list[Sample]:
+def collect_samples(cluster: LocalCluster, duration_seconds: int, load: subprocess.Popen[bytes]) -> list[Sample]:
     """Samples every node until the load's end, and appends each sample to samples.csv."""
     start = time.monotonic() + WARM_UP_SECONDS + 0.5
     samples: list[Sample] = []

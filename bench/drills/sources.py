@@ -4,12 +4,19 @@ import json
 import subprocess
 import time
 
-from harness import Cluster, Drill, Json, run_cluster, run_load, wait_until
+from cluster import CA_FILE, TOKEN, Cluster, open_cluster
+from harness import Drill, Json, get_time_ms, wait_until
+from load import run_load
+from monitor import Monitor, run_monitor
 
 STALLED_PARTITION = 7
 FAULT_SECONDS = 15
 KEYS = [f"probe-{index}" for index in range(200)]
 INTERFACES = ("http", "kafka")
+KAFKA_PROPERTIES = "client.id=switch\nenable.idempotence=true\n"
+KAFKA_TLS_PROPERTIES = (
+    f"security.protocol=SASL_SSL\nssl.ca.location={CA_FILE}\n"
+    f"sasl.mechanism=PLAIN\nsasl.username=drill\nsasl.password={TOKEN}\n")
 PIPELINE = {
     "streams": {
         name: {"retention": "2d", "fields": {"probe_id": "string"}, "keys": {"probe": "probe_id"}, "sources": ["switch"]}
@@ -19,10 +26,6 @@ PIPELINE = {
                "features": {"event_count": {"stream": name, "function": "count", "window": "1d"}}}
         for name in INTERFACES},
 }
-
-
-def get_time_ms() -> int:
-    return int(time.time() * 1000)
 
 
 class SourceProber:
@@ -35,6 +38,9 @@ class SourceProber:
         self.unsent_kafka_events: list[Json] = []
         self.kafka_producer: subprocess.Popen[bytes] | None = None
         self.false_bound_count = 0
+        self.kafka_config_file = cluster.drill.directory / "kcat.properties"
+        self.kafka_config_file.touch(mode=0o600)
+        self.kafka_config_file.write_text(KAFKA_PROPERTIES + (KAFKA_TLS_PROPERTIES if TOKEN else ""))
 
     def write_over_http(self, new_events: list[Json]) -> None:
         events = self.unknown_events + new_events
@@ -59,7 +65,7 @@ class SourceProber:
             self.unsent_kafka_events = []
             self.kafka_producer = subprocess.Popen([
                 "kcat", "-P", "-E", "-b", self.cluster.get_node(1)["kafka_address"], "-t", "kafka",
-                "-Xclient.id=switch", "-Xenable.idempotence=true", "-l", input_file], stderr=subprocess.DEVNULL)
+                "-F", self.kafka_config_file, "-l", input_file], stderr=subprocess.DEVNULL)
 
     def read_stale_keys(self, view: str) -> set[str]:
         request = {"reads": [{"view": view, "key": key} for key in KEYS], "consistency": "session",
@@ -87,7 +93,7 @@ class SourceProber:
         return stale_keys
 
 
-def check_stalled_partition(drill: Drill, cluster: Cluster, prober: SourceProber) -> None:
+def check_stalled_partition(drill: Drill, cluster: Cluster, prober: SourceProber, monitor: Monitor) -> None:
     stalled_keys = {
         key for key in KEYS
         if cluster.fetch_json(1, f"/v1/locate?entity=probe&key={key}")["partition"] == STALLED_PARTITION}
@@ -106,15 +112,14 @@ def check_stalled_partition(drill: Drill, cluster: Cluster, prober: SourceProber
     drill.check_condition(
         {tuple(partitions) for partitions in lagging_partitions} == {(STALLED_PARTITION,)},
         f"the Java sources lag only in the stalled partition, not in {lagging_partitions}")
-    problems = [problem["message"] for problem in cluster.fetch_json(1, "/v1/status")["problems"]]
-    drill.record_figure("problems", problems)
-    drill.check_condition(
-        any("Kafka writes to kafka from switch" in message for message in problems), "the status names the producer")
+    monitor.check_problem(
+        "stalled partition", "Kafka writes to kafka from switch", "FreshpipeProducerBlocked", "FreshpipeSourceBehind",
+        "FreshpipeWatermarkOverBudget")
 
 
 def run_stalled_source(drill: Drill) -> None:
     """One partition's log stalls under declared sources on the Java client, HTTP and Kafka. It needs kcat."""
-    with run_cluster(drill, "--partitions", 20) as cluster:
+    with open_cluster(drill, "--partitions", 20) as cluster, run_monitor(cluster, 1) as monitor:
         cluster.fetch_json(1, "/v1/pipeline", PIPELINE)
         wait_until(
             lambda: all(view["state"] == "READY" for view in cluster.fetch_json(1, "/v1/views")["views"]), "the views")
@@ -124,7 +129,7 @@ def run_stalled_source(drill: Drill) -> None:
                 load.begin_phase("no fault")
                 prober.run_rounds(5)
                 load.begin_phase("stalled partition")
-                check_stalled_partition(drill, cluster, prober)
+                check_stalled_partition(drill, cluster, prober, monitor)
                 prober.run_rounds(10)
                 load.begin_phase("recovered")
                 drill.check_condition(not any(prober.run_rounds(3).values()), "every key is fresh again")

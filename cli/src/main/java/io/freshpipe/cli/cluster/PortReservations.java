@@ -9,7 +9,8 @@ import java.util.concurrent.CopyOnWriteArrayList;
 
 /**
  * Keeps two processes from choosing the same ports, which are unbound until a node has started. A
- * reservation is a socket on the unused port after a node's own, and lasts until this process exits.
+ * reservation is a socket on the unused port after a node's own, and lasts until this process
+ * exits.
  */
 final class PortReservations {
   // Garbage collection would close the sockets.

@@ -2,6 +2,7 @@ package io.freshpipe.core.simulation;
 
 import static io.freshpipe.core.simulation.Timeline.MILLISECOND;
 import static io.freshpipe.core.simulation.Timeline.SECOND;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.freshpipe.client.Consistency;
@@ -15,12 +16,10 @@ import io.freshpipe.core.control.AdminCommand;
 import io.freshpipe.core.control.AdminResult;
 import io.freshpipe.core.partition.LogTuning;
 import io.freshpipe.core.simulation.SimulatedNetwork.Link;
+import io.freshpipe.protocol.Partitioner;
 import io.freshpipe.protocol.catalog.ViewState;
 import io.freshpipe.protocol.message.Request;
 import io.freshpipe.protocol.message.Response;
-import static java.nio.charset.StandardCharsets.UTF_8;
-import java.util.stream.IntStream;
-import io.freshpipe.protocol.Partitioner;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
@@ -28,6 +27,7 @@ import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 
 /** A simulated cluster with blocking operations, for tests that script each step. */
 final class DirectedCluster implements AutoCloseable {
@@ -63,7 +63,9 @@ final class DirectedCluster implements AutoCloseable {
   static String findKey(int partition, int partitionCount) {
     return IntStream.range(0, 1000)
         .mapToObj(index -> "c-" + index)
-        .filter(key -> Partitioner.computePartition(1, key.getBytes(UTF_8), partitionCount) == partition)
+        .filter(
+            key ->
+                Partitioner.computePartition(1, key.getBytes(UTF_8), partitionCount) == partition)
         .findFirst()
         .orElseThrow();
   }
@@ -123,7 +125,10 @@ final class DirectedCluster implements AutoCloseable {
   }
 
   List<WriteResult> startWrite(
-      SimulatedClient client, String stream, List<? extends Map<String, ?>> events, WriteOptions options) {
+      SimulatedClient client,
+      String stream,
+      List<? extends Map<String, ?>> events,
+      WriteOptions options) {
     List<WriteResult> results = new ArrayList<>();
     client.runOnLoop(
         () ->

@@ -4,24 +4,16 @@ import static io.freshpipe.core.simulation.Timeline.MILLISECOND;
 import static io.freshpipe.core.simulation.Timeline.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.freshpipe.client.Consistency;
-import io.freshpipe.client.DecisionContext;
-import io.freshpipe.client.EncodedEvent;
 import io.freshpipe.client.KeyRead;
-import io.freshpipe.client.ReadOptions;
 import io.freshpipe.client.ReadResult;
 import io.freshpipe.client.ReadStatus;
 import io.freshpipe.client.WriteOptions;
 import io.freshpipe.client.WriteResult;
 import io.freshpipe.client.WriteStatus;
-import io.freshpipe.core.control.AdminCommand;
 import io.freshpipe.core.partition.LogTuning;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.SplittableRandom;
-import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -40,7 +32,14 @@ class OverloadTest {
     test =
         new DirectedCluster(
             new SimulatedCluster.Shape(
-                3, 0, 1, MILLISECOND, 1L << 30, HEAP_BYTES, 60_000, new LogTuning(10_000, SECOND, 1_000_000)));
+                3,
+                0,
+                1,
+                MILLISECOND,
+                1L << 30,
+                HEAP_BYTES,
+                60_000,
+                new LogTuning(10_000, SECOND, 1_000_000)));
     timeline = test.timeline;
     test.applyPipeline(1, SimulatedPipeline.createFile("card", 1));
     test.waitUntilReady("card", 1);
@@ -125,10 +124,17 @@ class OverloadTest {
   private WriteResult writeBatch(int batchIndex, long eventTime) {
     List<Map<String, Object>> events =
         IntStream.range(0, BATCH_EVENT_COUNT)
-            .mapToObj(index -> Map.<String, Object>of("event_id", batchIndex + "-" + index, "event_time", eventTime, "card", "c"))
+            .mapToObj(
+                index ->
+                    Map.<String, Object>of(
+                        "event_id", batchIndex + "-" + index, "event_time", eventTime, "card", "c"))
             .toList();
     List<WriteResult> results =
-        test.startWrite(client, SimulatedPipeline.PAYMENTS, events, WriteOptions.DEFAULT.withTimeout(Duration.ofSeconds(5)));
+        test.startWrite(
+            client,
+            SimulatedPipeline.PAYMENTS,
+            events,
+            WriteOptions.DEFAULT.withTimeout(Duration.ofSeconds(5)));
     test.waitUntil(() -> !results.isEmpty());
     return results.getFirst();
   }

@@ -1,7 +1,6 @@
 package io.freshpipe.core.simulation;
 
 import static io.freshpipe.core.simulation.Timeline.SECOND;
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.freshpipe.client.EncodedEvent;
@@ -9,7 +8,6 @@ import io.freshpipe.client.WriteOptions;
 import io.freshpipe.client.WriteResult;
 import io.freshpipe.client.WriteStatus;
 import io.freshpipe.core.node.NodeInspector;
-import io.freshpipe.protocol.Partitioner;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;

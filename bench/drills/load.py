@@ -1,0 +1,88 @@
+"""The checked load that runs beside a drill."""
+
+import csv
+import json
+import subprocess
+import time
+from collections.abc import Iterator
+from contextlib import contextmanager
+
+from cluster import Cluster
+from harness import LAUNCHER, REPOSITORY_ROOT, Json, wait_until
+
+WARM_UP_SECONDS = 10
+LOAD_FIGURES = (
+    "decision_count", "not_fresh_count", "not_fresh_late_count", "context_age_p999_ms", "ack_p999_ms",
+    "longest_ack_gap_ms", "acknowledged_event_count", "refused_write_count", "violation_count", "replay_multiple",
+    "backfill_events_per_second", "generator_lateness_max_ms", "not_fresh_by_second",
+)
+
+
+class Load:
+    """`freshpipe bench` with a workload and its checker, beside the drill."""
+
+    def __init__(self, cluster: Cluster, duration_seconds: int, options: tuple[object, ...], workload: str) -> None:
+        self.drill = cluster.drill
+        self.output_file = self.drill.directory / "bench.log"
+        self.timeline_file = self.drill.directory / "timeline.csv"
+        self.phase_starts: dict[str, float] = {}
+        self.start = 0.0
+        command = [
+            LAUNCHER, "bench", "--workload", REPOSITORY_ROOT / "bench/workloads" / workload, "--json",
+            "--url", cluster.get_url(1), "--history-events", self.drill.history_event_count,
+            "--warm-up", f"{WARM_UP_SECONDS}s", "--duration", f"{duration_seconds}s",
+            "--timeline", self.timeline_file, *options]
+        with self.output_file.open("w") as output:
+            self.process = subprocess.Popen(list(map(str, command)), stdout=output, stderr=output)
+
+    def wait_for_warm_up(self) -> None:
+        wait_until(
+            lambda: "of warm-up" in self.output_file.read_text() or self.process.poll() is not None,
+            "the history to load", 3600)
+        if self.process.poll() is not None:
+            raise RuntimeError(f"the load exited early: {self.output_file.read_text()}")
+        time.sleep(WARM_UP_SECONDS + 0.5)
+        self.start = time.monotonic()
+
+    def begin_phase(self, name: str) -> None:
+        """Attributes the timeline from now on to the named phase."""
+        self.phase_starts[name] = time.monotonic() - self.start
+        print(f"[{time.strftime('%T')}, {self.phase_starts[name]:.1f} s] {name}", flush=True)
+
+    def collect_result(self, must_be_running: bool = True) -> Json:
+        """Waits for the read-back, records the figures, and checks that no promise was broken."""
+        self.drill.check_condition(not must_be_running or self.process.poll() is None, "the load outlasts the faults")
+        self.process.wait()
+        lines = [line for line in self.output_file.read_text().splitlines() if line.startswith("{")]
+        if not lines:
+            raise RuntimeError(f"the load printed no result: {self.output_file.read_text()[-2000:]}")
+        result = dict(json.loads(lines[-1]))
+        self.drill.record_figure("load", {name: result[name] for name in LOAD_FIGURES if name in result})
+        self.drill.check_condition(result["violation_count"] == 0, "the checker finds no violation")
+        self.record_phases()
+        return result
+
+    def record_phases(self) -> None:
+        with self.timeline_file.open() as file:
+            rows = [{name: float(value or 0) for name, value in row.items()} for row in csv.DictReader(file)]
+        ends = [*list(self.phase_starts.values())[1:], float("inf")]
+        for (name, start), end in zip(self.phase_starts.items(), ends):
+            # The two clocks agree to about 0.2 s, so each phase starts that much earlier.
+            phase_rows = [row for row in rows if start <= row["time_s"] + 0.2 < end]
+            self.drill.record_figure(f"phase {name}", {
+                "seconds": len(phase_rows) / 10,
+                "not_fresh_count": int(sum(row["not_fresh_count"] for row in phase_rows)),
+                "ack_max_ms": max((row["ack_max_ms"] for row in phase_rows), default=None),
+            })
+
+
+@contextmanager
+def run_load(cluster: Cluster, duration_seconds: int, *options: object, workload: str = "kestrel.yaml") -> Iterator[Load]:
+    """Starts the load with options of `bench`, and yields after its warm-up."""
+    load = Load(cluster, duration_seconds, options, workload)
+    try:
+        load.wait_for_warm_up()
+        yield load
+    finally:
+        load.process.kill()
+        load.process.wait()
