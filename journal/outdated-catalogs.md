@@ -44,8 +44,19 @@ report their stored version too, which costs one more acknowledgment for each ve
 it was rejected: with full disks, no `drop` could free space.
 
 Released clients do not say that they dropped a property, and cannot encode again. But they refresh first. So an isolated
-node now refuses the refresh, and a node without a metadata leader answers 200 ms late, after any that has one. Such a
-client can still lose a field if it reaches only nodes that are cut off together.
+node now refuses the refresh, and a node without a metadata leader answers 200 ms late, after any that has one. That left
+nodes that are cut off together.
+
+| option | assessment |
+| --- | --- |
+| Check every write of a released client at the leader | It cannot tell a dropped property from an absent one, so it would reject valid events for 5 s after each `apply`. |
+| Refuse every refresh without a metadata leader | Writes with an unknown property would stop with the metadata group. |
+| **Answer only after a watermark proof of any local partition** | Chosen. That majority includes a node with every successful `apply`. A client that can write at all reaches a leader, which has such a proof. |
+
+## Promotion to a newer field
+
+A field records the cluster time of the `apply` that added it. Treating any other field as suspect needs no time, but would demand
+`--force` for each new `where`, and for ever.
 
 ## Results
 

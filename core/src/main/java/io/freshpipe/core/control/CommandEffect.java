@@ -46,10 +46,11 @@ record CommandEffect(
     this(result, catalog, nodes, 0);
   }
 
-  static CommandEffect evaluateCommand(AdminCommand command, ClusterMetadata metadata) {
+  static CommandEffect evaluateCommand(
+      AdminCommand command, ClusterMetadata metadata, long timeMillis) {
     return switch (command) {
-      case Apply apply -> applyPipeline(apply, metadata.catalog());
-      case ViewCommand viewCommand -> changeView(viewCommand, metadata.catalog());
+      case Apply apply -> applyPipeline(apply, metadata.catalog(), timeMillis);
+      case ViewCommand viewCommand -> changeView(viewCommand, metadata.catalog(), timeMillis);
       case DropView drop -> dropView(drop.view(), metadata.catalog());
       case DropStream drop -> dropStream(drop.stream(), metadata.catalog());
       case AdminCommand.FinalizeUpgrade _ -> FeatureLevels.raiseLevel(metadata);
@@ -76,12 +77,14 @@ record CommandEffect(
     return catalog.withViews(views);
   }
 
-  private static CommandEffect applyPipeline(Apply apply, Catalog catalog) {
+  private static CommandEffect applyPipeline(Apply apply, Catalog catalog, long timeMillis) {
     ApplyResult applied;
     try {
       applied =
           PipelineCompiler.apply(
-              catalog, apply.yaml(), new ApplyOptions(apply.maxRate(), apply.rebuild()));
+              catalog,
+              apply.yaml(),
+              new ApplyOptions(apply.maxRate(), apply.rebuild(), timeMillis));
     } catch (PipelineException e) {
       return changeNothing(Status.BAD_REQUEST, String.valueOf(e.getMessage()));
     }
@@ -103,7 +106,7 @@ record CommandEffect(
         List.of());
   }
 
-  private static CommandEffect changeView(ViewCommand command, Catalog catalog) {
+  private static CommandEffect changeView(ViewCommand command, Catalog catalog, long timeMillis) {
     String subject = "view " + command.view() + " version " + command.version();
     ViewEntry view =
         command.version() == Catalog.ACTIVE_VERSION
@@ -124,17 +127,18 @@ record CommandEffect(
           changeCatalog(
               subject + " is replaying", changeViewState(catalog, view, ViewState.REPLAYING, null));
       case Cancel _ -> changeCatalog(subject + " is cancelled", removeView(catalog, view));
-      case Promote promote -> promoteView(subject, view, promote.force(), catalog);
+      case Promote promote -> promoteView(subject, view, promote.force(), catalog, timeMillis);
       case Drop _ -> changeCatalog(subject + " is dropped", removeView(catalog, view));
     };
   }
 
   private static CommandEffect promoteView(
-      String subject, ViewEntry view, boolean isForced, Catalog catalog) {
+      String subject, ViewEntry view, boolean isForced, Catalog catalog, long timeMillis) {
     ViewEntry active = catalog.findView(view.definition().name(), Catalog.ACTIVE_VERSION);
     if (!isForced && active != null && active.state() == ViewState.READY) {
       List<String> changes =
-          PromotionCheck.findBreakingChanges(active.definition(), view.definition(), catalog);
+          PromotionCheck.findBreakingChanges(
+              active.definition(), view.definition(), catalog, timeMillis);
       if (!changes.isEmpty()) {
         return changeNothing(
             Status.CONFLICT,

@@ -72,8 +72,11 @@ final class CommandQueue {
     commands.values().removeIf(command -> finishCommand(command, metadata, nowNanos));
   }
 
-  /** Returns the delta of the oldest command that is not committed, or null if none is ready. */
-  @Nullable MetadataDelta createDelta(ClusterMetadata metadata, long nowNanos) {
+  /**
+   * Returns the delta of the oldest command that is not committed, or null if none is ready. A
+   * {@code timeMillis} of 0 is unknown.
+   */
+  @Nullable MetadataDelta createDelta(ClusterMetadata metadata, long timeMillis, long nowNanos) {
     for (PendingCommand command : commands.values()) {
       long commandId = command.request.requestId();
       if (metadata.findOutcome(commandId) != null) {
@@ -81,7 +84,7 @@ final class CommandQueue {
       }
       String lag = findPromotionLag(command.request.command(), metadata.catalog());
       if (lag == null) {
-        CommandEffect effect = evaluateCommand(command, metadata);
+        CommandEffect effect = evaluateCommand(command, metadata, timeMillis);
         return effect == null ? null : effect.toDelta(commandId, metadata.version() + 1);
       }
       if (nowNanos - command.receivedNanos > CATCH_UP_TIMEOUT_NANOS) {
@@ -183,20 +186,20 @@ final class CommandQueue {
 
   /** Evaluates a command. SQL is parsed off the event loop; null means "not yet". */
   private @Nullable CommandEffect evaluateCommand(
-      PendingCommand pending, ClusterMetadata metadata) {
+      PendingCommand pending, ClusterMetadata metadata, long timeMillis) {
     AdminCommand command = pending.request.command();
     if (!(command instanceof AdminCommand.Apply || command instanceof AdminCommand.Promote)) {
-      return CommandEffect.evaluateCommand(command, metadata);
+      return CommandEffect.evaluateCommand(command, metadata, timeMillis);
     }
     if (metadata.catalog().equals(pending.compiledCatalog)) {
       return pending.compiledEffect;
     }
-    if (!isCompiling) {
+    if (!isCompiling && timeMillis != 0) {
       isCompiling = true;
       executor.<CommandEffect>submitTask(
           WorkClass.RECOVERY,
           ClusterMetadata.METADATA_GROUP,
-          () -> CommandEffect.evaluateCommand(command, metadata),
+          () -> CommandEffect.evaluateCommand(command, metadata, timeMillis),
           effect -> {
             isCompiling = false;
             pending.compiledCatalog = metadata.catalog();

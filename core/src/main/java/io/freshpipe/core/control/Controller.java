@@ -170,7 +170,7 @@ final class Controller {
             new MetadataDelta(metadata.version() + 1, List.of(), Map.of(), catalog, Map.of(), null);
       }
     }
-    return delta == null ? commands.createDelta(metadata, nowNanos) : delta;
+    return delta == null ? commands.createDelta(metadata, timeMillis, nowNanos) : delta;
   }
 
   /** Asks the nodes that have not answered the current round for a report. */

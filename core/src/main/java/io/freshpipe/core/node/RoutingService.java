@@ -14,37 +14,38 @@ import org.jspecify.annotations.Nullable;
 /**
  * Answers requests for the routing table. A client takes the first answer that it gets, and then
  * drops properties and rejects names that the catalog lacks. So a node answers at once only if it
- * is in contact with a metadata leader, late if it only has peers, and not at all if it is
- * isolated. A client's first table is an exception, so that stale reads remain possible. See
- * journal/outdated-catalogs.md.
+ * is in contact with a metadata leader. Otherwise it answers late, and only after a round trip with
+ * a majority of one of its partitions: an {@code apply} succeeds only once every such majority has
+ * a node with the new catalog. A client's first table is an exception, so that stale reads remain
+ * possible. See journal/outdated-catalogs.md.
  */
 final class RoutingService {
   /** A client asks another node every 50 ms. */
   private static final long UNCONFIRMED_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
+  private static final long PROOF_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
   private static final int MAX_DELAYED_COUNT = 4096;
 
   private final NodeContext context;
   private final ControlPlane control;
+  private final ReplicaSet replicaSet;
   private final Queue<DelayedRequest> delayedRequests = new ArrayDeque<>();
 
-  private record DelayedRequest(GetRouting request, Consumer<Response> reply, long deadlineNanos) {}
+  private record DelayedRequest(GetRouting request, Consumer<Response> reply, long arrivalNanos) {}
 
   RoutingService(NodeContext context, ControlPlane control, ReplicaSet replicaSet) {
-    this(context, control);
-  }
-
-  RoutingService(NodeContext context, ControlPlane control) {
+    this.replicaSet = replicaSet;
     this.context = context;
     this.control = control;
   }
 
   void onRequest(GetRouting request, Consumer<Response> reply) {
-    if (isFirstTable(request) || isConfirmed() || isIsolated()) {
-      reply.accept(createResponse(request));
+    if (isFirstTable(request) || holdsLease()) {
+      reply.accept(createResponse(request, getLeaseStartNanos()));
+    } else if (isIsolated()) {
+      reply.accept(createRefusal(request, "reaches no peer, so its metadata may be outdated"));
     } else if (delayedRequests.size() < MAX_DELAYED_COUNT) {
-      delayedRequests.add(
-          new DelayedRequest(request, reply, context.getNowNanos() + UNCONFIRMED_DELAY_NANOS));
+      delayedRequests.add(new DelayedRequest(request, reply, context.getNowNanos()));
     } else {
       reply.accept(
           context.createFailure(
@@ -55,19 +56,38 @@ final class RoutingService {
   }
 
   void onTick(long nowNanos) {
-    while (!delayedRequests.isEmpty()
-        && (isConfirmed() || nowNanos >= delayedRequests.element().deadlineNanos())) {
-      DelayedRequest delayed = delayedRequests.remove();
-      delayed.reply().accept(createResponse(delayed.request()));
+    while (!delayedRequests.isEmpty()) {
+      Response response = findResponse(delayedRequests.element(), nowNanos);
+      if (response == null) {
+        return;
+      }
+      delayedRequests.remove().reply().accept(response);
     }
   }
 
-  private Response createResponse(GetRouting request) {
+  /** Returns null if the request must wait longer. Heartbeats renew the proofs meanwhile. */
+  private @Nullable Response findResponse(DelayedRequest delayed, long nowNanos) {
+    long waitedNanos = nowNanos - delayed.arrivalNanos();
+    if (holdsLease()
+        || (waitedNanos >= UNCONFIRMED_DELAY_NANOS && hasProofAfter(delayed.arrivalNanos()))) {
+      return createResponse(
+          delayed.request(), Math.min(delayed.arrivalNanos(), getLeaseStartNanos()));
+    }
+    return waitedNanos < PROOF_TIMEOUT_NANOS
+        ? null
+        : createRefusal(
+            delayed.request(),
+            "reaches no majority of any partition, so its metadata may be outdated");
+  }
+
+  /** Refuses the request if a frame since {@code sinceNanos} has named newer metadata. */
+  private Response createResponse(GetRouting request, long sinceNanos) {
     ClusterMetadata metadata = context.getMetadata();
-    String problem = findProblem(request);
-    if (metadata == null || problem != null) {
-      return context.createFailure(
-          request, ErrorCode.UNAVAILABLE, "node " + context.getNodeId() + " " + problem);
+    if (metadata == null || !context.getClusterClock().isTrusted()) {
+      return createRefusal(request, "has not yet heard from the cluster");
+    }
+    if (context.hasNewerMetadataSince(sinceNanos)) {
+      return createRefusal(request, "is fetching newer metadata");
     }
     return new Response.Routing(
         request.requestId(),
@@ -76,16 +96,20 @@ final class RoutingService {
         isConfirmed());
   }
 
-  private @Nullable String findProblem(GetRouting request) {
-    if (context.getMetadata() == null || !context.getClusterClock().isTrusted()) {
-      return "has not yet heard from the cluster";
-    }
-    if (context.hasNewerMetadataSince(getLeaseStartNanos())) {
-      return "is fetching newer metadata";
-    }
-    return isIsolated() && !isFirstTable(request)
-        ? "reaches no peer, so its metadata may be outdated"
-        : null;
+  private Response createRefusal(GetRouting request, String problem) {
+    return context.createFailure(
+        request, ErrorCode.UNAVAILABLE, "node " + context.getNodeId() + " " + problem);
+  }
+
+  /** A leader's heartbeat can wait out a pause in a socket buffer, but a proof cannot. */
+  private boolean holdsLease() {
+    return isConfirmed()
+        && (replicaSet.getReplicas().isEmpty() || hasProofAfter(getLeaseStartNanos()));
+  }
+
+  private boolean hasProofAfter(long sinceNanos) {
+    return replicaSet.getReplicas().stream()
+        .anyMatch(replica -> replica.getGroup().getProofNanos() > sinceNanos);
   }
 
   private boolean isConfirmed() {

@@ -58,7 +58,7 @@ public final class PipelineCompiler {
 
   /** Applies a file, and reuses stored features. */
   public static ApplyResult apply(Catalog current, String yaml, long maxReplayRate) {
-    return apply(current, yaml, new ApplyOptions(maxReplayRate, false));
+    return apply(current, yaml, new ApplyOptions(maxReplayRate, false, 0));
   }
 
   private ApplyResult applyFile(String yaml) {
@@ -107,7 +107,8 @@ public final class PipelineCompiler {
 
   private void applyStream(YamlValue value) {
     Catalog catalog = buildCatalog();
-    StreamSchema stream = new StreamCompiler(catalog, value, diagnostics).compile();
+    StreamSchema stream =
+        new StreamCompiler(catalog, value, options.timeMillis(), diagnostics).compile();
     StreamSchema previous = catalog.findStream(stream.id());
     if (previous == null) {
       streams.add(stream);

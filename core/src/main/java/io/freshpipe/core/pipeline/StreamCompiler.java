@@ -29,6 +29,7 @@ final class StreamCompiler {
   private final String name;
   private final YamlValue.Section section;
   private final @Nullable StreamSchema existing;
+  private final long fieldAddedTime;
   private final List<Field> fields = new ArrayList<>();
   private final List<KeyBinding> keys = new ArrayList<>();
   private final Set<String> sources = new LinkedHashSet<>();
@@ -38,7 +39,7 @@ final class StreamCompiler {
     REJECT_BATCH
   }
 
-  StreamCompiler(Catalog catalog, YamlValue stream, Diagnostics diagnostics) {
+  StreamCompiler(Catalog catalog, YamlValue stream, long timeMillis, Diagnostics diagnostics) {
     this.catalog = catalog;
     this.diagnostics = diagnostics;
     name = stream.getName();
@@ -53,6 +54,7 @@ final class StreamCompiler {
             "retired_sources",
             "on_invalid");
     existing = catalog.findStream(name);
+    fieldAddedTime = existing == null ? 0 : timeMillis;
     if (existing != null) {
       fields.addAll(existing.fields());
       keys.addAll(existing.keys());
@@ -134,12 +136,13 @@ final class StreamCompiler {
   }
 
   private void addField(YamlValue value) {
-    Field field = new Field(value.getFieldName(), value.readEnum("type", FieldType.values()));
+    Field field =
+        new Field(value.getFieldName(), value.readEnum("type", FieldType.values()), fieldAddedTime);
     if (field.name().equalsIgnoreCase(ViewScopes.EVENT_TIME)) {
       throw value.createError("event_time is predefined; remove it from 'fields'");
     }
     for (Field other : fields) {
-      if (other.equals(field)) {
+      if (other.name().equals(field.name()) && other.type() == field.type()) {
         return;
       } else if (other.name().equals(field.name())) {
         throw value.createError(

@@ -17,7 +17,8 @@ import org.junit.jupiter.params.provider.MethodSource;
 class ControlMessageCodecTest {
   static Stream<ControlMessage> createMessages() {
     ClusterMetadata initial = TestNodes.createMetadata(4, 3, 2, 2);
-    CommandEffect effect = CommandEffect.evaluateCommand(AdminCommandTest.createApply(1), initial);
+    CommandEffect effect =
+        CommandEffect.evaluateCommand(AdminCommandTest.createApply(1), initial, 1);
     Placement moving = new Placement(List.of(4, 2, 3), List.of(4, 2, 3, 1), 2);
     MetadataDelta delta =
         new MetadataDelta(

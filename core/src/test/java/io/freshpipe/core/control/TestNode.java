@@ -202,6 +202,12 @@ final class TestNode implements ControlHost, RaftHost, NodeClock, PeerTransport,
     return group;
   }
 
+  /** The time is known, and too early for any retention horizon. */
+  @Override
+  public long getTrustedTimeMillis() {
+    return 1;
+  }
+
   @Override
   public long computeStateHash() {
     return collectReport().hashCode();

@@ -29,6 +29,8 @@ final class VersionRulesTest {
 
   private ClusterMetadata metadata = TestNodes.createMetadata(4, 3, 2, 2);
 
+  private long timeMillis = Duration.ofDays(40).toMillis();
+
   @BeforeEach
   void applyFirstVersion() {
     runCommand(
@@ -71,6 +73,52 @@ final class VersionRulesTest {
 
     runCommand(new AdminCommand.Promote("cards", 2, true));
     assertThat(findVersion(Catalog.ACTIVE_VERSION).version()).isEqualTo(2);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+      value: amount, | value: fee,                    | 59    | total
+      value: amount, | value: amount + fee,           | 59    | total
+      value: amount, | value: amount, where: fee > 0, | 59    | total
+      value: amount} | value: fee}                    | 99999 | amount
+      value: amount, | value: fee,                    | 70    |
+      """)
+  void moveToANewerFieldRequiresForceUntilItFillsTheWindow(
+      String original, String replacement, int elapsedMinutes, String expectedFeature) {
+    addFeeField();
+    applyVersion(2, (TOTAL + ", " + LAST_AMOUNT).replace(original, replacement));
+    timeMillis += Duration.ofMinutes(elapsedMinutes).toMillis();
+
+    AdminResult result = runCommand(new AdminCommand.Promote("cards", 2));
+
+    assertThat(result.message())
+        .contains(
+            expectedFeature == null
+                ? "is active"
+                : "its %s reads field fee, which events from before 1970-02-10T00:00:00Z lack"
+                    .formatted(expectedFeature));
+  }
+
+  @Test
+  void moveToAnOlderFieldRequiresNoForce() {
+    addFeeField();
+    applyVersion(2, (TOTAL + ", " + LAST_AMOUNT).replace("value: amount", "value: fee"));
+    runCommand(new AdminCommand.Promote("cards", 2, true));
+
+    assertThat(runCommand(new AdminCommand.Promote("cards", 1)).status()).isEqualTo(Status.OK);
+  }
+
+  @Test
+  void derivedFeatureThatMovesToANewerFieldRequiresForce() {
+    addFeeField();
+    String fees = "fees: {stream: payments, function: sum, value: fee, window: 1h}";
+    applyVersion(2, fees + ", " + LAST_AMOUNT + "}, derived: {cents: fees * 100, total: cents + 1");
+
+    assertThat(runCommand(new AdminCommand.Promote("cards", 2)).message())
+        .contains("its total reads field fee");
   }
 
   @Test
@@ -144,6 +192,11 @@ final class VersionRulesTest {
     assertThat(metadata.catalog().findStream("fees")).isNull();
   }
 
+  private void addFeeField() {
+    runCommand(
+        new AdminCommand.Apply("streams: {payments: {fields: {amount: long, fee: long}}}", 0));
+  }
+
   private ViewDefinition findVersion(int version) {
     return metadata.catalog().findView("cards", version).definition();
   }
@@ -170,7 +223,7 @@ final class VersionRulesTest {
   }
 
   private AdminResult runCommand(AdminCommand command) {
-    CommandEffect effect = CommandEffect.evaluateCommand(command, metadata);
+    CommandEffect effect = CommandEffect.evaluateCommand(command, metadata, timeMillis);
     setCatalog(effect.catalog());
     return effect.result();
   }

@@ -207,6 +207,34 @@ class OutdatedCatalogTest {
         .isInstanceOf(Response.Routing.class);
   }
 
+  /** A client of 0.1.0 drops an unknown property after any answer to its refresh. */
+  @Test
+  void nodesThatAreCutOffTogetherServeNoOutdatedTable() {
+    ClusterMetadata metadata = test.cluster.getNewestMetadata();
+    int nodeId = replicaIds.getFirst();
+    int peerId =
+        metadataIds.stream()
+            .filter(
+                id ->
+                    IntStream.range(0, PARTITION_COUNT)
+                        .mapToObj(each -> metadata.getPlacement(each).hosts())
+                        .noneMatch(hosts -> hosts.containsAll(List.of(nodeId, id))))
+            .findFirst()
+            .orElseThrow();
+    List<Integer> isolatedIds = List.of(nodeId, peerId);
+    test.cutLinks(isolatedIds, test.listNodesExcept(isolatedIds));
+    test.applyPipeline(replicaIds.getLast(), NEW_FIELD);
+
+    List<Response> responses = new ArrayList<>();
+    for (int i = 0; i < 20; i++) {
+      responses.add(test.sendRequest(nodeId, new Request.GetRouting(1, getVersion(nodeId))));
+      test.timeline.runFor(200 * MILLISECOND);
+    }
+    assertThat(responses)
+        .allSatisfy(response -> assertFailure(response, ErrorCode.UNAVAILABLE))
+        .anyMatch(response -> response.toString().contains("reaches no majority"));
+  }
+
   @Test
   void nodesWithoutAMetadataLeaderDoNotDenyANewView() {
     test.cutLinks(replicaIds, test.listNodesExcept(replicaIds));

@@ -80,8 +80,17 @@ public record StreamSchema(
         + "; add it to 'sources' in the pipeline file";
   }
 
-  /** A named, nullable column. */
-  public record Field(String name, FieldType type) {}
+  /**
+   * A named, nullable column.
+   *
+   * @param addedTime the cluster time at which an existing stream gained the field. It is 0 for the
+   *     stream's first fields, for those that release 0.1.0 added, and in a client's catalog.
+   */
+  public record Field(String name, FieldType type, long addedTime) {
+    public Field(String name, FieldType type) {
+      this(name, type, 0);
+    }
+  }
 
   /** Names the field that holds an entity's key. Entity ids are cluster-wide and start at 1. */
   public record KeyBinding(int entityId, String entity, int fieldIndex) {}

@@ -1,0 +1,140 @@
+package io.freshpipe.core.pipeline;
+
+import io.freshpipe.core.expression.CompiledExpression;
+import io.freshpipe.core.expression.ExpressionCompiler;
+import io.freshpipe.core.expression.Scope;
+import io.freshpipe.core.expression.ViewScopes;
+import io.freshpipe.protocol.catalog.Catalog;
+import io.freshpipe.protocol.catalog.StreamSchema;
+import io.freshpipe.protocol.catalog.StreamSchema.Field;
+import io.freshpipe.protocol.catalog.ViewDefinition;
+import io.freshpipe.protocol.catalog.ViewDefinition.Feature;
+import java.time.Instant;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Stream;
+
+/** Finds the features that would be computed from less history after a promotion. */
+final class HistoryCheck {
+  private final Catalog catalog;
+  private final long timeMillis;
+  private final Set<String> changes = new LinkedHashSet<>();
+
+  HistoryCheck(Catalog catalog, long timeMillis) {
+    this.catalog = catalog;
+    this.timeMillis = timeMillis;
+  }
+
+  Collection<String> findLostHistory(ViewDefinition active, ViewDefinition promoted) {
+    Map<String, List<Feature>> promotedInputs = collectInputs(promoted);
+    collectInputs(active)
+        .forEach(
+            (name, previous) -> {
+              List<Feature> current = promotedInputs.get(name);
+              if (current != null && !previous.isEmpty()) {
+                compareStreams(name, previous, current);
+                current.forEach(feature -> compareStartTimes(name, previous, feature));
+              }
+            });
+    return changes;
+  }
+
+  private void compareStreams(String name, List<Feature> previous, List<Feature> current) {
+    List<String> addedNames = subtractStreams(current, previous);
+    List<String> removedNames = subtractStreams(previous, current);
+    if (!addedNames.isEmpty() && !removedNames.isEmpty()) {
+      changes.add(
+          "it reads %s from stream %s, which may lack the history of stream %s"
+              .formatted(name, addedNames.getFirst(), removedNames.getFirst()));
+    }
+  }
+
+  private void compareStartTimes(String name, List<Feature> previousInputs, Feature feature) {
+    List<Feature> previous =
+        previousInputs.stream().filter(other -> other.streamId() == feature.streamId()).toList();
+    if (previous.isEmpty()) {
+      return;
+    }
+    List<Feature> unbounded = previous.stream().filter(HistoryCheck::isUnbounded).toList();
+    boolean replacesUnbounded =
+        isUnbounded(feature) ? !unbounded.isEmpty() : unbounded.equals(previous);
+    if (replacesUnbounded
+        && unbounded.stream().allMatch(other -> feature.minEventTime() > other.minEventTime())
+        && canExcludeEvents(feature)) {
+      changes.add(
+          "its %s lacks the values from before %s"
+              .formatted(name, Instant.ofEpochMilli(feature.minEventTime())));
+    }
+    long windowStartTime =
+        isUnbounded(feature) ? 0 : timeMillis - feature.windowMillis() - feature.resolutionMillis();
+    long requiredTime =
+        previous.stream()
+            .flatMap(this::streamFields)
+            .mapToLong(Field::addedTime)
+            .reduce(Math.max(0, windowStartTime), Math::max);
+    streamFields(feature)
+        .filter(field -> field.addedTime() > requiredTime)
+        .forEach(
+            field ->
+                changes.add(
+                    "its %s reads field %s, which events from before %s lack"
+                        .formatted(name, field.name(), Instant.ofEpochMilli(field.addedTime()))));
+  }
+
+  /** Returns, for each name in an answer, the stored features that its value depends on. */
+  private Map<String, List<Feature>> collectInputs(ViewDefinition view) {
+    Map<String, List<Feature>> inputsByName = new LinkedHashMap<>();
+    view.features().forEach(feature -> inputsByName.put(feature.name(), List.of(feature)));
+    List<CompiledExpression> expressions =
+        ViewScopes.compileDerived(view, ViewScopes.analyzeResultTypes(view, catalog));
+    for (int i = 0; i < expressions.size(); i++) {
+      List<List<Feature>> inputsByIndex = List.copyOf(inputsByName.values());
+      inputsByName.put(
+          view.derived().get(i).name(),
+          Arrays.stream(expressions.get(i).getInputIndexes())
+              .mapToObj(inputsByIndex::get)
+              .flatMap(List::stream)
+              .distinct()
+              .toList());
+    }
+    return inputsByName;
+  }
+
+  private Stream<Field> streamFields(Feature feature) {
+    StreamSchema stream = getStream(feature);
+    Scope scope = ViewScopes.createStreamScope(stream);
+    return Stream.of(feature.value(), feature.where())
+        .filter(Objects::nonNull)
+        .flatMapToInt(
+            sql -> Arrays.stream(ExpressionCompiler.compile(sql, scope).getInputIndexes()))
+        .mapToObj(stream.fields()::get);
+  }
+
+  private List<String> subtractStreams(List<Feature> features, List<Feature> others) {
+    return features.stream()
+        .filter(
+            feature -> others.stream().noneMatch(other -> other.streamId() == feature.streamId()))
+        .map(feature -> getStream(feature).name())
+        .toList();
+  }
+
+  /** A young stream has accepted no event as old as its horizon. */
+  private boolean canExcludeEvents(Feature feature) {
+    StreamSchema stream = getStream(feature);
+    return feature.minEventTime() > stream.firstHorizon() + stream.computeHorizonMarginMillis();
+  }
+
+  private StreamSchema getStream(Feature feature) {
+    return Objects.requireNonNull(catalog.findStream(feature.streamId()));
+  }
+
+  private static boolean isUnbounded(Feature feature) {
+    return feature.windowMillis() == ViewDefinition.UNBOUNDED_WINDOW;
+  }
+}
