@@ -31,6 +31,7 @@ final class ViewReplica implements LiveRows.Owner {
   private static final Logger LOGGER = LoggerFactory.getLogger(ViewReplica.class);
   private static final long MAX_JOIN_RECORDS = 512;
   private static final long RETRY_NANOS = TimeUnit.SECONDS.toNanos(1);
+  private static final long PEER_QUERY_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(10);
 
   /** Records that a peer has folded count this much as progress, until they are copied here. */
   private static final double SUPPLIED_PROGRESS_SHARE = 0.98;
@@ -45,6 +46,7 @@ final class ViewReplica implements LiveRows.Owner {
   private final BaseCleaner cleaner;
   private State state = new Unlocated();
   private long retryNanos;
+  private long nextPeerQueryNanos;
 
   private sealed interface State {}
 
@@ -266,9 +268,8 @@ final class ViewReplica implements LiveRows.Owner {
 
   private @Nullable BuildPriority planFirstPass(Waiting waiting) {
     long offset = waiting.base().getOffset();
-    if (!waiting.hasAskedPeers()
-        && !job.isShared()
-        && (!input.isCompleteAfter(offset) || input.shouldQueryPeers(offset))) {
+    if (!job.isShared() && isPeerQueryDue(waiting)) {
+      nextPeerQueryNanos = host.getNowNanos() + PEER_QUERY_INTERVAL_NANOS;
       resetState();
       locateBase(input.createPeerSearch(offset), /* asksPeers= */ true);
       return null;
@@ -287,6 +288,14 @@ final class ViewReplica implements LiveRows.Owner {
                 input.estimateCountAfter(offset), 0, input.getMinCopiedRecords())
         ? sharing.selectPriority(offset)
         : BuildPriority.LOCAL;
+  }
+
+  /** While history is missing, a peer's base may replace it at any time. */
+  private boolean isPeerQueryDue(Waiting waiting) {
+    long offset = waiting.base().getOffset();
+    return input.isCompleteAfter(offset)
+        ? !waiting.hasAskedPeers() && input.shouldQueryPeers(offset)
+        : !waiting.hasAskedPeers() || host.getNowNanos() >= nextPeerQueryNanos;
   }
 
   /** The index may have yet to reach a base, or to leave entries that are compacted. */
