@@ -18,7 +18,7 @@ public final class StageGate<T> {
   }
 
   /** Returns what the stage may publish now, given that it has {@code latest}; or null. */
-  public @Nullable T pass(T latest, long nowNanos) {
+  public @Nullable T delayCommit(T latest, long nowNanos) {
     if (delayNanos == 0 || nowNanos >= expiryNanos) {
       pendingCommit = null;
       return latest;

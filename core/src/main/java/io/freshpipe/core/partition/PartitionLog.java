@@ -231,7 +231,7 @@ public final class PartitionLog implements RaftListener {
     writes.checkCatalogs();
     long nowNanos = host.getNowNanos();
     Commit commit =
-        gate.pass(
+        gate.delayCommit(
             new Commit(
                 group.getCommitIndex(), group.getReadableIndex(), group.getProofNanos(), nowNanos),
             nowNanos);

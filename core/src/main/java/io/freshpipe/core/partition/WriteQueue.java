@@ -48,8 +48,8 @@ final class WriteQueue {
 
   private static final long SLOW_LOOKUP_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
-  /** Long enough that the leadership does not circle when every replica is slow. */
-  private static final long SLOW_LOOKUP_MEMORY_NANOS = TimeUnit.SECONDS.toNanos(5);
+  /** Prevents repeated leadership transfers when all replicas exceed {@link #SLOW_LOOKUP_NANOS}. */
+  private static final long SLOW_LOOKUP_COOLDOWN_NANOS = TimeUnit.SECONDS.toNanos(5);
 
   private final PartitionLog log;
   private final PartitionHost host;
@@ -151,8 +151,9 @@ final class WriteQueue {
     if (!checkWritable(write)) {
       return;
     }
-    if (isQueueFull(write)) {
-      refuseForLoad(write, "too many writes wait for a quorum");
+    String exceededLimit = findExceededQueueLimit(write);
+    if (exceededLimit != null) {
+      refuseForLoad(write, exceededLimit);
       return;
     }
     try {
@@ -324,7 +325,7 @@ final class WriteQueue {
     }
     long nowNanos = host.getNowNanos();
     if (hasLiveLookupOlderThan(SLOW_LOOKUP_NANOS)) {
-      slowLookupExpiryNanos = nowNanos + SLOW_LOOKUP_MEMORY_NANOS;
+      slowLookupExpiryNanos = nowNanos + SLOW_LOOKUP_COOLDOWN_NANOS;
     }
     return nowNanos < slowLookupExpiryNanos;
   }
@@ -375,7 +376,7 @@ final class WriteQueue {
    * A write within an equal share of the queue's bytes is limited only by the count, so large ones
    * cannot displace it.
    */
-  private boolean isQueueFull(PendingWrite write) {
+  private @Nullable String findExceededQueueLimit(PendingWrite write) {
     int writeCount =
         catalogQueue.size()
             + liveQueue.size()
@@ -383,9 +384,15 @@ final class WriteQueue {
             + stagedWrites.size()
             + lookups.size()
             + commitQueue.size();
-    return writeCount >= MAX_WAITING_WRITES
-        || (write.getByteCount() > MAX_UNCOMMITTED_BYTES / MAX_WAITING_WRITES
-            && getUncommittedBytes() + waitingBytes > MAX_UNCOMMITTED_BYTES);
+    if (writeCount >= MAX_WAITING_WRITES) {
+      return "the partition has reached its limit of " + MAX_WAITING_WRITES + " uncommitted writes";
+    }
+    long byteCount = getUncommittedBytes() + waitingBytes;
+    return write.getByteCount() > MAX_UNCOMMITTED_BYTES / MAX_WAITING_WRITES
+            && byteCount > MAX_UNCOMMITTED_BYTES
+        ? "the partition has %d uncommitted bytes, above its limit of %d"
+            .formatted(byteCount, MAX_UNCOMMITTED_BYTES)
+        : null;
   }
 
   private void refuseForLoad(PendingWrite write, String reason) {

@@ -86,7 +86,7 @@ public final class Processor {
   /** Returns the next batch for the index, or null if the processor has caught up. */
   public @Nullable IndexBatch processNextBatch(long nowNanos) {
     if (mark.equals(target)) {
-      target = Objects.requireNonNullElse(gate.pass(upstream.get(), nowNanos), target);
+      target = Objects.requireNonNullElse(gate.delayCommit(upstream.get(), nowNanos), target);
       if (mark.equals(target)) {
         return null;
       }

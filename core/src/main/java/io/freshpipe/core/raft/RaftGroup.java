@@ -200,7 +200,10 @@ public final class RaftGroup {
     return leadership != null && leadership.isQuorumUnderMemoryPressure();
   }
 
-  /** Returns whether this replica leads and all its responsive followers consent to backfill. */
+  /**
+   * Returns whether this replica leads and all its responsive followers report {@code
+   * acceptsBackfill}.
+   */
   public boolean doFollowersAcceptBackfill() {
     return leadership != null && leadership.doFollowersAcceptBackfill();
   }

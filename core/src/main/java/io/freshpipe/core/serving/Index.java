@@ -58,7 +58,7 @@ public final class Index {
     if (queue.isEmpty()) {
       return null;
     }
-    Long sequence = gate.pass(queue.getLast().sequence(), nowNanos);
+    Long sequence = gate.delayCommit(queue.getLast().sequence(), nowNanos);
     releasedSequence = sequence == null ? releasedSequence : sequence;
     if (queue.getFirst().sequence() > releasedSequence) {
       return null;

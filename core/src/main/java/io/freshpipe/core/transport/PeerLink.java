@@ -7,7 +7,7 @@ import io.freshpipe.protocol.MalformedDataException;
 import java.util.Arrays;
 
 /**
- * The exchange of frames with one peer, and the choice of which incarnation of it to believe.
+ * The exchange of frames with one peer, and the choice of its accepted incarnation.
  *
  * <pre>
  * byte    format version
