@@ -14,13 +14,15 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Copies and verifies one segment that fills the newest missing offsets that a peer has. It passes
- * over damaged files and unreachable peers, and fails if no peer has a usable file.
+ * over damaged files and unreachable peers, and fails if no peer has a usable file, or the file
+ * does not fit.
  */
 final class FetchTask implements SlicedTask<FetchTask.Result> {
   private final SegmentDirectory directory;
   private final RemoteFiles remoteFiles;
   private final List<OffsetRange> gaps;
   private final long sequence;
+  private final CopySpace.Limit spaceLimit;
   private final Deque<Integer> remainingPeerIds;
   private final Deque<SegmentName> candidates = new ArrayDeque<>();
   private @Nullable Listing knownListing;
@@ -47,7 +49,9 @@ final class FetchTask implements SlicedTask<FetchTask.Result> {
       List<OffsetRange> gaps,
       List<Integer> peerIds,
       Listing knownListing,
-      long sequence) {
+      long sequence,
+      CopySpace.Limit spaceLimit) {
+    this.spaceLimit = spaceLimit;
     this.directory = directory;
     this.remoteFiles = remoteFiles;
     this.gaps = gaps;
@@ -67,6 +71,8 @@ final class FetchTask implements SlicedTask<FetchTask.Result> {
     }
     try {
       return runStep();
+    } catch (CopySpace.InsufficientSpaceException e) {
+      throw e;
     } catch (MalformedDataException e) {
       abandonCopy(e);
     } catch (IOException e) {
@@ -140,6 +146,7 @@ final class FetchTask implements SlicedTask<FetchTask.Result> {
 
   private void startCopy(SegmentName name) throws IOException {
     source = new FileVerifier(remoteFiles.openFile(peerId, directory.getPath(name)), name);
+    spaceLimit.requireSpace(source.getSizeBytes(), directory.getFiles().getFreeBytes());
     localName = new SegmentName(name.firstOffset(), name.lastOffset(), sequence);
     destination = directory.createFile(localName);
   }

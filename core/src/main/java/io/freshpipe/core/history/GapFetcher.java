@@ -22,6 +22,7 @@ final class GapFetcher {
   private static final Logger LOGGER = LoggerFactory.getLogger(GapFetcher.class);
   private static final long MIN_BACKOFF_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
   private static final long MAX_BACKOFF_NANOS = TimeUnit.SECONDS.toNanos(3);
+  private static final long SPACE_RETRY_NANOS = TimeUnit.SECONDS.toNanos(10);
   private static final FetchTask.Listing NO_LISTING = new FetchTask.Listing(-1, List.of());
   private static final int FAILURES_PER_WARNING = 20;
   private static final int MAX_CONCURRENT_COPIES = 4;
@@ -38,7 +39,9 @@ final class GapFetcher {
   private int listedPeerId;
   // For each running task, the offsets that it may fetch.
   private final List<OffsetRange> claimedOffsets = new ArrayList<>();
+  private CopySpace.Limit spaceLimit = new CopySpace.Limit(0, 0);
   private int failureCount;
+  private int spaceFailureCount;
   private long backoffNanos = MIN_BACKOFF_NANOS;
   private long retryNanos;
 
@@ -55,7 +58,8 @@ final class GapFetcher {
     this.workClass = workClass;
   }
 
-  void requireOffsets(OffsetRange offsets, List<Integer> availablePeerIds) {
+  void requireOffsets(OffsetRange offsets, List<Integer> availablePeerIds, CopySpace.Limit limit) {
+    spaceLimit = limit;
     requiredOffsets = offsets;
     peerIds = availablePeerIds;
     startFetches();
@@ -130,14 +134,19 @@ final class GapFetcher {
             gaps,
             searchedPeerIds,
             listing,
-            segments.allocateSequence()),
+            segments.allocateSequence(),
+            spaceLimit),
         result -> {
           claimedOffsets.remove(claimed);
           onFetched(result);
         },
         cause -> {
           claimedOffsets.remove(claimed);
-          onFailure.accept(cause);
+          if (cause instanceof CopySpace.InsufficientSpaceException) {
+            waitForSpace(cause);
+          } else {
+            onFailure.accept(cause);
+          }
           startFetches();
         });
   }
@@ -148,14 +157,29 @@ final class GapFetcher {
     listedPeerId = result.remainingListing().peerId();
     listedNames.addAll(result.remainingListing().names());
     segments.addSegment(result.segment());
-    startFetches();
+    // An emptied replica requires all offsets until a file shows where the recent ones begin.
+    if (workClass != WorkClass.RECOVERY || requiredOffsets.afterOffset() > 0) {
+      startFetches();
+    }
+  }
+
+  private void waitForSpace(Exception cause) {
+    listedNames.clear();
+    retryNanos = runtime.clock().getMonotonicNanos() + SPACE_RETRY_NANOS;
+    if (spaceFailureCount++ % FAILURES_PER_WARNING == 0) {
+      logFailure(cause);
+    }
   }
 
   private void backOff(Exception cause) {
     retryNanos = runtime.clock().getMonotonicNanos() + backoffNanos;
     backoffNanos = Math.min(backoffNanos * 2, MAX_BACKOFF_NANOS);
     if (++failureCount % FAILURES_PER_WARNING == 0) {
-      LOGGER.warn("Cannot repair {}: {}", segments.getDirectory().getPath(), cause.getMessage());
+      logFailure(cause);
     }
+  }
+
+  private void logFailure(Exception cause) {
+    LOGGER.warn("Cannot repair {}: {}", segments.getDirectory().getPath(), cause.getMessage());
   }
 }

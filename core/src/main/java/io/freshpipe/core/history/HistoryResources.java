@@ -18,6 +18,7 @@ public final class HistoryResources {
   private final TaskExecutor scrubExecutor;
   private final LookupCache cache;
   private final long minFreeBytes;
+  private final CopySpace copySpace;
   private RetentionRules retentionRules = new RetentionRules(Catalog.EMPTY);
   private final Scrubber scrubber;
 
@@ -28,15 +29,16 @@ public final class HistoryResources {
   /**
    * Creates the resources of one node.
    *
-   * @param minFreeBytes with less free disk space, merging and non-urgent fetches stop, and
+   * @param minFreeBytes with less free disk space, merging and copies of old history stop, and
    *     snapshots no longer keep superseded files
    */
   public HistoryResources(TaskExecutor executor, long cacheBytes, long minFreeBytes) {
     this.executor = executor;
     this.minFreeBytes = minFreeBytes;
     rewriteExecutor = new LimitedExecutor(executor, 2);
-    urgentFetchExecutor = new LimitedExecutor(executor, 8);
-    backgroundFetchExecutor = new LimitedExecutor(executor, 8);
+    copySpace = new CopySpace(minFreeBytes);
+    urgentFetchExecutor = new LimitedExecutor(executor, CopySpace.MAX_COPY_COUNT);
+    backgroundFetchExecutor = new LimitedExecutor(executor, CopySpace.MAX_COPY_COUNT);
     scrubExecutor = new LimitedExecutor(executor, 1);
     scrubber = new Scrubber(scrubExecutor);
     cache = new LookupCache(cacheBytes);
@@ -80,6 +82,10 @@ public final class HistoryResources {
 
   long getMinFreeBytes() {
     return minFreeBytes;
+  }
+
+  CopySpace getCopySpace() {
+    return copySpace;
   }
 
   Scrubber getScrubber() {

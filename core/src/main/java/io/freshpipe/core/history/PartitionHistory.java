@@ -43,6 +43,7 @@ public final class PartitionHistory {
   private boolean loaded;
   private boolean closed;
   private long sealedOffset;
+  private long accountedDiskBytes;
 
   /** Creates a history that shares no resources with other partitions. */
   public PartitionHistory(int partition, NodeRuntime runtime, TaskExecutor executor) {
@@ -127,12 +128,17 @@ public final class PartitionHistory {
       }
       return;
     }
+    accountDiskBytes(segments.getDiskBytes());
+    CopySpace space = resources.getCopySpace();
     long urgentAfterOffset = Math.clamp(context.urgentAfterOffset(), 0, sealedOffset);
     urgentFetcher.requireOffsets(
-        new OffsetRange(urgentAfterOffset, sealedOffset), context.peerIds());
-    boolean defersBackground = resources.hasUrgentFetches() || maintenance.isDiskShort();
+        new OffsetRange(urgentAfterOffset, sealedOffset),
+        context.peerIds(),
+        space.getUrgentLimit());
     backgroundFetcher.requireOffsets(
-        new OffsetRange(0, defersBackground ? 0 : urgentAfterOffset), context.peerIds());
+        new OffsetRange(0, resources.hasUrgentFetches() ? 0 : urgentAfterOffset),
+        context.peerIds(),
+        space.getBackgroundLimit(!segments.getDamagedSegments().isEmpty()));
     maintenance.onTick(context);
   }
 
@@ -231,6 +237,7 @@ public final class PartitionHistory {
       actionsAfterLoad.clear();
       tasks.cancelAll();
       resources.getScrubber().removePartition(segments);
+      accountDiskBytes(0);
     }
   }
 
@@ -254,6 +261,11 @@ public final class PartitionHistory {
               LOGGER.warn("Cannot delete partition {}: {}", partition, cause.toString());
               onDeleted.run();
             });
+  }
+
+  private void accountDiskBytes(long diskBytes) {
+    resources.getCopySpace().addHistoryBytes(diskBytes - accountedDiskBytes);
+    accountedDiskBytes = diskBytes;
   }
 
   private void startLoad() {

@@ -67,7 +67,7 @@ final class SegmentMaintenance {
     }
   }
 
-  boolean isDiskShort() {
+  private boolean isDiskShort() {
     return runtime.files().getFreeBytes() < resources.getMinFreeBytes();
   }
 

@@ -20,6 +20,10 @@ import org.slf4j.LoggerFactory;
 /**
  * Opens a program's newest base in a partition, or the empty one. If peers are given and one has a
  * base more than {@code minPeerGain} offsets newer, that one is copied instead.
+ *
+ * <p>A {@code minPeerGain} of 0 means that history lacks records after the local base. Its result
+ * then decides how much history is copied before the replica serves, so the task fails if an I/O
+ * error has hidden all peers, or a newer base.
  */
 final class LocateBaseTask implements SlicedTask<RowBase> {
   private static final Logger LOGGER = LoggerFactory.getLogger(LocateBaseTask.class);
@@ -30,6 +34,9 @@ final class LocateBaseTask implements SlicedTask<RowBase> {
   private final int programId;
   private final long minPeerGain;
   private final ArrayDeque<Integer> unaskedPeerIds;
+  private boolean hasListing;
+  private boolean hasFailedCopy;
+  private @Nullable IOException peerFailure;
   private @Nullable CopyBaseTask copy;
   private @Nullable ConvertCheckpointTask conversion;
 
@@ -54,6 +61,9 @@ final class LocateBaseTask implements SlicedTask<RowBase> {
     }
     if (copy != null || !unaskedPeerIds.isEmpty()) {
       return runPeerSlice();
+    }
+    if (peerFailure != null && minPeerGain == 0 && (hasFailedCopy || !hasListing)) {
+      throw peerFailure;
     }
     BaseDirectory.Entry newest = BaseDirectory.findNewest(directory.listFiles(), programId);
     if (newest == null) {
@@ -87,11 +97,15 @@ final class LocateBaseTask implements SlicedTask<RowBase> {
       }
       int peerId = unaskedPeerIds.removeFirst();
       long offset = findNewestOffset(remoteFiles.listFiles(peerId, directory.getBasesPath()));
+      hasListing = true;
       if (offset - findNewestOffset(directory.listFiles()) > minPeerGain) {
         copy = new CopyBaseTask(remoteFiles, peerId, directory, programId, offset, memory);
       }
     } catch (IOException | MalformedDataException e) {
-      // A base can be recomputed from history, so no peer is waited for.
+      if (e instanceof IOException failure) {
+        peerFailure = failure;
+        hasFailedCopy |= copy != null;
+      }
       LOGGER.debug(
           "partition {}: could not copy a base of program {}: {}",
           directory.partition(),

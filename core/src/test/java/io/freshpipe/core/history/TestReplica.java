@@ -37,7 +37,7 @@ final class TestReplica implements NodeClock, RemoteFiles {
   final Map<Integer, FileStore> peers = new TreeMap<>();
 
   Catalog catalog = Catalog.EMPTY;
-  long urgentAfterOffset;
+  long urgentAfterOffset = Long.MAX_VALUE;
   int listingCount;
   private long nanos = 1;
 

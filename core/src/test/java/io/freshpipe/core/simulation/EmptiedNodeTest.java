@@ -1,0 +1,90 @@
+package io.freshpipe.core.simulation;
+
+import static io.freshpipe.core.simulation.Timeline.MILLISECOND;
+import static io.freshpipe.core.simulation.Timeline.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.freshpipe.core.node.NodeInspector;
+import io.freshpipe.core.partition.LogTuning;
+import io.freshpipe.core.runtime.WorkClass;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** An emptied node serves from its peers' bases and recent history, before old history arrives. */
+class EmptiedNodeTest {
+  private static final String PIPELINE =
+      """
+      streams:
+        payments: {retention: 2h, fields: {card: string}, keys: {card: card}}
+      views:
+        card:
+          version: 1
+          entity: card
+          features:
+            payment_count: {stream: payments, function: count, window: 1h}
+      """;
+
+  private final DirectedCluster directed =
+      new DirectedCluster(
+          new SimulatedCluster.Shape(
+              3,
+              0,
+              1,
+              MILLISECOND,
+              1L << 30,
+              1L << 30,
+              3_600_000,
+              new LogTuning(500, 5 * SECOND, 5)));
+  private final SimulatedMachine machine = directed.cluster.getMachines().getLast();
+
+  @BeforeEach
+  void writeOldHistory() {
+    directed.applyPipeline(1, PIPELINE);
+    directed.waitUntilReady("card", 1);
+    SimulatedClient client = directed.connectClient();
+    for (int i = 0; i < 200; i++) {
+      long nowMillis = directed.timeline.getWallMillis();
+      directed.writeEvents(
+          client,
+          "payments",
+          List.of(Map.of("event_id", "e" + i, "event_time", nowMillis, "card", "c" + i)));
+      directed.timeline.runFor(SECOND);
+    }
+  }
+
+  @AfterEach
+  void closeCluster() {
+    directed.close();
+  }
+
+  @Test
+  void failedBaseCopyMakesNoOldHistoryUrgent() {
+    machine.setFileTransferBlocked(true);
+    restartEmptyWithoutRepair();
+    directed.waitUntil(
+        () -> machine.getProcess().getNode().findUnreadyReason().contains("building its views"));
+    directed.timeline.runFor(3 * SECOND);
+    machine.setFileTransferBlocked(false);
+
+    assertServesBeforeOldHistoryArrives();
+  }
+
+  private void restartEmptyWithoutRepair() {
+    machine.killProcess();
+    machine.replaceDisk(new SimulatedDisk());
+    machine.startProcess();
+    machine.getProcess().setWorkersStalled(WorkClass.REPAIR, true);
+  }
+
+  private void assertServesBeforeOldHistoryArrives() {
+    directed.waitUntil(() -> machine.getProcess().getNode().findUnreadyReason() == null);
+    assertThat(machine.getDisk().listHistoryFiles())
+        .noneMatch(name -> name.contains("/000000000000000001-"));
+
+    machine.getProcess().setWorkersStalled(WorkClass.REPAIR, false);
+    directed.waitUntil(() -> NodeInspector.holdsAllData(machine.getProcess().getNode()));
+  }
+}
