@@ -243,6 +243,9 @@ final class Replica implements PartitionLog.Downstream {
   /** Returns why the replica cannot serve fresh reads of every {@code READY} version, or null. */
   @Nullable String findBlockedReason() {
     String reason = getGroup().getBlockedReason();
+    if (reason == null && !log.getHistory().isLoaded()) {
+      return "the replica is loading its history";
+    }
     if (reason != null || isServing()) {
       return reason;
     }
