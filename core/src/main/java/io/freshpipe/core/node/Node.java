@@ -307,6 +307,10 @@ public final class Node {
     return indexes;
   }
 
+  FeedService getFeedService() {
+    return feeds;
+  }
+
   NodeContext getContext() {
     return context;
   }

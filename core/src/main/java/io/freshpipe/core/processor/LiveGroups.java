@@ -24,10 +24,10 @@ import org.jspecify.annotations.Nullable;
  */
 public final class LiveGroups {
   /** Leaves the other half of the budget for the index's own age. */
-  private static final long MAX_LAG_NANOS = FreshnessBudget.NANOS / 2;
+  public static final long MAX_LAG_NANOS = FreshnessBudget.NANOS / 2;
 
   /** One record cannot be interrupted, and evaluating this much can take tens of milliseconds. */
-  private static final long MAX_INACTIVE_EVALUATED_BYTES = 4 << 20;
+  public static final long MAX_INACTIVE_EVALUATED_BYTES = 4 << 20;
 
   private final PartitionLog log;
   private final Processor processor;

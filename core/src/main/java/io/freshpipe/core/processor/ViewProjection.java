@@ -80,7 +80,7 @@ public final class ViewProjection {
    * @param maxEvaluatedBytes stops before a record, even the first, of which the expressions would
    *     read more
    */
-  long projectRecords(
+  public long projectRecords(
       RecordBatch batch,
       long afterOffset,
       UpdateBatch output,
