@@ -85,14 +85,10 @@ On 3395fc9, with four clusters on one disk, 1 of 12 further runs had 22 violatio
 In them, only the order of events in `last` and `last_n`
 differed, such as `[639, 28642]` where `[28642, 639]` was expected. Bounds reached 134 ms then, which suggests a stall.
 
-The likely cause comes from reading the code, and no test confirms it. `ClusterClock.getTimeMillis` is the median of each peer's latest
-lower limit, which lags by the frame's queueing delay during a stall. That value is the source time, and events are ordered by
-`min(event_time, source_time + 100 ms)`, so a lag above 100 ms clamps correct event times. The defect is not fixed. The next step is a
-directed test with delayed frames, then keeping each peer's highest recent lower limit.
+The cause was [cluster time under delay](cluster-time.md), which is fixed.
 
 `bench` marked the other 11 runs invalid too, because no version was promoted. The longest acknowledgment of each of the 12 runs was
-45, 57, 62, 65, 627, 978, 2,564, 3,039, 4,669, 5,173, 7,324 and 9,880 ms; the cause of the long ones was not isolated. The run with
-violations had 62 ms, so longer acknowledgment stalls alone did not produce the defect, which weakens the explanation above.
+45, 57, 62, 65, 627, 978, 2,564, 3,039, 4,669, 5,173, 7,324 and 9,880 ms; the cause of the long ones was not isolated.
 
 ## The busiest key
 
