@@ -176,7 +176,11 @@ final class UpdateDesignBenchmark {
             byte[] key = Arrays.copyOfRange(row.array, row.keyStart, row.keyStart + row.keyLength);
             sortedKeys.add(key);
             RowState state = row.decodeRow(workspace, startMillis, memory);
-            rows.addRow(RowTable.hashKey(key, 0, key.length), key, state, workspace);
+            rows.addRow(
+                RowTable.hashKey(key, 0, key.length),
+                key,
+                DetachedRow.create(
+                    state, 0, CachedRows.computeMaxPackedBytes(program, memory), workspace));
           });
     }
 

@@ -3,7 +3,6 @@ package io.freshpipe.core.rowstore;
 import io.freshpipe.core.feature.RowState;
 import io.freshpipe.core.feature.RowWorkspace;
 import io.freshpipe.core.feature.ViewProgram;
-import io.freshpipe.protocol.ByteWriter;
 
 /**
  * Whole, mutable copies of some rows. Any of them may be dropped at any time.
@@ -24,20 +23,24 @@ final class CachedRows implements AutoCloseable {
 
   private static final int MIN_PACKED_LIMIT_BYTES = 8 * 1024;
   private static final int PACKED_LIMIT_BYTES_PER_FEATURE = 400;
-  private static final byte[] NO_BYTES = new byte[0];
 
+  private final ViewProgram program;
   private final RowMemory memory;
   private final RowTable table;
   private final HeapRows heapRows = new HeapRows();
-  private final int maxPackedBytes;
   private long accountedHeapBytes;
 
   CachedRows(ViewProgram program, RowMemory memory) {
+    this.program = program;
     this.memory = memory;
     table = new RowTable(memory);
-    maxPackedBytes =
-        MIN_PACKED_LIMIT_BYTES
-            + PACKED_LIMIT_BYTES_PER_FEATURE * program.getDefinition().features().size();
+  }
+
+  /** Returns the size of the largest state that stays packed. Any thread may call it. */
+  static int computeMaxPackedBytes(ViewProgram program, RowMemory memory) {
+    int featureCount = program.getDefinition().features().size();
+    return (MIN_PACKED_LIMIT_BYTES + PACKED_LIMIT_BYTES_PER_FEATURE * featureCount)
+        << memory.getHeapPressure();
   }
 
   /** Returns whether a row's data has too many pending updates after its state. */
@@ -65,9 +68,9 @@ final class CachedRows implements AutoCloseable {
         data, 0, stateLength, dataLength, evictionTime, memory.getMaxRowBytes());
   }
 
-  /** Adds the row of a key that has none here. {@code row} stays readable. */
-  void addRow(int hash, byte[] key, RowState row, RowWorkspace workspace) {
-    storeRow(table.addRow(hash, key, 0, key.length, 0, NO_BYTES, 0, 0), row, 0, workspace);
+  /** Adds the row of a key that has none here. */
+  void addRow(int hash, byte[] key, DetachedRow row) {
+    table.addRow(hash, key, 0, key.length, registerRow(row), row.state(), 0, row.state().length);
     updateHeapAccounting();
   }
 
@@ -128,15 +131,16 @@ final class CachedRows implements AutoCloseable {
 
   /** Replaces a packed row with {@code row}, in the form that suits its size. */
   private void storeRow(int location, RowState row, int spareBytes, RowWorkspace workspace) {
-    int limitBytes = maxPackedBytes << memory.getHeapPressure();
-    ByteWriter state = workspace.removeExpired(row) <= limitBytes ? workspace.encodeRow(row) : null;
-    if (state != null && state.getSize() <= limitBytes) {
-      table.replaceData(
-          location, state.getSize(), state.getArray(), 0, state.getSize(), spareBytes);
-    } else {
-      workspace.detachRow(row);
-      table.replaceData(location, heapRows.addRow(row), NO_BYTES, 0, 0, 0);
-    }
+    DetachedRow stored =
+        DetachedRow.create(row, 0, computeMaxPackedBytes(program, memory), workspace);
+    table.replaceData(
+        location, registerRow(stored), stored.state(), 0, stored.state().length, spareBytes);
+  }
+
+  /** Returns the state length of a packed row, or the new id of a decoded one. */
+  private int registerRow(DetachedRow row) {
+    RowState decoded = row.decoded();
+    return decoded == null ? row.state().length : heapRows.addRow(decoded);
   }
 
   private void removeRow(int location) {

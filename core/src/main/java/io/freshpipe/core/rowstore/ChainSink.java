@@ -5,12 +5,12 @@ import org.jspecify.annotations.Nullable;
 
 /** Appends updates to chains, so that no row of the base is read. */
 final class ChainSink implements RowSink {
-  private final UpdateChains chains;
+  private final LayeredRows rows;
   private byte[] key = new byte[0];
   private int keyLength;
 
-  ChainSink(UpdateChains chains) {
-    this.chains = chains;
+  ChainSink(LayeredRows rows) {
+    this.rows = rows;
   }
 
   @Override
@@ -27,7 +27,7 @@ final class ChainSink implements RowSink {
 
   @Override
   public void addUpdates(byte[] array, int length) {
-    chains.appendUpdates(key, keyLength, array, length);
+    rows.appendUpdates(RowTable.hashKey(key, 0, keyLength), key, 0, keyLength, array, 0, length);
   }
 
   @Override

@@ -5,9 +5,12 @@ import io.freshpipe.core.feature.RowWorkspace;
 import io.freshpipe.core.feature.UpdateBatch;
 import io.freshpipe.core.feature.ViewProgram;
 import io.freshpipe.core.runtime.SlicedTask;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,8 +22,12 @@ public final class LayeredRows implements RowStore, AutoCloseable {
   /** Positions in chains have 31 bits, and a merge lists their keys on the heap. */
   public static final long MAX_CHAIN_BYTES = 256 << 20;
 
-  /** Decoding more would stall the event loop for over about 200 µs. */
-  private static final int MAX_INLINE_BYTES = 32 << 10;
+  // Folding a longer chain, or decoding a larger row, can take the event loop over 200 µs.
+  static final int MAX_INLINE_CHAIN_BYTES = 8 << 10;
+  private static final int MAX_INLINE_ROW_BYTES = 32 << 10;
+
+  /** A key with this much in its chains is busy, and is preloaded before a read would wait. */
+  private static final int BUSY_CHAIN_BYTES = 6 << 10;
 
   // A read caches the row if its chains or its base row are larger than these.
   private static final int MAX_UNCACHED_CHAIN_BYTES = 1 << 10;
@@ -38,6 +45,8 @@ public final class LayeredRows implements RowStore, AutoCloseable {
   // The newest updates, which enter the chains before any use of those.
   private final UpdateBatch buffer = new UpdateBatch();
   private final int[] keyHashes = new int[32];
+  // Busy keys that have no cached row.
+  private final Set<ByteBuffer> busyKeys = new LinkedHashSet<>();
   private RowBase base;
   private @Nullable Frozen frozen;
   private UpdateChains chains;
@@ -111,12 +120,10 @@ public final class LayeredRows implements RowStore, AutoCloseable {
     }
   }
 
-  /**
-   * Returns a sink that appends to the chains. It bypasses the cache, so no row may have been read.
-   */
+  /** Returns a sink that appends to the chains. */
   public RowSink createChainSink() {
     flushBuffer();
-    return new ChainSink(chains);
+    return new ChainSink(this);
   }
 
   /**
@@ -153,6 +160,7 @@ public final class LayeredRows implements RowStore, AutoCloseable {
     base = newBase;
     if (frozen != null) {
       cache.retireChains(frozen.chains());
+      busyKeys.clear();
       frozen = null;
     }
   }
@@ -167,6 +175,7 @@ public final class LayeredRows implements RowStore, AutoCloseable {
     chains.release();
     chains = new UpdateChains(memory);
     cache.evictAllRows();
+    busyKeys.clear();
     foldedCount = base.getSummary().foldedCount();
   }
 
@@ -191,7 +200,8 @@ public final class LayeredRows implements RowStore, AutoCloseable {
     int block = base.getIndex().findBlock(key);
     long blockBytes = block == BaseIndex.NO_BLOCK ? 0 : base.getIndex().getLength(block);
     return (blockBytes == 0 || base.isResident())
-        && blockBytes + countChainBytes(hash, key) <= MAX_INLINE_BYTES;
+        && blockBytes <= MAX_INLINE_ROW_BYTES
+        && countChainBytes(hash, key) <= MAX_INLINE_CHAIN_BYTES;
   }
 
   @Override
@@ -213,7 +223,7 @@ public final class LayeredRows implements RowStore, AutoCloseable {
     }
     row = cursor.decodeRow(workspace, evictionTime, memory);
     for (UpdateChains layer : layers) {
-      layer.foldChain(hash, key, UpdateChains.NO_NODE, row, workspace);
+      layer.foldChain(layer.findKeyNode(hash, key), row, workspace);
     }
     // A short encoding can hold many equal buckets, so only the decoded size shows a large row.
     row.decodeAllSections();
@@ -221,42 +231,98 @@ public final class LayeredRows implements RowStore, AutoCloseable {
             || countChainBytes(hash, key) > MAX_UNCACHED_CHAIN_BYTES
             || cursor.dataLength > MAX_UNCACHED_BASE_BYTES)
         && memory.getHeapFraction() < 1) {
-
-      cache.addRow(hash, key, layers, row, workspace);
+      int maxPackedBytes = CachedRows.computeMaxPackedBytes(program, memory);
+      cache.addRow(
+          hash, key, DetachedRow.create(row, cursor.stateLength, maxPackedBytes, workspace));
+      for (UpdateChains layer : layers) {
+        int keyNode = layer.findKeyNode(hash, key);
+        layer.setCachedHead(keyNode, layer.getHead(keyNode));
+      }
     }
     return row;
   }
 
-  /** Returns a task that assembles a row in the background, for {@link #cacheLoadedRow}. */
-  LoadRowTask createLoadTask(byte[] key) {
-    int hash = RowTable.hashKey(key, 0, key.length);
-    List<LoadRowTask.ChainHead> heads = new ArrayList<>();
-    for (UpdateChains layer : listChainLayers()) {
-      heads.add(
-          new LoadRowTask.ChainHead(layer.retain(), layer.getHead(layer.findKeyNode(hash, key))));
+  boolean isCached(byte[] key) {
+    return cache.hasRow(RowTable.hashKey(key, 0, key.length), key);
+  }
+
+  boolean hasBusyKeys() {
+    return !busyKeys.isEmpty();
+  }
+
+  /** Returns the keys that were found busy and not cached since the previous call. */
+  List<ByteBuffer> takeBusyKeys() {
+    List<ByteBuffer> keys = List.copyOf(busyKeys);
+    busyKeys.clear();
+    return keys;
+  }
+
+  /** Returns the base's blocks whose row a read would wait for, as many as the heap could cache. */
+  List<Integer> listLargeBlocks() {
+    BaseIndex index = base.getIndex();
+    List<Integer> blocks = new ArrayList<>();
+    long freeBytes = memory.getHeapLimitBytes();
+    for (int block = 0; block < index.getBlockCount() && freeBytes > 0; block++) {
+      if (index.getLength(block) > MAX_INLINE_ROW_BYTES) {
+        blocks.add(block);
+        freeBytes -= index.getLength(block);
+      }
     }
-    return new LoadRowTask(program, base.duplicate(), key, heads, evictionTime);
+    return blocks;
   }
 
   /**
-   * Adds the updates after {@code lastHead} to a loaded row, and caches it. It drops the row if a
-   * merge has removed some of those updates from memory.
+   * Returns a task that assembles a row in the background, for {@link #cacheLoadedRow}.
+   *
+   * @param previous a result to continue from, for which {@link #canUpdate} must be true
    */
-  void cacheLoadedRow(byte[] key, RowState row, LoadRowTask.ChainHead lastHead) {
+  LoadRowTask createLoadTask(byte[] key, LoadRowTask.@Nullable Result previous) {
     int hash = RowTable.hashKey(key, 0, key.length);
-    List<UpdateChains> layers = listChainLayers();
-    int firstLayer = layers.indexOf(lastHead.chains());
-    if (firstLayer < 0 || cache.hasRow(hash, key)) {
-      return;
+    List<LoadRowTask.ChainRange> ranges = new ArrayList<>();
+    for (UpdateChains layer : listChainLayers()) {
+      int keyNode = layer.findKeyNode(hash, key);
+      ranges.add(
+          new LoadRowTask.ChainRange(
+              layer.retain(),
+              previous == null ? UpdateChains.NO_NODE : previous.getRange(layer).head(),
+              layer.getHead(keyNode),
+              layer.getChainBytes(keyNode)));
     }
-    RowWorkspace workspace = program.acquireWorkspace();
-    row.setEvictionTime(evictionTime);
-    for (int i = firstLayer; i < layers.size(); i++) {
-      int previousHead = i == firstLayer ? lastHead.node() : UpdateChains.NO_NODE;
-      layers.get(i).foldChain(hash, key, previousHead, row, workspace);
+    DetachedRow initialRow = previous == null ? null : previous.row();
+    return new LoadRowTask(program, base.duplicate(), key, initialRow, ranges, evictionTime);
+  }
+
+  /** Returns false if a merge has removed updates from memory that a loaded row may lack. */
+  boolean canUpdate(LoadRowTask.Result loaded) {
+    return listChainLayers().contains(loaded.ranges().getLast().chains());
+  }
+
+  /** Returns the size of the chains' updates that a loaded row lacks. */
+  long countMissingBytes(byte[] key, LoadRowTask.Result loaded) {
+    long byteCount = countChainBytes(RowTable.hashKey(key, 0, key.length), key);
+    for (UpdateChains layer : listChainLayers()) {
+      byteCount -= loaded.getRange(layer).chainBytes();
     }
-    cache.addRow(hash, key, layers, row, workspace);
-    program.releaseWorkspace(workspace);
+    return byteCount;
+  }
+
+  /** Caches a row that is not cached, and for which {@link #canUpdate} is true. */
+  void cacheLoadedRow(byte[] key, LoadRowTask.Result loaded) {
+    int hash = RowTable.hashKey(key, 0, key.length);
+    cache.addRow(hash, key, loaded.row());
+    for (UpdateChains layer : listChainLayers()) {
+      layer.setCachedHead(layer.findKeyNode(hash, key), loaded.getRange(layer).head());
+    }
+  }
+
+  /** Appends to a key's chain. It bypasses the buffer, which must hold no earlier updates. */
+  void appendUpdates(
+      int hash, byte[] keyArray, int keyStart, int keyLength, byte[] array, int start, int length) {
+    int chainBytes =
+        chains.appendUpdates(hash, keyArray, keyStart, keyLength, array, start, length);
+    if (chainBytes % MAX_CACHED_ROW_LAG_BYTES < length) {
+      refreshCachedRow(hash, Arrays.copyOfRange(keyArray, keyStart, keyStart + keyLength));
+    }
   }
 
   private void flushBuffer() {
@@ -283,15 +349,14 @@ public final class LayeredRows implements RowStore, AutoCloseable {
 
   private void appendRun(int hash, UpdateBatch batch, int run) {
     byte[] array = batch.getArray();
-    int keyStart = batch.getKeyStart(run);
-    int keyLength = batch.getKeyLength(run);
-    int length = batch.getUpdatesLength(run);
-    int chainBytes =
-        chains.appendUpdates(
-            hash, array, keyStart, keyLength, array, batch.getUpdatesStart(run), length);
-    if (chainBytes % MAX_CACHED_ROW_LAG_BYTES < length) {
-      refreshCachedRow(hash, Arrays.copyOfRange(array, keyStart, keyStart + keyLength));
-    }
+    appendUpdates(
+        hash,
+        array,
+        batch.getKeyStart(run),
+        batch.getKeyLength(run),
+        array,
+        batch.getUpdatesStart(run),
+        batch.getUpdatesLength(run));
   }
 
   private void refreshCachedRow(int hash, byte[] key) {
@@ -300,7 +365,10 @@ public final class LayeredRows implements RowStore, AutoCloseable {
       cache.evictAllRows();
     }
     RowWorkspace workspace = program.acquireWorkspace();
-    cache.tryRefreshRow(hash, key, listChainLayers(), evictionTime, workspace);
+    if (!cache.tryRefreshRow(hash, key, listChainLayers(), evictionTime, workspace)
+        && countChainBytes(hash, key) >= BUSY_CHAIN_BYTES) {
+      busyKeys.add(ByteBuffer.wrap(key));
+    }
     program.releaseWorkspace(workspace);
   }
 

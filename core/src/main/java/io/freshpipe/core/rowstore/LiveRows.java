@@ -7,12 +7,6 @@ import io.freshpipe.core.feature.ViewProgram;
 import io.freshpipe.core.runtime.TaskExecutor;
 import io.freshpipe.core.runtime.WorkClass;
 import io.freshpipe.protocol.MalformedDataException;
-import java.nio.ByteBuffer;
-import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
-import java.util.Map;
-import java.util.Objects;
-import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -25,7 +19,6 @@ import org.slf4j.LoggerFactory;
 public final class LiveRows implements RowStore, AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(LiveRows.class);
   private static final long RETRY_NANOS = TimeUnit.SECONDS.toNanos(1);
-  private static final int MAX_ROW_LOADS = 256;
 
   /** A cached row that is not used within this time after a merge is dropped. */
   private static final long MERGED_CHAIN_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
@@ -34,14 +27,15 @@ public final class LiveRows implements RowStore, AutoCloseable {
   private final Owner owner;
   private final RowStoreManager manager;
   private final int programId;
-  private final Map<ByteBuffer, RowLoad> rowLoads = new LinkedHashMap<>();
+  private final RowLoader loader;
   private TaskExecutor.@Nullable Handle merge;
   private TaskExecutor.@Nullable Handle imageLoad;
   private long compactionDeadlineNanos;
   private long retryNanos;
-  private long mergedNanos;
+  private long mergedChainDeadlineNanos = Long.MAX_VALUE;
   private boolean isMergeRequested;
   private boolean hasFailed;
+  private boolean isWaitingForImage;
 
   /** The lifecycle that has put the rows on the live path. */
   public interface Owner {
@@ -58,13 +52,13 @@ public final class LiveRows implements RowStore, AutoCloseable {
     void onRowsLost();
   }
 
-  private record RowLoad(TaskExecutor.Handle task, Set<Runnable> listeners) {}
-
   LiveRows(LayeredRows rows, Owner owner, RowStoreManager manager) {
     this.rows = rows;
     this.owner = owner;
     this.manager = manager;
     programId = getBase().getSummary().programId();
+    loader = new RowLoader(rows, manager, failure -> handleFailure("reading a row", failure));
+    isWaitingForImage = !getBase().isResident();
     compactionDeadlineNanos = manager.drawCompactionDeadline();
   }
 
@@ -88,12 +82,7 @@ public final class LiveRows implements RowStore, AutoCloseable {
     if (rows.prepareRow(key, onLoaded)) {
       return true;
     }
-    if (rowLoads.size() < MAX_ROW_LOADS) {
-      rowLoads
-          .computeIfAbsent(ByteBuffer.wrap(key), _ -> startRowLoad(key))
-          .listeners()
-          .add(onLoaded);
-    }
+    loader.requestLoad(key, onLoaded);
     return false;
   }
 
@@ -104,6 +93,14 @@ public final class LiveRows implements RowStore, AutoCloseable {
 
   public RowBase getBase() {
     return rows.getBase();
+  }
+
+  /**
+   * Returns whether the base and the busy and large rows have been loaded, as far as they fit in
+   * memory. Once true, it stays true.
+   */
+  public boolean isWarm() {
+    return loader.hasPreloaded() && !isWaitingForImage;
   }
 
   /** Asks for a new base file at the current offset, unless a merge is already running. */
@@ -120,13 +117,21 @@ public final class LiveRows implements RowStore, AutoCloseable {
       merge.cancel();
       merge = null;
     }
-    rowLoads.values().forEach(load -> load.task().cancel());
-    rowLoads.clear();
+    loader.close();
     rows.close();
   }
 
   boolean isActive() {
     return owner.isActive();
+  }
+
+  RowLoader getLoader() {
+    return loader;
+  }
+
+  /** Lets {@link #isWarm} become true without a resident base. */
+  void stopWaitingForImage() {
+    isWaitingForImage = false;
   }
 
   RowCache getCache() {
@@ -181,8 +186,10 @@ public final class LiveRows implements RowStore, AutoCloseable {
   }
 
   void releaseMergedChainsIfDue(long nowNanos) {
-    if (nowNanos - mergedNanos > MERGED_CHAIN_TIMEOUT_NANOS) {
+    if (nowNanos > mergedChainDeadlineNanos) {
+      mergedChainDeadlineNanos = Long.MAX_VALUE;
       getCache().releaseMergedChains();
+      loader.queueLargeRows();
     }
   }
 
@@ -195,12 +202,12 @@ public final class LiveRows implements RowStore, AutoCloseable {
                 programId,
                 new LoadImageTask(getBase().duplicate()),
                 image -> {
-                  imageLoad = null;
+                  endImageLoad();
                   getBase().setImage(image);
                   manager.startNextImageLoad();
                 },
                 failure -> {
-                  imageLoad = null;
+                  endImageLoad();
                   handleFailure("loading the base", failure);
                 });
   }
@@ -224,7 +231,7 @@ public final class LiveRows implements RowStore, AutoCloseable {
     merge = null;
     hasFailed = false;
     rows.replaceBase(base);
-    mergedNanos = manager.getNowNanos();
+    mergedChainDeadlineNanos = manager.getNowNanos() + MERGED_CHAIN_TIMEOUT_NANOS;
     if (hasCompacted) {
       compactionDeadlineNanos = manager.drawCompactionDeadline();
     }
@@ -232,32 +239,9 @@ public final class LiveRows implements RowStore, AutoCloseable {
     manager.onMergeFinished(base);
   }
 
-  @SuppressWarnings("ReferenceEquality")
-  private RowLoad startRowLoad(byte[] key) {
-    RowBase loadedBase = getBase();
-    LoadRowTask task = rows.createLoadTask(key);
-    TaskExecutor.Handle handle =
-        manager
-            .getExecutor()
-            .submitTask(
-                WorkClass.ROW_LOAD,
-                programId,
-                task,
-                row -> {
-                  manager.onRowLoaded();
-                  rows.cacheLoadedRow(key, row, task.getLastHead());
-                  Objects.requireNonNull(rowLoads.remove(ByteBuffer.wrap(key)))
-                      .listeners()
-                      .forEach(Runnable::run);
-                },
-                failure -> {
-                  rowLoads.remove(ByteBuffer.wrap(key));
-                  // The file of a base that a merge has replaced may be deleted at any time.
-                  if (loadedBase == getBase()) {
-                    handleFailure("reading a row", failure);
-                  }
-                });
-    return new RowLoad(handle, new LinkedHashSet<>());
+  private void endImageLoad() {
+    imageLoad = null;
+    stopWaitingForImage();
   }
 
   private void handleFailure(String operation, Exception failure) {
@@ -280,7 +264,7 @@ public final class LiveRows implements RowStore, AutoCloseable {
   private void cancelImageLoad() {
     if (imageLoad != null) {
       imageLoad.cancel();
-      imageLoad = null;
+      endImageLoad();
     }
   }
 }

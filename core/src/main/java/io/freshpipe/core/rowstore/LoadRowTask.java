@@ -9,50 +9,71 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Decodes one key's row from a base, and folds its chains as they were when the task was made. */
-final class LoadRowTask implements SlicedTask<RowState> {
+final class LoadRowTask implements SlicedTask<LoadRowTask.Result> {
   private final ViewProgram program;
   private final RowBase base;
   private final byte[] key;
-  private final List<ChainHead> heads;
+  private final @Nullable DetachedRow initialRow;
+  private final List<ChainRange> ranges;
   private final long evictionTime;
   private final UpdateChains.Reader reader = new UpdateChains.Reader();
   private @Nullable RowWorkspace workspace;
   private @Nullable RowState row;
-  private int headIndex;
+  private int stateBytes;
+  private int rangeIndex;
 
-  /** The key's newest node in {@code chains}. */
-  record ChainHead(UpdateChains chains, int node) {}
+  /** The key's nodes in {@code chains} after {@code previousHead}, through {@code head}. */
+  record ChainRange(UpdateChains chains, int previousHead, int head, int chainBytes) {}
 
-  /** Takes over {@code base}, and a reference to the chains of each head, oldest first. */
+  /** A row with all updates through the head of each range. */
+  record Result(DetachedRow row, List<ChainRange> ranges) {
+    /** Returns the range in {@code chains}, which is empty if they are newer than the task. */
+    ChainRange getRange(UpdateChains chains) {
+      for (ChainRange range : ranges) {
+        if (range.chains().equals(chains)) {
+          return range;
+        }
+      }
+      return new ChainRange(chains, UpdateChains.NO_NODE, UpdateChains.NO_NODE, 0);
+    }
+  }
+
+  /**
+   * Takes over {@code base}, and a reference to the chains of each range, oldest first.
+   *
+   * @param initialRow an earlier task's row, which replaces that of {@code base}
+   */
   LoadRowTask(
-      ViewProgram program, RowBase base, byte[] key, List<ChainHead> heads, long evictionTime) {
+      ViewProgram program,
+      RowBase base,
+      byte[] key,
+      @Nullable DetachedRow initialRow,
+      List<ChainRange> ranges,
+      long evictionTime) {
     this.program = program;
     this.base = base;
     this.key = key;
-    this.heads = heads;
+    this.initialRow = initialRow;
+    this.ranges = ranges;
     this.evictionTime = evictionTime;
   }
 
-  /** Returns the last update that the row will hold. */
-  ChainHead getLastHead() {
-    return heads.getLast();
-  }
-
   @Override
-  public @Nullable RowState runSlice() throws IOException {
+  public @Nullable Result runSlice() throws IOException {
     if (workspace == null || row == null) {
-      BlockCursor cursor = readBaseRow();
       workspace = program.acquireWorkspace();
-      row = cursor.decodeRow(workspace, evictionTime, base.getMemory());
+      row = initialRow == null ? readBaseRow(workspace) : openRow(initialRow, workspace);
     }
+
     while (!reader.foldChunk(row, workspace)) {
-      if (headIndex == heads.size()) {
-        workspace.detachRow(row);
+      if (rangeIndex == ranges.size()) {
+        int maxPackedBytes = CachedRows.computeMaxPackedBytes(program, base.getMemory());
+        DetachedRow result = DetachedRow.create(row, stateBytes, maxPackedBytes, workspace);
         program.releaseWorkspace(workspace);
-        return row;
+        return new Result(result, ranges);
       }
-      ChainHead head = heads.get(headIndex++);
-      reader.selectNodes(head.chains(), head.node(), UpdateChains.NO_NODE);
+      ChainRange range = ranges.get(rangeIndex++);
+      reader.selectNodes(range.chains(), range.head(), range.previousHead());
     }
     return null;
   }
@@ -60,20 +81,29 @@ final class LoadRowTask implements SlicedTask<RowState> {
   @Override
   public void close() {
     base.close();
-    heads.forEach(head -> head.chains().release());
+    ranges.forEach(range -> range.chains().release());
   }
 
-  private BlockCursor readBaseRow() throws IOException {
+  private RowState openRow(DetachedRow source, RowWorkspace scratch) {
+    RowState decoded = source.decoded();
+    if (decoded != null) {
+      stateBytes = Integer.MAX_VALUE;
+      decoded.setEvictionTime(evictionTime);
+      return decoded;
+    }
+    stateBytes = source.state().length;
+    return scratch.decodeRow(
+        source.state(), 0, stateBytes, stateBytes, evictionTime, base.getMemory().getMaxRowBytes());
+  }
+
+  private RowState readBaseRow(RowWorkspace scratch) throws IOException {
     BlockCursor cursor = new BlockCursor();
     int block = base.getIndex().findBlock(key);
     if (block != BaseIndex.NO_BLOCK) {
-      byte[] bytes = new byte[base.getIndex().getLength(block)];
-      try (BlockSource source = base.openBlocks()) {
-        source.readBlocks(base.getIndex(), block, block + 1, bytes);
-      }
-      cursor.reset(bytes, bytes.length);
+      cursor = base.readBlock(block);
       cursor.seekRow(key);
     }
-    return cursor;
+    stateBytes = cursor.stateLength;
+    return cursor.decodeRow(scratch, evictionTime, base.getMemory());
   }
 }

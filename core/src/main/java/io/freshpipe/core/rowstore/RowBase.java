@@ -131,6 +131,17 @@ public final class RowBase implements AutoCloseable {
         .readBytes(index.getPosition(block), destination, 0, index.getLength(block));
   }
 
+  /** Returns a cursor before the first row of a block. It blocks unless the base is resident. */
+  BlockCursor readBlock(int block) throws IOException {
+    byte[] bytes = new byte[index.getLength(block)];
+    try (BlockSource source = openBlocks()) {
+      source.readBlocks(index, block, block + 1, bytes);
+    }
+    BlockCursor cursor = new BlockCursor();
+    cursor.reset(bytes, bytes.length);
+    return cursor;
+  }
+
   /** Opens the image, or else the file, which blocks. */
   BlockSource openBlocks() throws IOException {
     PagedBuffer source = image;

@@ -62,11 +62,9 @@ final class RowCache {
     return true;
   }
 
-  /** Adds a row that has all updates of {@code layers}. */
-  void addRow(
-      int hash, byte[] key, List<UpdateChains> layers, RowState row, RowWorkspace workspace) {
-    young.addRow(hash, key, row, workspace);
-    layers.forEach(layer -> layer.advanceCachedHead(layer.findKeyNode(hash, key)));
+  /** Adds a row. The caller records its updates with {@link UpdateChains#setCachedHead}. */
+  void addRow(int hash, byte[] key, DetachedRow row) {
+    young.addRow(hash, key, row);
   }
 
   /** Drops the rows that were not used since the previous call or merge. */
@@ -120,8 +118,9 @@ final class RowCache {
   private void applyChain(
       int hash, byte[] key, UpdateChains chains, long evictionTime, RowWorkspace workspace) {
     int keyNode = chains.findKeyNode(hash, key);
-    int cachedHead = chains.advanceCachedHead(keyNode);
+    int cachedHead = chains.getCachedHead(keyNode);
     if (cachedHead != chains.getHead(keyNode)) {
+      chains.setCachedHead(keyNode, chains.getHead(keyNode));
       UpdateChains.Reader reader = new UpdateChains.Reader();
       reader.selectNodes(chains, chains.getHead(keyNode), cachedHead);
       for (int size = reader.readChunk(); size > 0; size = reader.readChunk()) {

@@ -26,6 +26,11 @@ public final class RowStoreManager {
 
   private static final double HEAP_EVICTION_FRACTION = 0.9;
 
+  /** The fraction of each eviction threshold up to which rows are preloaded. */
+  private static final double PRELOAD_FRACTION = 0.8;
+
+  private static final int MAX_PRELOAD_COUNT = 2;
+
   private final RowMemory memory;
   private final TaskExecutor executor;
   private final NodeClock clock;
@@ -35,6 +40,7 @@ public final class RowStoreManager {
   // Housekeeping fills these, so that the end of a task does not visit every store.
   private final Queue<LiveRows> mergeQueue = new ArrayDeque<>();
   private final Queue<LiveRows> imageLoadQueue = new ArrayDeque<>();
+  private final Queue<RowLoader> preloadQueue = new ArrayDeque<>();
   private long rowLoadCount;
   private long mergedBytes;
   private long rebuildCount;
@@ -93,6 +99,7 @@ public final class RowStoreManager {
     evictHeapRows();
     evictToLimit();
     planImageLoads();
+    planPreloads();
   }
 
   public Statistics collectStatistics() {
@@ -124,6 +131,7 @@ public final class RowStoreManager {
     stores.remove(store);
     mergeQueue.remove(store);
     imageLoadQueue.remove(store);
+    preloadQueue.remove(store.getLoader());
   }
 
   void recordRebuild() {
@@ -135,16 +143,53 @@ public final class RowStoreManager {
     startNextMerge();
   }
 
-  /** Frees heap for a row that is about to be cached. */
-  void onRowLoaded() {
+  void recordRowLoad() {
     rowLoadCount++;
-    evictHeapRows();
+  }
+
+  void onPreloadEnded(RowLoader loader) {
+    preloadQueue.add(loader);
+    startNextPreload();
   }
 
   void startNextImageLoad() {
     imageLoadQueue.removeIf(store -> store.isMerging() || store.getBase().isResident());
     if (!imageLoadQueue.isEmpty()) {
       imageLoadQueue.remove().startImageLoad();
+    }
+  }
+
+  private void planPreloads() {
+    preloadQueue.clear();
+    int runningCount = 0;
+    for (LiveRows store : stores) {
+      runningCount += store.getLoader().isPreloading() ? 1 : 0;
+      if (store.getLoader().needsPreload()) {
+        preloadQueue.add(store.getLoader());
+      }
+    }
+    if (preloadQueue.isEmpty()) {
+      return;
+    }
+
+    if (memory.getUsedBytes() > memory.getLimitBytes() * LOAD_FRACTION
+        && countCachedRowBytes()
+            > memory.getLimitBytes() * CACHED_ROW_FRACTION * PRELOAD_FRACTION) {
+      preloadQueue.forEach(RowLoader::skipPreloads);
+    }
+    for (; runningCount < MAX_PRELOAD_COUNT; runningCount++) {
+      startNextPreload();
+    }
+  }
+
+  private void startNextPreload() {
+    while (!preloadQueue.isEmpty()) {
+      RowLoader loader = preloadQueue.remove();
+      if (memory.getHeapFraction() > HEAP_EVICTION_FRACTION * PRELOAD_FRACTION) {
+        loader.skipPreloads();
+      } else if (loader.tryStartPreload()) {
+        return;
+      }
     }
   }
 
@@ -179,6 +224,9 @@ public final class RowStoreManager {
       if (queuedBytes <= freeBytes) {
         imageLoadQueue.add(store);
       }
+    }
+    if (imageLoadQueue.isEmpty()) {
+      stores.forEach(LiveRows::stopWaitingForImage);
     }
     startNextImageLoad();
   }
@@ -243,7 +291,8 @@ public final class RowStoreManager {
                 store.getBase().getSizeBytes() / 2, tuning.minChainBytes(), tuning.maxChainBytes());
   }
 
-  private void evictHeapRows() {
+  /** Frees heap for further cached rows. */
+  void evictHeapRows() {
     evictCachedRows(
         RowCache::getHeapBytes,
         memory.getHeapBytes() - (long) (memory.getHeapLimitBytes() * HEAP_EVICTION_FRACTION));
@@ -271,12 +320,12 @@ public final class RowStoreManager {
     }
   }
 
-  /** Takes the old generations first, and the young ones in a second pass. */
+  /** Takes the inactive stores' old and young generations, and then those of all stores. */
   private void evictCachedRows(ToLongFunction<RowCache> getBytes, long byteCount) {
     long remainingBytes = byteCount;
-    for (int pass = 0; pass < 2 && remainingBytes > 0; pass++) {
+    for (int pass = 0; pass < 4 && remainingBytes > 0; pass++) {
       for (LiveRows store : sortDescending(stores, each -> getBytes.applyAsLong(each.getCache()))) {
-        if (remainingBytes > 0) {
+        if (remainingBytes > 0 && (pass >= 2 || !store.isActive())) {
           remainingBytes -= getBytes.applyAsLong(store.getCache());
           store.getCache().evictOldRows();
           remainingBytes += getBytes.applyAsLong(store.getCache());

@@ -145,14 +145,15 @@ final class UpdateChains {
     return keyNode == NO_NODE ? 0 : nodes.getInt(keyNode + CHAIN_BYTES);
   }
 
-  /** Records that the cached row has the whole chain, and returns the newest node that it had. */
-  int advanceCachedHead(int keyNode) {
-    if (keyNode == NO_NODE) {
-      return NO_NODE;
+  /** Returns the newest node that the key's cached row has, if there is such a row. */
+  int getCachedHead(int keyNode) {
+    return keyNode == NO_NODE ? NO_NODE : nodes.getInt(keyNode + CACHED_HEAD);
+  }
+
+  void setCachedHead(int keyNode, int node) {
+    if (keyNode != NO_NODE) {
+      nodes.setInt(keyNode + CACHED_HEAD, node);
     }
-    int cachedHead = nodes.getInt(keyNode + CACHED_HEAD);
-    nodes.setInt(keyNode + CACHED_HEAD, getHead(keyNode));
-    return cachedHead;
   }
 
   /** Stops counting the memory in {@link RowMemory#getChainBytes}. */
@@ -161,12 +162,11 @@ final class UpdateChains {
     isMerged = true;
   }
 
-  /** Folds the updates of {@code key} after the node {@code previousHead} into {@code row}. */
-  void foldChain(int hash, byte[] key, int previousHead, RowState row, RowWorkspace workspace) {
-    int head = getHead(findKeyNode(hash, key));
-    if (head > previousHead) {
+  /** Folds all updates of a chain into {@code row}. */
+  void foldChain(int keyNode, RowState row, RowWorkspace workspace) {
+    if (keyNode != NO_NODE) {
       Reader reader = new Reader();
-      reader.selectNodes(this, head, previousHead);
+      reader.selectNodes(this, getHead(keyNode), NO_NODE);
       boolean hasMore = true;
       while (hasMore) {
         hasMore = reader.foldChunk(row, workspace);

@@ -1,0 +1,128 @@
+package io.freshpipe.core.feature;
+
+import static io.freshpipe.core.feature.TestEvent.createLive;
+import static io.freshpipe.core.feature.TestView.HOUR;
+import static io.freshpipe.core.feature.TestView.NOW;
+import static io.freshpipe.core.feature.TestView.createFeature;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.freshpipe.core.rowstore.TestRows;
+import io.freshpipe.core.runtime.WorkClass;
+import io.freshpipe.protocol.catalog.FeatureFunction;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Rows that nothing has read, as those of a version before its promotion. */
+class RowPreloadTest {
+  private static final String LARGE_VALUE = "x".repeat(100_000);
+
+  @Test
+  void firstReadOfABusyKeyDoesNotWait() {
+    try (TestView view = createView(1 << 30, 1 << 30)) {
+      applyEvents(view, "busy", 5000);
+      view.rows.runHousekeeping(1);
+      applyEvents(view, "busy", 5000);
+
+      assertThat(view.readFeatures("busy", NOW)).startsWith(10_000L);
+      assertThat(countLoads(view)).isZero();
+    }
+  }
+
+  @Test
+  void rowsAreWarmOnlyWithTheirLargeRowsAndTheirBaseInMemory() {
+    try (TestView view = createView(1 << 30, 1 << 30)) {
+      view.applyEvents(NOW, createLive("large", NOW, 1, LARGE_VALUE), createLive("small", NOW, 2));
+      for (List<WorkClass> order :
+          List.of(
+              List.of(WorkClass.REPAIR, WorkClass.SEALING),
+              List.of(WorkClass.SEALING, WorkClass.REPAIR))) {
+        view.rows.restartFromDisk();
+        view.rows.manager.runHousekeeping();
+        for (WorkClass workClass : order) {
+          assertThat(view.rows.getStore().isWarm()).isFalse();
+          view.rows.runTasks(workClass);
+        }
+
+        assertThat(view.rows.getStore().isWarm()).isTrue();
+        assertThat(view.readFeatures("large", NOW)).containsExactly(1L, LARGE_VALUE);
+        assertThat(view.readFeatures("small", NOW)).startsWith(2L);
+        assertThat(countLoads(view)).isZero();
+      }
+    }
+  }
+
+  @Test
+  void unreadLargeRowIsCachedAgainAfterAMerge() {
+    try (TestView view = createView(1 << 30, 1 << 30)) {
+      view.applyEvents(NOW, createLive("large", NOW, 1, LARGE_VALUE));
+      for (int round = 0; round < 3; round++) {
+        view.rows.runHousekeeping(TimeUnit.MINUTES.toNanos(10));
+      }
+
+      assertThat(view.readFeatures("large", NOW)).containsExactly(1L, LARGE_VALUE);
+      assertThat(countLoads(view)).isZero();
+    }
+  }
+
+  @Test
+  void rowsThatDoNotFitBecomeWarmWithinTheLimits() {
+    try (TestView view = createView(4 << 20, 10 << 20)) {
+      view.applyEvents(
+          NOW,
+          IntStream.range(0, 35).mapToObj(i -> createLive("k" + i, NOW, i, LARGE_VALUE)).toList());
+      view.rows.restartFromDisk();
+      view.applyEvents(
+          NOW,
+          IntStream.range(35, 70).mapToObj(i -> createLive("k" + i, NOW, i, LARGE_VALUE)).toList());
+      view.rows.restartFromDisk();
+      assertThat(view.rows.getStore().isWarm()).isFalse();
+      view.rows.runHousekeeping(1);
+
+      assertThat(view.rows.getStore().isWarm()).isTrue();
+      assertThat(view.rows.getBase().isResident()).isFalse();
+      assertThat(view.rows.memory.getHeapFraction()).isBetween(0.5, 0.9);
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, 0", "1, 1", "1, 2", "100000, 0", "100000, 1", "100000, 2"})
+  void loadFoldsEachOfManyConcurrentUpdatesOnce(int valueLength, int mergeStepCount) {
+    try (TestView view = createView(1 << 30, 1 << 30)) {
+      view.applyEvents(NOW, createLive("busy", NOW, 0, "x".repeat(valueLength)));
+      applyEvents(view, "busy", 5000);
+      assertThat(view.rows.getStore().prepareRow("busy".getBytes(UTF_8), () -> {})).isFalse();
+      applyEvents(view, "busy", 2000);
+      for (int step = 0; step < mergeStepCount; step++) {
+        view.rows.advanceMerge();
+        applyEvents(view, "busy", 1000);
+      }
+      view.rows.runTasks(WorkClass.ROW_LOAD);
+
+      assertThat(view.readFeatures("busy", NOW)).startsWith(7000 + 1000L * mergeStepCount);
+    }
+  }
+
+  private static TestView createView(long limitBytes, long heapBytes) {
+    ViewProgram program =
+        TestView.compileView(
+            List.of(
+                createFeature(FeatureFunction.SUM, "amount", HOUR),
+                createFeature(FeatureFunction.MAX, "merchant", HOUR)),
+            List.of());
+    return new TestView(new TestRows(program, limitBytes, heapBytes));
+  }
+
+  private static void applyEvents(TestView view, String key, int eventCount) {
+    view.applyEvents(NOW, Collections.nCopies(eventCount, createLive(key, NOW, 1)));
+  }
+
+  private static long countLoads(TestView view) {
+    return view.rows.manager.collectStatistics().rowLoadCount();
+  }
+}
