@@ -23,7 +23,10 @@ import org.jspecify.annotations.Nullable;
  * With enough work, several replicas advance in parallel. See journal/live-path.md.
  */
 final class LiveScheduler {
-  private static final int CYCLE_RECORDS = 1024;
+  /** A read applies up to this many pending records first, in about 100 µs. */
+private static final int MAX_INLINE_RECORDS = 64;
+
+private static final int CYCLE_RECORDS = 1024;
   private static final int LATE_CYCLE_RECORDS = 256;
 
   // These bound the records that new commits add to one cycle, and so the delay of reads.
@@ -67,7 +70,12 @@ final class LiveScheduler {
     return deferredScheduler;
   }
 
-  void scheduleReplica(Replica replica) {
+  /** Returns whether a replica may apply {@code recordCount} records without being scheduled. */
+boolean allowsInlineBatch(long recordCount) {
+return recordCount <= (sharedQueue == null ? MAX_INLINE_RECORDS : 0);
+}
+
+void scheduleReplica(Replica replica) {
     if (sharedQueue != null && !hasWork()) {
       arrivalSequence = sharedQueue.getLastSequence();
     }

@@ -174,7 +174,7 @@ public final class Node {
                       .submitWrite(write, monitor.getProducers().observeWrite(write, reply)));
       case Request.Read read ->
           withReplica(
-              read, read.partition(), reply, replica -> replica.getReads().submitRead(read, reply));
+              read, read.partition(), reply, replica -> replica.submitRead(read, reply));
       case Request.Inspect inspect ->
           withReplica(
               inspect,
@@ -447,10 +447,6 @@ public final class Node {
               ErrorCode.NOT_REPLICA,
               "node " + context.getNodeId() + " has no replica of partition " + partition));
     } else {
-      if (!(request instanceof Request.Write)) {
-        replica.refreshWatermarks(context.getNowNanos());
-      }
-      replica.requestTicks();
       pacer.recordActivity();
       action.accept(replica);
     }

@@ -1,5 +1,7 @@
 package io.freshpipe.core.node;
 
+import java.util.function.Consumer;
+import io.freshpipe.protocol.message.Request;
 import io.freshpipe.core.control.NodeReport;
 import io.freshpipe.core.freshness.StageGate;
 import io.freshpipe.core.freshness.Watermark;
@@ -20,7 +22,12 @@ import io.freshpipe.protocol.message.Stage;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** One partition on one node: its log, processor and index, and the reads that wait on them. */
+/**
+ * One partition on one node: its log, processor and index, and the reads that wait on them.
+ *
+ * <p>A few committed records stay pending until a read or a tick calls {@link #refreshWatermarks},
+ * so that several entries share one batch. The {@link LiveScheduler} runs larger backlogs.
+ */
 final class Replica implements PartitionLog.Downstream {
   private final NodeContext context;
   private final ViewManager views;
@@ -35,6 +42,8 @@ final class Replica implements PartitionLog.Downstream {
   private @Nullable IndexBatch processed;
   private @Nullable IndexBatch committed;
   private boolean isScheduled;
+private boolean hasPendingWork;
+private boolean isDeleted;
   private boolean needsTicks = true;
   private long scheduledOffset;
   private long caughtUpNanos;
@@ -63,7 +72,7 @@ final class Replica implements PartitionLog.Downstream {
             new LiveGroups(log, processor, index, context.getUpdatePool()));
     reads = new ReadQueue(context, stages);
     views.addPartition(stages);
-    feeds.addPartition(stages, this::onLogAdvanced);
+    feeds.addPartition(stages, this::scheduleStages);
   }
 
   PartitionLog getLog() {
@@ -101,10 +110,21 @@ final class Replica implements PartitionLog.Downstream {
 
   @Override
   public void onLogAdvanced() {
+    hasPendingWork = true;
+    if (isScheduled
+        || reads.hasWaitingReads()
+        || context.hasIndexNodes()
+        || !liveScheduler.allowsInlineBatch(log.getMark().getOffset() - scheduledOffset)) {
+      scheduleStages();
+    }
+  }
+
+  private void scheduleStages() {
     long logOffset = log.getMark().getOffset();
     needsTicks |= logOffset != scheduledOffset;
     liveScheduler.addCommittedRecords(Math.max(0, logOffset - scheduledOffset));
     scheduledOffset = logOffset;
+    hasPendingWork = false;
     if (!isScheduled) {
       isScheduled = true;
       liveScheduler.scheduleReplica(this);
@@ -141,7 +161,7 @@ final class Replica implements PartitionLog.Downstream {
 
   /** Must precede {@link #advanceStages}. */
   void prepareStages() {
-    if (isScheduled && processor.getMark().index() < getGroup().getSnapshot().index()) {
+    if (!isDeleted && processor.getMark().index() < getGroup().getSnapshot().index()) {
       views.detachViews(partition);
       processor.skipTo(log.getSnapshotWatermark());
       index.skipTo(log.getSnapshotWatermark());
@@ -153,11 +173,11 @@ final class Replica implements PartitionLog.Downstream {
    * another thread may run it while the event loop waits.
    */
   void advanceStages(long nowNanos) {
-    processed = isScheduled && index.hasQueueSpace() ? processor.processNextBatch(nowNanos) : null;
+    processed = !isDeleted && index.hasQueueSpace() ? processor.processNextBatch(nowNanos) : null;
     if (processed != null) {
       index.enqueueBatch(processed);
     }
-    committed = isScheduled ? index.commitNextBatch(nowNanos) : null;
+    committed = isDeleted ? null : index.commitNextBatch(nowNanos);
   }
 
   /**
@@ -166,9 +186,9 @@ final class Replica implements PartitionLog.Downstream {
    * @return the work done, in records; 0 if there was none, which ends the replica's scheduling
    */
   int finishStages(long nowNanos) {
-    if (!isScheduled) {
-      return 0;
-    }
+    if (isDeleted) {
+return 0;
+}
     if (committed != null) {
       if (index.getMark().equals(log.getMark())) {
         caughtUpNanos = nowNanos;
@@ -190,36 +210,54 @@ final class Replica implements PartitionLog.Downstream {
     return needsTicks;
   }
 
-  void requestTicks() {
+  @Override
+public void requestTicks() {
     needsTicks = true;
   }
 
   /**
-   * Brings the latest heartbeat's proof to the log, and at once through the stages if they have no
-   * other work.
+   * Brings the latest heartbeat's proof to the log, and passes it through the stages with the pending
+   * records, unless the scheduler has a backlog for them.
    */
   void refreshWatermarks(long nowNanos) {
-    boolean runsInline =
-        !isScheduled && !context.hasIndexNodes() && index.getMark().equals(log.getMark());
-    isScheduled |= runsInline;
     getGroup().applyHeartbeats(nowNanos);
-    if (runsInline) {
-      advanceStages(nowNanos);
-      isScheduled = false;
-      reads.answerWaitingReads(nowNanos);
-    }
+    runPendingWork(nowNanos);
   }
 
-  void onTick(long nowNanos) {
-    refreshWatermarks(nowNanos);
-    log.onTick(nowNanos);
+  private void runPendingWork(long nowNanos) {
+    if (!hasPendingWork) {
+      return;
+    }
+    hasPendingWork = false;
+    scheduledOffset = log.getMark().getOffset();
+    // A group that was promoted since the last batch must be part of this one.
+    getLiveGroups().updateGroups(nowNanos);
+    prepareStages();
+    advanceStages(nowNanos);
     liveScheduler.getDeferredScheduler().scheduleReplica(this, nowNanos);
+    checkBacklog(nowNanos);
+  }
+
+  private void checkBacklog(long nowNanos) {
     if (index.getMark().equals(log.getMark())) {
       caughtUpNanos = nowNanos;
     } else {
-      onLogAdvanced();
+      scheduleStages();
     }
     reads.answerWaitingReads(nowNanos);
+  }
+
+  void submitRead(Request.Read read, Consumer<Response> reply) {
+    refreshWatermarks(context.getNowNanos());
+    reads.submitRead(read, reply);
+    needsTicks |= reads.hasWaitingReads();
+  }
+
+  void onTick(long nowNanos) {
+    log.onTick(nowNanos);
+    runPendingWork(nowNanos);
+    liveScheduler.getDeferredScheduler().scheduleReplica(this, nowNanos);
+    checkBacklog(nowNanos);
     // Index nodes get a watermark in every tick, since their reads cannot refresh it.
     needsTicks =
         isScheduled
@@ -233,8 +271,8 @@ final class Replica implements PartitionLog.Downstream {
   }
 
   void delete(Runnable onDeleted) {
-    isScheduled = false;
-    reads.failAll();
+    isDeleted = true;
+reads.failAll();
     views.removePartition(partition);
     feeds.removePartition(partition);
     log.delete(onDeleted);

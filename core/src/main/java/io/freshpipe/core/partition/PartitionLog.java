@@ -59,6 +59,9 @@ public final class PartitionLog implements RaftListener {
   public interface Downstream {
     void onLogAdvanced();
 
+/** Asks for every tick until the log {@link #isQuiescent}. */
+void requestTicks();
+
     long getProcessedIndex();
 
     boolean isServing();
@@ -347,7 +350,11 @@ public final class PartitionLog implements RaftListener {
     return new RecentIds.EvictionLimit(isIdle ? expiredTime : sealedTime, logTime);
   }
 
-  long getLastOffset() {
+  void requestTicks() {
+downstream.requestTicks();
+}
+
+long getLastOffset() {
     return lastOffset;
   }
 

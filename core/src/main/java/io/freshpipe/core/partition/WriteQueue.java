@@ -181,6 +181,7 @@ final class WriteQueue {
       catalogQueue.addLast(write);
       waitingBytes += request.records().length;
       log.getGroup().requestProof();
+log.requestTicks();
     } else {
       enqueueWrite(write);
       admitBackfill();
@@ -225,8 +226,11 @@ final class WriteQueue {
     } else {
       liveQueue.addLast(write);
       waitingBytes += write.getByteCount();
-      admitLiveWrites();
-    }
+admitLiveWrites();
+}
+if (hasWaitingWrites()) {
+log.requestTicks();
+}
   }
 
   /**
@@ -255,12 +259,12 @@ final class WriteQueue {
     }
   }
 
-  boolean hasWaitingWrites() {
+  /** Returns whether a write waits for something that a tick must check or time out. */
+boolean hasWaitingWrites() {
     return !(catalogQueue.isEmpty()
         && liveQueue.isEmpty()
         && backfillQueue.isEmpty()
-        && lookups.isEmpty()
-        && stagedWrites.isEmpty());
+        && lookups.isEmpty());
   }
 
   void onTick() {
@@ -451,6 +455,7 @@ final class WriteQueue {
     }
     Lookup lookup = new Lookup(write, candidates, evictionLimit, host.getNowNanos());
     lookups.add(lookup);
+log.requestTicks();
     log.getHistory()
         .findDuplicates(
             write.request.records(),

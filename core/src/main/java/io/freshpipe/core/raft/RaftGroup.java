@@ -57,6 +57,8 @@ public final class RaftGroup {
   private long commitIndex;
   private long readableIndex;
   private boolean isFlushScheduled;
+private long previousTickIndex;
+private boolean needsNextTick;
 
   public RaftGroup(RaftHost host, GroupStorage storage, RaftListener listener) {
     this.host = host;
@@ -318,10 +320,10 @@ public final class RaftGroup {
   }
 
   /**
-   * Returns whether, just after a tick, heartbeats alone maintain the group and no timer is near.
+   * Returns whether, just after a tick, messages and heartbeats alone maintain the group, and no timer is near.
    */
   public boolean isQuiescent(long nowNanos) {
-    if (isFlushScheduled || readableIndex < log.getLastIndex() || !recovery.isComplete()) {
+    if (needsNextTick || !recovery.isComplete()) {
       return false;
     }
     if (leadership != null) {
@@ -336,7 +338,9 @@ public final class RaftGroup {
   /** Runs the timers, and sends the messages that heartbeats cannot replace. */
   public void onTick(long nowNanos) {
     applyHeartbeats(nowNanos);
-    if (followership != null && followership.checkStatus(this::getEligibility)) {
+needsNextTick = readableIndex < previousTickIndex;
+previousTickIndex = log.getLastIndex();
+if (followership != null && followership.checkStatus(this::getEligibility)) {
       scheduleFlush();
     }
     storage.storeCommitIndex(commitIndex);
@@ -577,6 +581,7 @@ public final class RaftGroup {
       return;
     }
     if (leader.requestMissingReplies()) {
+needsNextTick = true;
       scheduleFlush();
     }
     planner.onTick(leader, commitIndex, nowNanos);
