@@ -24,9 +24,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class LiveScheduler {
   /** A read applies up to this many pending records first, in about 100 µs. */
-private static final int MAX_INLINE_RECORDS = 64;
+  private static final int MAX_INLINE_RECORDS = 64;
 
-private static final int CYCLE_RECORDS = 1024;
+  private static final int CYCLE_RECORDS = 1024;
   private static final int LATE_CYCLE_RECORDS = 256;
 
   // These bound the records that new commits add to one cycle, and so the delay of reads.
@@ -71,11 +71,11 @@ private static final int CYCLE_RECORDS = 1024;
   }
 
   /** Returns whether a replica may apply {@code recordCount} records without being scheduled. */
-boolean allowsInlineBatch(long recordCount) {
-return recordCount <= (sharedQueue == null ? MAX_INLINE_RECORDS : 0);
-}
+  boolean allowsInlineBatch(long recordCount) {
+    return recordCount <= (sharedQueue == null ? MAX_INLINE_RECORDS : 0);
+  }
 
-void scheduleReplica(Replica replica) {
+  void scheduleReplica(Replica replica) {
     if (sharedQueue != null && !hasWork()) {
       arrivalSequence = sharedQueue.getLastSequence();
     }

@@ -173,8 +173,7 @@ public final class Node {
                       .getLog()
                       .submitWrite(write, monitor.getProducers().observeWrite(write, reply)));
       case Request.Read read ->
-          withReplica(
-              read, read.partition(), reply, replica -> replica.submitRead(read, reply));
+          withReplica(read, read.partition(), reply, replica -> replica.submitRead(read, reply));
       case Request.Inspect inspect ->
           withReplica(
               inspect,

@@ -1,7 +1,5 @@
 package io.freshpipe.core.node;
 
-import java.util.function.Consumer;
-import io.freshpipe.protocol.message.Request;
 import io.freshpipe.core.control.NodeReport;
 import io.freshpipe.core.freshness.StageGate;
 import io.freshpipe.core.freshness.Watermark;
@@ -17,9 +15,11 @@ import io.freshpipe.core.serving.Index;
 import io.freshpipe.core.serving.IndexBatch;
 import io.freshpipe.core.view.PartitionStages;
 import io.freshpipe.core.view.ViewManager;
+import io.freshpipe.protocol.message.Request;
 import io.freshpipe.protocol.message.Response;
 import io.freshpipe.protocol.message.Stage;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,8 +42,8 @@ final class Replica implements PartitionLog.Downstream {
   private @Nullable IndexBatch processed;
   private @Nullable IndexBatch committed;
   private boolean isScheduled;
-private boolean hasPendingWork;
-private boolean isDeleted;
+  private boolean hasPendingWork;
+  private boolean isDeleted;
   private boolean needsTicks = true;
   private long scheduledOffset;
   private long caughtUpNanos;
@@ -187,8 +187,8 @@ private boolean isDeleted;
    */
   int finishStages(long nowNanos) {
     if (isDeleted) {
-return 0;
-}
+      return 0;
+    }
     if (committed != null) {
       if (index.getMark().equals(log.getMark())) {
         caughtUpNanos = nowNanos;
@@ -211,13 +211,13 @@ return 0;
   }
 
   @Override
-public void requestTicks() {
+  public void requestTicks() {
     needsTicks = true;
   }
 
   /**
-   * Brings the latest heartbeat's proof to the log, and passes it through the stages with the pending
-   * records, unless the scheduler has a backlog for them.
+   * Brings the latest heartbeat's proof to the log, and passes it through the stages with the
+   * pending records, unless the scheduler has a backlog for them.
    */
   void refreshWatermarks(long nowNanos) {
     getGroup().applyHeartbeats(nowNanos);
@@ -272,7 +272,7 @@ public void requestTicks() {
 
   void delete(Runnable onDeleted) {
     isDeleted = true;
-reads.failAll();
+    reads.failAll();
     views.removePartition(partition);
     feeds.removePartition(partition);
     log.delete(onDeleted);

@@ -59,8 +59,8 @@ public final class PartitionLog implements RaftListener {
   public interface Downstream {
     void onLogAdvanced();
 
-/** Asks for every tick until the log {@link #isQuiescent}. */
-void requestTicks();
+    /** Asks for every tick until the log {@link #isQuiescent}. */
+    void requestTicks();
 
     long getProcessedIndex();
 
@@ -87,7 +87,7 @@ void requestTicks();
     mark = SnapshotStateCodec.decodeMark(group.getSnapshot());
     archiver = new LogArchiver(this, host, mark);
     writes = new WriteQueue(this, host);
-    recentIds = new RecentIdsMaintainer(this, host.getLimits());
+    recentIds = new RecentIdsMaintainer(this, host.getLimits(), host.getScheduler());
     lastOffset = mark.getOffset();
     lastSourceTime = mark.getSourceTime();
     collectBatches(lastOffset, group.getLastIndex()).forEach(this::trackLastBatch);
@@ -351,10 +351,10 @@ void requestTicks();
   }
 
   void requestTicks() {
-downstream.requestTicks();
-}
+    downstream.requestTicks();
+  }
 
-long getLastOffset() {
+  long getLastOffset() {
     return lastOffset;
   }
 

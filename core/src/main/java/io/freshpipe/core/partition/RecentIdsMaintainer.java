@@ -1,8 +1,12 @@
 package io.freshpipe.core.partition;
 
 import io.freshpipe.core.history.PartitionHistory;
+import io.freshpipe.core.raft.RaftGroup;
+import io.freshpipe.core.runtime.TaskExecutor;
+import io.freshpipe.core.runtime.WorkClass;
 import io.freshpipe.protocol.record.RecordBatch;
 import io.freshpipe.protocol.record.RecordCursor;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -17,13 +21,15 @@ final class RecentIdsMaintainer {
 
   private final PartitionLog log;
   private final ResourceLimits limits;
+  private final TaskExecutor executor;
   private final RecordCursor cursor = new RecordCursor();
   private @Nullable RecentIds table;
   // The table that a worker is filling.
   private @Nullable RecentIds loadingTable;
   private long sweepDeadlineNanos;
 
-  RecentIdsMaintainer(PartitionLog log, ResourceLimits limits) {
+  RecentIdsMaintainer(PartitionLog log, ResourceLimits limits, TaskExecutor executor) {
+    this.executor = executor;
     this.log = log;
     this.limits = limits;
   }
@@ -55,7 +61,7 @@ final class RecentIdsMaintainer {
 
   void addBatch(RecordBatch batch) {
     if (table != null) {
-      addIds(batch, table);
+      addIds(batch, cursor, table);
     }
   }
 
@@ -135,21 +141,50 @@ final class RecentIdsMaintainer {
         horizon -> {
           if (Objects.equals(loadingTable, ids)) {
             ids.raiseHorizon(horizon);
-            log.collectBatches(sealedOffset, log.getGroup().getLastIndex())
-                .forEach(batch -> addIds(batch, ids));
-            table = ids;
-            loadingTable = null;
+            loadUnsealedIds(ids, log.getSealedMark().index(), sealedOffset, Long.MAX_VALUE);
           }
         },
-        failure -> {
-          LOGGER.warn(
-              "partition {}: loading recent event ids failed: {}",
-              log.getGroup().getGroupId(),
-              failure.toString());
+        failure -> abandonLoad(ids, failure));
+  }
+
+  /**
+   * Adds the entries after {@code afterIndex}, and completes the load. A worker adds the committed
+   * ones, which cannot be discarded meanwhile, for as long as each round halves what is left.
+   */
+  private void loadUnsealedIds(
+      RecentIds ids, long afterIndex, long afterOffset, long previousBytes) {
+    RaftGroup group = log.getGroup();
+    long commitIndex = Math.max(group.getCommitIndex(), group.getDurableCommitIndex());
+    long byteCount = group.getBytesBetween(afterIndex, commitIndex);
+    List<RecordBatch> batches = log.collectBatches(afterOffset, commitIndex);
+    if (batches.isEmpty() || byteCount > previousBytes / 2) {
+      log.collectBatches(afterOffset, group.getLastIndex())
+          .forEach(batch -> addIds(batch, cursor, ids));
+      table = ids;
+      loadingTable = null;
+      return;
+    }
+    long lastOffset = batches.getLast().getLastOffset();
+    executor.submitTask(
+        WorkClass.RECOVERY,
+        group.getGroupId(),
+        new IdLoadTask(batches, ids),
+        _ -> {
           if (Objects.equals(loadingTable, ids)) {
-            loadingTable = null;
+            loadUnsealedIds(ids, commitIndex, lastOffset, byteCount);
           }
-        });
+        },
+        failure -> abandonLoad(ids, failure));
+  }
+
+  private void abandonLoad(RecentIds ids, Exception failure) {
+    LOGGER.warn(
+        "partition {}: loading recent event ids failed: {}",
+        log.getGroup().getGroupId(),
+        failure.toString());
+    if (Objects.equals(loadingTable, ids)) {
+      loadingTable = null;
+    }
   }
 
   /** Returns the time from which records belong in the table of recent ids. */
@@ -157,7 +192,7 @@ final class RecentIdsMaintainer {
     return log.getMark().getSourceTime() - RecentIds.RESEND_WINDOW_MILLIS;
   }
 
-  private void addIds(RecordBatch batch, RecentIds ids) {
+  static void addIds(RecordBatch batch, RecordCursor cursor, RecentIds ids) {
     batch.resetCursor(cursor);
     while (cursor.next()) {
       ids.bufferRecord(cursor, !batch.backfill(), batch.sourceTime());

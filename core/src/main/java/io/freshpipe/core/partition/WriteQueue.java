@@ -181,7 +181,7 @@ final class WriteQueue {
       catalogQueue.addLast(write);
       waitingBytes += request.records().length;
       log.getGroup().requestProof();
-log.requestTicks();
+      log.requestTicks();
     } else {
       enqueueWrite(write);
       admitBackfill();
@@ -226,11 +226,11 @@ log.requestTicks();
     } else {
       liveQueue.addLast(write);
       waitingBytes += write.getByteCount();
-admitLiveWrites();
-}
-if (hasWaitingWrites()) {
-log.requestTicks();
-}
+      admitLiveWrites();
+    }
+    if (hasWaitingWrites()) {
+      log.requestTicks();
+    }
   }
 
   /**
@@ -260,7 +260,7 @@ log.requestTicks();
   }
 
   /** Returns whether a write waits for something that a tick must check or time out. */
-boolean hasWaitingWrites() {
+  boolean hasWaitingWrites() {
     return !(catalogQueue.isEmpty()
         && liveQueue.isEmpty()
         && backfillQueue.isEmpty()
@@ -455,7 +455,7 @@ boolean hasWaitingWrites() {
     }
     Lookup lookup = new Lookup(write, candidates, evictionLimit, host.getNowNanos());
     lookups.add(lookup);
-log.requestTicks();
+    log.requestTicks();
     log.getHistory()
         .findDuplicates(
             write.request.records(),

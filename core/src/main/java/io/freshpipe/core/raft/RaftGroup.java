@@ -57,8 +57,8 @@ public final class RaftGroup {
   private long commitIndex;
   private long readableIndex;
   private boolean isFlushScheduled;
-private long previousTickIndex;
-private boolean needsNextTick;
+  private long previousTickIndex;
+  private boolean needsNextTick;
 
   public RaftGroup(RaftHost host, GroupStorage storage, RaftListener listener) {
     this.host = host;
@@ -320,7 +320,8 @@ private boolean needsNextTick;
   }
 
   /**
-   * Returns whether, just after a tick, messages and heartbeats alone maintain the group, and no timer is near.
+   * Returns whether, just after a tick, messages and heartbeats alone maintain the group, and no
+   * timer is near.
    */
   public boolean isQuiescent(long nowNanos) {
     if (needsNextTick || !recovery.isComplete()) {
@@ -338,9 +339,9 @@ private boolean needsNextTick;
   /** Runs the timers, and sends the messages that heartbeats cannot replace. */
   public void onTick(long nowNanos) {
     applyHeartbeats(nowNanos);
-needsNextTick = readableIndex < previousTickIndex;
-previousTickIndex = log.getLastIndex();
-if (followership != null && followership.checkStatus(this::getEligibility)) {
+    needsNextTick = readableIndex < previousTickIndex;
+    previousTickIndex = log.getLastIndex();
+    if (followership != null && followership.checkStatus(this::getEligibility)) {
       scheduleFlush();
     }
     storage.storeCommitIndex(commitIndex);
@@ -573,7 +574,8 @@ if (followership != null && followership.checkStatus(this::getEligibility)) {
   }
 
   private void tickLeader(Leadership leader, long nowNanos) {
-    if (nowNanos - leader.computeQuorumContactNanos() > CHECK_QUORUM_NANOS) {
+    if (nowNanos - leader.computeQuorumContactNanos() > CHECK_QUORUM_NANOS
+        && !Reconfiguration.isIrreplaceable(leader, log, commitIndex, host)) {
       // Followers that still hear this leader would otherwise wait a full election timeout.
       transfer.abandonLeadership(leader.findLastRespondingVoter());
       clearRole();
@@ -581,7 +583,7 @@ if (followership != null && followership.checkStatus(this::getEligibility)) {
       return;
     }
     if (leader.requestMissingReplies()) {
-needsNextTick = true;
+      needsNextTick = true;
       scheduleFlush();
     }
     planner.onTick(leader, commitIndex, nowNanos);

@@ -90,6 +90,19 @@ record Reconfiguration(List<Integer> voters, long epoch) {
                     && !follower.getEligibility(nowNanos).isBelow(LeaderEligibility.COMPLETE));
   }
 
+  /**
+   * Returns whether the leader's group is a committed pair whose other voter is not down. No other
+   * leader can be elected without this one's vote, so stepping down would only add an election to
+   * the load of a slow follower (journal/restart-beside-dead-node.md).
+   */
+  static boolean isIrreplaceable(
+      Leadership leadership, RaftLog log, long commitIndex, RaftHost host) {
+    return log.getMembership().isPair()
+        && commitIndex >= log.getMembershipIndex()
+        && leadership.getFollowers().stream()
+            .noneMatch(follower -> follower.isVoter && isDown(follower, host));
+  }
+
   /** Returns the current voters with at most one removed or added. */
   private List<Integer> planVoters(Leadership leadership, RaftLog log, RaftHost host) {
     Membership current = log.getMembership();

@@ -1,0 +1,57 @@
+package io.freshpipe.core.simulation;
+
+import static io.freshpipe.core.simulation.Timeline.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.freshpipe.protocol.message.Request;
+import io.freshpipe.protocol.message.Response;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Check-quorum in a group whose third voter is dead and removed. */
+class PairLeadershipTest {
+  private final DirectedCluster test = new DirectedCluster(3, 1);
+  private int leaderId;
+  private int followerId;
+
+  @BeforeEach
+  void removeThirdVoter() {
+    test.cluster.getMachines().getLast().killProcess();
+    test.timeline.runFor(15 * SECOND);
+    leaderId = inspectReplica(1).leaderId();
+    followerId = 3 - leaderId;
+  }
+
+  @AfterEach
+  void closeCluster() {
+    test.close();
+  }
+
+  @Test
+  void unresponsiveFollowerCausesNoElection() {
+    long term = inspectReplica(leaderId).term();
+
+    test.cutLinks(List.of(leaderId), List.of(followerId));
+    test.timeline.runFor(3 * SECOND);
+    test.restoreLinks();
+    test.timeline.runFor(3 * SECOND);
+
+    assertThat(inspectReplica(followerId).leaderId()).isEqualTo(leaderId);
+    assertThat(inspectReplica(followerId).term()).isEqualTo(term);
+  }
+
+  @Test
+  void leaderStepsDownOnceItsFollowerIsDown() {
+    test.cutLinks(List.of(leaderId), List.of(followerId));
+    test.timeline.runFor(13 * SECOND);
+
+    assertThat(inspectReplica(leaderId).blockedReason())
+        .contains("needs both of its remaining voters");
+  }
+
+  private Response.ReplicaStatus inspectReplica(int nodeId) {
+    return (Response.ReplicaStatus) test.sendRequest(nodeId, new Request.Inspect(1, 0));
+  }
+}
