@@ -40,6 +40,7 @@ final class Controller {
   private final CommandQueue commands;
   private final ReadinessTracker readiness;
 
+  private final Regrouper regrouper;
   private final TopologyManager topology;
   private final RetentionHorizons horizons = new RetentionHorizons();
   private long round = FIRST_ROUND;
@@ -76,6 +77,7 @@ final class Controller {
             nowNanos);
     commands = new CommandQueue(channel, executor, tracker);
     readiness = new ReadinessTracker(tracker, progress, () -> ++round);
+    regrouper = new Regrouper(tracker, readiness, () -> ++round);
     statuses = new StatusService(channel, executor, tracker, progress);
 
     topology = new TopologyManager(tracker, executor, replacementDelayNanos);
@@ -165,6 +167,9 @@ final class Controller {
     // Horizons precede commands, so that an apply after an upgrade finds one.
     if (delta == null && !commands.isApplyInProgress(metadata.catalog())) {
       Catalog catalog = horizons.raiseHorizons(metadata.catalog(), timeMillis, nowNanos);
+      if (catalog == null) {
+        catalog = regrouper.advanceRegrouping(metadata, nowNanos);
+      }
       if (catalog != null) {
         delta =
             new MetadataDelta(metadata.version() + 1, List.of(), Map.of(), catalog, Map.of(), null);

@@ -8,6 +8,7 @@ import io.freshpipe.core.control.ControlMessage.Registration;
 import io.freshpipe.core.control.ControlMessage.Report;
 import io.freshpipe.core.control.ControlMessage.VersionAck;
 import io.freshpipe.protocol.catalog.Catalog;
+import io.freshpipe.protocol.catalog.Regrouping;
 import io.freshpipe.protocol.catalog.ViewEntry;
 import io.freshpipe.protocol.catalog.ViewState;
 import io.freshpipe.protocol.message.NodeAddress;
@@ -214,7 +215,9 @@ final class NodeReporter {
     List<NodeReport.View> views = new ArrayList<>();
     for (NodeReport.View view : report.views()) {
       ViewEntry entry = catalog.findView(view.viewId());
-      if (entry != null && entry.state() != ViewState.READY) {
+      Regrouping regrouping = catalog.regrouping();
+      if ((entry != null && entry.state() != ViewState.READY)
+          || (regrouping != null && regrouping.group().id() == view.viewId())) {
         views.add(view);
       }
     }

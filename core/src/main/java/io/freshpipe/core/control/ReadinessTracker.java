@@ -51,7 +51,7 @@ final class ReadinessTracker {
         catalog = CommandEffect.changeViewState(catalog, view, ViewState.READY, null);
       }
     }
-    checks.keySet().removeIf(viewId -> metadata.catalog().findView(viewId) == null);
+    checks.keySet().removeIf(viewId -> metadata.catalog().findGroup(viewId) == null);
     return eventCounts.isEmpty() ? null : createDelta(metadata, catalog, eventCounts);
   }
 
@@ -79,7 +79,8 @@ final class ReadinessTracker {
         metadata.version() + 1, List.of(), Map.of(), catalog, eventCounts, null);
   }
 
-  private boolean isConfirmed(int viewId, ClusterMetadata metadata, long nowNanos) {
+  /** Returns whether fresh reports show that every partition serves the group {@code viewId}. */
+  boolean isConfirmed(int viewId, ClusterMetadata metadata, long nowNanos) {
     Check check = checks.computeIfAbsent(viewId, _ -> new Check());
     if (check.confirmationRound > 0
         && !tracker.findNodesBelowRound(metadata, check.confirmationRound, nowNanos).isEmpty()) {

@@ -2,6 +2,7 @@ package io.freshpipe.core.pipeline;
 
 import io.freshpipe.protocol.catalog.Catalog;
 import io.freshpipe.protocol.catalog.FeatureGroup;
+import io.freshpipe.protocol.catalog.Regrouping;
 import io.freshpipe.protocol.catalog.StreamSchema;
 import io.freshpipe.protocol.catalog.ViewDefinition;
 import io.freshpipe.protocol.catalog.ViewDefinition.Feature;
@@ -107,11 +108,13 @@ final class GroupPlanner {
   }
 
   /**
-   * A group is maintained whole for as long as any version refers to it. So the version must need
-   * at least half of its features, and all of its streams, which could otherwise be dropped.
+   * A group is maintained whole until it is regrouped. So the version must need at least half of
+   * its features, and all of its streams, which could otherwise be dropped.
    */
   private boolean isReusable(ViewDefinition group) {
+    Regrouping regrouping = catalog.regrouping();
     return group.name().equals(view.name())
+        && (regrouping == null || regrouping.group().id() != group.id())
         && 2 * listNeededKeys(group).size() >= group.features().size()
         && collectStreamIds(view).containsAll(collectStreamIds(group));
   }
@@ -134,8 +137,13 @@ final class GroupPlanner {
   }
 
   private long computeRangeMillis(Feature feature) {
+    return computeRangeMillis(feature, catalog);
+  }
+
+  /** Returns how much history a replay of {@code feature} reads. */
+  static long computeRangeMillis(Feature feature, Catalog catalog) {
     return feature.windowMillis() == ViewDefinition.UNBOUNDED_WINDOW
-        ? getStream(feature).retentionMillis()
+        ? Objects.requireNonNull(catalog.findStream(feature.streamId())).retentionMillis()
         : feature.windowMillis();
   }
 

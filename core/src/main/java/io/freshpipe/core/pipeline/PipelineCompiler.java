@@ -102,7 +102,8 @@ public final class PipelineCompiler {
         nextViewId,
         original.nextStreamId(),
         groups,
-        original.droppedVersions());
+        original.droppedVersions(),
+        original.regrouping());
   }
 
   private void applyStream(YamlValue value) {

@@ -4,38 +4,64 @@ import io.freshpipe.core.feature.AnswerComposer;
 import io.freshpipe.core.runtime.TaskExecutor;
 import io.freshpipe.core.runtime.WorkClass;
 import io.freshpipe.protocol.catalog.Catalog;
+import io.freshpipe.protocol.catalog.Regrouping;
 import io.freshpipe.protocol.catalog.ViewEntry;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** The {@link AnswerComposer} of each view version, compiled off the event loop. */
+/**
+ * The {@link AnswerComposer} of each view version, compiled off the event loop. The one that a
+ * version needs after a {@link Regrouping} is compiled in advance, so that no read waits for it.
+ */
 public final class AnswerComposers {
-  private final Set<Integer> viewIds = new HashSet<>();
-  private final Map<Integer, AnswerComposer> composers = new HashMap<>();
+  private final Map<Integer, Layout> layoutsByViewId = new HashMap<>();
+  private final Set<Layout> submittedLayouts = new HashSet<>();
+  private final Map<Layout, AnswerComposer> composersByLayout = new HashMap<>();
+  private final Map<Integer, AnswerComposer> composersByViewId = new HashMap<>();
+
+  private record Layout(int viewId, List<ViewEntry.FeatureLocation> locations) {
+    Layout(ViewEntry view) {
+      this(view.definition().id(), view.locations());
+    }
+  }
 
   /** Returns null until the version is compiled. */
   public @Nullable AnswerComposer findComposer(int viewId) {
-    return composers.get(viewId);
+    return composersByViewId.computeIfAbsent(
+        viewId, id -> composersByLayout.get(layoutsByViewId.get(id)));
   }
 
   public void applyCatalog(Catalog catalog, TaskExecutor executor) {
-    viewIds.removeIf(viewId -> catalog.findView(viewId) == null);
-    composers.keySet().retainAll(viewIds);
+    layoutsByViewId.clear();
+    composersByViewId.clear();
+    Map<Layout, ViewEntry> views = new LinkedHashMap<>();
+    Regrouping regrouping = catalog.regrouping();
     for (ViewEntry view : catalog.views()) {
-      int viewId = view.definition().id();
-      if (viewIds.add(viewId)) {
-        executor.submitTask(
-            WorkClass.RECOVERY,
-            viewId,
-            () -> new AnswerComposer(view, catalog),
-            composer -> composers.put(viewId, composer),
-            failure -> {
-              throw new IllegalStateException("compiling view " + viewId + " failed", failure);
-            });
-      }
+      ViewEntry relocated = regrouping == null ? view : regrouping.relocateFeatures(view);
+      layoutsByViewId.put(view.definition().id(), new Layout(view));
+      views.put(new Layout(view), view);
+      views.put(new Layout(relocated), relocated);
     }
+    submittedLayouts.retainAll(views.keySet());
+    composersByLayout.keySet().retainAll(views.keySet());
+    views.forEach(
+        (layout, view) -> {
+          if (submittedLayouts.add(layout)) {
+            executor.submitTask(
+                WorkClass.RECOVERY,
+                layout.viewId(),
+                () -> new AnswerComposer(view, catalog),
+                composer -> composersByLayout.put(layout, composer),
+                failure -> {
+                  throw new IllegalStateException(
+                      "compiling view " + layout.viewId() + " failed", failure);
+                });
+          }
+        });
   }
 }

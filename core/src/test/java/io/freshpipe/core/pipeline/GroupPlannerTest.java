@@ -100,6 +100,37 @@ final class GroupPlannerTest {
     }
   }
 
+  @Test
+  void regroupingMergesOnlyGroupsThatNeedNoMoreHistory() {
+    applyVersion(formatCount(720));
+    applyVersion(formatCount(720), formatCount(24), formatCount(48));
+    applyVersion(formatCount(720), formatCount(24), formatCount(1));
+
+    assertThat(RegroupingPlanner.listPlans(catalog))
+        .singleElement()
+        .satisfies(
+            plan -> {
+              assertThat(plan.regrouping().sources())
+                  .containsExactly(new FeatureLocation(2, 0), new FeatureLocation(3, 0));
+              assertThat(plan.delay()).hasMinutes(8);
+            });
+  }
+
+  @Test
+  void regroupingPausesForAReplayAndRelocatesItsVersion() {
+    applyVersion(formatCount(1), formatCount(2), formatCount(3));
+    applyVersion(formatCount(2), formatCount(3));
+    catalog = catalog.withRegrouping(RegroupingPlanner.listPlans(catalog).getFirst().regrouping());
+
+    ViewEntry view = applyVersion(formatCount(3), formatCount(2), formatCount(4));
+
+    assertThat(catalog.withViews(List.of(view)).findGroup(3).state()).isEqualTo(ViewState.PAUSED);
+    assertThat(catalog.findGroup(3).state()).isEqualTo(ViewState.REPLAYING);
+    assertThat(catalog.regrouping().relocateFeatures(view).locations())
+        .containsExactly(
+            new FeatureLocation(3, 1), new FeatureLocation(3, 0), new FeatureLocation(4, 0));
+  }
+
   private static String formatCount(int windowHours) {
     return "{stream: payments, function: count, window: " + windowHours + "h}";
   }

@@ -2,7 +2,6 @@ package io.freshpipe.core.simulation;
 
 import static io.freshpipe.core.simulation.Timeline.MILLISECOND;
 import static io.freshpipe.core.simulation.Timeline.SECOND;
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.freshpipe.client.EncodedEvent;
@@ -15,7 +14,6 @@ import io.freshpipe.core.control.AdminCommand;
 import io.freshpipe.core.control.AdminResult;
 import io.freshpipe.core.control.ClusterMetadata;
 import io.freshpipe.core.node.NodeInspector;
-import io.freshpipe.protocol.Partitioner;
 import io.freshpipe.protocol.message.ErrorCode;
 import io.freshpipe.protocol.message.Request;
 import io.freshpipe.protocol.message.Response;
@@ -66,15 +64,7 @@ class OutdatedCatalogTest {
             .findFirst()
             .orElseThrow();
     replicaIds = metadata.getPlacement(partition).hosts();
-    key =
-        IntStream.range(0, 1000)
-            .mapToObj(index -> "c-" + index)
-            .filter(
-                each ->
-                    Partitioner.computePartition(1, each.getBytes(UTF_8), PARTITION_COUNT)
-                        == partition)
-            .findFirst()
-            .orElseThrow();
+    key = DirectedCluster.findKey(partition, PARTITION_COUNT);
     client = test.connectClient();
   }
 

@@ -1,14 +1,18 @@
 package io.freshpipe.protocol.catalog;
 
+import java.util.Comparator;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The streams and view versions of a cluster. Ids start at 1, and are never reused.
  *
  * @param streams by ascending id. An id below {@code nextStreamId} is missing if it was dropped.
- * @param groups the groups that {@code views} refer to. The constructor removes any other, and
- *     derives each group's state from {@code views}.
+ * @param groups the groups that {@code views} refer to, and that of {@code regrouping}. The
+ *     constructor removes any other, and derives each group's state from {@code views}.
+ * @param regrouping the constructor removes one that has finished, or that {@code views} have made
+ *     useless
  */
 public record Catalog(
     List<StreamSchema> streams,
@@ -16,7 +20,8 @@ public record Catalog(
     int nextViewId,
     int nextStreamId,
     List<FeatureGroup> groups,
-    List<DroppedVersion> droppedVersions) {
+    List<DroppedVersion> droppedVersions,
+    @Nullable Regrouping regrouping) {
   public static final Catalog EMPTY = new Catalog(List.of(), List.of(), 1);
 
   /** The version number that selects a view's active version. */
@@ -28,26 +33,50 @@ public record Catalog(
   public Catalog {
     nextStreamId =
         Math.max(nextStreamId, streams.isEmpty() ? 1 : streams.get(streams.size() - 1).id() + 1);
-    groups = FeatureGroup.deriveGroups(views, groups);
+    regrouping = regrouping != null && regrouping.isApplicable(views) ? regrouping : null;
+    groups =
+        Stream.concat(
+                FeatureGroup.deriveGroups(views, groups).stream(),
+                Stream.ofNullable(regrouping).map(each -> each.deriveGroup(views)))
+            .sorted(Comparator.comparingInt(group -> group.definition().id()))
+            .toList();
   }
 
   /** Creates a catalog in which nothing is shared, and from which nothing was dropped. */
   public Catalog(List<StreamSchema> streams, List<ViewEntry> views, int nextViewId) {
-    this(streams, views, nextViewId, 1, List.of(), List.of());
+    this(streams, views, nextViewId, 1, List.of(), List.of(), null);
   }
 
   public Catalog withStreams(List<StreamSchema> newStreams) {
     return new Catalog(
-        List.copyOf(newStreams), views, nextViewId, nextStreamId, groups, droppedVersions);
+        List.copyOf(newStreams),
+        views,
+        nextViewId,
+        nextStreamId,
+        groups,
+        droppedVersions,
+        regrouping);
   }
 
   public Catalog withDroppedVersions(List<DroppedVersion> newVersions) {
-    return new Catalog(streams, views, nextViewId, nextStreamId, groups, newVersions);
+    return new Catalog(streams, views, nextViewId, nextStreamId, groups, newVersions, regrouping);
   }
 
   public Catalog withViews(List<ViewEntry> newViews) {
     return new Catalog(
-        streams, List.copyOf(newViews), nextViewId, nextStreamId, groups, droppedVersions);
+        streams,
+        List.copyOf(newViews),
+        nextViewId,
+        nextStreamId,
+        groups,
+        droppedVersions,
+        regrouping);
+  }
+
+  public Catalog withRegrouping(Regrouping newRegrouping) {
+    int nextId = Math.max(nextViewId, newRegrouping.group().id() + 1);
+    return new Catalog(
+        streams, views, nextId, nextStreamId, groups, droppedVersions, newRegrouping);
   }
 
   public @Nullable StreamSchema findStream(int streamId) {

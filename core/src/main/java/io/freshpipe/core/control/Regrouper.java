@@ -1,0 +1,104 @@
+package io.freshpipe.core.control;
+
+import io.freshpipe.core.pipeline.RegroupingPlanner;
+import io.freshpipe.protocol.catalog.Catalog;
+import io.freshpipe.protocol.catalog.Regrouping;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Replaces the groups that have unused features, one at a time, on the metadata leader. A {@link
+ * Regrouping} takes the steps of a version: a replay, {@code READY} and a promotion.
+ */
+final class Regrouper {
+  private static final Logger LOGGER = LoggerFactory.getLogger(Regrouper.class);
+
+  private final NodeTracker tracker;
+  private final ReadinessTracker readiness;
+  private final LongSupplier roundStarter;
+  private final Map<Integer, Long> plannedNanosByGroupId = new HashMap<>();
+  private List<RegroupingPlanner.Plan> plans = List.of();
+  private long plannedVersion;
+  // The first round whose reports were made after the new group became READY, or 0.
+  private long builtRound;
+
+  Regrouper(NodeTracker tracker, ReadinessTracker readiness, LongSupplier roundStarter) {
+    this.tracker = tracker;
+    this.readiness = readiness;
+    this.roundStarter = roundStarter;
+  }
+
+  /** Returns the catalog after the next step, or null if none is due. */
+  @Nullable Catalog advanceRegrouping(ClusterMetadata metadata, long nowNanos) {
+    Catalog catalog = metadata.catalog();
+    Regrouping regrouping = catalog.regrouping();
+    if (regrouping == null) {
+      builtRound = 0;
+      return startRegrouping(metadata, nowNanos);
+    }
+    int groupId = regrouping.group().id();
+    if (!regrouping.built()) {
+      return readiness.isConfirmed(groupId, metadata, nowNanos)
+          ? catalog.withRegrouping(new Regrouping(regrouping.group(), regrouping.sources(), true))
+          : null;
+    }
+    if (!isCaughtUp(groupId, metadata, nowNanos)) {
+      return null;
+    }
+    LOGGER.info("view {}: regrouping has finished", regrouping.group().name());
+    return catalog.withViews(catalog.views().stream().map(regrouping::relocateFeatures).toList());
+  }
+
+  private @Nullable Catalog startRegrouping(ClusterMetadata metadata, long nowNanos) {
+    if (plannedVersion != metadata.version()) {
+      plannedVersion = metadata.version();
+      plans = RegroupingPlanner.listPlans(metadata.catalog());
+      plannedNanosByGroupId
+          .keySet()
+          .retainAll(plans.stream().map(RegroupingPlanner.Plan::groupId).toList());
+    }
+    for (RegroupingPlanner.Plan plan : plans) {
+      long plannedNanos = plannedNanosByGroupId.computeIfAbsent(plan.groupId(), _ -> nowNanos);
+      if (Duration.ofNanos(nowNanos - plannedNanos).compareTo(plan.delay()) >= 0) {
+        LOGGER.info(
+            "view {}: replaying {} features into a new group, to free unused ones",
+            plan.regrouping().group().name(),
+            plan.regrouping().sources().size());
+        return metadata.catalog().withRegrouping(plan.regrouping());
+      }
+    }
+    return null;
+  }
+
+  /**
+   * A node that lacks the new group would lose its reads, so every one that has any must report.
+   */
+  private boolean isCaughtUp(int groupId, ClusterMetadata metadata, long nowNanos) {
+    if (builtRound == 0
+        && tracker.findNodesBelowVersion(metadata, metadata.version(), nowNanos).isEmpty()) {
+      builtRound = roundStarter.getAsLong();
+    }
+    if (builtRound == 0 || !tracker.findNodesBelowRound(metadata, builtRound, nowNanos).isEmpty()) {
+      return false;
+    }
+    for (int partition = 0; partition < metadata.getPartitionCount(); partition++) {
+      for (int nodeId : metadata.getPlacement(partition).getReadHosts()) {
+        IndexedReport report = tracker.getReports().get(nodeId);
+        if (report == null || !report.isViewServed(groupId, partition)) {
+          return false;
+        }
+        NodeReport.Replica replica = report.findReplica(partition);
+        if (replica == null || replica.laggingGroupIds().contains(groupId)) {
+          return false;
+        }
+      }
+    }
+    return true;
+  }
+}

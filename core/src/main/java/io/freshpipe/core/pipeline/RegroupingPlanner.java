@@ -1,0 +1,114 @@
+package io.freshpipe.core.pipeline;
+
+import io.freshpipe.protocol.catalog.Catalog;
+import io.freshpipe.protocol.catalog.FeatureGroup;
+import io.freshpipe.protocol.catalog.Regrouping;
+import io.freshpipe.protocol.catalog.ViewDefinition;
+import io.freshpipe.protocol.catalog.ViewDefinition.Feature;
+import io.freshpipe.protocol.catalog.ViewEntry;
+import io.freshpipe.protocol.catalog.ViewEntry.FeatureLocation;
+import io.freshpipe.protocol.catalog.ViewState;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.IntStream;
+
+/** Plans a replacement for each group that has unused features. See journal/regrouping.md. */
+public final class RegroupingPlanner {
+  /** About how many times faster than live traffic a replay runs. */
+  private static final int REPLAY_MULTIPLE = 360;
+
+  private final Catalog catalog;
+  private final Set<FeatureLocation> usedLocations = new HashSet<>();
+  private final Map<Integer, Set<Integer>> viewIdsByGroupId = new HashMap<>();
+
+  /**
+   * The replacement of the group {@code groupId}.
+   *
+   * @param delay the time in which the unused features cost as much as the build's second copy of
+   *     the used ones
+   */
+  public record Plan(int groupId, Regrouping regrouping, Duration delay) {}
+
+  private RegroupingPlanner(Catalog catalog) {
+    this.catalog = catalog;
+    for (ViewEntry view : catalog.views()) {
+      usedLocations.addAll(view.locations());
+      for (int groupId : view.listGroupIds()) {
+        viewIdsByGroupId.computeIfAbsent(groupId, _ -> new HashSet<>()).add(view.definition().id());
+      }
+    }
+  }
+
+  /**
+   * Returns alternatives: each new group has the next id of {@code catalog}, which must have no
+   * regrouping.
+   */
+  public static List<Plan> listPlans(Catalog catalog) {
+    RegroupingPlanner planner = new RegroupingPlanner(catalog);
+    return catalog.groups().stream()
+        .filter(group -> group.state() == ViewState.READY && planner.countUnusedFeatures(group) > 0)
+        .map(planner::createPlan)
+        .toList();
+  }
+
+  /** The same versions' other groups are merged in, unless that would lengthen the replay. */
+  private Plan createPlan(FeatureGroup group) {
+    ViewDefinition definition = group.definition();
+    long rangeMillis = computeRangeMillis(group);
+    List<FeatureLocation> sources =
+        catalog.groups().stream()
+            .filter(other -> getViewIds(other).equals(getViewIds(group)))
+            .filter(other -> computeRangeMillis(other) <= rangeMillis)
+            .flatMap(other -> listUsedLocations(other).stream())
+            .toList();
+    ViewDefinition replacement =
+        new ViewDefinition(
+            catalog.nextViewId(),
+            definition.name(),
+            definition.version(),
+            definition.entityId(),
+            definition.entity(),
+            sources.stream().map(this::getFeature).toList(),
+            List.of());
+    return new Plan(
+        definition.id(),
+        new Regrouping(replacement, sources, false),
+        Duration.ofMillis(rangeMillis / REPLAY_MULTIPLE)
+            .multipliedBy(sources.size())
+            .dividedBy(countUnusedFeatures(group)));
+  }
+
+  private int countUnusedFeatures(FeatureGroup group) {
+    return group.definition().features().size() - listUsedLocations(group).size();
+  }
+
+  private List<FeatureLocation> listUsedLocations(FeatureGroup group) {
+    return IntStream.range(0, group.definition().features().size())
+        .mapToObj(index -> new FeatureLocation(group.definition().id(), index))
+        .filter(usedLocations::contains)
+        .toList();
+  }
+
+  private long computeRangeMillis(FeatureGroup group) {
+    return listUsedLocations(group).stream()
+        .mapToLong(location -> GroupPlanner.computeRangeMillis(getFeature(location), catalog))
+        .max()
+        .orElseThrow();
+  }
+
+  private Set<Integer> getViewIds(FeatureGroup group) {
+    return Objects.requireNonNull(viewIdsByGroupId.get(group.definition().id()));
+  }
+
+  private Feature getFeature(FeatureLocation location) {
+    return Objects.requireNonNull(catalog.findGroup(location.groupId()))
+        .definition()
+        .features()
+        .get(location.featureIndex());
+  }
+}

@@ -1,0 +1,49 @@
+package io.freshpipe.protocol.catalog;
+
+import io.freshpipe.protocol.catalog.ViewEntry.FeatureLocation;
+import java.util.Collections;
+import java.util.List;
+
+/**
+ * A group that is built in the background to replace others, without their unused features.
+ *
+ * @param sources where each feature of {@code group} is stored until then
+ * @param built whether every partition serves {@code group}
+ */
+public record Regrouping(ViewDefinition group, List<FeatureLocation> sources, boolean built) {
+  /** Returns {@code view} with its features in the new group instead of the replaced ones. */
+  public ViewEntry relocateFeatures(ViewEntry view) {
+    return view.withLocations(view.locations().stream().map(this::relocateFeature).toList());
+  }
+
+  /**
+   * Returns whether the new group can still replace the old ones: some version needs it, and each
+   * version uses all of the old ones or none, and none of their omitted features.
+   */
+  boolean isApplicable(List<ViewEntry> views) {
+    List<Integer> replacedIds = sources.stream().map(FeatureLocation::groupId).distinct().toList();
+    List<ViewEntry> users =
+        views.stream()
+            .filter(view -> !Collections.disjoint(view.listGroupIds(), replacedIds))
+            .toList();
+    return !users.isEmpty()
+        && users.stream()
+            .allMatch(
+                view ->
+                    view.listGroupIds().containsAll(replacedIds)
+                        && Collections.disjoint(
+                            relocateFeatures(view).listGroupIds(), replacedIds));
+  }
+
+  /** The build pauses during a version's replay, which a user waits for. */
+  FeatureGroup deriveGroup(List<ViewEntry> views) {
+    boolean hasReplay = views.stream().anyMatch(view -> view.state() == ViewState.REPLAYING);
+    ViewState buildState = hasReplay ? ViewState.PAUSED : ViewState.REPLAYING;
+    return new FeatureGroup(group, built ? ViewState.READY : buildState, false, 0);
+  }
+
+  private FeatureLocation relocateFeature(FeatureLocation location) {
+    int featureIndex = sources.indexOf(location);
+    return featureIndex < 0 ? location : new FeatureLocation(group.id(), featureIndex);
+  }
+}
