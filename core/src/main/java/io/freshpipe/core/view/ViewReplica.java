@@ -8,7 +8,6 @@ import io.freshpipe.core.rowstore.RowBase;
 import io.freshpipe.core.runtime.SlicedTask;
 import io.freshpipe.core.runtime.TaskExecutor;
 import io.freshpipe.core.runtime.WorkClass;
-import io.freshpipe.protocol.catalog.ViewState;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -119,7 +118,9 @@ final class ViewReplica implements LiveRows.Owner {
   }
 
   boolean isCaughtUp() {
-    return isAttached() && !stages.groups().isLagging(job.getViewId(), host.getNowNanos());
+    return state instanceof Live live
+        && live.rows().isWarm()
+        && !stages.groups().isLagging(job.getViewId(), host.getNowNanos());
   }
 
   @Nullable LiveRows findLiveRows() {
@@ -131,7 +132,7 @@ final class ViewReplica implements LiveRows.Owner {
    * none, and may be copying the base that replaces it.
    */
   long getUrgentAfterOffset() {
-    if (job.getState() != ViewState.READY) {
+    if (!job.isRequired()) {
       return Long.MAX_VALUE;
     }
     return switch (state) {
@@ -350,6 +351,10 @@ final class ViewReplica implements LiveRows.Owner {
 
   private void joinLivePath(ViewBuild build) {
     LiveRows rows = host.getRowStores().addStore(build.getRows(), this);
+    if (rows.getBase().getOffset() == 0 && log.getSealedMark().getOffset() > 0) {
+      // An emptied peer copies a base, and without one it needs all of the history.
+      rows.requestMerge();
+    }
     stages.index().attachRows(job.getViewId(), rows);
     stages
         .groups()
