@@ -6,7 +6,7 @@ import os
 import random
 import threading
 import time
-from concurrent.futures import ProcessPoolExecutor
+from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
 from urllib.parse import urlsplit
 
 from cluster import HEADERS, TLS_CONTEXT, Cluster, open_cluster
@@ -87,12 +87,14 @@ def run_producer(url: str, events_per_second: float, connection_count: int, dead
 
 def fetch_log_positions(cluster: Cluster, partition_count: int) -> list[tuple[int, int]]:
     """Returns each partition's highest term and log offset among the replicas that answer."""
-    positions = []
-    for partition_id in range(partition_count):
+
+    def fetch_position(partition_id: int) -> tuple[int, int]:
         replicas = cluster.fetch_json(1, f"/v1/watermarks?partition={partition_id}")["replicas"]
-        positions.append(max(((replica["term"], replica["log"]["offset"]) for replica in replicas if "log" in replica),
-                             default=(0, 0)))
-    return positions
+        return max(((replica["term"], replica["log"]["offset"]) for replica in replicas if "log" in replica), default=(0, 0))
+
+    # The duration of a sample counts as a commit gap, and an overloaded node takes 200 ms for a TLS request.
+    with ThreadPoolExecutor(10) as executor:
+        return list(executor.map(fetch_position, range(partition_count)))
 
 
 def run_phase(cluster: Cluster, load: Load, name: str, events_per_second: float, connection_count: int) -> float:
