@@ -7,13 +7,16 @@ import java.util.TreeMap;
 
 /** For each stream, how late its live events reach the partitions that this node leads. */
 public final class IngestStatistics {
+  /** Otherwise one event in a thousand that is a day late would put the mean above a minute. */
+  private static final long MAX_COUNTED_DELAY_MILLIS = 300_000;
+
   private final Map<Integer, Totals> totalsByStreamId = new TreeMap<>();
   private final HotKeyTracker hotKeys = new HotKeyTracker();
 
   /**
    * One stream's totals since the node started.
    *
-   * @param delaySumMillis the sum of source time minus event time
+   * @param delaySumMillis the sum of source time minus event time, up to 5 minutes for each record
    * @param lastSourceTime 0 before the first live record
    * @param conflictCount the duplicates, live or backfilled, whose fields differed from the stored
    *     copy
@@ -58,7 +61,8 @@ public final class IngestStatistics {
         partition, record.getArray(), record.getKeyStart(), record.getKeyLength(), sourceTime);
     Totals totals = totalsByStreamId.computeIfAbsent(record.getStreamId(), _ -> new Totals());
     totals.recordCount++;
-    totals.delaySumMillis += Math.max(0, sourceTime - record.getTimeMillis());
+    totals.delaySumMillis +=
+        Math.clamp(sourceTime - record.getTimeMillis(), 0, MAX_COUNTED_DELAY_MILLIS);
     totals.lastSourceTime = sourceTime;
   }
 }
