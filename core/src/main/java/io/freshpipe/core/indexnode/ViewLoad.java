@@ -40,6 +40,8 @@ final class ViewLoad implements LiveRows.Owner {
   private long foldedCount;
   private long requestDeadlineNanos;
   private boolean hasLoadFailed;
+  private boolean isRequired = true;
+  private long lagRecordCount;
 
   private sealed interface State {}
 
@@ -69,7 +71,7 @@ final class ViewLoad implements LiveRows.Owner {
 
   @Override
   public long getAppliedOffset() {
-    return index.getMark().getOffset();
+    return index.getMark().getOffset() - lagRecordCount;
   }
 
   @Override
@@ -115,7 +117,7 @@ final class ViewLoad implements LiveRows.Owner {
   NodeReport.ViewPartition createReport() {
     return new NodeReport.ViewPartition(
         directory.partition(),
-        isAttached(),
+        state instanceof Live live && live.rows().isWarm(),
         foldedCount,
         isAttached() ? foldedCount : Math.max(foldedCount, offer.totalCount()));
   }
@@ -206,6 +208,22 @@ final class ViewLoad implements LiveRows.Owner {
     state = new Requesting();
   }
 
+  /** Sets how far the feeder has left the attached rows behind the index. */
+  void setLagRecordCount(long recordCount) {
+    lagRecordCount = recordCount;
+  }
+
+  /** Sets whether loading the rows of a {@code READY} group is recovery, or needs slack. */
+  void setRequired(boolean isRequired) {
+    this.isRequired = isRequired;
+  }
+
+  /** Frees the rows, and makes the feeder merge its base before the next load. */
+  void requestNewerBase() {
+    release();
+    hasLoadFailed = true;
+  }
+
   /** Frees the rows, and deletes their files. */
   void delete() {
     release();
@@ -233,7 +251,7 @@ final class ViewLoad implements LiveRows.Owner {
   /** Loading a new version needs permits, like any replay work. Returns null while it is paused. */
   private @Nullable WorkClass findWorkClass() {
     return switch (Objects.requireNonNull(host.getCatalog().findGroup(viewId)).state()) {
-      case READY -> WorkClass.RECOVERY;
+      case READY -> isRequired ? WorkClass.RECOVERY : WorkClass.REPLAY_COPY;
       case REPLAYING -> WorkClass.REPLAY_COPY;
       case PAUSED, FAILED -> null;
     };

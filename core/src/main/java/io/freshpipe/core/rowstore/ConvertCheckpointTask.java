@@ -135,7 +135,7 @@ public final class ConvertCheckpointTask implements SlicedTask<RowBase> {
     UpdateChains.Reader reader = new UpdateChains.Reader();
     for (int byteCount = 0; byteCount < SLICE_BYTES && remaining.hasNext(); ) {
       UpdateChains.Chain row = remaining.next();
-      reader.selectNodes(rows, row.head(), UpdateChains.NO_NODE);
+      reader.selectRange(row.updates());
       int dataLength = reader.readChunk() - Long.BYTES;
       int stateLength = (int) new ByteReader(reader.getChunk(), dataLength, Long.BYTES).readLong();
       writer.addRow(row.key(), 0, row.key().length, stateLength, reader.getChunk(), 0, dataLength);

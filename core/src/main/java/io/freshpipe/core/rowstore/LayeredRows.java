@@ -29,9 +29,8 @@ public final class LayeredRows implements RowStore, AutoCloseable {
   /** A key with this much in its chains is busy, and is preloaded before a read would wait. */
   private static final int BUSY_CHAIN_BYTES = 6 << 10;
 
-  // A read caches the row if its chains or its base row are larger than these.
-  private static final int MAX_UNCACHED_CHAIN_BYTES = 1 << 10;
-  private static final int MAX_UNCACHED_BASE_BYTES = 4 << 10;
+  /** A read caches the row if it folds more updates, since packing costs as much as these. */
+  private static final int MAX_UNCACHED_UPDATE_BYTES = 2 << 10;
 
   /** A cached row takes its updates whenever its chain passes a multiple of this size. */
   private static final int MAX_CACHED_ROW_LAG_BYTES = 2 << 10;
@@ -42,7 +41,7 @@ public final class LayeredRows implements RowStore, AutoCloseable {
   private final ViewProgram program;
   private final RowMemory memory;
   private final RowCache cache;
-  // The newest updates, which enter the chains before any use of those.
+  // The newest updates, which enter the chains before a merge, or a read of one of their keys.
   private final UpdateBatch buffer = new UpdateBatch();
   private final int[] keyHashes = new int[32];
   // Busy keys that have no cached row.
@@ -192,7 +191,7 @@ public final class LayeredRows implements RowStore, AutoCloseable {
   /** Returns whether {@link #openRow} needs no I/O and little time, and loads nothing. */
   @Override
   public boolean prepareRow(byte[] key, Runnable onLoaded) {
-    flushBuffer();
+    flushBufferForKey(key);
     int hash = RowTable.hashKey(key, 0, key.length);
     if (cache.hasRow(hash, key)) {
       return true;
@@ -206,7 +205,7 @@ public final class LayeredRows implements RowStore, AutoCloseable {
 
   @Override
   public RowState openRow(byte[] key, RowWorkspace workspace) {
-    flushBuffer();
+    flushBufferForKey(key);
     int hash = RowTable.hashKey(key, 0, key.length);
     List<UpdateChains> layers = listChainLayers();
     RowState row = cache.findRow(hash, key, layers, evictionTime, workspace);
@@ -222,21 +221,25 @@ public final class LayeredRows implements RowStore, AutoCloseable {
       cursor.seekRow(key);
     }
     row = cursor.decodeRow(workspace, evictionTime, memory);
+    int updateBytes = cursor.dataLength - cursor.stateLength;
     for (UpdateChains layer : layers) {
-      layer.foldChain(layer.findKeyNode(hash, key), row, workspace);
+      int keyNode = layer.findKeyNode(hash, key);
+      layer.foldChain(keyNode, row, workspace);
+      updateBytes += layer.getChainBytes(keyNode);
     }
+
     // A short encoding can hold many equal buckets, so only the decoded size shows a large row.
     row.decodeAllSections();
+    int maxPackedBytes = CachedRows.computeMaxPackedBytes(program, memory);
     if ((row.wasEverLarge()
-            || countChainBytes(hash, key) > MAX_UNCACHED_CHAIN_BYTES
-            || cursor.dataLength > MAX_UNCACHED_BASE_BYTES)
+            || updateBytes > MAX_UNCACHED_UPDATE_BYTES
+            || cursor.stateLength > maxPackedBytes)
         && memory.getHeapFraction() < 1) {
-      int maxPackedBytes = CachedRows.computeMaxPackedBytes(program, memory);
       cache.addRow(
           hash, key, DetachedRow.create(row, cursor.stateLength, maxPackedBytes, workspace));
       for (UpdateChains layer : layers) {
         int keyNode = layer.findKeyNode(hash, key);
-        layer.setCachedHead(keyNode, layer.getHead(keyNode));
+        layer.setCachedBytes(keyNode, layer.getChainBytes(keyNode));
       }
     }
     return row;
@@ -278,15 +281,10 @@ public final class LayeredRows implements RowStore, AutoCloseable {
    */
   LoadRowTask createLoadTask(byte[] key, LoadRowTask.@Nullable Result previous) {
     int hash = RowTable.hashKey(key, 0, key.length);
-    List<LoadRowTask.ChainRange> ranges = new ArrayList<>();
+    List<UpdateChains.Range> ranges = new ArrayList<>();
     for (UpdateChains layer : listChainLayers()) {
-      int keyNode = layer.findKeyNode(hash, key);
-      ranges.add(
-          new LoadRowTask.ChainRange(
-              layer.retain(),
-              previous == null ? UpdateChains.NO_NODE : previous.getRange(layer).head(),
-              layer.getHead(keyNode),
-              layer.getChainBytes(keyNode)));
+      int startByte = previous == null ? 0 : previous.getFoldedBytes(layer);
+      ranges.add(layer.retain().getRange(layer.findKeyNode(hash, key), startByte));
     }
     DetachedRow initialRow = previous == null ? null : previous.row();
     return new LoadRowTask(program, base.duplicate(), key, initialRow, ranges, evictionTime);
@@ -301,7 +299,7 @@ public final class LayeredRows implements RowStore, AutoCloseable {
   long countMissingBytes(byte[] key, LoadRowTask.Result loaded) {
     long byteCount = countChainBytes(RowTable.hashKey(key, 0, key.length), key);
     for (UpdateChains layer : listChainLayers()) {
-      byteCount -= loaded.getRange(layer).chainBytes();
+      byteCount -= loaded.getFoldedBytes(layer);
     }
     return byteCount;
   }
@@ -311,7 +309,7 @@ public final class LayeredRows implements RowStore, AutoCloseable {
     int hash = RowTable.hashKey(key, 0, key.length);
     cache.addRow(hash, key, loaded.row());
     for (UpdateChains layer : listChainLayers()) {
-      layer.setCachedHead(layer.findKeyNode(hash, key), loaded.getRange(layer).head());
+      layer.setCachedBytes(layer.findKeyNode(hash, key), loaded.getFoldedBytes(layer));
     }
   }
 
@@ -322,6 +320,17 @@ public final class LayeredRows implements RowStore, AutoCloseable {
         chains.appendUpdates(hash, keyArray, keyStart, keyLength, array, start, length);
     if (chainBytes % MAX_CACHED_ROW_LAG_BYTES < length) {
       refreshCachedRow(hash, Arrays.copyOfRange(keyArray, keyStart, keyStart + keyLength));
+    }
+  }
+
+  private void flushBufferForKey(byte[] key) {
+    for (int run = 0; run < buffer.getRunCount(); run++) {
+      int keyStart = buffer.getKeyStart(run);
+      if (Arrays.equals(
+          buffer.getArray(), keyStart, buffer.getUpdatesStart(run), key, 0, key.length)) {
+        flushBuffer();
+        return;
+      }
     }
   }
 

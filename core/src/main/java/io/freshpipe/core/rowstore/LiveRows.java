@@ -30,6 +30,7 @@ public final class LiveRows implements RowStore, AutoCloseable {
   private final RowLoader loader;
   private TaskExecutor.@Nullable Handle merge;
   private TaskExecutor.@Nullable Handle imageLoad;
+  private long mergeDeadlineNanos;
   private long compactionDeadlineNanos;
   private long retryNanos;
   private long mergedChainDeadlineNanos = Long.MAX_VALUE;
@@ -59,7 +60,8 @@ public final class LiveRows implements RowStore, AutoCloseable {
     programId = getBase().getSummary().programId();
     loader = new RowLoader(rows, manager, failure -> handleFailure("reading a row", failure));
     isWaitingForImage = !getBase().isResident();
-    compactionDeadlineNanos = manager.drawCompactionDeadline();
+    mergeDeadlineNanos = manager.drawMergeDeadline();
+    compactionDeadlineNanos = manager.drawDeadline(0, getCompactionIntervalNanos());
   }
 
   @Override
@@ -164,11 +166,12 @@ public final class LiveRows implements RowStore, AutoCloseable {
 
   /** Returns whether a merge is due regardless of the size of the chains. */
   boolean isMergeDue(long nowNanos) {
-    return isMergeRequested || isCompactionDue(nowNanos);
+    return isMergeRequested || isPeriodicMergeDue(nowNanos);
   }
 
   void startMerge(long nowNanos) {
-    boolean compactsAllRows = isCompactionDue(nowNanos);
+    boolean isPeriodic = isPeriodicMergeDue(nowNanos);
+    boolean compactsAllRows = isPeriodic && nowNanos >= compactionDeadlineNanos;
     isMergeRequested = false;
     cancelImageLoad();
     merge =
@@ -178,7 +181,7 @@ public final class LiveRows implements RowStore, AutoCloseable {
                 WorkClass.SEALING,
                 programId,
                 rows.startMerge(owner.getAppliedOffset(), compactsAllRows),
-                base -> finishMerge(base, compactsAllRows),
+                base -> finishMerge(base, isPeriodic, compactsAllRows),
                 failure -> {
                   merge = null;
                   handleFailure("a merge", failure);
@@ -223,17 +226,25 @@ public final class LiveRows implements RowStore, AutoCloseable {
     owner.onRowsLost();
   }
 
-  private boolean isCompactionDue(long nowNanos) {
-    return nowNanos >= compactionDeadlineNanos && getChainBytes() > 0;
+  /** A restart needs all history after the base, even if it has no updates for these rows. */
+  private boolean isPeriodicMergeDue(long nowNanos) {
+    return nowNanos >= mergeDeadlineNanos && owner.getAppliedOffset() > getBase().getOffset();
   }
 
-  private void finishMerge(RowBase base, boolean hasCompacted) {
+  private long getCompactionIntervalNanos() {
+    return manager.getTuning().computeCompactionIntervalNanos(getProgram().getDefinition());
+  }
+
+  private void finishMerge(RowBase base, boolean isPeriodic, boolean hasCompacted) {
     merge = null;
     hasFailed = false;
     rows.replaceBase(base);
     mergedChainDeadlineNanos = manager.getNowNanos() + MERGED_CHAIN_TIMEOUT_NANOS;
+    if (isPeriodic) {
+      mergeDeadlineNanos = manager.drawMergeDeadline();
+    }
     if (hasCompacted) {
-      compactionDeadlineNanos = manager.drawCompactionDeadline();
+      compactionDeadlineNanos = manager.getNowNanos() + getCompactionIntervalNanos();
     }
     owner.onBaseWritten(base.getOffset());
     manager.onMergeFinished(base);

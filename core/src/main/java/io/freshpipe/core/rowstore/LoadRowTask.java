@@ -3,6 +3,7 @@ package io.freshpipe.core.rowstore;
 import io.freshpipe.core.feature.RowState;
 import io.freshpipe.core.feature.RowWorkspace;
 import io.freshpipe.core.feature.ViewProgram;
+import io.freshpipe.core.rowstore.UpdateChains.Range;
 import io.freshpipe.core.runtime.SlicedTask;
 import java.io.IOException;
 import java.util.List;
@@ -14,7 +15,7 @@ final class LoadRowTask implements SlicedTask<LoadRowTask.Result> {
   private final RowBase base;
   private final byte[] key;
   private final @Nullable DetachedRow initialRow;
-  private final List<ChainRange> ranges;
+  private final List<Range> ranges;
   private final long evictionTime;
   private final UpdateChains.Reader reader = new UpdateChains.Reader();
   private @Nullable RowWorkspace workspace;
@@ -22,19 +23,16 @@ final class LoadRowTask implements SlicedTask<LoadRowTask.Result> {
   private int stateBytes;
   private int rangeIndex;
 
-  /** The key's nodes in {@code chains} after {@code previousHead}, through {@code head}. */
-  record ChainRange(UpdateChains chains, int previousHead, int head, int chainBytes) {}
-
-  /** A row with all updates through the head of each range. */
-  record Result(DetachedRow row, List<ChainRange> ranges) {
-    /** Returns the range in {@code chains}, which is empty if they are newer than the task. */
-    ChainRange getRange(UpdateChains chains) {
-      for (ChainRange range : ranges) {
+  /** A row with all updates up to the end of each range. */
+  record Result(DetachedRow row, List<Range> ranges) {
+    /** Returns the bytes of {@code chains} in the row: 0 if they are newer than the task. */
+    int getFoldedBytes(UpdateChains chains) {
+      for (Range range : ranges) {
         if (range.chains().equals(chains)) {
-          return range;
+          return range.endByte();
         }
       }
-      return new ChainRange(chains, UpdateChains.NO_NODE, UpdateChains.NO_NODE, 0);
+      return 0;
     }
   }
 
@@ -48,7 +46,7 @@ final class LoadRowTask implements SlicedTask<LoadRowTask.Result> {
       RowBase base,
       byte[] key,
       @Nullable DetachedRow initialRow,
-      List<ChainRange> ranges,
+      List<Range> ranges,
       long evictionTime) {
     this.program = program;
     this.base = base;
@@ -72,8 +70,7 @@ final class LoadRowTask implements SlicedTask<LoadRowTask.Result> {
         program.releaseWorkspace(workspace);
         return new Result(result, ranges);
       }
-      ChainRange range = ranges.get(rangeIndex++);
-      reader.selectNodes(range.chains(), range.head(), range.previousHead());
+      reader.selectRange(ranges.get(rangeIndex++));
     }
     return null;
   }

@@ -36,7 +36,7 @@ final class MergeTask implements SlicedTask<RowBase> {
         if (!rewriter.tryBeginRow(chain.key(), chain.key().length)) {
           break;
         }
-        reader.selectNodes(chains, chain.head(), UpdateChains.NO_NODE);
+        reader.selectRange(chain.updates());
       }
       int size = reader.readChunk();
       isInRow = size > 0;

@@ -4,7 +4,10 @@ import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 
 import java.lang.foreign.MemorySegment;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.atomic.AtomicInteger;
 
 /**
@@ -14,21 +17,24 @@ import java.util.concurrent.atomic.AtomicInteger;
  */
 final class PagedBuffer {
   private static final int FIRST_PAGE_BITS = 8;
-  private static final int PAGE_BITS = 16;
-  private static final int PAGE_BYTES = 1 << PAGE_BITS;
+  private static final int PAGE_BYTES = PagePool.STANDARD_PAGE_BYTES;
+  private static final int PAGE_BITS = Integer.numberOfTrailingZeros(PAGE_BYTES);
 
   private final RowMemory memory;
   private final AtomicInteger referenceCount = new AtomicInteger(1);
+  private final MemorySegment addressSpace;
+  private List<MemorySegment> pages = new ArrayList<>();
 
+  // An access through its page's own segment would take two more cache misses.
   @SuppressWarnings("VolatileArrayField") // The hand-over to a task publishes the elements.
-  private volatile MemorySegment[] pages = new MemorySegment[0];
+  private volatile long[] pageAddresses = new long[0];
 
-  private int pageCount;
   private long capacity;
   private long size;
 
   PagedBuffer(RowMemory memory) {
     this.memory = memory;
+    addressSpace = memory.getPool().getAddressSpace();
   }
 
   long getSize() {
@@ -42,50 +48,57 @@ final class PagedBuffer {
   /** Appends {@code length} arbitrary bytes, and returns their position. */
   long allocateBytes(int length) {
     while (capacity < size + length) {
-      if (pageCount == pages.length) {
-        pages = Arrays.copyOf(pages, 2 * pageCount + 1);
+      if (pages.size() == pageAddresses.length) {
+        pageAddresses = Arrays.copyOf(pageAddresses, 2 * pages.size() + 1);
       }
-      long pageBytes = Math.clamp(capacity, 1 << FIRST_PAGE_BITS, PAGE_BYTES);
-      pages[pageCount++] = memory.allocatePage(pageBytes);
-      capacity += pageBytes;
+      MemorySegment page = memory.allocatePage(computePageBytes(capacity));
+      pageAddresses[pages.size()] = page.address();
+      pages.add(page);
+      capacity += page.byteSize();
     }
     size += length;
     return size - length;
   }
 
+  /** Appends to an image. Only a worker may call it, since it refills the pool. */
   void appendBytes(byte[] source, int start, int length) {
-    writeBytes(allocateBytes(length), source, start, length);
+    for (int copied = 0; copied < length; copied += PAGE_BYTES) {
+      memory.getPool().refillIfNeeded();
+      int count = Math.min(length - copied, PAGE_BYTES);
+      writeBytes(allocateBytes(count), source, start + copied, count);
+    }
   }
 
   void writeBytes(long position, byte[] source, int start, int length) {
     for (int copied = 0; copied < length; ) {
-      MemorySegment page = getPage(position + copied);
-      long offset = computeOffset(page, position + copied);
-      int count = (int) Math.min(length - copied, page.byteSize() - offset);
-      MemorySegment.copy(source, start + copied, page, JAVA_BYTE, offset, count);
+      int count = Math.min(length - copied, countBytesToPageEnd(position + copied));
+      MemorySegment.copy(
+          source, start + copied, addressSpace, JAVA_BYTE, getAddress(position + copied), count);
       copied += count;
     }
   }
 
   void readBytes(long position, byte[] destination, int start, int length) {
     for (int copied = 0; copied < length; ) {
-      MemorySegment page = getPage(position + copied);
-      long offset = computeOffset(page, position + copied);
-      int count = (int) Math.min(length - copied, page.byteSize() - offset);
-      MemorySegment.copy(page, JAVA_BYTE, offset, destination, start + copied, count);
+      int count = Math.min(length - copied, countBytesToPageEnd(position + copied));
+      MemorySegment.copy(
+          addressSpace,
+          JAVA_BYTE,
+          getAddress(position + copied),
+          destination,
+          start + copied,
+          count);
       copied += count;
     }
   }
 
   /** Returns the value at {@code position}, which must be a multiple of 4. */
   int getInt(long position) {
-    MemorySegment page = getPage(position);
-    return page.get(JAVA_INT, computeOffset(page, position));
+    return addressSpace.get(JAVA_INT, getAddress(position));
   }
 
   void setInt(long position, int value) {
-    MemorySegment page = getPage(position);
-    page.set(JAVA_INT, computeOffset(page, position), value);
+    addressSpace.set(JAVA_INT, getAddress(position), value);
   }
 
   void retain() {
@@ -97,22 +110,30 @@ final class PagedBuffer {
     if (referenceCount.decrementAndGet() != 0) {
       return false;
     }
-    if (pageCount > 0) {
-      memory.releasePages(Arrays.asList(pages).subList(0, pageCount).iterator(), capacity);
+    if (capacity > 0) {
+      memory.releasePages(pages.iterator(), capacity);
     }
-    pages = new MemorySegment[0];
+    pages = List.of();
+    pageAddresses = new long[0];
     return true;
   }
 
-  private MemorySegment getPage(long position) {
-    return pages[
+  private long getAddress(long position) {
+    Objects.checkIndex(position, capacity);
+    int pageIndex =
         position >= PAGE_BYTES
             ? (int) (position >>> PAGE_BITS) + PAGE_BITS - FIRST_PAGE_BITS
-            : Long.SIZE - Long.numberOfLeadingZeros(position >>> FIRST_PAGE_BITS)];
+            : Long.SIZE - Long.numberOfLeadingZeros(position >>> FIRST_PAGE_BITS);
+    return pageAddresses[pageIndex] + (position & (computePageBytes(position) - 1));
   }
 
-  /** Every page starts at a multiple of its own size. */
-  private static long computeOffset(MemorySegment page, long position) {
-    return position & (page.byteSize() - 1);
+  private static int countBytesToPageEnd(long position) {
+    int pageBytes = computePageBytes(position);
+    return pageBytes - (int) (position & (pageBytes - 1));
+  }
+
+  /** Returns the size of the page at {@code position}. It starts at a multiple of that size. */
+  private static int computePageBytes(long position) {
+    return (int) Math.min(Long.highestOneBit(position | (1 << FIRST_PAGE_BITS)), PAGE_BYTES);
   }
 }

@@ -118,11 +118,11 @@ final class RowCache {
   private void applyChain(
       int hash, byte[] key, UpdateChains chains, long evictionTime, RowWorkspace workspace) {
     int keyNode = chains.findKeyNode(hash, key);
-    int cachedHead = chains.getCachedHead(keyNode);
-    if (cachedHead != chains.getHead(keyNode)) {
-      chains.setCachedHead(keyNode, chains.getHead(keyNode));
+    UpdateChains.Range range = chains.getRange(keyNode, chains.getCachedBytes(keyNode));
+    if (range.getByteCount() > 0) {
+      chains.setCachedBytes(keyNode, range.endByte());
       UpdateChains.Reader reader = new UpdateChains.Reader();
-      reader.selectNodes(chains, chains.getHead(keyNode), cachedHead);
+      reader.selectRange(range);
       for (int size = reader.readChunk(); size > 0; size = reader.readChunk()) {
         int location = young.findRow(hash, key, 0, key.length);
         young.applyUpdates(location, reader.getChunk(), 0, size, evictionTime, workspace);

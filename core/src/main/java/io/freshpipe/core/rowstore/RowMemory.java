@@ -1,25 +1,14 @@
 package io.freshpipe.core.rowstore;
 
 import io.freshpipe.core.feature.RowState;
-import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
-import java.util.Deque;
 import java.util.Iterator;
-import java.util.List;
-import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.stream.Stream;
 
-/**
- * A node's off-heap pages, and the account of its row memory. It takes no lock, since the event
- * loop must not wait for a descheduled worker. A released page returns to a pool, so the process
- * stays at its peak size and releasing makes no system call. The one arena closes with the node; an
- * access after that throws instead of reading freed memory.
- */
+/** A node's off-heap pages, and the account of its row memory. It takes no lock. */
 public final class RowMemory implements AutoCloseable {
   public static final String CHAIN_BACKLOG_REASON = "merges of feature rows are behind";
 
-  private static final int COLLECTED_PAGES_PER_ALLOCATION = 256;
   private static final double HEAP_PRESSURE_START_FRACTION = 0.5;
   private static final double HEAP_FRACTION_PER_PRESSURE = 0.08;
   private static final int MAX_HEAP_PRESSURE = 4;
@@ -27,15 +16,9 @@ public final class RowMemory implements AutoCloseable {
   /** Several tasks may each hold a row, its encoding and its source on the heap at once. */
   private static final int HEAP_BYTES_PER_ROW_BYTE = 32;
 
-  private final Arena arena = Arena.ofShared();
-  // Free pages by the logarithm of their size, which is a power of two.
-  private final List<ConcurrentLinkedDeque<MemorySegment>> freePages =
-      Stream.generate(ConcurrentLinkedDeque<MemorySegment>::new).limit(Long.SIZE).toList();
-  // The pages of closed tables, which allocations move into freePages a few at a time.
-  private final Deque<Iterator<MemorySegment>> releasedTables = new ConcurrentLinkedDeque<>();
+  private final PagePool pool = new PagePool();
   private final AtomicLong pageBytes = new AtomicLong();
   private final AtomicLong heapBytes = new AtomicLong();
-  private final AtomicLong reservedBytes = new AtomicLong();
 
   private final AtomicLong indexBytes = new AtomicLong();
   private final AtomicLong chainBytes = new AtomicLong();
@@ -124,38 +107,32 @@ public final class RowMemory implements AutoCloseable {
 
   /** Returns the off-heap bytes taken from the operating system, including pooled pages. */
   public long getReservedBytes() {
-    return reservedBytes.get();
+    return pool.getReservedBytes();
   }
 
   @Override
-  public synchronized void close() {
-    if (arena.scope().isAlive()) {
-      arena.close();
-      freePages.forEach(Deque::clear);
-      releasedTables.clear();
-    }
+  public void close() {
+    pool.close();
+  }
+
+  PagePool getPool() {
+    return pool;
   }
 
   /** Returns a page with arbitrary content. {@code byteCount} must be a power of two. */
   MemorySegment allocatePage(long byteCount) {
-    collectReleasedPages();
-    MemorySegment page = getFreePages(byteCount).pollLast();
-    if (page == null) {
-      page = arena.allocate(byteCount, Long.BYTES);
-      reservedBytes.addAndGet(byteCount);
-    }
     pageBytes.addAndGet(byteCount);
-    return page;
+    return pool.allocatePage(byteCount);
   }
 
   void releasePage(MemorySegment page) {
-    getFreePages(page.byteSize()).addLast(page);
+    pool.releasePage(page);
     pageBytes.addAndGet(-page.byteSize());
   }
 
   /** Releases pages of {@code byteCount} in all, in constant time. */
   void releasePages(Iterator<MemorySegment> pages, long byteCount) {
-    releasedTables.addLast(pages);
+    pool.releasePages(pages);
     pageBytes.addAndGet(-byteCount);
   }
 
@@ -174,24 +151,5 @@ public final class RowMemory implements AutoCloseable {
     if (delta != 0) {
       heapBytes.addAndGet(delta);
     }
-  }
-
-  private void collectReleasedPages() {
-    // A table leaves the queue while a thread advances its iterator.
-    Iterator<MemorySegment> pages = releasedTables.pollFirst();
-    if (pages == null) {
-      return;
-    }
-    for (int i = 0; i < COLLECTED_PAGES_PER_ALLOCATION && pages.hasNext(); i++) {
-      MemorySegment page = pages.next();
-      getFreePages(page.byteSize()).addLast(page);
-    }
-    if (pages.hasNext()) {
-      releasedTables.addFirst(pages);
-    }
-  }
-
-  private Deque<MemorySegment> getFreePages(long byteCount) {
-    return freePages.get(Long.numberOfTrailingZeros(byteCount));
   }
 }

@@ -2,6 +2,7 @@ package io.freshpipe.core.rowstore;
 
 import io.freshpipe.core.runtime.NodeClock;
 import io.freshpipe.core.runtime.TaskExecutor;
+import io.freshpipe.core.runtime.WorkClass;
 import java.util.ArrayDeque;
 import java.util.Collection;
 import java.util.Comparator;
@@ -41,6 +42,7 @@ public final class RowStoreManager {
   private final Queue<LiveRows> mergeQueue = new ArrayDeque<>();
   private final Queue<LiveRows> imageLoadQueue = new ArrayDeque<>();
   private final Queue<RowLoader> preloadQueue = new ArrayDeque<>();
+  private boolean isRefillingPool;
   private long rowLoadCount;
   private long mergedBytes;
   private long rebuildCount;
@@ -100,6 +102,7 @@ public final class RowStoreManager {
     evictToLimit();
     planImageLoads();
     planPreloads();
+    refillPagePool();
   }
 
   public Statistics collectStatistics() {
@@ -122,9 +125,13 @@ public final class RowStoreManager {
     return clock.getMonotonicNanos();
   }
 
-  /** The random part keeps the stores of a node from merging together. */
-  long drawCompactionDeadline() {
-    return getNowNanos() + random.nextLong(tuning.intervalNanos() / 2, tuning.intervalNanos());
+  long drawMergeDeadline() {
+    return drawDeadline(tuning.intervalNanos() / 2, tuning.intervalNanos());
+  }
+
+  /** The random delay keeps the stores of a node from merging together. */
+  long drawDeadline(long minDelayNanos, long maxDelayNanos) {
+    return getNowNanos() + random.nextLong(minDelayNanos, maxDelayNanos);
   }
 
   void removeStore(LiveRows store) {
@@ -156,6 +163,23 @@ public final class RowStoreManager {
     imageLoadQueue.removeIf(store -> store.isMerging() || store.getBase().isResident());
     if (!imageLoadQueue.isEmpty()) {
       imageLoadQueue.remove().startImageLoad();
+    }
+  }
+
+  /** Provides huge pages for chains and cached rows, whose faults the event loop cannot afford. */
+  private void refillPagePool() {
+    PagePool pool = memory.getPool();
+    if (!isRefillingPool && pool.needsRefill()) {
+      isRefillingPool = true;
+      executor.submitTask(
+          WorkClass.SEALING,
+          0,
+          () -> {
+            pool.refillIfNeeded();
+            return true;
+          },
+          _ -> isRefillingPool = false,
+          _ -> isRefillingPool = false);
     }
   }
 

@@ -8,24 +8,33 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The encoded updates that follow a base, in one backward-linked list for each key. An update node
- * never changes, so a task may read a chain from a head that it was given while the owner appends.
+ * The encoded updates that follow a base, in one backward-linked list for each key. A node has
+ * space for further updates, so a long chain takes few cache misses. Written bytes never change, so
+ * a task may read a {@link Range} while the owner appends.
  *
  * <pre>
  * key node     int32 newest update node; int32 key length; int32 bytes of all updates;
- *              int32 newest update node in the cached row; key
- * update node  int32 previous update node, or 0; int32 length; updates
+ *              int32 bytes that the cached row has; int32 start and end of the free space; key
+ * update node  int32 previous update node, or 0; int32 bytes of the previous nodes; updates
  * </pre>
  */
 final class UpdateChains {
   static final int NO_NODE = RowIndex.NO_LOCATION;
 
-  private static final long LINK = 0;
-  private static final long LENGTH = 4;
+  private static final long HEAD = 0;
+  private static final long KEY_LENGTH = 4;
   private static final long CHAIN_BYTES = 8;
-  private static final long CACHED_HEAD = 12;
-  private static final int KEY_HEADER_BYTES = 16;
+  private static final long CACHED_BYTES = 12;
+  private static final long FREE_START = 16;
+  private static final long FREE_END = 20;
+  private static final int KEY_HEADER_BYTES = 24;
+
+  private static final long PREVIOUS_NODE = 0;
+  private static final long PREVIOUS_BYTES = 4;
   private static final int UPDATE_HEADER_BYTES = 8;
+
+  /** A new node's free space is half of its chain's size, up to this. */
+  private static final int MAX_FREE_BYTES = 1 << 10;
 
   private final RowMemory memory;
   private final PagedBuffer nodes;
@@ -39,43 +48,64 @@ final class UpdateChains {
   @SuppressWarnings("UnusedVariable")
   private long prefetchChecksum;
 
-  /** A key, with its newest update node. */
+  /**
+   * The bytes of one chain from {@code startByte} to {@code endByte - 1}, which are whole updates.
+   *
+   * @param head the node that has the last byte
+   */
+  record Range(UpdateChains chains, int head, int startByte, int endByte) {
+    int getByteCount() {
+      return endByte - startByte;
+    }
+  }
+
+  /** A key, with all of its updates. */
   @SuppressWarnings("ArrayRecordComponent")
-  record Chain(byte[] key, int head) {}
+  record Chain(byte[] key, Range updates) {}
 
   /** Reads the updates of a chain in order, a chunk at a time. */
   static final class Reader {
-    private static final int CHUNK_BYTES = 32 << 10;
+    private static final int CHUNK_BYTES = 16 << 10;
 
     private @Nullable PagedBuffer source;
-    private int[] unreadNodes = new int[0];
-    private int unreadCount;
+    // The position and the length of each node's unread bytes, newest first.
+    private int[] extents = new int[8];
+    private int extentLimit;
+    private int unreadBytes;
     private byte[] chunk = new byte[0];
 
-    /** Selects the nodes from {@code head} back to, and excluding, {@code previousHead}. */
-    void selectNodes(UpdateChains chains, int head, int previousHead) {
-      source = chains.nodes;
-      unreadCount = 0;
-      for (int node = head; node > previousHead; node = chains.nodes.getInt(node + LINK)) {
-        if (unreadCount == unreadNodes.length) {
-          unreadNodes = Arrays.copyOf(unreadNodes, 2 * unreadCount + 16);
+    void selectRange(Range range) {
+      PagedBuffer nodes = range.chains().nodes;
+      source = nodes;
+      extentLimit = 0;
+      unreadBytes = range.getByteCount();
+      int node = range.head();
+      for (int endByte = range.endByte(); endByte > range.startByte(); ) {
+        if (extentLimit == extents.length) {
+          extents = Arrays.copyOf(extents, 2 * extentLimit);
         }
-        unreadNodes[unreadCount++] = node;
+        int previousBytes = nodes.getInt(node + PREVIOUS_BYTES);
+        int startByte = Math.max(previousBytes, range.startByte());
+        extents[extentLimit++] = node + UPDATE_HEADER_BYTES + startByte - previousBytes;
+        extents[extentLimit++] = endByte - startByte;
+        endByte = startByte;
+        node = nodes.getInt(node + PREVIOUS_NODE);
       }
     }
 
     /** Copies further updates to the start of {@link #getChunk}, and returns their size, or 0. */
     int readChunk() {
       int size = 0;
-      while (source != null && unreadCount > 0 && size < CHUNK_BYTES) {
-        long node = unreadNodes[--unreadCount];
-        int length = source.getInt(node + LENGTH);
+      while (source != null && extentLimit > 0 && size < CHUNK_BYTES) {
+        int length = extents[--extentLimit];
         if (chunk.length < size + length) {
-          chunk = Arrays.copyOf(chunk, 2 * size + length + 256);
+          chunk =
+              Arrays.copyOf(chunk, Math.max(size + length, Math.min(unreadBytes, 2 * CHUNK_BYTES)));
         }
-        source.readBytes(node + UPDATE_HEADER_BYTES, chunk, size, length);
+        source.readBytes(extents[--extentLimit], chunk, size, length);
         size += length;
       }
+      unreadBytes -= size;
       return size;
     }
 
@@ -87,7 +117,7 @@ final class UpdateChains {
     boolean foldChunk(RowState row, RowWorkspace workspace) {
       int size = readChunk();
       workspace.addUpdates(row, chunk, 0, size);
-      return unreadCount > 0;
+      return unreadBytes > 0;
     }
   }
 
@@ -103,7 +133,7 @@ final class UpdateChains {
       checksum += index.loadFirstSlot(hashes[i]);
     }
     for (int i = 0; i < count; i++) {
-      checksum += getHead(index.findLocation(hashes[i], 0));
+      checksum += getChainBytes(index.findLocation(hashes[i], 0));
     }
     prefetchChecksum = checksum;
   }
@@ -118,13 +148,16 @@ final class UpdateChains {
       int hash, byte[] keyArray, int keyStart, int keyLength, byte[] array, int start, int length) {
     int keyNode = findKeyNode(hash, keyArray, keyStart, keyLength);
     if (keyNode == NO_NODE) {
-      keyNode = addNode(NO_NODE, KEY_HEADER_BYTES, keyArray, keyStart, keyLength);
-      nodes.setInt(keyNode + CHAIN_BYTES, 0);
-      nodes.setInt(keyNode + CACHED_HEAD, NO_NODE);
+      keyNode = addKeyNode(keyArray, keyStart, keyLength);
       index.addLocation(hash, keyNode);
     }
-    nodes.setInt(
-        keyNode + LINK, addNode(getHead(keyNode), UPDATE_HEADER_BYTES, array, start, length));
+
+    int position = nodes.getInt(keyNode + FREE_START);
+    if (length > nodes.getInt(keyNode + FREE_END) - position) {
+      position = addUpdateNode(keyNode, length) + UPDATE_HEADER_BYTES;
+    }
+    nodes.writeBytes(position, array, start, length);
+    nodes.setInt(keyNode + FREE_START, position + length);
     nodes.setInt(keyNode + CHAIN_BYTES, getChainBytes(keyNode) + length);
     if (nodes.getCapacity() != accountedPageBytes) {
       updateAccounting(nodes.getCapacity(), index.getHeapBytes());
@@ -137,22 +170,24 @@ final class UpdateChains {
     return findKeyNode(hash, key, 0, key.length);
   }
 
-  int getHead(int keyNode) {
-    return keyNode == NO_NODE ? NO_NODE : nodes.getInt(keyNode + LINK);
+  /** Returns a chain's updates from {@code startByte} on. */
+  Range getRange(int keyNode, int startByte) {
+    int head = keyNode == NO_NODE ? NO_NODE : nodes.getInt(keyNode + HEAD);
+    return new Range(this, head, startByte, getChainBytes(keyNode));
   }
 
   int getChainBytes(int keyNode) {
     return keyNode == NO_NODE ? 0 : nodes.getInt(keyNode + CHAIN_BYTES);
   }
 
-  /** Returns the newest node that the key's cached row has, if there is such a row. */
-  int getCachedHead(int keyNode) {
-    return keyNode == NO_NODE ? NO_NODE : nodes.getInt(keyNode + CACHED_HEAD);
+  /** Returns the bytes that the key's cached row has, if there is such a row. */
+  int getCachedBytes(int keyNode) {
+    return keyNode == NO_NODE ? 0 : nodes.getInt(keyNode + CACHED_BYTES);
   }
 
-  void setCachedHead(int keyNode, int node) {
+  void setCachedBytes(int keyNode, int byteCount) {
     if (keyNode != NO_NODE) {
-      nodes.setInt(keyNode + CACHED_HEAD, node);
+      nodes.setInt(keyNode + CACHED_BYTES, byteCount);
     }
   }
 
@@ -166,7 +201,7 @@ final class UpdateChains {
   void foldChain(int keyNode, RowState row, RowWorkspace workspace) {
     if (keyNode != NO_NODE) {
       Reader reader = new Reader();
-      reader.selectNodes(this, getHead(keyNode), NO_NODE);
+      reader.selectRange(getRange(keyNode, 0));
       boolean hasMore = true;
       while (hasMore) {
         hasMore = reader.foldChunk(row, workspace);
@@ -179,9 +214,9 @@ final class UpdateChains {
     List<Chain> chains = new ArrayList<>(index.getSize());
     index.forEachLocation(
         keyNode -> {
-          byte[] key = new byte[nodes.getInt(keyNode + LENGTH)];
+          byte[] key = new byte[nodes.getInt(keyNode + KEY_LENGTH)];
           nodes.readBytes((long) keyNode + KEY_HEADER_BYTES, key, 0, key.length);
-          chains.add(new Chain(key, getHead(keyNode)));
+          chains.add(new Chain(key, getRange(keyNode, 0)));
         });
     chains.sort((first, second) -> Arrays.compareUnsigned(first.key(), second.key()));
     return chains;
@@ -213,7 +248,7 @@ final class UpdateChains {
   }
 
   private boolean hasKey(long keyNode, byte[] array, int keyStart, int keyLength) {
-    if (nodes.getInt(keyNode + LENGTH) != keyLength) {
+    if (nodes.getInt(keyNode + KEY_LENGTH) != keyLength) {
       return false;
     }
     if (keyBuffer.length < keyLength) {
@@ -223,15 +258,32 @@ final class UpdateChains {
     return Arrays.equals(keyBuffer, 0, keyLength, array, keyStart, keyStart + keyLength);
   }
 
-  private int addNode(int link, int headerBytes, byte[] array, int start, int length) {
+  private int addKeyNode(byte[] array, int keyStart, int keyLength) {
+    int keyNode = allocateNode(KEY_HEADER_BYTES + keyLength);
+    for (long field = 0; field < KEY_HEADER_BYTES; field += Integer.BYTES) {
+      nodes.setInt(keyNode + field, field == KEY_LENGTH ? keyLength : 0);
+    }
+    nodes.writeBytes((long) keyNode + KEY_HEADER_BYTES, array, keyStart, keyLength);
+    return keyNode;
+  }
+
+  private int addUpdateNode(int keyNode, int length) {
+    int chainBytes = getChainBytes(keyNode);
+    int freeBytes = Math.min(chainBytes / 2, MAX_FREE_BYTES);
+    int nodeBytes = UPDATE_HEADER_BYTES + length + (freeBytes < length ? 0 : freeBytes);
+    int node = allocateNode(nodeBytes);
+    nodes.setInt(node + PREVIOUS_NODE, nodes.getInt(keyNode + HEAD));
+    nodes.setInt(node + PREVIOUS_BYTES, chainBytes);
+    nodes.setInt(keyNode + HEAD, node);
+    nodes.setInt(keyNode + FREE_END, node + nodeBytes);
+    return node;
+  }
+
+  private int allocateNode(int byteCount) {
     if (nodes.getSize() == NO_NODE) {
       nodes.allocateBytes(Integer.BYTES);
     }
-    long node = nodes.allocateBytes((headerBytes + length + Integer.BYTES - 1) & -Integer.BYTES);
-    nodes.setInt(node + LINK, link);
-    nodes.setInt(node + LENGTH, length);
-    nodes.writeBytes(node + headerBytes, array, start, length);
-    return Math.toIntExact(node);
+    return Math.toIntExact(nodes.allocateBytes((byteCount + Integer.BYTES - 1) & -Integer.BYTES));
   }
 
   private void updateAccounting(long pageBytes, long indexBytes) {
