@@ -46,6 +46,11 @@ public final class LiveRows implements RowStore, AutoCloseable {
     /** Returns whether an active version reads the rows, which gives them priority. */
     boolean isActive();
 
+    /** Returns false if the rows exist only for index nodes to copy. */
+    default boolean servesReads() {
+      return true;
+    }
+
     /** Reports a new base file, which supersedes those with lower offsets. */
     void onBaseWritten(long offset);
 
@@ -125,6 +130,10 @@ public final class LiveRows implements RowStore, AutoCloseable {
 
   boolean isActive() {
     return owner.isActive();
+  }
+
+  boolean servesReads() {
+    return owner.servesReads();
   }
 
   RowLoader getLoader() {

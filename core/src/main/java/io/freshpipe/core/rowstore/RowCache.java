@@ -62,7 +62,7 @@ final class RowCache {
     return true;
   }
 
-  /** Adds a row. The caller records its updates with {@link UpdateChains#setCachedHead}. */
+  /** Adds a row. The caller records its updates with {@link UpdateChains#setCachedBytes}. */
   void addRow(int hash, byte[] key, DetachedRow row) {
     young.addRow(hash, key, row);
   }

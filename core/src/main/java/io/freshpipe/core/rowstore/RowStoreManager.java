@@ -188,7 +188,9 @@ public final class RowStoreManager {
     int runningCount = 0;
     for (LiveRows store : stores) {
       runningCount += store.getLoader().isPreloading() ? 1 : 0;
-      if (store.getLoader().needsPreload()) {
+      if (!store.servesReads()) {
+        store.getLoader().skipPreloads();
+      } else if (store.getLoader().needsPreload()) {
         preloadQueue.add(store.getLoader());
       }
     }
