@@ -33,7 +33,7 @@ Groups must not accumulate, since a read opens one row in each.
 | Stop updating the features that no version uses. | A node with an outdated catalog still serves the dropped version, possibly from a peer's base. That would be a wrong answer. Not built. |
 | Limit groups at `apply`. | Chosen. A version has at most four, each at least half used. Past that, the cheapest features replay again. |
 
-The price is that a removed feature is still computed and stored, until its group is under half used or `--rebuild` is given.
+The price is that a removed feature is still computed and stored, until its group is [regrouped](regrouping.md).
 
 ## Inactive groups
 
@@ -57,9 +57,17 @@ Single runs, with three nodes on a machine at over twice its CPU capacity, so on
 | About 7,000 events/s on 20 keys, and an inactive version with one shared and one new group | 3,533 of 3,533 fresh in that version, with equal counts in both groups |
 | The same, while a third version replays with 760 KB of computed strings an event | 4,198 of 4,198 fresh in the active version; no node ended |
 
+## Index nodes
+
+A feed first projected all groups in one processor, so a costly inactive version delayed the active ones there.
+
+| option | result |
+| --- | --- |
+| A second subscription for inactive groups. | Doubles the messages, and the two would rarely be at one offset for a version with both kinds of group. Not built. |
+| One feed, whose batches name the groups that are behind. | Chosen. An ordinary group is level in the same batch, which grows by one byte. The copy derives a lagging group's proof from its own earlier watermarks. |
+
 ## Open
 
-- A replica projects all groups for an index node in one feed, so there a costly inactive version still delays the others.
 - A read whose groups are at different offsets waits or is refused, even if its own key has no event between them.
 - `promote` waits for the offset, but not for the base to be in memory.
 - After a restart, inactive groups share the recovery workers until 2 s after the active ones are loaded.

@@ -24,17 +24,19 @@ public sealed interface FeedMessage {
    */
   record Position(IndexedWatermark mark, long term) {}
 
-  /** A view version whose loaded rows are at {@code offset}, and not yet on the live path. */
+  /** A group whose rows are at {@code offset}, and have yet to reach the index. */
   record JoiningView(int viewId, long offset) {}
 
   /**
    * Asks for the batches after {@code position}, and replaces the sender's earlier subscription.
-   */
+ *
+ * @param laggingViews the attached views that are behind {@code position}
+ */
   record Subscribe(
       int partition,
       long subscriptionId,
       Position position,
-      List<Integer> attachedViewIds,
+      List<Integer> attachedViewIds, List<JoiningView> laggingViews,
       List<JoiningView> joiningViews)
       implements Upstream {}
 
@@ -70,13 +72,13 @@ public sealed interface FeedMessage {
    * The updates of all attached views up to {@code position}.
    *
    * @param logWatermark the feeder's log stage, on the index node's clock
-   */
-  record Batch(
+ * @param laggingViews the attached views whose updates end at an earlier offset
+ */ record Batch(
       Position position,
       Watermark logWatermark,
       int leaderId,
       int recordCount,
-      List<IndexBatch.ViewUpdates> views)
+      List<IndexBatch.ViewUpdates> views, List<JoiningView> laggingViews)
       implements Payload {}
 
   /**
@@ -87,7 +89,7 @@ public sealed interface FeedMessage {
   record CatchUp(int viewId, long offset, int inputCount, boolean isJoined, UpdateBatch updates)
       implements Payload {}
 
-  /** The log no longer continues a joining view's rows, so it needs a newer base. */
+  /** The feed cannot continue a view's rows, so it needs a newer base. */
   record ViewBehind(int viewId) implements Payload {}
 
   /** The log does not continue the copy, which must start over at {@code position}. */

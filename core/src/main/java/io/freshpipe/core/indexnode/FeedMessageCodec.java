@@ -1,5 +1,6 @@
 package io.freshpipe.core.indexnode;
 
+import java.util.List;
 import io.freshpipe.core.feature.UpdateBatch;
 import io.freshpipe.core.freshness.IndexedWatermark;
 import io.freshpipe.core.freshness.Watermark;
@@ -49,8 +50,8 @@ public final class FeedMessageCodec {
         writeFields(output, SUBSCRIBE, subscribe.partition(), subscribe.subscriptionId());
         writePosition(subscribe.position(), output);
         output.writeList(subscribe.attachedViewIds(), viewId -> output.writeVarLong(viewId));
-        output.writeList(
-            subscribe.joiningViews(), view -> writeFields(output, view.viewId(), view.offset()));
+        writeOffsets(subscribe.laggingViews(), output);
+writeOffsets(subscribe.joiningViews(), output);
       }
       case Progress progress -> {
         writeFields(output, PROGRESS, progress.delayNanos());
@@ -86,7 +87,7 @@ public final class FeedMessageCodec {
               input.readVarLong(),
               readPosition(input),
               input.readList(input::readVarInt),
-              input.readList(() -> new JoiningView(input.readVarInt(), input.readVarLong())));
+              readOffsets(input), readOffsets(input));
       case PROGRESS ->
           new Progress(
               input.readVarLong(),
@@ -120,8 +121,8 @@ public final class FeedMessageCodec {
             batch.views(),
             view -> {
               output.writeVarLong(view.viewId());
-              view.updates().writeTo(output);
-            });
+              view.updates().writeTo(output); });
+writeOffsets(batch.laggingViews(), output);
       }
       case CatchUp catchUp -> {
         writeFields(output, CATCH_UP, catchUp.viewId(), catchUp.offset(), catchUp.inputCount());
@@ -165,8 +166,15 @@ public final class FeedMessageCodec {
         input.readVarInt(),
         input.readVarInt(),
         input.readList(
-            () -> new IndexBatch.ViewUpdates(input.readVarInt(), readUpdates(input, pool))));
-  }
+            () -> new IndexBatch.ViewUpdates(input.readVarInt(), readUpdates(input, pool))), readOffsets(input)); }
+
+private static void writeOffsets(List<JoiningView> views, ByteWriter output) {
+output.writeList(views, view -> writeFields(output, view.viewId(), view.offset()));
+}
+
+private static List<JoiningView> readOffsets(ByteReader input) {
+return input.readList(() -> new JoiningView(input.readVarInt(), input.readVarLong()));
+}
 
   private static UpdateBatch readUpdates(ByteReader input, UpdateBatchPool pool) {
     UpdateBatch updates = pool.takeBatch();

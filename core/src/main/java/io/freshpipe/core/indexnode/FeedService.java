@@ -1,5 +1,6 @@
 package io.freshpipe.core.indexnode;
 
+import io.freshpipe.core.admission.PermitBucket;
 import io.freshpipe.core.raft.FrameStamp;
 import io.freshpipe.core.view.PartitionStages;
 import io.freshpipe.core.view.ViewManager;
@@ -23,6 +24,7 @@ public final class FeedService {
   private final ServingHost host;
   private final ViewPrograms programs;
   private final BaseExporter exporter;
+private final InactiveGroupBudget inactiveBudget;
   private final Map<Integer, Source> sources = new HashMap<>();
   private final Map<Integer, Subscriber> subscribers = new TreeMap<>();
 
@@ -32,7 +34,10 @@ public final class FeedService {
     this.host = host;
     programs = views.getPrograms();
     exporter = new BaseExporter(views);
-  }
+inactiveBudget = new InactiveGroupBudget(host.getRuntime().clock()); }
+
+/** Returns the inactive groups' permits, in nanoseconds. */
+public PermitBucket getInactivePermits() { return inactiveBudget.getPermits(); }
 
   /** Adds a replica. {@code scheduleStages} must lead to calls of {@link #sendBatches}. */
   public void addPartition(PartitionStages stages, Runnable scheduleStages) {
@@ -62,7 +67,7 @@ public final class FeedService {
               .getSubscriptions()
               .put(
                   request.partition(),
-                  new Subscription(host, programs, subscriber, request, source.stages()));
+                  new Subscription(host, programs, inactiveBudget, subscriber, request, source.stages()));
           source.scheduleStages().run();
           source.stages().log().getGroup().requestProof();
         }

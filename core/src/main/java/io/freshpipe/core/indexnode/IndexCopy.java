@@ -1,5 +1,6 @@
 package io.freshpipe.core.indexnode;
 
+import io.freshpipe.core.freshness.FreshnessBudget;
 import io.freshpipe.core.control.NodeReport;
 import io.freshpipe.core.freshness.IndexedWatermark;
 import io.freshpipe.core.freshness.Watermark;
@@ -40,7 +41,9 @@ public final class IndexCopy implements ReadSource {
   private final FeederSelector feeder;
   private final LongSupplier subscriptionIds;
   private final Map<Integer, ViewLoad> views = new TreeMap<>();
-  private Position position = new Position(new IndexedWatermark(0, Watermark.INITIAL), 0);
+  private final LaggingGroups laggingGroups = new LaggingGroups();
+private long inactiveLoadDeadlineNanos = Long.MAX_VALUE;
+private Position position = new Position(new IndexedWatermark(0, Watermark.INITIAL), 0);
   private Watermark logWatermark = Watermark.INITIAL;
   private long subscriptionId;
   private long receivedSequence;
@@ -85,7 +88,9 @@ public final class IndexCopy implements ReadSource {
   }
 
   @Override
-  public void requestProof() {
+public Watermark getGroupWatermark(int groupId) { return laggingGroups.getWatermark(groupId, index.getMark().watermark()); }
+
+@Override public void requestProof() {
     host.sendFeedMessage(feeder.getFeederId(), new FeedMessage.ProofRequest(partition));
   }
 
@@ -101,7 +106,7 @@ public final class IndexCopy implements ReadSource {
       return "the index copy is catching up with a replica";
     }
     for (FeatureGroup entry : host.getCatalog().groups()) {
-      if (entry.state() == ViewState.READY && index.findRows(entry.definition().id()) == null) {
+      if (isRequired(entry) && index.findRows(entry.definition().id()) == null) {
         return "the index copy is loading its views";
       }
     }
@@ -124,8 +129,22 @@ public final class IndexCopy implements ReadSource {
         reason == null,
         reason,
         index.getMark().watermark().computeAgeMillis(nowNanos),
-        reads.findSlowestStage(nowNanos));
-  }
+        reads.findSlowestStage(nowNanos), 0, 0, Map.of(),
+host.getCatalog().groups().stream().filter(group -> group.state() == ViewState.READY && !group.active()).map(group -> group.definition().id()).filter(groupId -> !createViewReport(Objects.requireNonNull(views.get(groupId))).serving()).toList()); }
+
+NodeReport.ViewPartition createViewReport(ViewLoad view) {
+NodeReport.ViewPartition report = view.createReport();
+return new NodeReport.ViewPartition(partition, report.serving() && isCaughtUp(view.getViewId()), report.replayedRecordCount(), report.totalRecordCount());
+}
+
+private boolean isCaughtUp(int groupId) {
+return index.findRows(groupId) != null && !laggingGroups.isLagging(groupId, host.getNowNanos());
+}
+
+/** Returns whether the copy needs a group to count as serving. It waits for inactive ones only for the freshness budget after the active ones are loaded. */
+private boolean isRequired(FeatureGroup group) {
+return group.state() == ViewState.READY && (group.active() || host.getNowNanos() < inactiveLoadDeadlineNanos);
+}
 
   FeederSelector getFeeder() {
     return feeder;
@@ -149,10 +168,7 @@ public final class IndexCopy implements ReadSource {
           viewId,
           _ ->
               new ViewLoad(
-                  host,
-                  partition,
-                  index,
-                  viewId,
+                  host, partition, index, viewId,
                   () -> hasUnlistedJoiner = true,
                   this::renewSubscription));
     }
@@ -168,6 +184,9 @@ public final class IndexCopy implements ReadSource {
   }
 
   void onTick(long nowNanos, long listenedNanos) {
+if (inactiveLoadDeadlineNanos == Long.MAX_VALUE && index.getMark().watermark().hasProof() && host.getCatalog().groups().stream().noneMatch(group -> group.active() && isRequired(group) && !isCaughtUp(group.definition().id()))) {
+inactiveLoadDeadlineNanos = nowNanos + FreshnessBudget.NANOS;
+}
     commitBatches(nowNanos);
     // A copy that is behind on its own commits closes the window, which is not the feeder's fault.
     if (feeder.selectFeeder(index.isQueueEmpty() && index.hasQueueSpace() ? listenedNanos : 0)
@@ -176,7 +195,8 @@ public final class IndexCopy implements ReadSource {
       renewSubscription();
     }
     for (ViewLoad view : views.values()) {
-      view.requestBase(feeder.getFeederId(), nowNanos);
+      view.setRequired(isRequired(Objects.requireNonNull(host.getCatalog().findGroup(view.getViewId()))));
+view.requestBase(feeder.getFeederId(), nowNanos);
     }
   }
 
@@ -212,13 +232,15 @@ public final class IndexCopy implements ReadSource {
         view.applyCatchUp(catchUp);
         host.getUpdatePool().returnBatch(catchUp.updates());
         if (catchUp.isJoined() && index.isQueueEmpty()) {
-          view.attachRows();
+          laggingGroups.removeGroup(view.getViewId());
+view.setLagRecordCount(0);
+view.attachRows();
         } else if (catchUp.isJoined()) {
           renewSubscription();
         }
       }
       case FeedMessage.ViewBehind behind ->
-          Objects.requireNonNull(views.get(behind.viewId())).release();
+          Objects.requireNonNull(views.get(behind.viewId())).requestNewerBase();
       case FeedMessage.Restart restart -> {
         if (views.values().stream().anyMatch(ViewLoad::isAttached)) {
           LOGGER.warn(
@@ -231,6 +253,7 @@ public final class IndexCopy implements ReadSource {
         position = restart.position();
         logWatermark = position.mark().watermark();
         index.skipTo(position.mark());
+laggingGroups.clearQueue();
         renewSubscription();
       }
     }
@@ -250,16 +273,21 @@ public final class IndexCopy implements ReadSource {
         batch.logWatermark().proofNanos() < knownProofNanos
             ? mark.watermark()
             : batch.logWatermark();
-    index.enqueueBatch(new IndexBatch(++batchCount, mark, batch.recordCount(), batch.views()));
+    laggingGroups.enqueueBatch(batch.laggingViews());
+index.enqueueBatch(new IndexBatch(++batchCount, mark, batch.recordCount(), batch.views()));
     commitBatches(host.getNowNanos());
   }
 
   private void commitBatches(long nowNanos) {
-    IndexBatch committed;
-    do {
-      committed = index.commitNextBatch(nowNanos);
-    } while (committed != null);
-    reads.answerWaitingReads(nowNanos);
+    Watermark previous = index.getMark().watermark();
+while (index.commitNextBatch(nowNanos) != null) {
+laggingGroups.commitBatch(previous, index.getMark().watermark(), nowNanos);
+previous = index.getMark().watermark();
+}
+    for (ViewLoad view : views.values()) {
+view.setLagRecordCount(previous.offset() - getGroupWatermark(view.getViewId()).offset());
+}
+reads.answerWaitingReads(nowNanos);
   }
 
   /** Ends the current subscription, and starts another unless the index can take no batch. */
@@ -281,8 +309,7 @@ public final class IndexCopy implements ReadSource {
         new FeedMessage.Subscribe(
             partition,
             subscriptionId,
-            position,
-            attachedViewIds,
+            position, attachedViewIds, laggingGroups.getReceivedOffsets(),
             hasUnlistedJoiner ? List.of() : joiningViews));
   }
 }

@@ -181,7 +181,7 @@ public final class IndexService {
       reports.add(
           new NodeReport.View(
               viewId,
-              loads.stream().map(ViewLoad::createReport).toList(),
+              copies.values().stream().flatMap(copy -> Stream.ofNullable(copy.findView(viewId)).map(copy::createViewReport)).toList(),
               findThrottleReason(loads, admissionThrottleReason),
               programs.findFailure(viewId)));
     }

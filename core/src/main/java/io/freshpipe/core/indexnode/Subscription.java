@@ -1,5 +1,7 @@
 package io.freshpipe.core.indexnode;
 
+import java.util.ArrayList;
+import java.util.List;
 import io.freshpipe.core.feature.UpdateBatch;
 import io.freshpipe.core.feature.ViewProgram;
 import io.freshpipe.core.freshness.IndexedWatermark;
@@ -22,22 +24,25 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A replica's feed of one index copy: a {@link Processor} that runs from the copy's position, and
- * sends its batches instead of committing them.
+ * sends its batches instead of committing them. As on a replica, the processor has only the active groups. Any other is deferred: it follows within a budget, and each batch says how far it has come.
  */
 final class Subscription {
   private static final long WINDOW_BYTES = 2 << 20;
-  private static final int CATCH_UP_STEP_RECORDS = 1024;
+  
   private static final long CATCH_UP_NANOS_PER_RECORD = 1000;
 
   private final ServingHost host;
   private final ViewPrograms programs;
-  private final Subscriber subscriber;
+  private final InactiveGroupBudget inactiveBudget;
+private final Subscriber subscriber;
   private final FeedMessage.Subscribe request;
   private final PartitionLog log;
   private final Processor upstream;
   private final long subscribedNanos;
-  private final Set<Integer> attachedViewIds;
-  private final ArrayDeque<Joiner> joiners = new ArrayDeque<>();
+  private final List<ViewProjection> processedGroups = new ArrayList<>();
+private final ArrayDeque<GroupCursor> deferredGroups = new ArrayDeque<>();
+private final ArrayDeque<GroupCursor> joiningGroups = new ArrayDeque<>();
+private final List<FeedMessage.JoiningView> uncompiledViews;
   private @Nullable Processor processor;
   private long sentCount;
   private long sentIndex;
@@ -45,22 +50,7 @@ final class Subscription {
   private long committedIndex;
   private boolean isEnded;
 
-  /** A view on its way from a base to the processor's offset. */
-  private static final class Joiner {
-    final int viewId;
-    final ArrayDeque<RecordBatch> batches = new ArrayDeque<>();
-    long offset;
-    @Nullable ViewProjection projection;
-
-    Joiner(FeedMessage.JoiningView view) {
-      viewId = view.viewId();
-      offset = view.offset();
-    }
-  }
-
-  Subscription(
-      ServingHost host,
-      ViewPrograms programs,
+  Subscription(ServingHost host, ViewPrograms programs, InactiveGroupBudget inactiveBudget,
       Subscriber subscriber,
       FeedMessage.Subscribe request,
       PartitionStages stages) {
@@ -71,10 +61,10 @@ final class Subscription {
     log = stages.log();
     upstream = stages.processor();
     subscribedNanos = host.getNowNanos();
-    attachedViewIds = new HashSet<>(request.attachedViewIds());
+    this.inactiveBudget = inactiveBudget;
     sentIndex = request.position().mark().index();
     committedIndex = sentIndex;
-    request.joiningViews().forEach(view -> joiners.add(new Joiner(view)));
+    uncompiledViews = new ArrayList<>(request.joiningViews());
   }
 
   /** Returns the log index through which the copy no longer needs entries. */
@@ -100,13 +90,53 @@ final class Subscription {
     if (processor == null && upstream.getMark().index() >= sentIndex) {
       processor = createProcessor();
     }
-    IndexBatch batch = processor != null && canSend() ? processor.processNextBatch(nowNanos) : null;
-    if (batch == null) {
+    Processor current = processor;
+    if (current == null || !canSend()) {
       return 0;
     }
-    Position position = createPosition(batch.mark());
+    updateGroups(current);
+    IndexBatch batch = current.processNextBatch(nowNanos);
+    List<IndexBatch.ViewUpdates> views = new ArrayList<>(batch == null ? List.of() : batch.views());
+    int deferredCount = advanceDeferredGroups(current.getMark(), views);
+    if (batch == null && deferredCount == 0) {
+      return 0;
+    }
+    int recordCount = Math.max(batch == null ? 0 : batch.recordCount(), deferredCount);
+    sendBatch(createPosition(current.getMark()), recordCount, views);
+    views.forEach(view -> host.getUpdatePool().returnBatch(view.updates()));
+    return 1 + recordCount;
+  }
+
+  /** Takes one step for the next joining view, and returns the work done, in records. */
+  int sendCatchUp() {
+    uncompiledViews.removeIf(view -> tryAddCursor(view, joiningGroups));
+    Processor current = processor;
+    if (joiningGroups.isEmpty() || isEnded || current == null || !isContinuedByLog() || !canSend()) {
+      return 0;
+    }
+    GroupCursor group = joiningGroups.removeFirst();
+    long startOffset = group.getOffset();
+    long gapCount = current.getMark().getOffset() - startOffset;
+    if (gapCount < 0 || !canAdvance(group) || !tryAdmitStep(group.getGroupId(), gapCount)) {
+      joiningGroups.addLast(group);
+      return 0;
+    }
+    UpdateBatch updates = host.getUpdatePool().takeBatch();
+    long previousCount = group.getProjection().getInputCount();
+    if (tryAdvance(group, current.getMark(), updates)) {
+      int inputCount = (int) (group.getProjection().getInputCount() - previousCount);
+      boolean isJoined = group.getOffset() == current.getMark().getOffset();
+      sendPayload(
+          new FeedMessage.CatchUp(group.getGroupId(), group.getOffset(), inputCount, isJoined, updates));
+      (isJoined ? deferredGroups : joiningGroups).addLast(group);
+    }
+    host.getUpdatePool().returnBatch(updates);
+    return 1 + (int) (group.getOffset() - startOffset);
+  }
+
+  private void sendBatch(Position position, int recordCount, List<IndexBatch.ViewUpdates> views) {
     long proofNanos = position.mark().watermark().proofNanos();
-    if (position.mark().index() > sentIndex || proofNanos > sentProofNanos) {
+    if (recordCount > 0 || position.mark().index() > sentIndex || proofNanos > sentProofNanos) {
       sentIndex = position.mark().index();
       sentProofNanos = proofNanos;
       sendPayload(
@@ -114,65 +144,79 @@ final class Subscription {
               position,
               subscriber.translateWatermark(log.getMark().watermark()),
               log.getGroup().getLeaderId(),
-              batch.recordCount(),
-              batch.views()));
+              recordCount,
+              views,
+              deferredGroups.stream()
+                  .filter(group -> group.getOffset() < position.mark().getOffset())
+                  .map(group -> new FeedMessage.JoiningView(group.getGroupId(), group.getOffset()))
+                  .toList()));
     }
-    batch.views().forEach(view -> host.getUpdatePool().returnBatch(view.updates()));
-    return 1 + batch.recordCount();
   }
 
-  /** Takes one step for the next joining view, and returns the work done, in records. */
-  int sendCatchUp() {
-    Processor cursor = processor;
-    if (joiners.isEmpty() || isEnded || cursor == null || !isContinuedByLog() || !canSend()) {
-      return 0;
-    }
-    Joiner joiner = joiners.removeFirst();
-    if (joiner.batches.isEmpty() && joiner.offset < log.getSnapshotWatermark().getOffset()) {
-      sendPayload(new FeedMessage.ViewBehind(joiner.viewId));
-      return 1;
-    }
-    ViewProgram program = programs.findProgram(joiner.viewId);
-    if (joiner.projection == null && program != null) {
-      joiner.projection = new ViewProjection(program);
-    }
-    ViewProjection projection = joiner.projection;
-    long gapCount = cursor.getMark().getOffset() - joiner.offset;
-    if (projection == null || gapCount < 0 || !tryAdmitStep(joiner.viewId, gapCount)) {
-      joiners.addLast(joiner);
-      return 0;
-    }
-    long startOffset = joiner.offset;
-    if (sendCatchUpStep(joiner, projection, cursor.getMark())) {
-      cursor.attachView(projection);
-      attachedViewIds.add(joiner.viewId);
-    } else {
-      joiners.addLast(joiner);
-    }
-    return 1 + (int) (joiner.offset - startOffset);
-  }
-
-  /** Returns whether the view has reached {@code mark}. */
-  private boolean sendCatchUpStep(Joiner joiner, ViewProjection projection, IndexedWatermark mark) {
-    if (joiner.batches.isEmpty()) {
-      joiner.batches.addAll(log.collectBatches(joiner.offset, mark.index()));
-    }
-    UpdateBatch updates = host.getUpdatePool().takeBatch();
-    long endOffset = joiner.offset + CATCH_UP_STEP_RECORDS;
-    long previousCount = projection.getInputCount();
-    while (!joiner.batches.isEmpty() && joiner.offset < endOffset && !updates.isFull()) {
-      RecordBatch batch = joiner.batches.getFirst();
-      joiner.offset = projection.projectRecords(batch, joiner.offset, updates);
-      if (joiner.offset == batch.getLastOffset()) {
-        joiner.batches.removeFirst();
+  /** Defers the groups that are no longer active, and resumes active ones that have caught up. */
+  private void updateGroups(Processor current) {
+    long offset = current.getMark().getOffset();
+    for (ViewProjection projection : List.copyOf(processedGroups)) {
+      if (!isActive(projection.getViewId())) {
+        processedGroups.remove(projection);
+        current.detachView(projection.getViewId());
+        deferredGroups.add(new GroupCursor(log, projection, offset));
       }
     }
-    int inputCount = (int) (projection.getInputCount() - previousCount);
-    boolean isJoined = joiner.offset == mark.getOffset();
-    sendPayload(
-        new FeedMessage.CatchUp(joiner.viewId, joiner.offset, inputCount, isJoined, updates));
-    host.getUpdatePool().returnBatch(updates);
-    return isJoined;
+    for (GroupCursor group : List.copyOf(deferredGroups)) {
+      if (group.getOffset() == offset && isActive(group.getGroupId())) {
+        deferredGroups.remove(group);
+        current.attachView(group.getProjection());
+        processedGroups.add(group.getProjection());
+      }
+    }
+  }
+
+  /** Adds a step of each deferred group to {@code views}, and returns the most records of any. */
+  private int advanceDeferredGroups(IndexedWatermark mark, List<IndexBatch.ViewUpdates> views) {
+    int recordCount = 0;
+    for (GroupCursor group : List.copyOf(deferredGroups)) {
+      long startOffset = group.getOffset();
+      if (startOffset < mark.getOffset() && canAdvance(group)) {
+        UpdateBatch updates = host.getUpdatePool().takeBatch();
+        // It moves to the end, so that a costly group cannot starve the others.
+        deferredGroups.remove(group);
+        if (tryAdvance(group, mark, updates)) {
+          deferredGroups.addLast(group);
+          views.add(new IndexBatch.ViewUpdates(group.getGroupId(), updates));
+          recordCount = Math.max(recordCount, (int) (group.getOffset() - startOffset));
+        }
+      }
+    }
+    return recordCount;
+  }
+
+  /** Returns false, and tells the copy, if the group needs a newer base. */
+  private boolean tryAdvance(GroupCursor group, IndexedWatermark mark, UpdateBatch updates) {
+    boolean hasAdvanced =
+        isActive(group.getGroupId())
+            ? group.tryAdvance(mark, updates, Long.MAX_VALUE, () -> true)
+            : inactiveBudget.tryAdvance(group, mark, updates);
+    if (!hasAdvanced) {
+      sendPayload(new FeedMessage.ViewBehind(group.getGroupId()));
+    }
+    return hasAdvanced;
+  }
+
+  private boolean canAdvance(GroupCursor group) {
+    return isActive(group.getGroupId()) || inactiveBudget.hasPermit();
+  }
+
+  private boolean isActive(int groupId) {
+    FeatureGroup group = host.getCatalog().findGroup(groupId);
+    return group != null && group.active();
+  }
+
+  /** Returns false if the view is not compiled yet. */
+  private boolean tryAddCursor(FeedMessage.JoiningView view, ArrayDeque<GroupCursor> cursors) {
+    ViewProgram program = programs.findProgram(view.viewId());
+    return program != null
+        && cursors.add(new GroupCursor(log, new ViewProjection(program), view.offset()));
   }
 
   /** A version that is not yet {@code READY} catches up on the replay's permits. */
@@ -183,7 +227,7 @@ final class Subscription {
             || (view.state() == ViewState.REPLAYING
                 && host.getScheduler()
                     .tryTakePermit(
-                        Math.min(gapCount, CATCH_UP_STEP_RECORDS) * CATCH_UP_NANOS_PER_RECORD, 0)));
+                        Math.min(gapCount, GroupCursor.STEP_RECORD_COUNT) * CATCH_UP_NANOS_PER_RECORD, 0)));
   }
 
   /** Returns false if the entries after the copy's position are compacted, or were lost. */
@@ -206,14 +250,12 @@ final class Subscription {
   private @Nullable Processor createProcessor() {
     Processor cursor = new Processor(log, upstream::getMark, host.getUpdatePool());
     cursor.skipTo(request.position().mark().withProof(Watermark.NO_PROOF));
-    for (int viewId : request.attachedViewIds()) {
-      ViewProgram program = programs.findProgram(viewId);
-      if (program == null) {
-        return null;
-      }
-      cursor.attachView(new ViewProjection(program));
-    }
-    return cursor;
+    deferredGroups.clear();
+for (int viewId : request.attachedViewIds()) {
+FeedMessage.JoiningView view = request.laggingViews().stream().filter(each -> each.viewId() == viewId).findFirst().orElse(new FeedMessage.JoiningView(viewId, cursor.getMark().getOffset()));
+if (!tryAddCursor(view, deferredGroups)) { return null; }
+}
+return cursor;
   }
 
   private boolean canSend() {

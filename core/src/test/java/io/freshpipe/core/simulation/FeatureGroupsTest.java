@@ -71,9 +71,10 @@ final class FeatureGroupsTest {
     assertThat(reused.getIncompleteFeatures()).containsExactly("codes");
   }
 
-  @Test
-  void laggingVersionsDoNotDelayTheActiveOneOrMixOffsets() {
-    startCluster(0);
+  @ParameterizedTest
+@ValueSource(ints = {0, 2})
+  void laggingVersionsDoNotDelayTheActiveOneOrMixOffsets(int indexNodeCount) {
+    startCluster(indexNodeCount);
     applyVersion(2, NEW_FEATURE, false);
     applyVersion(3, NEW_FEATURE, true);
     long stalledOffset = eventCount;
@@ -89,25 +90,27 @@ final class FeatureGroupsTest {
     assertThat(stale.boundNanos()).isBetween(300 * MILLISECOND, SECOND);
   }
 
-  @Test
-  void promotionWaitsUntilTheVersionHasCaughtUp() {
-    startCluster(0);
+  @ParameterizedTest
+@ValueSource(ints = {0, 2})
+  void promotionWaitsUntilTheVersionHasCaughtUp(int indexNodeCount) {
+    startCluster(indexNodeCount);
     applyVersion(2, NEW_FEATURE, false);
     stallInactiveGroups(100 * SECOND);
     writeEvents(20, "9");
     test.timeline.runFor(2 * SECOND);
 
     assertThat(test.runCommand(1, new AdminCommand.Promote("card", 2)).message())
-        .contains("is behind live traffic in partition 0 on node 3");
+        .contains("is behind live traffic in partition 0 on node");
 
     test.timeline.schedule(SECOND, () -> stallInactiveGroups(-100 * SECOND));
     runCommand(new AdminCommand.Promote("card", 2));
     assertThat(readFeatures(2).getValue("codes")).isEqualTo(9L);
   }
 
-  @Test
-  void forcedPromotionCatchesUpWithoutSlack() {
-    startCluster(0);
+  @ParameterizedTest
+@ValueSource(ints = {0, 2})
+  void forcedPromotionCatchesUpWithoutSlack(int indexNodeCount) {
+    startCluster(indexNodeCount);
     applyVersion(2, NEW_FEATURE, false);
     stallInactiveGroups(100 * SECOND);
     writeEvents(20, "9");
@@ -135,9 +138,10 @@ final class FeatureGroupsTest {
     assertThat(readFeatures(2).getValue("codes")).isEqualTo(9L);
   }
 
-  @Test
-  void inactiveGroupEvaluatesACostlyRecordInTheBackground() {
-    startCluster(0);
+  @ParameterizedTest
+@ValueSource(ints = {0, 2})
+  void inactiveGroupEvaluatesACostlyRecordInTheBackground(int indexNodeCount) {
+    startCluster(indexNodeCount);
     String keywords =
         IntStream.range(0, 30)
             .mapToObj(
@@ -146,12 +150,12 @@ final class FeatureGroupsTest {
                         .formatted(i, i))
             .collect(Collectors.joining("\n      "));
     applyVersion(2, keywords, false);
-    long replayedCount = NodeInspector.getLocallyFoldedCount(getNode(), 2);
+    long replayedCount = NodeInspector.getLocallyFoldedCount(test.cluster.findProcess(3).getNode(), 2);
 
     writeEvents(1, "x".repeat(200_000) + "w7");
     test.timeline.runFor(2 * SECOND);
 
-    assertThat(NodeInspector.getLocallyFoldedCount(getNode(), 2)).isGreaterThan(replayedCount);
+    assertThat(NodeInspector.getLocallyFoldedCount(test.cluster.findProcess(3).getNode(), 2)).isGreaterThan(replayedCount);
     assertThat(readFeatures(2).getValue("k7")).isEqualTo(1L);
   }
 
@@ -255,7 +259,11 @@ final class FeatureGroupsTest {
   }
 
   private void stallInactiveGroups(long chargedNanos) {
-    NodeInspector.chargeInactiveGroups(getNode(), chargedNanos);
+    if (getMachine().getId() == 3) {
+NodeInspector.chargeInactiveGroups(getNode(), chargedNanos);
+} else {
+test.cluster.getMachines().forEach(machine -> NodeInspector.chargeInactiveFeeds(machine.getProcess().getNode(), chargedNanos));
+}
   }
 
   private Features readFeatures(int version) {
