@@ -1,6 +1,7 @@
 package io.freshpipe.core.admission;
 
 import io.freshpipe.core.runtime.FileStore;
+import io.freshpipe.core.runtime.ForwardingReader;
 import io.freshpipe.core.runtime.NodeRuntime;
 import io.freshpipe.core.runtime.RemoteFiles;
 import java.io.IOException;
@@ -35,6 +36,10 @@ public final class IoMeter {
     BYTE_COUNT.get()[0] += byteCount;
   }
 
+  private static FileStore.Reader meterReader(FileStore.Reader reader) {
+    return new ForwardingReader(reader, IoMeter::addBytes);
+  }
+
   private record MeteredStore(FileStore files) implements FileStore {
     @Override
     public List<FileInfo> listFiles(String directory) throws IOException {
@@ -43,12 +48,12 @@ public final class IoMeter {
 
     @Override
     public Reader openFile(String name) throws IOException {
-      return new MeteredReader(files.openFile(name));
+      return meterReader(files.openFile(name));
     }
 
     @Override
     public Reader openFileForRandomReads(String name) throws IOException {
-      return new MeteredReader(files.openFileForRandomReads(name));
+      return meterReader(files.openFileForRandomReads(name));
     }
 
     @Override
@@ -75,26 +80,7 @@ public final class IoMeter {
 
     @Override
     public FileStore.Reader openFile(int nodeId, String name) throws IOException {
-      return new MeteredReader(files.openFile(nodeId, name));
-    }
-  }
-
-  private record MeteredReader(FileStore.Reader reader) implements FileStore.Reader {
-    @Override
-    public long getSizeBytes() {
-      return reader.getSizeBytes();
-    }
-
-    @Override
-    public void readFully(long position, byte[] destination, int start, int length)
-        throws IOException {
-      addBytes(length);
-      reader.readFully(position, destination, start, length);
-    }
-
-    @Override
-    public void close() throws IOException {
-      reader.close();
+      return meterReader(files.openFile(nodeId, name));
     }
   }
 

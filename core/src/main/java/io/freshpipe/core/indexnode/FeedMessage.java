@@ -29,14 +29,15 @@ public sealed interface FeedMessage {
 
   /**
    * Asks for the batches after {@code position}, and replaces the sender's earlier subscription.
- *
- * @param laggingViews the attached views that are behind {@code position}
- */
+   *
+   * @param laggingViews the attached views that are behind {@code position}
+   */
   record Subscribe(
       int partition,
       long subscriptionId,
       Position position,
-      List<Integer> attachedViewIds, List<JoiningView> laggingViews,
+      List<Integer> attachedViewIds,
+      List<JoiningView> laggingViews,
       List<JoiningView> joiningViews)
       implements Upstream {}
 
@@ -72,13 +73,15 @@ public sealed interface FeedMessage {
    * The updates of all attached views up to {@code position}.
    *
    * @param logWatermark the feeder's log stage, on the index node's clock
- * @param laggingViews the attached views whose updates end at an earlier offset
- */ record Batch(
+   * @param laggingViews the attached views whose updates end at an earlier offset
+   */
+  record Batch(
       Position position,
       Watermark logWatermark,
       int leaderId,
       int recordCount,
-      List<IndexBatch.ViewUpdates> views, List<JoiningView> laggingViews)
+      List<IndexBatch.ViewUpdates> views,
+      List<JoiningView> laggingViews)
       implements Payload {}
 
   /**

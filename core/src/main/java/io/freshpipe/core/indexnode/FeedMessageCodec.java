@@ -1,6 +1,5 @@
 package io.freshpipe.core.indexnode;
 
-import java.util.List;
 import io.freshpipe.core.feature.UpdateBatch;
 import io.freshpipe.core.freshness.IndexedWatermark;
 import io.freshpipe.core.freshness.Watermark;
@@ -23,6 +22,7 @@ import io.freshpipe.core.serving.UpdateBatchPool;
 import io.freshpipe.protocol.ByteReader;
 import io.freshpipe.protocol.ByteWriter;
 import io.freshpipe.protocol.MalformedDataException;
+import java.util.List;
 import java.util.Objects;
 
 /**
@@ -51,7 +51,7 @@ public final class FeedMessageCodec {
         writePosition(subscribe.position(), output);
         output.writeList(subscribe.attachedViewIds(), viewId -> output.writeVarLong(viewId));
         writeOffsets(subscribe.laggingViews(), output);
-writeOffsets(subscribe.joiningViews(), output);
+        writeOffsets(subscribe.joiningViews(), output);
       }
       case Progress progress -> {
         writeFields(output, PROGRESS, progress.delayNanos());
@@ -87,7 +87,8 @@ writeOffsets(subscribe.joiningViews(), output);
               input.readVarLong(),
               readPosition(input),
               input.readList(input::readVarInt),
-              readOffsets(input), readOffsets(input));
+              readOffsets(input),
+              readOffsets(input));
       case PROGRESS ->
           new Progress(
               input.readVarLong(),
@@ -121,8 +122,9 @@ writeOffsets(subscribe.joiningViews(), output);
             batch.views(),
             view -> {
               output.writeVarLong(view.viewId());
-              view.updates().writeTo(output); });
-writeOffsets(batch.laggingViews(), output);
+              view.updates().writeTo(output);
+            });
+        writeOffsets(batch.laggingViews(), output);
       }
       case CatchUp catchUp -> {
         writeFields(output, CATCH_UP, catchUp.viewId(), catchUp.offset(), catchUp.inputCount());
@@ -166,15 +168,17 @@ writeOffsets(batch.laggingViews(), output);
         input.readVarInt(),
         input.readVarInt(),
         input.readList(
-            () -> new IndexBatch.ViewUpdates(input.readVarInt(), readUpdates(input, pool))), readOffsets(input)); }
+            () -> new IndexBatch.ViewUpdates(input.readVarInt(), readUpdates(input, pool))),
+        readOffsets(input));
+  }
 
-private static void writeOffsets(List<JoiningView> views, ByteWriter output) {
-output.writeList(views, view -> writeFields(output, view.viewId(), view.offset()));
-}
+  private static void writeOffsets(List<JoiningView> views, ByteWriter output) {
+    output.writeList(views, view -> writeFields(output, view.viewId(), view.offset()));
+  }
 
-private static List<JoiningView> readOffsets(ByteReader input) {
-return input.readList(() -> new JoiningView(input.readVarInt(), input.readVarLong()));
-}
+  private static List<JoiningView> readOffsets(ByteReader input) {
+    return input.readList(() -> new JoiningView(input.readVarInt(), input.readVarLong()));
+  }
 
   private static UpdateBatch readUpdates(ByteReader input, UpdateBatchPool pool) {
     UpdateBatch updates = pool.takeBatch();

@@ -24,7 +24,7 @@ public final class FeedService {
   private final ServingHost host;
   private final ViewPrograms programs;
   private final BaseExporter exporter;
-private final InactiveGroupBudget inactiveBudget;
+  private final InactiveGroupBudget inactiveBudget;
   private final Map<Integer, Source> sources = new HashMap<>();
   private final Map<Integer, Subscriber> subscribers = new TreeMap<>();
 
@@ -34,10 +34,13 @@ private final InactiveGroupBudget inactiveBudget;
     this.host = host;
     programs = views.getPrograms();
     exporter = new BaseExporter(views);
-inactiveBudget = new InactiveGroupBudget(host.getRuntime().clock()); }
+    inactiveBudget = new InactiveGroupBudget(host.getRuntime().clock());
+  }
 
-/** Returns the inactive groups' permits, in nanoseconds. */
-public PermitBucket getInactivePermits() { return inactiveBudget.getPermits(); }
+  /** Returns the inactive groups' permits, in nanoseconds. */
+  public PermitBucket getInactivePermits() {
+    return inactiveBudget.getPermits();
+  }
 
   /** Adds a replica. {@code scheduleStages} must lead to calls of {@link #sendBatches}. */
   public void addPartition(PartitionStages stages, Runnable scheduleStages) {
@@ -67,7 +70,8 @@ public PermitBucket getInactivePermits() { return inactiveBudget.getPermits(); }
               .getSubscriptions()
               .put(
                   request.partition(),
-                  new Subscription(host, programs, inactiveBudget, subscriber, request, source.stages()));
+                  new Subscription(
+                      host, programs, inactiveBudget, subscriber, request, source.stages()));
           source.scheduleStages().run();
           source.stages().log().getGroup().requestProof();
         }

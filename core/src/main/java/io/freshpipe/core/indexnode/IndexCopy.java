@@ -1,7 +1,7 @@
 package io.freshpipe.core.indexnode;
 
-import io.freshpipe.core.freshness.FreshnessBudget;
 import io.freshpipe.core.control.NodeReport;
+import io.freshpipe.core.freshness.FreshnessBudget;
 import io.freshpipe.core.freshness.IndexedWatermark;
 import io.freshpipe.core.freshness.Watermark;
 import io.freshpipe.core.indexnode.FeedMessage.Position;
@@ -42,8 +42,8 @@ public final class IndexCopy implements ReadSource {
   private final LongSupplier subscriptionIds;
   private final Map<Integer, ViewLoad> views = new TreeMap<>();
   private final LaggingGroups laggingGroups = new LaggingGroups();
-private long inactiveLoadDeadlineNanos = Long.MAX_VALUE;
-private Position position = new Position(new IndexedWatermark(0, Watermark.INITIAL), 0);
+  private long inactiveLoadDeadlineNanos = Long.MAX_VALUE;
+  private Position position = new Position(new IndexedWatermark(0, Watermark.INITIAL), 0);
   private Watermark logWatermark = Watermark.INITIAL;
   private long subscriptionId;
   private long receivedSequence;
@@ -88,9 +88,12 @@ private Position position = new Position(new IndexedWatermark(0, Watermark.INITI
   }
 
   @Override
-public Watermark getGroupWatermark(int groupId) { return laggingGroups.getWatermark(groupId, index.getMark().watermark()); }
+  public Watermark getGroupWatermark(int groupId) {
+    return laggingGroups.getWatermark(groupId, index.getMark().watermark());
+  }
 
-@Override public void requestProof() {
+  @Override
+  public void requestProof() {
     host.sendFeedMessage(feeder.getFeederId(), new FeedMessage.ProofRequest(partition));
   }
 
@@ -129,22 +132,39 @@ public Watermark getGroupWatermark(int groupId) { return laggingGroups.getWaterm
         reason == null,
         reason,
         index.getMark().watermark().computeAgeMillis(nowNanos),
-        reads.findSlowestStage(nowNanos), 0, 0, Map.of(),
-host.getCatalog().groups().stream().filter(group -> group.state() == ViewState.READY && !group.active()).map(group -> group.definition().id()).filter(groupId -> !createViewReport(Objects.requireNonNull(views.get(groupId))).serving()).toList()); }
+        reads.findSlowestStage(nowNanos),
+        0,
+        0,
+        Map.of(),
+        host.getCatalog().groups().stream()
+            .filter(group -> group.state() == ViewState.READY && !group.active())
+            .map(group -> group.definition().id())
+            .filter(
+                groupId -> !createViewReport(Objects.requireNonNull(views.get(groupId))).serving())
+            .toList());
+  }
 
-NodeReport.ViewPartition createViewReport(ViewLoad view) {
-NodeReport.ViewPartition report = view.createReport();
-return new NodeReport.ViewPartition(partition, report.serving() && isCaughtUp(view.getViewId()), report.replayedRecordCount(), report.totalRecordCount());
-}
+  NodeReport.ViewPartition createViewReport(ViewLoad view) {
+    NodeReport.ViewPartition report = view.createReport();
+    return new NodeReport.ViewPartition(
+        partition,
+        report.serving() && isCaughtUp(view.getViewId()),
+        report.replayedRecordCount(),
+        report.totalRecordCount());
+  }
 
-private boolean isCaughtUp(int groupId) {
-return index.findRows(groupId) != null && !laggingGroups.isLagging(groupId, host.getNowNanos());
-}
+  private boolean isCaughtUp(int groupId) {
+    return index.findRows(groupId) != null && !laggingGroups.isLagging(groupId, host.getNowNanos());
+  }
 
-/** Returns whether the copy needs a group to count as serving. It waits for inactive ones only for the freshness budget after the active ones are loaded. */
-private boolean isRequired(FeatureGroup group) {
-return group.state() == ViewState.READY && (group.active() || host.getNowNanos() < inactiveLoadDeadlineNanos);
-}
+  /**
+   * Returns whether the copy needs a group to count as serving. It waits for inactive ones only for
+   * the freshness budget after the active ones are loaded.
+   */
+  private boolean isRequired(FeatureGroup group) {
+    return group.state() == ViewState.READY
+        && (group.active() || host.getNowNanos() < inactiveLoadDeadlineNanos);
+  }
 
   FeederSelector getFeeder() {
     return feeder;
@@ -168,7 +188,10 @@ return group.state() == ViewState.READY && (group.active() || host.getNowNanos()
           viewId,
           _ ->
               new ViewLoad(
-                  host, partition, index, viewId,
+                  host,
+                  partition,
+                  index,
+                  viewId,
                   () -> hasUnlistedJoiner = true,
                   this::renewSubscription));
     }
@@ -184,9 +207,14 @@ return group.state() == ViewState.READY && (group.active() || host.getNowNanos()
   }
 
   void onTick(long nowNanos, long listenedNanos) {
-if (inactiveLoadDeadlineNanos == Long.MAX_VALUE && index.getMark().watermark().hasProof() && host.getCatalog().groups().stream().noneMatch(group -> group.active() && isRequired(group) && !isCaughtUp(group.definition().id()))) {
-inactiveLoadDeadlineNanos = nowNanos + FreshnessBudget.NANOS;
-}
+    if (inactiveLoadDeadlineNanos == Long.MAX_VALUE
+        && index.getMark().watermark().hasProof()
+        && host.getCatalog().groups().stream()
+            .noneMatch(
+                group ->
+                    group.active() && isRequired(group) && !isCaughtUp(group.definition().id()))) {
+      inactiveLoadDeadlineNanos = nowNanos + FreshnessBudget.NANOS;
+    }
     commitBatches(nowNanos);
     // A copy that is behind on its own commits closes the window, which is not the feeder's fault.
     if (feeder.selectFeeder(index.isQueueEmpty() && index.hasQueueSpace() ? listenedNanos : 0)
@@ -195,8 +223,9 @@ inactiveLoadDeadlineNanos = nowNanos + FreshnessBudget.NANOS;
       renewSubscription();
     }
     for (ViewLoad view : views.values()) {
-      view.setRequired(isRequired(Objects.requireNonNull(host.getCatalog().findGroup(view.getViewId()))));
-view.requestBase(feeder.getFeederId(), nowNanos);
+      view.setRequired(
+          isRequired(Objects.requireNonNull(host.getCatalog().findGroup(view.getViewId()))));
+      view.requestBase(feeder.getFeederId(), nowNanos);
     }
   }
 
@@ -233,8 +262,8 @@ view.requestBase(feeder.getFeederId(), nowNanos);
         host.getUpdatePool().returnBatch(catchUp.updates());
         if (catchUp.isJoined() && index.isQueueEmpty()) {
           laggingGroups.removeGroup(view.getViewId());
-view.setLagRecordCount(0);
-view.attachRows();
+          view.setLagRecordCount(0);
+          view.attachRows();
         } else if (catchUp.isJoined()) {
           renewSubscription();
         }
@@ -253,7 +282,7 @@ view.attachRows();
         position = restart.position();
         logWatermark = position.mark().watermark();
         index.skipTo(position.mark());
-laggingGroups.clearQueue();
+        laggingGroups.clearQueue();
         renewSubscription();
       }
     }
@@ -274,20 +303,20 @@ laggingGroups.clearQueue();
             ? mark.watermark()
             : batch.logWatermark();
     laggingGroups.enqueueBatch(batch.laggingViews());
-index.enqueueBatch(new IndexBatch(++batchCount, mark, batch.recordCount(), batch.views()));
+    index.enqueueBatch(new IndexBatch(++batchCount, mark, batch.recordCount(), batch.views()));
     commitBatches(host.getNowNanos());
   }
 
   private void commitBatches(long nowNanos) {
     Watermark previous = index.getMark().watermark();
-while (index.commitNextBatch(nowNanos) != null) {
-laggingGroups.commitBatch(previous, index.getMark().watermark(), nowNanos);
-previous = index.getMark().watermark();
-}
+    while (index.commitNextBatch(nowNanos) != null) {
+      laggingGroups.commitBatch(previous, index.getMark().watermark(), nowNanos);
+      previous = index.getMark().watermark();
+    }
     for (ViewLoad view : views.values()) {
-view.setLagRecordCount(previous.offset() - getGroupWatermark(view.getViewId()).offset());
-}
-reads.answerWaitingReads(nowNanos);
+      view.setLagRecordCount(previous.offset() - getGroupWatermark(view.getViewId()).offset());
+    }
+    reads.answerWaitingReads(nowNanos);
   }
 
   /** Ends the current subscription, and starts another unless the index can take no batch. */
@@ -309,7 +338,9 @@ reads.answerWaitingReads(nowNanos);
         new FeedMessage.Subscribe(
             partition,
             subscriptionId,
-            position, attachedViewIds, laggingGroups.getReceivedOffsets(),
+            position,
+            attachedViewIds,
+            laggingGroups.getReceivedOffsets(),
             hasUnlistedJoiner ? List.of() : joiningViews));
   }
 }

@@ -181,7 +181,10 @@ public final class IndexService {
       reports.add(
           new NodeReport.View(
               viewId,
-              copies.values().stream().flatMap(copy -> Stream.ofNullable(copy.findView(viewId)).map(copy::createViewReport)).toList(),
+              copies.values().stream()
+                  .flatMap(
+                      copy -> Stream.ofNullable(copy.findView(viewId)).map(copy::createViewReport))
+                  .toList(),
               findThrottleReason(loads, admissionThrottleReason),
               programs.findFailure(viewId)));
     }

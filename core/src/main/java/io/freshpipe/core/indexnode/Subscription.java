@@ -1,7 +1,5 @@
 package io.freshpipe.core.indexnode;
 
-import java.util.ArrayList;
-import java.util.List;
 import io.freshpipe.core.feature.UpdateBatch;
 import io.freshpipe.core.feature.ViewProgram;
 import io.freshpipe.core.freshness.IndexedWatermark;
@@ -16,33 +14,34 @@ import io.freshpipe.core.view.PartitionStages;
 import io.freshpipe.core.view.ViewPrograms;
 import io.freshpipe.protocol.catalog.FeatureGroup;
 import io.freshpipe.protocol.catalog.ViewState;
-import io.freshpipe.protocol.record.RecordBatch;
 import java.util.ArrayDeque;
-import java.util.HashSet;
-import java.util.Set;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A replica's feed of one index copy: a {@link Processor} that runs from the copy's position, and
- * sends its batches instead of committing them. As on a replica, the processor has only the active groups. Any other is deferred: it follows within a budget, and each batch says how far it has come.
+ * sends its batches instead of committing them. As on a replica, the processor has only the active
+ * groups. Any other is deferred: it follows within a budget, and each batch says how far it has
+ * come.
  */
 final class Subscription {
   private static final long WINDOW_BYTES = 2 << 20;
-  
+
   private static final long CATCH_UP_NANOS_PER_RECORD = 1000;
 
   private final ServingHost host;
   private final ViewPrograms programs;
   private final InactiveGroupBudget inactiveBudget;
-private final Subscriber subscriber;
+  private final Subscriber subscriber;
   private final FeedMessage.Subscribe request;
   private final PartitionLog log;
   private final Processor upstream;
   private final long subscribedNanos;
   private final List<ViewProjection> processedGroups = new ArrayList<>();
-private final ArrayDeque<GroupCursor> deferredGroups = new ArrayDeque<>();
-private final ArrayDeque<GroupCursor> joiningGroups = new ArrayDeque<>();
-private final List<FeedMessage.JoiningView> uncompiledViews;
+  private final ArrayDeque<GroupCursor> deferredGroups = new ArrayDeque<>();
+  private final ArrayDeque<GroupCursor> joiningGroups = new ArrayDeque<>();
+  private final List<FeedMessage.JoiningView> uncompiledViews;
   private @Nullable Processor processor;
   private long sentCount;
   private long sentIndex;
@@ -50,7 +49,10 @@ private final List<FeedMessage.JoiningView> uncompiledViews;
   private long committedIndex;
   private boolean isEnded;
 
-  Subscription(ServingHost host, ViewPrograms programs, InactiveGroupBudget inactiveBudget,
+  Subscription(
+      ServingHost host,
+      ViewPrograms programs,
+      InactiveGroupBudget inactiveBudget,
       Subscriber subscriber,
       FeedMessage.Subscribe request,
       PartitionStages stages) {
@@ -111,7 +113,11 @@ private final List<FeedMessage.JoiningView> uncompiledViews;
   int sendCatchUp() {
     uncompiledViews.removeIf(view -> tryAddCursor(view, joiningGroups));
     Processor current = processor;
-    if (joiningGroups.isEmpty() || isEnded || current == null || !isContinuedByLog() || !canSend()) {
+    if (joiningGroups.isEmpty()
+        || isEnded
+        || current == null
+        || !isContinuedByLog()
+        || !canSend()) {
       return 0;
     }
     GroupCursor group = joiningGroups.removeFirst();
@@ -127,7 +133,8 @@ private final List<FeedMessage.JoiningView> uncompiledViews;
       int inputCount = (int) (group.getProjection().getInputCount() - previousCount);
       boolean isJoined = group.getOffset() == current.getMark().getOffset();
       sendPayload(
-          new FeedMessage.CatchUp(group.getGroupId(), group.getOffset(), inputCount, isJoined, updates));
+          new FeedMessage.CatchUp(
+              group.getGroupId(), group.getOffset(), inputCount, isJoined, updates));
       (isJoined ? deferredGroups : joiningGroups).addLast(group);
     }
     host.getUpdatePool().returnBatch(updates);
@@ -227,7 +234,9 @@ private final List<FeedMessage.JoiningView> uncompiledViews;
             || (view.state() == ViewState.REPLAYING
                 && host.getScheduler()
                     .tryTakePermit(
-                        Math.min(gapCount, GroupCursor.STEP_RECORD_COUNT) * CATCH_UP_NANOS_PER_RECORD, 0)));
+                        Math.min(gapCount, GroupCursor.STEP_RECORD_COUNT)
+                            * CATCH_UP_NANOS_PER_RECORD,
+                        0)));
   }
 
   /** Returns false if the entries after the copy's position are compacted, or were lost. */
@@ -251,11 +260,17 @@ private final List<FeedMessage.JoiningView> uncompiledViews;
     Processor cursor = new Processor(log, upstream::getMark, host.getUpdatePool());
     cursor.skipTo(request.position().mark().withProof(Watermark.NO_PROOF));
     deferredGroups.clear();
-for (int viewId : request.attachedViewIds()) {
-FeedMessage.JoiningView view = request.laggingViews().stream().filter(each -> each.viewId() == viewId).findFirst().orElse(new FeedMessage.JoiningView(viewId, cursor.getMark().getOffset()));
-if (!tryAddCursor(view, deferredGroups)) { return null; }
-}
-return cursor;
+    for (int viewId : request.attachedViewIds()) {
+      FeedMessage.JoiningView view =
+          request.laggingViews().stream()
+              .filter(each -> each.viewId() == viewId)
+              .findFirst()
+              .orElse(new FeedMessage.JoiningView(viewId, cursor.getMark().getOffset()));
+      if (!tryAddCursor(view, deferredGroups)) {
+        return null;
+      }
+    }
+    return cursor;
   }
 
   private boolean canSend() {

@@ -81,10 +81,10 @@ public final class NodeInspector {
   /** Charges the inactive groups for {@code nanos} of event loop time, as costly expressions do. */
   public static void chargeInactiveGroups(Node node, long nanos) {
     node.getLiveScheduler().getDeferredScheduler().getPermits().charge((double) nanos);
-chargeInactiveFeeds(node, nanos);
-}
+    chargeInactiveFeeds(node, nanos);
+  }
 
-public static void chargeInactiveFeeds(Node node, long nanos) {
-node.getFeedService().getInactivePermits().charge((double) nanos);
+  public static void chargeInactiveFeeds(Node node, long nanos) {
+    node.getFeedService().getInactivePermits().charge((double) nanos);
   }
 }

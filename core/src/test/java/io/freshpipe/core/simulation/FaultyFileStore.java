@@ -1,6 +1,7 @@
 package io.freshpipe.core.simulation;
 
 import io.freshpipe.core.runtime.FileStore;
+import io.freshpipe.core.runtime.ForwardingReader;
 import java.io.IOException;
 import java.util.List;
 import java.util.function.BooleanSupplier;
@@ -26,25 +27,7 @@ final class FaultyFileStore implements FileStore {
   @Override
   public Reader openFile(String name) throws IOException {
     injectError(name);
-    Reader reader = files.openFile(name);
-    return new Reader() {
-      @Override
-      public long getSizeBytes() {
-        return reader.getSizeBytes();
-      }
-
-      @Override
-      public void readFully(long position, byte[] destination, int start, int length)
-          throws IOException {
-        injectError(name);
-        reader.readFully(position, destination, start, length);
-      }
-
-      @Override
-      public void close() throws IOException {
-        reader.close();
-      }
-    };
+    return new ForwardingReader(files.openFile(name), _ -> injectError(name));
   }
 
   @Override

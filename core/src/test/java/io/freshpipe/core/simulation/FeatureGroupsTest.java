@@ -72,7 +72,7 @@ final class FeatureGroupsTest {
   }
 
   @ParameterizedTest
-@ValueSource(ints = {0, 2})
+  @ValueSource(ints = {0, 2})
   void laggingVersionsDoNotDelayTheActiveOneOrMixOffsets(int indexNodeCount) {
     startCluster(indexNodeCount);
     applyVersion(2, NEW_FEATURE, false);
@@ -91,7 +91,7 @@ final class FeatureGroupsTest {
   }
 
   @ParameterizedTest
-@ValueSource(ints = {0, 2})
+  @ValueSource(ints = {0, 2})
   void promotionWaitsUntilTheVersionHasCaughtUp(int indexNodeCount) {
     startCluster(indexNodeCount);
     applyVersion(2, NEW_FEATURE, false);
@@ -108,7 +108,7 @@ final class FeatureGroupsTest {
   }
 
   @ParameterizedTest
-@ValueSource(ints = {0, 2})
+  @ValueSource(ints = {0, 2})
   void forcedPromotionCatchesUpWithoutSlack(int indexNodeCount) {
     startCluster(indexNodeCount);
     applyVersion(2, NEW_FEATURE, false);
@@ -139,7 +139,7 @@ final class FeatureGroupsTest {
   }
 
   @ParameterizedTest
-@ValueSource(ints = {0, 2})
+  @ValueSource(ints = {0, 2})
   void inactiveGroupEvaluatesACostlyRecordInTheBackground(int indexNodeCount) {
     startCluster(indexNodeCount);
     String keywords =
@@ -150,12 +150,14 @@ final class FeatureGroupsTest {
                         .formatted(i, i))
             .collect(Collectors.joining("\n      "));
     applyVersion(2, keywords, false);
-    long replayedCount = NodeInspector.getLocallyFoldedCount(test.cluster.findProcess(3).getNode(), 2);
+    long replayedCount =
+        NodeInspector.getLocallyFoldedCount(test.cluster.findProcess(3).getNode(), 2);
 
     writeEvents(1, "x".repeat(200_000) + "w7");
     test.timeline.runFor(2 * SECOND);
 
-    assertThat(NodeInspector.getLocallyFoldedCount(test.cluster.findProcess(3).getNode(), 2)).isGreaterThan(replayedCount);
+    assertThat(NodeInspector.getLocallyFoldedCount(test.cluster.findProcess(3).getNode(), 2))
+        .isGreaterThan(replayedCount);
     assertThat(readFeatures(2).getValue("k7")).isEqualTo(1L);
   }
 
@@ -260,10 +262,14 @@ final class FeatureGroupsTest {
 
   private void stallInactiveGroups(long chargedNanos) {
     if (getMachine().getId() == 3) {
-NodeInspector.chargeInactiveGroups(getNode(), chargedNanos);
-} else {
-test.cluster.getMachines().forEach(machine -> NodeInspector.chargeInactiveFeeds(machine.getProcess().getNode(), chargedNanos));
-}
+      NodeInspector.chargeInactiveGroups(getNode(), chargedNanos);
+    } else {
+      test.cluster
+          .getMachines()
+          .forEach(
+              machine ->
+                  NodeInspector.chargeInactiveFeeds(machine.getProcess().getNode(), chargedNanos));
+    }
   }
 
   private Features readFeatures(int version) {

@@ -2,6 +2,7 @@ package io.freshpipe.core.simulation;
 
 import io.freshpipe.core.node.Node;
 import io.freshpipe.core.runtime.FileStore;
+import io.freshpipe.core.runtime.ForwardingReader;
 import io.freshpipe.core.runtime.NodeRuntime;
 import io.freshpipe.core.runtime.PeerTransport;
 import io.freshpipe.core.runtime.RemoteFiles;
@@ -185,25 +186,7 @@ final class SimulatedProcess implements PeerTransport, RemoteFiles {
 
   @Override
   public FileStore.Reader openFile(int nodeId, String name) throws IOException {
-    FileStore.Reader reader = getPeerFiles(nodeId).openFile(name);
-    return new FileStore.Reader() {
-      @Override
-      public long getSizeBytes() {
-        return reader.getSizeBytes();
-      }
-
-      @Override
-      public void readFully(long position, byte[] destination, int start, int length)
-          throws IOException {
-        getPeerFiles(nodeId);
-        reader.readFully(position, destination, start, length);
-      }
-
-      @Override
-      public void close() throws IOException {
-        reader.close();
-      }
-    };
+    return new ForwardingReader(getPeerFiles(nodeId).openFile(name), _ -> getPeerFiles(nodeId));
   }
 
   private FileStore getPeerFiles(int nodeId) throws IOException {
