@@ -37,6 +37,7 @@ public final class LiveRows implements RowStore, AutoCloseable {
   private boolean isMergeRequested;
   private boolean hasFailed;
   private boolean isWaitingForImage;
+  private boolean hasDelayedRead;
 
   /** The lifecycle that has put the rows on the live path. */
   public interface Owner {
@@ -89,6 +90,7 @@ public final class LiveRows implements RowStore, AutoCloseable {
     if (rows.prepareRow(key, onLoaded)) {
       return true;
     }
+    hasDelayedRead = true;
     loader.requestLoad(key, onLoaded);
     return false;
   }
@@ -205,12 +207,13 @@ public final class LiveRows implements RowStore, AutoCloseable {
     }
   }
 
+  /** Reads from disk cost more CPU time than this load, so it does not wait for slack after one. */
   void startImageLoad() {
     imageLoad =
         manager
             .getExecutor()
             .submitTask(
-                WorkClass.REPAIR,
+                hasDelayedRead ? WorkClass.SEALING : WorkClass.REPAIR,
                 programId,
                 new LoadImageTask(getBase().duplicate()),
                 image -> {

@@ -58,6 +58,19 @@ class RowPreloadTest {
   }
 
   @Test
+  void baseThatAReadWaitedForIsLoadedWithoutSlack() {
+    try (TestView view = createView(1 << 30, 1 << 30)) {
+      applyEvents(view, "k", 1);
+      view.rows.restartFromDisk();
+      view.readFeatures("k", NOW);
+      view.rows.manager.runHousekeeping();
+      view.rows.runTasks(WorkClass.SEALING);
+
+      assertThat(view.rows.getBase().isResident()).isTrue();
+    }
+  }
+
+  @Test
   void unreadLargeRowIsCachedAgainAfterAMerge() {
     try (TestView view = createView(1 << 30, 1 << 30)) {
       view.applyEvents(NOW, createLive("large", NOW, 1, LARGE_VALUE));

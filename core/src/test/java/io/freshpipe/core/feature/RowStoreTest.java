@@ -62,6 +62,20 @@ class RowStoreTest {
   }
 
   @Test
+  void longWindowsHaveTheirExpiredRowsRemovedOnceAnHour() {
+    replaceView(1 << 30, 1 << 30, createFeature(FeatureFunction.SUM, "amount", 48 * HOUR));
+    List<Long> rowCounts = new ArrayList<>();
+    for (int round = 0; round < 18; round++) {
+      long time = NOW + round * 100L * HOUR;
+      view.applyEvents(time, createLive("k" + round, time, 1));
+      view.rows.runHousekeeping(MERGE_INTERVAL_NANOS);
+      rowCounts.add(view.rows.getBase().getRowCount());
+    }
+
+    assertThat(rowCounts.subList(12, 18)).containsExactlyInAnyOrder(1L, 2L, 3L, 4L, 5L, 6L);
+  }
+
+  @Test
   void mergesReuseTheirMemory() {
     List<Long> reservedBytes = new ArrayList<>();
     for (int round = 1; round <= 40; round++) {
