@@ -8,7 +8,9 @@ import io.freshpipe.protocol.CodedEnum;
 @SuppressWarnings("ArrayRecordComponent") // The payload is shared, not copied or compared.
 public record LogEntry(long index, long term, Kind kind, byte[] payload) {
   private static final Kind[] KINDS = Kind.values();
-  private static final int OBJECT_OVERHEAD_BYTES = 80;
+
+  /** The header and index slots of a packed entry. Only a large one stays unpacked for long. */
+  private static final int OVERHEAD_BYTES = 24;
 
   /** What the payload holds. */
   public enum Kind implements CodedEnum {
@@ -32,7 +34,7 @@ public record LogEntry(long index, long term, Kind kind, byte[] payload) {
   }
 
   int getMemoryBytes() {
-    return payload.length + OBJECT_OVERHEAD_BYTES;
+    return payload.length + OVERHEAD_BYTES;
   }
 
   void writeTo(ByteWriter writer) {

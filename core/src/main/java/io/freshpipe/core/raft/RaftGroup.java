@@ -55,6 +55,7 @@ public final class RaftGroup {
   private @Nullable FollowerState followership;
   private @Nullable Leadership leadership;
   private long commitIndex;
+  private long reportedCommitIndex;
   private long readableIndex;
   private boolean isFlushScheduled;
   private long previousTickIndex;
@@ -605,9 +606,14 @@ public final class RaftGroup {
   }
 
   private void advanceReadableIndex(long index) {
+    long previousProofNanos = proofs.getProofNanos();
+    boolean hasNewEntries = index > readableIndex || commitIndex > reportedCommitIndex;
     readableIndex = Math.max(readableIndex, index);
+    reportedCommitIndex = commitIndex;
     proofs.proveClaims(readableIndex);
-    listener.onProgress();
+    if (hasNewEntries || proofs.getProofNanos() > previousProofNanos) {
+      listener.onProgress();
+    }
   }
 
   private void scheduleFlush() {

@@ -3,15 +3,16 @@ package io.freshpipe.core.raft;
 import io.freshpipe.protocol.ByteReader;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Objects;
 
 /** A group's base and the entries after it, in memory. */
 final class RaftLog {
   private static final int MIN_CAPACITY = 16;
 
-  // An element is written once, and a removal replaces the array, so views of it never change.
-  private LogEntry[] entries = new LogEntry[MIN_CAPACITY];
-  private int entryCount;
+  // A removal replaces this object, so views of it never change.
+  private EntryPages entries = new EntryPages();
+  // Copied from the last entry or the base, which are rarely in the CPU cache.
+  private long lastIndex;
+  private long lastTerm;
   // cumulativeBytes[i] is the memory of the first i entries.
   private long[] cumulativeBytes = new long[MIN_CAPACITY + 1];
   private LogSnapshot base;
@@ -21,6 +22,8 @@ final class RaftLog {
 
   RaftLog(LogSnapshot base) {
     this.base = base;
+    lastIndex = base.index();
+    lastTerm = base.term();
     membership = base.membership();
     membershipIndex = base.index();
   }
@@ -30,15 +33,18 @@ final class RaftLog {
   }
 
   long getLastIndex() {
-    return base.index() + entryCount;
+    return lastIndex;
   }
 
   LogPosition getLastPosition() {
-    return new LogPosition(getTerm(getLastIndex()), getLastIndex());
+    return new LogPosition(lastTerm, lastIndex);
   }
 
   /** Returns the term at an index from the base's to the last. */
   long getTerm(long index) {
+    if (index == lastIndex) {
+      return lastTerm;
+    }
     return index == base.index() ? base.term() : getEntry(index).term();
   }
 
@@ -48,12 +54,12 @@ final class RaftLog {
   }
 
   LogEntry getEntry(long index) {
-    return entries[Objects.checkIndex(countEntriesThrough(index) - 1, entryCount)];
+    return entries.getEntry(countEntriesThrough(index) - 1);
   }
 
   /** Returns the entries after {@code afterIndex} in constant time. Any thread may read them. */
   List<LogEntry> getEntriesAfter(long afterIndex) {
-    return Arrays.asList(entries).subList(countEntriesThrough(afterIndex), entryCount);
+    return entries.getEntriesFrom(countEntriesThrough(afterIndex));
   }
 
   /** Returns the memory of the entries that the log holds in {@code (afterIndex, throughIndex]}. */
@@ -81,12 +87,14 @@ final class RaftLog {
       throw new IllegalStateException(
           "entry index " + entry.index() + " does not follow last index " + getLastIndex());
     }
-    if (entryCount == entries.length) {
-      entries = Arrays.copyOf(entries, 2 * entryCount);
-      cumulativeBytes = Arrays.copyOf(cumulativeBytes, entries.length + 1);
+    int entryCount = entries.getEntryCount();
+    if (entryCount + 1 == cumulativeBytes.length) {
+      cumulativeBytes = Arrays.copyOf(cumulativeBytes, 2 * entryCount + 1);
     }
     cumulativeBytes[entryCount + 1] = cumulativeBytes[entryCount] + entry.getMemoryBytes();
-    entries[entryCount++] = entry;
+    entries.addEntry(entry);
+    lastIndex = entry.index();
+    lastTerm = entry.term();
     if (entry.kind() == LogEntry.Kind.MEMBERSHIP) {
       previousMembership = membership;
       membership = Membership.readFrom(new ByteReader(entry.payload()));
@@ -113,8 +121,9 @@ final class RaftLog {
     base = newBase;
     membership = newBase.membership();
     membershipIndex = newBase.index();
-    entries = new LogEntry[entries.length];
-    entryCount = 0;
+    entries = new EntryPages();
+    lastIndex = newBase.index();
+    lastTerm = newBase.term();
     newEntries.forEach(this::appendEntry);
   }
 
