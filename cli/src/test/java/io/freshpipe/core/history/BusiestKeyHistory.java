@@ -9,6 +9,7 @@ import io.freshpipe.protocol.record.RecordCursor;
 import io.freshpipe.protocol.record.RecordWriter;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
@@ -61,7 +62,11 @@ final class BusiestKeyHistory {
       }
       SectionEncoder encoder =
           new SectionEncoder(
-              SegmentFormat.computeSectionId(1, 1), RetentionRule.KEEP_ALL, pages, output);
+              SegmentFormat.computeSectionId(1, 1),
+              RetentionRule.KEEP_ALL,
+              pages,
+              output,
+              new ArrayList<>());
       while (records.next()) {
         if (encoder.isBlockFull()) {
           encoder.encodeBlock();
@@ -100,11 +105,11 @@ final class BusiestKeyHistory {
       writer.writeRecord(1, 1, KEY.getBytes(UTF_8), encoded);
     }
     RecordBatch batch = RecordBatch.create(firstOffset, recordCount, sourceTime, false, encoded);
-    SortedRun records = new SortedRun(List.of(batch));
+    SortedRun records = new SortedRun();
     RecordCursor cursor = new RecordCursor();
     batch.resetCursor(cursor);
     for (long offset = firstOffset; cursor.next(); offset++) {
-      records.addRecord(0, cursor, offset);
+      records.addRecord(cursor, offset, false);
     }
     return records;
   }

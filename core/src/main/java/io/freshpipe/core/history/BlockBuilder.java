@@ -1,7 +1,6 @@
 package io.freshpipe.core.history;
 
 import io.freshpipe.protocol.record.ValueTag;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
@@ -11,7 +10,9 @@ import org.jspecify.annotations.Nullable;
 final class BlockBuilder {
   private static final int MAX_RAW_BYTES = 128 << 10;
 
-  private final List<ColumnBuilder> columns = new ArrayList<>();
+  private final List<ColumnBuilder> columnPool;
+  private ColumnBuilder[] columns = new ColumnBuilder[0];
+  private final StringList keys;
   private final long[] eventHashes = new long[SegmentFormat.MAX_BLOCK_RECORDS];
   private int recordCount;
   private long rawBytes;
@@ -19,13 +20,14 @@ final class BlockBuilder {
   private long maxTime;
   private long minOffset;
   private long maxOffset;
-  private byte[] firstKey = new byte[0];
-  private byte[] lastKey = new byte[0];
   private long keyHash;
   private int runLength;
 
-  BlockBuilder() {
+  /** Takes empty builders from {@code columnPool}, and extends it, so that sections share them. */
+  BlockBuilder(List<ColumnBuilder> columnPool) {
+    this.columnPool = columnPool;
     ensureColumnCount(SegmentFormat.FIRST_FIELD_COLUMN);
+    keys = columns[SegmentFormat.KEY_COLUMN].strings;
   }
 
   /** Adds a record. If {@code retainedFields} is given, all other fields become null. */
@@ -33,37 +35,31 @@ final class BlockBuilder {
     long time = record.getTimeMillis();
     long offset = record.getOffset();
     if (recordCount == 0) {
-      startRun(record);
-      firstKey = lastKey;
       minTime = time;
       maxTime = time;
       minOffset = offset;
       maxOffset = offset;
-    } else if (!record.hasKey(lastKey, 0, lastKey.length)) {
-      endRun();
-      startRun(record);
     }
+    addKey(record.getKeyArray(), record.getKeyStart(), record.getKeyLength());
     minTime = Math.min(minTime, time);
     maxTime = Math.max(maxTime, time);
     minOffset = Math.min(minOffset, offset);
     maxOffset = Math.max(maxOffset, offset);
     long position = offset << 1 | (record.isBackfill() ? 1 : 0);
-    columns.get(SegmentFormat.OFFSET_COLUMN).addValue(ValueTag.LONG, position);
-    columns.get(SegmentFormat.TIME_COLUMN).addValue(ValueTag.LONG, time);
-    columns
-        .get(SegmentFormat.SOURCE_TIME_COLUMN)
-        .addValue(ValueTag.LONG, record.getSourceTimeMillis());
+    columns[SegmentFormat.OFFSET_COLUMN].addValue(ValueTag.LONG, position);
+    columns[SegmentFormat.TIME_COLUMN].addValue(ValueTag.LONG, time);
+    columns[SegmentFormat.SOURCE_TIME_COLUMN].addValue(ValueTag.LONG, record.getSourceTimeMillis());
     byte[] idArray = record.getEventIdArray();
     int idStart = record.getEventIdStart();
     int idLength = record.getEventIdLength();
-    columns.get(SegmentFormat.EVENT_ID_COLUMN).addString(idArray, idStart, idLength);
+    columns[SegmentFormat.EVENT_ID_COLUMN].addString(idArray, idStart, idLength);
     eventHashes[recordCount] =
         EventFilter.hashEvent(
             keyHash,
             EventFilter.hashBytes(idArray, idStart, idLength),
             EventFilter.truncateToSecond(time));
     addFields(record, retainedFields);
-    rawBytes += idLength + 2L * columns.size();
+    rawBytes += idLength + 2L * columns.length;
     runLength++;
     recordCount++;
   }
@@ -85,9 +81,16 @@ final class BlockBuilder {
   BlockSummary finishBlock() {
     endRun();
     BlockSummary summary =
-        new BlockSummary(recordCount, minTime, maxTime, minOffset, maxOffset, firstKey, lastKey);
-    for (int i = SegmentFormat.FIRST_FIELD_COLUMN; i < columns.size(); i++) {
-      columns.get(i).padWithNulls(recordCount);
+        new BlockSummary(
+            recordCount,
+            minTime,
+            maxTime,
+            minOffset,
+            maxOffset,
+            copyKey(0),
+            copyKey(keys.getSize() - 1));
+    for (int i = SegmentFormat.FIRST_FIELD_COLUMN; i < columns.length; i++) {
+      columns[i].padWithNulls(recordCount);
     }
     recordCount = 0;
     rawBytes = 0;
@@ -95,18 +98,28 @@ final class BlockBuilder {
   }
 
   List<ColumnBuilder> getColumns() {
-    return columns;
+    return Arrays.asList(columns);
   }
 
-  private void startRun(SortedRecords record) {
-    lastKey = record.copyKey();
-    keyHash = EventFilter.hashBytes(lastKey, 0, lastKey.length);
-    columns.get(SegmentFormat.KEY_COLUMN).addString(lastKey, 0, lastKey.length);
-    rawBytes += lastKey.length;
+  private void addKey(byte[] array, int start, int length) {
+    long suffix = StringList.loadSuffix(array, start, length);
+    if (recordCount > 0) {
+      if (keys.isEqual(keys.getSize() - 1, array, start, length, suffix)) {
+        return;
+      }
+      endRun();
+    }
+    keyHash = EventFilter.hashBytes(array, start, length);
+    columns[SegmentFormat.KEY_COLUMN].addString(array, start, length, suffix);
+    rawBytes += length;
+  }
+
+  private byte[] copyKey(int runIndex) {
+    return Arrays.copyOfRange(keys.getArray(), keys.getStart(runIndex), keys.getEnd(runIndex));
   }
 
   private void endRun() {
-    columns.get(SegmentFormat.RUN_LENGTH_COLUMN).addValue(ValueTag.LONG, runLength);
+    columns[SegmentFormat.RUN_LENGTH_COLUMN].addValue(ValueTag.LONG, runLength);
     runLength = 0;
   }
 
@@ -118,7 +131,7 @@ final class BlockBuilder {
           retainedFields == null || retainedFields.get(field)
               ? record.getTag(field)
               : ValueTag.NULL;
-      ColumnBuilder column = columns.get(SegmentFormat.FIRST_FIELD_COLUMN + field);
+      ColumnBuilder column = columns[SegmentFormat.FIRST_FIELD_COLUMN + field];
       column.padWithNulls(recordCount);
       switch (tag) {
         case ValueTag.STRING -> addStringField(record, field, column);
@@ -132,17 +145,21 @@ final class BlockBuilder {
     byte[] array = record.getStringArray(field);
     int start = record.getStringStart(field);
     int length = record.getStringLength(field);
-    if (Arrays.equals(array, start, start + length, lastKey, 0, lastKey.length)) {
+    long suffix = StringList.loadSuffix(array, start, length);
+    if (keys.isEqual(keys.getSize() - 1, array, start, length, suffix)) {
       column.addValue(SegmentFormat.KEY_TAG, 0);
     } else {
-      column.addString(array, start, length);
+      column.addString(array, start, length, suffix);
       rawBytes += length;
     }
   }
 
   private void ensureColumnCount(int columnCount) {
-    while (columns.size() < columnCount) {
-      columns.add(new ColumnBuilder());
+    if (columns.length < columnCount) {
+      while (columnPool.size() < columnCount) {
+        columnPool.add(new ColumnBuilder());
+      }
+      columns = columnPool.subList(0, columnCount).toArray(ColumnBuilder[]::new);
     }
   }
 }

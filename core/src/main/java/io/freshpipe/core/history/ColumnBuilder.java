@@ -23,8 +23,12 @@ final class ColumnBuilder {
   }
 
   void addString(byte[] source, int start, int length) {
+    addString(source, start, length, StringList.loadSuffix(source, start, length));
+  }
+
+  void addString(byte[] source, int start, int length, long suffix) {
     addValue(ValueTag.STRING, length);
-    strings.addString(source, start, length);
+    strings.addString(source, start, length, suffix);
   }
 
   /** Adds nulls until the column has {@code targetCount} values. */

@@ -81,13 +81,13 @@ final class ColumnEncoder {
       if (StringDictionary.writeStrings(column.strings, scratch, raw)) {
         return writeSmallerPage(column, output);
       }
-      removeRepeats(column);
+      StringList stored = removeRepeats(column);
       writeHeader(tags, column.valueCount, ColumnEncoding.NUMBERED_STRINGS);
-      if (NumberedStrings.writeStrings(unrepeated, scratch, raw)) {
+      if (NumberedStrings.writeStrings(stored, scratch, raw)) {
         return writeSmallerPage(column, output);
       }
       writeHeader(tags, column.valueCount, ColumnEncoding.HEX_STRINGS);
-      if (HexStrings.writeStrings(unrepeated, raw)) {
+      if (HexStrings.writeStrings(stored, raw)) {
         return pageEncoder.writePage(raw, output);
       }
     }
@@ -117,23 +117,38 @@ final class ColumnEncoder {
     return pageEncoder.writePage(raw, plainLength, output);
   }
 
-  /** Fills {@link #tags} and {@link #unrepeated}. */
-  private void removeRepeats(ColumnBuilder column) {
-    unrepeated.clear();
+  /** Fills {@link #tags}, and returns the strings that differ from their predecessors. */
+  private StringList removeRepeats(ColumnBuilder column) {
     StringList strings = column.strings;
-    int stringIndex = 0;
-    for (int i = 0; i < column.valueCount; i++) {
-      tags[i] = column.tags[i];
+    System.arraycopy(column.tags, 0, tags, 0, column.valueCount);
+    if (!hasRepeats(strings)) {
+      return strings;
+    }
+    unrepeated.clear();
+    for (int i = 0, index = 0; i < column.valueCount; i++) {
       if (tags[i] == ValueTag.STRING) {
-        int start = strings.getStart(stringIndex);
-        int length = strings.getLength(stringIndex++);
-        if (unrepeated.isLastEqual(strings.getArray(), start, length)) {
+        if (index > 0 && strings.isEqual(index - 1, index)) {
           tags[i] = SegmentFormat.REPEAT_TAG;
         } else {
-          unrepeated.addString(strings.getArray(), start, length);
+          unrepeated.addString(
+              strings.getArray(),
+              strings.getStart(index),
+              strings.getLength(index),
+              strings.getSuffix(index));
         }
+        index++;
       }
     }
+    return unrepeated;
+  }
+
+  private static boolean hasRepeats(StringList strings) {
+    for (int i = 1; i < strings.getSize(); i++) {
+      if (strings.isEqual(i - 1, i)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** Starts {@link #raw}, overwrites {@link #scratch}, and returns whether the tags differ. */

@@ -16,9 +16,11 @@ final class FilterEncoder {
   /** A lookup tests hundreds of sparse filters, so they need fewer false positives. */
   private static final int SPARSE_BITS_PER_ENTRY = 18;
 
+  private static final int MIN_SAMPLE_COUNT = 1024;
   private static final int MAX_SAMPLE_COUNT = 8192;
   private static final int PAGES_PER_STEP = 64;
-  private static final int MEASURED_BLOCKS_PER_STEP = 16;
+  private static final int MEASURED_BLOCKS_PER_STEP = 32;
+  private static final int FILTERED_BLOCKS_PER_STEP = 6;
 
   private final List<BlockEvents> blocks = new ArrayList<>();
   private final List<TimeRange> ranges = new ArrayList<>();
@@ -51,7 +53,8 @@ final class FilterEncoder {
     LongStream.Builder samples = LongStream.builder().add(minTime).add(maxTime);
     // An uneven stride cannot miss records that recur at a fixed interval.
     SplittableRandom random = new SplittableRandom(0);
-    int strideBound = (int) (2 * Math.ceilDiv(recordCount, MAX_SAMPLE_COUNT));
+    int sampleCount = Math.clamp(recordCount / 8, MIN_SAMPLE_COUNT, MAX_SAMPLE_COUNT);
+    int strideBound = (int) (2 * Math.ceilDiv(recordCount, sampleCount));
     int index = 0;
     for (BlockEvents block : blocks) {
       for (; index < block.times.length; index += random.nextInt(1, strideBound)) {
@@ -74,7 +77,10 @@ final class FilterEncoder {
         ranges.forEach(range -> filters.add(createFilter(range)));
       }
     } else if (filteredBlockCount < blocks.size()) {
-      addToFilters(filteredBlockCount++);
+      int end = Math.min(blocks.size(), filteredBlockCount + FILTERED_BLOCKS_PER_STEP);
+      while (filteredBlockCount < end) {
+        addToFilters(filteredBlockCount++);
+      }
     } else {
       writePages(output);
     }

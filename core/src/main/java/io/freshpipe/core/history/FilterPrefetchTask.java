@@ -18,6 +18,7 @@ final class FilterPrefetchTask implements SlicedTask<Boolean> {
   static final int MIN_SEGMENT_COUNT = 64;
 
   static final int SHARD_COUNT = 4;
+  private static final int SAMPLED_SEGMENT_COUNT = 16;
 
   private final HistorySnapshot snapshot;
   private final int shardIndex;
@@ -77,7 +78,7 @@ final class FilterPrefetchTask implements SlicedTask<Boolean> {
   private long findOldestRecentEventTime() {
     long minTime = Long.MAX_VALUE;
     Iterator<SegmentRange> newest = snapshot.getCoverage().searchDescending(_ -> true);
-    for (int i = 0; i < RewritePlanner.MAX_FAN_IN && newest.hasNext(); i++) {
+    for (int i = 0; i < SAMPLED_SEGMENT_COUNT && newest.hasNext(); i++) {
       SegmentSummary summary = newest.next().getSegment().getSummary();
       if (summary.maxLiveSourceTime() != Long.MIN_VALUE) {
         minTime = Math.min(minTime, summary.getMinEventTime());

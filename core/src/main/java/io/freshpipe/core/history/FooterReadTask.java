@@ -30,7 +30,7 @@ final class FooterReadTask implements SlicedTask<List<Segment>> {
 
   private Segment readSegment(FileStore.FileInfo file) {
     SegmentName name = Objects.requireNonNull(SegmentName.parse(file.name()));
-    try (FileStore.Reader reader = directory.getFiles().openFile(file.name())) {
+    try (FileStore.Reader reader = directory.getFiles().openFileForRandomReads(file.name())) {
       return new Segment(
           directory, name, file.sizeBytes(), SegmentFooter.read(reader, name).summary());
     } catch (IOException | MalformedDataException e) {

@@ -56,16 +56,23 @@ final class HexStrings {
     int position = input.skipBytes(count * Math.ceilDiv(indexes.length, 2));
     byte[] text = column.allocateText(count * template.length);
     for (int i = 0; i < count; i++) {
-      int start = i * template.length;
-      System.arraycopy(template, 0, text, start, template.length);
-      for (int digit = 0; digit < indexes.length; digit += 2) {
-        int pair = packed[position++];
-        text[start + (indexes[Math.min(digit + 1, indexes.length - 1)] & 0xFF)] =
-            alphabet[pair & 0xF];
-        text[start + (indexes[digit] & 0xFF)] = alphabet[(pair >> 4) & 0xF];
-      }
-      column.stringStarts[i] = start;
+      column.stringStarts[i] = i * template.length;
       column.numbers[i] = template.length;
+    }
+    int textLength = count * template.length;
+    System.arraycopy(template, 0, text, 0, Math.min(textLength, template.length));
+    for (int filled = template.length; filled < textLength; filled *= 2) {
+      System.arraycopy(text, 0, text, filled, Math.min(filled, textLength - filled));
+    }
+    int pairCount = Math.ceilDiv(indexes.length, 2);
+    for (int pair = 0; pair < pairCount; pair++) {
+      int highIndex = indexes[2 * pair] & 0xFF;
+      int lowIndex = indexes[Math.min(2 * pair + 1, indexes.length - 1)] & 0xFF;
+      for (int i = 0; i < count; i++) {
+        int digits = packed[position + i * pairCount + pair];
+        text[i * template.length + lowIndex] = alphabet[digits & 0xF];
+        text[i * template.length + highIndex] = alphabet[(digits >> 4) & 0xF];
+      }
     }
   }
 
@@ -88,17 +95,18 @@ final class HexStrings {
   private static boolean packDigits(
       StringList strings, byte[] indexes, byte[] digitValues, byte[] packed) {
     byte[] array = strings.getArray();
-    int position = 0;
+    int count = strings.getSize();
+    int length = strings.getLength(0);
+    int pairCount = Math.ceilDiv(indexes.length, 2);
     int combinedBits = 0;
-    for (int i = 0; i < strings.getSize() && combinedBits < INVALID_DIGIT; i++) {
-      int start = strings.getStart(i);
-      for (int digit = 0; digit < indexes.length; digit += 2) {
-        int high = digitValues[array[start + (indexes[digit] & 0xFF)] & 0xFF];
-        int low =
-            digitValues[
-                array[start + (indexes[Math.min(digit + 1, indexes.length - 1)] & 0xFF)] & 0xFF];
+    for (int pair = 0; pair < pairCount && combinedBits < INVALID_DIGIT; pair++) {
+      int highIndex = indexes[2 * pair] & 0xFF;
+      int lowIndex = indexes[Math.min(2 * pair + 1, indexes.length - 1)] & 0xFF;
+      for (int i = 0; i < count; i++) {
+        int high = digitValues[array[i * length + highIndex] & 0xFF];
+        int low = digitValues[array[i * length + lowIndex] & 0xFF];
         combinedBits |= high | low;
-        packed[position++] = (byte) (high << 4 | low);
+        packed[i * pairCount + pair] = (byte) (high << 4 | low);
       }
     }
     return combinedBits < INVALID_DIGIT;

@@ -31,10 +31,12 @@ final class RetentionRules {
 
   RetentionRule selectRule(long sectionId) {
     int streamId = SegmentFormat.getStreamId(sectionId);
+    RetentionRule rule = rulesByStreamId.get(streamId);
+    if (rule != null) {
+      return rule;
+    }
     // A stream that is neither listed nor dropped is newer than the catalog.
-    return catalog.isStreamDropped(streamId)
-        ? RetentionRule.KEEP_NONE
-        : rulesByStreamId.getOrDefault(streamId, RetentionRule.KEEP_ALL);
+    return catalog.isStreamDropped(streamId) ? RetentionRule.KEEP_NONE : RetentionRule.KEEP_ALL;
   }
 
   long getShortestRetentionMillis() {

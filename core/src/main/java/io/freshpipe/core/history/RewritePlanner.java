@@ -8,11 +8,14 @@ final class RewritePlanner {
   /** Live segments stay unmerged for this long, so that their source times remain precise. */
   static final long RECENT_MILLIS = 3 * 60_000;
 
+  private static final long MAX_PUNCTUAL_AGE_MILLIS = 15 * 60_000;
   private static final int MIN_FAN_IN = 8;
-  static final int MAX_FAN_IN = 16;
+  static final int MAX_FAN_IN = 64;
   private static final long MAX_RECORD_COUNT = 2 << 20;
   private static final long MAX_SEGMENT_BYTES = 128L << 20;
 
+  // A merge buffers up to one stripe of each input.
+  private static final long MAX_BUFFERED_BYTES = 48L << 20;
   // A weight is a size in bytes that also enforces MAX_RECORD_COUNT.
   private static final long MIN_RECORD_WEIGHT = MAX_SEGMENT_BYTES / MAX_RECORD_COUNT;
   private static final long MIN_WEIGHT = 64 << 10;
@@ -62,10 +65,15 @@ final class RewritePlanner {
   /** Returns the merge with the smallest inputs, or an empty list. */
   List<SegmentRange> planMerge() {
     long[] weights = ranges.stream().mapToLong(RewritePlanner::computeWeight).toArray();
+    boolean[] isPunctual = new boolean[ranges.size()];
+    for (int i = 0; i < ranges.size(); i++) {
+      isPunctual[i] =
+          weights[i] < MAX_SEGMENT_BYTES && isPunctual(ranges.get(i).getSegment().getSummary());
+    }
     List<SegmentRange> best = List.of();
     long bestMeanWeight = Long.MAX_VALUE;
     for (int start = 0; start < ranges.size(); start++) {
-      int end = findMergeEnd(start, weights);
+      int end = findMergeEnd(start, weights, isPunctual);
       if (end > start) {
         long meanWeight = Arrays.stream(weights, start, end).sum() / (end - start);
         if (meanWeight < bestMeanWeight) {
@@ -80,11 +88,14 @@ final class RewritePlanner {
   /**
    * Returns the exclusive end of the longest worthwhile merge from {@code start}, or {@code start}.
    * A merge must grow its largest input fourfold, or by half if the output can grow no further.
+   * Punctual segments wait for such a final merge, so that each record is rewritten only once.
    */
-  private int findMergeEnd(int start, long[] weights) {
+  private int findMergeEnd(int start, long[] weights, boolean[] isPunctual) {
     int bestEnd = start;
     long totalWeight = 0;
     long largestWeight = 0;
+    long bufferedBytes = 0;
+    boolean arePunctual = true;
     long oldestTime = Long.MAX_VALUE;
     long newestTime = Long.MIN_VALUE;
     for (int index = start; index < Math.min(ranges.size(), start + MAX_FAN_IN); index++) {
@@ -101,12 +112,17 @@ final class RewritePlanner {
       }
       long newWeight = totalWeight + weights[index];
       boolean exceedsSpan = newestTime > oldestTime && newestTime - oldestTime > maxSpanMillis;
-      if (newWeight > MAX_SEGMENT_BYTES || (exceedsSpan && newWeight > MAX_WEIGHT_OF_ANY_SPAN)) {
+      bufferedBytes += Math.min(range.getSegment().getSizeBytes(), SectionEncoder.MAX_STRIPE_BYTES);
+      if (newWeight > MAX_SEGMENT_BYTES
+          || bufferedBytes > MAX_BUFFERED_BYTES
+          || (exceedsSpan && newWeight > MAX_WEIGHT_OF_ANY_SPAN)) {
         return index - start >= 2 && largestWeight * 3 <= totalWeight * 2 ? index : bestEnd;
       }
       totalWeight = newWeight;
       largestWeight = Math.max(largestWeight, weights[index]);
-      if (index - start + 1 >= MIN_FAN_IN && largestWeight * 4 <= totalWeight) {
+      arePunctual &= isPunctual[index];
+      int minFanIn = arePunctual && totalWeight > MAX_WEIGHT_OF_ANY_SPAN ? MAX_FAN_IN : MIN_FAN_IN;
+      if (index - start + 1 >= minFanIn && largestWeight * 4 <= totalWeight) {
         bestEnd = index + 1;
       }
     }
@@ -117,14 +133,34 @@ final class RewritePlanner {
     return range.getSegment().getSummary().maxLiveSourceTime() >= nowMillis - RECENT_MILLIS;
   }
 
-  /** Purged segments merge whatever their size, since the output has one value for each key. */
+  /**
+   * A segment of over half the maximum is final. Purged segments merge whatever their size, since
+   * the output has one value for each key.
+   */
   private static long computeWeight(SegmentRange range) {
     Segment segment = range.getSegment();
     long weight =
         Math.max(segment.getSizeBytes(), segment.getSummary().getRecordCount() * MIN_RECORD_WEIGHT);
-    long maxWeight =
-        isFullyPurged(segment.getSummary()) ? MAX_SEGMENT_BYTES / MIN_FAN_IN : Long.MAX_VALUE;
-    return Math.clamp(weight, MIN_WEIGHT, maxWeight);
+    if (isFullyPurged(segment.getSummary())) {
+      return Math.clamp(weight, MIN_WEIGHT, MAX_SEGMENT_BYTES / MIN_FAN_IN);
+    }
+    return weight > MAX_SEGMENT_BYTES / 2 ? MAX_SEGMENT_BYTES : Math.max(weight, MIN_WEIGHT);
+  }
+
+  /**
+   * Returns whether few records are old, so that a lookup of another time reads little or nothing.
+   */
+  private static boolean isPunctual(SegmentSummary summary) {
+    long totalBytes = 0;
+    long oldBytes = 0;
+    for (SectionSummary section : summary.sections()) {
+      for (FilterSummary filter : section.filters()) {
+        totalBytes += filter.getSizeBytes();
+        boolean isOld = filter.minTime() < summary.maxSourceTime() - MAX_PUNCTUAL_AGE_MILLIS;
+        oldBytes += isOld ? filter.getSizeBytes() : 0;
+      }
+    }
+    return oldBytes * 4 <= totalBytes;
   }
 
   private static boolean isFullyPurged(SegmentSummary summary) {

@@ -11,7 +11,7 @@ import java.util.function.Function;
  * segments, and one window that cycles through the others and stays wherever it finds work.
  */
 final class RewriteSearch {
-  private static final int WINDOW_RANGE_COUNT = 128;
+  private static final int WINDOW_RANGE_COUNT = RewritePlanner.MAX_FAN_IN + 96;
 
   private long windowEndOffset = Long.MAX_VALUE;
 

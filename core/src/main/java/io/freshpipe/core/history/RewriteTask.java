@@ -16,7 +16,7 @@ final class RewriteTask implements SlicedTask<Segment> {
   private final List<SegmentRange> inputs;
   private final RetentionRules rules;
   private final TreeSet<Long> remainingSectionIds = new TreeSet<>();
-  private final List<SegmentScanner> scanners = new ArrayList<>();
+  private final List<SegmentFile> files = new ArrayList<>();
   private long maxSourceTime = Long.MIN_VALUE;
   private long maxLiveSourceTime = Long.MIN_VALUE;
   private @Nullable SegmentWriter writer;
@@ -30,6 +30,8 @@ final class RewriteTask implements SlicedTask<Segment> {
     this.rules = rules;
     inputs = ranges;
     inputs.forEach(range -> range.getSegment().pin());
+    PageDecoder decoder = new PageDecoder();
+    inputs.forEach(range -> files.add(new SegmentFile(range.getSegment(), decoder)));
     name =
         new SegmentName(
             ranges.getFirst().getFirstOffset(), ranges.getLast().getLastOffset(), sequence);
@@ -65,7 +67,9 @@ final class RewriteTask implements SlicedTask<Segment> {
   public void close() throws IOException {
     inputs.forEach(range -> range.getSegment().unpin());
     try (SegmentWriter _ = writer) {
-      closeScanners();
+      while (!files.isEmpty()) {
+        files.removeLast().close();
+      }
     }
   }
 
@@ -75,7 +79,9 @@ final class RewriteTask implements SlicedTask<Segment> {
     boolean hasExpiredRecords =
         findSections(sectionId).anyMatch(section -> section.minTime() < rule.cutoffTime());
     if (hasExpiredRecords && rule.keepsExpiredRecords()) {
-      openScanners(sectionId, rule.retainedFields().stream().toArray(), false, Long.MIN_VALUE);
+      List<SegmentScanner> scanners =
+          createScanners(
+              sectionId, rule.retainedFields().stream().toArray(), false, Long.MIN_VALUE);
       search = new RetentionSearch(sectionId, retained, new MergingCursor(scanners));
     } else {
       startCopy(output, sectionId, retained, rule.cutoffTime());
@@ -86,7 +92,8 @@ final class RewriteTask implements SlicedTask<Segment> {
       SegmentWriter output, long sectionId, RetainedRecords retained, long minEventTime)
       throws IOException {
     int fieldCount = findSections(sectionId).mapToInt(SectionSummary::fieldCount).max().orElse(0);
-    openScanners(sectionId, IntStream.range(0, fieldCount).toArray(), true, minEventTime);
+    List<SegmentScanner> scanners =
+        createScanners(sectionId, IntStream.range(0, fieldCount).toArray(), true, minEventTime);
     RetentionRule rule = rules.selectRule(sectionId);
     output.startSection(sectionId, rule, scanners, retained::isKept);
   }
@@ -97,18 +104,20 @@ final class RewriteTask implements SlicedTask<Segment> {
         .filter(section -> section.sectionId() == sectionId);
   }
 
-  private void openScanners(
-      long sectionId, int[] fieldIndexes, boolean readsEventIds, long minEventTime)
-      throws IOException {
-    closeScanners();
-    for (SegmentRange range : inputs) {
-      scanners.add(new SegmentScanner(range, sectionId, fieldIndexes, readsEventIds, minEventTime));
-    }
-  }
-
-  private void closeScanners() throws IOException {
-    while (!scanners.isEmpty()) {
-      scanners.removeLast().close();
-    }
+  /** The scanners share {@link #files}, and so are not closed themselves. */
+  private List<SegmentScanner> createScanners(
+      long sectionId, int[] fieldIndexes, boolean readsEventIds, long minEventTime) {
+    return IntStream.range(0, inputs.size())
+        .mapToObj(
+            i ->
+                new SegmentScanner(
+                    inputs.get(i),
+                    files.get(i),
+                    sectionId,
+                    fieldIndexes,
+                    readsEventIds,
+                    true,
+                    minEventTime))
+        .toList();
   }
 }

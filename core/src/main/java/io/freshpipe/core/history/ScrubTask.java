@@ -19,7 +19,7 @@ final class ScrubTask implements SlicedTask<Boolean> {
   public @Nullable Boolean runSlice() {
     try {
       if (verifier == null) {
-        verifier = new FileVerifier(segment.openFile(), segment.getName());
+        verifier = new FileVerifier(segment.openFileForRandomReads(), segment.getName());
       } else if (verifier.hasRemaining()) {
         verifier.readChunk();
       } else {

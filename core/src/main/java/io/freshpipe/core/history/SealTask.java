@@ -4,6 +4,7 @@ import io.freshpipe.core.runtime.SlicedTask;
 import io.freshpipe.protocol.record.RecordBatch;
 import io.freshpipe.protocol.record.RecordCursor;
 import java.io.IOException;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -12,15 +13,18 @@ import org.jspecify.annotations.Nullable;
 
 /** Sorts contiguous batches into one segment. */
 final class SealTask implements SlicedTask<Segment> {
-  private static final int RECORDS_PER_SLICE = 4096;
+  private static final int RECORDS_PER_SLICE = 2048;
+  private static final int RUN_CACHE_SIZE = 64;
 
   private final SegmentDirectory directory;
   private final SegmentName name;
-  private final List<RecordBatch> batches;
+  private final Iterator<RecordBatch> batches;
   private final RecordCursor cursor = new RecordCursor();
   private final NavigableMap<Long, SortedRun> runsBySection = new TreeMap<>();
+  // A direct-mapped cache of runsBySection.
+  private final @Nullable SortedRun[] cachedRuns = new SortedRun[RUN_CACHE_SIZE];
+  private final long[] cachedSectionIds = new long[RUN_CACHE_SIZE];
   private final long maxPrecedingTime;
-  private int batchIndex = -1;
   private long nextOffset;
   private long maxSourceTime = Long.MIN_VALUE;
   private long maxLiveSourceTime = Long.MIN_VALUE;
@@ -29,7 +33,7 @@ final class SealTask implements SlicedTask<Segment> {
   SealTask(
       SegmentDirectory directory, List<RecordBatch> batches, long sequence, Coverage coverage) {
     this.directory = directory;
-    this.batches = batches;
+    this.batches = batches.iterator();
     nextOffset = batches.getFirst().firstOffset();
     name = new SegmentName(nextOffset, batches.getLast().getLastOffset(), sequence);
     maxPrecedingTime = coverage.computeMaxPrecedingTime(batches.getFirst());
@@ -37,11 +41,11 @@ final class SealTask implements SlicedTask<Segment> {
 
   @Override
   public @Nullable Segment runSlice() throws IOException {
-    if (batchIndex < 0) {
-      batchIndex = 0;
-      startBatch();
-    } else if (batchIndex < batches.size()) {
-      collectRecords();
+    if (batches.hasNext()) {
+      for (long endOffset = nextOffset + RECORDS_PER_SLICE;
+          nextOffset < endOffset && batches.hasNext(); ) {
+        collectRecords(batches.next());
+      }
     } else if (writer == null) {
       writer = new SegmentWriter(directory, name);
     } else if (!writer.runStep()) {
@@ -62,40 +66,37 @@ final class SealTask implements SlicedTask<Segment> {
     }
   }
 
-  private void collectRecords() {
-    SortedRun run = null;
-    long runSectionId = 0;
-    for (int i = 0; i < RECORDS_PER_SLICE && batchIndex < batches.size(); i++) {
-      if (cursor.next()) {
-        long sectionId = SegmentFormat.computeSectionId(cursor.getStreamId(), cursor.getEntityId());
-        if (run == null || sectionId != runSectionId) {
-          run = runsBySection.computeIfAbsent(sectionId, _ -> new SortedRun(batches));
-          runSectionId = sectionId;
-        }
-        run.addRecord(batchIndex, cursor, nextOffset++);
-      } else {
-        requireNextOffset(batches.get(batchIndex).getLastOffset() + 1);
-        if (++batchIndex < batches.size()) {
-          startBatch();
-        }
-      }
-    }
-  }
-
-  private void startBatch() {
-    RecordBatch batch = batches.get(batchIndex);
+  private void collectRecords(RecordBatch batch) {
     requireNextOffset(batch.firstOffset());
     batch.resetCursor(cursor);
+    while (cursor.next()) {
+      selectRun(SegmentFormat.computeSectionId(cursor.getStreamId(), cursor.getEntityId()))
+          .addRecord(cursor, nextOffset++, batch.backfill());
+    }
+    requireNextOffset(batch.getLastOffset() + 1);
     maxSourceTime = Math.max(maxSourceTime, batch.sourceTime());
     if (!batch.backfill() && batch.recordCount() > 0) {
       maxLiveSourceTime = Math.max(maxLiveSourceTime, batch.sourceTime());
     }
   }
 
+  private SortedRun selectRun(long sectionId) {
+    int slot =
+        (4 * SegmentFormat.getStreamId(sectionId) + SegmentFormat.getEntityId(sectionId))
+            & (RUN_CACHE_SIZE - 1);
+    SortedRun run = cachedRuns[slot];
+    if (run == null || cachedSectionIds[slot] != sectionId) {
+      run = runsBySection.computeIfAbsent(sectionId, _ -> new SortedRun());
+      cachedRuns[slot] = run;
+      cachedSectionIds[slot] = sectionId;
+    }
+    return run;
+  }
+
   private void requireNextOffset(long expectedOffset) {
     if (nextOffset != expectedOffset) {
       throw new IllegalArgumentException(
-          "batch " + batchIndex + " implies offset " + expectedOffset + ", not " + nextOffset);
+          "a batch implies offset " + expectedOffset + ", not " + nextOffset);
     }
   }
 }

@@ -10,14 +10,14 @@ import org.jspecify.annotations.Nullable;
 /** Encodes one section into stripes, a block index and filters. */
 final class SectionEncoder {
   private static final int MAX_STRIPE_BLOCKS = 64;
-  private static final int MAX_STRIPE_BYTES = 2 << 20;
+  static final int MAX_STRIPE_BYTES = 2 << 20;
 
   private final long sectionId;
   private final RetentionRule retention;
   private final PageEncoder pageEncoder;
   private final SegmentOutput output;
   private final long dataPosition;
-  private final BlockBuilder block = new BlockBuilder();
+  private final BlockBuilder block;
   private final ColumnEncoder columnEncoder;
   private final List<ByteWriter> stripeColumns = new ArrayList<>();
   private final ByteWriter stripeIndex = new ByteWriter();
@@ -35,7 +35,12 @@ final class SectionEncoder {
   private int indexLength;
 
   SectionEncoder(
-      long sectionId, RetentionRule retention, PageEncoder pageEncoder, SegmentOutput output) {
+      long sectionId,
+      RetentionRule retention,
+      PageEncoder pageEncoder,
+      SegmentOutput output,
+      List<ColumnBuilder> columnPool) {
+    block = new BlockBuilder(columnPool);
     this.sectionId = sectionId;
     this.retention = retention;
     this.pageEncoder = pageEncoder;

@@ -87,10 +87,6 @@ final class Segment {
     return health == Health.INTACT;
   }
 
-  FileStore.Reader openFile() throws IOException {
-    return directory.getFiles().openFile(getPath());
-  }
-
   FileStore.Reader openFileForRandomReads() throws IOException {
     return directory.getFiles().openFileForRandomReads(getPath());
   }

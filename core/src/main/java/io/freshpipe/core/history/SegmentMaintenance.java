@@ -11,6 +11,7 @@ import org.slf4j.LoggerFactory;
 final class SegmentMaintenance {
   private static final Logger LOGGER = LoggerFactory.getLogger(SegmentMaintenance.class);
   private static final long PLANNING_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(2);
+  private static final long IDLE_PLANNING_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(10);
   private static final long PREFETCH_INTERVAL_NANOS = TimeUnit.MINUTES.toNanos(5);
   private static final long RETRY_DELAY_NANOS = TimeUnit.SECONDS.toNanos(5);
 
@@ -31,7 +32,9 @@ final class SegmentMaintenance {
   private boolean rechecking;
   private boolean writingManifest;
   private boolean deleting;
+  private Coverage plannedCoverage = Coverage.EMPTY;
   private long nextPlanningNanos;
+  private long nextIdlePlanningNanos;
   private long nextDeletionNanos;
   private long nextRecheckNanos;
   private long nextPrefetchNanos;
@@ -51,7 +54,12 @@ final class SegmentMaintenance {
     if (nowNanos >= nextDeletionNanos) {
       startDeletion();
     }
-    if (!rewriting && nowNanos >= nextPlanningNanos) {
+    if (!rewriting
+        && nowNanos >= nextPlanningNanos
+        && (nowNanos >= nextIdlePlanningNanos
+            || !segments.refreshCoverage().equals(plannedCoverage))) {
+      plannedCoverage = segments.refreshCoverage();
+      nextIdlePlanningNanos = nowNanos + IDLE_PLANNING_INTERVAL_NANOS;
       nextPlanningNanos = nowNanos + PLANNING_INTERVAL_NANOS;
       startRewrite(context);
     }

@@ -29,12 +29,15 @@ final class SegmentOutput implements Closeable {
     return writtenBytes + buffer.getSize() - flushedBufferBytes;
   }
 
-  /** Writes one chunk if a whole one has been buffered, and returns whether it did. */
+  /**
+   * Writes one chunk if a whole one has been buffered, and returns whether it did. Whole chunks
+   * keep the file's size aligned, so they bypass the page cache.
+   */
   boolean flushChunk() throws IOException {
-    if (buffer.getSize() < CHUNK_BYTES) {
+    if (buffer.getSize() - flushedBufferBytes < CHUNK_BYTES) {
       return false;
     }
-    writeBuffered(Math.min(CHUNK_BYTES, buffer.getSize() - flushedBufferBytes));
+    writeBuffered(CHUNK_BYTES);
     return true;
   }
 
@@ -62,8 +65,10 @@ final class SegmentOutput implements Closeable {
     file.write(buffer.getArray(), flushedBufferBytes, length);
     writtenBytes += length;
     flushedBufferBytes += length;
-    if (flushedBufferBytes == buffer.getSize()) {
-      buffer.truncate(0);
+    int remainingBytes = buffer.getSize() - flushedBufferBytes;
+    if (remainingBytes < CHUNK_BYTES) {
+      System.arraycopy(buffer.getArray(), flushedBufferBytes, buffer.getArray(), 0, remainingBytes);
+      buffer.truncate(remainingBytes);
       flushedBufferBytes = 0;
     }
   }

@@ -171,6 +171,9 @@ final class SegmentSet {
   }
 
   private void releaseSnapshots(Predicate<HistorySnapshot> isReleased) {
+    if (retainedBySnapshot.isEmpty()) {
+      return;
+    }
     retainedBySnapshot.forEach(
         (snapshot, retained) -> {
           if (isReleased.test(snapshot)) {

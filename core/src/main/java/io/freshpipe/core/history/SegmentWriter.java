@@ -9,13 +9,14 @@ import org.jspecify.annotations.Nullable;
 
 /** Writes and publishes one segment, section by section, in steps of about one slice each. */
 final class SegmentWriter implements Closeable {
-  private static final int RECORDS_PER_STEP = 512;
+  private static final int RECORDS_PER_STEP = SegmentFormat.MAX_BLOCK_RECORDS;
 
   private final SegmentDirectory directory;
   private final SegmentName name;
   private final SegmentOutput output;
   private final PageEncoder pageEncoder = new PageEncoder();
   private final List<SectionSummary> sections = new ArrayList<>();
+  private final List<ColumnBuilder> columnPool = new ArrayList<>();
   private @Nullable PendingSection pending;
 
   SegmentWriter(SegmentDirectory directory, SegmentName name) throws IOException {
@@ -30,7 +31,8 @@ final class SegmentWriter implements Closeable {
       RetentionRule retention,
       List<? extends SortedRecords> inputs,
       Predicate<SortedRecords> isIncluded) {
-    SectionEncoder encoder = new SectionEncoder(sectionId, retention, pageEncoder, output);
+    SectionEncoder encoder =
+        new SectionEncoder(sectionId, retention, pageEncoder, output, columnPool);
     pending = new PendingSection(encoder, new MergingCursor(inputs), isIncluded);
   }
 

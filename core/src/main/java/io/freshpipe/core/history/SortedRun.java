@@ -1,9 +1,9 @@
 package io.freshpipe.core.history;
 
 import io.freshpipe.protocol.ByteWriter;
-import io.freshpipe.protocol.record.RecordBatch;
 import io.freshpipe.protocol.record.RecordCursor;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 
@@ -17,18 +17,25 @@ final class SortedRun implements SortedRecords {
   private static final int INDEX_MASK = (1 << INDEX_BITS) - 1;
   private static final int LENGTH_MASK = 7;
   private static final int PREFETCH_RECORD_COUNT = 32;
+  private static final int CACHE_LINE_BYTES = 64;
+  private static final int MAX_CHUNK_BYTES = 64 << 10;
+  private static final int MAX_COPIED_PAYLOAD_BYTES = 8 << 10;
 
-  private final List<RecordBatch> batches;
   private final ByteWriter keys = new ByteWriter();
   private final RecordCursor cursor = new RecordCursor();
-  private int[] keyStarts = new int[64];
-  // For each record: its batch's index, its start, its length, and its index in the batch.
-  private int[] positions = new int[4 * keyStarts.length];
+  // Chunks of copied records, and large payloads.
+  private final List<byte[]> arrays = new ArrayList<>();
+  private byte[] chunk = new byte[0];
+  private int chunkIndex;
+  private int chunkSize;
+  private int[] keyStarts = new int[256];
+  // For each record: its array's index and its start there, its position, and its source time.
+  private long[] attributes = new long[3 * keyStarts.length];
   private long[] sortKeys = new long[0];
   private int recordCount;
   private int nextIndex;
-  private long offset;
-  private boolean backfill;
+  private long position;
+  private long sourceTime;
 
   // Keeps the compiler from removing the loads of prefetchRecords.
   @SuppressWarnings("UnusedVariable")
@@ -37,21 +44,15 @@ final class SortedRun implements SortedRecords {
   /** The sort keys of records whose keys start with the same {@code equalByteCount} bytes. */
   private record Range(int start, int end, int equalByteCount) {}
 
-  SortedRun(List<RecordBatch> batches) {
-    this.batches = batches;
-  }
-
   /** Adds the record at which {@code record} is positioned in a batch, in offset order. */
-  void addRecord(int batchIndex, RecordCursor record, long recordOffset) {
+  void addRecord(RecordCursor record, long offset, boolean isBackfill) {
     if (recordCount + 1 == keyStarts.length) {
       keyStarts = Arrays.copyOf(keyStarts, 2 * keyStarts.length);
-      positions = Arrays.copyOf(positions, 4 * keyStarts.length);
+      attributes = Arrays.copyOf(attributes, 3 * keyStarts.length);
     }
-    int position = 4 * recordCount;
-    positions[position] = batchIndex;
-    positions[position + 1] = record.getRecordStart();
-    positions[position + 2] = record.getRecordLength();
-    positions[position + 3] = (int) (recordOffset - batches.get(batchIndex).firstOffset());
+    attributes[3 * recordCount] = storeRecord(record);
+    attributes[3 * recordCount + 1] = offset << 1 | (isBackfill ? 1 : 0);
+    attributes[3 * recordCount + 2] = record.getSourceTimeMillis();
     keys.writeRaw(record.getArray(), record.getKeyStart(), record.getKeyLength());
     keyStarts[++recordCount] = keys.getSize();
   }
@@ -68,12 +69,39 @@ final class SortedRun implements SortedRecords {
     if (nextIndex % PREFETCH_RECORD_COUNT == 0) {
       prefetchRecords();
     }
-    int position = 4 * getRecordIndex(nextIndex++);
-    RecordBatch batch = batches.get(positions[position]);
-    offset = batch.firstOffset() + positions[position + 3];
-    backfill = batch.backfill();
-    cursor.reset(batch, positions[position + 1], positions[position + 2]);
+    int first = 3 * getRecordIndex(nextIndex++);
+    byte[] array = arrays.get((int) (attributes[first] >>> Integer.SIZE));
+    int start = (int) attributes[first];
+    position = attributes[first + 1];
+    sourceTime = attributes[first + 2];
+    cursor.reset(array, start, array.length - start);
     return cursor.next();
+  }
+
+  /**
+   * Returns the index of an array with the record, and its start there. Small payloads are
+   * scattered over the heap, where each later access would miss the TLB, so their records are
+   * copied.
+   */
+  @SuppressWarnings("ReferenceEquality")
+  private long storeRecord(RecordCursor record) {
+    byte[] payload = record.getArray();
+    if (payload.length > MAX_COPIED_PAYLOAD_BYTES) {
+      if (arrays.isEmpty() || arrays.getLast() != payload) {
+        arrays.add(payload);
+      }
+      return (arrays.size() - 1L) << Integer.SIZE | record.getRecordStart();
+    }
+    int length = record.getRecordLength();
+    if (chunk.length - chunkSize < length) {
+      chunk = new byte[Math.clamp(4L * chunk.length, length, MAX_CHUNK_BYTES)];
+      chunkIndex = arrays.size();
+      chunkSize = 0;
+      arrays.add(chunk);
+    }
+    System.arraycopy(payload, record.getRecordStart(), chunk, chunkSize, length);
+    chunkSize += length;
+    return (long) chunkIndex << Integer.SIZE | (chunkSize - length);
   }
 
   private void sortRecords() {
@@ -120,11 +148,10 @@ final class SortedRun implements SortedRecords {
   private void prefetchRecords() {
     int checksum = 0;
     for (int i = nextIndex; i < Math.min(recordCount, nextIndex + PREFETCH_RECORD_COUNT); i++) {
-      int position = 4 * getRecordIndex(i);
-      byte[] payload = batches.get(positions[position]).payload();
-      int start = positions[position + 1];
-      int length = positions[position + 2];
-      checksum += payload[start] + payload[start + length / 2] + payload[start + length - 1];
+      long location = attributes[3 * getRecordIndex(i)];
+      byte[] array = arrays.get((int) (location >>> Integer.SIZE));
+      int start = (int) location;
+      checksum += array[start] + array[Math.min(start + CACHE_LINE_BYTES, array.length - 1)];
     }
     prefetchChecksum = checksum;
   }
@@ -165,17 +192,17 @@ final class SortedRun implements SortedRecords {
 
   @Override
   public long getOffset() {
-    return offset;
+    return position >>> 1;
   }
 
   @Override
   public boolean isBackfill() {
-    return backfill;
+    return (position & 1) != 0;
   }
 
   @Override
   public long getSourceTimeMillis() {
-    return cursor.getSourceTimeMillis();
+    return sourceTime;
   }
 
   @Override

@@ -33,11 +33,11 @@ class SortedRunTest {
       writer.writeRecord(1, 1, key, records);
     }
     RecordBatch batch = RecordBatch.create(1, keys.size(), 0, false, records);
-    SortedRun run = new SortedRun(List.of(batch));
+    SortedRun run = new SortedRun();
     RecordCursor cursor = new RecordCursor();
     batch.resetCursor(cursor);
     for (long offset = 1; cursor.next(); offset++) {
-      run.addRecord(0, cursor, offset);
+      run.addRecord(cursor, offset, false);
     }
 
     List<Long> offsets = new ArrayList<>();

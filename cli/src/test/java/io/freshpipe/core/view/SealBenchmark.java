@@ -1,0 +1,117 @@
+package io.freshpipe.core.view;
+
+import static io.freshpipe.core.view.BenchmarkHistory.END_MILLIS;
+
+import io.freshpipe.bench.workload.EventGenerator;
+import io.freshpipe.bench.workload.Scale;
+import io.freshpipe.bench.workload.Workload;
+import io.freshpipe.bench.workload.WorkloadFile;
+import io.freshpipe.core.history.HistoryContext;
+import io.freshpipe.core.history.PartitionHistory;
+import io.freshpipe.core.runtime.NodeClock;
+import io.freshpipe.core.runtime.NodeRuntime;
+import io.freshpipe.protocol.record.RecordBatch;
+import java.io.IOException;
+import java.lang.management.ManagementFactory;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
+
+/**
+ * Measures the CPU time to seal and maintain hours of one mean partition of kestrel.yaml. See
+ * journal/sealing-cost.md.
+ *
+ * <p>The argument is an empty directory.
+ */
+final class SealBenchmark implements NodeClock {
+  private static final int EVENTS_PER_MINUTE = 9000;
+  private static final int MINUTES_PER_ROUND = 128;
+  private static final int ROUND_COUNT = 3;
+
+  private final BenchmarkHistory workspace;
+  private final EventGenerator generator;
+  private final PartitionHistory history;
+  private final long[] offsets = {0};
+  private long eventCount;
+  private long logTimeMillis = END_MILLIS;
+
+  private SealBenchmark(Path directory) throws IOException {
+    WorkloadFile file = WorkloadFile.loadBundled("kestrel.yaml");
+    workspace = new BenchmarkHistory(file, directory, 0);
+    // One of 60 generators has as many keys as one of the 60 partitions of 3 nodes.
+    generator = new EventGenerator(new Workload(file, new Scale(3, 1, 1, 60, "", 1, 1)), "live");
+    NodeRuntime runtime =
+        new NodeRuntime(
+            this,
+            new SplittableRandom(1),
+            Runnable::run,
+            null,
+            null,
+            workspace.runtime.files(),
+            null,
+            _ -> {});
+    history = new PartitionHistory(0, runtime, workspace);
+  }
+
+  public static void main(String[] arguments) throws IOException {
+    SealBenchmark benchmark = new SealBenchmark(Path.of(arguments[0]));
+    for (int round = 0; round < ROUND_COUNT; round++) {
+      benchmark.runRound();
+    }
+  }
+
+  @Override
+  public long getMonotonicNanos() {
+    return TimeUnit.MILLISECONDS.toNanos(logTimeMillis - END_MILLIS);
+  }
+
+  @Override
+  public long getWallMillis() {
+    return logTimeMillis;
+  }
+
+  private void runRound() {
+    long firstOffset = offsets[0];
+    List<List<RecordBatch>> minutes =
+        Stream.generate(
+                () -> Stream.generate(this::generateBatch).limit(EVENTS_PER_MINUTE).toList())
+            .limit(MINUTES_PER_ROUND)
+            .toList();
+    long sealNanos = 0;
+    long maintenanceNanos = 0;
+    for (List<RecordBatch> batches : minutes) {
+      logTimeMillis = batches.getLast().sourceTime();
+      HistoryContext context =
+          new HistoryContext(
+              batches.getLast().getLastOffset(), 0, List.of(), workspace.catalog, logTimeMillis);
+      sealNanos += measureCpuNanos(() -> history.sealBatches(batches, () -> {}, _ -> {}));
+      maintenanceNanos += measureCpuNanos(() -> history.onTick(context));
+    }
+    long recordCount = offsets[0] - firstOffset;
+    System.out.printf(
+        "a record: seal %d ns, merges and scrubbing %d ns, %.1f bytes%n",
+        sealNanos / recordCount,
+        maintenanceNanos / recordCount,
+        (double) history.getDiskBytes() / offsets[0]);
+  }
+
+  private RecordBatch generateBatch() {
+    long time = END_MILLIS + TimeUnit.MINUTES.toMillis(eventCount++) / EVENTS_PER_MINUTE;
+    RecordBatch batch =
+        workspace
+            .encodeBatches(
+                List.of(generator.createLiveEvent(time, time - END_MILLIS)), offsets, time, false)
+            .getFirst();
+    offsets[0] = batch.getLastOffset();
+    return batch;
+  }
+
+  private long measureCpuNanos(Runnable submission) {
+    long startNanos = ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
+    submission.run();
+    workspace.runTasks();
+    return ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime() - startNanos;
+  }
+}
