@@ -103,6 +103,11 @@ final class ViewReplica implements LiveRows.Owner {
   }
 
   @Override
+  public boolean servesReads() {
+    return !host.hasIndexNodes();
+  }
+
+  @Override
   public void onBaseWritten(long offset) {
     cleaner.deleteOlderBases(offset);
   }
