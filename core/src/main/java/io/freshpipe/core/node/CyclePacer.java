@@ -89,6 +89,11 @@ final class CyclePacer {
     return new Tick(intervalNanos, latenessNanos);
   }
 
+  /** Returns the least time from one round of {@code frameCount} frames to the next. */
+  long computeFrameIntervalNanos(int frameCount) {
+    return Math.min(MAX_FLUSH_INTERVAL_NANOS, frameCount * frameIntervalNanos);
+  }
+
   void startFlush(long nowNanos) {
     isFlushing = true;
     flushStartNanos = nowNanos;
@@ -99,7 +104,7 @@ final class CyclePacer {
     flushAllowedNanos =
         flushStartNanos
             + Math.max(
-                Math.min(MAX_FLUSH_INTERVAL_NANOS, frameCount * frameIntervalNanos),
+                computeFrameIntervalNanos(frameCount),
                 Math.min(
                     MAX_BUSY_FLUSH_INTERVAL_NANOS,
                     liveRecordsPerSecond * FLUSH_INTERVAL_NANOS_PER_RECORD_RATE));

@@ -74,6 +74,7 @@ public final class Node {
   private final PeerNetwork.Receiver receiver = new FrameReceiver();
   private final NodeMonitor monitor;
   private final CyclePacer pacer;
+  private final CommitPoller commitPoller;
   private long housekeepingDeadlineNanos;
   private int nextHousekeepingIndex;
 
@@ -122,6 +123,7 @@ public final class Node {
       applyMetadata(metadata);
     }
     pacer = new CyclePacer(context.getNowNanos());
+    commitPoller = new CommitPoller(context, replicaSet, pacer);
   }
 
   /** Returns the scheduler that worker threads drive. Any thread may call this. */
@@ -173,7 +175,16 @@ public final class Node {
                       .getLog()
                       .submitWrite(write, monitor.getProducers().observeWrite(write, reply)));
       case Request.Read read ->
-          withReplica(read, read.partition(), reply, replica -> replica.submitRead(read, reply));
+          withReplica(
+              read,
+              read.partition(),
+              reply,
+              replica -> {
+                replica.submitRead(read, reply);
+                if (read.latest()) {
+                  commitPoller.requestPoll(replica);
+                }
+              });
       case Request.Inspect inspect ->
           withReplica(
               inspect,
@@ -193,6 +204,7 @@ public final class Node {
   /** Does the work that is due, and returns the monotonic time by which to call it again. */
   public long runDutyCycle() {
     long nowNanos = context.getNowNanos();
+    commitPoller.startDuePoll(nowNanos);
     if (pacer.isTickDue(nowNanos)) {
       runTick(nowNanos);
     }
@@ -206,7 +218,8 @@ public final class Node {
     if (liveScheduler.runCycle()) {
       return nowNanos;
     }
-    return pacer.getNextDeadlineNanos(context.hasUnflushedWork());
+    return Math.min(
+        commitPoller.getDeadlineNanos(), pacer.getNextDeadlineNanos(context.hasUnflushedWork()));
   }
 
   public void handleAdmin(AdminCommand command, Consumer<AdminResult> reply) {
@@ -496,6 +509,8 @@ public final class Node {
           Heartbeat heartbeat = Heartbeat.readFrom(reader);
           yield stamp -> context.getHeartbeats().onHeartbeat(heartbeat, stamp);
         }
+        case COMMIT_POLL -> commitPoller.decodePoll(reader);
+        case COMMIT_REPORTS -> commitPoller.decodeReports(reader);
         case BUILD -> {
           BuildStatus status = BuildStatus.readFrom(reader);
           yield stamp -> views.onBuildStatus(stamp.senderId(), status);

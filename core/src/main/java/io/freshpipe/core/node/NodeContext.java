@@ -40,6 +40,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -339,6 +340,15 @@ final class NodeContext implements RaftHost, ServingHost {
     wal.flush();
   }
 
+  /** Sends a message that need not stay in order with those of flushes. */
+  void sendImmediately(int peerId, PeerChannel channel, Consumer<ByteWriter> bodyWriter) {
+    network.sendImmediately(peerId, channel, bodyWriter, getMetadataVersion(), getFeatureLevel());
+  }
+
+  private int getFeatureLevel() {
+    return metadata == null ? 0 : metadata.featureLevel();
+  }
+
   /** Sends one frame to each peer that has messages, and returns the number of frames. */
   int sendFrames() {
     unflushedGroups.forEach(RaftGroup::flush);
@@ -349,6 +359,6 @@ final class NodeContext implements RaftHost, ServingHost {
         nowNanos,
         (heartbeat, peerId) ->
             heartbeat.writeTo(network.beginMessage(peerId, PeerChannel.HEARTBEAT)));
-    return network.sendFrames(getMetadataVersion(), metadata == null ? 0 : metadata.featureLevel());
+    return network.sendFrames(getMetadataVersion(), getFeatureLevel());
   }
 }

@@ -23,6 +23,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Answers a replica's reads from its index, and holds those that must wait for it to advance. */
@@ -88,6 +89,37 @@ final class ReadQueue implements ReadHandler {
     if (!waitingReads.isEmpty()) {
       waitingReads.removeIf(read -> tryAnswer(read, nowNanos));
     }
+  }
+
+  /**
+   * Returns an action for the {@code latest} reads that wait now. It takes an offset that covers
+   * all that they must include, and lets them wait for that instead of a proof.
+   */
+  LongConsumer captureLatestReads() {
+    List<PendingRead> reads = new ArrayList<>(waitingReads);
+    return offset -> {
+      for (PendingRead read : reads) {
+        if (read.request().latest() && !hasUnprovenSourceClaim(read) && waitingReads.remove(read)) {
+          submitRead(read.request().toSessionRead(offset), read.reply());
+        }
+      }
+    };
+  }
+
+  /** Returns whether only a proof would let the answer reflect a source's earlier report. */
+  private boolean hasUnprovenSourceClaim(PendingRead read) {
+    ViewEntry view = context.getCatalog().findView(read.request().view(), read.request().version());
+    return view != null
+        && !Objects.equals(
+            findOldestSource(view.definition(), stages.getLogWatermark().proofNanos()),
+            findOldestSource(view.definition(), read.minProofNanos() + 1));
+  }
+
+  private SourceWatermarks.@Nullable OldestSource findOldestSource(
+      ViewDefinition view, long proofNanos) {
+    return context
+        .getSourceWatermarks()
+        .findOldestSource(view, context.getCatalog(), stages.partition(), proofNanos);
   }
 
   public boolean hasWaitingReads() {
@@ -271,11 +303,7 @@ final class ReadQueue implements ReadHandler {
       ByteWriter features,
       long nowNanos) {
     long boundNanos = watermark.computeBoundNanos(nowNanos);
-    SourceWatermarks.OldestSource oldestSource =
-        context
-            .getSourceWatermarks()
-            .findOldestSource(
-                view, context.getCatalog(), stages.partition(), watermark.proofNanos());
+    SourceWatermarks.OldestSource oldestSource = findOldestSource(view, watermark.proofNanos());
     // Cluster time is rounded down to a millisecond.
     long sourceAgeNanos =
         oldestSource == null

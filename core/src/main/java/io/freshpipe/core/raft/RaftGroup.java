@@ -1,6 +1,7 @@
 package io.freshpipe.core.raft;
 
 import io.freshpipe.core.freshness.ProofTracker;
+import io.freshpipe.core.freshness.Watermark;
 import io.freshpipe.core.raft.RaftMessage.Append;
 import io.freshpipe.core.raft.RaftMessage.AppendReply;
 import io.freshpipe.core.raft.RaftMessage.InstallSnapshot;
@@ -254,6 +255,34 @@ public final class RaftGroup {
       followership.requestProof();
     }
     scheduleFlush();
+  }
+
+  /**
+   * Returns null unless the commit index covers all that the replica has acknowledged or served:
+   * after a restart, only a proof shows that. A leader's must also cover the earlier terms and
+   * memberships, whose replicas are not asked.
+   */
+  public @Nullable CommitReport createCommitReport() {
+    if (getProofNanos() == Watermark.NO_PROOF) {
+      return null;
+    }
+    if (leadership == null) {
+      return new CommitReport(getGroupId(), getTerm(), commitIndex, List.of());
+    }
+    return commitIndex < Math.max(leadership.getFirstIndex(), log.getMembershipIndex())
+        ? null
+        : new CommitReport(getGroupId(), getTerm(), commitIndex, getMembership().voters());
+  }
+
+  /** Commits what another replica of this term has committed, a flush before it would say so. */
+  public void adoptCommitIndex(CommitReport report) {
+    long verifiedIndex = followership == null ? 0 : followership.getVerifiedIndex();
+    long index = Math.min(report.commitIndex(), isLeader() ? log.getLastIndex() : verifiedIndex);
+    if (report.term() == getTerm() && index > readableIndex) {
+      commitIndex = Math.max(commitIndex, index);
+      scheduleFlush();
+      advanceReadableIndex(index);
+    }
   }
 
   /** Voids the votes and acknowledgments of a peer's earlier incarnation. */

@@ -15,7 +15,11 @@ public enum PeerChannel implements CodedEnum {
   /** A {@code BuildStatus}, between the replicas of a partition. */
   BUILD(4),
   /** A {@code Heartbeat} for all Raft groups. */
-  HEARTBEAT(5);
+  HEARTBEAT(5),
+  /** A poll's number, and the partitions whose commit indexes the sender needs. */
+  COMMIT_POLL(6),
+  /** A poll's number, and a {@code CommitReport} for each partition that can give one. */
+  COMMIT_REPORTS(7);
 
   private final int code;
 

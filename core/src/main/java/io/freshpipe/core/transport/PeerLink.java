@@ -147,12 +147,19 @@ final class PeerLink {
   }
 
   byte[] takeFrame(int ownId, NodeClock clock, long metadataVersion, int featureLevel) {
+    endLastMessage();
+    isScheduled = false;
+    return createFrame(messages, ownId, clock, metadataVersion, featureLevel);
+  }
+
+  /** Moves the complete messages in {@code body} into the link's next frame. */
+  byte[] createFrame(
+      ByteWriter body, int ownId, NodeClock clock, long metadataVersion, int featureLevel) {
     boolean isHandshakePending =
         adoptedIncarnation == NO_INCARNATION || echoIncarnation != adoptedIncarnation;
     if (isHandshakePending) {
-      messages.truncate(0);
+      body.truncate(0);
     }
-    endLastMessage();
     ByteWriter header = new ByteWriter(64);
     header.writeByte(FORMAT_VERSION);
     header.writeVarLong(ownId);
@@ -166,10 +173,9 @@ final class PeerLink {
     header.writeVarLong(echoNanos);
     header.writeBoolean(isHandshakePending || isAnswerRequested);
     isAnswerRequested = false;
-    byte[] frame = Arrays.copyOf(header.getArray(), header.getSize() + messages.getSize());
-    System.arraycopy(messages.getArray(), 0, frame, header.getSize(), messages.getSize());
-    messages.truncate(0);
-    isScheduled = false;
+    byte[] frame = Arrays.copyOf(header.getArray(), header.getSize() + body.getSize());
+    System.arraycopy(body.getArray(), 0, frame, header.getSize(), body.getSize());
+    body.truncate(0);
     return frame;
   }
 

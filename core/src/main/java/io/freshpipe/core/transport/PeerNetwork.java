@@ -121,6 +121,28 @@ public final class PeerNetwork {
     return frameCount;
   }
 
+  /** Sends one message in a frame of its own, ahead of those that wait for the next flush. */
+  public void sendImmediately(
+      int peerId,
+      PeerChannel channel,
+      Consumer<ByteWriter> bodyWriter,
+      long metadataVersion,
+      int featureLevel) {
+    if (isPeerBlocked.test(peerId) || !transport.isWritable(peerId)) {
+      return;
+    }
+    ByteWriter message = new ByteWriter();
+    int start = message.beginDelimited();
+    message.writeCode(channel);
+    bodyWriter.accept(message);
+    message.endDelimited(start);
+    byte[] frame =
+        getLink(peerId).createFrame(message, nodeId, clock, metadataVersion, featureLevel);
+    transport.sendFrame(peerId, frame);
+    sentBytes += frame.length;
+    sentFrameCount++;
+  }
+
   /** Decodes a whole frame without changing any state, and returns the action that applies it. */
   public Runnable decodeFrame(byte[] frame, Receiver receiver) {
     ByteReader reader = new ByteReader(frame);

@@ -23,6 +23,7 @@ final class ClientHistory {
   private final FeatureChecker features;
   private final List<Acknowledgment> acknowledgments = new ArrayList<>();
   private final List<Answer> answers = new ArrayList<>();
+  private final Map<String, Long> deliveredOffsetByKey = new HashMap<>();
   private final Map<String, Long> acknowledgedOffsetByKey = new HashMap<>();
   private final Map<String, Long> offsetByClientAndKey = new HashMap<>();
   private final Map<Integer, Integer> lastAnsweringNodeByClient = new HashMap<>();
@@ -147,7 +148,8 @@ final class ClientHistory {
 
   /** Returns the offset that a {@code latest} read of {@code key} must reach if it is sent now. */
   long getAcknowledgedOffset(String key) {
-    return acknowledgedOffsetByKey.getOrDefault(key, 0L);
+    return Math.max(
+        acknowledgedOffsetByKey.getOrDefault(key, 0L), deliveredOffsetByKey.getOrDefault(key, 0L));
   }
 
   void recordRead(int clientId, ReadResult result, long requiredOffset) {
@@ -160,9 +162,10 @@ final class ClientHistory {
     }
     if (result.offset() < requiredOffset) {
       throw new InvariantViolation(
-          "latest includes acknowledged writes",
+          "latest includes acknowledged writes and earlier answers",
           "expected offset " + requiredOffset + " in " + result);
     }
+    deliveredOffsetByKey.merge(result.key(), result.offset(), Math::max);
     Long previousOffset = offsetByClientAndKey.put(clientId + "/" + result.key(), result.offset());
     if (previousOffset != null && result.offset() < previousOffset) {
       throw new InvariantViolation(

@@ -63,7 +63,13 @@ public sealed interface Request {
       long minOffset,
       boolean latest,
       int waitMillis)
-      implements Request {}
+      implements Request {
+    /** Returns a read that waits for {@code offset} in place of the latest writes. */
+    public Read toSessionRead(long offset) {
+      return new Read(
+          requestId, partition, view, version, key, Math.max(minOffset, offset), false, waitMillis);
+    }
+  }
 
   /** Asks a replica for {@link Response.ReplicaStatus}. */
   record Inspect(long requestId, int partition) implements Request {}

@@ -1,0 +1,137 @@
+package io.freshpipe.core.node;
+
+import io.freshpipe.core.raft.CommitReport;
+import io.freshpipe.core.raft.FrameStamp;
+import io.freshpipe.core.transport.PeerChannel;
+import io.freshpipe.protocol.ByteReader;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
+
+/**
+ * Releases {@code latest} reads after one round trip, by asking the other voters for their commit
+ * indexes. Its messages wait for no flush and no disk. A read whose poll fails still gets its proof
+ * instant, two or three flushes later. See journal/latest-reads.md.
+ */
+final class CommitPoller {
+  /** A poll that this many later ones have followed is slower than a proof. */
+  private static final int MAX_PENDING_POLLS = 32;
+
+  private final NodeContext context;
+  private final ReplicaSet replicas;
+  private final CyclePacer pacer;
+  private final Map<Integer, Replica> requestedReplicas = new LinkedHashMap<>();
+  // By poll number, and then by partition.
+  private final Map<Long, Map<Integer, PartitionPoll>> pendingPolls = new HashMap<>();
+  private long pollCount;
+  private long pollAllowedNanos;
+
+  /** {@code readReleaser} takes the offset that the reads from before the poll must reach. */
+  private record PartitionPoll(
+      Replica replica, LongConsumer readReleaser, Map<Integer, CommitReport> reportsByNode) {}
+
+  CommitPoller(NodeContext context, ReplicaSet replicas, CyclePacer pacer) {
+    this.context = context;
+    this.replicas = replicas;
+    this.pacer = pacer;
+  }
+
+  void requestPoll(Replica replica) {
+    requestedReplicas.put(replica.getGroup().getGroupId(), replica);
+  }
+
+  /** Returns when {@link #startDuePoll} must run next. */
+  long getDeadlineNanos() {
+    return requestedReplicas.isEmpty() ? Long.MAX_VALUE : pollAllowedNanos;
+  }
+
+  void startDuePoll(long nowNanos) {
+    if (nowNanos < getDeadlineNanos()) {
+      return;
+    }
+    Map<Integer, PartitionPoll> polls = new HashMap<>();
+    Map<Integer, List<Integer>> partitionsByPeer = new HashMap<>();
+    requestedReplicas.forEach(
+        (partition, replica) -> {
+          polls.put(
+              partition,
+              new PartitionPoll(replica, replica.getReads().captureLatestReads(), new HashMap<>()));
+          for (int voter : replica.getGroup().getMembership().voters()) {
+            partitionsByPeer.computeIfAbsent(voter, _ -> new ArrayList<>()).add(partition);
+          }
+        });
+    requestedReplicas.clear();
+    partitionsByPeer.remove(context.getNodeId());
+    pendingPolls.put(++pollCount, polls);
+    pendingPolls.remove(pollCount - MAX_PENDING_POLLS);
+    partitionsByPeer.forEach(
+        (peerId, partitions) ->
+            context.sendImmediately(
+                peerId,
+                PeerChannel.COMMIT_POLL,
+                writer -> {
+                  writer.writeVarLong(pollCount);
+                  writer.writeList(partitions, partition -> writer.writeVarLong(partition));
+                }));
+    pollAllowedNanos = nowNanos + pacer.computeFrameIntervalNanos(partitionsByPeer.size());
+  }
+
+  /** Reads a peer's poll, and returns the action that answers it. */
+  Consumer<FrameStamp> decodePoll(ByteReader reader) {
+    long pollNumber = reader.readVarLong();
+    List<Integer> partitions = reader.readList(reader::readVarInt);
+    return stamp -> answerPoll(stamp.senderId(), pollNumber, partitions);
+  }
+
+  /** Reads a peer's answer, and returns the action that applies it. */
+  Consumer<FrameStamp> decodeReports(ByteReader reader) {
+    long pollNumber = reader.readVarLong();
+    List<CommitReport> reports = reader.readList(() -> CommitReport.readFrom(reader));
+    return stamp -> reports.forEach(report -> addReport(stamp.senderId(), pollNumber, report));
+  }
+
+  private void answerPoll(int peerId, long pollNumber, List<Integer> partitions) {
+    List<CommitReport> reports = new ArrayList<>();
+    for (int partition : partitions) {
+      Replica replica = replicas.findReplica(partition);
+      CommitReport report = replica == null ? null : replica.getGroup().createCommitReport();
+      if (report != null) {
+        reports.add(report);
+      }
+    }
+    context.sendImmediately(
+        peerId,
+        PeerChannel.COMMIT_REPORTS,
+        writer -> {
+          writer.writeVarLong(pollNumber);
+          writer.writeList(reports, report -> report.writeTo(writer));
+        });
+  }
+
+  private void addReport(int peerId, long pollNumber, CommitReport report) {
+    Map<Integer, PartitionPoll> polls = pendingPolls.getOrDefault(pollNumber, Map.of());
+    PartitionPoll poll = polls.get(report.groupId());
+    if (poll == null || !poll.replica().equals(replicas.findReplica(report.groupId()))) {
+      return;
+    }
+    Replica replica = poll.replica();
+    CommitReport ownReport = replica.getGroup().createCommitReport();
+    if (ownReport == null) {
+      return;
+    }
+    replica.getGroup().adoptCommitIndex(report);
+    poll.reportsByNode().put(peerId, report);
+    poll.reportsByNode().putIfAbsent(context.getNodeId(), ownReport);
+    OptionalLong index = CommitReport.findCoveringIndex(poll.reportsByNode());
+    if (index.isPresent() && replica.getLog().getMark().index() >= index.getAsLong()) {
+      polls.remove(report.groupId());
+      replica.refreshWatermarks(context.getNowNanos());
+      poll.readReleaser().accept(replica.getLog().getMark().getOffset());
+    }
+  }
+}

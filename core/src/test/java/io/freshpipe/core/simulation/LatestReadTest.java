@@ -1,0 +1,135 @@
+package io.freshpipe.core.simulation;
+
+import static io.freshpipe.core.simulation.Timeline.MILLISECOND;
+import static io.freshpipe.core.simulation.Timeline.SECOND;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.freshpipe.core.node.NodeInspector;
+import io.freshpipe.core.raft.CommitReport;
+import io.freshpipe.core.raft.RaftGroup;
+import io.freshpipe.core.simulation.SimulatedNetwork.Link;
+import io.freshpipe.protocol.message.Request;
+import io.freshpipe.protocol.message.Response;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** A {@code latest} read takes one round trip, and includes all that any replica has served. */
+class LatestReadTest {
+  private final DirectedCluster nodes = new DirectedCluster(3, 1);
+  private final int leaderId = getGroup(1).getLeaderId();
+  private final int firstId = nodes.listNodesExcept(List.of(leaderId)).getFirst();
+  private final int secondId = nodes.listNodesExcept(List.of(leaderId)).getLast();
+
+  @BeforeEach
+  void applyPipeline() {
+    nodes.applyPipeline(1, SimulatedPipeline.createFile("card", 1));
+    nodes.waitUntilReady("card", 1);
+  }
+
+  @AfterEach
+  void closeCluster() {
+    nodes.close();
+  }
+
+  @Test
+  void readDoesNotWaitForAnUncommittedWrite() {
+    delayDisks(leaderId, firstId, secondId);
+    startWrite();
+
+    for (int nodeId : List.of(leaderId, firstId, secondId)) {
+      assertThat(readOffset(nodeId, true)).isZero();
+    }
+  }
+
+  @Test
+  void readIncludesWhatOnlyAnotherFollowerHasCommitted() {
+    commitOnFirstFollowerOnly();
+    long startNanos = nodes.timeline.getNowNanos();
+
+    assertThat(readOffset(secondId, true)).isEqualTo(1);
+    assertThat(nodes.timeline.getNowNanos() - startNanos).isLessThan(10 * MILLISECOND);
+  }
+
+  @Test
+  void reportsOfAMajorityReleaseNoRead() {
+    commitOnFirstFollowerOnly();
+    nodes.cutLinks(List.of(firstId), List.of(secondId));
+
+    assertThat(readOffset(secondId, true)).isEqualTo(1);
+  }
+
+  @Test
+  void restartedReplicaReportsOnlyAfterAProof() {
+    commitOnFirstFollowerOnly();
+    getMachine(firstId).killProcess();
+    getMachine(firstId).startProcess();
+    nodes.timeline.runFor(SECOND / 10);
+
+    assertThat(getGroup(firstId).createCommitReport()).isNull();
+  }
+
+  @Test
+  void newLeaderReportsOnlyAfterACommitInItsTerm() {
+    delayDisks(firstId, secondId);
+    getMachine(leaderId).killProcess();
+    nodes.waitUntil(() -> getGroup(firstId).isLeader() || getGroup(secondId).isLeader());
+    RaftGroup leader = getGroup(getGroup(firstId).isLeader() ? firstId : secondId);
+
+    assertThat(leader.createCommitReport()).isNull();
+    nodes.waitUntil(() -> leader.createCommitReport() != null);
+  }
+
+  @Test
+  void voterInAnotherTermVoidsThePoll() {
+    CommitReport leader = new CommitReport(0, 4, 10, List.of(1, 2));
+
+    assertThat(
+            CommitReport.findCoveringIndex(
+                Map.of(1, leader, 2, new CommitReport(0, 4, 11, List.of()))))
+        .hasValue(11);
+    assertThat(
+            CommitReport.findCoveringIndex(
+                Map.of(1, leader, 2, new CommitReport(0, 5, 11, List.of()))))
+        .isEmpty();
+  }
+
+  private void commitOnFirstFollowerOnly() {
+    delayDisks(secondId);
+    nodes.cluster.getNetwork().cutLink(new Link(firstId, leaderId));
+    startWrite();
+    assertThat(readOffset(firstId, false)).isEqualTo(1);
+    assertThat(getGroup(leaderId).getCommitIndex()).isLessThan(getGroup(firstId).getCommitIndex());
+  }
+
+  private void delayDisks(int... nodeIds) {
+    for (int nodeId : nodeIds) {
+      getMachine(nodeId).setExtraDiskNanos(100 * MILLISECOND);
+    }
+  }
+
+  private void startWrite() {
+    nodes.startWrite(
+        nodes.connectClient(),
+        SimulatedPipeline.PAYMENTS,
+        List.of(
+            Map.of("event_id", 1, "event_time", nodes.timeline.getWallMillis(), "card", "c-1")));
+    nodes.timeline.runFor(35 * MILLISECOND);
+  }
+
+  private long readOffset(int nodeId, boolean isLatest) {
+    Request read = new Request.Read(1, 0, "card", 1, "c-1".getBytes(UTF_8), 0, isLatest, 1000);
+    return ((Response.Context) nodes.sendRequest(nodeId, read)).offset();
+  }
+
+  private SimulatedMachine getMachine(int nodeId) {
+    return nodes.cluster.getMachines().get(nodeId - 1);
+  }
+
+  private RaftGroup getGroup(int nodeId) {
+    return NodeInspector.findGroup(nodes.cluster.findProcess(nodeId).getNode(), 0);
+  }
+}
