@@ -104,6 +104,18 @@ final class LongSquareSum extends Accumulator implements Accumulator.RunAdder {
       result.setNull();
       return;
     }
+    result.setDouble(Math.sqrt(computeNumerator(total, count) / count / (count - 1)));
+  }
+
+  /** Returns {@code count} times the sum of squares, minus the squared sum, rounded only once. */
+  private double computeNumerator(BucketPage total, long count) {
+    long squareSum = total.cells[column];
+    if ((total.cells[column + 1] | total.cells[column + 2]) == 0
+        && BitPacking.computeWidth(squareSum) + BitPacking.computeWidth(count) < Long.SIZE) {
+      // The result is not negative, so the squared sum fits too.
+      return (double) (squareSum * count - total.cells[sum.column] * total.cells[sum.column]);
+    }
+
     ByteBuffer magnitude = ByteBuffer.allocate(WORD_COUNT * Long.BYTES);
     for (int i = WORD_COUNT - 1; i >= 0; i--) {
       magnitude.putLong(total.cells[column + i]);
@@ -112,7 +124,7 @@ final class LongSquareSum extends Accumulator implements Accumulator.RunAdder {
         new BigInteger(1, magnitude.array())
             .multiply(BigInteger.valueOf(count))
             .subtract(sum.toBigInteger(total).pow(2));
-    result.setDouble(Math.sqrt(numerator.doubleValue() / count / (count - 1)));
+    return numerator.doubleValue();
   }
 
   private static void addSquare(long[] cells, int index, long value) {

@@ -21,8 +21,8 @@ import java.util.Arrays;
 final class PackedBucketMap {
   private static final int BLOCK_SIZE = 32;
   private static final byte[] NO_BYTES = new byte[0];
+  private static final long[] NO_BLOCKS = new long[0];
 
-  private final ByteReader reader = new ByteReader(NO_BYTES);
   private byte[] array = NO_BYTES;
   private int length;
   private int size;
@@ -30,8 +30,7 @@ final class PackedBucketMap {
   private int bucketWidth;
   private int bucketsStart;
   // Each block's first key and the position of its width. Built at the first search.
-  private long[] blockKeys = new long[0];
-  private int[] blockPositions = new int[0];
+  private long[] blocks = NO_BLOCKS;
   private int blockCount;
 
   void clear() {
@@ -50,7 +49,7 @@ final class PackedBucketMap {
     length = sourceLength;
     System.arraycopy(source, start, array, 0, length);
     if (length > 0) {
-      reader.reset(array, 0, length);
+      ByteReader reader = new ByteReader(array, 0, length);
       size = reader.readVarInt();
       minBucket = reader.readSignedVarLong();
       bucketWidth = reader.readByte();
@@ -81,10 +80,10 @@ final class PackedBucketMap {
     for (int block = 0; block < blockCount; block++) {
       int start = block * BLOCK_SIZE;
       int gapCount = Math.min(BLOCK_SIZE, size - start) - 1;
-      int position = blockPositions[block];
+      int position = (int) blocks[2 * block + 1];
       int width = array[position];
       BitPacking.readValues(array, position + 1, gapCount, 1, width, keys, start + 1, 1);
-      long key = blockKeys[block];
+      long key = blocks[2 * block];
       keys[start] = key;
       for (int i = start + 1; i <= start + gapCount; i++) {
         key += keys[i];
@@ -98,16 +97,20 @@ final class PackedBucketMap {
   /** Returns the bucket of {@code key}, or {@link BucketMap#NO_BUCKET}. */
   long findBucket(long key) {
     indexBlocks();
-    int searchResult = Arrays.binarySearch(blockKeys, 0, blockCount, key);
-    int block = searchResult < 0 ? ~searchResult - 1 : searchResult;
-    if (block < 0) {
+    if (blockCount == 0) {
       return NO_BUCKET;
+    }
+    // The last block that starts at or before the key, or else the first.
+    int block = 0;
+    for (int count = blockCount; count > 1; count -= count / 2) {
+      int middle = block + count / 2;
+      block = blocks[2 * middle] <= key ? middle : block;
     }
     int start = block * BLOCK_SIZE;
     int gapCount = Math.min(BLOCK_SIZE, size - start) - 1;
-    int position = blockPositions[block];
+    int position = (int) blocks[2 * block + 1];
     int width = array[position];
-    long current = blockKeys[block];
+    long current = blocks[2 * block];
     int index = 0;
     for (; index < gapCount && current < key; index++) {
       current += BitPacking.readValue(array, position + 1, index, width) + 1;
@@ -153,14 +156,12 @@ final class PackedBucketMap {
     int capacity = length + Long.BYTES;
     if (array.length > capacity + capacity / 8) {
       array = Arrays.copyOf(array, capacity);
-      reader.reset(array, 0, 0);
-      blockKeys = Arrays.copyOf(blockKeys, blockCount);
-      blockPositions = Arrays.copyOf(blockPositions, blockCount);
+      blocks = blockCount == 0 ? NO_BLOCKS : Arrays.copyOf(blocks, 2 * blockCount);
     }
   }
 
   long estimateHeapBytes() {
-    return array.length + (long) blockKeys.length * (Long.BYTES + Integer.BYTES);
+    return array.length + (long) blocks.length * Long.BYTES;
   }
 
   private long getBucket(int index) {
@@ -172,17 +173,16 @@ final class PackedBucketMap {
       return;
     }
     blockCount = Math.ceilDiv(size, BLOCK_SIZE);
-    if (blockKeys.length < blockCount) {
-      blockKeys = new long[blockCount + blockCount / 8];
-      blockPositions = new int[blockKeys.length];
+    if (blocks.length < 2 * blockCount) {
+      blocks = new long[2 * (blockCount + blockCount / 8)];
     }
-    reader.reset(array, bucketsStart, length - bucketsStart);
+    ByteReader reader = new ByteReader(array, bucketsStart, length - bucketsStart);
     reader.skipBytes(BitPacking.computeByteCount(size, bucketWidth));
     long key = 0;
     for (int block = 0; block < blockCount; block++) {
       key += reader.readSignedVarLong();
-      blockKeys[block] = key;
-      blockPositions[block] = reader.getPosition();
+      blocks[2 * block] = key;
+      blocks[2 * block + 1] = reader.getPosition();
       int gapCount = Math.min(BLOCK_SIZE, size - block * BLOCK_SIZE) - 1;
       reader.skipBytes(BitPacking.computeByteCount(gapCount, reader.readByte()));
     }

@@ -4,11 +4,10 @@ import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 
 import java.lang.foreign.MemorySegment;
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
 
 /**
  * A growing byte sequence in off-heap pages, with a reference count. Pages double in size up to
@@ -23,12 +22,12 @@ final class PagedBuffer {
   private final RowMemory memory;
   private final AtomicInteger referenceCount = new AtomicInteger(1);
   private final MemorySegment addressSpace;
-  private List<MemorySegment> pages = new ArrayList<>();
 
-  // An access through its page's own segment would take two more cache misses.
+  // A segment for each page would add a cache miss to each access, and an object to each GC cycle.
   @SuppressWarnings("VolatileArrayField") // The hand-over to a task publishes the elements.
   private volatile long[] pageAddresses = new long[0];
 
+  private int pageCount;
   private long capacity;
   private long size;
 
@@ -48,12 +47,11 @@ final class PagedBuffer {
   /** Appends {@code length} arbitrary bytes, and returns their position. */
   long allocateBytes(int length) {
     while (capacity < size + length) {
-      if (pages.size() == pageAddresses.length) {
-        pageAddresses = Arrays.copyOf(pageAddresses, 2 * pages.size() + 1);
+      if (pageCount == pageAddresses.length) {
+        pageAddresses = Arrays.copyOf(pageAddresses, 2 * pageCount + 1);
       }
       MemorySegment page = memory.allocatePage(computePageBytes(capacity));
-      pageAddresses[pages.size()] = page.address();
-      pages.add(page);
+      pageAddresses[pageCount++] = page.address();
       capacity += page.byteSize();
     }
     size += length;
@@ -111,11 +109,18 @@ final class PagedBuffer {
       return false;
     }
     if (capacity > 0) {
-      memory.releasePages(pages.iterator(), capacity);
+      long[] addresses = pageAddresses;
+      memory.releasePages(
+          IntStream.range(0, pageCount).mapToObj(index -> getPage(addresses, index)).iterator(),
+          capacity);
     }
-    pages = List.of();
     pageAddresses = new long[0];
     return true;
+  }
+
+  private MemorySegment getPage(long[] addresses, int index) {
+    int bits = Math.clamp(FIRST_PAGE_BITS + index - 1L, FIRST_PAGE_BITS, PAGE_BITS);
+    return addressSpace.asSlice(addresses[index], 1L << bits);
   }
 
   private long getAddress(long position) {
