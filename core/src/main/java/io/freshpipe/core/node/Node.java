@@ -3,7 +3,6 @@ package io.freshpipe.core.node;
 import io.freshpipe.core.admission.AdmissionController;
 import io.freshpipe.core.admission.AdmissionPolicy;
 import io.freshpipe.core.admission.BackgroundScheduler;
-import io.freshpipe.core.admission.WatermarkAggregator;
 import io.freshpipe.core.control.AdminCommand;
 import io.freshpipe.core.control.AdminResult;
 import io.freshpipe.core.control.BlockedProducer;
@@ -35,7 +34,6 @@ import io.freshpipe.core.view.BuildStatus;
 import io.freshpipe.core.view.ViewManager;
 import io.freshpipe.protocol.ByteReader;
 import io.freshpipe.protocol.MalformedDataException;
-import io.freshpipe.protocol.catalog.ViewState;
 import io.freshpipe.protocol.message.ErrorCode;
 import io.freshpipe.protocol.message.PartitionedWatermark;
 import io.freshpipe.protocol.message.Request;
@@ -57,7 +55,6 @@ import org.jspecify.annotations.Nullable;
  * NodeRuntime}. The event loop calls every method, unless it says otherwise.
  */
 public final class Node {
-  private static final int TICKS_PER_HOUSEKEEPING = 10;
 
   private final NodeContext context;
   private final LiveScheduler liveScheduler;
@@ -75,8 +72,7 @@ public final class Node {
   private final NodeMonitor monitor;
   private final CyclePacer pacer;
   private final CommitPoller commitPoller;
-  private long housekeepingDeadlineNanos;
-  private int nextHousekeepingIndex;
+  private final NodeTicker ticker;
 
   /**
    * Recovers the node from its disk. It blocks, so it runs before the event loop serves the node.
@@ -123,6 +119,20 @@ public final class Node {
       applyMetadata(metadata);
     }
     pacer = new CyclePacer(context.getNowNanos());
+    ticker =
+        new NodeTicker(
+            context,
+            pacer,
+            new NodeTicker.Components(
+                replicaSet,
+                views,
+                feeds,
+                indexes,
+                liveScheduler.getDeferredScheduler(),
+                admission,
+                control,
+                routing,
+                sources));
     commitPoller = new CommitPoller(context, replicaSet, pacer);
   }
 
@@ -205,9 +215,7 @@ public final class Node {
   public long runDutyCycle() {
     long nowNanos = context.getNowNanos();
     commitPoller.startDuePoll(nowNanos);
-    if (pacer.isTickDue(nowNanos)) {
-      runTick(nowNanos);
-    }
+    boolean hasTickSteps = ticker.runSlice(nowNanos);
     if (pacer.canStartFlush(nowNanos) && context.hasUnflushedWork()) {
       pacer.startFlush(nowNanos);
       context.writeWalBatch();
@@ -215,7 +223,7 @@ public final class Node {
     if (pacer.isSendDue(context.getWal().getPendingBatchCount(), nowNanos)) {
       pacer.finishFlush(context.sendFrames(), context.getLimits().getLiveRecordRate(nowNanos));
     }
-    if (liveScheduler.runCycle()) {
+    if (liveScheduler.runCycle() || hasTickSteps) {
       return nowNanos;
     }
     return Math.min(
@@ -345,78 +353,6 @@ public final class Node {
 
   private void sendBuildStatus(int peerId, BuildStatus status) {
     status.writeTo(context.getNetwork().beginMessage(peerId, PeerChannel.BUILD));
-  }
-
-  private void runTick(long nowNanos) {
-    List<Replica> replicas = replicaSet.getReplicas();
-    ClusterMetadata metadata = context.getMetadata();
-    if (metadata != null) {
-      pacer.setNodeCount(metadata.nodes().size());
-    }
-    CyclePacer.Tick tick = pacer.startTick(replicas.size(), nowNanos);
-    context.checkDiskStall(nowNanos);
-    long indexNodeDelayNanos =
-        Math.max(
-            indexes.onTick(nowNanos, tick.intervalNanos(), tick.latenessNanos()),
-            feeds.computeWorstDelayNanos(nowNanos));
-    WatermarkAggregator survey = new WatermarkAggregator();
-    List<Replica> tickReplicas =
-        replicaSet.selectTickReplicas(tick.intervalNanos() + tick.latenessNanos());
-    survey.addQuiescentReplicas(replicas.size() - tickReplicas.size());
-    for (Replica replica : tickReplicas) {
-      replica.onTick(nowNanos);
-      // A new learner has no watermark yet, and serves nobody.
-      if (replica.getGroup().getMembership().isVoter(context.getNodeId())) {
-        survey.addReplica(
-            replica.getLog().getMark().watermark().computeBoundNanos(nowNanos),
-            replica.getIndexWatermark().computeBoundNanos(nowNanos),
-            replica.getBacklogNanos(nowNanos));
-      }
-    }
-    admission.updateAllowance(
-        new AdmissionController.Sample(
-            Math.max(survey.getWorstAgeNanos(), indexNodeDelayNanos),
-            survey.getWorstBacklogNanos(),
-            tick.latenessNanos(),
-            context.getWal().takeMaxSyncNanos(nowNanos)),
-        nowNanos);
-    liveScheduler.getDeferredScheduler().setAllowedWorkers(admission.getAllowedWorkers(), nowNanos);
-    context.getLimits().setHasSlack(admission.getAllowedWorkers() > 0);
-    // Each tick takes a share of the replicas, so that housekeeping causes no pause.
-    for (long count = Math.ceilDiv(replicas.size(), TICKS_PER_HOUSEKEEPING); count > 0; count--) {
-      nextHousekeepingIndex = (nextHousekeepingIndex + 1) % replicas.size();
-      replicas.get(nextHousekeepingIndex).runHousekeeping(nowNanos);
-    }
-    if (nowNanos >= housekeepingDeadlineNanos) {
-      housekeepingDeadlineNanos = nowNanos + TICKS_PER_HOUSEKEEPING * tick.intervalNanos();
-      context
-          .getNetwork()
-          .updateClusterClock(metadata == null ? List.of() : metadata.metadataPlacement().hosts());
-      context.getWal().releaseOldFiles();
-      views.divideRateCaps(control.getReplayTotals());
-      views.runHousekeeping(admission.getAllowedWorkers() > 0);
-      feeds.runHousekeeping(nowNanos);
-      context.getRowStores().runHousekeeping();
-    }
-    RaftGroup metadataGroup = replicaSet.findGroup(ClusterMetadata.METADATA_GROUP);
-    if (metadataGroup != null) {
-      metadataGroup.onTick(nowNanos);
-    }
-    context.getHeartbeats().onTick(nowNanos, tick.latenessNanos());
-    if (context.hasIndexNodes()
-        || context.getLimits().getLiveRecordRate(nowNanos) > 0
-        || tickReplicas.stream().anyMatch(replica -> !replica.isServing())
-        || context.getCatalog().views().stream()
-            .anyMatch(view -> view.state() == ViewState.REPLAYING)) {
-      pacer.recordActivity();
-    }
-    sources.onTick(nowNanos);
-    control.onTick();
-    routing.onTick(nowNanos);
-    views.onTick();
-    if (control.isSynchronized()) {
-      replicaSet.confirmMetadata();
-    }
   }
 
   private List<StageGate<?>> findGates(Stage stage, IntPredicate isPartitionSelected) {

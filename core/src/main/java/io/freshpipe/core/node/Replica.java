@@ -43,6 +43,8 @@ final class Replica implements PartitionLog.Downstream {
   private @Nullable IndexBatch committed;
   private boolean isScheduled;
   private boolean hasPendingWork;
+  // Whether the index was behind the log after the last batch or tick.
+  private boolean hasBacklog;
   private boolean isDeleted;
   private boolean needsTicks = true;
   private long scheduledOffset;
@@ -190,9 +192,7 @@ final class Replica implements PartitionLog.Downstream {
       return 0;
     }
     if (committed != null) {
-      if (index.getMark().equals(log.getMark())) {
-        caughtUpNanos = nowNanos;
-      }
+      updateBacklog(nowNanos);
       reads.answerWaitingReads(nowNanos);
     }
     int fedCount = feeds.sendBatches(partition, nowNanos);
@@ -204,6 +204,10 @@ final class Replica implements PartitionLog.Downstream {
                 processed == null ? 0 : processed.recordCount(),
                 committed == null ? 0 : committed.recordCount())
         : 0;
+  }
+
+  boolean isDeleted() {
+    return isDeleted;
   }
 
   boolean needsTicks() {
@@ -239,12 +243,17 @@ final class Replica implements PartitionLog.Downstream {
   }
 
   private void checkBacklog(long nowNanos) {
-    if (index.getMark().equals(log.getMark())) {
-      caughtUpNanos = nowNanos;
-    } else {
+    if (updateBacklog(nowNanos)) {
       scheduleStages();
     }
     reads.answerWaitingReads(nowNanos);
+  }
+
+  /** Returns whether the index is behind the log. */
+  private boolean updateBacklog(long nowNanos) {
+    hasBacklog = !index.getMark().equals(log.getMark());
+    caughtUpNanos = hasBacklog ? caughtUpNanos : nowNanos;
+    return hasBacklog;
   }
 
   void submitRead(Request.Read read, Consumer<Response> reply) {
@@ -298,8 +307,12 @@ final class Replica implements PartitionLog.Downstream {
   }
 
   NodeReport.Replica createReport(long nowNanos) {
-    refreshWatermarks(nowNanos);
     RaftGroup group = getGroup();
+    group.applyHeartbeats(nowNanos);
+    // A read would apply the pending work first. Doing so for all replicas here would stall the
+    // loop.
+    Watermark watermark =
+        hasPendingWork && !hasBacklog ? log.getMark().watermark() : getIndexWatermark();
     String reason = findBlockedReason();
     return new NodeReport.Replica(
         partition,
@@ -309,10 +322,10 @@ final class Replica implements PartitionLog.Downstream {
         group.getSettledEpoch(),
         reason == null,
         reason == null ? findWriteBlockedReason() : reason,
-        getIndexWatermark().computeAgeMillis(nowNanos),
-        reads.findSlowestStage(nowNanos),
+        watermark.computeAgeMillis(nowNanos),
+        watermark.equals(log.getMark().watermark()) ? Stage.LOG : reads.findSlowestStage(nowNanos),
         log.getHistory().getDiskBytes(),
-        getIndexWatermark().offset(),
+        watermark.offset(),
         getLiveGroups().collectFailedEventCounts(),
         views.listLaggingGroupIds(partition));
   }
