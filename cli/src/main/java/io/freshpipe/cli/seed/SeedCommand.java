@@ -54,6 +54,12 @@ public final class SeedCommand implements Callable<Integer> {
   double densityPercent = 100;
 
   @Option(
+      names = "--busiest-partition-percent",
+      paramLabel = "X",
+      description = "Writes this share of the hot key's partition instead, from 0.2 to 100.")
+  @Nullable Double busiestPartitionPercent;
+
+  @Option(
       names = "--uuid-churn-percent",
       paramLabel = "X",
       description = "Makes all keys UUIDs, and replaces this share of them each day.")
@@ -71,6 +77,12 @@ public final class SeedCommand implements Callable<Integer> {
     if (!(densityPercent >= 4 && densityPercent <= 100)) {
       throw new ParameterException(
           spec.commandLine(), "--density-percent must be from 4 to 100, but is " + densityPercent);
+    }
+    if (busiestPartitionPercent != null
+        && !(busiestPartitionPercent >= 0.2 && busiestPartitionPercent <= 100)) {
+      throw new ParameterException(
+          spec.commandLine(),
+          "--busiest-partition-percent must be from 0.2 to 100, but is " + busiestPartitionPercent);
     }
     if (churnPercent != null && !(churnPercent >= 0 && churnPercent <= 100)) {
       throw new ParameterException(
@@ -91,12 +103,15 @@ public final class SeedCommand implements Callable<Integer> {
       throw new CommandException(
           "a workload with load.expiry_window cannot have 35 days of history");
     }
+    if (busiestPartitionPercent != null && parsed.hotKey() == null) {
+      throw new CommandException("--busiest-partition-percent needs a workload with a hot_key");
+    }
     writeTemplate(churnPercent == null ? parsed : parsed.withUuidKeys(churnPercent / 100));
     return ExitCode.OK;
   }
 
   private void writeTemplate(WorkloadFile file) throws IOException {
-    SeededHistory history = new SeededHistory(endMillis, densityPercent);
+    SeededHistory history = new SeededHistory(endMillis, densityPercent, busiestPartitionPercent);
     SeedTemplate empty = new SeedTemplate(outputDirectory, file, history, 0);
     Catalog catalog = empty.compileCatalog();
     TemplateRecords records =

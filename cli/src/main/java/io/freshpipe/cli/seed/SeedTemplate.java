@@ -21,7 +21,7 @@ import tools.jackson.databind.json.JsonMapper;
 /** A directory with one partition's segments and rows on day 35, and their description. */
 public record SeedTemplate(
     Path directory, WorkloadFile file, SeededHistory history, long recordCount) {
-  static final int PARTITION = 0;
+  public static final int PARTITION = 0;
   private static final int FORMAT_VERSION = 1;
   private static final String MANIFEST_NAME = "template.json";
 
@@ -52,7 +52,7 @@ public record SeedTemplate(
             .writeValueAsString(new Manifest(FORMAT_VERSION, file, history, recordCount)));
   }
 
-  DataDirectory openData() throws IOException {
+  public DataDirectory openData() throws IOException {
     return DataDirectory.openDirectory(directory.resolve("data"), "template", 1);
   }
 
@@ -66,7 +66,7 @@ public record SeedTemplate(
     return new Workload(file, new Scale(nodeCount, 1, 0, 1, "", 1, 1, true));
   }
 
-  Catalog compileCatalog() {
+  public Catalog compileCatalog() {
     Map<String, WorkloadFile.ViewSpec> views = new LinkedHashMap<>(file.pipeline().views());
     views.replaceAll((_, view) -> view.withVersion(SeededKeys.SEEDED_VERSION));
     return PipelineCompiler.apply(

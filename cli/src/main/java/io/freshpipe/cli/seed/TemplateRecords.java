@@ -15,7 +15,7 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.UUID;
 
-/** Generates the live records of one mean partition, a segment at a time. Thread-safe. */
+/** Generates the live records of one partition, a segment at a time. Thread-safe. */
 final class TemplateRecords {
   /** Just under the limit of a merged segment, so that nodes leave the files as they are. */
   private static final int MAX_SEGMENT_RECORDS = 2_000_000;

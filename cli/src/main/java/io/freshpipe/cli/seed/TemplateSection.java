@@ -9,6 +9,7 @@ import io.freshpipe.bench.workload.SeededHistory;
 import io.freshpipe.bench.workload.StreamModel;
 import io.freshpipe.bench.workload.TemplateKeys;
 import io.freshpipe.bench.workload.Workload;
+import io.freshpipe.bench.workload.WorkloadFile;
 import io.freshpipe.protocol.ByteWriter;
 import io.freshpipe.protocol.catalog.Catalog;
 import io.freshpipe.protocol.record.RecordWriter;
@@ -25,6 +26,8 @@ final class TemplateSection {
   /** Records take their field values in turn from this many generated events. */
   private static final int SAMPLE_EVENT_COUNT = 1 << 18;
 
+  private static final String HOT_KEY = "hot";
+
   private final Workload workload;
   private final StreamModel stream;
   private final int keySlot;
@@ -33,6 +36,7 @@ final class TemplateSection {
   private final List<TemplateKeys> keysBySlot;
   private final TemplateKeys keys;
   private final List<GeneratedEvent> samples;
+  private final double hotKeyEventsPerSecond;
 
   /** Adds one key's fields to the event that {@code writer} has begun, and writes its record. */
   interface KeyWriter {
@@ -59,6 +63,14 @@ final class TemplateSection {
             .map(keySpace -> new TemplateKeys(workload.getFile(), keySpace.getEntity(), history))
             .toList();
     keys = keysBySlot.get(keySlot);
+    WorkloadFile.HotKey hotKey = workload.getFile().hotKey();
+    hotKeyEventsPerSecond =
+        hotKey != null
+                && history.busiestPartitionPercent() != null
+                && stream.id() == workload.getStreams().getFirst().id()
+                && stream.keySpaces().get(keySlot).getEntity().equals(hotKey.entity())
+            ? hotKey.maxPerSecond()
+            : 0;
     samples = events.stream().filter(event -> event.stream().id() == stream.id()).toList();
   }
 
@@ -79,9 +91,10 @@ final class TemplateSection {
   }
 
   long countRecordsBefore(double trafficSeconds) {
-    return IntStream.range(0, keys.getRankCount())
-        .mapToLong(rank -> keys.countEventsBefore(rank, stream.name(), trafficSeconds))
-        .sum();
+    return countHotKeyRecordsBefore(trafficSeconds)
+        + IntStream.range(0, keys.getRankCount())
+            .mapToLong(rank -> keys.countEventsBefore(rank, stream.name(), trafficSeconds))
+            .sum();
   }
 
   /** Adds one element to {@code writers} for each of the section's records in {@code span}. */
@@ -106,6 +119,16 @@ final class TemplateSection {
               (int) recordCount,
               createKeyWriter(formatKey(keySlot, rank, span).getBytes(UTF_8), biases)));
     }
+    commonBiases[stream.keyFieldIndexes().get(keySlot)] = new FieldBias(HOT_KEY, 1);
+    long hotKeyRecordCount =
+        countHotKeyRecordsBefore(span.endSeconds()) - countHotKeyRecordsBefore(span.startSeconds());
+    writers.addAll(
+        Collections.nCopies(
+            (int) hotKeyRecordCount, createKeyWriter(HOT_KEY.getBytes(UTF_8), commonBiases)));
+  }
+
+  private long countHotKeyRecordsBefore(double trafficSeconds) {
+    return (long) (hotKeyEventsPerSecond * trafficSeconds);
   }
 
   private String formatKey(int slot, int rank, TemplateRecords.Span span) {

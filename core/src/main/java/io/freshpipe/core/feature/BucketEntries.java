@@ -3,7 +3,7 @@ package io.freshpipe.core.feature;
 import io.freshpipe.protocol.ByteWriter;
 import java.util.Arrays;
 
-/** Scratch space: the entries of a {@link BucketMap} in order of key, while it is repacked. */
+/** Scratch space: keys with a bucket each, such as those of a {@link BucketMap} in a repack. */
 final class BucketEntries {
   final ByteWriter encoding = new ByteWriter();
   long[] keys = new long[0];
@@ -20,6 +20,16 @@ final class BucketEntries {
       buckets = new long[keys.length];
       sorted = new long[keys.length];
     }
+  }
+
+  void addEntry(long key, long bucket) {
+    if (size == keys.length) {
+      keys = Arrays.copyOf(keys, Math.max(16, 2 * size));
+      buckets = Arrays.copyOf(buckets, keys.length);
+      sorted = new long[keys.length];
+    }
+    keys[size] = key;
+    buckets[size++] = bucket;
   }
 
   /** Merges in {@code changes}, of whose keys {@code newKeyCount} are not in the list. */

@@ -34,6 +34,7 @@ final class BucketLayout {
   private boolean hasStrings;
   private boolean hasOnlyIntegers = true;
   private boolean canAddRuns = true;
+  private boolean dependsOnOrder;
 
   /** Returns the group of {@code input}, and adds it if it is new. */
   Group addGroup(Input input) {
@@ -56,6 +57,7 @@ final class BucketLayout {
       accumulator = createAccumulator(group, stored, resolutionMillis);
       stride += accumulator.getCellCount();
       canAddRuns &= accumulator instanceof Accumulator.RunAdder;
+      dependsOnOrder |= function == FeatureFunction.FIRST;
       hasStrings |= group.input.type() == FieldType.STRING;
       hasOnlyIntegers &= group.input.type() == FieldType.LONG;
       group.accumulatorsByFunction.put(stored, accumulator);
@@ -94,6 +96,20 @@ final class BucketLayout {
     return false;
   }
 
+  /** Returns whether a bucket has a fixed size, and is the merge of any parts of it. */
+  boolean canCombine() {
+    return !hasStrings && !dependsOnOrder;
+  }
+
+  boolean isEmpty(BucketPage page, int base) {
+    for (Group group : groups) {
+      if (page.cells[base + group.countColumn] != 0) {
+        return false;
+      }
+    }
+    return true;
+  }
+
   boolean canAddRuns() {
     return canAddRuns;
   }
@@ -101,12 +117,7 @@ final class BucketLayout {
   /** Adds consecutive updates to the bucket at {@code base}, if {@link #canAddRuns}. */
   void addRun(BucketPage page, int base, Updates updates, int start, int end) {
     for (Group group : groups) {
-      byte[] presence = updates.presence[group.input.index()];
-      int presentCount = 0;
-      for (int i = start; i < end; i++) {
-        presentCount += presence[i];
-      }
-      page.cells[base + group.countColumn] += presentCount;
+      page.cells[base + group.countColumn] += updates.countPresent(group.input, start, end);
       for (Accumulator accumulator : group.accumulators) {
         ((Accumulator.RunAdder) accumulator).addRun(page.cells, base, updates, start, end);
       }

@@ -18,6 +18,11 @@ final class BucketMap {
   private final BucketChanges changes = new BucketChanges();
   private int newKeyCount;
 
+  interface RaiseListener {
+    /** {@code previousBucket} is {@link #NO_BUCKET} for a new key. */
+    void onBucketRaised(long previousBucket, long bucket);
+  }
+
   void clear() {
     packed.clear();
     changes.clear();
@@ -75,10 +80,58 @@ final class BucketMap {
   void repack(long firstBucket, int maxCount, BucketEntries scratch) {
     if (changes.size > 0 || packed.hasBucketBefore(firstBucket)) {
       listEntries(scratch);
-      scratch.retainNewest(firstBucket, maxCount);
-      clear();
-      packed.encodeEntries(scratch);
+      packEntries(scratch, firstBucket, maxCount);
     }
+  }
+
+  /**
+   * Does what {@link #raiseBucket} for many keys and then {@link #repack} would, in one pass.
+   *
+   * @param sorted has the additions from {@code start} to {@code end - 1}, in order of key. A key
+   *     may occur several times.
+   */
+  void mergeEntries(
+      BucketEntries sorted,
+      int start,
+      int end,
+      long firstBucket,
+      int maxCount,
+      RaiseListener listener,
+      SectionScratch scratch) {
+    BucketEntries previous = scratch.entries;
+    listEntries(previous);
+    BucketEntries merged = scratch.mergedEntries;
+    merged.reset(previous.size + end - start);
+    long[] keys = merged.keys;
+    long[] buckets = merged.buckets;
+    int source = 0;
+    int count = 0;
+    for (int i = start; i < end; i++) {
+      long key = sorted.keys[i];
+      for (; source < previous.size && previous.keys[source] <= key; source++) {
+        keys[count] = previous.keys[source];
+        buckets[count++] = previous.buckets[source];
+      }
+      if (count == 0 || keys[count - 1] != key) {
+        keys[count] = key;
+        buckets[count++] = NO_BUCKET;
+      }
+      if (sorted.buckets[i] > buckets[count - 1]) {
+        listener.onBucketRaised(buckets[count - 1], sorted.buckets[i]);
+        buckets[count - 1] = sorted.buckets[i];
+      }
+    }
+    System.arraycopy(previous.keys, source, keys, count, previous.size - source);
+    System.arraycopy(previous.buckets, source, buckets, count, previous.size - source);
+    merged.size = count + previous.size - source;
+    packEntries(merged, firstBucket, maxCount);
+  }
+
+  /** Replaces the content with the newest {@code maxCount} entries from {@code firstBucket} on. */
+  void packEntries(BucketEntries sorted, long firstBucket, int maxCount) {
+    sorted.retainNewest(firstBucket, maxCount);
+    clear();
+    packed.encodeEntries(sorted);
   }
 
   /** Frees the table of changes if it is empty, and unused capacity. */

@@ -34,6 +34,11 @@ final class BucketPage {
     if (cells[limit - stride] < bucket) {
       return limit;
     }
+    // A busy key's buckets are consecutive.
+    long guess = bucket - cells[0];
+    if (guess < limit && guess * stride < limit && cells[(int) guess * stride] == bucket) {
+      return (int) guess * stride;
+    }
     int low = 0;
     int high = limit / stride;
     while (low < high) {

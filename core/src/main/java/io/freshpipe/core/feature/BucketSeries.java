@@ -81,8 +81,11 @@ final class BucketSeries extends RowSection {
         page = level.openBucket(bucket >> shift);
         base = level.getOpenedSnapshot();
         bucketStartTime = bucket * resolution;
-        int runEnd = layout.canAddRuns() ? findRunEnd(updates, i + 1, end, bucketStartTime) : i;
-        if (runEnd - i >= MIN_RUN_LENGTH) {
+        int runEnd =
+            layout.canAddRuns()
+                ? updates.findBucketEnd(i + 1, end, bucketStartTime, resolution)
+                : i;
+        if (runEnd - i >= MIN_RUN_LENGTH || (runEnd == end && targets.size == 0)) {
           layout.addRun(page, base, updates, i, runEnd);
           i = runEnd - 1;
           continue;
@@ -99,17 +102,30 @@ final class BucketSeries extends RowSection {
     }
   }
 
-  /** Returns the first update from {@code start} on that is outside a bucket, or {@code end}. */
-  private int findRunEnd(Updates updates, int start, int end, long bucketStartTime) {
-    long resolution = window.resolutionMillis();
-    int index = start;
-    while (index < end
-        && Long.compareUnsigned(
-                Updates.extractEventTime(updates.ranks[index]) - bucketStartTime, resolution)
-            < 0) {
-      index++;
+  @Override
+  @Nullable SectionCombiner createCombiner(long newEvictionTime) {
+    return layout.canCombine()
+        ? new SeriesCombiner(layout, window, window.computeFirstBucket(newEvictionTime))
+        : null;
+  }
+
+  /** Adds a bucket of {@code source}, and overwrites {@code total}. */
+  void addBucket(BucketPage source, int sourceBase, BucketPage total) {
+    long bucket = source.cells[sourceBase];
+    addToBucket(buckets, bucket, source, sourceBase, total);
+    if (rollups != null) {
+      addToBucket(rollups, bucket >> rollupShift, source, sourceBase, total);
     }
-    return index;
+  }
+
+  private void addToBucket(
+      BucketList level, long bucket, BucketPage source, int sourceBase, BucketPage total) {
+    long[] cells = level.openBucket(bucket).cells;
+    int base = level.getOpenedSnapshot();
+    int stride = layout.getStride();
+    System.arraycopy(cells, base, total.cells, 0, stride);
+    layout.mergeBuckets(total, source, sourceBase, sourceBase + stride);
+    System.arraycopy(total.cells, 0, cells, base, stride);
   }
 
   /** Adds {@code delta} to a count cell of {@code bucket}, unless that bucket has expired. */

@@ -2,7 +2,6 @@ package io.freshpipe.core.feature;
 
 import io.freshpipe.protocol.ByteReader;
 import io.freshpipe.protocol.ByteWriter;
-import java.util.Arrays;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -21,6 +20,8 @@ final class DistinctCounter extends RowSection {
   private final Window window;
   private final BucketMap recent = new BucketMap();
   private @Nullable DistinctSketch sketch;
+  // Values that are in neither yet; see SectionScratch.maxPendingValueCount.
+  private @Nullable BucketEntries pending;
   // The previous row's sketch, in a scratch row that is loaded again and again.
   private @Nullable DistinctSketch spareSketch;
   // More than MAX_EXACT_COUNT entries are in this bucket or a newer one.
@@ -36,6 +37,9 @@ final class DistinctCounter extends RowSection {
   @Override
   void reset(long newEvictionTime) {
     recent.clear();
+    if (pending != null) {
+      pending.size = 0;
+    }
     spareSketch = sketch == null ? spareSketch : sketch;
     sketch = null;
     saturatedBucket = Long.MIN_VALUE;
@@ -54,18 +58,53 @@ final class DistinctCounter extends RowSection {
   @Override
   void addUpdates(Updates updates, int start, int end, SectionScratch scratch) {
 
-    long[] values = updates.values[input.valueIndex()];
-    byte[] strings = updates.stringArrays[input.valueIndex()];
     long minEventTime = firstBucket * window.resolutionMillis();
-    for (int chunkEnd = end; chunkEnd > start; chunkEnd -= RepeatFilter.CAPACITY) {
-      int chunkStart = Math.max(start, chunkEnd - RepeatFilter.CAPACITY);
-      int count = scratch.repeats.selectUpdates(updates, input, chunkStart, chunkEnd, minEventTime);
-      for (int selected = 0; selected < count; selected++) {
-        int i = scratch.repeats.updateIndexes[selected];
-        long eventTime = Updates.extractEventTime(updates.ranks[i]);
-        long fingerprint = Fingerprints.computeFingerprint(input.type(), values[i], strings);
-        addOccurrence(fingerprint, window.computeBucket(eventTime), scratch);
-      }
+    int count = scratch.repeats.selectUpdates(updates, input, start, end, minEventTime);
+    for (int selected = 0; selected < count; selected++) {
+      int i = scratch.repeats.updateIndexes[selected];
+      long bucket = window.computeBucket(Updates.extractEventTime(updates.ranks[i]));
+      addValue(updates.computeFingerprint(input, i), bucket, scratch);
+    }
+  }
+
+  @Override
+  SectionCombiner createCombiner(long newEvictionTime) {
+    return new DistinctCombiner(input, window, window.computeFirstBucket(newEvictionTime));
+  }
+
+  void addValue(long fingerprint, long bucket, SectionScratch scratch) {
+    if (scratch.maxPendingValueCount == 0) {
+      addOccurrence(fingerprint, bucket, scratch);
+      return;
+    }
+    if (pending == null) {
+      pending = new BucketEntries();
+    }
+    pending.addEntry(fingerprint, bucket);
+    if (pending.size >= scratch.maxPendingValueCount) {
+      repackRecent(scratch);
+    }
+  }
+
+  /** Does what {@link #addOccurrence} does for each value, at a fraction of the cost. */
+  private void mergeValues(BucketEntries values, SectionScratch scratch) {
+    scratch.sorter.removeDuplicates(values);
+    if (sketch == null && values.size > MAX_EXACT_COUNT) {
+      startSketch(scratch);
+    }
+    int maxCount = Integer.MAX_VALUE;
+    if (sketch != null) {
+      sketch.addOccurrences(values, scratch);
+      maxCount = MAX_EXACT_COUNT + 1;
+      values.retainNewest(Math.max(firstBucket, saturatedBucket + 1), maxCount);
+    }
+    scratch.sorter.sortByKey(values);
+    recent.mergeEntries(values, 0, values.size, firstBucket, maxCount, (_, _) -> {}, scratch);
+    values.size = 0;
+    if (sketch == null && recent.getSize() > MAX_EXACT_COUNT) {
+      startSketch(scratch);
+      recent.listEntries(scratch.entries);
+      recent.packEntries(scratch.entries, firstBucket, MAX_EXACT_COUNT + 1);
     }
   }
 
@@ -85,12 +124,8 @@ final class DistinctCounter extends RowSection {
 
   private void startSketch(SectionScratch scratch) {
     recent.listEntries(scratch.entries);
-    long[] fingerprints = Arrays.copyOf(scratch.entries.keys, scratch.entries.size);
-    long[] buckets = Arrays.copyOf(scratch.entries.buckets, scratch.entries.size);
     sketch = createSketch();
-    for (int i = 0; i < fingerprints.length; i++) {
-      sketch.addOccurrence(fingerprints[i], buckets[i], scratch);
-    }
+    sketch.addOccurrences(scratch.entries, scratch);
   }
 
   private DistinctSketch createSketch() {
@@ -101,6 +136,9 @@ final class DistinctCounter extends RowSection {
   }
 
   private void repackRecent(SectionScratch scratch) {
+    if (pending != null && pending.size > 0) {
+      mergeValues(pending, scratch);
+    }
     recent.repack(firstBucket, MAX_EXACT_COUNT + 1, scratch.entries);
     if (recent.getSize() > MAX_EXACT_COUNT) {
       saturatedBucket = recent.getMinBucket();
@@ -145,6 +183,7 @@ final class DistinctCounter extends RowSection {
 
   @Override
   void releaseSpareMemory() {
+    pending = null;
     spareSketch = null;
     recent.releaseSpareMemory();
     if (sketch != null) {

@@ -16,7 +16,7 @@ import java.util.List;
  * <p>The estimate is the count whose expected number of coupons is the observed one. Its relative
  * standard error is at most 0.39%, so 3% is more than 7 standard errors.
  */
-final class DistinctSketch {
+final class DistinctSketch implements BucketMap.RaiseListener {
   private static final int REGISTER_COUNT = 1 << 15;
   private static final int LEVEL_COUNT = 32;
 
@@ -70,16 +70,41 @@ final class DistinctSketch {
   }
 
   void addOccurrence(long fingerprint, long bucket, SectionScratch scratch) {
-    long hash = HASHER.hashLongLongToLong(fingerprint, 0);
-    BucketMap level = getLevel(Math.min(Long.numberOfLeadingZeros(hash), LEVEL_COUNT - 1));
-    long previousBucket = level.raiseBucket(hash & (REGISTER_COUNT - 1), bucket);
+    int coupon = computeCoupon(fingerprint);
+    BucketMap level = getLevel(coupon / REGISTER_COUNT);
+    long previousBucket = level.raiseBucket(coupon % REGISTER_COUNT, bucket);
     if (bucket > previousBucket) {
-      couponCounts.addToCount(previousBucket, COUNT_COLUMN, -1);
-      couponCounts.addToCount(bucket, COUNT_COLUMN, 1);
+      onBucketRaised(previousBucket, bucket);
     }
     if (level.isRepackDue()) {
       level.repack(firstBucket, REGISTER_COUNT, scratch.entries);
     }
+  }
+
+  /** Adds many fingerprints, with one pass over each level that they change. */
+  void addOccurrences(BucketEntries occurrences, SectionScratch scratch) {
+    BucketEntries coupons = scratch.coupons;
+    coupons.reset(occurrences.size);
+    coupons.size = occurrences.size;
+    for (int i = 0; i < coupons.size; i++) {
+      coupons.keys[i] = computeCoupon(occurrences.keys[i]);
+      coupons.buckets[i] = occurrences.buckets[i];
+    }
+    scratch.sorter.sortByKey(coupons);
+    for (int end = 0; end < coupons.size; ) {
+      int start = end;
+      int level = (int) (coupons.keys[start] / REGISTER_COUNT);
+      for (; end < coupons.size && coupons.keys[end] / REGISTER_COUNT == level; end++) {
+        coupons.keys[end] %= REGISTER_COUNT;
+      }
+      getLevel(level).mergeEntries(coupons, start, end, firstBucket, REGISTER_COUNT, this, scratch);
+    }
+  }
+
+  @Override
+  public void onBucketRaised(long previousBucket, long bucket) {
+    couponCounts.addToCount(previousBucket, COUNT_COLUMN, -1);
+    couponCounts.addToCount(bucket, COUNT_COLUMN, 1);
   }
 
   long estimateCount(long fromBucket) {
@@ -156,5 +181,12 @@ final class DistinctSketch {
       levels.add(new BucketMap());
     }
     return levels.get(level);
+  }
+
+  /** Returns the level times {@link #REGISTER_COUNT}, plus the register. */
+  private static int computeCoupon(long fingerprint) {
+    long hash = HASHER.hashLongLongToLong(fingerprint, 0);
+    int level = Math.min(Long.numberOfLeadingZeros(hash), LEVEL_COUNT - 1);
+    return level * REGISTER_COUNT + ((int) hash & (REGISTER_COUNT - 1));
   }
 }

@@ -3,6 +3,9 @@ package io.freshpipe.core.feature;
 import com.dynatrace.hash4j.hashing.Hasher64;
 import com.dynatrace.hash4j.hashing.Hashing;
 import io.freshpipe.protocol.catalog.FieldType;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
 
 /**
  * Maps values to 64 bits for {@code count_distinct}. Numbers never collide, and two strings collide
@@ -11,6 +14,9 @@ import io.freshpipe.protocol.catalog.FieldType;
 final class Fingerprints {
   private static final Hasher64 HASHER = Hashing.komihash5_0();
   private static final int MAX_DIGIT_COUNT = 18;
+  private static final long ONE_IN_EACH_BYTE = 0x0101010101010101L;
+  private static final VarHandle LONG_VIEW =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
   private Fingerprints() {}
 
@@ -33,6 +39,19 @@ final class Fingerprints {
    */
   private static long hashString(byte[] array, int start, int length) {
     int end = start + length;
+    if (end >= Long.BYTES) {
+      // Up to 7 digits are parsed in one word, since a loop mispredicts their number.
+      long digits = (long) LONG_VIEW.get(array, end - Long.BYTES) ^ ('0' * ONE_IN_EACH_BYTE);
+      long nonDigitFlags =
+          (((digits & (0x7F * ONE_IN_EACH_BYTE)) + (0x80 - 10) * ONE_IN_EACH_BYTE) | digits)
+              & (ONE_IN_EACH_BYTE << 7);
+      int digitCount = Math.min(length, Long.numberOfLeadingZeros(nonDigitFlags) / Byte.SIZE);
+      if (digitCount > 0 && digitCount < Long.BYTES) {
+        long mask = -1L << (Long.SIZE - Byte.SIZE * digitCount);
+        return HASHER.hashBytesToLong(array, start, length - digitCount)
+            + sumDigits((digits & mask) + (ONE_IN_EACH_BYTE & mask));
+      }
+    }
     int minPrefixEnd = Math.max(start, end - MAX_DIGIT_COUNT);
     int prefixEnd = end;
     long number = 0;
@@ -51,5 +70,12 @@ final class Fingerprints {
       fingerprint = fingerprint << Byte.SIZE | (array[i] & 0xFF);
     }
     return fingerprint;
+  }
+
+  /** Returns the decimal number whose digits, of up to 10, are the bytes from the lowest on. */
+  private static long sumDigits(long digits) {
+    long pairs = (digits * 10 + (digits >>> 8)) & 0x00FF00FF00FF00FFL;
+    long halves = (pairs * 100 + (pairs >>> 16)) & 0x0000FFFF0000FFFFL;
+    return (halves * 10_000 + (halves >>> 32)) & 0xFFFFFFFFL;
   }
 }

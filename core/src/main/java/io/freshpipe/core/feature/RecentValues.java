@@ -5,6 +5,7 @@ import io.freshpipe.protocol.ByteReader;
 import io.freshpipe.protocol.ByteWriter;
 import io.freshpipe.protocol.catalog.FieldType;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The {@code limit} values with the highest ranks, for {@code last} and {@code last_n}. A window
@@ -51,30 +52,45 @@ final class RecentValues extends RowSection {
 
   @Override
   void addUpdates(Updates updates, int updateStart, int updateEnd, SectionScratch scratch) {
-    byte[] presence = updates.presence[input.index()];
     boolean hasExtension = updates.hasExtension(updateStart, updateEnd);
-    int newest = -1;
-    long newestRank = Long.MIN_VALUE;
-    for (int i = updateStart; i < updateEnd; i++) {
-      UpdateExtension extension = hasExtension ? updates.extensions[i] : null;
-      boolean isCandidate =
-          extension == null
-              ? presence[i] != 0
-              : !extension.isOrderTimeCapped && updates.hasValueOrNull(input, i);
-      if (isCandidate && limit > 1) {
-        addUpdate(updates, i);
-      } else if (isCandidate && updates.ranks[i] >= newestRank) {
-        newest = i;
-        newestRank = updates.ranks[i];
+    // Updates are nearly in order, so few others have a higher rank than the last candidates.
+    int firstKept = updateEnd;
+    long minKeptRank = Long.MAX_VALUE;
+    for (int keptCount = 0; keptCount < limit && firstKept > updateStart; ) {
+      if (updates.isOrderedByRank(input, --firstKept, hasExtension)) {
+        minKeptRank = Math.min(minKeptRank, updates.ranks[firstKept]);
+        keptCount++;
       }
     }
-    if (newest >= 0) {
-      addUpdate(updates, newest);
+    for (int i = findHigherRank(updates.ranks, updateStart, firstKept, minKeptRank);
+        i < updateEnd;
+        i = findHigherRank(updates.ranks, i + 1, firstKept, minKeptRank)) {
+      if (updates.isOrderedByRank(input, i, hasExtension)) {
+        addValue(
+            updates.ranks[i],
+            updates.presence[input.index()][i] == 0,
+            updates.values[input.valueIndex()][i],
+            updates.stringArrays[input.valueIndex()]);
+      }
     }
   }
 
-  private void addUpdate(Updates updates, int update) {
-    long rank = updates.ranks[update];
+  /** Skips the indexes from {@code start} to {@code end - 1} with at most {@code rank}. */
+  private static int findHigherRank(long[] updateRanks, int start, int end, long rank) {
+    int index = start;
+    while (index < end && updateRanks[index] <= rank) {
+      index++;
+    }
+    return index;
+  }
+
+  @Override
+  @Nullable SectionCombiner createCombiner(long evictionTime) {
+    return limit == 1 ? new LastCombiner(input) : null;
+  }
+
+  /** {@code value} is an element of {@link Updates#values}, and a string is in {@code array}. */
+  void addValue(long rank, boolean isNullValue, long value, byte[] array) {
     if (Updates.extractEventTime(rank) < minEventTime) {
       return;
     }
@@ -85,13 +101,13 @@ final class RecentValues extends RowSection {
       start++;
     }
     int index = insertEntry(rank);
-    isNull = updates.presence[input.index()][update] == 0;
+    isNull = isNullValue;
     if (isNull) {
       strings[index] = NO_BYTES;
     } else if (isString) {
-      strings[index] = updates.copyString(input, update, strings[index]);
+      strings[index] = Updates.copyString(array, value, strings[index]);
     } else {
-      values[index] = updates.values[input.valueIndex()][update];
+      values[index] = value;
     }
   }
 

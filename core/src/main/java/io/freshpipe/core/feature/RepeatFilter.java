@@ -5,22 +5,23 @@ package io.freshpipe.core.feature;
  * of those whose value recurs at the same or a later time, without hashing strings or branching.
  */
 final class RepeatFilter {
-  static final int CAPACITY = 256;
-
   private static final long GOLDEN_RATIO_MULTIPLIER = 0x9E3779B97F4A7C15L;
   private static final int SLOT_BITS = 6;
 
   /** The selected updates, in descending order. */
-  final int[] updateIndexes = new int[CAPACITY];
+  int[] updateIndexes = new int[0];
 
   // A direct-mapped cache of values, each with its highest rank so far.
   private final long[] slotValues = new long[1 << SLOT_BITS];
   private final long[] slotRanks = new long[1 << SLOT_BITS];
 
-  /** Selects among at most {@link #CAPACITY} updates, and returns the number selected. */
+  /** Returns the number of selected updates. */
   int selectUpdates(Updates updates, Input input, int start, int end, long minEventTime) {
     byte[] presence = updates.presence[input.index()];
     long[] values = updates.values[input.valueIndex()];
+    if (updateIndexes.length < end - start) {
+      updateIndexes = new int[updates.ranks.length];
+    }
     long usedSlots = 0;
     int count = 0;
     for (int i = end - 1; i >= start; i--) {

@@ -2,6 +2,7 @@ package io.freshpipe.core.feature;
 
 import io.freshpipe.protocol.ByteReader;
 import io.freshpipe.protocol.ByteWriter;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The decoded state of some features of a row. An answer at or after the eviction time must not
@@ -31,6 +32,11 @@ abstract class RowSection {
 
   /** Loads all of {@code input}, which {@link #writeTo} wrote, into an empty section. */
   abstract void readFrom(ByteReader input);
+
+  /** Returns a new combiner for sections like this one, or null if they need each update. */
+  @Nullable SectionCombiner createCombiner(long evictionTime) {
+    return null;
+  }
 
   /** Frees what only later updates or loads would use, in a row that stays decoded. */
   void releaseSpareMemory() {}

@@ -157,7 +157,7 @@ public final class RowState {
             maxAge == Long.MAX_VALUE ? maxAge : evictionTime + MAX_EVENT_LEAD_MILLIS + maxAge);
   }
 
-  private void enforceSizeLimit() {
+  void enforceSizeLimit() {
     long byteCount = estimateHeapBytes();
     wasEverLarge |= byteCount > LARGE_ROW_BYTES;
     if (byteCount > maxBytes) {
@@ -183,24 +183,25 @@ public final class RowState {
     }
   }
 
+  /** Folds only what the updates' {@link UpdateExtension}s add. */
+  void addExtensions(Updates updates, int start, int end, SectionScratch scratch) {
+    for (int i = start; i < end; i++) {
+      UpdateExtension extension = updates.extensions[i];
+      if (extension != null && extension.droppedValueMaxAge > 0) {
+        markOversized(extension.droppedValueMaxAge);
+      }
+    }
+    for (int index : updates.stream.extensionSectionIndexes) {
+      openSection(index).addUpdates(updates, start, end, scratch);
+    }
+  }
+
   /** Sections that all updates are too old for stay encoded. */
   private void addToSections(Updates updates, int start, int end, SectionScratch scratch) {
     if (updates.hasExtension(start, end)) {
-      for (int i = start; i < end; i++) {
-        UpdateExtension extension = updates.extensions[i];
-        if (extension != null && extension.droppedValueMaxAge > 0) {
-          markOversized(extension.droppedValueMaxAge);
-        }
-      }
-      for (int index : updates.stream.extensionSectionIndexes) {
-        openSection(index).addUpdates(updates, start, end, scratch);
-      }
+      addExtensions(updates, start, end, scratch);
     }
-    long maxRank = updates.ranks[start];
-    for (int i = start + 1; i < end; i++) {
-      maxRank = Math.max(maxRank, updates.ranks[i]);
-    }
-    long minAge = Window.computeAge(Updates.extractEventTime(maxRank), evictionTime);
+    long minAge = Window.computeAge(updates.computeMaxEventTime(start, end), evictionTime);
     for (int index : updates.stream.sectionIndexes) {
       if (minAge > maxAges[index]) {
         return;

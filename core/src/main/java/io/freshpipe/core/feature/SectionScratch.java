@@ -10,4 +10,14 @@ final class SectionScratch {
 
   /** One column of a {@link BucketPage}. */
   final long[] column = new long[BucketList.MAX_PAGE_BUCKET_COUNT];
+
+  final OccurrenceSorter sorter = new OccurrenceSorter();
+  final BucketEntries coupons = new BucketEntries();
+  final BucketEntries mergedEntries = new BucketEntries();
+
+  /**
+   * How many values a {@link DistinctCounter} may collect before it merges them. It is 0 unless the
+   * row is encoded before any read.
+   */
+  int maxPendingValueCount;
 }

@@ -67,4 +67,9 @@ final class StreamPlan {
     storedOperands =
         IntStream.range(0, operands.size()).filter(i -> consumerInputs[i].length > 0).toArray();
   }
+
+  /** Returns whether an operand is more than a field, so that it can fail or use the event time. */
+  boolean isComputed(int operandIndex) {
+    return operandIndex != Input.NONE && operands[operandIndex].fieldIndex() < 0;
+  }
 }

@@ -38,8 +38,6 @@ final class StreamProjector {
   private final boolean hasKeptNulls;
   private @Nullable RecordBlock block;
   private long evictionTime;
-  private long minBlockTime;
-  private long maxBlockTime;
   private int projectedEnd;
   private int remainingStringBytes;
   // Whether an evaluation has failed in the current event or block.
@@ -90,20 +88,27 @@ final class StreamProjector {
     projectedEnd = 0;
     int count = newBlock.getRecordCount();
     long[] times = newBlock.getEventTimes();
-    long minTime = Long.MAX_VALUE;
-    long maxTime = Long.MIN_VALUE;
+    long[] positions = newBlock.getPositions();
     updates.clearExtensions();
-    for (int i = 0; i < count; i++) {
-      setTimes(i, times[i], newBlock.getSourceTime(i), newBlock.isBackfill(i));
-      minTime = Math.min(minTime, times[i]);
-      maxTime = Math.max(maxTime, times[i]);
+    if (newBlock.hasSourceTimes()) {
+      for (int i = 0; i < count; i++) {
+        setTimes(i, times[i], newBlock.getSourceTime(i), (positions[i] & 1) != 0);
+      }
+    } else {
+      long[] ranks = updates.ranks;
+      for (int i = 0; i < count; i++) {
+        // Updates.computeRank without its branch, so that the loop is vectorized.
+        ranks[i] = (times[i] << 1) + (~positions[i] & 1);
+      }
     }
-    minBlockTime = minTime;
-    maxBlockTime = maxTime;
+    updates.minEventTime = newBlock.getMinEventTime();
+    updates.maxEventTime = newBlock.getMaxEventTime();
+    updates.maxStringBytes = 0;
+    Arrays.fill(updates.entryIndexes, null);
     computedOperands.clear();
     for (int i = 0; i < stream.operands.length; i++) {
       StreamPlan.Operand operand = stream.operands[i];
-      if (Window.computeAge(maxBlockTime, evictionTime) > operand.maxAge()) {
+      if (Window.computeAge(updates.maxEventTime, evictionTime) > operand.maxAge()) {
         continue;
       }
       RecordBlock.Column column =
@@ -112,6 +117,7 @@ final class StreamProjector {
         copyColumn(i, column, count);
       } else if (operand.type() == FieldType.STRING) {
         computedOperands.set(i);
+        updates.maxStringBytes += Integer.MAX_VALUE;
       } else {
         for (int record = 0; record < count; record++) {
           evaluateRecord(i, newBlock, record);
@@ -134,7 +140,7 @@ final class StreamProjector {
       computePresence(records.getEventTimes(), start, projectedEnd);
       if (hasError
           || hasKeptNulls
-          || minBlockTime < maxMinOrderTime
+          || updates.minEventTime < maxMinOrderTime
           || updates.hasExtension(start, projectedEnd)) {
         completeExtensions(start, projectedEnd);
       }
@@ -161,7 +167,8 @@ final class StreamProjector {
   private void computePresence(long[] times, int start, int end) {
     for (Input input : stream.inputs) {
       byte[] presence = updates.presence[input.index()];
-      if (!isInTimeRange(input, maxBlockTime)) {
+      updates.isAlwaysPresent[input.index()] = false;
+      if (!isInTimeRange(input, updates.maxEventTime)) {
         Arrays.fill(presence, start, end, (byte) 0);
         continue;
       }
@@ -170,12 +177,14 @@ final class StreamProjector {
       for (int i = start; i < end; i++) {
         presence[i] = combineStates(where[i], value[i]);
       }
-      if (Window.computeAge(minBlockTime, evictionTime) > input.maxAge()) {
+      if (Window.computeAge(updates.minEventTime, evictionTime) > input.maxAge()) {
         clearBefore(evictionTime - input.maxAge(), times, presence, start, end);
       }
-      if (minBlockTime < input.minEventTime()) {
+      if (updates.minEventTime < input.minEventTime()) {
         clearBefore(input.minEventTime(), times, presence, start, end);
       }
+      updates.isAlwaysPresent[input.index()] =
+          presence[start] != 0 && areAllEqual(presence, start, end);
     }
   }
 
@@ -208,6 +217,10 @@ final class StreamProjector {
     failedEventCount += hasFailed ? 1 : 0;
   }
 
+  private static boolean areAllEqual(byte[] array, int start, int end) {
+    return Arrays.equals(array, start, end - 1, array, start + 1, end);
+  }
+
   private static byte combineStates(byte whereState, byte valueState) {
     return (byte) ((whereState >> 1) & valueState & 1);
   }
@@ -226,16 +239,23 @@ final class StreamProjector {
     FieldType type = stream.operands[operandIndex].type();
     if (type == FieldType.BOOLEAN) {
       for (int i = 0; i < count; i++) {
+        // Arithmetic is vectorized. The tags of null, false and true are 0, 1 and 2.
+        operandStates[i] = (byte) (tags[i] | tags[i] >> 1);
+      }
+      for (int i = 0; stream.consumerInputs[operandIndex].length > 0 && i < count; i++) {
         values[i] = tags[i] == ValueTag.TRUE ? 1 : 0;
-        operandStates[i] = tags[i] == ValueTag.NULL ? NULL : (byte) (VALUE | values[i] << 1);
       }
       return;
     }
-    for (int i = 0; i < count; i++) {
-      operandStates[i] = tags[i] == ValueTag.NULL ? NULL : VALUE;
+    if (areAllEqual(tags, 0, count)) {
+      Arrays.fill(operandStates, 0, count, tags[0] == ValueTag.NULL ? NULL : VALUE);
+    } else {
+      for (int i = 0; i < count; i++) {
+        operandStates[i] = tags[i] == ValueTag.NULL ? NULL : VALUE;
+      }
     }
     if (type == FieldType.LONG) {
-      System.arraycopy(numbers, 0, values, 0, count);
+      updates.values[operandIndex] = numbers;
     } else if (type == FieldType.DOUBLE) {
       // An expression's result has the canonical NaN too.
       for (int i = 0; i < count; i++) {
@@ -247,6 +267,12 @@ final class StreamProjector {
         values[i] = Updates.packString(starts[i], (int) numbers[i]);
       }
       updates.stringArrays[operandIndex] = column.contents();
+      updates.entryIndexes[operandIndex] = column.entryIndexes();
+      long combinedLengths = 0;
+      for (int i = 0; i < count; i++) {
+        combinedLengths |= numbers[i];
+      }
+      updates.maxStringBytes += combinedLengths & Integer.MAX_VALUE;
     }
   }
 

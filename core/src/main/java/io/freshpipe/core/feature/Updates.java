@@ -4,6 +4,7 @@ import io.freshpipe.core.expression.Value;
 import io.freshpipe.protocol.ByteReader;
 import io.freshpipe.protocol.ByteWriter;
 import io.freshpipe.protocol.catalog.FieldType;
+import io.freshpipe.protocol.record.RecordBlock;
 import java.util.Arrays;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -26,6 +27,9 @@ final class Updates {
   private static final byte[] NO_BYTES = new byte[0];
   private static final long EXTENSION_BIT = 1L << 62;
 
+  /** Up to this {@link #maxStringBytes}, it is a close enough bound for each update. */
+  private static final int MAX_UNCOUNTED_STRING_BYTES = 256;
+
   final StreamPlan stream;
   final long[] ranks;
   final @Nullable UpdateExtension[] extensions;
@@ -38,6 +42,16 @@ final class Updates {
 
   /** For each operand, the array that holds its strings. */
   final byte[][] stringArrays;
+
+  // What is known about all updates, which spares passes over each run. Only blocks set these.
+  final boolean[] isAlwaysPresent;
+
+  /** For each operand, see {@link RecordBlock.Column#entryIndexes}. */
+  final byte[] @Nullable [] entryIndexes;
+
+  long minEventTime = Long.MIN_VALUE;
+  long maxEventTime = Long.MAX_VALUE;
+  long maxStringBytes = Long.MAX_VALUE;
 
   // False only if every element of extensions is null, which spares a fold several passes over it.
   private boolean mayHaveExtensions;
@@ -52,6 +66,8 @@ final class Updates {
     Arrays.setAll(values, _ -> new long[capacity]);
     stringArrays = new byte[stream.operands.length][];
     Arrays.fill(stringArrays, NO_BYTES);
+    isAlwaysPresent = new boolean[stream.inputs.length];
+    entryIndexes = new byte[stream.operands.length][];
   }
 
   static long computeRank(long eventTime, boolean backfill) {
@@ -93,6 +109,61 @@ final class Updates {
     UpdateExtension extension = extensions[index];
     return presence[input.index()][index] != 0
         || (extension != null && extension.nullInputs.get(input.index()));
+  }
+
+  /** Returns the first update from {@code start} on that is outside a bucket, or {@code end}. */
+  int findBucketEnd(int start, int end, long bucketStartTime, long resolutionMillis) {
+    if (minEventTime >= bucketStartTime && maxEventTime < bucketStartTime + resolutionMillis) {
+      return end;
+    }
+    int index = start;
+    while (index < end
+        && Long.compareUnsigned(extractEventTime(ranks[index]) - bucketStartTime, resolutionMillis)
+            < 0) {
+      index++;
+    }
+    return index;
+  }
+
+  int countPresent(Input input, int start, int end) {
+    if (isAlwaysPresent[input.index()]) {
+      return end - start;
+    }
+    byte[] flags = presence[input.index()];
+    int count = 0;
+    for (int i = start; i < end; i++) {
+      count += flags[i];
+    }
+    return count;
+  }
+
+  long computeFingerprint(Input input, int index) {
+    return Fingerprints.computeFingerprint(
+        input.type(), values[input.valueIndex()][index], stringArrays[input.valueIndex()]);
+  }
+
+  /**
+   * Returns whether an update belongs to the {@link RecentValues} of {@code input}.
+   *
+   * @param mayHaveExtension false if the update is known to have no extension
+   */
+  boolean isOrderedByRank(Input input, int index, boolean mayHaveExtension) {
+    UpdateExtension extension = mayHaveExtension ? extensions[index] : null;
+    return extension == null
+        ? presence[input.index()][index] != 0
+        : !extension.isOrderTimeCapped && hasValueOrNull(input, index);
+  }
+
+  /** Returns an upper bound on the event times from {@code start} to {@code end - 1}. */
+  long computeMaxEventTime(int start, int end) {
+    if (maxEventTime != Long.MAX_VALUE) {
+      return maxEventTime;
+    }
+    long maxRank = ranks[start];
+    for (int i = start + 1; i < end; i++) {
+      maxRank = Math.max(maxRank, ranks[i]);
+    }
+    return extractEventTime(maxRank);
   }
 
   void clearExtensions() {
@@ -196,6 +267,9 @@ final class Updates {
    * end - 1}.
    */
   long countStringBytes(int start, int end) {
+    if (maxStringBytes <= MAX_UNCOUNTED_STRING_BYTES) {
+      return maxStringBytes * (end - start);
+    }
     long byteCount = 0;
     for (int operand : stream.storedOperands) {
       if (stream.operands[operand].type() == FieldType.STRING) {
@@ -210,10 +284,14 @@ final class Updates {
 
   /** Returns a copy of a string, in {@code reusable} if that has the right length. */
   byte[] copyString(Input input, int index, byte @Nullable [] reusable) {
-    long value = values[input.valueIndex()][index];
+    return copyString(
+        stringArrays[input.valueIndex()], values[input.valueIndex()][index], reusable);
+  }
+
+  static byte[] copyString(byte[] array, long value, byte @Nullable [] reusable) {
     int length = extractStringLength(value);
     byte[] copy = reusable != null && reusable.length == length ? reusable : new byte[length];
-    System.arraycopy(stringArrays[input.valueIndex()], extractStringStart(value), copy, 0, length);
+    System.arraycopy(array, extractStringStart(value), copy, 0, length);
     return copy;
   }
 

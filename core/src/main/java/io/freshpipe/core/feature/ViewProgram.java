@@ -1,6 +1,7 @@
 package io.freshpipe.core.feature;
 
 import io.freshpipe.protocol.catalog.Catalog;
+import io.freshpipe.protocol.catalog.FeatureFunction;
 import io.freshpipe.protocol.catalog.FieldType;
 import io.freshpipe.protocol.catalog.ViewDefinition;
 import io.freshpipe.protocol.catalog.ViewDefinition.Feature;
@@ -9,6 +10,7 @@ import io.freshpipe.protocol.record.ValueTag;
 import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -17,6 +19,12 @@ import org.jspecify.annotations.Nullable;
 public final class ViewProgram {
   /** A section of each row, which the updates of one stream feed up to an age. */
   record SectionPlan(long maxAge, Supplier<RowSection> factory) {}
+
+  /** The limit for all distinct counters of a row together, at 24 bytes a value. */
+  private static final int MAX_PENDING_VALUE_COUNT = 1 << 16;
+
+  /** A distinct count takes about as long to update as this many other features. */
+  private static final int DISTINCT_COUNT_COST = 4;
 
   final StreamPlan[] streams;
   final List<SectionPlan> sections;
@@ -86,6 +94,48 @@ public final class ViewProgram {
     return minEventTime;
   }
 
+  /**
+   * Returns whether no answer at or after {@code evictionTime} changes if each of the stream's
+   * event times from {@code minTime} to {@code maxTime} is replaced by {@code maxTime}.
+   */
+  public boolean areTimesEquivalent(int streamId, long minTime, long maxTime, long evictionTime) {
+    StreamPlan stream = Objects.requireNonNull(findStream(streamId));
+    for (int i = 0; i < extensions.size(); i++) {
+      Feature feature = definition.features().get(i);
+      Input input = extensions.get(i).input();
+      Window window = extensions.get(i).window();
+      if (feature.streamId() != streamId
+          || Window.computeAge(maxTime, evictionTime) > window.computeMaxAge()) {
+        continue;
+      }
+      boolean dependsOnOrder =
+          switch (feature.function()) {
+            case FIRST, LAST, LAST_N -> true;
+            case COUNT, SUM, AVG, MIN, MAX, STDDEV, COUNT_DISTINCT -> false;
+          };
+      if (dependsOnOrder
+          || stream.isComputed(input.whereIndex())
+          || stream.isComputed(input.valueIndex())
+          || minTime < input.minEventTime()
+          || window.computeBucket(minTime) != window.computeBucket(maxTime)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** Returns the cost of folding an event at {@code eventTime}, in updates of a plain feature. */
+  public int estimateFoldCost(int streamId, long eventTime, long evictionTime) {
+    long age = Window.computeAge(eventTime, evictionTime);
+    return definition.features().stream()
+        .filter(feature -> feature.streamId() == streamId)
+        .filter(feature -> age <= Window.of(feature).computeMaxAge())
+        .mapToInt(
+            feature ->
+                feature.function() == FeatureFunction.COUNT_DISTINCT ? DISTINCT_COUNT_COST : 1)
+        .sum();
+  }
+
   /** Returns whether the expressions together read more than {@code maxBytes} of a record. */
   public boolean exceedsEvaluatedBytes(RecordCursor record, long maxBytes) {
     StreamPlan stream = findStream(record.getStreamId());
@@ -116,6 +166,18 @@ public final class ViewProgram {
   public RowWorkspace acquireWorkspace() {
     RowWorkspace workspace = idleWorkspaces.pollLast();
     return workspace == null ? new RowWorkspace(this) : workspace;
+  }
+
+  /**
+   * Returns a workspace for rows that are only updated and encoded, and never evaluated. It is not
+   * for {@link #releaseWorkspace}.
+   */
+  public RowWorkspace createRewriteWorkspace() {
+    RowWorkspace workspace = new RowWorkspace(this);
+    long counterCount = features.stream().filter(FeaturePlan.Distinct.class::isInstance).count();
+    workspace.scratch.maxPendingValueCount =
+        (int) Math.ceilDiv(MAX_PENDING_VALUE_COUNT, Math.max(2, counterCount));
+    return workspace;
   }
 
   public void releaseWorkspace(RowWorkspace workspace) {

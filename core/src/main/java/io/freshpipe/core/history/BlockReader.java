@@ -13,6 +13,7 @@ import java.util.List;
 final class BlockReader {
   private static final int MAX_UNSELECTED_BLOCKS_IN_READ = 8;
   private static final int MAX_UNSELECTED_BYTES_IN_READ = 32 << 10;
+  private static final int TARGET_BUFFER_BYTES = 512 << 10;
 
   private final SegmentFile file;
   private final List<Block> blocks;
@@ -42,8 +43,16 @@ final class BlockReader {
     bufferOrigins = new long[columns.length];
   }
 
-  /** Decodes a block, with absolute values in the offset and time columns. */
-  BlockSummary decodeBlock(int blockIndex) throws IOException {
+  BlockSummary getSummary(int blockIndex) {
+    return blocks.get(blockIndex).summary();
+  }
+
+  /**
+   * Decodes a block, with absolute values in the offset and time columns.
+   *
+   * @param skipsTimes see {@link TimeEquivalence}
+   */
+  void decodeBlock(int blockIndex, boolean skipsTimes) throws IOException {
     if (blockIndex > lastBufferedBlock) {
       fillBuffer(blockIndex);
     }
@@ -52,6 +61,13 @@ final class BlockReader {
       int column = columnIndexes[i];
       if (column >= block.pageLengths().length || block.pageLengths()[column] == 0) {
         columns[i].fillWithNulls();
+        continue;
+      }
+      if (skipsTimes && column == SegmentFormat.OFFSET_COLUMN) {
+        continue;
+      }
+      if (skipsTimes && column == SegmentFormat.TIME_COLUMN) {
+        Arrays.fill(columns[i].numbers, block.summary().maxTime());
         continue;
       }
       int start = (int) (block.pagePositions()[column] - bufferOrigins[i]);
@@ -68,7 +84,6 @@ final class BlockReader {
             columns[SegmentFormat.TIME_COLUMN].numbers, block.summary().recordCount());
       }
     }
-    return block.summary();
   }
 
   private void fillBuffer(int firstBlockIndex) throws IOException {
@@ -94,9 +109,15 @@ final class BlockReader {
   private int findLastBlockOfRead(int firstBlockIndex) {
     Block first = blocks.get(firstBlockIndex);
     int lastIndex = firstBlockIndex;
+    long selectedBytes = 0;
     while (true) {
+      int[] pageLengths = blocks.get(lastIndex).pageLengths();
+      for (int column : columnIndexes) {
+        selectedBytes += column < pageLengths.length ? pageLengths[column] : 0;
+      }
       int nextIndex = selectedBlocks.nextSetBit(lastIndex + 1);
       if (nextIndex < 0
+          || selectedBytes >= TARGET_BUFFER_BYTES
           || nextIndex - lastIndex - 1 > MAX_UNSELECTED_BLOCKS_IN_READ
           || blocks.get(nextIndex).stripeIndex() != first.stripeIndex()
           || blocks.get(nextIndex).pageLengths().length != first.pageLengths().length) {

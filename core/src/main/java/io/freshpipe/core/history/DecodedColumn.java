@@ -6,6 +6,7 @@ import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /** One column of the current block, as {@link ColumnEncoder} encoded it. It starts all null. */
 final class DecodedColumn {
@@ -25,6 +26,8 @@ final class DecodedColumn {
   private byte[] page = contents;
   private byte[] text = contents;
   private ColumnEncoding encoding = ColumnEncoding.NUMBERS;
+  private byte[] entryIndexes = contents;
+  private boolean hasEntryIndexes;
 
   DecodedColumn() {
     this(SegmentFormat.MAX_BLOCK_RECORDS);
@@ -37,6 +40,7 @@ final class DecodedColumn {
   }
 
   void fillWithNulls() {
+    hasEntryIndexes = false;
     Arrays.fill(tags, (byte) ValueTag.NULL);
     Arrays.fill(numbers, 0);
   }
@@ -45,6 +49,7 @@ final class DecodedColumn {
   void decodePage(PageDecoder decoder, byte[] source, int start, int length, long[] positions) {
     page = decoder.decodePage(source, start, length, page);
     contents = page;
+    hasEntryIndexes = false;
     ByteReader reader = new ByteReader(page);
     int valueCount = reader.readVarInt();
     int commonTag = reader.readByte();
@@ -63,6 +68,7 @@ final class DecodedColumn {
       default -> PackedNumbers.readNumbers(reader, numbers, storedCount);
     }
     if (encoding == ColumnEncoding.DICTIONARY) {
+      hasEntryIndexes = true;
       StringDictionary.resolveIndexes(reader, storedCount, this);
     }
     if (storedCount == 0) {
@@ -70,6 +76,18 @@ final class DecodedColumn {
     } else if (storedCount < valueCount) {
       spreadValues(storedCount, valueCount);
     }
+  }
+
+  /** Returns each value's index in the page's dictionary, or null if it has none. */
+  byte @Nullable [] findEntryIndexes() {
+    return hasEntryIndexes ? entryIndexes : null;
+  }
+
+  byte[] allocateEntryIndexes() {
+    if (entryIndexes.length < tags.length) {
+      entryIndexes = new byte[tags.length];
+    }
+    return entryIndexes;
   }
 
   /** Sums the differences that version 1 has in its offset and time columns. */
@@ -161,6 +179,9 @@ final class DecodedColumn {
       boolean isStored = SegmentFormat.isStored(tags[i]);
       numbers[i] = isRepeat || isStored ? numbers[source] : 0;
       stringStarts[i] = isRepeat || isStored ? stringStarts[source] : 0;
+      if (hasEntryIndexes) {
+        entryIndexes[i] = isStored ? entryIndexes[source] : 0;
+      }
       tags[i] = isRepeat ? (byte) ValueTag.STRING : tags[i];
       source -= isStored ? 1 : 0;
     }

@@ -15,38 +15,32 @@ import org.jspecify.annotations.Nullable;
  * costs less than a heap, whose branches are unpredictable.
  */
 public final class KeyMerger implements Closeable {
-  /** Each section has a read buffer of up to 2 MiB. */
-  public static final int MAX_SECTION_COUNT = 16;
-
   private final Map<Segment, SegmentFile> files = new LinkedHashMap<>();
   private final PageDecoder decoder = new PageDecoder();
-  private final RunScanner[] scanners = new RunScanner[Integer.SIZE];
+  private final RunScanner[] scanners;
   // The key prefix of each scanner, offset so that signed order applies; the maximum at its end.
-  private final long[] prefixes = new long[Integer.SIZE];
+  private final long[] prefixes;
   private final ByteWriter key = new ByteWriter();
   private int scannerCount;
   private int startedCount;
-  // Sets of scanner indexes: those that have a run, and those whose run has the current key.
-  private int activeMask;
-  private int memberMask;
-  private boolean isRunReturned;
+  // The indexes of the scanners whose run has the current key.
+  private final int[] members;
+  private int memberCount;
+  private int memberIndex;
 
-  /**
-   * Adds a section of a range, without I/O, and returns the most records that a block of it has.
-   *
-   * @param fieldIndexes the fields to read
-   * @param minEventTime records with an earlier event time may be omitted
-   */
-  public int addSection(
-      SegmentRange range, int streamId, int entityId, int[] fieldIndexes, long minEventTime) {
+  public KeyMerger(int maxSectionCount) {
+    scanners = new RunScanner[maxSectionCount];
+    prefixes = new long[maxSectionCount];
+    members = new int[maxSectionCount];
+  }
+
+  /** Adds a section, without I/O, and returns the most records that a block of it has. */
+  public int addSection(SectionQuery query) {
     SegmentFile file =
-        files.computeIfAbsent(range.getSegment(), segment -> new SegmentFile(segment, decoder));
-    long sectionId = SegmentFormat.computeSectionId(streamId, entityId);
-    SegmentScanner records =
-        new SegmentScanner(range, file, sectionId, fieldIndexes, false, false, minEventTime);
-    scanners[scannerCount] = new RunScanner(records, range, scannerCount);
-    scannerCount++;
-    return records.getMaxBlockRecordCount();
+        files.computeIfAbsent(
+            query.range().getSegment(), segment -> new SegmentFile(segment, decoder));
+    scanners[scannerCount] = new RunScanner(query, file, scannerCount);
+    return scanners[scannerCount++].getMaxBlockRecordCount();
   }
 
   /** Reads one more section's first block. Call it until it returns false, before the rest. */
@@ -54,7 +48,6 @@ public final class KeyMerger implements Closeable {
     if (startedCount == scannerCount) {
       return false;
     }
-    activeMask |= 1 << startedCount;
     advanceScanner(startedCount++);
     return true;
   }
@@ -69,24 +62,29 @@ public final class KeyMerger implements Closeable {
     for (int i = 0; i < scannerCount; i++) {
       minPrefix = Math.min(minPrefix, prefixes[i]);
     }
-    int candidateMask = 0;
+    int candidateCount = 0;
     for (int i = 0; i < scannerCount; i++) {
       long difference = prefixes[i] ^ minPrefix;
-      candidateMask |= (int) (~(difference | -difference) >>> (Long.SIZE - 1)) << i;
+      members[candidateCount] = i;
+      candidateCount += (int) (~(difference | -difference) >>> (Long.SIZE - 1));
     }
-    candidateMask &= activeMask;
     RunScanner smallest = null;
     int recordCount = 0;
-    for (; candidateMask != 0; candidateMask &= candidateMask - 1) {
-      RunScanner candidate = scanners[Integer.numberOfTrailingZeros(candidateMask)];
+    memberCount = 0;
+    memberIndex = -1;
+    for (int i = 0; i < candidateCount; i++) {
+      RunScanner candidate = scanners[members[i]];
+      if (candidate.getRecordCount() == 0) {
+        continue;
+      }
       int order = smallest == null ? -1 : candidate.compareKeySuffix(smallest);
       if (order < 0) {
         smallest = candidate;
-        memberMask = 0;
+        memberCount = 0;
         recordCount = 0;
       }
       if (order <= 0) {
-        memberMask |= Integer.lowestOneBit(candidateMask);
+        members[memberCount++] = members[i];
         recordCount += candidate.getRunEnd() - candidate.getRunStart();
       }
     }
@@ -104,16 +102,13 @@ public final class KeyMerger implements Closeable {
 
   /** Returns the scanner that is at the current key's next run, or null after the last. */
   public @Nullable RunScanner nextRun() throws IOException {
-    if (isRunReturned) {
-      int index = Integer.numberOfTrailingZeros(memberMask);
-      RunScanner scanner = scanners[index];
-      if (advanceScanner(index) && scanner.isInNewBlock() && scanner.hasKey(key)) {
+    if (memberIndex >= 0) {
+      RunScanner scanner = scanners[members[memberIndex]];
+      if (advanceScanner(members[memberIndex]) && scanner.isInNewBlock() && scanner.hasKey(key)) {
         return scanner;
       }
-      memberMask &= memberMask - 1;
     }
-    isRunReturned = memberMask != 0;
-    return isRunReturned ? scanners[Integer.numberOfTrailingZeros(memberMask)] : null;
+    return ++memberIndex < memberCount ? scanners[members[memberIndex]] : null;
   }
 
   /** Returns the sum of {@link SegmentScanner#getSkippedRecordCount} over the started sections. */
@@ -143,7 +138,6 @@ public final class KeyMerger implements Closeable {
       return true;
     }
     prefixes[index] = Long.MAX_VALUE;
-    activeMask &= ~(1 << index);
     return false;
   }
 }

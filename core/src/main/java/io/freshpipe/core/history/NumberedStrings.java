@@ -3,11 +3,17 @@ package io.freshpipe.core.history;
 import io.freshpipe.protocol.BitPacking;
 import io.freshpipe.protocol.ByteReader;
 import io.freshpipe.protocol.ByteWriter;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
 import java.util.Arrays;
 
 /** Encodes strings of one prefix and a number without leading zeros, such as {@code c-17}. */
 final class NumberedStrings {
   private static final int MAX_DIGIT_COUNT = 18;
+  private static final long ZERO_DIGITS = '0' * 0x0101010101010101L;
+  private static final VarHandle LONG_VIEW =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
   private static final long[] POWERS_OF_TEN = new long[MAX_DIGIT_COUNT + 1];
 
   static {
@@ -57,22 +63,39 @@ final class NumberedStrings {
     long[] numbers = column.numbers;
     PackedNumbers.readNumbers(input, numbers, count);
     byte[] text = column.allocateText(count * (prefix.length + MAX_DIGIT_COUNT));
+    byte[] paddedPrefix = Arrays.copyOf(prefix, prefix.length + Long.BYTES);
     int start = 0;
     for (int i = 0; i < count; i++) {
-      for (int j = 0; j < prefix.length; j++) {
-        text[start + j] = prefix[j];
-      }
+      DecodedColumn.copyShortBytes(paddedPrefix, 0, text, start, prefix.length);
       long number = numbers[i];
-      int length = prefix.length + countDigits(number);
-      for (int j = length - 1; j >= prefix.length; j--) {
-        long quotient = number / 10;
-        text[start + j] = (byte) ('0' + (number - 10 * quotient));
-        number = quotient;
+      int length;
+      if (number < POWERS_OF_TEN[Long.BYTES]) {
+        // One word holds all digits, since a loop mispredicts their number.
+        long digits = splitDigits(number);
+        int zeroCount = Math.min(Long.numberOfTrailingZeros(digits) / Byte.SIZE, Long.BYTES - 1);
+        LONG_VIEW.set(
+            text, start + prefix.length, (digits + ZERO_DIGITS) >>> (Byte.SIZE * zeroCount));
+        length = prefix.length + Long.BYTES - zeroCount;
+      } else {
+        length = prefix.length + countDigits(number);
+        for (int j = length - 1; j >= prefix.length; j--, number /= 10) {
+          text[start + j] = (byte) ('0' + number % 10);
+        }
       }
       column.stringStarts[i] = start;
       numbers[i] = length;
       start += length;
     }
+  }
+
+  /** Returns the 8 decimal digits of {@code number}, with the first in the lowest byte. */
+  private static long splitDigits(long number) {
+    long halves = (number / 10_000) | (number % 10_000) << 32;
+    // Within their ranges, x * 10486 >> 20 is x / 100, and x * 103 >> 10 is x / 10.
+    long hundreds = ((halves * 10486) >>> 20) & 0x0000007F0000007FL;
+    long pairs = hundreds | (halves - 100 * hundreds) << 16;
+    long tens = ((pairs * 103) >>> 10) & 0x000F000F000F000FL;
+    return tens | (pairs - 10 * tens) << 8;
   }
 
   private static int countDigits(long number) {

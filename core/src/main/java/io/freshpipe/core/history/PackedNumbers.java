@@ -24,6 +24,9 @@ final class PackedNumbers {
   /** The selectors of this many numbers fit in a long. */
   private static final int GROUP_SIZE = Long.SIZE / MAX_SELECTOR_WIDTH;
 
+  /** Two numbers of up to this width are read with one load. */
+  private static final int MAX_PAIRED_WIDTH = 28;
+
   private PackedNumbers() {}
 
   static void writeNumbers(long[] numbers, int count, ByteWriter output) {
@@ -77,26 +80,60 @@ final class PackedNumbers {
     }
     int selectorsStart = input.skipBytes(BitPacking.computeByteCount(count, selectorWidth));
     int start = input.getPosition();
+    int pairedCount = 0;
     int bitIndex = 0;
-    for (int first = 0; first < count; first += GROUP_SIZE) {
+    if (maxWidth <= MAX_PAIRED_WIDTH && count >= GROUP_SIZE) {
+      long[] pairs = createPairTable(widths, selectorWidth);
+      for (;
+          pairedCount + GROUP_SIZE <= count
+              && BitPacking.isSingleLoad(array, start + (bitIndex >>> 3) + 1, GROUP_SIZE, maxWidth);
+          pairedCount += GROUP_SIZE) {
+        long selectors = BitPacking.loadBits(array, selectorsStart, pairedCount * selectorWidth);
+        for (int i = pairedCount; i < pairedCount + GROUP_SIZE; i += 2) {
+          long pair = pairs[(int) selectors & (pairs.length - 1)];
+          selectors >>>= 2 * selectorWidth;
+          long bits = BitPacking.loadBits(array, start, bitIndex);
+          // A shift uses only the low 6 bits of its distance.
+          numbers[i] = base + (bits & ~(-1L << pair));
+          numbers[i + 1] = base + ((bits >>> pair) & (pair >>> Integer.SIZE));
+          bitIndex += (int) pair >>> Byte.SIZE;
+        }
+      }
+    }
+    for (int first = pairedCount; first < count; first += GROUP_SIZE) {
       int end = Math.min(count, first + GROUP_SIZE);
       long selectors =
           BitPacking.readBits(
               array, selectorsStart, first * selectorWidth, GROUP_SIZE * selectorWidth);
-      boolean isSingleLoad =
-          BitPacking.isSingleLoad(array, start + (bitIndex >>> 3) + 1, GROUP_SIZE, maxWidth);
       for (int i = first; i < end; i++) {
-        int width = (widths >>> (((int) selectors & (widthCount - 1)) * Byte.SIZE)) & 0xFF;
+        int width = getWidth(widths, (int) selectors & (widthCount - 1));
         selectors >>>= selectorWidth;
-        numbers[i] =
-            base
-                + (isSingleLoad
-                    ? BitPacking.loadBits(array, start, bitIndex) & ((1L << width) - 1)
-                    : BitPacking.readBits(array, start, bitIndex, width));
+        numbers[i] = base + BitPacking.readBits(array, start, bitIndex, width);
         bitIndex += width;
       }
     }
     input.skipBytes(BitPacking.computeByteCount(1, bitIndex));
+  }
+
+  /**
+   * Returns an element for each pair of selectors. From its lowest bits on, that has the first
+   * width in 8 bits, the sum of both widths in 24 bits, and the mask of the second number.
+   */
+  private static long[] createPairTable(int widths, int selectorWidth) {
+    long[] pairs = new long[1 << (2 * selectorWidth)];
+    for (int selectors = 0; selectors < pairs.length; selectors++) {
+      long firstWidth = getWidth(widths, selectors & ((1 << selectorWidth) - 1));
+      long secondWidth = getWidth(widths, selectors >> selectorWidth);
+      pairs[selectors] =
+          firstWidth
+              | (firstWidth + secondWidth) << Byte.SIZE
+              | ((1L << secondWidth) - 1) << Integer.SIZE;
+    }
+    return pairs;
+  }
+
+  private static int getWidth(int widths, int selector) {
+    return (widths >>> (selector * Byte.SIZE)) & 0xFF;
   }
 
   /** Returns the 1, 2 or 4 ascending widths that take the fewest bits, selectors included. */

@@ -3,6 +3,7 @@ package io.freshpipe.core.history;
 import io.freshpipe.protocol.ByteWriter;
 import io.freshpipe.protocol.record.FieldValues;
 import io.freshpipe.protocol.record.RecordBlock;
+import java.io.Closeable;
 import java.io.IOException;
 import java.util.Arrays;
 import net.sf.jsqlparser.schema.Column;
@@ -12,9 +13,10 @@ import org.jspecify.annotations.Nullable;
  * Iterates over the runs of a {@link SegmentScanner}: the records of one key in one block. It is
  * also the current block, which may have further records outside the range's offsets.
  */
-public final class RunScanner implements RecordBlock {
+public final class RunScanner implements RecordBlock, Closeable {
   private final SegmentScanner records;
   private final int index;
+  private final TimeEquivalence timeEquivalence;
   private final DecodedColumn keys;
   private final long[] runLengths;
   private final long[] positions;
@@ -28,8 +30,18 @@ public final class RunScanner implements RecordBlock {
   private int end;
   private boolean isInNewBlock;
 
-  RunScanner(SegmentScanner records, SegmentRange range, int index) {
-    this.records = records;
+  /** Creates a scanner, which does no I/O before its first {@link #nextRun}. */
+  public RunScanner(SectionQuery query) {
+    this(query, new SegmentFile(query.range().getSegment()), 0);
+  }
+
+  RunScanner(SectionQuery query, SegmentFile file, int index) {
+    SegmentRange range = query.range();
+    long sectionId = SegmentFormat.computeSectionId(query.streamId(), query.entityId());
+    records =
+        new SegmentScanner(
+            range, file, sectionId, query.fieldIndexes(), false, false, query.minEventTime());
+    timeEquivalence = query.timeEquivalence();
     this.index = index;
     keys = records.selectColumn(SegmentFormat.KEY_COLUMN);
     runLengths = records.selectColumn(SegmentFormat.RUN_LENGTH_COLUMN).numbers;
@@ -80,8 +92,23 @@ public final class RunScanner implements RecordBlock {
   }
 
   @Override
-  public boolean isBackfill(int recordIndex) {
-    return (positions[recordIndex] & 1) != 0;
+  public long getMinEventTime() {
+    return records.getBlockSummary().minTime();
+  }
+
+  @Override
+  public long getMaxEventTime() {
+    return records.getBlockSummary().maxTime();
+  }
+
+  @Override
+  public long[] getPositions() {
+    return positions;
+  }
+
+  @Override
+  public boolean hasSourceTimes() {
+    return records.hasSourceTimes();
   }
 
   @Override
@@ -89,7 +116,12 @@ public final class RunScanner implements RecordBlock {
     DecodedColumn field = records.getField(fieldIndex);
     return field.hasKeyTags
         ? null
-        : new Column(field.tags, field.numbers, field.stringStarts, field.contents);
+        : new Column(
+            field.tags,
+            field.numbers,
+            field.stringStarts,
+            field.contents,
+            field.findEntryIndexes());
   }
 
   @Override
@@ -99,11 +131,11 @@ public final class RunScanner implements RecordBlock {
   }
 
   /** Advances to the next run that has records in the range, and returns false if there is none. */
-  boolean nextRun() throws IOException {
+  public boolean nextRun() throws IOException {
     isInNewBlock = false;
     do {
       if (nextRunStart == recordCount) {
-        recordCount = records.decodeNextBlock();
+        recordCount = records.decodeNextBlock(timeEquivalence);
         if (recordCount == 0) {
           return false;
         }
@@ -121,7 +153,28 @@ public final class RunScanner implements RecordBlock {
     return true;
   }
 
-  long getSkippedRecordCount() {
+  public byte[] getKeyArray() {
+    return keys.contents;
+  }
+
+  public int getKeyStart() {
+    return keys.stringStarts[run];
+  }
+
+  public int getKeyLength() {
+    return (int) keys.numbers[run];
+  }
+
+  @Override
+  public void close() throws IOException {
+    records.close();
+  }
+
+  int getMaxBlockRecordCount() {
+    return records.getMaxBlockRecordCount();
+  }
+
+  public long getSkippedRecordCount() {
     return records.getSkippedRecordCount();
   }
 
@@ -152,7 +205,7 @@ public final class RunScanner implements RecordBlock {
   }
 
   void writeKey(ByteWriter output) {
-    output.writeRaw(keys.contents, keys.stringStarts[run], (int) keys.numbers[run]);
+    output.writeRaw(getKeyArray(), getKeyStart(), getKeyLength());
   }
 
   /** Removes the records outside the range. They are at the ends, since a run's offsets ascend. */

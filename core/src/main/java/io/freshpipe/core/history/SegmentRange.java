@@ -56,7 +56,7 @@ public final class SegmentRange {
     return offsets;
   }
 
-  boolean coversWholeSegment() {
+  public boolean coversWholeSegment() {
     return offsets.equals(segment.getName().getOffsets());
   }
 }

@@ -8,6 +8,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -228,6 +229,15 @@ public final class SegmentScanner implements SortedRecords, Closeable {
         : (int) Math.min(section.recordCount(), SegmentFormat.MAX_BLOCK_RECORDS);
   }
 
+  BlockSummary getBlockSummary() {
+    return Objects.requireNonNull(blockReader).getSummary(blockIndex);
+  }
+
+  @SuppressWarnings("ReferenceEquality")
+  boolean hasSourceTimes() {
+    return sourceTimes != NULL_COLUMN.numbers;
+  }
+
   long getSourceTime(int recordIndex) {
     return sourceTimes[recordIndex];
   }
@@ -263,6 +273,10 @@ public final class SegmentScanner implements SortedRecords, Closeable {
 
   /** Returns the number of records in the next block, or 0 if there is none. */
   int decodeNextBlock() throws IOException {
+    return decodeNextBlock(TimeEquivalence.NONE);
+  }
+
+  int decodeNextBlock(TimeEquivalence timeEquivalence) throws IOException {
     if (!started) {
       selectBlocksInRange();
       started = true;
@@ -273,7 +287,13 @@ public final class SegmentScanner implements SortedRecords, Closeable {
     if (nextIndex < 0 || blockReader == null) {
       return 0;
     }
-    rowCount = blockReader.decodeBlock(nextIndex).recordCount();
+    BlockSummary block = blockReader.getSummary(nextIndex);
+    boolean skipsTimes =
+        coversWholeSegment
+            && !hasSourceTimes()
+            && timeEquivalence.areTimesEquivalent(block.minTime(), block.maxTime());
+    blockReader.decodeBlock(nextIndex, skipsTimes);
+    rowCount = block.recordCount();
     blockIndex = nextIndex;
     run = -1;
     runEnd = 0;

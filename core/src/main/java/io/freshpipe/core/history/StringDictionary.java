@@ -2,12 +2,13 @@ package io.freshpipe.core.history;
 
 import io.freshpipe.protocol.ByteReader;
 import io.freshpipe.protocol.ByteWriter;
-import java.util.Arrays;
 
 /** Encodes strings as indexes into a list of entries, if only a few are distinct. */
 final class StringDictionary {
   private static final int MAX_ENTRY_COUNT = 64;
   private static final int MIN_VALUES_PER_ENTRY = 8;
+  private static final int SLOT_BITS = 9;
+  private static final long HASH_MULTIPLIER = 0x9E3779B97F4A7C15L;
 
   private StringDictionary() {}
 
@@ -15,24 +16,23 @@ final class StringDictionary {
   static boolean writeStrings(StringList strings, long[] indexes, ByteWriter output) {
     int maxEntryCount = Math.min(MAX_ENTRY_COUNT, strings.getSize() / MIN_VALUES_PER_ENTRY);
     byte[] array = strings.getArray();
-    long[] hashes = new long[maxEntryCount];
     int[] firstUses = new int[maxEntryCount];
+    // A hash table of entry indexes plus 1, with linear probing.
+    byte[] slots = new byte[1 << SLOT_BITS];
     int entryCount = 0;
     for (int i = 0; i < strings.getSize(); i++) {
-      long hash = EventFilter.hashBytes(array, strings.getStart(i), strings.getLength(i));
-      int entry = 0;
-      while (entry < entryCount
-          && (hashes[entry] != hash || !isEqual(strings, firstUses[entry], i))) {
-        entry++;
+      int slot = (int) ((strings.getSuffix(i) * HASH_MULTIPLIER) >>> (Long.SIZE - SLOT_BITS));
+      while (slots[slot] != 0 && !strings.isEqual(firstUses[slots[slot] - 1], i)) {
+        slot = (slot + 1) & (slots.length - 1);
       }
-      if (entry == maxEntryCount) {
-        return false;
-      }
-      if (entry == entryCount) {
-        hashes[entry] = hash;
+      if (slots[slot] == 0) {
+        if (entryCount == maxEntryCount) {
+          return false;
+        }
         firstUses[entryCount++] = i;
+        slots[slot] = (byte) entryCount;
       }
-      indexes[i] = entry;
+      indexes[i] = slots[slot] - 1L;
     }
     PackedNumbers.writeNumbers(indexes, strings.getSize(), output);
     output.writeVarLong(entryCount);
@@ -51,21 +51,14 @@ final class StringDictionary {
       lengths[entry] = input.readVarInt();
       starts[entry] = input.skipBytes(lengths[entry]);
     }
+    byte[] entryIndexes = column.allocateEntryIndexes();
+    long[] numbers = column.numbers;
+    int[] stringStarts = column.stringStarts;
     for (int i = 0; i < count; i++) {
-      int entry = (int) column.numbers[i];
-      column.stringStarts[i] = starts[entry];
-      column.numbers[i] = lengths[entry];
+      int entry = (int) numbers[i];
+      entryIndexes[i] = (byte) entry;
+      stringStarts[i] = starts[entry];
+      numbers[i] = lengths[entry];
     }
-  }
-
-  private static boolean isEqual(StringList strings, int left, int right) {
-    byte[] array = strings.getArray();
-    return Arrays.equals(
-        array,
-        strings.getStart(left),
-        strings.getEnd(left),
-        array,
-        strings.getStart(right),
-        strings.getEnd(right));
   }
 }

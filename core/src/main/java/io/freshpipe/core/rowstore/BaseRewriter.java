@@ -17,7 +17,6 @@ public final class BaseRewriter implements RowSink, Closeable {
   private static final int COPIED_ROW_WORK = 8;
   private static final int DECODED_ROW_WORK = 64;
 
-  private final ViewProgram program;
   private final RowBase previous;
   private final BaseWriter writer;
   private final RowWorkspace workspace;
@@ -48,12 +47,11 @@ public final class BaseRewriter implements RowSink, Closeable {
       long evictionTime,
       BaseWriter.Target target,
       boolean compactsAllRows) {
-    this.program = program;
     this.previous = previous;
     this.offset = offset;
     this.evictionTime = evictionTime;
     this.compactsAllRows = compactsAllRows;
-    workspace = program.acquireWorkspace();
+    workspace = program.createRewriteWorkspace();
     writer =
         new BaseWriter(
             previous.getDirectory(),
@@ -135,7 +133,6 @@ public final class BaseRewriter implements RowSink, Closeable {
         return null;
       }
     }
-    program.releaseWorkspace(workspace);
     return writer.finishBase(
         new BaseSummary(previous.getSummary().programId(), offset, foldedCount, evictionTime));
   }

@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Advances a {@link ViewBuild} in the background, for a replay, a restart or a catch-up. A little
  * history, and the log's tail, go to chains, so the base is not read. More history is folded in
- * passes that each rewrite the base, and that need memory for only one row.
+ * passes that each rewrite the base, in bounded memory.
  */
 final class BuildTask implements SlicedTask<ViewBuild> {
   private static final long PROGRESS_BASE_NANOS = TimeUnit.SECONDS.toNanos(30);
@@ -35,7 +35,11 @@ final class BuildTask implements SlicedTask<ViewBuild> {
   private final Iterator<RecordBatch> batches;
   private final boolean rewritesBase;
   private @Nullable RecordBatch unfinishedBatch;
-  private @Nullable MergedFold fold;
+  // Becomes the fold once it has scanned its ranges.
+  private @Nullable CombinedFold scan;
+  private long scanDeadlineNanos;
+  private boolean isCombiningUseful = true;
+  private @Nullable HistoryFold fold;
   private @Nullable RowSink chainSink;
   private @Nullable BaseRewriter rewriter;
   private @Nullable SlicedTask<RowBase> merge;
@@ -88,6 +92,7 @@ final class BuildTask implements SlicedTask<ViewBuild> {
   @Override
   public void close() throws IOException {
     try (Closeable _ = plan.pin();
+        Closeable _ = scan;
         Closeable _ = fold;
         Closeable _ = rewriter;
         SlicedTask<RowBase> _ = merge) {
@@ -104,7 +109,7 @@ final class BuildTask implements SlicedTask<ViewBuild> {
 
   /** Returns false if nothing is left to do. */
   private boolean tryRunStep() throws IOException {
-    boolean hasHistory = fold != null || !ranges.isEmpty();
+    boolean hasHistory = scan != null || fold != null || !ranges.isEmpty();
     if (merge != null) {
       continueMerge(merge);
     } else if (hasHistory && !rewritesBase) {
@@ -130,7 +135,7 @@ final class BuildTask implements SlicedTask<ViewBuild> {
       build.discardChains();
       return false;
     }
-    MergedFold current = openFold();
+    HistoryFold current = openFold();
     chainSink = chainSink == null ? rows.createChainSink() : chainSink;
     foldSlice(current, chainSink);
     if (current.isFinished()) {
@@ -140,12 +145,22 @@ final class BuildTask implements SlicedTask<ViewBuild> {
   }
 
   private void continueRewrite() throws IOException {
-    MergedFold current = openFold();
+    if (scan == null && fold == null && isCombiningUseful) {
+      CombinedFold combined =
+          new CombinedFold(rows.getProgram(), ranges, rows.getMemory(), rows.getEvictionTime());
+      scan = combined.canSavePasses() ? combined : null;
+      scanDeadlineNanos = clock.getMonotonicNanos() + PROGRESS_BASE_NANOS;
+    }
+    if (scan != null) {
+      continueScan(scan);
+      return;
+    }
+    HistoryFold current = openFold();
     if (rewriter == null) {
       boolean isDurable =
           ranges.isEmpty()
               ? !plan.endsWithBase()
-              : clock.getMonotonicNanos() - durableNanos > PROGRESS_BASE_NANOS;
+              : job.isCapped() || clock.getMonotonicNanos() - durableNanos > PROGRESS_BASE_NANOS;
       rewriter = rows.startRewrite(current.getLastOffset(), isDurable);
     }
     if (!current.isFinished()) {
@@ -162,7 +177,21 @@ final class BuildTask implements SlicedTask<ViewBuild> {
     }
   }
 
-  private MergedFold openFold() {
+  private void continueScan(CombinedFold current) throws IOException {
+    addFoldedRecords(
+        current.scanSlice(getMaxSliceCount(), clock.getMonotonicNanos() < scanDeadlineNanos));
+    if (current.hasOverflowed()) {
+      scan = null;
+      isCombiningUseful = false;
+      rows.addFoldedCount(-current.cancelScan());
+    } else if (!current.isScanning()) {
+      scan = null;
+      isCombiningUseful = !current.hasFilledEarly();
+      fold = current;
+    }
+  }
+
+  private HistoryFold openFold() {
     if (fold == null) {
       // Progress is saved only between folds, so a capped replay takes fewer ranges.
       long maxRecordCount = job.computeMaxRecordCount(PROGRESS_BASE_NANOS) / build.getCapWeight();
@@ -171,14 +200,20 @@ final class BuildTask implements SlicedTask<ViewBuild> {
     return fold;
   }
 
-  private void foldSlice(MergedFold current, RowSink sink) throws IOException {
-    long recordCount =
-        current.foldSlice(sink, job.isCapped() ? job.getSliceRecordCount() : Integer.MAX_VALUE);
+  private void foldSlice(HistoryFold current, RowSink sink) throws IOException {
+    addFoldedRecords(current.foldSlice(sink, getMaxSliceCount()));
+  }
+
+  private int getMaxSliceCount() {
+    return job.isCapped() ? job.getSliceRecordCount() : Integer.MAX_VALUE;
+  }
+
+  private void addFoldedRecords(long recordCount) {
     rows.addFoldedCount(recordCount);
     chargeRecords(recordCount);
   }
 
-  private void endFold(MergedFold finished) throws IOException {
+  private void endFold(HistoryFold finished) throws IOException {
     build.getProjection().addFailedEvents(finished.getFailedEventCount());
     build.setOffset(finished.getLastOffset());
     fold = null;

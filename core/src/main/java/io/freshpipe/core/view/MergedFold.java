@@ -9,7 +9,6 @@ import io.freshpipe.core.history.RunScanner;
 import io.freshpipe.core.history.SegmentRange;
 import io.freshpipe.core.rowstore.RowSink;
 import io.freshpipe.protocol.ByteWriter;
-import java.io.Closeable;
 import java.io.IOException;
 import java.util.Collection;
 import java.util.Deque;
@@ -19,24 +18,21 @@ import org.jspecify.annotations.Nullable;
  * Folds all of a program's streams in some consecutive segment ranges, merged by key, so that each
  * row is decoded and encoded once for all of them. See journal/replay-roofline.md.
  */
-final class MergedFold implements Closeable {
-  // The work of a slice, in units of the time to fold one record into a few features.
-  private static final int SLICE_WORK = 6000;
-  private static final int FEATURES_PER_WORK = 24;
-  private static final int ROW_WORK = 5;
-  private static final int RUN_WORK = 3;
-  private static final int ROW_BYTES_PER_WORK = 8;
-  private static final int UPDATE_BYTES_PER_WORK = 64;
+final class MergedFold implements HistoryFold {
+  /** Each section has a read buffer of about 512 KiB. */
+  static final int MAX_SECTION_COUNT = 64;
 
   /** Up to this many records cost less as encoded updates than as a fold. */
   private static final int MAX_ENCODED_RECORD_COUNT = 8;
 
-  private final ViewProgram program;
-  private final KeyMerger merger = new KeyMerger();
+  private final KeyMerger merger;
   private final BlockProjector projector;
   private final RowWorkspace workspace;
   private final ByteWriter updates = new ByteWriter();
-  private final int maxWork;
+  // The work for one record of each section.
+  private final int[] recordWork;
+  private int sectionCount;
+  private long expiredCount;
   private @Nullable RowState row;
   private @Nullable RunScanner unfinishedRun;
   private int nextRecord;
@@ -54,30 +50,33 @@ final class MergedFold implements Closeable {
    */
   MergedFold(
       ViewProgram program, Deque<SegmentRange> ranges, long maxRecordCount, long evictionTime) {
-    this.program = program;
-    int entityId = program.getDefinition().entityId();
     int[] streamIds = program.getStreamIds();
     projector = new BlockProjector(program, evictionTime);
-    workspace = program.acquireWorkspace();
-    maxWork =
-        SLICE_WORK / Math.ceilDiv(program.getDefinition().features().size(), FEATURES_PER_WORK);
-    int sectionCount = 0;
+    workspace = program.createRewriteWorkspace();
+    recordWork = new int[Math.max(MAX_SECTION_COUNT, streamIds.length)];
+    merger = new KeyMerger(recordWork.length);
     long recordCount = 0;
     do {
       SegmentRange range = ranges.removeFirst();
       lastOffset = range.getLastOffset();
       for (int streamId : streamIds) {
-        long maxEventTime = range.getMaxEventTime(streamId, entityId);
-        recordCount += range.getRecordCount(streamId, entityId);
-        int[] fieldIndexes = program.getFieldIndexes(streamId, maxEventTime, evictionTime);
-        long minEventTime = program.computeMinEventTime(streamId, evictionTime);
-        projector.addSource(
-            streamId, merger.addSection(range, streamId, entityId, fieldIndexes, minEventTime));
-        sectionCount++;
+        SectionInput section = new SectionInput(program, range, streamId, evictionTime);
+        recordCount += section.getRecordCount();
+        addSection(section);
       }
     } while (!ranges.isEmpty()
-        && sectionCount + streamIds.length <= KeyMerger.MAX_SECTION_COUNT
+        && sectionCount + streamIds.length <= MAX_SECTION_COUNT
         && recordCount < maxRecordCount);
+  }
+
+  /** A section that no window reaches is only counted, so a short window needs only one pass. */
+  private void addSection(SectionInput section) {
+    if (section.isExpired()) {
+      expiredCount += section.getRecordCount();
+    } else {
+      projector.addSource(section.streamId(), merger.addSection(section.createQuery()));
+      recordWork[sectionCount++] = section.estimateRecordWork();
+    }
   }
 
   /** Returns the number of a program's input records in {@code ranges}. */
@@ -91,35 +90,34 @@ final class MergedFold implements Closeable {
     return inputCount;
   }
 
-  /** Returns the offset that the rows are at once the fold is finished. */
-  long getLastOffset() {
+  @Override
+  public long getLastOffset() {
     return lastOffset;
   }
 
-  long getFailedEventCount() {
+  @Override
+  public long getFailedEventCount() {
     return projector.getFailedEventCount();
   }
 
-  boolean isFinished() {
+  @Override
+  public boolean isFinished() {
     return isFinished;
   }
 
-  /**
-   * Passes runs to {@code sink} until it has {@code maxCount} records. Returns their number plus
-   * that of skipped records.
-   */
-  long foldSlice(RowSink sink, int maxCount) throws IOException {
-    if (merger.startNextSection()) {
+  @Override
+  public long foldSlice(RowSink sink, int maxCount) throws IOException {
+    if (merger.startNextSection() || reportedSkipCount < expiredCount) {
       long previousCount = reportedSkipCount;
-      reportedSkipCount = merger.getSkippedRecordCount();
+      reportedSkipCount = expiredCount + merger.getSkippedRecordCount();
       return reportedSkipCount - previousCount;
     }
     int recordCount = 0;
-    for (int work = 0;
-        work < maxWork && recordCount < maxCount && (isInRow || tryBeginRow(sink)); ) {
+    for (long work = 0;
+        work < SLICE_WORK && recordCount < maxCount && (isInRow || tryBeginRow(sink)); ) {
       RunScanner run = unfinishedRun == null ? merger.nextRun() : unfinishedRun;
       if (run == null) {
-        work += ROW_WORK + sink.endRow() / ROW_BYTES_PER_WORK;
+        work += ROW_WORK + (long) sink.endRow() * ROW_BYTE_WORK;
         isInRow = false;
         keyRecordCount = 0;
         row = null;
@@ -127,7 +125,7 @@ final class MergedFold implements Closeable {
       }
       if (unfinishedRun == null && run.isInNewBlock()) {
         projector.projectBlock(run.getIndex(), run);
-        work += run.getRecordCount();
+        work += (long) run.getRecordCount() * recordWork[run.getIndex()];
       }
       int start = unfinishedRun == null ? run.getRunStart() : nextRecord;
       nextRecord = addRecords(run, start, sink);
@@ -135,8 +133,10 @@ final class MergedFold implements Closeable {
       recordCount += nextRecord - start;
       work +=
           unfinishedRun == null
-              ? RUN_WORK + nextRecord - start + updates.getSize() / UPDATE_BYTES_PER_WORK
-              : maxWork;
+              ? RUN_WORK
+                  + (long) (nextRecord - start) * recordWork[run.getIndex()]
+                  + updates.getSize()
+              : SLICE_WORK;
     }
     return recordCount;
   }
@@ -149,7 +149,6 @@ final class MergedFold implements Closeable {
   private boolean tryBeginRow(RowSink sink) throws IOException {
     keyRecordCount = keyRecordCount == 0 ? merger.nextKey() : keyRecordCount;
     if (keyRecordCount == 0) {
-      program.releaseWorkspace(workspace);
       isFinished = true;
       return false;
     }

@@ -22,7 +22,7 @@ public final class OfflineBases {
   private static final long MEMORY_LIMIT_BYTES = 256 << 20;
 
   /** No base is written before the last one, since no time passes. */
-  private static final NodeClock STOPPED_CLOCK =
+  static final NodeClock STOPPED_CLOCK =
       new NodeClock() {
         @Override
         public long getMonotonicNanos() {

@@ -137,8 +137,9 @@ class SourceTimeTest {
 
   private static List<Long> readBlockOrderTimes(SegmentRange range) throws IOException {
     List<Long> orderTimes = new ArrayList<>();
-    try (KeyMerger merger = new KeyMerger()) {
-      merger.addSection(range, 1, 1, new int[0], Long.MIN_VALUE);
+    try (KeyMerger merger = new KeyMerger(1)) {
+      merger.addSection(
+          new SectionQuery(range, 1, 1, new int[0], Long.MIN_VALUE, TimeEquivalence.NONE));
       merger.startNextSection();
       while (merger.nextKey() > 0) {
         for (RunScanner run = merger.nextRun(); run != null; run = merger.nextRun()) {

@@ -7,6 +7,8 @@ import io.freshpipe.core.history.HistorySnapshot;
 import io.freshpipe.core.history.PartitionHistory;
 import io.freshpipe.core.history.SegmentRange;
 import io.freshpipe.core.rowstore.BaseRewriter;
+import io.freshpipe.core.rowstore.LayeredRows;
+import io.freshpipe.core.rowstore.RowBase;
 import io.freshpipe.core.rowstore.TestRows;
 import io.freshpipe.core.runtime.ManualTaskExecutor;
 import io.freshpipe.core.runtime.MemoryFileStore;
@@ -63,6 +65,46 @@ public final class SegmentReplay implements NodeClock {
     }
     assertThat(recordCount).isEqualTo(throughOffset - afterOffset);
     assertThat(files.getOpenHandleCount()).isZero();
+  }
+
+  /** Folds all records up to {@code throughOffset} into empty rows, with a replay's own task. */
+  public void runBuild(TestRows rows, long throughOffset, long evictionTime) {
+    ViewProgram program = rows.getProgram();
+    int programId = program.getDefinition().id();
+    RowBase empty = RowBase.createEmpty(rows.directory, programId, rows.memory);
+    HistorySnapshot snapshot = history.pinSnapshot();
+    List<SegmentRange> ranges = snapshot.getRanges(0, throughOffset);
+    BuildTask.Plan plan =
+        new BuildTask.Plan(snapshot::close, ranges, List.of(), evictionTime, 0, 0, true);
+    try (ViewBuild build = new ViewBuild(new LayeredRows(program, empty), 0)) {
+      TestRows.runTask(new BuildTask(this, new ReplayJob(programId), build, plan));
+      assertThat(build.getOffset()).isEqualTo(throughOffset);
+      assertThat(build.getRows().getFoldedCount()).isEqualTo(throughOffset);
+      rows.attachBase(
+          TestRows.runTask(
+              () -> RowBase.openFile(rows.directory, programId, throughOffset, rows.memory)));
+    }
+    assertThat(files.getOpenHandleCount()).isZero();
+  }
+
+  /** Returns the offset through which the first pass combines records, or 0 if it cannot. */
+  public long findCombinedOffset(TestRows rows, long throughOffset, long evictionTime)
+      throws IOException {
+    try (HistorySnapshot snapshot = history.pinSnapshot();
+        CombinedFold fold =
+            new CombinedFold(
+                rows.getProgram(),
+                new ArrayDeque<>(snapshot.getRanges(0, throughOffset)),
+                rows.memory,
+                evictionTime)) {
+      if (!fold.canSavePasses()) {
+        return 0;
+      }
+      while (fold.isScanning() && !fold.hasOverflowed()) {
+        fold.scanSlice(Integer.MAX_VALUE, /* takesNextRange= */ true);
+      }
+      return fold.hasOverflowed() ? 0 : fold.getLastOffset();
+    }
   }
 
   @Override

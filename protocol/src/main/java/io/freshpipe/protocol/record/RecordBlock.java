@@ -10,21 +10,36 @@ public interface RecordBlock {
    * @param tags each value's {@link ValueTag}
    * @param numbers a long, the bits of a double, or a string's length
    * @param stringStarts a string's position in {@code contents}
+   * @param entryIndexes if present, a number below 64 for each value, in which different strings
+   *     differ
    */
   @SuppressWarnings("ArrayRecordComponent") // Never compared or hashed.
-  record Column(byte[] tags, long[] numbers, int[] stringStarts, byte[] contents) {}
+  record Column(
+      byte[] tags,
+      long[] numbers,
+      int[] stringStarts,
+      byte[] contents,
+      byte @Nullable [] entryIndexes) {}
 
   int getRecordCount();
 
   long[] getEventTimes();
+
+  long getMinEventTime();
+
+  long getMaxEventTime();
+
+  /** Returns each record's offset times 2, plus 1 if it was backfilled. */
+  long[] getPositions();
+
+  /** Returns false if every {@link #getSourceTime} is unknown. */
+  boolean hasSourceTimes();
 
   /** Returns a record's {@linkplain RecordTimes order time}. */
   long getOrderTime(int recordIndex);
 
   /** Returns a record's source time. It may be unknown unless it determines the order time. */
   long getSourceTime(int recordIndex);
-
-  boolean isBackfill(int recordIndex);
 
   /** Returns a field's values, or null if only {@link #selectRecord} gives access to them. */
   @Nullable Column findColumn(int fieldIndex);

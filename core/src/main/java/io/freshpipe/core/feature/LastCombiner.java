@@ -1,0 +1,92 @@
+package io.freshpipe.core.feature;
+
+import io.freshpipe.protocol.catalog.FieldType;
+import java.util.Arrays;
+import java.util.function.Supplier;
+
+/** Each key's newest value, for the {@link RecentValues} of a {@code last}. */
+final class LastCombiner implements SectionCombiner {
+  // A key's cells.
+  private static final int STATE = 0;
+  private static final int RANK = 1;
+  private static final int VALUE = 2;
+  private static final int STRING_CAPACITY = 3;
+  private static final int STRIDE = 4;
+  // The states.
+  private static final long EMPTY = 0;
+  private static final long HAS_VALUE = 1;
+  private static final long HAS_NULL = 2;
+
+  private final Input input;
+  private long[] cells = new long[0];
+  private byte[] strings = new byte[0];
+  private int stringBytes;
+
+  LastCombiner(Input input) {
+    this.input = input;
+  }
+
+  @Override
+  public void addRun(int keyId, Updates updates, int start, int end, SectionScratch scratch) {
+    int base = keyId * STRIDE;
+    if (base >= cells.length) {
+      cells = Arrays.copyOf(cells, (keyId + keyId / 2 + 1) * STRIDE);
+    }
+    boolean hasExtension = updates.hasExtension(start, end);
+    long[] ranks = updates.ranks;
+    int newest = -1;
+    // Of equal ranks the later update wins, so the stored one loses a tie.
+    long newestRank = cells[base + STATE] == EMPTY ? Long.MIN_VALUE : cells[base + RANK] - 1;
+    for (int i = end - 1; i >= start; i--) {
+      if (ranks[i] > newestRank && updates.isOrderedByRank(input, i, hasExtension)) {
+        newest = i;
+        newestRank = ranks[i];
+      }
+    }
+    if (newest < 0) {
+      return;
+    }
+    boolean isPresent = updates.presence[input.index()][newest] != 0;
+    cells[base + STATE] = isPresent ? HAS_VALUE : HAS_NULL;
+    cells[base + RANK] = newestRank;
+    long value = updates.values[input.valueIndex()][newest];
+    if (input.type() != FieldType.STRING) {
+      cells[base + VALUE] = value;
+    } else if (isPresent) {
+      storeString(base, updates.stringArrays[input.valueIndex()], value);
+    }
+  }
+
+  @Override
+  public boolean movePartial(int keyId, Supplier<RowSection> section, SectionScratch scratch) {
+    int base = keyId * STRIDE;
+    if (base >= cells.length || cells[base + STATE] == EMPTY) {
+      return false;
+    }
+    ((RecentValues) section.get())
+        .addValue(
+            cells[base + RANK], cells[base + STATE] == HAS_NULL, cells[base + VALUE], strings);
+    cells[base + STATE] = EMPTY;
+    return true;
+  }
+
+  @Override
+  public long getHeapBytes() {
+    return (long) cells.length * Long.BYTES + stringBytes;
+  }
+
+  private void storeString(int base, byte[] source, long value) {
+    int length = Updates.extractStringLength(value);
+    int start = Updates.extractStringStart(cells[base + VALUE]);
+    if (length > cells[base + STRING_CAPACITY]) {
+      cells[base + STRING_CAPACITY] = length;
+      start = stringBytes;
+      stringBytes += length;
+      if (strings.length < stringBytes) {
+        strings = Arrays.copyOf(strings, stringBytes + stringBytes / 2);
+      }
+    }
+    System.arraycopy(source, Updates.extractStringStart(value), strings, start, length);
+    cells[base + VALUE] = Updates.packString(start, length);
+  }
+}

@@ -1,0 +1,37 @@
+package io.freshpipe.core.view;
+
+import io.freshpipe.core.feature.ViewProgram;
+import io.freshpipe.core.history.SectionQuery;
+import io.freshpipe.core.history.SegmentRange;
+
+/** One stream's records in a segment range, as the input of a program. */
+record SectionInput(ViewProgram program, SegmentRange range, int streamId, long evictionTime) {
+  long getRecordCount() {
+    return range.getRecordCount(streamId, program.getDefinition().entityId());
+  }
+
+  long getMaxEventTime() {
+    return range.getMaxEventTime(streamId, program.getDefinition().entityId());
+  }
+
+  /** Returns whether the records need only be counted, since no window reaches them. */
+  boolean isExpired() {
+    return range.coversWholeSegment()
+        && getMaxEventTime() < program.computeMinEventTime(streamId, evictionTime);
+  }
+
+  SectionQuery createQuery() {
+    return new SectionQuery(
+        range,
+        streamId,
+        program.getDefinition().entityId(),
+        program.getFieldIndexes(streamId, getMaxEventTime(), evictionTime),
+        program.computeMinEventTime(streamId, evictionTime),
+        (minTime, maxTime) -> program.areTimesEquivalent(streamId, minTime, maxTime, evictionTime));
+  }
+
+  /** Returns the work of decoding a record, and of folding it; see {@link HistoryFold}. */
+  int estimateRecordWork() {
+    return 2 + program.estimateFoldCost(streamId, getMaxEventTime(), evictionTime);
+  }
+}
