@@ -23,8 +23,16 @@ final class CyclePacer {
   // A node of a small cluster has few peers and clients, so it can afford more flushes.
   private static final long FRAME_INTERVAL_NANOS_PER_OTHER_NODE = 200_000;
   private static final long MAX_FLUSH_INTERVAL_NANOS = 10 * MILLISECOND;
-  // A busy node needs its CPU for records, and larger batches cost less for each. This makes the
-  // interval 5 ms at 100,000 live records a second (journal/live-path.md).
+  // A flush costs about 0.5 ms of CPU time. A lightly loaded node spends that on latency. Between
+  // these live records a second, its interval rises to a large cluster's
+  // (journal/cost-of-a-flush.md).
+  private static final long LIGHT_RECORD_RATE = 10_000;
+  private static final long LOADED_RECORD_RATE = 20_000;
+  private static final long LOADED_FLUSH_INTERVAL_NANOS = 5 * MILLISECOND;
+
+  // Larger batches cost less for each record. This lengthens the interval further above 100,000
+  // live
+  // records a second (journal/live-path.md).
   private static final long FLUSH_INTERVAL_NANOS_PER_RECORD_RATE = 50;
   private static final long MAX_BUSY_FLUSH_INTERVAL_NANOS = 20 * MILLISECOND;
   private static final long MAX_SYNC_WAIT_NANOS = 4 * MILLISECOND;
@@ -105,8 +113,17 @@ final class CyclePacer {
         flushStartNanos
             + Math.max(
                 computeFrameIntervalNanos(frameCount),
-                Math.min(
-                    MAX_BUSY_FLUSH_INTERVAL_NANOS,
-                    liveRecordsPerSecond * FLUSH_INTERVAL_NANOS_PER_RECORD_RATE));
+                computeLoadIntervalNanos(liveRecordsPerSecond));
+  }
+
+  private static long computeLoadIntervalNanos(long recordsPerSecond) {
+    long loadedNanos =
+        LOADED_FLUSH_INTERVAL_NANOS
+            * (Math.min(recordsPerSecond, LOADED_RECORD_RATE) - LIGHT_RECORD_RATE)
+            / (LOADED_RECORD_RATE - LIGHT_RECORD_RATE);
+    return Math.clamp(
+        recordsPerSecond * FLUSH_INTERVAL_NANOS_PER_RECORD_RATE,
+        loadedNanos,
+        MAX_BUSY_FLUSH_INTERVAL_NANOS);
   }
 }

@@ -45,7 +45,9 @@ class CyclePacerTest {
   void onlyAHighRecordRateLengthensTheFlushInterval() {
     pacer.startTick(2500, 0);
 
-    assertThat(measureFlushInterval(2, 30_000)).isEqualTo(measureFlushInterval(2));
+    pacer.setNodeCount(3);
+    assertThat(measureFlushInterval(2, 9_000)).isEqualTo(measureFlushInterval(2));
+    assertThat(measureFlushInterval(2, 30_000)).isEqualTo(5 * MILLISECOND);
     assertThat(measureFlushInterval(2, 200_000)).isEqualTo(10 * MILLISECOND);
     assertThat(measureFlushInterval(2, 5_000_000)).isEqualTo(20 * MILLISECOND);
   }
