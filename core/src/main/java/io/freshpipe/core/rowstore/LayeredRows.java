@@ -41,7 +41,7 @@ public final class LayeredRows implements RowStore, AutoCloseable {
   private final ViewProgram program;
   private final RowMemory memory;
   private final RowCache cache;
-  // The newest updates, which enter the chains before a merge, or a read of one of their keys.
+  // The newest updates, which enter the chains before any use of those.
   private final UpdateBatch buffer = new UpdateBatch();
   private final int[] keyHashes = new int[32];
   // Busy keys that have no cached row.
@@ -191,7 +191,7 @@ public final class LayeredRows implements RowStore, AutoCloseable {
   /** Returns whether {@link #openRow} needs no I/O and little time, and loads nothing. */
   @Override
   public boolean prepareRow(byte[] key, Runnable onLoaded) {
-    flushBufferForKey(key);
+    flushBuffer();
     int hash = RowTable.hashKey(key, 0, key.length);
     if (cache.hasRow(hash, key)) {
       return true;
@@ -205,7 +205,7 @@ public final class LayeredRows implements RowStore, AutoCloseable {
 
   @Override
   public RowState openRow(byte[] key, RowWorkspace workspace) {
-    flushBufferForKey(key);
+    flushBuffer();
     int hash = RowTable.hashKey(key, 0, key.length);
     List<UpdateChains> layers = listChainLayers();
     RowState row = cache.findRow(hash, key, layers, evictionTime, workspace);
@@ -320,17 +320,6 @@ public final class LayeredRows implements RowStore, AutoCloseable {
         chains.appendUpdates(hash, keyArray, keyStart, keyLength, array, start, length);
     if (chainBytes % MAX_CACHED_ROW_LAG_BYTES < length) {
       refreshCachedRow(hash, Arrays.copyOfRange(keyArray, keyStart, keyStart + keyLength));
-    }
-  }
-
-  private void flushBufferForKey(byte[] key) {
-    for (int run = 0; run < buffer.getRunCount(); run++) {
-      int keyStart = buffer.getKeyStart(run);
-      if (Arrays.equals(
-          buffer.getArray(), keyStart, buffer.getUpdatesStart(run), key, 0, key.length)) {
-        flushBuffer();
-        return;
-      }
     }
   }
 
