@@ -29,8 +29,8 @@ public final class LayeredRows implements RowStore, AutoCloseable {
   /** A key with this much in its chains is busy, and is preloaded before a read would wait. */
   private static final int BUSY_CHAIN_BYTES = 6 << 10;
 
-  /** A read caches the row if it folds more updates, since packing costs as much as these. */
-  private static final int MAX_UNCACHED_UPDATE_BYTES = 2 << 10;
+  /** A key with fewer updates is read too rarely to repay the cost of caching its row. */
+  private static final int MAX_UNCACHED_UPDATE_BYTES = 1 << 10;
 
   /** A cached row takes its updates whenever its chain passes a multiple of this size. */
   private static final int MAX_CACHED_ROW_LAG_BYTES = 2 << 10;
@@ -230,11 +230,11 @@ public final class LayeredRows implements RowStore, AutoCloseable {
 
     // A short encoding can hold many equal buckets, so only the decoded size shows a large row.
     row.decodeAllSections();
-    int maxPackedBytes = CachedRows.computeMaxPackedBytes(program, memory);
-    if ((row.wasEverLarge()
-            || updateBytes > MAX_UNCACHED_UPDATE_BYTES
-            || cursor.stateLength > maxPackedBytes)
-        && memory.getHeapFraction() < 1) {
+    boolean isFoldDue =
+        updateBytes > MAX_UNCACHED_UPDATE_BYTES
+            && CachedRows.isFoldDue(cursor.stateLength, cursor.stateLength + updateBytes);
+    if ((isFoldDue || row.wasEverLarge()) && memory.getHeapFraction() < 1) {
+      int maxPackedBytes = CachedRows.computeMaxPackedBytes(program, memory);
       cache.addRow(
           hash, key, DetachedRow.create(row, cursor.stateLength, maxPackedBytes, workspace));
       for (UpdateChains layer : layers) {

@@ -20,8 +20,8 @@ public final class LiveRows implements RowStore, AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(LiveRows.class);
   private static final long RETRY_NANOS = TimeUnit.SECONDS.toNanos(1);
 
-  /** A cached row that is not used within this time after a merge is dropped. */
-  private static final long MERGED_CHAIN_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
+  /** A cached row that is not used within this time after a merge or an image load is dropped. */
+  private static final long CACHE_EXPIRY_NANOS = TimeUnit.SECONDS.toNanos(10);
 
   private final LayeredRows rows;
   private final Owner owner;
@@ -33,7 +33,7 @@ public final class LiveRows implements RowStore, AutoCloseable {
   private long mergeDeadlineNanos;
   private long compactionDeadlineNanos;
   private long retryNanos;
-  private long mergedChainDeadlineNanos = Long.MAX_VALUE;
+  private long cacheExpiryNanos = Long.MAX_VALUE;
   private boolean isMergeRequested;
   private boolean hasFailed;
   private boolean isWaitingForImage;
@@ -199,10 +199,10 @@ public final class LiveRows implements RowStore, AutoCloseable {
                 });
   }
 
-  void releaseMergedChainsIfDue(long nowNanos) {
-    if (nowNanos > mergedChainDeadlineNanos) {
-      mergedChainDeadlineNanos = Long.MAX_VALUE;
-      getCache().releaseMergedChains();
+  void evictExpiredRowsIfDue(long nowNanos) {
+    if (nowNanos > cacheExpiryNanos) {
+      cacheExpiryNanos = Long.MAX_VALUE;
+      getCache().evictExpiredRows();
       loader.queueLargeRows();
     }
   }
@@ -219,6 +219,9 @@ public final class LiveRows implements RowStore, AutoCloseable {
                 image -> {
                   endImageLoad();
                   getBase().setImage(image);
+                  // Most rows were cached only because they were on disk.
+                  getCache().startExpiry();
+                  cacheExpiryNanos = manager.getNowNanos() + CACHE_EXPIRY_NANOS;
                   manager.startNextImageLoad();
                 },
                 failure -> {
@@ -251,7 +254,7 @@ public final class LiveRows implements RowStore, AutoCloseable {
     merge = null;
     hasFailed = false;
     rows.replaceBase(base);
-    mergedChainDeadlineNanos = manager.getNowNanos() + MERGED_CHAIN_TIMEOUT_NANOS;
+    cacheExpiryNanos = manager.getNowNanos() + CACHE_EXPIRY_NANOS;
     if (isPeriodic) {
       mergeDeadlineNanos = manager.drawMergeDeadline();
     }

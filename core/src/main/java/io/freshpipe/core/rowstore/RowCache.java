@@ -20,6 +20,7 @@ final class RowCache {
   private final RowMemory memory;
   private CachedRows young;
   private CachedRows old;
+  private boolean areOldRowsExpiring;
   // Chains that are in the base by now, and that the rows of the old generation may still lack.
   private @Nullable UpdateChains mergedChains;
 
@@ -74,19 +75,25 @@ final class RowCache {
     young = new CachedRows(program, memory);
   }
 
-  /** Takes over chains that are no longer among the layers. */
-  void retireChains(UpdateChains chains) {
+  /** Marks all rows for {@link #evictExpiredRows}, until their next use. */
+  void startExpiry() {
     evictOldRows();
+    areOldRowsExpiring = true;
+  }
+
+  /** Takes over chains that are no longer among the layers, and starts an expiry. */
+  void retireChains(UpdateChains chains) {
+    startExpiry();
     chains.markMerged();
     mergedChains = chains;
     if (old.getMemoryBytes() == 0) {
-      releaseMergedChains();
+      evictExpiredRows();
     }
   }
 
-  /** Frees the chains of the last merge, and the rows that were not used since then. */
-  void releaseMergedChains() {
-    if (mergedChains != null) {
+  /** Frees the rows that were not used since {@link #startExpiry}, and any merged chains. */
+  void evictExpiredRows() {
+    if (areOldRowsExpiring) {
       closeOldRows();
       old = new CachedRows(program, memory);
     }
@@ -109,6 +116,7 @@ final class RowCache {
 
   private void closeOldRows() {
     old.close();
+    areOldRowsExpiring = false;
     if (mergedChains != null) {
       mergedChains.release();
       mergedChains = null;

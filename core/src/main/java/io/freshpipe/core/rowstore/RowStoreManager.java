@@ -95,7 +95,7 @@ public final class RowStoreManager {
   /** Called about every 100 ms. */
   public void runHousekeeping() {
     long nowNanos = getNowNanos();
-    stores.forEach(store -> store.releaseMergedChainsIfDue(nowNanos));
+    stores.forEach(store -> store.evictExpiredRowsIfDue(nowNanos));
     discardExcessChains();
     planMerges();
     evictHeapRows();

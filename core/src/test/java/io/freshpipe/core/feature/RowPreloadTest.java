@@ -58,7 +58,7 @@ class RowPreloadTest {
   }
 
   @Test
-  void baseThatAReadWaitedForIsLoadedWithoutSlack() {
+  void baseThatAReadWaitedForIsLoadedWithoutSlackAndReplacesTheCachedRows() {
     try (TestView view = createView(1 << 30, 1 << 30)) {
       applyEvents(view, "k", 1);
       view.rows.restartFromDisk();
@@ -67,6 +67,9 @@ class RowPreloadTest {
       view.rows.runTasks(WorkClass.SEALING);
 
       assertThat(view.rows.getBase().isResident()).isTrue();
+      assertThat(view.rows.manager.collectStatistics().cachedRowBytes()).isPositive();
+      view.rows.runHousekeeping(TimeUnit.SECONDS.toNanos(11));
+      assertThat(view.rows.manager.collectStatistics().cachedRowBytes()).isZero();
     }
   }
 
