@@ -25,7 +25,13 @@ import tools.jackson.core.JsonGenerator;
 /** The route that writes events. */
 final class EventRoutes {
   private static final Duration WRITE_TIMEOUT = Duration.ofSeconds(5);
-  private static final int MAX_ACTIVE_BODY_BYTES = 2 << 20;
+
+  /**
+   * A replica's event loop may get all of these records in one step, which must end well within the
+   * election timeout (journal/drills-on-separate-machines.md).
+   */
+  private static final int MAX_ACTIVE_BODY_BYTES =
+      Math.min(2 << 20, Runtime.getRuntime().availableProcessors() * (256 << 10));
 
   private final NodeGateway node;
   private final FreshpipeClient client;
