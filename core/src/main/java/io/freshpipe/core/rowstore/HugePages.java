@@ -39,7 +39,15 @@ final class HugePages {
         untouchedPages.add(region.asSlice(offset, PAGE_BYTES));
       }
     }
-    return page.fill((byte) 0);
+
+    // A fault in Java code would delay a safepoint, and with it every other thread.
+    callLibrary(
+        "memset",
+        FunctionDescriptor.of(ADDRESS, ADDRESS, JAVA_INT, JAVA_LONG),
+        page,
+        0,
+        PAGE_BYTES);
+    return page;
   }
 
   private MemorySegment allocateRegion() {
