@@ -31,7 +31,8 @@ import java.util.stream.Stream;
  * nodes. It alternates between empty history and {@link BusiestKeyHistory}. See
  * journal/late-event-index.md.
  *
- * <p>The arguments are a new directory, the cluster's base port and the number of rounds.
+ * <p>The arguments are a new directory, the cluster's base port and the number of rounds. The
+ * system property {@code eventsPerSecond} replaces the rate of 12,000.
  */
 final class BusiestKeyBenchmark {
   private static final String PIPELINE =

@@ -15,18 +15,18 @@ import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 
 /**
- * Writes 36 days of one key with 12,000 events a second, in as many files as it would have. To fit
- * 3 GB, the last day's files hold all late events and a sixth of the others, and earlier files hold
- * 100 events. Each summary states the full count, so that the files are not merged. The newest 30
- * are padded to their true size, for timing a copy.
+ * Writes 36 days of one key at {@link #EVENTS_PER_SECOND}, in as many files as it would have. To
+ * fit 3 GB, the last day's files hold all late events and a sixth of the others, and earlier files
+ * hold 100 events. Each summary states the full count, so that the files are not merged. The newest
+ * 30 are padded to their true size, for timing a copy.
  */
 final class BusiestKeyHistory {
   static final String KEY = "m-1";
-  static final int EVENTS_PER_SECOND = 12_000;
+  static final int EVENTS_PER_SECOND = Integer.getInteger("eventsPerSecond", 12_000);
   static final int TRUE_SEGMENT_BYTES = 40_000_000;
-  private static final int SEGMENT_COUNT = 26_600;
-  private static final int SEGMENT_MILLIS = 117_000;
-  private static final int SEGMENT_RECORD_COUNT = EVENTS_PER_SECOND * (SEGMENT_MILLIS / 1000);
+  private static final int SEGMENT_COUNT = (int) (26_600L * EVENTS_PER_SECOND / 12_000);
+  private static final int SEGMENT_RECORD_COUNT = 1_404_000;
+  private static final int SEGMENT_MILLIS = SEGMENT_RECORD_COUNT * 1000 / EVENTS_PER_SECOND;
   static final long LAST_OFFSET = (long) SEGMENT_COUNT * SEGMENT_RECORD_COUNT;
 
   private BusiestKeyHistory() {}

@@ -134,7 +134,24 @@ final class DuplicateLookupTask implements SlicedTask<Map<Integer, StoredCopy>> 
     return time != null && time >= EventFilter.truncateToSecond(minTime);
   }
 
+  /** Most segments of a late event's lookup end here, without a visit to their summaries. */
+  private boolean areProbesExcluded(List<SparseFilter> filters) {
+    for (EventProbe probe : probes) {
+      int index = 0;
+      while (index < filters.size() && !filters.get(index).excludes(sectionId, probe)) {
+        index++;
+      }
+      if (index == filters.size()) {
+        return false;
+      }
+    }
+    return true;
+  }
+
   private @Nullable SectionLookup createLookup(Segment segment) {
+    if (areProbesExcluded(segment.getCachedFilters())) {
+      return null;
+    }
     SectionSummary section = segment.getSummary().findSection(sectionId);
     if (section == null || !hasProbeBetween(section.minTime(), section.maxTime())) {
       return null;

@@ -62,6 +62,14 @@ final class EventProbe {
     return eventTime <= highestTime && maxTime >= lowestTime;
   }
 
+  boolean isWithinTimes(long lowestTime, long highestTime) {
+    return eventTime >= lowestTime && maxTime <= highestTime;
+  }
+
+  long getSecondHash() {
+    return secondHash;
+  }
+
   long getFilterHash(SectionSummary section) {
     return section.hashesExactTimes() ? exactTimeHash : secondHash;
   }

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class FilterPrefetchTask implements SlicedTask<Boolean> {
   /** A lookup reads the filters of fewer segments quickly enough. */
-  static final int MIN_SEGMENT_COUNT = 64;
+  static final int MIN_SEGMENT_COUNT = 128;
 
   static final int SHARD_COUNT = 4;
   private static final int SAMPLED_SEGMENT_COUNT = 16;
@@ -47,7 +47,7 @@ final class FilterPrefetchTask implements SlicedTask<Boolean> {
       for (SectionSummary section : segment.getSummary().sections()) {
         for (FilterSummary filter : section.filters()) {
           if (section.isSparse(filter) && section.maxLiveTime() >= filter.minTime()) {
-            cache.loadSparseFilter(segment, filter, file);
+            cache.loadSparseFilter(segment, section, filter, file);
             remainingBytes -= filter.getSizeBytes();
           }
         }

@@ -8,7 +8,7 @@ import io.freshpipe.protocol.catalog.Catalog;
  * number: the lookup cache, and the limits on concurrent rewrites, fetches and scrubs.
  */
 public final class HistoryResources {
-  public static final long DEFAULT_CACHE_BYTES = 64L << 20;
+  public static final long DEFAULT_CACHE_BYTES = 512L << 20;
   public static final long DEFAULT_MIN_FREE_BYTES = 1L << 30;
 
   private final TaskExecutor executor;

@@ -2,71 +2,97 @@ package io.freshpipe.core.history;
 
 import java.io.IOException;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A node's least-recently-used cache of filters and block indexes. Sparse filters, which most late
- * events test, keep three quarters of it whatever a backfill reads. Thread-safe.
+ * A node's cache of filters and block indexes. Sparse filters, which most late events test, keep
+ * seven eighths of it whatever a backfill reads. Their segments refer to them, so a test takes no
+ * lock, and they are evicted by the clock algorithm. Thread-safe.
  */
 final class LookupCache {
   private static final int ENTRY_OVERHEAD_BYTES = 128;
+  private static final long MAX_PAGE_BYTES = 64L << 20;
 
   private final long capacityBytes;
-  private final Pool sparsePool = new Pool();
-  private final Pool pagePool = new Pool();
+  private final LinkedHashSet<SparseFilter> sparseFilters = new LinkedHashSet<>();
+  // Least recently used first.
+  private final LinkedHashMap<Key, Entry> pages = new LinkedHashMap<>(16, 0.75f, true);
+  private long sparseBytes;
+  private long pageBytes;
 
   private record Key(Segment segment, long position) {}
 
   private record Entry(Object value, long sizeBytes) {}
-
-  private static final class Pool {
-    final LinkedHashMap<Key, Entry> entries = new LinkedHashMap<>(16, 0.75f, true);
-    long usedBytes;
-  }
 
   LookupCache(long capacityBytes) {
     this.capacityBytes = capacityBytes;
   }
 
   long getSparseCapacityBytes() {
-    return capacityBytes / 4 * 3;
+    return capacityBytes / 8 * 7;
   }
 
-  /**
-   * Returns all pages of a sparse filter, which it reads from {@code file} unless they are cached.
-   */
-  byte[][] loadSparseFilter(Segment segment, FilterSummary filter, SegmentFile file)
+  /** Returns a sparse filter, which it reads from {@code file} unless it is cached. */
+  SparseFilter loadSparseFilter(
+      Segment segment, SectionSummary section, FilterSummary summary, SegmentFile file)
       throws IOException {
-    Key key = new Key(segment, filter.position());
-    byte[][] pages = findInPool(sparsePool, key, byte[][].class);
-    if (pages == null) {
-      pages = file.readFilterPages(filter, 0, filter.pageCount()).toArray(byte[][]::new);
-      putInPool(sparsePool, key, pages, filter.getSizeBytes());
+    SparseFilter filter = segment.findCachedFilter(summary);
+    if (filter == null) {
+      filter =
+          new SparseFilter(
+              segment, section, summary, file.readFilterPages(summary, 0, summary.pageCount()));
+      addSparseFilter(filter);
     }
-    return pages;
+    return filter;
+  }
+
+  /** Drops the sparse filters of a segment whose file is being deleted. */
+  synchronized void removeSparseFilters(Segment segment) {
+    segment.getCachedFilters().forEach(this::removeSparseFilter);
   }
 
   /** Returns the value that was decoded from {@code position} of a segment, if it is cached. */
-  <T> @Nullable T findValue(Segment segment, long position, Class<T> type) {
-    return findInPool(pagePool, new Key(segment, position), type);
-  }
-
-  void putValue(Segment segment, long position, Object value, long valueBytes) {
-    putInPool(pagePool, new Key(segment, position), value, valueBytes);
-  }
-
-  private synchronized <T> @Nullable T findInPool(Pool pool, Key key, Class<T> type) {
-    Entry entry = pool.entries.get(key);
+  synchronized <T> @Nullable T findValue(Segment segment, long position, Class<T> type) {
+    Entry entry = pages.get(new Key(segment, position));
     return entry == null ? null : type.cast(entry.value());
   }
 
-  private synchronized void putInPool(Pool pool, Key key, Object value, long valueBytes) {
+  synchronized void putValue(Segment segment, long position, Object value, long valueBytes) {
     Entry entry = new Entry(value, valueBytes + ENTRY_OVERHEAD_BYTES);
-    Entry replaced = pool.entries.put(key, entry);
-    pool.usedBytes += entry.sizeBytes() - (replaced == null ? 0 : replaced.sizeBytes());
-    while (sparsePool.usedBytes + pagePool.usedBytes > capacityBytes) {
-      Pool evicting = sparsePool.usedBytes > getSparseCapacityBytes() ? sparsePool : pagePool;
-      evicting.usedBytes -= evicting.entries.pollFirstEntry().getValue().sizeBytes();
+    Entry replaced = pages.put(new Key(segment, position), entry);
+    pageBytes += entry.sizeBytes() - (replaced == null ? 0 : replaced.sizeBytes());
+    evictToCapacity();
+  }
+
+  private synchronized void addSparseFilter(SparseFilter filter) {
+    if (filter.segment.findCachedFilter(filter.summary) == null) {
+      sparseFilters.add(filter);
+      filter.segment.addCachedFilter(filter);
+      sparseBytes += filter.summary.getSizeBytes() + ENTRY_OVERHEAD_BYTES;
+      evictToCapacity();
+    }
+  }
+
+  private void removeSparseFilter(SparseFilter filter) {
+    sparseFilters.remove(filter);
+    filter.segment.removeCachedFilter(filter);
+    sparseBytes -= filter.summary.getSizeBytes() + ENTRY_OVERHEAD_BYTES;
+  }
+
+  private void evictToCapacity() {
+    while (pageBytes > MAX_PAGE_BYTES || sparseBytes + pageBytes > capacityBytes) {
+      if (pageBytes > MAX_PAGE_BYTES || sparseBytes <= getSparseCapacityBytes()) {
+        pageBytes -= pages.pollFirstEntry().getValue().sizeBytes();
+        continue;
+      }
+      SparseFilter oldest = sparseFilters.getFirst();
+      if (oldest.isReferenced) {
+        oldest.isReferenced = false;
+        sparseFilters.addLast(oldest);
+      } else {
+        removeSparseFilter(oldest);
+      }
     }
   }
 }

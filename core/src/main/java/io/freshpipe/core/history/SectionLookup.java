@@ -115,7 +115,7 @@ final class SectionLookup implements Closeable {
     }
     pageIndex = requiredIndex;
     if (section.isSparse(filter)) {
-      page = cache.loadSparseFilter(segment, filter, file)[pageIndex];
+      page = cache.loadSparseFilter(segment, section, filter, file).getPage(pageIndex);
       return;
     }
     byte[] cached = cache.findValue(segment, filter.getPagePosition(pageIndex), byte[].class);

@@ -5,6 +5,8 @@ import io.freshpipe.protocol.MalformedDataException;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -27,6 +29,8 @@ final class Segment {
   private volatile Health health = Health.INTACT;
   private volatile long verifiedMillis;
   private volatile boolean isUpgradeRequested;
+  // Immutable. LookupCache replaces it under its lock.
+  private volatile List<SparseFilter> cachedFilters = List.of();
 
   Segment(SegmentDirectory directory, SegmentName name, long sizeBytes, SegmentSummary summary) {
     this.directory = directory;
@@ -77,6 +81,27 @@ final class Segment {
 
   boolean isUpgradeRequested() {
     return isUpgradeRequested;
+  }
+
+  List<SparseFilter> getCachedFilters() {
+    return cachedFilters;
+  }
+
+  @Nullable SparseFilter findCachedFilter(FilterSummary filterSummary) {
+    for (SparseFilter filter : cachedFilters) {
+      if (filter.summary.position() == filterSummary.position()) {
+        return filter;
+      }
+    }
+    return null;
+  }
+
+  void addCachedFilter(SparseFilter filter) {
+    cachedFilters = List.copyOf(Stream.concat(cachedFilters.stream(), Stream.of(filter)).toList());
+  }
+
+  void removeCachedFilter(SparseFilter filter) {
+    cachedFilters = cachedFilters.stream().filter(other -> !other.equals(filter)).toList();
   }
 
   Health getHealth() {

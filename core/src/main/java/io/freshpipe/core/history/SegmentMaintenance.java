@@ -89,6 +89,7 @@ final class SegmentMaintenance {
         resources.getExecutor(),
         WorkClass.SEALING,
         () -> {
+          resources.getCache().removeSparseFilters(segment);
           runtime.files().deletePath(segment.getPath());
           return segment;
         },

@@ -10,22 +10,10 @@ import io.freshpipe.core.runtime.WorkClass;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 /** An emptied node serves from its peers' bases and recent history, before old history arrives. */
 class EmptiedNodeTest {
-  private static final String PIPELINE =
-      """
-      streams:
-        payments: {retention: 2h, fields: {card: string}, keys: {card: card}}
-      views:
-        card:
-          version: 1
-          entity: card
-          features:
-            payment_count: {stream: payments, function: count, window: 1h}
-      """;
 
   private final DirectedCluster directed =
       new DirectedCluster(
@@ -40,9 +28,47 @@ class EmptiedNodeTest {
               new LogTuning(500, 5 * SECOND, 5)));
   private final SimulatedMachine machine = directed.cluster.getMachines().getLast();
 
-  @BeforeEach
-  void writeOldHistory() {
-    directed.applyPipeline(1, PIPELINE);
+  @AfterEach
+  void closeCluster() {
+    directed.close();
+  }
+
+  @Test
+  void failedBaseCopyMakesNoOldHistoryUrgent() {
+    writeOldHistory("payments");
+    machine.setFileTransferBlocked(true);
+    restartEmptyWithoutRepair();
+    directed.waitUntil(
+        () -> machine.getProcess().getNode().findUnreadyReason().contains("building its views"));
+    directed.timeline.runFor(3 * SECOND);
+    machine.setFileTransferBlocked(false);
+
+    assertServesBeforeOldHistoryArrives();
+  }
+
+  @Test
+  void viewWithoutEventsMakesNoOldHistoryUrgent() {
+    writeOldHistory("closures");
+    restartEmptyWithoutRepair();
+
+    assertServesBeforeOldHistoryArrives();
+  }
+
+  private void writeOldHistory(String viewStream) {
+    directed.applyPipeline(
+        1,
+        """
+      streams:
+        payments: {retention: 2h, fields: {card: string}, keys: {card: card}}
+        closures: {retention: 2h, fields: {card: string}, keys: {card: card}}
+      views:
+        card:
+          version: 1
+          entity: card
+          features:
+            event_count: {stream: %s, function: count, window: 1h}
+      """
+            .formatted(viewStream));
     directed.waitUntilReady("card", 1);
     SimulatedClient client = directed.connectClient();
     for (int i = 0; i < 200; i++) {
@@ -53,23 +79,6 @@ class EmptiedNodeTest {
           List.of(Map.of("event_id", "e" + i, "event_time", nowMillis, "card", "c" + i)));
       directed.timeline.runFor(SECOND);
     }
-  }
-
-  @AfterEach
-  void closeCluster() {
-    directed.close();
-  }
-
-  @Test
-  void failedBaseCopyMakesNoOldHistoryUrgent() {
-    machine.setFileTransferBlocked(true);
-    restartEmptyWithoutRepair();
-    directed.waitUntil(
-        () -> machine.getProcess().getNode().findUnreadyReason().contains("building its views"));
-    directed.timeline.runFor(3 * SECOND);
-    machine.setFileTransferBlocked(false);
-
-    assertServesBeforeOldHistoryArrives();
   }
 
   private void restartEmptyWithoutRepair() {
