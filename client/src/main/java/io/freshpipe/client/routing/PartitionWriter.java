@@ -49,6 +49,7 @@ final class PartitionWriter {
   private @Nullable PartitionWriter deferredWriter;
   // Since when records have waited with no acknowledgment.
   private long waitingSince;
+  private long lastSourceTime;
   private int leaderId;
   private long backoff;
   private boolean isActive;
@@ -95,10 +96,7 @@ final class PartitionWriter {
     leaderId = context.routing().getReplicas(partition).get(0);
     probeTimer = context.scheduler().createTimer(this::probeReplicas);
     backoffTimer = context.scheduler().createTimer(this::endBackoff);
-    releaseTimer =
-        context
-            .scheduler()
-            .createTimer(() -> deferredKeys.releaseRecords().forEach(this::addRecord));
+    releaseTimer = context.scheduler().createTimer(this::releaseHeldRecords);
   }
 
   String getLastError() {
@@ -262,6 +260,7 @@ final class PartitionWriter {
 
   private void acknowledgeBatch(Batch sentBatch, Response.Written written) {
     lastError = NO_RESPONSE;
+    lastSourceTime = written.sourceTime();
     sizer.recordAcknowledgment(
         sentBatch.bytes.length, context.scheduler().getNow() - sentBatch.formedAt);
     if (profile.isBackfill()) {
@@ -309,6 +308,11 @@ final class PartitionWriter {
       deferredWriter.addRecord(record);
     }
     queuedRecords.removeIf(deferredKeys::tryHoldRecord);
+  }
+
+  private void releaseHeldRecords() {
+    PartitionWriter writer = Objects.requireNonNull(deferredWriter);
+    deferredKeys.releaseRecords(writer.lastSourceTime, this::addRecord, writer::addRecord);
   }
 
   private void onFailure(Batch sentBatch, int nodeId, Response.Failure failure) {

@@ -25,7 +25,8 @@ import java.util.function.Consumer;
  * frames to nodes.
  */
 final class WriteRouter {
-  static final Profile LIVE = new Profile(false, 256 << 10, 256 << 10, 8 << 20, 50 * MILLISECOND);
+  // A partition moves one batch in each round trip, so the size limits the rate of a busy key.
+  static final Profile LIVE = new Profile(false, 1 << 20, 1 << 20, 8 << 20, 50 * MILLISECOND);
   static final Profile BACKFILL =
       new Profile(true, 32 << 10, 512 << 10, 1 << 20, 250 * MILLISECOND);
 

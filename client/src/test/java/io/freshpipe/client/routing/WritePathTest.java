@@ -161,17 +161,14 @@ class WritePathTest {
     write(10, encode("first"));
     cluster.getNode(1).delay = 20 * MILLISECOND;
     String note = "x".repeat(200_000);
+    int twoBatchCount = 2 * (WriteRouter.LIVE.maxBatchBytes() / note.length() + 1);
     cluster.core.write(
-        List.of(
-            encode("a", "note", note),
-            encode("b", "note", note),
-            encode("c", "note", note),
-            encode("d", "note", note)),
+        IntStream.rangeClosed(1, twoBatchCount).mapToObj(i -> encode("e" + i, "note", note)).toList(),
         WriteOptions.DEFAULT,
         results -> {});
     write(6, WriteOptions.DEFAULT.withTimeout(Duration.ofMillis(5)), encode("expired"));
     cluster.runFor(200);
-    assertThat(cluster.logs.get(CARD_PARTITION)).endsWith("1/c-1/d");
+    assertThat(cluster.logs.get(CARD_PARTITION)).endsWith("1/c-1/e" + twoBatchCount);
   }
 
   @Test
