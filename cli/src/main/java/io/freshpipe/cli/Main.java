@@ -21,6 +21,7 @@ import io.freshpipe.cli.node.RestoreCommand;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.FileSystemException;
 import java.nio.file.NoSuchFileException;
+import java.util.List;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
@@ -41,30 +42,30 @@ import picocli.CommandLine.UnmatchedArgumentException;
       "  freshpipe cluster down"
     },
     version = "freshpipe 0.1.0",
-    scope = ScopeType.INHERIT,
-    subcommands = {
-      // One line for each command.
-      DemoCommand.class,
-      BenchCommand.class,
-      ClusterCommand.class,
-      InitCommand.class,
-      NodeCommand.class,
-      FormatCommand.class,
-      ApplyCommand.class,
-      ReplayCommand.class,
-      ViewCommand.Promote.class,
-      DropCommand.class,
-      BackfillCommand.class,
-      GetCommand.class,
-      StatusCommand.class,
-      RejectedRecordsCommand.class,
-      DrainCommand.class,
-      RecoverCommand.class,
-      FinalizeUpgradeCommand.class,
-      RestoreCommand.class,
-      CompletionCommand.class,
-    })
+    scope = ScopeType.INHERIT)
 public final class Main {
+  private static final List<Class<?>> COMMANDS =
+      List.of(
+          DemoCommand.class,
+          BenchCommand.class,
+          ClusterCommand.class,
+          InitCommand.class,
+          NodeCommand.class,
+          FormatCommand.class,
+          ApplyCommand.class,
+          ReplayCommand.class,
+          ViewCommand.Promote.class,
+          DropCommand.class,
+          BackfillCommand.class,
+          GetCommand.class,
+          StatusCommand.class,
+          RejectedRecordsCommand.class,
+          DrainCommand.class,
+          RecoverCommand.class,
+          FinalizeUpgradeCommand.class,
+          RestoreCommand.class,
+          CompletionCommand.class);
+
   // Not the standard help mixin: its --version would be inherited by commands that define their
   // own.
   @CommandLine.Option(
@@ -83,12 +84,21 @@ public final class Main {
   private Main() {}
 
   public static void main(String[] arguments) {
-    System.exit(createCommandLine().execute(arguments));
+    // Inspecting the other commands would add half a second to a node's restart.
+    boolean isNode = arguments.length > 0 && arguments[0].equals("node");
+    System.exit(
+        createCommandLine(isNode ? List.of(NodeCommand.class) : COMMANDS).execute(arguments));
   }
 
   /** Returns the command tree with its error handling. Tests redirect its output. */
   public static CommandLine createCommandLine() {
-    return new CommandLine(new Main())
+    return createCommandLine(COMMANDS);
+  }
+
+  private static CommandLine createCommandLine(List<Class<?>> commands) {
+    CommandLine commandLine = new CommandLine(new Main());
+    commands.forEach(commandLine::addSubcommand);
+    return commandLine
         .setCaseInsensitiveEnumValuesAllowed(true)
         .setExpandAtFiles(false)
         .setParameterExceptionHandler((exception, _) -> reportUsageError(exception))

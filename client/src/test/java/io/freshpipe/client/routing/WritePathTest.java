@@ -163,7 +163,9 @@ class WritePathTest {
     String note = "x".repeat(200_000);
     int twoBatchCount = 2 * (WriteRouter.LIVE.maxBatchBytes() / note.length() + 1);
     cluster.core.write(
-        IntStream.rangeClosed(1, twoBatchCount).mapToObj(i -> encode("e" + i, "note", note)).toList(),
+        IntStream.rangeClosed(1, twoBatchCount)
+            .mapToObj(i -> encode("e" + i, "note", note))
+            .toList(),
         WriteOptions.DEFAULT,
         results -> {});
     write(6, WriteOptions.DEFAULT.withTimeout(Duration.ofMillis(5)), encode("expired"));

@@ -34,7 +34,9 @@ class BusyLateKeyTest {
         "streams: {payments: {retention: 35d, fields: {merchant: string, note: string}, keys: {merchant: merchant}}}");
     SimulatedClient client = test.connectClient();
     for (int nodeId = 1; nodeId <= 3; nodeId++) {
-      test.cluster.getNetwork().delayLink(new Link(CLIENT_ID, nodeId), roundTripMillis * MILLISECOND, 60 * SECOND);
+      test.cluster
+          .getNetwork()
+          .delayLink(new Link(CLIENT_ID, nodeId), roundTripMillis * MILLISECOND, 60 * SECOND);
     }
     int eventsPerStep = eventsPerSecond * STEP_MILLIS / 1000;
     List<List<WriteResult>> results = new ArrayList<>();
@@ -45,26 +47,40 @@ class BusyLateKeyTest {
           test.startWrite(
               client,
               "payments",
-              IntStream.range(firstIndex, firstIndex + eventsPerStep).mapToObj(this::createEvent).toList()));
+              IntStream.range(firstIndex, firstIndex + eventsPerStep)
+                  .mapToObj(this::createEvent)
+                  .toList()));
       setLookupsStalled(step % STEPS_PER_LOOKUP != 0);
       test.timeline.runFor(STEP_MILLIS * MILLISECOND);
       if (step >= FIRST_STEADY_STEP) {
-      // An event waits for the batch in flight, and then for its own.
-      assertThat(results.stream().filter(List::isEmpty).count() * STEP_MILLIS)
-          .as("milliseconds of unacknowledged events at step %d", step)
-          .isLessThanOrEqualTo(2L * (roundTripMillis + STEPS_PER_LOOKUP * STEP_MILLIS));
-}
+        // An event waits for the batch in flight, and then for its own.
+        assertThat(results.stream().filter(List::isEmpty).count() * STEP_MILLIS)
+            .as("milliseconds of unacknowledged events at step %d", step)
+            .isLessThanOrEqualTo(2L * (roundTripMillis + STEPS_PER_LOOKUP * STEP_MILLIS));
+      }
     }
 
     setLookupsStalled(false);
     test.waitUntil(() -> !results.getLast().isEmpty());
-    assertThat(results.stream().flatMap(List::stream).map(result -> result.offsets().get("merchant")).toList())
+    assertThat(
+            results.stream()
+                .flatMap(List::stream)
+                .map(result -> result.offsets().get("merchant"))
+                .toList())
         .isEqualTo(LongStream.rangeClosed(1, (long) STEP_COUNT * eventsPerStep).boxed().toList());
   }
 
   private Map<String, Object> createEvent(int index) {
     long eventTime = test.timeline.getWallMillis() - (index % 100 == 0 ? 3_600_000 : 0);
-    return Map.of("event_id", "e-" + index, "event_time", eventTime, "merchant", "m-1", "note", "n".repeat(80));
+    return Map.of(
+        "event_id",
+        "e-" + index,
+        "event_time",
+        eventTime,
+        "merchant",
+        "m-1",
+        "note",
+        "n".repeat(80));
   }
 
   private void setLookupsStalled(boolean isStalled) {

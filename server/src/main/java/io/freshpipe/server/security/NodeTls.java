@@ -17,14 +17,20 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.net.InetSocketAddress;
 import java.net.Socket;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermission;
 import java.security.GeneralSecurityException;
+import java.security.KeyFactory;
+import java.security.PrivateKey;
+import java.security.cert.CertificateException;
 import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
+import java.security.spec.PKCS8EncodedKeySpec;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Base64;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
@@ -46,6 +52,8 @@ public final class NodeTls implements TransportSecurity {
   private static final Logger LOGGER = LoggerFactory.getLogger(NodeTls.class);
   private static final String PROTOCOL = "TLSv1.3";
   private static final String HOST_NAME_VERIFICATION = "HTTPS";
+  private static final Pattern PRIVATE_KEY_PATTERN =
+      Pattern.compile("-----BEGIN PRIVATE KEY-----([^-]+)-----END PRIVATE KEY-----");
   // A connection to a silent peer must close promptly, with or without its close_notify.
   private static final long CLOSE_TIMEOUT_MILLIS = 100;
   private static final Duration EXPIRY_WARNING_TIME = Duration.ofDays(30);
@@ -81,9 +89,11 @@ public final class NodeTls implements TransportSecurity {
     if (Files.getPosixFilePermissions(files.keyFile()).contains(PosixFilePermission.OTHERS_READ)) {
       LOGGER.warn("Every user can read {}; set its mode to 0600", files.keyFile());
     }
+    X509Certificate[] chain = readCertificates(files.certificateFile());
+    PrivateKey key = readPrivateKey(files.keyFile(), chain[0].getPublicKey().getAlgorithm());
     try {
       SslContextBuilder listener =
-          SslContextBuilder.forServer(files.certificateFile().toFile(), files.keyFile().toFile())
+          SslContextBuilder.forServer(key, chain)
               .trustManager(files.caFile().toFile())
               .protocols(PROTOCOL);
       publicContext = listener.clientAuth(ClientAuth.NONE).build();
@@ -91,7 +101,7 @@ public final class NodeTls implements TransportSecurity {
       peerListenerContext = listener.clientAuth(ClientAuth.REQUIRE).build();
       SslContextBuilder dialer =
           SslContextBuilder.forClient()
-              .keyManager(files.certificateFile().toFile(), files.keyFile().toFile())
+              .keyManager(key, chain)
               .trustManager(files.caFile().toFile())
               .protocols(PROTOCOL)
               .endpointIdentificationAlgorithm(HOST_NAME_VERIFICATION);
@@ -109,11 +119,7 @@ public final class NodeTls implements TransportSecurity {
 
   /** Reads the first certificate of a PEM file. */
   public static X509Certificate readCertificate(Path file) throws IOException {
-    try (InputStream input = Files.newInputStream(file)) {
-      return (X509Certificate) CertificateFactory.getInstance("X.509").generateCertificate(input);
-    } catch (GeneralSecurityException exception) {
-      throw new IOException(file + " is not a PEM certificate", exception);
-    }
+    return readCertificates(file)[0];
   }
 
   @Override
@@ -244,6 +250,36 @@ public final class NodeTls implements TransportSecurity {
   private static void addHandler(ChannelPipeline pipeline, SslHandler handler) {
     handler.setCloseNotifyFlushTimeoutMillis(CLOSE_TIMEOUT_MILLIS);
     pipeline.addFirst(handler);
+  }
+
+  /** Returns at least one certificate. */
+  private static X509Certificate[] readCertificates(Path file) throws IOException {
+    try (InputStream input = Files.newInputStream(file)) {
+      X509Certificate[] certificates =
+          CertificateFactory.getInstance("X.509").generateCertificates(input).stream()
+              .map(X509Certificate.class::cast)
+              .toArray(X509Certificate[]::new);
+      if (certificates.length == 0) {
+        throw new CertificateException("the file is empty");
+      }
+      return certificates;
+    } catch (GeneralSecurityException exception) {
+      throw new IOException(file + " is not a PEM certificate", exception);
+    }
+  }
+
+  /** Netty's own reader would load BouncyCastle, which adds about a second to a node's start. */
+  private static PrivateKey readPrivateKey(Path file, String algorithm) throws IOException {
+    Matcher pem = PRIVATE_KEY_PATTERN.matcher(Files.readString(file, StandardCharsets.ISO_8859_1));
+    try {
+      byte[] encoding = Base64.getMimeDecoder().decode(pem.find() ? pem.group(1) : "");
+      return KeyFactory.getInstance(algorithm).generatePrivate(new PKCS8EncodedKeySpec(encoding));
+    } catch (GeneralSecurityException | IllegalArgumentException exception) {
+      throw new IOException(
+          "%s is not an unencrypted PKCS #8 PEM key for the certificate's algorithm %s"
+              .formatted(file, algorithm),
+          exception);
+    }
   }
 
   /** Checks the subject of the node's certificate, and returns its expiry. */
