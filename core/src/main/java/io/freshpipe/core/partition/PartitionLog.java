@@ -2,6 +2,7 @@ package io.freshpipe.core.partition;
 
 import io.freshpipe.core.freshness.IndexedWatermark;
 import io.freshpipe.core.freshness.StageGate;
+import io.freshpipe.core.freshness.Watermark;
 import io.freshpipe.core.history.HistoryContext;
 import io.freshpipe.core.history.PartitionHistory;
 import io.freshpipe.core.history.RecoveredLog;
@@ -44,13 +45,17 @@ public final class PartitionLog implements RaftListener {
   private IndexedWatermark mark;
   private long lastOffset;
   private long lastSourceTime;
+  // The entry that ends at lastOffset, or 0 if that is unknown, and its source time.
+  private long lastBatchIndex;
+  private long lastBatchSourceTime;
   private long logTime;
   // Since when commits are unpublished, if any are, and that age at the last call of onProgress.
   private long unpublishedSinceNanos = Long.MAX_VALUE;
   private long publicationLagNanos;
   private boolean isHistoryComplete;
-  // Sampled by housekeeping, since every frame asks for the eligibility.
+  // Sampled by housekeeping, since every reply to the leader needs them.
   private boolean isServing;
+  private long sampledProcessedIndex;
 
   private long accountedTailBytes;
   private long accountedIdBytes;
@@ -164,6 +169,7 @@ public final class PartitionLog implements RaftListener {
   /** Drives sealing, compaction and history. Called every 100 to 500 ms. */
   public void runHousekeeping(long nowNanos) {
     isServing = downstream.isServing();
+    sampledProcessedIndex = downstream.getProcessedIndex();
     updateHistoryContext();
     if (recentIds.isLoaded()) {
       recentIds.evictIds(writes.computeEvictionLimit(), nowNanos);
@@ -173,7 +179,7 @@ public final class PartitionLog implements RaftListener {
     // The table is loaded from history and the unsealed entries, so no entry may move between them.
     if (!recentIds.isLoading() && history.isLoaded()) {
       archiver.sealIfDue(mark, nowNanos);
-      archiver.compactIfDue(downstream.getProcessedIndex());
+      archiver.compactIfDue(sampledProcessedIndex);
     }
     accountMemory(getTailBytes(), recentIds.getMemoryBytes());
   }
@@ -206,6 +212,8 @@ public final class PartitionLog implements RaftListener {
     }
     boolean wasSealed = lastOffset == getSealedMark().getOffset();
     trackLastBatch(batch);
+    lastBatchIndex = entry.index();
+    lastBatchSourceTime = batch.sourceTime();
     RecentIds idTable = wasSealed ? recentIds.getTable() : null;
     if (idTable != null) {
       idTable.setEvictionLimit(writes.computeEvictionLimit());
@@ -226,6 +234,7 @@ public final class PartitionLog implements RaftListener {
       return;
     }
     lastOffset = batch.firstOffset() - 1;
+    lastBatchIndex = 0;
     recentIds.discardBatch(batch);
   }
 
@@ -251,6 +260,12 @@ public final class PartitionLog implements RaftListener {
     writes.acknowledgeThrough(commit.commitIndex());
     if (commit.readableIndex() > mark.index()
         || commit.proofNanos() > mark.watermark().proofNanos()) {
+      if (mark.index() < lastBatchIndex && lastBatchIndex <= commit.readableIndex()) {
+        // Decoding the entries would miss the CPU cache several times for each.
+        mark =
+            new IndexedWatermark(
+                lastBatchIndex, new Watermark(lastOffset, lastBatchSourceTime, Watermark.NO_PROOF));
+      }
       while (mark.index() < commit.readableIndex()) {
         mark = mark.advance(getBatch(mark.index() + 1));
       }
@@ -278,6 +293,7 @@ public final class PartitionLog implements RaftListener {
   @Override
   public void onSnapshotInstalled() {
     mark = getSnapshotWatermark();
+    lastBatchIndex = 0;
     lastOffset = mark.getOffset();
     lastSourceTime = Math.max(lastSourceTime, mark.getSourceTime());
     archiver.restartFrom(mark);
@@ -304,8 +320,12 @@ public final class PartitionLog implements RaftListener {
   public boolean acceptsBackfill() {
     return host.getLimits().findExceededBackfillLimit() == null
         && getTailBytes() < getTailLimitBytes() / 2
-        && group.getBytesBetween(downstream.getProcessedIndex(), mark.index())
-            < MAX_BACKFILL_UNPROCESSED_BYTES;
+        && (isBacklogSmall(sampledProcessedIndex)
+            || isBacklogSmall(downstream.getProcessedIndex()));
+  }
+
+  private boolean isBacklogSmall(long processedIndex) {
+    return group.getBytesBetween(processedIndex, mark.index()) < MAX_BACKFILL_UNPROCESSED_BYTES;
   }
 
   @Override

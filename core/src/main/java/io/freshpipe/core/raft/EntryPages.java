@@ -73,7 +73,11 @@ final class EntryPages {
   }
 
   LogEntry getEntry(int position) {
-    return findEntry(pages, Objects.checkIndex(position, entryCount));
+    // Nearly every call is for the last page, whose own field saves two dependent cache misses.
+    return Objects.checkIndex(position, entryCount) / PAGE_ENTRY_COUNT
+            == (entryCount - 1) / PAGE_ENTRY_COUNT
+        ? openEntries[position % PAGE_ENTRY_COUNT]
+        : findEntry(pages, position);
   }
 
   /** Returns the present entries from {@code start} on. Any thread may read the list. */
