@@ -256,7 +256,7 @@ final class Leadership {
         sendMessage(
             follower,
             new InstallSnapshot(
-                storage.getTerm(), log.getSnapshot(), computeReplicatedOffset(follower)));
+                storage.getTerm(), log.getSnapshot(), computeReplicatedOffset(follower, commitIndex)));
         follower.restartAfter(log.getSnapshot().index());
         sendAppend(follower, List.of(), commitIndex);
         continue;
@@ -368,7 +368,12 @@ final class Leadership {
   }
 
   /** Returns the offset up to which two replicas other than {@code receiver} have all history. */
-  private long computeReplicatedOffset(FollowerProgress receiver) {
+  private long computeReplicatedOffset(FollowerProgress receiver, long commitIndex) {
+    // A voter of a pair lacks a commit only if it has lost its disk. The group would stop until it
+    // had copied all history, so this replica's copy suffices.
+    if (voterCount == 2 && receiver.isVoter && commitIndex >= log.getMembershipIndex()) {
+      return listener.getArchivedOffset();
+    }
     long otherOffset = 0;
     for (FollowerProgress follower : followers) {
       AppendReply reply = follower.reply;

@@ -54,10 +54,18 @@ class EmptiedNodeTest {
     assertServesBeforeOldHistoryArrives();
   }
 
+  @Test
+  void deadPeerMakesNoOldHistoryUrgent() {
+    writeOldHistory("payments");
+    directed.cluster.getMachines().getFirst().killProcess();
+    directed.timeline.runFor(20 * SECOND);
+    restartEmptyWithoutRepair();
+
+    assertServesBeforeOldHistoryArrives();
+  }
+
   private void writeOldHistory(String viewStream) {
-    directed.applyPipeline(
-        1,
-        """
+    directed.applyPipeline(1, """
       streams:
         payments: {retention: 2h, fields: {card: string}, keys: {card: card}}
         closures: {retention: 2h, fields: {card: string}, keys: {card: card}}
@@ -67,8 +75,7 @@ class EmptiedNodeTest {
           entity: card
           features:
             event_count: {stream: %s, function: count, window: 1h}
-      """
-            .formatted(viewStream));
+      """.formatted(viewStream));
     directed.waitUntilReady("card", 1);
     SimulatedClient client = directed.connectClient();
     for (int i = 0; i < 200; i++) {
