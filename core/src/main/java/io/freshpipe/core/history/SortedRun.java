@@ -79,9 +79,8 @@ final class SortedRun implements SortedRecords {
   }
 
   /**
-   * Returns the index of an array with the record, and its start there. Small payloads are
-   * scattered over the heap, where each later access would miss the TLB, so their records are
-   * copied.
+   * Returns the index of an array with the record, and its start there. The records of small
+   * payloads are copied, so that those of one section share pages and cache lines.
    */
   @SuppressWarnings("ReferenceEquality")
   private long storeRecord(RecordCursor record) {

@@ -45,10 +45,10 @@ final class BatchSnapshot extends AbstractList<RecordBatch> implements RandomAcc
     return decodeBatches(entries.reversed()).findFirst().orElseThrow();
   }
 
-  /** Decodes each batch only shortly before it is reached. */
+  /** Decodes each batch only when it is reached. */
   @Override
   public Iterator<RecordBatch> iterator() {
-    return new BatchIterator(entries);
+    return decodeBatches(entries).iterator();
   }
 
   @Override

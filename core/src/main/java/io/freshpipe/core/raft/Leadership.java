@@ -256,7 +256,9 @@ final class Leadership {
         sendMessage(
             follower,
             new InstallSnapshot(
-                storage.getTerm(), log.getSnapshot(), computeReplicatedOffset(follower, commitIndex)));
+                storage.getTerm(),
+                log.getSnapshot(),
+                computeReplicatedOffset(follower, commitIndex)));
         follower.restartAfter(log.getSnapshot().index());
         sendAppend(follower, List.of(), commitIndex);
         continue;

@@ -65,7 +65,9 @@ class EmptiedNodeTest {
   }
 
   private void writeOldHistory(String viewStream) {
-    directed.applyPipeline(1, """
+    directed.applyPipeline(
+        1,
+        """
       streams:
         payments: {retention: 2h, fields: {card: string}, keys: {card: card}}
         closures: {retention: 2h, fields: {card: string}, keys: {card: card}}
@@ -75,7 +77,8 @@ class EmptiedNodeTest {
           entity: card
           features:
             event_count: {stream: %s, function: count, window: 1h}
-      """.formatted(viewStream));
+      """
+            .formatted(viewStream));
     directed.waitUntilReady("card", 1);
     SimulatedClient client = directed.connectClient();
     for (int i = 0; i < 200; i++) {
