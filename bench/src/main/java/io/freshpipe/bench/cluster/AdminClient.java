@@ -130,6 +130,10 @@ public final class AdminClient implements AutoCloseable {
     send("POST", "/v1/views/" + view + "/versions/" + version + "/promote", "");
   }
 
+  public void resumeReplay(String view, int version) throws IOException, InterruptedException {
+    send("POST", "/v1/views/" + view + "/versions/" + version + "/resume", "");
+  }
+
   public void dropVersion(String view, int version) throws IOException, InterruptedException {
     try {
       send("DELETE", "/v1/views/" + view + "/versions/" + version, "");

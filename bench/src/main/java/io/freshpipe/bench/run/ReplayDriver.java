@@ -1,5 +1,6 @@
 package io.freshpipe.bench.run;
 
+import java.util.Comparator;
 import io.freshpipe.bench.check.HistoryChecker;
 import io.freshpipe.bench.check.Violation;
 import io.freshpipe.bench.cluster.ViewStatus;
@@ -136,10 +137,16 @@ final class ReplayDriver {
         views.stream().filter(status -> status.name().equals(view.name())).toList();
     int activeVersion =
         existing.stream().filter(ViewStatus::active).findFirst().orElseThrow().version();
-    int version = existing.stream().mapToInt(ViewStatus::version).max().orElseThrow() + 1;
+    ViewStatus newest = Collections.max(existing, Comparator.comparingInt(ViewStatus::version));
+    boolean isSeededReplay =
+        context.options().seededHistory() != null && newest.state().equals("PAUSED");
+    int version = newest.version() + (isSeededReplay ? 0 : 1);
     context.clock().sleepUntil(schedule.warmUpStartNanos());
     long startNanos = context.clock().getNanos();
     startReplay(view, version);
+    if (isSeededReplay) {
+      context.admin().resumeReplay(view.name(), version);
+    }
     for (ViewStatus result = awaitReplay(view, version);
         result != null;
         result = awaitReplay(view, ++version)) {
@@ -147,8 +154,10 @@ final class ReplayDriver {
       if (ready) {
         context.admin().promoteVersion(view.name(), version);
         promotedViews.add(view.name());
-        replaySeconds.merge(
-            view.name(), (context.clock().getNanos() - startNanos) / 1e9, Math::max);
+        // A replay that began partly finished has no meaningful duration.
+        if (version > newest.version()) {
+        replaySeconds.merge(view.name(), (context.clock().getNanos() - startNanos) / 1e9, Math::max);
+        }
         context
             .listener()
             .onMessage(

@@ -1,5 +1,7 @@
 package io.freshpipe.cli.seed;
 
+import io.freshpipe.protocol.catalog.ViewState;
+import io.freshpipe.core.pipeline.ApplyOptions;
 import io.freshpipe.bench.workload.Scale;
 import io.freshpipe.bench.workload.SeededHistory;
 import io.freshpipe.bench.workload.SeededKeys;
@@ -67,10 +69,23 @@ public record SeedTemplate(
   }
 
   public Catalog compileCatalog() {
+    return applyVersion(Catalog.EMPTY, SeededKeys.SEEDED_VERSION);
+  }
+
+  /** Returns {@link #compileCatalog} with a paused rebuild of each view. */
+  Catalog compileCatalogWithReplays() {
+    Catalog catalog = applyVersion(compileCatalog(), SeededKeys.SEEDED_VERSION + 1);
+    return catalog.withViews(
+        catalog.views().stream()
+            .map(view -> view.active() ? view : view.withState(ViewState.PAUSED, null))
+            .toList());
+  }
+
+  private Catalog applyVersion(Catalog catalog, int version) {
     Map<String, WorkloadFile.ViewSpec> views = new LinkedHashMap<>(file.pipeline().views());
-    views.replaceAll((_, view) -> view.withVersion(SeededKeys.SEEDED_VERSION));
+    views.replaceAll((_, view) -> view.withVersion(version));
     return PipelineCompiler.apply(
-            Catalog.EMPTY, new WorkloadFile.Pipeline(file.pipeline().streams(), views).toYaml(), 0)
+            catalog, new WorkloadFile.Pipeline(file.pipeline().streams(), views).toYaml(), new ApplyOptions(0, /* rebuild= */ true, 0))
         .catalog();
   }
 }

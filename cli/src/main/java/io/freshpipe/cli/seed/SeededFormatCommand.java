@@ -1,5 +1,6 @@
 package io.freshpipe.cli.seed;
 
+import io.freshpipe.cli.CommandException;
 import io.freshpipe.cli.node.FormatCommand;
 import io.freshpipe.server.config.NodeConfig;
 import java.io.IOException;
@@ -22,9 +23,18 @@ public final class SeededFormatCommand extends FormatCommand {
       description = "The output of 'bench seed', on the file system of data_dir.")
   Path templateDirectory;
 
+  @Option(
+      names = "--replayed-percent",
+      paramLabel = "N",
+      description = "Adds a paused replay of each view, finished in this share of the partitions. Equal on all nodes.")
+  int replayedPercent;
+
   @Override
   protected void formatNode(NodeConfig config, int partitionCount) throws IOException {
-    new SeededFormatter(SeedTemplate.open(templateDirectory))
+    if (replayedPercent < 0 || replayedPercent > 100) {
+      throw new CommandException("--replayed-percent must be from 0 to 100, but is " + replayedPercent);
+    }
+    new SeededFormatter(SeedTemplate.open(templateDirectory), replayedPercent)
         .formatNodes(List.of(config), partitionCount);
   }
 }

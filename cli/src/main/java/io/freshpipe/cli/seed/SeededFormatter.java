@@ -1,5 +1,6 @@
 package io.freshpipe.cli.seed;
 
+import io.freshpipe.bench.workload.SeededKeys;
 import io.freshpipe.bench.workload.KeySpace;
 import io.freshpipe.cli.cluster.LocalCluster;
 import io.freshpipe.core.control.ClusterMetadata;
@@ -23,15 +24,25 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
-/** Formats nodes so that each of their partitions has a template's history and rows. */
-public record SeededFormatter(SeedTemplate template) implements LocalCluster.Formatter {
+/**
+ * Formats nodes so that each of their partitions has a template's history and rows.
+ *
+ * @param replayedPercent unless 0, each view also gets a paused replay, which has finished this
+ *     share of the partitions
+ */
+public record SeededFormatter(SeedTemplate template, int replayedPercent)
+    implements LocalCluster.Formatter {
+  public SeededFormatter(SeedTemplate template) {
+    this(template, 0);
+  }
+
   @Override
   public void formatNodes(List<NodeConfig> configs, int partitionCount) throws IOException {
     StorageFormatter formatter =
         new StorageFormatter(
             configs.getFirst(),
             partitionCount,
-            template.compileCatalog(),
+            replayedPercent == 0 ? template.compileCatalog() : template.compileCatalogWithReplays(),
             new Watermark(
                 template.recordCount(), template.history().endMillis(), Watermark.NO_PROOF));
     ClusterMetadata metadata = formatter.getMetadata();
@@ -76,15 +87,16 @@ public record SeededFormatter(SeedTemplate template) implements LocalCluster.For
           listPartitions(metadata, config),
           partition -> {
             linkSegments(source, target, partition);
+            boolean isReplayed = 100L * partition < (long) replayedPercent * metadata.getPartitionCount();
             for (ViewEntry view : metadata.catalog().views()) {
+              if (!view.active() && !isReplayed) {
+                continue;
+              }
+              ViewEntry seeded = Objects.requireNonNull(metadata.catalog().findView(view.definition().name(), SeededKeys.SEEDED_VERSION));
               KeyMapping mapping = Objects.requireNonNull(mappings.get(view.definition().entity()));
               OfflineBases.copyBase(
                   sourceFiles,
-                  SeedTemplate.PARTITION,
-                  targetFiles,
-                  partition,
-                  view.definition().id(),
-                  key -> mapping.mapKey(partition, key));
+                  SeedTemplate.PARTITION, seeded.definition().id(), targetFiles, partition, view.definition().id(), key -> view.active() ? mapping.mapKey(partition, key) : key);
             }
           });
     }

@@ -65,19 +65,17 @@ public final class OfflineBases {
    */
   public static void copyBase(
       FileStore sourceFiles,
-      int sourcePartition,
-      FileStore targetFiles,
+      int sourcePartition, int sourceProgramId, FileStore targetFiles,
       int targetPartition,
-      int programId,
-      UnaryOperator<byte[]> mapKey)
+      int targetProgramId, UnaryOperator<byte[]> mapKey)
       throws IOException {
     BaseDirectory source = BaseDirectory.forReplica(sourceFiles, sourcePartition);
-    BaseDirectory.Entry newest = BaseDirectory.findNewest(source.listFiles(), programId);
+    BaseDirectory.Entry newest = BaseDirectory.findNewest(source.listFiles(), sourceProgramId);
     if (newest != null) {
       try (RowMemory memory = createMemory();
-          RowBase base = RowBase.openFile(source, programId, newest.offset(), memory)) {
+          RowBase base = RowBase.openFile(source, sourceProgramId, newest.offset(), memory)) {
         BaseRelabeler.writeCopy(
-            base, BaseDirectory.forReplica(targetFiles, targetPartition), mapKey);
+            base, BaseDirectory.forReplica(targetFiles, targetPartition), targetProgramId, mapKey);
       }
     }
   }
