@@ -1,6 +1,5 @@
 package io.freshpipe.bench.run;
 
-import java.util.Comparator;
 import io.freshpipe.bench.check.HistoryChecker;
 import io.freshpipe.bench.check.Violation;
 import io.freshpipe.bench.cluster.ViewStatus;
@@ -14,6 +13,7 @@ import io.freshpipe.client.FreshpipeClient;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -156,7 +156,8 @@ final class ReplayDriver {
         promotedViews.add(view.name());
         // A replay that began partly finished has no meaningful duration.
         if (version > newest.version()) {
-        replaySeconds.merge(view.name(), (context.clock().getNanos() - startNanos) / 1e9, Math::max);
+          replaySeconds.merge(
+              view.name(), (context.clock().getNanos() - startNanos) / 1e9, Math::max);
         }
         context
             .listener()

@@ -1,7 +1,5 @@
 package io.freshpipe.cli.seed;
 
-import io.freshpipe.protocol.catalog.ViewState;
-import io.freshpipe.core.pipeline.ApplyOptions;
 import io.freshpipe.bench.workload.Scale;
 import io.freshpipe.bench.workload.SeededHistory;
 import io.freshpipe.bench.workload.SeededKeys;
@@ -9,8 +7,10 @@ import io.freshpipe.bench.workload.Workload;
 import io.freshpipe.bench.workload.WorkloadFile;
 import io.freshpipe.cli.CommandException;
 import io.freshpipe.core.history.PartitionHistory;
+import io.freshpipe.core.pipeline.ApplyOptions;
 import io.freshpipe.core.pipeline.PipelineCompiler;
 import io.freshpipe.protocol.catalog.Catalog;
+import io.freshpipe.protocol.catalog.ViewState;
 import io.freshpipe.server.disk.DataDirectory;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -85,7 +85,9 @@ public record SeedTemplate(
     Map<String, WorkloadFile.ViewSpec> views = new LinkedHashMap<>(file.pipeline().views());
     views.replaceAll((_, view) -> view.withVersion(version));
     return PipelineCompiler.apply(
-            catalog, new WorkloadFile.Pipeline(file.pipeline().streams(), views).toYaml(), new ApplyOptions(0, /* rebuild= */ true, 0))
+            catalog,
+            new WorkloadFile.Pipeline(file.pipeline().streams(), views).toYaml(),
+            new ApplyOptions(0, /* rebuild= */ true, 0))
         .catalog();
   }
 }

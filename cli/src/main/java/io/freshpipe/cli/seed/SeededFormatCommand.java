@@ -26,13 +26,15 @@ public final class SeededFormatCommand extends FormatCommand {
   @Option(
       names = "--replayed-percent",
       paramLabel = "N",
-      description = "Adds a paused replay of each view, finished in this share of the partitions. Equal on all nodes.")
+      description =
+          "Adds a paused replay of each view, finished in this share of the partitions. Equal on all nodes.")
   int replayedPercent;
 
   @Override
   protected void formatNode(NodeConfig config, int partitionCount) throws IOException {
     if (replayedPercent < 0 || replayedPercent > 100) {
-      throw new CommandException("--replayed-percent must be from 0 to 100, but is " + replayedPercent);
+      throw new CommandException(
+          "--replayed-percent must be from 0 to 100, but is " + replayedPercent);
     }
     new SeededFormatter(SeedTemplate.open(templateDirectory), replayedPercent)
         .formatNodes(List.of(config), partitionCount);

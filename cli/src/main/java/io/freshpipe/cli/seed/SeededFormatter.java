@@ -1,7 +1,7 @@
 package io.freshpipe.cli.seed;
 
-import io.freshpipe.bench.workload.SeededKeys;
 import io.freshpipe.bench.workload.KeySpace;
+import io.freshpipe.bench.workload.SeededKeys;
 import io.freshpipe.cli.cluster.LocalCluster;
 import io.freshpipe.core.control.ClusterMetadata;
 import io.freshpipe.core.control.NodeRole;
@@ -87,16 +87,26 @@ public record SeededFormatter(SeedTemplate template, int replayedPercent)
           listPartitions(metadata, config),
           partition -> {
             linkSegments(source, target, partition);
-            boolean isReplayed = 100L * partition < (long) replayedPercent * metadata.getPartitionCount();
+            boolean isReplayed =
+                100L * partition < (long) replayedPercent * metadata.getPartitionCount();
             for (ViewEntry view : metadata.catalog().views()) {
               if (!view.active() && !isReplayed) {
                 continue;
               }
-              ViewEntry seeded = Objects.requireNonNull(metadata.catalog().findView(view.definition().name(), SeededKeys.SEEDED_VERSION));
+              ViewEntry seeded =
+                  Objects.requireNonNull(
+                      metadata
+                          .catalog()
+                          .findView(view.definition().name(), SeededKeys.SEEDED_VERSION));
               KeyMapping mapping = Objects.requireNonNull(mappings.get(view.definition().entity()));
               OfflineBases.copyBase(
                   sourceFiles,
-                  SeedTemplate.PARTITION, seeded.definition().id(), targetFiles, partition, view.definition().id(), key -> view.active() ? mapping.mapKey(partition, key) : key);
+                  SeedTemplate.PARTITION,
+                  seeded.definition().id(),
+                  targetFiles,
+                  partition,
+                  view.definition().id(),
+                  key -> view.active() ? mapping.mapKey(partition, key) : key);
             }
           });
     }

@@ -9,12 +9,13 @@ final class BucketChanges {
   private static final long[] NO_VALUES = new long[0];
   private static final char[] NO_SLOTS = new char[0];
 
-  long[] keys = NO_VALUES;
-  long[] buckets = NO_VALUES;
+  // An entry's cells.
+  private static final int KEY = 0;
+  private static final int BUCKET = 1;
+  private static final int PACKED_BUCKET = 2;
+  private static final int STRIDE = 3;
 
-  /** The bucket that each key has in the packed entries, or {@link BucketMap#NO_BUCKET}. */
-  long[] packedBuckets = NO_VALUES;
-
+  private long[] cells = NO_VALUES;
   int size;
 
   // An open-addressing table of entry index + 1, which covers the first indexedCount entries.
@@ -30,32 +31,45 @@ final class BucketChanges {
   /** Frees the arrays if they are unused. */
   void releaseArrays() {
     if (size == 0) {
-      keys = NO_VALUES;
-      buckets = NO_VALUES;
-      packedBuckets = NO_VALUES;
+      cells = NO_VALUES;
       slots = NO_SLOTS;
     }
   }
 
   /** Adds a new key, and returns its index. The size must stay below 2^16. */
   int addEntry(long key, long packedBucket) {
-    if (size == keys.length) {
-      int capacity = Math.max(4, 2 * size);
-      keys = Arrays.copyOf(keys, capacity);
-      buckets = Arrays.copyOf(buckets, capacity);
-      packedBuckets = Arrays.copyOf(packedBuckets, capacity);
+    int base = size * STRIDE;
+    if (base == cells.length) {
+      cells = Arrays.copyOf(cells, Math.max(4 * STRIDE, 2 * base));
     }
-    keys[size] = key;
-    buckets[size] = packedBucket;
-    packedBuckets[size] = packedBucket;
+    cells[base + KEY] = key;
+    cells[base + BUCKET] = packedBucket;
+    cells[base + PACKED_BUCKET] = packedBucket;
     return size++;
+  }
+
+  long getKey(int index) {
+    return cells[index * STRIDE + KEY];
+  }
+
+  long getBucket(int index) {
+    return cells[index * STRIDE + BUCKET];
+  }
+
+  void setBucket(int index, long bucket) {
+    cells[index * STRIDE + BUCKET] = bucket;
+  }
+
+  /** Returns the bucket that the key has in the packed entries, or {@link BucketMap#NO_BUCKET}. */
+  long getPackedBucket(int index) {
+    return cells[index * STRIDE + PACKED_BUCKET];
   }
 
   /** Returns the index of {@code key}, or -1. */
   int findIndex(long key) {
     if (size <= MAX_LINEAR_SEARCH_SIZE) {
       int index = 0;
-      while (index < size && keys[index] != key) {
+      while (index < size && getKey(index) != key) {
         index++;
       }
       return index < size ? index : -1;
@@ -69,20 +83,20 @@ final class BucketChanges {
       indexedCount = 0;
     }
     while (indexedCount < size) {
-      int slot = findSlot(keys[indexedCount]);
+      int slot = findSlot(getKey(indexedCount));
       slots[slot] = (char) ++indexedCount;
     }
     return slots[findSlot(key)] - 1;
   }
 
   long estimateHeapBytes() {
-    return 3L * keys.length * Long.BYTES + (long) slots.length * Character.BYTES;
+    return (long) cells.length * Long.BYTES + (long) slots.length * Character.BYTES;
   }
 
   private int findSlot(long key) {
     int mask = slotCount - 1;
     int slot = (int) ((key * GOLDEN_RATIO_MULTIPLIER) >>> Long.numberOfLeadingZeros((long) mask));
-    while (slots[slot] != 0 && keys[slots[slot] - 1] != key) {
+    while (slots[slot] != 0 && getKey(slots[slot] - 1) != key) {
       slot = (slot + 1) & mask;
     }
     return slot;

@@ -5,6 +5,9 @@ import java.util.Arrays;
 
 /** Scratch space: keys with a bucket each, such as those of a {@link BucketMap} in a repack. */
 final class BucketEntries {
+  /** Covers a window of the default resolution. */
+  private static final int HISTOGRAM_BUCKET_COUNT = 64;
+
   final ByteWriter encoding = new ByteWriter();
   long[] keys = new long[0];
   long[] buckets = new long[0];
@@ -34,7 +37,9 @@ final class BucketEntries {
 
   /** Merges in {@code changes}, of whose keys {@code newKeyCount} are not in the list. */
   void mergeChanges(BucketChanges changes, int newKeyCount) {
-    System.arraycopy(changes.keys, 0, sorted, 0, changes.size);
+    for (int i = 0; i < changes.size; i++) {
+      sorted[i] = changes.getKey(i);
+    }
     Arrays.sort(sorted, 0, changes.size);
     int source = size - 1;
     size += newKeyCount;
@@ -47,14 +52,14 @@ final class BucketEntries {
       }
       source -= source >= 0 && keys[source] == key ? 1 : 0;
       keys[target] = key;
-      buckets[target--] = changes.buckets[changes.findIndex(key)];
+      buckets[target--] = changes.getBucket(changes.findIndex(key));
     }
   }
 
   /** Keeps the entries from {@code firstBucket} on, and of those the newest {@code maxCount}. */
   void retainNewest(long firstBucket, int maxCount) {
     retainEntries(firstBucket, size);
-    if (size > maxCount) {
+    if (size > maxCount && !tryRetainByHistogram(maxCount)) {
       System.arraycopy(buckets, 0, sorted, 0, size);
       Arrays.sort(sorted, 0, size);
       int start = size - maxCount;
@@ -64,6 +69,27 @@ final class BucketEntries {
       }
       retainEntries(sorted[start], tieCount);
     }
+  }
+
+  /** Returns false if the newest {@code maxCount} entries span too many buckets. */
+  private boolean tryRetainByHistogram(int maxCount) {
+    long newestBucket = Long.MIN_VALUE;
+    for (int i = 0; i < size; i++) {
+      newestBucket = Math.max(newestBucket, buckets[i]);
+    }
+    int[] countsByAge = new int[HISTOGRAM_BUCKET_COUNT + 1];
+    for (int i = 0; i < size; i++) {
+      countsByAge[(int) Math.min(newestBucket - buckets[i], HISTOGRAM_BUCKET_COUNT)]++;
+    }
+    int remainingCount = maxCount;
+    for (int age = 0; age < HISTOGRAM_BUCKET_COUNT; age++) {
+      if (countsByAge[age] >= remainingCount) {
+        retainEntries(newestBucket - age, remainingCount);
+        return true;
+      }
+      remainingCount -= countsByAge[age];
+    }
+    return false;
   }
 
   /** Keeps the entries after {@code oldestBucket}, and at most {@code tieCount} entries in it. */

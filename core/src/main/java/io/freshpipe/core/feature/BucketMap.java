@@ -48,15 +48,16 @@ final class BucketMap {
       newKeyCount += packedBucket == NO_BUCKET ? 1 : 0;
       index = changes.addEntry(key, packedBucket);
     }
-    long previousBucket = changes.buckets[index];
-    changes.buckets[index] = Math.max(previousBucket, bucket);
+    long previousBucket = changes.getBucket(index);
+    changes.setBucket(index, Math.max(previousBucket, bucket));
     return previousBucket;
   }
 
   int countFrom(long firstBucket) {
     int count = packed.countFrom(firstBucket);
     for (int i = 0; i < changes.size; i++) {
-      count += changes.buckets[i] >= firstBucket && changes.packedBuckets[i] < firstBucket ? 1 : 0;
+      count +=
+          changes.getBucket(i) >= firstBucket && changes.getPackedBucket(i) < firstBucket ? 1 : 0;
     }
     return count;
   }

@@ -174,8 +174,12 @@ final class StreamProjector {
       }
       byte[] where = states[input.whereIndex() + 1];
       byte[] value = states[input.valueIndex() + 1];
-      for (int i = start; i < end; i++) {
-        presence[i] = combineStates(where[i], value[i]);
+      if (areAllEqual(where, start, end) && areAllEqual(value, start, end)) {
+        Arrays.fill(presence, start, end, combineStates(where[start], value[start]));
+      } else {
+        for (int i = start; i < end; i++) {
+          presence[i] = combineStates(where[i], value[i]);
+        }
       }
       if (Window.computeAge(updates.minEventTime, evictionTime) > input.maxAge()) {
         clearBefore(evictionTime - input.maxAge(), times, presence, start, end);

@@ -18,10 +18,13 @@ public final class BaseRelabeler {
    *
    * @param mapKey returns each row's new key. Of equal keys, the last wins.
    */
-  public static void writeCopy(RowBase source, BaseDirectory target, int programId, UnaryOperator<byte[]> mapKey)
+  public static void writeCopy(
+      RowBase source, BaseDirectory target, int programId, UnaryOperator<byte[]> mapKey)
       throws IOException {
     BaseSummary original = source.getSummary();
-    BaseSummary summary = new BaseSummary(programId, original.offset(), original.foldedCount(), original.evictionTime());
+    BaseSummary summary =
+        new BaseSummary(
+            programId, original.offset(), original.foldedCount(), original.evictionTime());
     Map<byte[], Row> rows = new TreeMap<>(Arrays::compareUnsigned);
     try (BaseScanner scanner = new BaseScanner(source.getIndex(), source.openBlocks())) {
       while (scanner.nextRow()) {

@@ -7,8 +7,10 @@ final class BaseCosts {
   /** Up to this size of a base for each record, a copy costs less than the rest of a fold. */
   private static final long SHIPPED_BYTES_PER_RECORD = 80;
 
-  /** A copy that only guards against the builder's failure must cost a small share of the fold. */
-  private static final long STANDBY_BYTES_PER_RECORD = 4;
+  // A copy that only guards against the builder's failure must cost a small share of the fold.
+  // Under a rate cap, the fold's cost is its duration, and not its CPU time.
+  private static final long STANDBY_RECORDS_PER_BYTE = 16;
+  private static final long CAPPED_STANDBY_BYTES_PER_RECORD = 4;
 
   /** Below this share of {@code minCopiedRecords}, syncs and connections cost more than a fold. */
   private static final int MIN_SHIPPED_DIVISOR = 16;
@@ -25,8 +27,13 @@ final class BaseCosts {
   }
 
   /** Returns whether a waiting replica should copy the base of an unfinished build. */
-  static boolean shouldCopyAsStandby(long recordCount, long baseBytes, long minCopiedRecords) {
-    return recordCount >= minCopiedRecords && recordCount >= baseBytes / STANDBY_BYTES_PER_RECORD;
+  static boolean shouldCopyAsStandby(
+      long recordCount, long baseBytes, long minCopiedRecords, boolean isCapped) {
+    return recordCount >= minCopiedRecords
+        && recordCount
+            >= (isCapped
+                ? baseBytes / CAPPED_STANDBY_BYTES_PER_RECORD
+                : baseBytes * STANDBY_RECORDS_PER_BYTE);
   }
 
   /** Returns by how many offsets a peer's base must lead, if it is searched for. */

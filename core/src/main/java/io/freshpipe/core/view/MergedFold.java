@@ -22,6 +22,9 @@ final class MergedFold implements HistoryFold {
   /** Each section has a read buffer of about 512 KiB. */
   static final int MAX_SECTION_COUNT = 64;
 
+  /** The blocks of all sections together exceed the CPU's cache. */
+  private static final int CACHE_MISS_FACTOR = 2;
+
   /** Up to this many records cost less as encoded updates than as a fold. */
   private static final int MAX_ENCODED_RECORD_COUNT = 8;
 
@@ -75,7 +78,7 @@ final class MergedFold implements HistoryFold {
       expiredCount += section.getRecordCount();
     } else {
       projector.addSource(section.streamId(), merger.addSection(section.createQuery()));
-      recordWork[sectionCount++] = section.estimateRecordWork();
+      recordWork[sectionCount++] = CACHE_MISS_FACTOR * section.estimateRecordWork();
     }
   }
 
@@ -133,7 +136,7 @@ final class MergedFold implements HistoryFold {
       recordCount += nextRecord - start;
       work +=
           unfinishedRun == null
-              ? RUN_WORK
+              ? CACHE_MISS_FACTOR * RUN_WORK
                   + (long) (nextRecord - start) * recordWork[run.getIndex()]
                   + updates.getSize()
               : SLICE_WORK;

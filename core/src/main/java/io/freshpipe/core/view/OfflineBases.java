@@ -65,9 +65,12 @@ public final class OfflineBases {
    */
   public static void copyBase(
       FileStore sourceFiles,
-      int sourcePartition, int sourceProgramId, FileStore targetFiles,
+      int sourcePartition,
+      int sourceProgramId,
+      FileStore targetFiles,
       int targetPartition,
-      int targetProgramId, UnaryOperator<byte[]> mapKey)
+      int targetProgramId,
+      UnaryOperator<byte[]> mapKey)
       throws IOException {
     BaseDirectory source = BaseDirectory.forReplica(sourceFiles, sourcePartition);
     BaseDirectory.Entry newest = BaseDirectory.findNewest(source.listFiles(), sourceProgramId);

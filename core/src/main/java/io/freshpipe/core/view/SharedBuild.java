@@ -212,7 +212,8 @@ final class SharedBuild {
     if (peer.isInPhase(Phase.BUILT)) {
       return !isFolding || BaseCosts.shouldTransferBase(gainedCount, baseBytes, minRecords);
     }
-    return !isFolding && BaseCosts.shouldCopyAsStandby(gainedCount, baseBytes, minRecords);
+    return !isFolding
+        && BaseCosts.shouldCopyAsStandby(gainedCount, baseBytes, minRecords, job.isCapped());
   }
 
   private void startCopy(PeerBuild peer) {
