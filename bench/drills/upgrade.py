@@ -13,7 +13,8 @@ from cluster import Cluster, LocalCluster, open_cluster, print_action
 from harness import LAUNCHER, REPOSITORY_ROOT, Drill, wait_until
 from load import Load, run_load
 
-LOAD_SECONDS = 300
+# On 2-core machines, each stop waits about a minute for the previous node to warm up.
+LOAD_SECONDS = 720
 CURRENT_BUILD = "current-build"
 NEXT_BUILD = "next-build"
 # The next build's changes, as (file name, regular expression, replacement).

@@ -32,7 +32,7 @@ import javax.net.ssl.SSLContext;
  */
 public final class LocalCluster {
   private static final Duration START_TIMEOUT = Duration.ofMinutes(5);
-  private static final Duration STOP_TIMEOUT = Duration.ofSeconds(15);
+  private static final Duration STOP_TIMEOUT = Duration.ofSeconds(75);
   // A node that was just killed holds its ports until the kernel has torn it down.
   private static final Duration PORT_RELEASE_TIMEOUT = Duration.ofSeconds(3);
   private static final int FIRST_AUTOMATIC_PORT = 10_000;

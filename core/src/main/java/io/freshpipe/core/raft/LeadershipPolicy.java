@@ -28,7 +28,9 @@ final class LeadershipPolicy {
       int rank = target.getRank(follower.nodeId);
       TransferReason reason =
           findReason(impairment, follower, rank < target.getRank(leaderId), nowNanos);
+      // A pair commits over its one link, whichever end leads.
       if (reason != null
+          && !(reason == TransferReason.FASTER_LINK && log.getMembership().isPair())
           && log.getMembership().isVoter(follower.nodeId)
           && Reconfiguration.isCaughtUp(follower, leadership, log)
           && (best == null || rank < target.getRank(best.successor().nodeId))) {

@@ -5,6 +5,14 @@ import java.util.function.Consumer;
 /** Runs {@link SlicedTask}s off the event loop. The event loop calls it and gets the callbacks. */
 public interface TaskExecutor {
   /**
+   * The job for tasks that others of its class wait for. It has the share of {@link
+   * #URGENT_JOB_WEIGHT} jobs.
+   */
+  int URGENT_JOB_ID = Integer.MIN_VALUE;
+
+  int URGENT_JOB_WEIGHT = 256;
+
+  /**
    * Queues a task. Exactly one callback runs, unless the task is cancelled first. {@code onFailure}
    * receives an {@link IOException} or a {@code MalformedDataException}; any other exception is a
    * bug, and stops the node.
