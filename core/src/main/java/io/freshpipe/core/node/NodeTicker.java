@@ -44,7 +44,7 @@ final class NodeTicker {
     this.context = context;
     this.pacer = pacer;
     this.node = node;
-    steps = new StepQueue(context.getRuntime().clock());
+    steps = new StepQueue(context::getNowNanos);
   }
 
   /** Starts a tick if one is due, runs a slice of its steps, and returns whether more are left. */

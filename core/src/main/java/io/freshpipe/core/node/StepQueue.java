@@ -1,6 +1,6 @@
 package io.freshpipe.core.node;
 
-import io.freshpipe.core.runtime.NodeClock;
+import java.util.function.LongSupplier;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.function.LongConsumer;
@@ -8,11 +8,11 @@ import java.util.function.LongConsumer;
 /** Work of the event loop that runs in time slices, between which the loop polls its sockets. */
 final class StepQueue {
 
-  private final NodeClock clock;
+  private final LongSupplier monotonicClock;
   private final Queue<LongConsumer> steps = new ArrayDeque<>();
 
-  StepQueue(NodeClock clock) {
-    this.clock = clock;
+  StepQueue(LongSupplier monotonicClock) {
+    this.monotonicClock = monotonicClock;
   }
 
   /** Adds a step, which receives the monotonic time at which it starts. */
@@ -29,10 +29,10 @@ final class StepQueue {
     if (steps.isEmpty()) {
       return;
     }
-    long startNanos = clock.getMonotonicNanos();
+    long startNanos = monotonicClock.getAsLong();
     for (long nowNanos = startNanos;
         !steps.isEmpty() && nowNanos - startNanos < sliceNanos;
-        nowNanos = clock.getMonotonicNanos()) {
+        nowNanos = monotonicClock.getAsLong()) {
       steps.remove().accept(nowNanos);
     }
   }

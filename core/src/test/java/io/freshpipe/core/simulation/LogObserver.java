@@ -1,5 +1,6 @@
 package io.freshpipe.core.simulation;
 
+import io.freshpipe.core.node.ReplicaInspector;
 import io.freshpipe.core.control.ClusterMetadata;
 import io.freshpipe.core.freshness.Watermark;
 import io.freshpipe.core.indexnode.IndexCopy;
@@ -63,7 +64,8 @@ final class LogObserver {
     long leaderTerm;
     long leaderLastIndex;
     long proofNanos;
-    Membership membership;
+long logProofNanos;
+Membership membership;
   }
 
   LogObserver(Timeline timeline) {
@@ -157,6 +159,12 @@ final class LogObserver {
       }
       Watermark watermark = NodeInspector.findIndexWatermark(process.getNode(), group.getGroupId());
       observeWatermark(process, truth, progress, watermark);
+// The index takes the log's watermark only on demand, but a read could come at any time.
+Watermark logWatermark = ReplicaInspector.findLogWatermark(process.getNode(), group.getGroupId());
+if (logWatermark != null && logWatermark.proofNanos() > progress.logProofNanos) {
+progress.logProofNanos = logWatermark.proofNanos();
+recordClaim(process, truth, logWatermark);
+}
     }
   }
 
@@ -281,10 +289,11 @@ final class LogObserver {
       SimulatedProcess process, GroupTruth truth, Progress progress, Watermark watermark) {
     if (watermark != null && watermark.proofNanos() > progress.proofNanos) {
       progress.proofNanos = watermark.proofNanos();
-      truth.proofByOffset.merge(
-          watermark.offset(),
-          process.getClock().convertToTrueNanos(watermark.proofNanos()),
-          Math::max);
-    }
+      recordClaim(process, truth, watermark);
+}
+}
+
+private static void recordClaim(SimulatedProcess process, GroupTruth truth, Watermark watermark) {
+truth.proofByOffset.merge(watermark.offset(), process.getClock().convertToTrueNanos(watermark.proofNanos()), Math::max);
   }
 }

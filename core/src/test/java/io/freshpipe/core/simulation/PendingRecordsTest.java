@@ -1,0 +1,103 @@
+package io.freshpipe.core.simulation;
+
+import static io.freshpipe.core.simulation.Timeline.MILLISECOND;
+import static io.freshpipe.core.simulation.Timeline.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.freshpipe.core.control.NodeReport;
+import io.freshpipe.core.node.Fault;
+import io.freshpipe.core.node.NodeInspector;
+import io.freshpipe.core.node.ReplicaInspector;
+import io.freshpipe.core.partition.LogTuning;
+import io.freshpipe.protocol.message.Request;
+import io.freshpipe.protocol.message.Response;
+import io.freshpipe.protocol.message.Stage;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+/** Committed records wait for a read or a tick, which no client or report may notice. */
+class PendingRecordsTest {
+  private final ClusterFixture fixture =
+      new ClusterFixture(
+          new SimulatedCluster.Shape(
+              3, 0, 20, MILLISECOND, 1L << 30, 1L << 30, 60_000, LogTuning.DEFAULT));
+  private final SimulatedProcess process = fixture.cluster.findProcess(1);
+
+  @AfterEach
+  void closeCluster() {
+    fixture.close();
+  }
+
+  @Test
+  void readIncludesThePendingRecords() {
+    int partition = writeUntilRecordIsPending();
+    List<Response> responses = new ArrayList<>();
+
+    process.runOnLoop(() -> process.getNode().onClientRequest(createRead(partition), responses::add));
+fixture.timeline.runUntil(() -> !responses.isEmpty(), SECOND, MILLISECOND);
+
+    Response.Context answer = (Response.Context) responses.getFirst();
+    assertThat(answer.offset()).isEqualTo(getLogOffset(partition));
+  }
+
+  @Test
+  void recordsThatNobodyReadsAreAppliedByATick() {
+    int partition = writeUntilRecordIsPending();
+
+    fixture.timeline.runFor(60 * MILLISECOND);
+
+    assertThat(getIndexOffset(partition)).isEqualTo(getLogOffset(partition));
+  }
+
+  @Test
+  void reportCountsPendingRecordsWithoutApplyingThem() {
+    int partition = writeUntilRecordIsPending();
+
+    NodeReport.Replica report = ReplicaInspector.createReport(process.getNode(), partition);
+
+    assertThat(report.offset())
+        .isEqualTo(getLogOffset(partition))
+        .isGreaterThan(getIndexOffset(partition));
+  }
+
+  @Test
+  void reportShowsTheAgeOfAStalledIndex() {
+    process.runOnLoop(
+        () -> process.getNode().injectFault(new Fault.SlowStage(Stage.INDEX, 0, 3000, 10_000)));
+    fixture.timeline.runFor(SECOND);
+
+    for (int step = 0; step < 30; step++) {
+      fixture.timeline.runFor(MILLISECOND);
+      NodeReport.Replica report = ReplicaInspector.createReport(process.getNode(), 0);
+      assertThat(report.slowestStage()).isEqualTo(Stage.INDEX);
+    }
+  }
+
+  /** Returns a partition whose index is behind its log. */
+  private int writeUntilRecordIsPending() {
+    for (int attempt = 0; attempt < 20; attempt++) {
+      fixture.measureWriteMillis(0);
+      for (int partition = 0; partition < 20; partition++) {
+        if (getIndexOffset(partition) < getLogOffset(partition)) {
+          return partition;
+        }
+      }
+    }
+    throw new AssertionError("each of 20 records was applied at its commit");
+  }
+
+  private long getLogOffset(int partition) {
+    return ReplicaInspector.findLogWatermark(process.getNode(), partition).offset();
+  }
+
+  private long getIndexOffset(int partition) {
+    return NodeInspector.findIndexWatermark(process.getNode(), partition).offset();
+  }
+
+  private Request.Read createRead(int partition) {
+    String view = fixture.cluster.getNewestMetadata().catalog().views().getFirst().definition().name();
+    return new Request.Read(1, partition, view, 1, new byte[1], 0, false, 1000);
+  }
+}
