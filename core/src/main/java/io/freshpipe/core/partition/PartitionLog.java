@@ -173,7 +173,8 @@ public final class PartitionLog implements RaftListener {
     updateHistoryContext();
     if (recentIds.isLoaded()) {
       recentIds.evictIds(writes.computeEvictionLimit(), nowNanos);
-    } else if (offeredSnapshot == null) {
+    } else if (offeredSnapshot == null && (group.isLeader() || mark.watermark().hasProof())) {
+      // Until a follower has caught up, a snapshot may replace all that it would load.
       recentIds.loadIfCovered();
     }
     // The table is loaded from history and the unsealed entries, so no entry may move between them.

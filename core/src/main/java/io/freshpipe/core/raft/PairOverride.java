@@ -30,7 +30,7 @@ final class PairOverride {
   /** Returns why the pair is blocked, or null. */
   @Nullable String getBlockedReason() {
     return isBlocked()
-        ? "the group has no leader, and needs both of its remaining voters, nodes "
+        ? "the group has no quorum, and needs both of its remaining voters, nodes "
             + storage.getLog().getMembership().voters()
         : null;
   }

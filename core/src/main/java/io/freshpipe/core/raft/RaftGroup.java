@@ -228,7 +228,12 @@ public final class RaftGroup {
     if (wasBlocked) {
       election.resetTimer();
     }
-    return pairOverride.forceElection(planner.getTarget().voters()) || wasBlocked;
+    boolean isForced = pairOverride.forceElection(planner.getTarget().voters());
+    if (isForced) {
+      // A pair's leader may have outlasted its quorum.
+      clearRole();
+    }
+    return isForced || wasBlocked;
   }
 
   /** Appends an entry, and returns its index; or 0 unless {@link #canPropose}. */
@@ -376,7 +381,8 @@ public final class RaftGroup {
     }
     storage.storeCommitIndex(commitIndex);
     if (leadership != null || followership != null) {
-      pairOverride.recordKnownLeader(nowNanos);
+      pairOverride.recordKnownLeader(
+          leadership == null ? nowNanos : leadership.computeQuorumContactNanos());
     }
     recovery.onTick(hostPeerIds, followership != null, nowNanos);
     if (leadership != null) {

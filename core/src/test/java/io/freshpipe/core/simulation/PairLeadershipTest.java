@@ -47,8 +47,26 @@ class PairLeadershipTest {
     test.cutLinks(List.of(leaderId), List.of(followerId));
     test.timeline.runFor(13 * SECOND);
 
+    assertThat(inspectReplica(leaderId).leaderId()).isNotEqualTo(leaderId);
+  }
+
+  @Test
+  void operatorRecoversALeaderThatHasNotYetSteppedDown() {
+    long term = inspectReplica(leaderId).term();
+    test.cutLinks(List.of(leaderId, 3), List.of(followerId));
+    test.cluster.getMachines().getLast().startProcess();
+    test.timeline.runFor(3 * SECOND);
     assertThat(inspectReplica(leaderId).blockedReason())
         .contains("needs both of its remaining voters");
+
+    for (int nodeId : List.of(leaderId, 3)) {
+      SimulatedProcess process = test.cluster.findProcess(nodeId);
+      process.runOnLoop(() -> process.getNode().trustDisk(_ -> true));
+    }
+    test.timeline.runFor(3 * SECOND);
+
+    assertThat(inspectReplica(3).term()).isGreaterThan(term);
+    assertThat(inspectReplica(leaderId).blockedReason()).isNull();
   }
 
   private Response.ReplicaStatus inspectReplica(int nodeId) {
