@@ -305,6 +305,18 @@ public final class Node {
     return monitor.listSources();
   }
 
+  /** Tells the peers whether this node has started too recently to take over their load. */
+  public void setWarmingUp(boolean isWarmingUp) {
+    context.getHeartbeats().setWarmingUp(isWarmingUp);
+  }
+
+  /** Returns whether a shutdown would move live load to a peer that is warming up. */
+  public boolean isNeededByWarmingPeer() {
+    long nowNanos = context.getNowNanos();
+    return context.getLimits().getLiveRecordRate(nowNanos) > 0
+        && context.getHeartbeats().hasWarmingPeer(nowNanos);
+  }
+
   /** Starts handing over the node's leaderships. */
   public void beginShutdown() {
     context.beginShutdown();

@@ -1,9 +1,9 @@
 package io.freshpipe.core.node;
 
-import java.util.function.LongSupplier;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.function.LongConsumer;
+import java.util.function.LongSupplier;
 
 /** Work of the event loop that runs in time slices, between which the loop polls its sockets. */
 final class StepQueue {

@@ -13,19 +13,22 @@ import io.freshpipe.protocol.ByteWriter;
  * @param roundTripMillis the sender's shortest recent round trip to any peer
  * @param isRecovering whether the sender is rebuilding replicas, which leaves little CPU for
  *     leading
+ * @param isWarmingUp whether the sender has started too recently to take over a peer's load
  */
 public record Heartbeat(
     long sequence,
     long gapCount,
     int roundTripMillis,
     boolean isRecovering,
-    boolean requestsAnswer) {
+    boolean requestsAnswer,
+    boolean isWarmingUp) {
   public void writeTo(ByteWriter writer) {
     writer.writeVarLong(sequence);
     writer.writeVarLong(gapCount);
     writer.writeVarLong(roundTripMillis);
     writer.writeBoolean(isRecovering);
     writer.writeBoolean(requestsAnswer);
+    writer.writeBoolean(isWarmingUp);
   }
 
   public static Heartbeat readFrom(ByteReader reader) {
@@ -33,6 +36,7 @@ public record Heartbeat(
         reader.readVarLong(),
         reader.readVarLong(),
         reader.readVarInt(),
+        reader.readBoolean(),
         reader.readBoolean(),
         reader.readBoolean());
   }

@@ -19,7 +19,7 @@ final class HeartbeatLink {
   private long sentCount;
   private long answerDeadlineNanos;
   private long gapCount;
-  private Heartbeat received = new Heartbeat(0, 0, 0, false, false);
+  private Heartbeat received = new Heartbeat(0, 0, 0, false, false, false);
   private FrameStamp stamp;
   private long receivedCount;
   // The first heartbeat since which no frame is known to be lost, in either direction.
@@ -71,11 +71,13 @@ final class HeartbeatLink {
     stamp = new FrameStamp(peerId, 0, 0, 0);
   }
 
-  Heartbeat createHeartbeat(int roundTripMillis, boolean isRecovering, long nowNanos) {
+  Heartbeat createHeartbeat(
+      int roundTripMillis, boolean isRecovering, boolean isWarmingUp, long nowNanos) {
     boolean requestsAnswer =
         nowNanos >= answerDeadlineNanos && nowNanos - lastUsedNanos < Heartbeats.UNUSED_LINK_NANOS;
     answerDeadlineNanos = requestsAnswer ? nowNanos + ANSWER_INTERVAL_NANOS : answerDeadlineNanos;
-    return new Heartbeat(++sentCount, gapCount, roundTripMillis, isRecovering, requestsAnswer);
+    return new Heartbeat(
+        ++sentCount, gapCount, roundTripMillis, isRecovering, requestsAnswer, isWarmingUp);
   }
 
   /**
@@ -108,6 +110,11 @@ final class HeartbeatLink {
   /** Returns since when the peer has sent heartbeats promptly, and rebuilt no replica. */
   long getStableSinceNanos() {
     return stableSinceNanos;
+  }
+
+  boolean isPeerWarmingUp(long nowNanos) {
+    return received.isWarmingUp()
+        && nowNanos - stamp.receivedNanos() < Heartbeats.UNUSED_LINK_NANOS;
   }
 
   /** The two nodes' windows are not aligned, so only a difference that outlasts one counts. */

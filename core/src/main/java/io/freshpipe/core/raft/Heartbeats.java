@@ -18,6 +18,15 @@ public final class Heartbeats {
   private final List<HeartbeatLink> dueLinks = new ArrayList<>();
   private final RoundTripMonitor roundTrips = new RoundTripMonitor();
   private boolean hasLoss;
+  private boolean isWarmingUp;
+
+  public void setWarmingUp(boolean isWarmingUp) {
+    this.isWarmingUp = isWarmingUp;
+  }
+
+  public boolean hasWarmingPeer(long nowNanos) {
+    return links.values().stream().anyMatch(link -> link.isPeerWarmingUp(nowNanos));
+  }
 
   /** Must be called for every Raft message to {@code peerId}. */
   public void scheduleHeartbeat(int peerId) {
@@ -60,7 +69,8 @@ public final class Heartbeats {
     for (HeartbeatLink link : dueLinks) {
       link.isDue = false;
       sender.accept(
-          link.createHeartbeat(roundTrips.getMinMillis(), isRecovering, nowNanos), link.peerId);
+          link.createHeartbeat(roundTrips.getMinMillis(), isRecovering, isWarmingUp, nowNanos),
+          link.peerId);
     }
     dueLinks.clear();
   }

@@ -1,19 +1,21 @@
 package io.freshpipe.core.node;
 
-import io.freshpipe.core.freshness.Watermark;
 import io.freshpipe.core.control.NodeReport;
+import io.freshpipe.core.freshness.Watermark;
 
 /** Shows tests a replica's state without running its stages. */
 public final class ReplicaInspector {
   private ReplicaInspector() {}
 
   /** Returns null if the node has no replica of {@code partition}. */
-public static Watermark findLogWatermark(Node node, int partition) {
-Replica replica = node.getReplicaSet().findReplica(partition);
-return replica == null ? null : replica.getLog().getMark().watermark();
-}
+  public static Watermark findLogWatermark(Node node, int partition) {
+    Replica replica = node.getReplicaSet().findReplica(partition);
+    return replica == null ? null : replica.getLog().getMark().watermark();
+  }
 
-public static NodeReport.Replica createReport(Node node, int partition) {
-    return node.getReplicaSet().findReplica(partition).createReport(node.getContext().getNowNanos());
+  public static NodeReport.Replica createReport(Node node, int partition) {
+    return node.getReplicaSet()
+        .findReplica(partition)
+        .createReport(node.getContext().getNowNanos());
   }
 }

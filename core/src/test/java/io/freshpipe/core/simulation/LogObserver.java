@@ -1,10 +1,10 @@
 package io.freshpipe.core.simulation;
 
-import io.freshpipe.core.node.ReplicaInspector;
 import io.freshpipe.core.control.ClusterMetadata;
 import io.freshpipe.core.freshness.Watermark;
 import io.freshpipe.core.indexnode.IndexCopy;
 import io.freshpipe.core.node.NodeInspector;
+import io.freshpipe.core.node.ReplicaInspector;
 import io.freshpipe.core.raft.LogEntry;
 import io.freshpipe.core.raft.LogPosition;
 import io.freshpipe.core.raft.Membership;
@@ -64,8 +64,8 @@ final class LogObserver {
     long leaderTerm;
     long leaderLastIndex;
     long proofNanos;
-long logProofNanos;
-Membership membership;
+    long logProofNanos;
+    Membership membership;
   }
 
   LogObserver(Timeline timeline) {
@@ -159,12 +159,13 @@ Membership membership;
       }
       Watermark watermark = NodeInspector.findIndexWatermark(process.getNode(), group.getGroupId());
       observeWatermark(process, truth, progress, watermark);
-// The index takes the log's watermark only on demand, but a read could come at any time.
-Watermark logWatermark = ReplicaInspector.findLogWatermark(process.getNode(), group.getGroupId());
-if (logWatermark != null && logWatermark.proofNanos() > progress.logProofNanos) {
-progress.logProofNanos = logWatermark.proofNanos();
-recordClaim(process, truth, logWatermark);
-}
+      // The index takes the log's watermark only on demand, but a read could come at any time.
+      Watermark logWatermark =
+          ReplicaInspector.findLogWatermark(process.getNode(), group.getGroupId());
+      if (logWatermark != null && logWatermark.proofNanos() > progress.logProofNanos) {
+        progress.logProofNanos = logWatermark.proofNanos();
+        recordClaim(process, truth, logWatermark);
+      }
     }
   }
 
@@ -290,10 +291,13 @@ recordClaim(process, truth, logWatermark);
     if (watermark != null && watermark.proofNanos() > progress.proofNanos) {
       progress.proofNanos = watermark.proofNanos();
       recordClaim(process, truth, watermark);
-}
-}
+    }
+  }
 
-private static void recordClaim(SimulatedProcess process, GroupTruth truth, Watermark watermark) {
-truth.proofByOffset.merge(watermark.offset(), process.getClock().convertToTrueNanos(watermark.proofNanos()), Math::max);
+  private static void recordClaim(SimulatedProcess process, GroupTruth truth, Watermark watermark) {
+    truth.proofByOffset.merge(
+        watermark.offset(),
+        process.getClock().convertToTrueNanos(watermark.proofNanos()),
+        Math::max);
   }
 }

@@ -35,8 +35,9 @@ class PendingRecordsTest {
     int partition = writeUntilRecordIsPending();
     List<Response> responses = new ArrayList<>();
 
-    process.runOnLoop(() -> process.getNode().onClientRequest(createRead(partition), responses::add));
-fixture.timeline.runUntil(() -> !responses.isEmpty(), SECOND, MILLISECOND);
+    process.runOnLoop(
+        () -> process.getNode().onClientRequest(createRead(partition), responses::add));
+    fixture.timeline.runUntil(() -> !responses.isEmpty(), SECOND, MILLISECOND);
 
     Response.Context answer = (Response.Context) responses.getFirst();
     assertThat(answer.offset()).isEqualTo(getLogOffset(partition));
@@ -97,7 +98,8 @@ fixture.timeline.runUntil(() -> !responses.isEmpty(), SECOND, MILLISECOND);
   }
 
   private Request.Read createRead(int partition) {
-    String view = fixture.cluster.getNewestMetadata().catalog().views().getFirst().definition().name();
+    String view =
+        fixture.cluster.getNewestMetadata().catalog().views().getFirst().definition().name();
     return new Request.Read(1, partition, view, 1, new byte[1], 0, false, 1000);
   }
 }
