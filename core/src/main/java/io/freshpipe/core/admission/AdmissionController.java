@@ -1,48 +1,45 @@
 package io.freshpipe.core.admission;
 
 import io.freshpipe.core.freshness.FreshnessBudget;
+import java.time.Duration;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Sets the allowance of background work from the slack in the freshness budget. The law and its
- * measurements are in journal/admission-control-law.md.
+ * Sets the allowance of background work from the slack of the live path. The law and its
+ * measurements are in journal/operating-targets.md.
  *
- * <p>Slack is the budget, minus the worst index watermark age on this node, minus the event loop's
- * delay, minus a reserve for an election. With no slack, or no watermark, the allowance is zero.
- * Otherwise the watermark age and the index backlog are held within margins of their baselines by
- * both limits, and the wait for WAL syncs and duplicate lookups by the byte limit. {@link
- * CpuController} lowers the worker limit further, for the event loop's delays.
+ * <p>Each delay of the live path has an operating target, and the limits on CPU time and on bytes
+ * grow or shrink with the least slack against those. The delays include whatever the network, a
+ * peer, steal time or a CPU quota adds. {@link CpuHeadroom} acts before they show.
+ *
+ * <p>The allowance is zero without slack in the freshness budget: the budget, minus the worst index
+ * watermark age on this node, minus the event loop's delay, minus a reserve for an election.
  */
 public final class AdmissionController {
   private static final long ELECTION_RESERVE_NANOS = TimeUnit.SECONDS.toNanos(1);
-  private static final double MIN_WORKERS = 0.05;
+  private static final double MIN_WORKERS = WorkQueue.GUARANTEED_WORKERS;
   private static final double MIN_BYTES_PER_SECOND = 4e6;
   private static final double MAX_BYTES_PER_SECOND = 4e9;
 
-  /** While a delay is this many margins high, the allowance is at its minimum. */
-  static final double CUTOFF_PRESSURE = 3;
-
-  /** The cutoff already answers a higher one, so a short pause lowers the limits only a little. */
-  private static final double MAX_AGE_PRESSURE = 2;
-
-  /** The weight of each pressure while there is no live request to protect. */
-  private static final double NO_TRAFFIC_WEIGHT = 0.1;
+  /** Delays are divided by this while there is no live request to protect. */
+  private static final int NO_TRAFFIC_DIVISOR = 10;
 
   private static final long TRAFFIC_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
-  static final double MAX_STEP_SECONDS = 0.05;
+
+  /** One long pause of the event loop, such as a compilation's, counts for no longer. */
+  private static final double MAX_STEP_SECONDS = 0.02;
 
   private final AdmissionPolicy policy;
   private final BackgroundScheduler scheduler;
   private final int workerCount;
-  private final DelaySignal watermarkAge = new DelaySignal(25e6, 125e6, 0.05, 3);
-  // It is normally near 0, so its baseline can decay quickly after a stall.
-  private final DelaySignal backlog = new DelaySignal(15e6, 100e6, 0.05, 0.3);
-  private final DelaySignal diskDelay = new DelaySignal(15e6, 75e6, 0.1, 3);
-  private final CpuController cpuController;
+  private final DelaySignal watermarkAge = new DelaySignal(Duration.ofMillis(30));
+  private final DelaySignal backlog = new DelaySignal(Duration.ofMillis(15));
+  private final DelaySignal readDelay = new DelaySignal(Duration.ofMillis(3));
+  private final DelaySignal diskDelay = new DelaySignal(Duration.ofMillis(20));
+  private final CpuHeadroom headroom;
   private final RateLimit workerLimit;
-  private final RateLimit byteLimit =
-      new RateLimit(MIN_BYTES_PER_SECOND, MAX_BYTES_PER_SECOND, 2 * MIN_BYTES_PER_SECOND);
+  private final RateLimit byteLimit = new RateLimit(MIN_BYTES_PER_SECOND, MAX_BYTES_PER_SECOND);
   private Allowance allowance = Allowance.NONE;
   private long slackNanos;
   private long updatedNanos;
@@ -65,8 +62,8 @@ public final class AdmissionController {
     this.policy = policy;
     this.scheduler = scheduler;
     this.workerCount = workerCount;
-    cpuController = new CpuController(scheduler.getClock(), workerCount);
-    workerLimit = new RateLimit(MIN_WORKERS, workerCount, 2 * MIN_WORKERS);
+    headroom = new CpuHeadroom(workerCount);
+    workerLimit = new RateLimit(MIN_WORKERS, workerCount);
   }
 
   /** Records that a read or a live write has arrived. */
@@ -78,11 +75,10 @@ public final class AdmissionController {
   public void updateAllowance(Sample sample, long nowNanos) {
     double elapsedSeconds = Math.max(1, nowNanos - updatedNanos) / 1e9;
     updatedNanos = nowNanos;
-    double weight = nowNanos < trafficExpiryNanos ? 1 : NO_TRAFFIC_WEIGHT;
-    double usedSeconds = scheduler.getMeteredNanos() / 1e9;
-    double cpuLimit =
-        cpuController.updateLimit(sample.loopDelayNanos(), usedSeconds, weight, elapsedSeconds);
-    workerLimit.recordUsage(usedSeconds, elapsedSeconds);
+    boolean hasTraffic = nowNanos < trafficExpiryNanos;
+    double meteredCpus = workerLimit.recordUsage(scheduler.getMeteredNanos() / 1e9, elapsedSeconds);
+    double spareCpus =
+        headroom.updateSpareCpus(scheduler.getClock().getCpuLoad(), meteredCpus, elapsedSeconds);
     byteLimit.recordUsage((double) scheduler.getMeteredBytes(), elapsedSeconds);
     slackNanos =
         FreshnessBudget.NANOS
@@ -93,14 +89,19 @@ public final class AdmissionController {
     if (policy != AdmissionPolicy.SLACK) {
       allowance = new Allowance(workerCount, Allowance.UNLIMITED.bytesPerSecond());
     } else if (slackNanos <= 0) {
-      resetLimits();
+      workerLimit.resetToMinimum();
+      byteLimit.resetToMinimum();
       allowance = Allowance.NONE;
     } else {
-      updateLimits(sample, diskNanos, weight, Math.min(MAX_STEP_SECONDS, elapsedSeconds));
-      allowance =
-          isCutoffDue(sample, weight)
-              ? new Allowance(MIN_WORKERS, MIN_BYTES_PER_SECOND)
-              : new Allowance(Math.min(cpuLimit, workerLimit.getRate()), byteLimit.getRate());
+
+      updateLimits(
+          sample,
+          diskNanos,
+          hasTraffic ? 1 : NO_TRAFFIC_DIVISOR,
+          Math.min(elapsedSeconds, MAX_STEP_SECONDS));
+      double workers =
+          Math.clamp(hasTraffic ? spareCpus : workerCount, MIN_WORKERS, workerLimit.getRate());
+      allowance = new Allowance(workers, byteLimit.getRate());
     }
     scheduler.setAllowance(allowance);
   }
@@ -121,36 +122,21 @@ public final class AdmissionController {
     if (allowance.workers() < workerCount / 2.0) {
       return "live latency is above its baseline";
     }
-    return policy == AdmissionPolicy.SLACK && diskDelay.getPressure() > 1
+    return policy == AdmissionPolicy.SLACK && byteLimit.isBinding()
         ? "disk latency is above its baseline"
         : null;
   }
 
-  private void updateLimits(Sample sample, long diskNanos, double weight, double elapsedSeconds) {
-    double ageNanos = (double) sample.worstAgeNanos();
-    double backlogNanos = (double) sample.backlogNanos();
+  private void updateLimits(Sample sample, long diskNanos, int divisor, double seconds) {
     boolean isIdle = workerLimit.isIdle() && byteLimit.isIdle();
-    watermarkAge.addSample(ageNanos, elapsedSeconds, isIdle);
-    backlog.addSample(backlogNanos, elapsedSeconds, isIdle);
-    diskDelay.addSample((double) diskNanos, elapsedSeconds, byteLimit.isIdle());
     double agePressure =
-        Math.min(
-            MAX_AGE_PRESSURE, weight * Math.max(watermarkAge.getPressure(), backlog.getPressure()));
-    workerLimit.applyPressure(agePressure, elapsedSeconds);
-    byteLimit.applyPressure(
-        Math.max(agePressure, weight * diskDelay.getPressure()), elapsedSeconds);
-  }
-
-  private boolean isCutoffDue(Sample sample, double weight) {
-    double pressure =
         Math.max(
-            watermarkAge.computePressure((double) sample.worstAgeNanos()),
-            backlog.computePressure((double) sample.backlogNanos()));
-    return weight * pressure > CUTOFF_PRESSURE;
-  }
-
-  private void resetLimits() {
-    workerLimit.resetToMinimum();
-    byteLimit.resetToMinimum();
+            watermarkAge.addSample(sample.worstAgeNanos() / divisor, seconds, isIdle),
+            backlog.addSample(sample.backlogNanos() / divisor, seconds, isIdle));
+    double readPressure =
+        readDelay.addSample(sample.loopDelayNanos() / divisor, seconds, workerLimit.isIdle());
+    double diskPressure = diskDelay.addSample(diskNanos / divisor, seconds, byteLimit.isIdle());
+    workerLimit.applyPressure(Math.max(agePressure, readPressure), seconds);
+    byteLimit.applyPressure(Math.max(agePressure, diskPressure), seconds);
   }
 }

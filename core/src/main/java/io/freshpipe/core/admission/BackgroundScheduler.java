@@ -27,6 +27,7 @@ public final class BackgroundScheduler implements TaskExecutor {
 
   private static final double MAINTENANCE_SHARE = 0.5;
   private static final long MAX_BACKFILL_DEBT_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+  private static final long RECOVERY_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
   private static final List<WorkClass> METERED_CLASSES =
       List.of(WorkClass.REPAIR, WorkClass.MAINTENANCE, WorkClass.REPLAY_COPY, WorkClass.REPLAY);
 
@@ -88,10 +89,13 @@ public final class BackgroundScheduler implements TaskExecutor {
 
   /**
    * Like {@link #runNextSlice}, but runs a slice only if all workers together have given {@code
-   * workClass} less than its guaranteed share: 0.1 CPU, or its minimum if that is higher.
+   * workClass} less than its guaranteed share: 0.1 CPU, or its minimum if that is higher. Replay
+   * has no guarantee while a replica recovers.
    */
   public long runGuaranteedSlice(WorkClass workClass) {
-    return getQueue(workClass).runNextSlice(true);
+    return workClass != WorkClass.MAINTENANCE && getQueue(WorkClass.RECOVERY).hasTasks()
+        ? RECOVERY_POLL_NANOS
+        : getQueue(workClass).runNextSlice(true);
   }
 
   /**

@@ -20,7 +20,6 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** Closes the loop around one replay worker, whose full rate is 1 and reads 200 MB/s. */
 class AdmissionControllerTest {
@@ -36,14 +35,14 @@ class AdmissionControllerTest {
       new ArrayDeque<>(Collections.nCopies(FEEDBACK_DELAY_TICKS, 0.0));
 
   @ParameterizedTest
-  @ValueSource(doubles = {15, 120})
-  void givesWayWithin100MillisOfStallAndStopsWithoutSlack(double baseAgeMillis) {
+  @CsvSource({"15, 100", "120, 200"})
+  void givesWaySoonAfterAStallAndStopsWithoutSlack(double baseAgeMillis, long responseMillis) {
     assertThat(warmUp(baseAgeMillis)).isEqualTo(1);
     long stallNanos = workers.getNowNanos();
     DoubleFunction<Sample> stall =
         _ -> createSample(baseAgeMillis + (workers.getNowNanos() - stallNanos) / 1e6, 0, 1);
 
-    runLoop(100, stall);
+    runLoop(responseMillis, stall);
     assertThat(runLoop(900, stall).getMax()).isLessThan(0.15);
     assertThat(runLoop(2000, stall).getMax()).isZero();
     assertThat(controller.getThrottleReason()).isEqualTo("no slack in the freshness budget");
@@ -83,9 +82,10 @@ class AdmissionControllerTest {
   }
 
   @Test
-  void returnsWithin2SecondsIfReplayIsNotTheCause() {
+  void returnsWithin5SecondsIfReplayIsNotTheCause() {
     warmUp(15);
-    runLoop(2000, _ -> createSample(120, 0, 1));
+
+    runLoop(5000, _ -> createSample(120, 0, 1));
 
     assertThat(runLoop(10_000, _ -> createSample(120, 0, 1)).getMin()).isEqualTo(1);
   }
@@ -93,7 +93,7 @@ class AdmissionControllerTest {
   @Test
   void returnsIfTheEventLoopIsLateWithoutReplayToo() {
     warmUp(15);
-    runLoop(3000, _ -> createSample(15, 4, 1));
+    runLoop(6000, _ -> createSample(15, 4, 1));
 
     assertThat(runLoop(10_000, _ -> createSample(15, 4, 1)).getMin()).isEqualTo(1);
   }
@@ -103,26 +103,34 @@ class AdmissionControllerTest {
     runLoop(3000, _ -> createSample(15, 6, 1));
     runLoop(15_000, _ -> createSample(15, 0, 1));
 
-    // From now on replay, at its full rate, would make the event loop 4 ms late.
-    runLoop(5000, rate -> createSample(15, 4 * rate, 1));
-    assertThat(runLoop(5000, rate -> createSample(15, 4 * rate, 1)).getAverage())
+    // From now on replay, at its full rate, would make the event loop 10 ms late. The target is 3
+    // ms.
+    runLoop(5000, rate -> createSample(15, 10 * rate, 1));
+    assertThat(runLoop(5000, rate -> createSample(15, 10 * rate, 1)).getAverage())
         .isBetween(0.2, 0.4);
   }
 
   @Test
-  void usesIdleTimeOfBusyNodeButOnlyTheGuaranteeOfOversubscribedOne() {
-    runLoop(5000, _ -> createRunQueueSample(0.12));
-    assertThat(runLoop(5000, _ -> createRunQueueSample(0.12)).getMin()).isEqualTo(1);
+  void limitsCopiesThatFillTheNetwork() {
+    EndlessTask copy = workers.startTask(WorkClass.REPAIR, 2, SLICE_NANOS, 250_000);
+    long[] previousBytes = new long[1];
+    // Frames queue behind the copy once it exceeds the link's 100 MB/s.
+    DoubleFunction<Sample> link =
+        _ -> {
+          previousBytes[0] = Math.min(copy.usedBytes, previousBytes[0] + 100_000 * TICK_MILLIS);
+          return createSample(15 + (copy.usedBytes - previousBytes[0]) / 1e5, 0, 1);
+        };
+    runLoop(10_000, link);
+    long startBytes = copy.usedBytes;
 
-    runLoop(1000, _ -> createRunQueueSample(0.6));
-    assertThat(runLoop(20_000, _ -> createRunQueueSample(0.6)).getAverage()).isBetween(0.09, 0.11);
+    runLoop(10_000, link);
 
-    runLoop(2000, _ -> createRunQueueSample(0.05));
-    assertThat(runLoop(5000, _ -> createRunQueueSample(0.05)).getMin()).isEqualTo(1);
+    assertThat((copy.usedBytes - startBytes) / 10.0).isBetween(80e6, 101e6);
+    assertThat(controller.getSlackNanos()).isGreaterThan(900 * MILLISECOND);
   }
 
   @ParameterizedTest
-  @CsvSource({"0.3, 0.52", "0.6, 0.22", "0.88, 0.1"})
+  @CsvSource({"0.3, 0.6", "0.6, 0.3", "0.88, 0.1", "1, 0.1"})
   void leavesCpuHeadroomThatNoDelayShows(double liveLoad, double expectedRate) {
     DoubleFunction<Sample> machine =
         rate -> {
@@ -137,7 +145,8 @@ class AdmissionControllerTest {
 
   @Test
   void settlesWithoutOscillationOrDriftOnSlowNetwork() {
-    // At its full rate, replay would add 100 ms to the age. The margin is 25 ms.
+    // At its full rate, replay would add 100 ms to the age. The target is at most 1.25 times the
+    // baseline.
     DoubleFunction<Sample> network = rate -> createSample(110 + 100 * rate, 0, 1);
     runLoop(1000, _ -> createSample(110, 0, 1));
     runLoop(4000, network);
@@ -145,7 +154,7 @@ class AdmissionControllerTest {
     List<Double> rates =
         Stream.generate(() -> runLoop(200, network).getAverage()).limit(600).toList();
 
-    assertThat(rates).allSatisfy(rate -> assertThat(rate).isBetween(0.18, 0.36));
+    assertThat(rates).allSatisfy(rate -> assertThat(rate).isBetween(0.1, 0.3));
   }
 
   @Test
@@ -157,11 +166,13 @@ class AdmissionControllerTest {
   }
 
   @Test
-  void recoversSoonFromShortBurstOfLateTicks() {
+  void recoversWithinOneSecondFromShortBurstOfLateTicks() {
     warmUp(15);
     runLoop(8 * TICK_MILLIS, _ -> createSample(15, 10, 1));
 
-    assertThat(runLoop(1000, _ -> createSample(15, 0, 1)).getAverage()).isGreaterThan(0.7);
+    runLoop(1000, _ -> createSample(15, 0, 1));
+
+    assertThat(runLoop(1000, _ -> createSample(15, 0, 1)).getMin()).isEqualTo(1);
   }
 
   @Test
@@ -185,12 +196,6 @@ class AdmissionControllerTest {
   private double warmUp(double ageMillis) {
     runLoop(5000, _ -> createSample(ageMillis, 0, 1));
     return recentRates.getLast();
-  }
-
-  /** Makes the event loop wait for a CPU for {@code share} of a tick. */
-  private Sample createRunQueueSample(double share) {
-    workers.eventLoopRunQueueNanos += (long) (share * TICK_MILLIS * MILLISECOND);
-    return createSample(15, 0, 1);
   }
 
   /** The age varies by up to a tick, as it does between two proofs. */

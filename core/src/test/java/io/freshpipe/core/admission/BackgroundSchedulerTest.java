@@ -133,6 +133,16 @@ class BackgroundSchedulerTest {
   }
 
   @Test
+  void replayHasNoGuaranteeDuringRecovery() {
+    scheduler.setAllowance(new Allowance(1, 1e9));
+    workers.isGuaranteeOnly = true;
+    EndlessTask task = workers.startTask(WorkClass.REPLAY, 1, SLICE_NANOS, 0);
+    workers.startTask(WorkClass.RECOVERY, 2, SLICE_NANOS, 0);
+
+    assertThat(workers.measureRate(() -> task.usedNanos, 1000)).isZero();
+  }
+
+  @Test
   void overdueMaintenanceGetsItsRisenMinimumFromTheGuaranteedWorker() {
     workers.isGuaranteeOnly = true;
     EndlessTask task = workers.startTask(WorkClass.MAINTENANCE, 0, SLICE_NANOS, 0);

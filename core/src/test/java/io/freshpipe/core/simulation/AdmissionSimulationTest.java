@@ -74,7 +74,7 @@ class AdmissionSimulationTest {
 
     assertThat(timeline.runUntil(() -> isIndexBehindLog(1), SECOND)).isTrue();
     timeline.runFor(100 * MILLISECOND);
-    assertThat(sampleAllowance(1, SECOND).getMax()).isLessThan(0.1);
+    assertThat(sampleAllowance(1, SECOND).getMax()).isEqualTo(0.1);
     long[] earlierCounts = sliceCountsByNodeId.clone();
     assertThat(sampleAllowance(2, 8 * SECOND).getAverage()).isGreaterThan(0.9 * FULL_ALLOWANCE);
     assertThat(sliceCountsByNodeId[1]).isPositive().isEqualTo(earlierCounts[1]);

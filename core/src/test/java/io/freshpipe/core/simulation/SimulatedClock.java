@@ -18,6 +18,7 @@ final class SimulatedClock implements NodeClock {
   private long suspendedNanos;
   private long sliceCpuNanos;
   private long cpuNanos;
+  private CpuQuota quota;
 
   private record Suspension(long startNanos, long durationNanos) {}
 
@@ -41,8 +42,25 @@ final class SimulatedClock implements NodeClock {
   /** A slice is charged the difference of two readings. */
   @Override
   public long getThreadCpuNanos() {
-    cpuNanos += sliceCpuNanos;
+    cpuNanos += quota == null ? sliceCpuNanos : CpuQuota.SLICE_NANOS;
     return cpuNanos;
+  }
+
+  @Override
+  public double getCpuLoad() {
+    return quota == null ? 0 : quota.getLoad();
+  }
+
+  /**
+   * Gives each step of the event loop and each background slice a CPU cost, under {@code quota}.
+   */
+  void setQuota(CpuQuota quota) {
+    this.quota = quota;
+  }
+
+  /** Returns null if CPU time is unlimited. */
+  CpuQuota getQuota() {
+    return quota;
   }
 
   /** Sets the CPU time of each background slice, during which the event loop cannot run. */

@@ -133,6 +133,7 @@ final class SimulatedProcess implements PeerTransport, RemoteFiles {
           cluster.getObserver().observeNode(this);
           long dueNanos = clock.convertToTrueNanos(node.runDutyCycle()) + 1000;
           cluster.getObserver().observeNode(this);
+          chargeQuota(CpuQuota.LOOP_STEP_NANOS);
           if (dueNanos < timerDueNanos) {
             timerDueNanos = dueNanos;
             timeline.schedule(
@@ -201,7 +202,7 @@ final class SimulatedProcess implements PeerTransport, RemoteFiles {
     return peer.machine.openFiles();
   }
 
-  private void runInProcess(Runnable action) {
+  void runInProcess(Runnable action) {
     if (isAlive && (isPaused || isCpuBusy)) {
       deferredActions.addLast(action);
     } else if (isAlive) {
@@ -217,7 +218,14 @@ final class SimulatedProcess implements PeerTransport, RemoteFiles {
     return totalNanos;
   }
 
-  /** Models one core on which thread priorities have no effect, as under a CPU quota. */
+  private void chargeQuota(long cpuNanos) {
+    long throttledNanos = clock.getQuota() == null ? 0 : clock.getQuota().chargeCpuTime(cpuNanos);
+    if (throttledNanos > 0) {
+      occupyCpu(throttledNanos);
+    }
+  }
+
+  /** Keeps all threads from running. */
   private void occupyCpu(long durationNanos) {
     isCpuBusy = true;
     timeline.schedule(
@@ -252,6 +260,8 @@ final class SimulatedProcess implements PeerTransport, RemoteFiles {
                     }
                     if (clock.getSliceCpuNanos() > 0) {
                       occupyCpu(sumWorkerCpuNanos() - startCpuNanos);
+                    } else {
+                      chargeQuota(sumWorkerCpuNanos() - startCpuNanos);
                     }
                   });
             }

@@ -4,6 +4,7 @@ import com.sun.management.OperatingSystemMXBean;
 import io.freshpipe.core.runtime.NodeClock;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
+import java.nio.file.Path;
 import java.util.concurrent.TimeUnit;
 
 /** The operating system's clocks. */
@@ -13,14 +14,18 @@ public final class SystemClock implements NodeClock {
 
   private final ThreadMXBean threads = ManagementFactory.getThreadMXBean();
   private final long originNanos = System.nanoTime() - FIRST_READING_NANOS;
+  private final CpuLoadSampler loadSampler = new CpuLoadSampler(Path.of("/proc"));
   private volatile double cpuLoad;
 
   /**
    * Measures the load since the previous call. It reads files, so the event loop must not call it.
    */
   public void sampleCpuLoad() {
+    // Under a CPU quota, the JDK reports the used share of that.
     cpuLoad =
-        Math.max(0, ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getCpuLoad());
+        Math.max(
+            loadSampler.sampleLoad(),
+            ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getCpuLoad());
   }
 
   @Override
