@@ -272,7 +272,7 @@ final class PartitionWriter {
     startNextBatch();
     waitingSince = context.scheduler().getNow();
     drainRate.recordAcknowledgment(sentBatch.records.size(), waitingSince);
-    router.recordAcknowledgment();
+    router.recordAcknowledgment(waitingSince - sentBatch.formedAt);
     long offset =
         written.lastOffset()
             - sentBatch.records.size()

@@ -36,6 +36,9 @@ final class WriteRouter {
   // A smaller cluster has few producers, so each may send more frames (journal/live-path.md).
   private static final int FULL_LINGER_NODE_COUNT = 10;
 
+  // A loaded node appends only once in each flush, so more frames than this only cost it wake-ups.
+  private static final int FRAMES_PER_ROUND_TRIP = 3;
+  private static final long MAX_ROUND_TRIP_SAMPLE_NANOS = 12 * MILLISECOND;
   // A partition with a batch in flight misses a frame, and then waits for the next. So where frames
   // are rare, one also waits for the first answer to its predecessor, up to this many lingers.
   private static final long MIN_SELF_CLOCKED_LINGER_NANOS = 10 * MILLISECOND;
@@ -50,6 +53,7 @@ final class WriteRouter {
   private final Map<Integer, NodeQueue> nodeQueues = new HashMap<>();
   private BooleanSupplier isBufferHalfFull = () -> false;
   private long lastAcknowledgedAt = Scheduler.DISTANT_PAST;
+  private long smoothedRoundTripNanos;
   private long lastThrottledAt = Scheduler.DISTANT_PAST;
 
   /**
@@ -128,7 +132,9 @@ final class WriteRouter {
           LINGER_PER_NODE_NANOS
               * Math.min(nodeCount, FULL_LINGER_NODE_COUNT)
               / FULL_LINGER_NODE_COUNT;
-      return Math.min(maxLingerNanos, lingerPerNode * nodeCount);
+      return Math.min(
+          maxLingerNanos,
+          Math.max(lingerPerNode * nodeCount, smoothedRoundTripNanos / FRAMES_PER_ROUND_TRIP));
     }
 
     private void flush() {
@@ -173,7 +179,9 @@ final class WriteRouter {
     lastThrottledAt = context.scheduler().getNow();
   }
 
-  void recordAcknowledgment() {
+  void recordAcknowledgment(long roundTripNanos) {
+    smoothedRoundTripNanos +=
+        (Math.min(roundTripNanos, MAX_ROUND_TRIP_SAMPLE_NANOS) - smoothedRoundTripNanos) / 8;
     lastAcknowledgedAt = context.scheduler().getNow();
   }
 

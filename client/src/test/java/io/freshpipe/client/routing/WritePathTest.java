@@ -115,6 +115,23 @@ class WritePathTest {
   }
 
   @Test
+  void aNodeGetsThreeFramesInARoundTrip() {
+    cluster.getNode(1).delay = 11 * MILLISECOND;
+    for (int i = 0; i < 50; i++) {
+      write(20, encode("first-" + i));
+    }
+    long frameCount = cluster.core.getMetrics(0).sentFrameCount();
+
+    for (int i = 0; i < 11; i++) {
+      cluster.core.write(
+          List.of(encode("e" + i, "card_id", "c-" + i)), WriteOptions.DEFAULT, results -> {});
+      cluster.runFor(1);
+    }
+
+    assertThat(cluster.core.getMetrics(0).sentFrameCount()).isEqualTo(frameCount + 3);
+  }
+
+  @Test
   void followsTheLeaderHint() {
     cluster.leaderId = 3;
     assertThat(write(10, encode("a")).status()).isEqualTo(WriteStatus.ACCEPTED);
