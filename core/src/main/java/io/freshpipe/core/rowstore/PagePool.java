@@ -2,8 +2,8 @@ package io.freshpipe.core.rowstore;
 
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
+import java.nio.LongBuffer;
 import java.util.Deque;
-import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -21,6 +21,7 @@ final class PagePool implements AutoCloseable {
   /** The size of nearly all pages. */
   static final int STANDARD_PAGE_BYTES = 64 << 10;
 
+  private static final long ALIGNMENT_BYTES = 64;
   private static final int COLLECTED_PAGES_PER_ALLOCATION = 256;
   private static final int MIN_FREE_STANDARD_PAGE_COUNT = 64;
 
@@ -40,9 +41,22 @@ final class PagePool implements AutoCloseable {
       Stream.generate(ConcurrentLinkedDeque<MemorySegment>::new).limit(Long.SIZE).toList();
 
   // The pages of closed tables, which allocations move into freePages a few at a time.
-  private final Deque<Iterator<MemorySegment>> releasedTables = new ConcurrentLinkedDeque<>();
+  private final Deque<LongBuffer> releasedTables = new ConcurrentLinkedDeque<>();
   private final AtomicInteger freeStandardPageCount = new AtomicInteger();
   private final AtomicLong reservedBytes = new AtomicLong();
+
+  /** Returns a page's descriptor: its address plus the logarithm of its size. */
+  static long describePage(MemorySegment page) {
+    return page.address() + Long.numberOfTrailingZeros(page.byteSize());
+  }
+
+  static long extractAddress(long descriptor) {
+    return descriptor & -ALIGNMENT_BYTES;
+  }
+
+  static long extractPageBytes(long descriptor) {
+    return 1L << (descriptor & (ALIGNMENT_BYTES - 1));
+  }
 
   /** Returns a segment whose offsets are the addresses of the pages. */
   MemorySegment getAddressSpace() {
@@ -68,7 +82,7 @@ final class PagePool implements AutoCloseable {
       return page.asSlice(0, byteCount);
     }
     reservedBytes.addAndGet(byteCount);
-    return arena.allocate(byteCount, Long.BYTES);
+    return arena.allocate(byteCount, ALIGNMENT_BYTES);
   }
 
   void releasePage(MemorySegment page) {
@@ -79,8 +93,8 @@ final class PagePool implements AutoCloseable {
   }
 
   /** Releases any number of pages in constant time. */
-  void releasePages(Iterator<MemorySegment> pages) {
-    releasedTables.addLast(pages);
+  void releasePages(LongBuffer descriptors) {
+    releasedTables.addLast(descriptors);
   }
 
   boolean needsRefill() {
@@ -122,16 +136,17 @@ final class PagePool implements AutoCloseable {
   }
 
   private void collectReleasedPages() {
-    // A table leaves the queue while a thread advances its iterator.
-    Iterator<MemorySegment> pages = releasedTables.pollFirst();
+    // A table leaves the queue while a thread takes its pages.
+    LongBuffer pages = releasedTables.pollFirst();
     if (pages == null) {
       return;
     }
 
-    for (int i = 0; i < COLLECTED_PAGES_PER_ALLOCATION && pages.hasNext(); i++) {
-      releasePage(pages.next());
+    for (int i = 0; i < COLLECTED_PAGES_PER_ALLOCATION && pages.hasRemaining(); i++) {
+      long descriptor = pages.get();
+      releasePage(addressSpace.asSlice(extractAddress(descriptor), extractPageBytes(descriptor)));
     }
-    if (pages.hasNext()) {
+    if (pages.hasRemaining()) {
       releasedTables.addFirst(pages);
     }
   }

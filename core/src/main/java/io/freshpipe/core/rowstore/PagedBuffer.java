@@ -4,10 +4,10 @@ import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 
 import java.lang.foreign.MemorySegment;
+import java.nio.LongBuffer;
 import java.util.Arrays;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.stream.IntStream;
 
 /**
  * A growing byte sequence in off-heap pages, with a reference count. Pages double in size up to
@@ -25,7 +25,7 @@ final class PagedBuffer {
 
   // A segment for each page would add a cache miss to each access, and an object to each GC cycle.
   @SuppressWarnings("VolatileArrayField") // The hand-over to a task publishes the elements.
-  private volatile long[] pageAddresses = new long[0];
+  private volatile long[] pageDescriptors = new long[0];
 
   private int pageCount;
   private long capacity;
@@ -47,11 +47,11 @@ final class PagedBuffer {
   /** Appends {@code length} arbitrary bytes, and returns their position. */
   long allocateBytes(int length) {
     while (capacity < size + length) {
-      if (pageCount == pageAddresses.length) {
-        pageAddresses = Arrays.copyOf(pageAddresses, 2 * pageCount + 1);
+      if (pageCount == pageDescriptors.length) {
+        pageDescriptors = Arrays.copyOf(pageDescriptors, 2 * pageCount + 1);
       }
       MemorySegment page = memory.allocatePage(computePageBytes(capacity));
-      pageAddresses[pageCount++] = page.address();
+      pageDescriptors[pageCount++] = PagePool.describePage(page);
       capacity += page.byteSize();
     }
     size += length;
@@ -109,18 +109,10 @@ final class PagedBuffer {
       return false;
     }
     if (capacity > 0) {
-      long[] addresses = pageAddresses;
-      memory.releasePages(
-          IntStream.range(0, pageCount).mapToObj(index -> getPage(addresses, index)).iterator(),
-          capacity);
+      memory.releasePages(LongBuffer.wrap(pageDescriptors, 0, pageCount), capacity);
     }
-    pageAddresses = new long[0];
+    pageDescriptors = new long[0];
     return true;
-  }
-
-  private MemorySegment getPage(long[] addresses, int index) {
-    int bits = Math.clamp(FIRST_PAGE_BITS + index - 1L, FIRST_PAGE_BITS, PAGE_BITS);
-    return addressSpace.asSlice(addresses[index], 1L << bits);
   }
 
   private long getAddress(long position) {
@@ -129,7 +121,8 @@ final class PagedBuffer {
         position >= PAGE_BYTES
             ? (int) (position >>> PAGE_BITS) + PAGE_BITS - FIRST_PAGE_BITS
             : Long.SIZE - Long.numberOfLeadingZeros(position >>> FIRST_PAGE_BITS);
-    return pageAddresses[pageIndex] + (position & (computePageBytes(position) - 1));
+    return PagePool.extractAddress(pageDescriptors[pageIndex])
+        + (position & (computePageBytes(position) - 1));
   }
 
   private static int countBytesToPageEnd(long position) {

@@ -2,7 +2,7 @@ package io.freshpipe.core.rowstore;
 
 import io.freshpipe.core.feature.RowState;
 import java.lang.foreign.MemorySegment;
-import java.util.Iterator;
+import java.nio.LongBuffer;
 import java.util.concurrent.atomic.AtomicLong;
 
 /** A node's off-heap pages, and the account of its row memory. It takes no lock. */
@@ -131,8 +131,8 @@ public final class RowMemory implements AutoCloseable {
   }
 
   /** Releases pages of {@code byteCount} in all, in constant time. */
-  void releasePages(Iterator<MemorySegment> pages, long byteCount) {
-    pool.releasePages(pages);
+  void releasePages(LongBuffer descriptors, long byteCount) {
+    pool.releasePages(descriptors);
     pageBytes.addAndGet(-byteCount);
   }
 

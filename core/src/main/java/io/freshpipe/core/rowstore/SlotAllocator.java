@@ -1,6 +1,7 @@
 package io.freshpipe.core.rowstore;
 
 import java.lang.foreign.MemorySegment;
+import java.nio.LongBuffer;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Objects;
@@ -126,7 +127,11 @@ final class SlotAllocator {
   void releasePages() {
     if (pageBytes > 0) {
       memory.releasePages(
-          Arrays.stream(pages).filter(Objects::nonNull).map(page -> page.segment).iterator(),
+          LongBuffer.wrap(
+              Arrays.stream(pages)
+                  .filter(Objects::nonNull)
+                  .mapToLong(page -> PagePool.describePage(page.segment))
+                  .toArray()),
           pageBytes);
     }
     pages = new Page[0];
