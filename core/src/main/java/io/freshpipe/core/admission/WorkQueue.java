@@ -1,6 +1,7 @@
 package io.freshpipe.core.admission;
 
 import io.freshpipe.core.runtime.NodeClock;
+import io.freshpipe.core.runtime.TaskExecutor;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -214,7 +215,10 @@ final class WorkQueue {
     Job job = jobs.get(task.jobId);
     if (job != null) {
       virtualNanos = Math.max(virtualNanos, job.virtualNanos);
-      job.virtualNanos += cpuNanos;
+      job.virtualNanos +=
+          task.jobId == TaskExecutor.URGENT_JOB_ID
+              ? Math.ceilDiv(cpuNanos, TaskExecutor.URGENT_JOB_WEIGHT)
+              : cpuNanos;
     }
   }
 
