@@ -3,7 +3,9 @@ package io.freshpipe.core.simulation;
 import io.freshpipe.core.control.AdminCommand;
 import io.freshpipe.core.control.AdminResult;
 import io.freshpipe.protocol.catalog.ViewEntry;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.random.RandomGenerator;
 
 /** Adds fields, and applies, pauses, promotes and drops view versions with random features. */
@@ -11,6 +13,7 @@ final class Operator {
   private final SimulatedCluster cluster;
   private final RandomGenerator random;
   private int versionCount = 1;
+  private FeatureModel keptFeature;
   private int requestedFieldCount;
   private int confirmedFieldCount;
 
@@ -38,8 +41,16 @@ final class Operator {
         });
   }
 
+  /** From now on, each version adds two short features, and keeps one of the previous two. */
+  void startReplacingFeatures() {
+    keptFeature = SimulatedPipeline.drawPingFeature(cluster);
+  }
+
   void operateViews() {
-    String entity = cluster.pickOne(SimulatedPipeline.ENTITIES);
+    if (cluster.getNewestMetadata().catalog().regrouping() != null && random.nextInt(5) > 0) {
+      return;
+    }
+    String entity = keptFeature == null ? cluster.pickOne(SimulatedPipeline.ENTITIES) : "card";
     List<ViewEntry> inactiveVersions =
         listVersions(entity).stream().filter(view -> !view.active()).toList();
     AdminCommand command =
@@ -57,7 +68,9 @@ final class Operator {
 
   private AdminCommand createVersion(String entity) {
     List<FeatureModel> features =
-        SimulatedPipeline.drawFeatures(cluster, entity, requestedFieldCount);
+        keptFeature == null
+            ? SimulatedPipeline.drawFeatures(cluster, entity, requestedFieldCount)
+            : replaceFeatures();
     cluster
         .getObserver()
         .getViews()
@@ -65,8 +78,17 @@ final class Operator {
     return new AdminCommand.Apply(
         SimulatedPipeline.createFile(entity, versionCount, features, requestedFieldCount),
         random.nextBoolean() ? 0 : random.nextInt(200, 2000),
-        /* rebuild= */ random.nextInt(3) == 0,
+        /* rebuild= */ keptFeature == null && random.nextInt(3) == 0,
         /* dryRun= */ false);
+  }
+
+  private List<FeatureModel> replaceFeatures() {
+    Set<FeatureModel> features = new LinkedHashSet<>(SimulatedPipeline.listBaseFeatures("card"));
+    features.add(keptFeature);
+    features.add(SimulatedPipeline.drawPingFeature(cluster));
+    keptFeature = SimulatedPipeline.drawPingFeature(cluster);
+    features.add(keptFeature);
+    return List.copyOf(features);
   }
 
   private AdminCommand changeVersion(ViewEntry view) {

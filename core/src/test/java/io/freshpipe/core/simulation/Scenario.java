@@ -38,6 +38,7 @@ enum Scenario {
   OUTDATED_CATALOG(3, 2, RetentionScenarios::isolateNodeWithClient),
   BACKFILL_RETENTION(0, 0, RetentionScenarios::expireBackfilledEvents),
   ROLLING_UPGRADE(0, 0, UpgradeScenarios::upgradeNodeByNode),
+  REGROUPING(0, 0, RegroupingScenarios::regroupUnderFaults),
   // The remaining scenarios simulate several minutes.
   ID_EVICTION(3, 1, AvailabilityScenarios::resendAfterEviction),
   LIVE_OVERLOAD(3, 1, AvailabilityScenarios::overloadSmallHeap),

@@ -104,6 +104,10 @@ final class SimulatedPipeline {
     return List.copyOf(features);
   }
 
+  static FeatureModel drawPingFeature(SimulatedCluster cluster) {
+    return drawFeature(cluster, PINGS, PING_FIELDS.subList(0, 3));
+  }
+
   static List<String> listFields(String stream) {
     return stream.equals(PAYMENTS) ? PAYMENT_FIELDS : PING_FIELDS;
   }

@@ -99,6 +99,7 @@ final class Simulation {
         "replays and moves end",
         () ->
             areReplaysFinished()
+                && cluster.getNewestMetadata().catalog().regrouping() == null
                 && cluster.getNewestMetadata().partitions().stream()
                     .noneMatch(Placement::isMoving));
     requireProgress(

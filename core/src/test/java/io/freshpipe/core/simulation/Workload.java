@@ -62,6 +62,10 @@ final class Workload {
     operator = new Operator(cluster);
   }
 
+  Operator getOperator() {
+    return operator;
+  }
+
   void start() {
     repeatAction(random.nextLong(15, 80) * MILLISECOND, this::writeLiveEvents);
     repeatAction(
