@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.freshpipe.bench.workload.Durations;
 import io.freshpipe.bench.workload.EventGenerator;
 import io.freshpipe.bench.workload.GeneratedEvent;
+import io.freshpipe.bench.workload.KeySpace;
 import io.freshpipe.bench.workload.SeededHistory;
 import io.freshpipe.bench.workload.StreamModel;
 import io.freshpipe.bench.workload.TemplateKeys;
@@ -17,6 +18,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Function;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -43,8 +45,12 @@ final class TemplateSection {
     void writeRecord(long offset, RandomGenerator random, RecordWriter writer, ByteWriter output);
   }
 
-  /** A field has {@code value} with a probability of {@code share}, and else a sample's value. */
-  private record FieldBias(@Nullable String value, double share) {}
+  /** A field is from {@code source} with a probability of {@code share}, and else from a sample. */
+  private record FieldBias(Function<RandomGenerator, @Nullable String> source, double share) {
+    static FieldBias createConstant(@Nullable String value, double share) {
+      return new FieldBias(_ -> value, share);
+    }
+  }
 
   private TemplateSection(
       Workload workload,
@@ -101,14 +107,15 @@ final class TemplateSection {
   void addKeyWriters(TemplateRecords.Span span, long ageMillis, List<KeyWriter> writers) {
     FieldBias[] commonBiases =
         stream.fieldNames().stream()
-            .map(field -> new FieldBias(null, isFieldRead(field, ageMillis) ? 0 : 1))
+            .map(field -> FieldBias.createConstant(null, isFieldRead(field, ageMillis) ? 0 : 1))
             .toArray(FieldBias[]::new);
     for (int rank = 0; rank < keys.getRankCount(); rank++) {
       FieldBias[] biases = commonBiases.clone();
       for (int slot = 0; slot < keysBySlot.size(); slot++) {
         int field = stream.keyFieldIndexes().get(slot);
         if (slot == keySlot || biases[field].share == 0) {
-          biases[field] = new FieldBias(formatKey(slot, rank, span), computeAffinity(slot));
+          biases[field] =
+              FieldBias.createConstant(formatKey(slot, rank, span), computeAffinity(slot));
         }
       }
       long recordCount =
@@ -119,7 +126,17 @@ final class TemplateSection {
               (int) recordCount,
               createKeyWriter(formatKey(keySlot, rank, span).getBytes(UTF_8), biases)));
     }
-    commonBiases[stream.keyFieldIndexes().get(keySlot)] = new FieldBias(HOT_KEY, 1);
+    for (int slot = 0; slot < keysBySlot.size(); slot++) {
+      int field = stream.keyFieldIndexes().get(slot);
+      KeySpace space = stream.keySpaces().get(slot);
+      if (slot == keySlot) {
+        commonBiases[field] = FieldBias.createConstant(HOT_KEY, 1);
+      } else if (commonBiases[field].share == 0) {
+        // The samples have far fewer distinct keys than the hot key's events do.
+        commonBiases[field] =
+            new FieldBias(random -> space.formatKeyNumber(random.nextInt(space.getSize())), 1);
+      }
+    }
     long hotKeyRecordCount =
         countHotKeyRecordsBefore(span.endSeconds()) - countHotKeyRecordsBefore(span.startSeconds());
     writers.addAll(
@@ -165,7 +182,9 @@ final class TemplateSection {
     return (offset, random, writer, output) -> {
       @Nullable Object[] values = samples.get((int) (offset % samples.size())).values();
       for (int field = 0; field < biases.length; field++) {
-        switch (random.nextDouble() < biases[field].share ? biases[field].value : values[field]) {
+        switch (random.nextDouble() < biases[field].share
+            ? biases[field].source.apply(random)
+            : values[field]) {
           case null -> writer.addNull();
           case Long value -> writer.addLong(value);
           case Double value -> writer.addDouble(value);

@@ -60,10 +60,25 @@ final class DistinctCounter extends RowSection {
 
     long minEventTime = firstBucket * window.resolutionMillis();
     int count = scratch.repeats.selectUpdates(updates, input, start, end, minEventTime);
+    BucketEntries values = scratch.values;
+    values.reset(count);
+    values.size = count;
+    long resolution = window.resolutionMillis();
+    long bucket = firstBucket;
     for (int selected = 0; selected < count; selected++) {
       int i = scratch.repeats.updateIndexes[selected];
-      long bucket = window.computeBucket(Updates.extractEventTime(updates.ranks[i]));
-      addValue(updates.computeFingerprint(input, i), bucket, scratch);
+      long eventTime = Updates.extractEventTime(updates.ranks[i]);
+      if (Long.compareUnsigned(eventTime - bucket * resolution, resolution) >= 0) {
+        bucket = window.computeBucket(eventTime);
+      }
+      values.keys[selected] = updates.computeFingerprint(input, i);
+      values.buckets[selected] = bucket;
+    }
+    if (sketch != null) {
+      sketch.removeRedundant(values, saturatedBucket, scratch);
+    }
+    for (int i = 0; i < values.size; i++) {
+      addValue(values.keys[i], values.buckets[i], scratch);
     }
   }
 
@@ -83,6 +98,9 @@ final class DistinctCounter extends RowSection {
     pending.addEntry(fingerprint, bucket);
     if (pending.size >= scratch.maxPendingValueCount) {
       repackRecent(scratch);
+      if (sketch != null) {
+        sketch.startFilter();
+      }
     }
   }
 

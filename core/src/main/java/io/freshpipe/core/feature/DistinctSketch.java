@@ -7,6 +7,7 @@ import io.freshpipe.protocol.ByteWriter;
 import io.freshpipe.protocol.catalog.FieldType;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A Flajolet-Martin bitmap sketch over a sliding window. A value hashes to a coupon: one of 2^15
@@ -22,6 +23,9 @@ final class DistinctSketch implements BucketMap.RaiseListener {
 
   /** Bounds the time of {@link #removeExpired}, at about 5 ns an entry. */
   private static final int MAX_SWEPT_ENTRY_COUNT = 2 * REGISTER_COUNT;
+
+  /** All but 1 in 4,096 values have a coupon below this. */
+  private static final int FILTERED_COUPON_COUNT = 12 * REGISTER_COUNT;
 
   private static final int MAX_NEWTON_ITERATIONS = 64;
   private static final Hasher64 HASHER = Hashing.komihash5_0();
@@ -44,6 +48,9 @@ final class DistinctSketch implements BucketMap.RaiseListener {
   private final BucketSeries couponCounts;
   private final BucketPage total = COUNT_LAYOUT.createPage();
   private long firstBucket;
+  // For each coupon, the highest bucket that removeRedundant has seen, minus filterBaseBucket.
+  private byte @Nullable [] filter;
+  private long filterBaseBucket;
 
   DistinctSketch(Window window) {
     this.window = window;
@@ -53,6 +60,7 @@ final class DistinctSketch implements BucketMap.RaiseListener {
   /** Empties the sketch. */
   void reset(long evictionTime) {
     levels.forEach(BucketMap::clear);
+    filter = null;
     couponCounts.reset(evictionTime);
     setEvictionTime(evictionTime);
   }
@@ -81,15 +89,45 @@ final class DistinctSketch implements BucketMap.RaiseListener {
     }
   }
 
+  /** Enables {@link #removeRedundant} until the next reset, if most values repeat a coupon. */
+  void startFilter() {
+    if (filter == null && getLevel(0).getSize() > REGISTER_COUNT * 15 / 16) {
+      filter = new byte[FILTERED_COUPON_COUNT];
+      filterBaseBucket = firstBucket - 1;
+    }
+  }
+
+  /**
+   * Removes the values up to {@code maxBucket} whose coupon an earlier value had in the same or a
+   * later bucket. The caller must add the others.
+   */
+  void removeRedundant(BucketEntries values, long maxBucket, SectionScratch scratch) {
+    byte[] highestBuckets = filter;
+    if (highestBuckets == null) {
+      return;
+    }
+    // A separate loop lets the next one overlap its cache misses.
+    long[] coupons = computeCoupons(values, scratch).keys;
+    int keptCount = 0;
+    for (int i = 0; i < values.size; i++) {
+      int coupon = (int) coupons[i];
+      long relativeBucket = values.buckets[i] - filterBaseBucket;
+      if (coupon < highestBuckets.length && relativeBucket <= Byte.MAX_VALUE) {
+        if (highestBuckets[coupon] < relativeBucket) {
+          highestBuckets[coupon] = (byte) relativeBucket;
+        } else if (values.buckets[i] <= maxBucket) {
+          continue;
+        }
+      }
+      values.keys[keptCount] = values.keys[i];
+      values.buckets[keptCount++] = values.buckets[i];
+    }
+    values.size = keptCount;
+  }
+
   /** Adds many fingerprints, with one pass over each level that they change. */
   void addOccurrences(BucketEntries occurrences, SectionScratch scratch) {
-    BucketEntries coupons = scratch.coupons;
-    coupons.reset(occurrences.size);
-    coupons.size = occurrences.size;
-    for (int i = 0; i < coupons.size; i++) {
-      coupons.keys[i] = computeCoupon(occurrences.keys[i]);
-      coupons.buckets[i] = occurrences.buckets[i];
-    }
+    BucketEntries coupons = computeCoupons(occurrences, scratch);
     scratch.sorter.sortByKey(coupons);
     for (int end = 0; end < coupons.size; ) {
       int start = end;
@@ -181,6 +219,17 @@ final class DistinctSketch implements BucketMap.RaiseListener {
       levels.add(new BucketMap());
     }
     return levels.get(level);
+  }
+
+  private static BucketEntries computeCoupons(BucketEntries values, SectionScratch scratch) {
+    BucketEntries coupons = scratch.coupons;
+    coupons.reset(values.size);
+    coupons.size = values.size;
+    for (int i = 0; i < values.size; i++) {
+      coupons.keys[i] = computeCoupon(values.keys[i]);
+    }
+    System.arraycopy(values.buckets, 0, coupons.buckets, 0, values.size);
+    return coupons;
   }
 
   /** Returns the level times {@link #REGISTER_COUNT}, plus the register. */

@@ -39,17 +39,16 @@ final class Fingerprints {
    */
   private static long hashString(byte[] array, int start, int length) {
     int end = start + length;
-    if (end >= Long.BYTES) {
-      // Up to 7 digits are parsed in one word, since a loop mispredicts their number.
-      long digits = (long) LONG_VIEW.get(array, end - Long.BYTES) ^ ('0' * ONE_IN_EACH_BYTE);
-      long nonDigitFlags =
-          (((digits & (0x7F * ONE_IN_EACH_BYTE)) + (0x80 - 10) * ONE_IN_EACH_BYTE) | digits)
-              & (ONE_IN_EACH_BYTE << 7);
-      int digitCount = Math.min(length, Long.numberOfLeadingZeros(nonDigitFlags) / Byte.SIZE);
-      if (digitCount > 0 && digitCount < Long.BYTES) {
-        long mask = -1L << (Long.SIZE - Byte.SIZE * digitCount);
-        return HASHER.hashBytesToLong(array, start, length - digitCount)
-            + sumDigits((digits & mask) + (ONE_IN_EACH_BYTE & mask));
+    if (end >= 2 * Long.BYTES) {
+      // Up to 15 digits are parsed in two words, since a loop mispredicts their number.
+      long low = (long) LONG_VIEW.get(array, end - Long.BYTES) ^ ('0' * ONE_IN_EACH_BYTE);
+      long high = (long) LONG_VIEW.get(array, end - 2 * Long.BYTES) ^ ('0' * ONE_IN_EACH_BYTE);
+      int lowCount = Math.min(length, countLastDigits(low));
+      int highCount = Math.min(length - lowCount, countLastDigits(high)) * (lowCount / Long.BYTES);
+      if (lowCount > 0 && highCount < Long.BYTES) {
+        return HASHER.hashBytesToLong(array, start, length - lowCount - highCount)
+            + sumLastDigits(high, highCount) * 100_000_000
+            + sumLastDigits(low, lowCount);
       }
     }
     int minPrefixEnd = Math.max(start, end - MAX_DIGIT_COUNT);
@@ -72,8 +71,16 @@ final class Fingerprints {
     return fingerprint;
   }
 
-  /** Returns the decimal number whose digits, of up to 10, are the bytes from the lowest on. */
-  private static long sumDigits(long digits) {
+  /** Returns how many of the highest bytes are below 10. */
+  private static int countLastDigits(long word) {
+    long flags = ((word & (0x7F * ONE_IN_EACH_BYTE)) + (0x80 - 10) * ONE_IN_EACH_BYTE) | word;
+    return Long.numberOfLeadingZeros(flags & (ONE_IN_EACH_BYTE << 7)) / Byte.SIZE;
+  }
+
+  /** Returns the number whose digits are the {@code count} highest bytes, each plus 1. */
+  private static long sumLastDigits(long word, int count) {
+    long mask = ~(-1L >>> (4 * count) >>> (4 * count));
+    long digits = (word & mask) + (ONE_IN_EACH_BYTE & mask);
     long pairs = (digits * 10 + (digits >>> 8)) & 0x00FF00FF00FF00FFL;
     long halves = (pairs * 100 + (pairs >>> 16)) & 0x0000FFFF0000FFFFL;
     return (halves * 10_000 + (halves >>> 32)) & 0xFFFFFFFFL;

@@ -12,6 +12,7 @@ final class SectionScratch {
   final long[] column = new long[BucketList.MAX_PAGE_BUCKET_COUNT];
 
   final OccurrenceSorter sorter = new OccurrenceSorter();
+  final BucketEntries values = new BucketEntries();
   final BucketEntries coupons = new BucketEntries();
   final BucketEntries mergedEntries = new BucketEntries();
 

@@ -75,14 +75,15 @@ class DenseReplayTest {
   @Test
   void usesExactTimesWhereAFeatureDependsOnThem() throws IOException {
     for (int segment = 0; segment < SEGMENT_COUNT; segment++) {
-      long time = START_TIME + segment * MINUTE;
+      // Times descend within a segment, and in some cross the start of a bucket.
+      long time = START_TIME + segment * MINUTE + (segment % 20 == 10 ? 0 : 30_000);
       sealSegment(10, i -> TestEvent.createLive(formatKey(0), time + 5000 - 1000L * i, i));
     }
     Feature sum = createFeature(FeatureFunction.SUM, "amount", null);
     for (Feature feature :
         List.of(
             sum,
-            sum.withMinEventTime(START_TIME + 3 * MINUTE),
+            sum.withMinEventTime(START_TIME + 30_000),
             createFeature(FeatureFunction.FIRST, "amount", null),
             createFeature(FeatureFunction.LAST, "amount", null),
             createFeature(FeatureFunction.SUM, "event_time", null),

@@ -17,12 +17,12 @@ class FingerprintsTest {
       for (int trial = 0; trial < 500; trial++) {
         StringBuilder text = new StringBuilder(prefix);
         long number = 0;
-        for (int digitCount = 1 + random.nextInt(12); digitCount > 0; digitCount--) {
+        for (int digitCount = 1 + random.nextInt(18); digitCount > 0; digitCount--) {
           int digit = trial % 5 == 0 ? 9 : random.nextInt(10);
           text.append(digit);
           number = 10 * number + digit + 1;
         }
-        int start = random.nextInt(10);
+        int start = random.nextInt(20);
         byte[] array = ("5".repeat(start) + text + "5").getBytes(ISO_8859_1);
         long value = Updates.packString(start, text.length());
         assertThat(Fingerprints.computeFingerprint(FieldType.STRING, value, array))
