@@ -80,6 +80,8 @@ final class WriteQueue {
     int recordCount;
 
     OpenEntry(boolean isBackfill, long expectedBytes) {
+      // Later heartbeats prove nothing until this entry commits.
+      log.getGroup().applyHeartbeats(host.getNowNanos());
       this.isBackfill = isBackfill;
       records = new ByteWriter((int) Math.min(expectedBytes, 1 << 16));
     }

@@ -311,7 +311,11 @@ public final class RaftGroup {
       return;
     }
     switch (message) {
-      case Append append -> onAppend(append, stamp);
+      case Append append -> {
+        // The append's own claim waits for its commit, and replaces the one that heartbeats repeat.
+        applyHeartbeats(stamp.receivedNanos());
+        onAppend(append, stamp);
+      }
       case AppendReply reply -> onAppendReply(reply, stamp);
       case InstallSnapshot install -> onInstallSnapshot(install, stamp);
       case RaftMessage.Detach _ -> onDetach(peerId);

@@ -9,20 +9,24 @@ import io.freshpipe.core.node.Fault;
 import io.freshpipe.core.node.NodeInspector;
 import io.freshpipe.core.node.ReplicaInspector;
 import io.freshpipe.core.partition.LogTuning;
+import io.freshpipe.core.raft.RaftGroup;
 import io.freshpipe.protocol.message.Request;
 import io.freshpipe.protocol.message.Response;
 import io.freshpipe.protocol.message.Stage;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
 /** Committed records wait for a read or a tick, which no client or report may notice. */
 class PendingRecordsTest {
+  private static final int PARTITION_COUNT = 20;
+
   private final ClusterFixture fixture =
       new ClusterFixture(
           new SimulatedCluster.Shape(
-              3, 0, 20, MILLISECOND, 1L << 30, 1L << 30, 60_000, LogTuning.DEFAULT));
+              3, 0, PARTITION_COUNT, MILLISECOND, 1L << 30, 1L << 30, 60_000, LogTuning.DEFAULT));
   private final SimulatedProcess process = fixture.cluster.findProcess(1);
 
   @AfterEach
@@ -76,11 +80,42 @@ class PendingRecordsTest {
     }
   }
 
+  @Test
+  void uncommittedEntryHoldsBackNoEarlierHeartbeat() {
+    fixture.cluster.getMachines().forEach(machine -> machine.setExtraDiskNanos(3 * MILLISECOND));
+    List<Long> agesMillis = new ArrayList<>();
+    for (int millis = 0; millis < 3000; millis++) {
+      fixture.timeline.schedule(millis * MILLISECOND, () -> inspectUncommittedLogs(agesMillis));
+    }
+
+    for (int i = 0; i < 100; i++) {
+      fixture.measureWriteMillis(0);
+    }
+
+    assertThat(agesMillis).hasSizeGreaterThan(50);
+    assertThat(Collections.max(agesMillis)).isLessThan(40);
+  }
+
+  private void inspectUncommittedLogs(List<Long> agesMillis) {
+    for (int partition = 0; partition < PARTITION_COUNT; partition++) {
+      RaftGroup group = NodeInspector.findGroup(process.getNode(), partition);
+      if (group.getCommitIndex() < group.getLastIndex()) {
+        process
+            .getNode()
+            .onClientRequest(
+                new Request.Inspect(1, partition),
+                response ->
+                    agesMillis.add(
+                        ((Response.ReplicaStatus) response).watermarks().getLast().ageMillis()));
+      }
+    }
+  }
+
   /** Returns a partition whose index is behind its log. */
   private int writeUntilRecordIsPending() {
     for (int attempt = 0; attempt < 20; attempt++) {
       fixture.measureWriteMillis(0);
-      for (int partition = 0; partition < 20; partition++) {
+      for (int partition = 0; partition < PARTITION_COUNT; partition++) {
         if (getIndexOffset(partition) < getLogOffset(partition)) {
           return partition;
         }
