@@ -6,7 +6,7 @@ package io.freshpipe.core.admission;
  */
 final class CpuHeadroom {
   /** The share of the CPUs or of the quota that background work may fill. */
-  private static final double MAX_CPU_LOAD = 0.9;
+  private static final double MAX_CPU_LOAD = 0.85;
 
   /** Longer than the age of a load sample, or the limit would oscillate. */
   private static final double SMOOTHING_SECONDS = 0.3;

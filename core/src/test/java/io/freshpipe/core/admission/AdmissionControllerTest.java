@@ -130,7 +130,7 @@ class AdmissionControllerTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"0.3, 0.6", "0.6, 0.3", "0.88, 0.1", "1, 0.1"})
+  @CsvSource({"0.3, 0.55", "0.6, 0.25", "0.88, 0.1", "1, 0.1"})
   void leavesCpuHeadroomThatNoDelayShows(double liveLoad, double expectedRate) {
     DoubleFunction<Sample> machine =
         rate -> {
