@@ -26,17 +26,10 @@ import tools.jackson.core.JsonGenerator;
 final class EventRoutes {
   private static final Duration WRITE_TIMEOUT = Duration.ofSeconds(5);
 
-  /**
-   * A replica's event loop may get all of these records in one step, which must end well within the
-   * election timeout (journal/drills-on-separate-machines.md).
-   */
-  private static final int MAX_ACTIVE_BODY_BYTES =
-      Math.min(2 << 20, Runtime.getRuntime().availableProcessors() * (256 << 10));
-
   private final NodeGateway node;
   private final FreshpipeClient client;
   private final RequestMetrics metrics;
-  private final WriteAdmission admission = new WriteAdmission(MAX_ACTIVE_BODY_BYTES, WRITE_TIMEOUT);
+  private final WriteAdmission admission = new WriteAdmission(WRITE_TIMEOUT);
 
   EventRoutes(NodeGateway node, FreshpipeClient client, RequestMetrics metrics) {
     this.node = node;
@@ -67,10 +60,9 @@ final class EventRoutes {
                                 request, () -> writeBatch(schema, watermark, request, session))));
   }
 
-  /** The connection limit already bounds the small requests, so they never wait. */
   private CompletableFuture<ApiResponse> admitWrite(
       ApiRequest request, Supplier<CompletableFuture<ApiResponse>> write) {
-    if (request.body().length <= RequestBody.SMALL_BODY_BYTES) {
+    if (!WriteAdmission.isRequired(request.body().length)) {
       return CompletableFuture.completedFuture(write)
           .thenComposeAsync(Supplier::get, request.executor());
     }

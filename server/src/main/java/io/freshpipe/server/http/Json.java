@@ -23,8 +23,8 @@ final class Json {
   static final JsonMapper MAPPER =
       JsonMapper.builder(
               JsonFactory.builder()
-// Threads that create a parser for each event would contend for the default pool.
-.recyclerPool(JsonRecyclerPools.threadLocalPool())
+                  // Threads that create a parser for each event would contend for the default pool.
+                  .recyclerPool(JsonRecyclerPools.threadLocalPool())
                   .streamReadConstraints(
                       StreamReadConstraints.builder()
                           .maxNestingDepth(MAX_NESTING_DEPTH)

@@ -11,13 +11,20 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 
 /**
- * Limits the bytes of large write requests in progress, before any is parsed. An overload then
- * waits as raw bodies, and is refused at no cost. Thread-safe.
+ * Limits the bytes of large write requests in progress. An overload over HTTP then waits as raw
+ * bodies, and is refused at no cost. Thread-safe.
  *
  * <p>Waiting requests start in order of virtual finish time, as in fair queueing. A connection has
  * one request at a time, so connections get similar bytes whatever their batch sizes.
  */
-final class WriteAdmission {
+public final class WriteAdmission {
+  /**
+   * A replica's event loop may get all of these records in one step, which must end well within the
+   * election timeout (journal/drills-on-separate-machines.md).
+   */
+  private static final int DEFAULT_MAX_ACTIVE_BYTES =
+      Math.min(2 << 20, Runtime.getRuntime().availableProcessors() * (256 << 10));
+
   private final long maxActiveBytes;
   private final Duration maxWait;
   private final PriorityQueue<Waiter> waiters =
@@ -29,15 +36,24 @@ final class WriteAdmission {
   private record Waiter(
       int byteCount, long virtualFinishTime, CompletableFuture<Boolean> isAdmitted) {}
 
+  public WriteAdmission(Duration maxWait) {
+    this(DEFAULT_MAX_ACTIVE_BYTES, maxWait);
+  }
+
   WriteAdmission(long maxActiveBytes, Duration maxWait) {
     this.maxActiveBytes = maxActiveBytes;
     this.maxWait = maxWait;
   }
 
+  /** The connection limit already bounds smaller writes, so they need not wait. */
+  public static boolean isRequired(int byteCount) {
+    return byteCount > RequestBody.SMALL_BODY_BYTES;
+  }
+
   /**
    * Runs {@code write} on {@code executor} once admitted, or fails with 503 after the maximum wait.
    */
-  <T> CompletableFuture<T> submitWrite(
+  public <T> CompletableFuture<T> submitWrite(
       int byteCount, Executor executor, Supplier<CompletableFuture<T>> write) {
     Waiter waiter;
     synchronized (this) {

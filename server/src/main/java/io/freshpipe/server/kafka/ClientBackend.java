@@ -5,6 +5,7 @@ import io.freshpipe.client.FreshpipeClient;
 import io.freshpipe.client.ReplicaInspection;
 import io.freshpipe.client.WriteOptions;
 import io.freshpipe.client.WriteResult;
+import io.freshpipe.client.WriteStatus;
 import io.freshpipe.client.routing.SequenceQuorum;
 import io.freshpipe.core.control.BlockedProducer;
 import io.freshpipe.core.control.ClusterMetadata;
@@ -16,7 +17,9 @@ import io.freshpipe.protocol.message.ProducerSequence;
 import io.freshpipe.protocol.message.RoutingTable;
 import io.freshpipe.server.http.ClusterRouting;
 import io.freshpipe.server.http.NodeGateway;
+import io.freshpipe.server.http.WriteAdmission;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -37,11 +40,21 @@ public record ClientBackend(
     Supplier<@Nullable ClusterMetadata> metadata,
     FreshpipeClient client,
     NodeGateway node,
-    KafkaMetrics metrics)
+    KafkaMetrics metrics,
+    WriteAdmission admission)
     implements KafkaBackend {
   private static final long CONFIRMATION_TIMEOUT_MILLIS = 1000;
   private static final WriteOptions WRITE_OPTIONS =
       WriteOptions.DEFAULT.withTimeout(Duration.ofSeconds(5));
+
+  public ClientBackend(
+      int nodeId,
+      Supplier<@Nullable ClusterMetadata> metadata,
+      FreshpipeClient client,
+      NodeGateway node,
+      KafkaMetrics metrics) {
+    this(nodeId, metadata, client, node, metrics, new WriteAdmission(WRITE_OPTIONS.timeout()));
+  }
 
   @Override
   public int getNodeId() {
@@ -121,8 +134,34 @@ public record ClientBackend(
   @Override
   public CompletableFuture<List<WriteResult>> writeEvents(
       List<EncodedEvent> events, boolean rejectsWholeBatch) {
-    return client.write(
-        events, rejectsWholeBatch ? WRITE_OPTIONS.withWholeBatchRejection() : WRITE_OPTIONS);
+    WriteOptions options =
+        rejectsWholeBatch ? WRITE_OPTIONS.withWholeBatchRejection() : WRITE_OPTIONS;
+    int byteCount = 0;
+    for (EncodedEvent event : events) {
+      for (EncodedEvent.KeyRecord record : event.getRecords()) {
+        byteCount += record.bytes().length;
+      }
+    }
+    if (!WriteAdmission.isRequired(byteCount)) {
+      return client.write(events, options);
+    }
+    // The wait is part of the timeout, after which a producer may resend on another connection.
+    long startNanos = System.nanoTime();
+    return admission
+        .submitWrite(
+            byteCount,
+            client.getEventLoop(),
+            () ->
+                client.write(
+                    events,
+                    options.withTimeout(
+                        options.timeout().minusNanos(System.nanoTime() - startNanos))))
+        .exceptionally(
+            _ ->
+                Collections.nCopies(
+                    events.size(),
+                    WriteResult.createFailure(
+                        WriteStatus.UNKNOWN, "writes exceed the node's capacity")));
   }
 
   @Override
