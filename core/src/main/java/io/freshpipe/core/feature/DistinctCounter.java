@@ -16,6 +16,9 @@ import org.jspecify.annotations.Nullable;
 final class DistinctCounter extends RowSection {
   static final int MAX_EXACT_COUNT = 512;
 
+  /** Below this, a row has so many counters that their filters would take too much memory. */
+  private static final int MIN_PENDING_COUNT_FOR_FILTER = 2048;
+
   private final Input input;
   private final Window window;
   private final BucketMap recent = new BucketMap();
@@ -98,7 +101,7 @@ final class DistinctCounter extends RowSection {
     pending.addEntry(fingerprint, bucket);
     if (pending.size >= scratch.maxPendingValueCount) {
       repackRecent(scratch);
-      if (sketch != null) {
+      if (sketch != null && scratch.maxPendingValueCount >= MIN_PENDING_COUNT_FOR_FILTER) {
         sketch.startFilter();
       }
     }

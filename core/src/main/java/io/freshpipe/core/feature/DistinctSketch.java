@@ -27,6 +27,9 @@ final class DistinctSketch implements BucketMap.RaiseListener {
   /** All but 1 in 4,096 values have a coupon below this. */
   private static final int FILTERED_COUPON_COUNT = 12 * REGISTER_COUNT;
 
+  /** Merging a level costs about as much for this many entries as adding one value by itself. */
+  private static final int MAX_ENTRIES_PER_MERGED_VALUE = 32;
+
   private static final int MAX_NEWTON_ITERATIONS = 64;
   private static final Hasher64 HASHER = Hashing.komihash5_0();
   private static final BucketLayout COUNT_LAYOUT = new BucketLayout();
@@ -79,8 +82,11 @@ final class DistinctSketch implements BucketMap.RaiseListener {
 
   void addOccurrence(long fingerprint, long bucket, SectionScratch scratch) {
     int coupon = computeCoupon(fingerprint);
-    BucketMap level = getLevel(coupon / REGISTER_COUNT);
-    long previousBucket = level.raiseBucket(coupon % REGISTER_COUNT, bucket);
+    raiseRegister(getLevel(coupon / REGISTER_COUNT), coupon % REGISTER_COUNT, bucket, scratch);
+  }
+
+  private void raiseRegister(BucketMap level, long register, long bucket, SectionScratch scratch) {
+    long previousBucket = level.raiseBucket(register, bucket);
     if (bucket > previousBucket) {
       onBucketRaised(previousBucket, bucket);
     }
@@ -125,7 +131,7 @@ final class DistinctSketch implements BucketMap.RaiseListener {
     values.size = keptCount;
   }
 
-  /** Adds many fingerprints, with one pass over each level that they change. */
+  /** Adds many fingerprints, with one pass over each level of which they change enough. */
   void addOccurrences(BucketEntries occurrences, SectionScratch scratch) {
     BucketEntries coupons = computeCoupons(occurrences, scratch);
     scratch.sorter.sortByKey(coupons);
@@ -135,7 +141,14 @@ final class DistinctSketch implements BucketMap.RaiseListener {
       for (; end < coupons.size && coupons.keys[end] / REGISTER_COUNT == level; end++) {
         coupons.keys[end] %= REGISTER_COUNT;
       }
-      getLevel(level).mergeEntries(coupons, start, end, firstBucket, REGISTER_COUNT, this, scratch);
+      BucketMap registers = getLevel(level);
+      if ((end - start) * MAX_ENTRIES_PER_MERGED_VALUE >= registers.getSize()) {
+        registers.mergeEntries(coupons, start, end, firstBucket, REGISTER_COUNT, this, scratch);
+        continue;
+      }
+      for (int i = start; i < end; i++) {
+        raiseRegister(registers, coupons.keys[i], coupons.buckets[i], scratch);
+      }
     }
   }
 
