@@ -24,9 +24,12 @@ final class BatchSizer {
     overloadLimitBytes = maxBytes;
   }
 
-  /** Returns the size at which a batch takes no more records. */
-  int getTargetBytes() {
-    return Math.min(targetBytes, overloadLimitBytes);
+  /**
+   * Returns the size at which a batch takes no more records. A partition with {@code relativeLoad}
+   * times the mean load needs batches that much larger, or it would limit the whole import.
+   */
+  int computeTargetBytes(double relativeLoad) {
+    return (int) Math.min(targetBytes * Math.max(1, relativeLoad), overloadLimitBytes);
   }
 
   /**

@@ -180,7 +180,8 @@ final class PartitionWriter {
     List<PendingRecord> records = new ArrayList<>();
     int byteCount = 0;
     long provisionalVersion = WriteOperation.NOT_PROVISIONAL;
-    while (!queuedRecords.isEmpty() && byteCount < sizer.getTargetBytes()) {
+    int targetBytes = sizer.computeTargetBytes(router.computeRelativeLoad(queuedRecords.size()));
+    while (!queuedRecords.isEmpty() && byteCount < targetBytes) {
       PendingRecord record = queuedRecords.remove();
       if (!record.isAbandoned()) {
         records.add(record);

@@ -52,6 +52,8 @@ final class WriteRouter {
   private final Map<Integer, PartitionWriter> writers = new HashMap<>();
   private final Map<Integer, NodeQueue> nodeQueues = new HashMap<>();
   private BooleanSupplier isBufferHalfFull = () -> false;
+  // The records of the operations that have no result yet.
+  private long pendingRecordCount;
   private long lastAcknowledgedAt = Scheduler.DISTANT_PAST;
   private long smoothedRoundTripNanos;
   private long lastThrottledAt = Scheduler.DISTANT_PAST;
@@ -158,8 +160,14 @@ final class WriteRouter {
 
   void write(
       List<EncodedEvent> events, WriteOptions options, Consumer<List<WriteResult>> callback) {
+    int recordCount = events.stream().mapToInt(event -> event.getRecords().size()).sum();
+    pendingRecordCount += recordCount;
     WriteOperation operation =
-        new WriteOperation(events, options, context, encoder, this::onTimeout, callback);
+        new WriteOperation(events, options, context, encoder, this::onTimeout,
+            results -> {
+              pendingRecordCount -= recordCount;
+              callback.accept(results);
+            });
     operation.startTimeout(context.scheduler().getNow());
     QueuedOperation queued = new QueuedOperation(operation);
     queued.awaitsRefresh |= context.routing().findTable() == null;
@@ -168,6 +176,13 @@ final class WriteRouter {
       context.routing().awaitRefresh(queued, table -> !operation.hasUnknownStream(table.catalog()));
     }
     dispatchQueuedOperations();
+  }
+
+  /** Returns {@code recordCount} as a multiple of the mean partition's pending records. */
+  double computeRelativeLoad(int recordCount) {
+    return (double) recordCount
+        * context.routing().getTable().replicas().size()
+        / Math.max(1, pendingRecordCount);
   }
 
   NodeQueue getNodeQueue(int nodeId) {

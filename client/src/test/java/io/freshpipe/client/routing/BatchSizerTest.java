@@ -14,22 +14,22 @@ class BatchSizerTest {
   @Test
   void growsOverLongRoundTripAndShrinksOnceBatchesQueue() {
     acknowledgeFullBatches(20, 100);
-    assertThat(sizer.getTargetBytes()).isEqualTo(MAX_BYTES);
+    assertThat(sizer.computeTargetBytes(1)).isEqualTo(MAX_BYTES);
 
     acknowledgeFullBatches(4, 300);
-    assertThat(sizer.getTargetBytes()).isEqualTo(MIN_BYTES);
+    assertThat(sizer.computeTargetBytes(1)).isEqualTo(MIN_BYTES);
   }
 
   @Test
   void doesNotGrowWhileBatchesAreNotFull() {
     sizer.recordAcknowledgment(MIN_BYTES - 1, MILLISECOND);
 
-    assertThat(sizer.getTargetBytes()).isEqualTo(MIN_BYTES);
+    assertThat(sizer.computeTargetBytes(1)).isEqualTo(MIN_BYTES);
   }
 
   private void acknowledgeFullBatches(int batchCount, long latencyMillis) {
     for (int i = 0; i < batchCount; i++) {
-      sizer.recordAcknowledgment(sizer.getTargetBytes(), latencyMillis * MILLISECOND);
+      sizer.recordAcknowledgment(sizer.computeTargetBytes(1), latencyMillis * MILLISECOND);
     }
   }
 }
