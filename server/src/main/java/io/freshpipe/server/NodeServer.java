@@ -46,13 +46,10 @@ import io.netty.util.concurrent.Future;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.security.SecureRandom;
-import java.time.Duration;
 import java.util.Objects;
 import java.util.SplittableRandom;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
-import java.util.concurrent.locks.LockSupport;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -72,9 +69,6 @@ public final class NodeServer {
   private static final long FREE_SPACE_SAMPLE_MILLIS = 500;
   // A multiple of the 100 ms period in which Linux accounts for a CPU quota.
   private static final long CPU_LOAD_SAMPLE_MILLIS = 200;
-  private static final Duration HANDOVER_TIMEOUT = Duration.ofSeconds(2);
-  private static final Duration HANDOVER_POLL_INTERVAL = Duration.ofMillis(20);
-  private static final Duration RESPONSE_DRAIN_TIME = Duration.ofMillis(100);
 
   private final NodeConfig config;
 
@@ -86,6 +80,7 @@ public final class NodeServer {
   private final NodeLoop loop;
   private final StallMonitor loopMonitor = new StallMonitor("node");
   private final Node node;
+  private final GracefulShutdown shutdown;
   private volatile @Nullable ClusterMetadata publishedMetadata;
 
   /** Recovers the node from its data directory, and starts to serve. */
@@ -138,6 +133,7 @@ public final class NodeServer {
                     FatalErrors::haltProcess)));
     faults.set(node.getFaults()::isPeerBlocked);
 
+    shutdown = new GracefulShutdown(node, loop, fileLoops);
     loop.startNode(this::runDutyCycle);
     workers.startWorkers(settings.workerCount(), node.getScheduler());
     Future<?> _ =
@@ -177,19 +173,7 @@ public final class NodeServer {
 
   /** Hands the node's leaderships to other replicas, and returns when the process may exit. */
   public void prepareExit() {
-    LOGGER.info("Handing over leaderships before the exit");
-    loop.execute(node::beginShutdown);
-    long deadlineNanos = System.nanoTime() + HANDOVER_TIMEOUT.toNanos();
-    boolean hasLeaderships = true;
-    while (hasLeaderships && System.nanoTime() - deadlineNanos < 0) {
-      LockSupport.parkNanos(HANDOVER_POLL_INTERVAL.toNanos());
-      hasLeaderships =
-          CompletableFuture.supplyAsync(node::hasLeaderships, loop)
-              .completeOnTimeout(true, HANDOVER_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
-              .join();
-    }
-    LockSupport.parkNanos(RESPONSE_DRAIN_TIME.toNanos());
-    LOGGER.info(hasLeaderships ? "Exiting with leaderships that no peer took over" : "Exiting");
+    shutdown.prepareExit();
   }
 
   /** Also publishes the node's metadata to other threads. */
