@@ -50,6 +50,7 @@ import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -66,6 +67,7 @@ public final class NodeServer {
   private static final int TRANSFER_THREAD_COUNT = 4;
   private static final long MAX_CLIENT_BUFFER_BYTES = 256L << 20;
   private static final long TOKEN_RELOAD_SECONDS = 2;
+  private static final long HEAP_SAMPLE_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
   private static final long FREE_SPACE_SAMPLE_MILLIS = 500;
   // A multiple of the 100 ms period in which Linux accounts for a CPU quota.
   private static final long CPU_LOAD_SAMPLE_MILLIS = 200;
@@ -86,6 +88,7 @@ public final class NodeServer {
   /** Recovers the node from its data directory, and starts to serve. */
   public NodeServer(NodeConfig config) throws IOException {
     this.config = config;
+    FatalErrors.startThread("heap-sizer", FatalErrors::haltProcess, NodeServer::runHeapSizer);
     NativeLibraries.loadLibraries();
     EventLoopGroup fileLoops = Sockets.createEventLoops("files", 1);
     SecurityFiles securityFiles = config.security();
@@ -142,7 +145,6 @@ public final class NodeServer {
     Future<?> _ =
         fileLoops.scheduleWithFixedDelay(
             clock::sampleCpuLoad, 0, CPU_LOAD_SAMPLE_MILLIS, TimeUnit.MILLISECONDS);
-    Future<?> _ = fileLoops.scheduleWithFixedDelay(new HeapSizer(), 0, 250, TimeUnit.MILLISECONDS);
     NodeEndpoint endpoint = config.endpoint();
     transport.bindListener(
         getListenAddress(endpoint.getPeerPort()),
@@ -276,6 +278,15 @@ public final class NodeServer {
 
   private InetSocketAddress getListenAddress(int port) {
     return new InetSocketAddress(config.listenHost(), port);
+  }
+
+  private static void runHeapSizer() {
+    ThreadPriority.BATCH.applyToCurrentThread();
+    HeapSizer sizer = new HeapSizer(Long.getLong("freshpipe.heap.min_soft_limit_bytes", 0));
+    while (true) {
+      sizer.run();
+      LockSupport.parkNanos(HEAP_SAMPLE_NANOS);
+    }
   }
 
   private static void sampleFreeSpace(DiskFileStore files) {

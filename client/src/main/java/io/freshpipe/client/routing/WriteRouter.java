@@ -163,7 +163,12 @@ final class WriteRouter {
     int recordCount = events.stream().mapToInt(event -> event.getRecords().size()).sum();
     pendingRecordCount += recordCount;
     WriteOperation operation =
-        new WriteOperation(events, options, context, encoder, this::onTimeout,
+        new WriteOperation(
+            events,
+            options,
+            context,
+            encoder,
+            this::onTimeout,
             results -> {
               pendingRecordCount -= recordCount;
               callback.accept(results);

@@ -27,7 +27,8 @@ class SkewedBackfillTest {
     FakeCluster cluster = new FakeCluster();
     List<EncodedEvent> events =
         IntStream.range(0, 3000)
-            .mapToObj(index -> createEvent("e".repeat(100) + index, "card_id", keyByIndex.apply(index)))
+            .mapToObj(
+                index -> createEvent("e".repeat(100) + index, "card_id", keyByIndex.apply(index)))
             .map(event -> cluster.core.getEncoder().encode("payments", event))
             .toList();
     List<WriteResult> results =

@@ -3,17 +3,20 @@ package io.freshpipe.server.process;
 import com.sun.management.GarbageCollectorMXBean;
 import com.sun.management.GcInfo;
 import com.sun.management.HotSpotDiagnosticMXBean;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.lang.management.ManagementFactory;
 import java.lang.management.MemoryUsage;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps the collector inside the smallest heap that fits. ZGC would otherwise fill the maximum heap
- * before it collects, and the first touch of a page can block an allocating thread for over 100 ms
- * on a virtual machine (journal/heap-and-stalls.md).
+ * Keeps the collector inside the smallest heap that fits, which ZGC would otherwise fill before it
+ * collects. It also touches the pages that the heap will grow into next, since a first touch can
+ * block an allocating thread for over 100 ms on a virtual machine (journal/heap-and-stalls.md).
  */
 public final class HeapSizer implements Runnable {
   private static final double HEAP_PER_LIVE_BYTE = 2;
@@ -24,27 +27,27 @@ public final class HeapSizer implements Runnable {
    */
   private static final double MIN_HEAP_PER_LIVE_BYTE = 1.5;
 
-  /**
-   * A cycle starts near the limit, and allocation continues during it. Without touched memory to
-   * spare, the event loop would commit a 32 MiB page, which takes over 200 ms.
-   */
+  /** A cycle starts near the limit, and allocation continues during it. */
   private static final double LIMIT_PER_INITIAL_BYTE = 0.8;
+
+  private static final long MAX_TOUCHED_AHEAD_BYTES = 256 << 20;
 
   private final HotSpotDiagnosticMXBean options =
       ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class);
   private final List<GarbageCollectorMXBean> collectors =
       ManagementFactory.getPlatformMXBeans(GarbageCollectorMXBean.class);
+  private final @Nullable HeapFile heapFile;
   private long limitBytes;
-
-  /** Starts within the initial heap size. */
-  public HeapSizer() {
-    this(0);
-  }
 
   /** Starts with the larger of {@code minLimitBytes} and most of the initial heap size. */
   public HeapSizer(long minLimitBytes) {
     long initialBytes = Long.parseLong(options.getVMOption("InitialHeapSize").getValue());
     limitBytes = Math.max(minLimitBytes, (long) (initialBytes * LIMIT_PER_INITIAL_BYTE));
+    try {
+      heapFile = HeapFile.tryOpenFile(initialBytes);
+    } catch (IOException exception) {
+      throw new UncheckedIOException("cannot list the process's file descriptors", exception);
+    }
   }
 
   /** Returns the limit after a collection that left {@code liveBytes}. It never falls. */
@@ -54,7 +57,7 @@ public final class HeapSizer implements Runnable {
         : (long) (liveBytes * HEAP_PER_LIVE_BYTE);
   }
 
-  /** Sets the soft limit from what the latest collection left. */
+  /** Sets the soft limit from what the latest collection left, and touches pages. It blocks. */
   @Override
   public void run() {
     long liveBytes =
@@ -72,5 +75,18 @@ public final class HeapSizer implements Runnable {
             .orElse(0L);
     limitBytes = Math.min(computeLimit(limitBytes, liveBytes), Runtime.getRuntime().maxMemory());
     options.setVMOption("SoftMaxHeapSize", Long.toString(limitBytes));
+    if (heapFile != null) {
+      touchNextPages(heapFile);
+    }
+  }
+
+  private static void touchNextPages(HeapFile heapFile) {
+    long committedBytes = Runtime.getRuntime().totalMemory();
+    long aheadBytes = Math.min(committedBytes / 4, MAX_TOUCHED_AHEAD_BYTES);
+    try {
+      heapFile.touchPages(Math.min(committedBytes + aheadBytes, Runtime.getRuntime().maxMemory()));
+    } catch (IOException exception) {
+      throw new UncheckedIOException("cannot map the heap's backing file", exception);
+    }
   }
 }
