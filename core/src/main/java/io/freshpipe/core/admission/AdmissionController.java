@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class AdmissionController {
   private static final long ELECTION_RESERVE_NANOS = TimeUnit.SECONDS.toNanos(1);
-  private static final double MIN_WORKERS = WorkQueue.GUARANTEED_WORKERS;
+  private static final double MIN_WORKERS = 0.05;
   private static final double MIN_BYTES_PER_SECOND = 4e6;
   private static final double MAX_BYTES_PER_SECOND = 4e9;
 
@@ -99,9 +99,9 @@ public final class AdmissionController {
           diskNanos,
           hasTraffic ? 1 : NO_TRAFFIC_DIVISOR,
           Math.min(elapsedSeconds, MAX_STEP_SECONDS));
-      double workers =
-          Math.clamp(hasTraffic ? spareCpus : workerCount, MIN_WORKERS, workerLimit.getRate());
-      allowance = new Allowance(workers, byteLimit.getRate());
+      double maxWorkers =
+          hasTraffic ? Math.max(spareCpus, WorkQueue.GUARANTEED_WORKERS) : workerCount;
+      allowance = new Allowance(Math.min(maxWorkers, workerLimit.getRate()), byteLimit.getRate());
     }
     scheduler.setAllowance(allowance);
   }

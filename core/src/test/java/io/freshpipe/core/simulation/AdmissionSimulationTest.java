@@ -74,7 +74,7 @@ class AdmissionSimulationTest {
 
     assertThat(timeline.runUntil(() -> isIndexBehindLog(1), SECOND)).isTrue();
     timeline.runFor(100 * MILLISECOND);
-    assertThat(sampleAllowance(1, SECOND).getMax()).isEqualTo(0.1);
+    assertThat(sampleAllowance(1, SECOND).getMax()).isLessThan(0.1);
     long[] earlierCounts = sliceCountsByNodeId.clone();
     assertThat(sampleAllowance(2, 8 * SECOND).getAverage()).isGreaterThan(0.9 * FULL_ALLOWANCE);
     assertThat(sliceCountsByNodeId[1]).isPositive().isEqualTo(earlierCounts[1]);
@@ -98,12 +98,13 @@ class AdmissionSimulationTest {
   void replayThatTakesTheEventLoopsCpuIsSlowedButNotStopped() {
     cluster.findProcess(1).getClock().setSliceCpuNanos(20 * MILLISECOND);
     timeline.runFor(3 * SECOND);
-    long startCount = sliceCountsByNodeId[1];
+    long startNanos = getNode(1).getScheduler().getUsedNanos(WorkClass.REPLAY);
 
     timeline.runFor(10 * SECOND);
 
-    // 500 slices would be all of the core's time.
-    assertThat(sliceCountsByNodeId[1] - startCount).isBetween(10L, 250L);
+    // The endless task shares this time with the workload's replays.
+    assertThat(getNode(1).getScheduler().getUsedNanos(WorkClass.REPLAY) - startNanos)
+        .isBetween(500 * MILLISECOND, 5 * SECOND);
   }
 
   private boolean isIndexBehindLog(int nodeId) {
