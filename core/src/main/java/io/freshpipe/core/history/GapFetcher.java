@@ -128,6 +128,8 @@ final class GapFetcher {
     tasks.submitTask(
         executor,
         workClass,
+        // Beside a dead node, writes wait for the copy, so view builds must not slow it down.
+        workClass == WorkClass.RECOVERY ? TaskExecutor.URGENT_JOB_ID : tasks.getJobId(),
         new FetchTask(
             segments.getDirectory(),
             runtime.remoteFiles(),

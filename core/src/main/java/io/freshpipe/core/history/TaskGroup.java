@@ -23,6 +23,16 @@ final class TaskGroup {
       SlicedTask<T> task,
       Consumer<T> onSuccess,
       Consumer<Exception> onFailure) {
+    submitTask(executor, workClass, jobId, task, onSuccess, onFailure);
+  }
+
+  <T> void submitTask(
+      TaskExecutor executor,
+      WorkClass workClass,
+      int jobId,
+      SlicedTask<T> task,
+      Consumer<T> onSuccess,
+      Consumer<Exception> onFailure) {
     long taskId = nextTaskId++;
     TaskExecutor.Handle handle =
         executor.submitTask(
@@ -38,6 +48,10 @@ final class TaskGroup {
               onFailure.accept(cause);
             });
     handles.put(taskId, handle);
+  }
+
+  int getJobId() {
+    return jobId;
   }
 
   void cancelAll() {
