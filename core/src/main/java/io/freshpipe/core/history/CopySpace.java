@@ -6,7 +6,7 @@ import java.io.IOException;
  * The free disk space that copies from peers leave to live writes and to bases. Event loop only.
  */
 final class CopySpace {
-  /** The most copies of one priority that a node runs at a time. */
+  /** The most urgent copies that a node runs at a time. */
   static final int MAX_COPY_COUNT = 8;
 
   /** With 35 days of retention, this is almost two days of writes. Placement leaves twice it. */

@@ -15,7 +15,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Fetches the missing offsets of one priority from peers, newest first. Once it has a peer's
- * listing, it copies several files at a time, so that one large partition keeps both disks and the
+ * listing, it copies two files at a time, so that one large partition keeps both disks and the
  * network busy. Event loop only.
  */
 final class GapFetcher {
@@ -25,7 +25,6 @@ final class GapFetcher {
   private static final long SPACE_RETRY_NANOS = TimeUnit.SECONDS.toNanos(10);
   private static final FetchTask.Listing NO_LISTING = new FetchTask.Listing(-1, List.of());
   private static final int FAILURES_PER_WARNING = 20;
-  private static final int MAX_CONCURRENT_COPIES = 4;
 
   private final SegmentSet segments;
   private final NodeRuntime runtime;
@@ -67,7 +66,8 @@ final class GapFetcher {
 
   private void startFetches() {
     // Each urgent file can show that no older one is urgent, so none is fetched ahead.
-    int maxCopyCount = workClass == WorkClass.RECOVERY ? 1 : MAX_CONCURRENT_COPIES;
+    int maxCopyCount =
+        workClass == WorkClass.RECOVERY ? 1 : HistoryResources.MAX_BACKGROUND_COPY_COUNT;
     while (claimedOffsets.size() < maxCopyCount
         && !peerIds.isEmpty()
         && runtime.clock().getMonotonicNanos() >= retryNanos) {

@@ -11,6 +11,12 @@ public final class HistoryResources {
   public static final long DEFAULT_CACHE_BYTES = 512L << 20;
   public static final long DEFAULT_MIN_FREE_BYTES = 1L << 30;
 
+  /**
+   * With read-ahead, these fill the network. More would start their slices together, in bursts that
+   * delay live traffic and exceed the allowance. See journal/emptied-node.md.
+   */
+  static final int MAX_BACKGROUND_COPY_COUNT = 2;
+
   private final TaskExecutor executor;
   private final TaskExecutor rewriteExecutor;
   private final LimitedExecutor urgentFetchExecutor;
@@ -38,7 +44,7 @@ public final class HistoryResources {
     rewriteExecutor = new LimitedExecutor(executor, 2);
     copySpace = new CopySpace(minFreeBytes);
     urgentFetchExecutor = new LimitedExecutor(executor, CopySpace.MAX_COPY_COUNT);
-    backgroundFetchExecutor = new LimitedExecutor(executor, CopySpace.MAX_COPY_COUNT);
+    backgroundFetchExecutor = new LimitedExecutor(executor, MAX_BACKGROUND_COPY_COUNT);
     scrubExecutor = new LimitedExecutor(executor, 1);
     scrubber = new Scrubber(scrubExecutor);
     cache = new LookupCache(cacheBytes);

@@ -1,6 +1,5 @@
 package io.freshpipe.core.history;
 
-import java.util.Locale;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -12,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  *     offsets, the higher supersedes the lower
  */
 record SegmentName(long firstOffset, long lastOffset, long sequence) {
+  private static final int OFFSET_DIGIT_COUNT = 18;
   private static final Pattern PATTERN =
       Pattern.compile("(?:.*/)?(\\d{18})-(\\d{18})-(\\d{1,18})\\.segment");
 
@@ -28,7 +28,12 @@ record SegmentName(long firstOffset, long lastOffset, long sequence) {
   }
 
   String formatFileName() {
-    return String.format(Locale.ROOT, "%018d-%018d-%d.segment", firstOffset, lastOffset, sequence);
+    return formatOffset(firstOffset) + "-" + formatOffset(lastOffset) + "-" + sequence + ".segment";
+  }
+
+  private static String formatOffset(long offset) {
+    String digits = Long.toString(offset);
+    return "0".repeat(OFFSET_DIGIT_COUNT - digits.length()) + digits;
   }
 
   OffsetRange getOffsets() {

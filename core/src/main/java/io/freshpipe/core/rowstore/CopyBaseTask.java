@@ -28,12 +28,44 @@ public final class CopyBaseTask implements SlicedTask<RowBase> {
       int programId,
       long offset,
       RowMemory memory) {
+    this(
+        remoteFiles,
+        peerId,
+        directory,
+        programId,
+        offset,
+        memory,
+        BaseWriter.Target.FILE_AND_IMAGE);
+  }
+
+  private CopyBaseTask(
+      RemoteFiles remoteFiles,
+      int peerId,
+      BaseDirectory directory,
+      int programId,
+      long offset,
+      RowMemory memory,
+      BaseWriter.Target target) {
     this.remoteFiles = remoteFiles;
     this.peerId = peerId;
     this.directory = directory;
     this.programId = programId;
     this.offset = offset;
-    writer = new BaseWriter(directory, programId, offset, memory, BaseWriter.Target.FILE_AND_IMAGE);
+    writer = new BaseWriter(directory, programId, offset, memory, target);
+  }
+
+  /**
+   * Returns a task whose base is not resident. Page faults take half of a resident copy's CPU time.
+   */
+  public static CopyBaseTask createFileCopy(
+      RemoteFiles remoteFiles,
+      int peerId,
+      BaseDirectory directory,
+      int programId,
+      long offset,
+      RowMemory memory) {
+    return new CopyBaseTask(
+        remoteFiles, peerId, directory, programId, offset, memory, BaseWriter.Target.FILE);
   }
 
   @Override

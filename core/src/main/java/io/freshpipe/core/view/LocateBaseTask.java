@@ -12,14 +12,16 @@ import io.freshpipe.core.runtime.SlicedTask;
 import io.freshpipe.protocol.MalformedDataException;
 import java.io.IOException;
 import java.util.ArrayDeque;
+import java.util.Comparator;
 import java.util.List;
+import java.util.PriorityQueue;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Opens a program's newest base in a partition, or the empty one. If peers are given and one has a
- * base more than {@code minPeerGain} offsets newer, that one is copied instead.
+ * base more than {@code minPeerGain} offsets newer, the newest is copied instead.
  *
  * <p>A {@code minPeerGain} of 0 means that history lacks records after the local base. Its result
  * then decides how much history is copied before the replica serves, so the task fails if an I/O
@@ -34,11 +36,15 @@ final class LocateBaseTask implements SlicedTask<RowBase> {
   private final int programId;
   private final long minPeerGain;
   private final ArrayDeque<Integer> unaskedPeerIds;
+  private final PriorityQueue<Offer> offers =
+      new PriorityQueue<>(Comparator.comparingLong(Offer::offset).reversed());
   private boolean hasListing;
   private boolean hasFailedCopy;
   private @Nullable IOException peerFailure;
   private @Nullable CopyBaseTask copy;
   private @Nullable ConvertCheckpointTask conversion;
+
+  private record Offer(int peerId, long offset) {}
 
   LocateBaseTask(
       PartitionHost host,
@@ -59,7 +65,7 @@ final class LocateBaseTask implements SlicedTask<RowBase> {
     if (conversion != null) {
       return conversion.runSlice();
     }
-    if (copy != null || !unaskedPeerIds.isEmpty()) {
+    if (copy != null || !unaskedPeerIds.isEmpty() || !offers.isEmpty()) {
       return runPeerSlice();
     }
     if (peerFailure != null && minPeerGain == 0 && (hasFailedCopy || !hasListing)) {
@@ -95,11 +101,18 @@ final class LocateBaseTask implements SlicedTask<RowBase> {
       if (copy != null) {
         return copy.runSlice();
       }
+      if (unaskedPeerIds.isEmpty()) {
+        Offer newest = offers.remove();
+        copy =
+            CopyBaseTask.createFileCopy(
+                remoteFiles, newest.peerId(), directory, programId, newest.offset(), memory);
+        return null;
+      }
       int peerId = unaskedPeerIds.removeFirst();
       long offset = findNewestOffset(remoteFiles.listFiles(peerId, directory.getBasesPath()));
       hasListing = true;
       if (offset - findNewestOffset(directory.listFiles()) > minPeerGain) {
-        copy = new CopyBaseTask(remoteFiles, peerId, directory, programId, offset, memory);
+        offers.add(new Offer(peerId, offset));
       }
     } catch (IOException | MalformedDataException e) {
       if (e instanceof IOException failure) {

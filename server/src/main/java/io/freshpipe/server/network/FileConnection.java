@@ -60,13 +60,20 @@ final class FileConnection implements Closeable {
     return new ByteReader(readBytes(readResultLength()));
   }
 
-  /** Receives a result of exactly {@code length} bytes, with no intermediate array. */
-  void receiveResult(byte[] destination, int start, int length) throws IOException, RemoteFailure {
+  /** Starts a result of exactly {@code length} bytes, all of which must then be read or skipped. */
+  void beginResult(int length) throws IOException, RemoteFailure {
     int resultLength = readResultLength();
     if (resultLength != length) {
       throw new IOException("a read of " + length + " bytes returned " + resultLength);
     }
+  }
+
+  void readResultBytes(byte[] destination, int start, int length) throws IOException {
     input.readFully(destination, start, length);
+  }
+
+  void skipResultBytes(int length) throws IOException {
+    input.skipNBytes(length);
   }
 
   @Override

@@ -38,8 +38,8 @@ public final class SocketRemoteFiles implements RemoteFiles {
 
   private record IdleConnection(int nodeId, FileConnection connection, long sinceNanos) {}
 
-  private interface ResultReceiver<T> {
-    T receiveResult(FileConnection connection) throws IOException, RemoteFailure;
+  private interface Exchange<T> {
+    T run(FileConnection connection) throws IOException, RemoteFailure;
   }
 
   public SocketRemoteFiles(PeerDirectory directory, IntPredicate isPeerBlocked) {
@@ -60,8 +60,8 @@ public final class SocketRemoteFiles implements RemoteFiles {
   public FileStore.Reader openFile(int nodeId, String name) throws IOException {
     Session session = new Session(nodeId);
     try {
-      return new RemoteReader(
-          session, session.sendNameRequest(FileProtocol.OPEN, name).readVarLong());
+      long sizeBytes = session.sendNameRequest(FileProtocol.OPEN, name).readVarLong();
+      return new RemoteReader(session, sizeBytes, new ReadAhead(sizeBytes));
     } catch (IOException | RuntimeException exception) {
       session.close();
       throw exception;
@@ -140,27 +140,36 @@ public final class SocketRemoteFiles implements RemoteFiles {
       ByteWriter request = new ByteWriter();
       request.writeByte(code);
       request.writeString(name);
-      return sendRequest(request, FileConnection::receiveResult);
+      return runExchange(
+          current -> {
+            current.sendRequest(request);
+            return current.receiveResult();
+          });
     }
 
-    <T> T sendRequest(ByteWriter request, ResultReceiver<T> receiver) throws IOException {
+    <T> T runExchange(Exchange<T> exchange) throws IOException {
       requireReachable(nodeId);
       FileConnection current = connection;
       if (current == null) {
         throw new IOException("the file transfer from node " + nodeId + " has ended");
       }
       try {
-        current.sendRequest(request);
-        return receiver.receiveResult(current);
+        return exchange.run(current);
       } catch (RemoteFailure failure) {
         throw failure.status == FileProtocol.NOT_FOUND
             ? new NoSuchFileException(failure.getMessage(), null, "not found on node " + nodeId)
             : new IOException("node " + nodeId + ": " + failure.getMessage(), failure);
       } catch (IOException exception) {
         // A late response would otherwise answer the next request.
-        connection = null;
-        current.close();
+        abort();
         throw recordFailure(nodeId, exception);
+      }
+    }
+
+    /** Ends the connection, which has an unread response. */
+    void abort() throws IOException {
+      try (FileConnection _ = connection) {
+        connection = null;
       }
     }
 
@@ -184,7 +193,8 @@ public final class SocketRemoteFiles implements RemoteFiles {
     }
   }
 
-  private record RemoteReader(Session session, long sizeBytes) implements FileStore.Reader {
+  private record RemoteReader(Session session, long sizeBytes, ReadAhead readAhead)
+      implements FileStore.Reader {
     @Override
     public long getSizeBytes() {
       return sizeBytes;
@@ -194,24 +204,24 @@ public final class SocketRemoteFiles implements RemoteFiles {
     public void readFully(long position, byte[] destination, int start, int length)
         throws IOException {
       for (int copiedBytes = 0; copiedBytes < length; ) {
-        int chunkStart = start + copiedBytes;
-        int chunkBytes = Math.min(FileProtocol.MAX_READ_BYTES, length - copiedBytes);
-        ByteWriter request = new ByteWriter();
-        request.writeByte(FileProtocol.READ);
-        request.writeVarLong(position + copiedBytes);
-        request.writeVarLong(chunkBytes);
+        int skippedBytes = copiedBytes;
         copiedBytes +=
-            session.sendRequest(
-                request,
-                connection -> {
-                  connection.receiveResult(destination, chunkStart, chunkBytes);
-                  return chunkBytes;
-                });
+            session.runExchange(
+                connection ->
+                    readAhead.readBytes(
+                        connection,
+                        position + skippedBytes,
+                        destination,
+                        start + skippedBytes,
+                        length - skippedBytes));
       }
     }
 
     @Override
     public void close() throws IOException {
+      if (readAhead.hasPendingResult()) {
+        session.abort();
+      }
       session.close();
     }
   }
