@@ -8,8 +8,8 @@ launch_freshpipe() {
   shift
   if [[ ${1:-} == node ]]; then
     read -ra extra_options <<<"${FRESHPIPE_NODE_JAVA_OPTIONS:-}"
-    # Under load, a smaller heap would be collected every few seconds.
-    java_options=("@$library_directory/node-jvm.options" "-Dfreshpipe.heap.min_soft_limit_bytes=$((1280 << 20))")
+    # With a lower soft limit, the collector would run continuously while the node starts.
+    java_options=("@$library_directory/node-jvm.options" "-Dfreshpipe.heap.min_soft_limit_bytes=$((512 << 20))")
   else
     read -ra extra_options <<<"${FRESHPIPE_JAVA_OPTIONS:-}"
     java_options=(--enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow)

@@ -31,6 +31,7 @@ import io.freshpipe.server.network.SocketRemoteFiles;
 import io.freshpipe.server.network.Sockets;
 import io.freshpipe.server.process.FatalErrors;
 import io.freshpipe.server.process.HeapSizer;
+import io.freshpipe.server.process.JvmThreads;
 import io.freshpipe.server.process.NativeLibraries;
 import io.freshpipe.server.process.StageThreads;
 import io.freshpipe.server.process.StallMonitor;
@@ -100,6 +101,7 @@ public final class NodeServer {
     if (usesPriorities) {
       // The event loops and the WAL writer inherit it.
       ThreadPriority.LIVE.applyToCurrentThread();
+      JvmThreads.lowerCompilerPriority();
     }
     SystemClock clock = new SystemClock();
     loop =

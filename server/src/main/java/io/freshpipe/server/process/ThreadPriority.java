@@ -18,14 +18,16 @@ public enum ThreadPriority {
   /**
    * From Linux 6.12, a time slice below the default lets a thread pre-empt others when it wakes.
    */
-  LIVE(Policy.OTHER, 1_000_000),
+  LIVE(Policy.OTHER, 0, 1_000_000),
   /** A normal share of the CPU, but it pre-empts no other thread when it wakes. */
-  BATCH(Policy.BATCH, 0),
+  BATCH(Policy.BATCH, 0, 0),
+  /** Like {@link #BATCH}, with a third of a normal share. */
+  LOW(Policy.BATCH, 5, 0),
   /**
    * Only CPU time that no other thread uses. The kernel counts its CPU as idle when it places a
    * waking thread, which no nice value achieves.
    */
-  IDLE(Policy.IDLE, 0);
+  IDLE(Policy.IDLE, 0, 0);
 
   private static final class Policy {
     static final int OTHER = 0;
@@ -42,48 +44,60 @@ public enum ThreadPriority {
   // The layout of struct sched_attr, version 0.
   private static final int ATTRIBUTES_BYTES = 48;
   private static final int POLICY_OFFSET = 4;
+  private static final int NICE_OFFSET = 16;
   private static final int RUNTIME_OFFSET = 24;
 
+  private static final long CURRENT_THREAD = 0;
+
   private final int policy;
+  private final int niceIncrement;
   // 0 selects the kernel's default.
   private final long sliceNanos;
 
-  ThreadPriority(int policy, long sliceNanos) {
+  ThreadPriority(int policy, int niceIncrement, long sliceNanos) {
+ this.niceIncrement = niceIncrement;
     this.policy = policy;
     this.sliceNanos = sliceNanos;
   }
 
   /** Applies the attributes, or logs a warning if the system does not take them. */
   public void applyToCurrentThread() {
+    applyToThread(CURRENT_THREAD, Thread.currentThread().getName());
+  }
+
+  /** Does the same for a thread of this process, which {@code threadId} names to the kernel. */
+  void applyToThread(long threadId, String threadName) {
     Long number =
         SET_ATTRIBUTES_NUMBERS.get(
             System.getProperty("os.name") + " " + System.getProperty("os.arch"));
-    if (number == null || !tryUpdateAttributes(number)) {
+    if (number == null || !tryUpdateAttributes(number, threadId)) {
       LOGGER.warn(
           "Cannot give thread {} the priority {}; replay may add to the live latency",
-          Thread.currentThread().getName(),
+threadName,
           this);
     }
   }
 
-  private boolean tryUpdateAttributes(long setNumber) {
+  private boolean tryUpdateAttributes(long setNumber, long threadId) {
     try (Arena arena = Arena.ofConfined()) {
       MemorySegment attributes = arena.allocate(ATTRIBUTES_BYTES, Long.BYTES);
-      if (callKernel(setNumber + 1, attributes, ATTRIBUTES_BYTES) != 0) {
+      if (callKernel(setNumber + 1, threadId, attributes, ATTRIBUTES_BYTES) != 0) {
         return false;
       }
       // A live thread keeps the policy that the operator gave the process.
       if (policy != Policy.OTHER) {
         attributes.set(ValueLayout.JAVA_INT, POLICY_OFFSET, policy);
       }
+      // The kernel limits the sum to its highest nice value.
+      attributes.set(ValueLayout.JAVA_INT, NICE_OFFSET, attributes.get(ValueLayout.JAVA_INT, NICE_OFFSET) + niceIncrement);
       attributes.set(ValueLayout.JAVA_LONG, RUNTIME_OFFSET, sliceNanos);
-      return callKernel(setNumber, attributes, 0) == 0;
+      return callKernel(setNumber, threadId, attributes, 0) == 0;
     }
   }
 
-  /** Makes a system call for the current thread. The C library wraps these only from glibc 2.41. */
+  /** Makes a system call. The C library wraps these only from glibc 2.41. */
   @SuppressWarnings("restricted")
-  private static long callKernel(long number, MemorySegment attributes, long thirdArgument) {
+  private static long callKernel(long number, long threadId, MemorySegment attributes, long thirdArgument) {
     Linker linker = Linker.nativeLinker();
     ValueLayout word = ValueLayout.JAVA_LONG;
     MethodHandle syscall =
@@ -92,7 +106,7 @@ public enum ThreadPriority {
             FunctionDescriptor.of(word, word, word, ValueLayout.ADDRESS, word, word),
             Linker.Option.firstVariadicArg(1));
     try {
-      return (long) syscall.invokeExact(number, 0L, attributes, thirdArgument, 0L);
+      return (long) syscall.invokeExact(number, threadId, attributes, thirdArgument, 0L);
     } catch (Throwable failure) {
       throw new IllegalStateException("cannot make system call " + number, failure);
     }
