@@ -36,6 +36,8 @@ public final class ViewManager {
   private final Map<Integer, PartitionStages> partitions = new LinkedHashMap<>();
   private final Map<Integer, LocalView> views = new TreeMap<>();
   private final Set<Integer> deferredViewIds = new TreeSet<>();
+  // Sampled by housekeeping.
+  private boolean isRecoveryRunning;
 
   /** A view version with its replicas, by partition. */
   private record LocalView(ReplayJob job, Map<Integer, ViewReplica> replicas) {
@@ -140,6 +142,7 @@ public final class ViewManager {
       view.replicas().values().forEach(ViewReplica::runHousekeeping);
       continueBuilds(view);
     }
+    isRecoveryRunning = views.values().stream().anyMatch(this::hasRecoveryTask);
   }
 
   public void onBuildStatus(int peerId, BuildStatus status) {
@@ -179,6 +182,14 @@ public final class ViewManager {
       }
     }
     return true;
+  }
+
+  /**
+   * Returns whether tasks are rebuilding rows that reads wait for. It is false while a recovery
+   * only waits for a peer, so other work may be postponed for as long as it is true.
+   */
+  public boolean isRecoveryRunning() {
+    return isRecoveryRunning;
   }
 
   /** Returns a partition's inactive {@code READY} groups that cannot give fresh answers. */
@@ -363,6 +374,17 @@ public final class ViewManager {
         replica.sendStatusIfDue();
       }
     }
+  }
+
+  private boolean hasRecoveryTask(LocalView view) {
+    ReplayJob job = view.job();
+    if (!job.isRequired()) {
+      return false;
+    }
+    return job.isCompiled()
+        ? job.getActiveBuildCount() > 0
+            || view.replicas().values().stream().anyMatch(ViewReplica::isLocating)
+        : programs.findFailure(job.getViewId()) == null;
   }
 
   private static boolean isLocating(LocalView view) {

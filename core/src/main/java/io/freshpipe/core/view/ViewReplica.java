@@ -44,6 +44,7 @@ final class ViewReplica implements LiveRows.Owner {
   private final SharedBuild sharing;
   private final BaseCleaner cleaner;
   private State state = new Unlocated();
+  private boolean hasStartedEarly;
   private long retryNanos;
   private long nextPeerQueryNanos;
 
@@ -227,7 +228,10 @@ final class ViewReplica implements LiveRows.Owner {
     if (hasTaskOfOtherClass(job.getWorkClass())) {
       resetState();
     }
-    if (isAttached() || host.getNowNanos() < retryNanos || !input.isUsable() || job.isPaused()) {
+    if (isAttached()
+        || host.getNowNanos() < retryNanos
+        || !(input.isUsable() || canStartEarly())
+        || job.isPaused()) {
       return null;
     }
     // Built rows go on, since only live rows have their chains merged.
@@ -272,9 +276,20 @@ final class ViewReplica implements LiveRows.Owner {
     sharing.reset();
   }
 
+  /** A restarted replica folds its own history while its log still catches up with the leader. */
+  private boolean canStartEarly() {
+    return job.isRequired()
+        && job.isCompiled()
+        && log.getHistory().isLoaded()
+        && log.getSealedMark().getOffset() > 0;
+  }
+
   private @Nullable BuildPriority planFirstPass(Waiting waiting) {
     long offset = waiting.base().getOffset();
     if (!job.isShared() && isPeerQueryDue(waiting)) {
+      if (!input.isUsable()) {
+        return null;
+      }
       nextPeerQueryNanos = host.getNowNanos() + PEER_QUERY_INTERVAL_NANOS;
       resetState();
       locateBase(input.createPeerSearch(offset), /* asksPeers= */ true);
@@ -284,6 +299,7 @@ final class ViewReplica implements LiveRows.Owner {
       return null;
     }
     if (offset == getIndexOffset()) {
+      hasStartedEarly = !input.isUsable();
       ViewBuild build = input.createBuild(waiting.base());
       setState(new Built(build));
       catchUpOrAttach(build);
@@ -313,7 +329,12 @@ final class ViewReplica implements LiveRows.Owner {
   }
 
   private void catchUpOrAttach(ViewBuild build) {
-    if (!canFoldAfter(build.getOffset())) {
+    if (hasStartedEarly && input.shouldQueryPeers(build.getOffset())) {
+      // The log has skipped far ahead, so a peer's base costs less than the missing history.
+      resetState();
+      return;
+    }
+    if (!input.isUsable() || !canFoldAfter(build.getOffset())) {
       return;
     }
     if (build.getOffset() < log.getSnapshotWatermark().getOffset()
@@ -330,6 +351,7 @@ final class ViewReplica implements LiveRows.Owner {
   }
 
   private void startPass(ViewBuild build, @Nullable BuildPriority priority) {
+    hasStartedEarly = !input.isUsable();
     boolean isForPeers = isForPeers(priority);
     build.setCapWeight(isForPeers ? sharing.computeCapWeight() : 1);
     long startNanos = host.getNowNanos();

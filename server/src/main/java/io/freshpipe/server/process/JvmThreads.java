@@ -14,8 +14,8 @@ public final class JvmThreads {
   private JvmThreads() {}
 
   /**
-   * Lets the event loop run ahead of the optimizing compiler, which is busy for a
-   * minute after a start. See journal/restart-time.md.
+   * Lets the event loop run ahead of the optimizing compiler, which is busy for a minute after a
+   * start. See journal/restart-time.md.
    */
   public static void lowerCompilerPriority() throws IOException {
     try (DirectoryStream<Path> threads = Files.newDirectoryStream(Path.of("/proc/self/task"))) {

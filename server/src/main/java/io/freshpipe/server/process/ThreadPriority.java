@@ -55,7 +55,7 @@ public enum ThreadPriority {
   private final long sliceNanos;
 
   ThreadPriority(int policy, int niceIncrement, long sliceNanos) {
- this.niceIncrement = niceIncrement;
+    this.niceIncrement = niceIncrement;
     this.policy = policy;
     this.sliceNanos = sliceNanos;
   }
@@ -73,7 +73,7 @@ public enum ThreadPriority {
     if (number == null || !tryUpdateAttributes(number, threadId)) {
       LOGGER.warn(
           "Cannot give thread {} the priority {}; replay may add to the live latency",
-threadName,
+          threadName,
           this);
     }
   }
@@ -89,7 +89,10 @@ threadName,
         attributes.set(ValueLayout.JAVA_INT, POLICY_OFFSET, policy);
       }
       // The kernel limits the sum to its highest nice value.
-      attributes.set(ValueLayout.JAVA_INT, NICE_OFFSET, attributes.get(ValueLayout.JAVA_INT, NICE_OFFSET) + niceIncrement);
+      attributes.set(
+          ValueLayout.JAVA_INT,
+          NICE_OFFSET,
+          attributes.get(ValueLayout.JAVA_INT, NICE_OFFSET) + niceIncrement);
       attributes.set(ValueLayout.JAVA_LONG, RUNTIME_OFFSET, sliceNanos);
       return callKernel(setNumber, threadId, attributes, 0) == 0;
     }
@@ -97,7 +100,8 @@ threadName,
 
   /** Makes a system call. The C library wraps these only from glibc 2.41. */
   @SuppressWarnings("restricted")
-  private static long callKernel(long number, long threadId, MemorySegment attributes, long thirdArgument) {
+  private static long callKernel(
+      long number, long threadId, MemorySegment attributes, long thirdArgument) {
     Linker linker = Linker.nativeLinker();
     ValueLayout word = ValueLayout.JAVA_LONG;
     MethodHandle syscall =

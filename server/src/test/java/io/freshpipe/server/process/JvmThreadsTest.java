@@ -40,7 +40,10 @@ class JvmThreadsTest {
       try (DirectoryStream<Path> threads = Files.newDirectoryStream(Path.of("/proc/self/task"))) {
         for (Path thread : threads) {
           String status = Files.readString(thread.resolve("stat"));
-          if (status.substring(status.lastIndexOf(") ") + 2).split(" ", -1)[POLICY_FIELD].equals(BATCH_POLICY)) {
+          if (status
+              .substring(status.lastIndexOf(") ") + 2)
+              .split(" ", -1)[POLICY_FIELD]
+              .equals(BATCH_POLICY)) {
             System.out.print(Files.readString(thread.resolve("comm")));
           }
         }
