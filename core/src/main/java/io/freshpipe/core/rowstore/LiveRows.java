@@ -23,6 +23,11 @@ public final class LiveRows implements RowStore, AutoCloseable {
   /** A cached row that is not used within this time after a merge or an image load is dropped. */
   private static final long CACHE_EXPIRY_NANOS = TimeUnit.SECONDS.toNanos(10);
 
+  /** Applied at each housekeeping, so the count covers about 20 s. */
+  private static final double READ_COUNT_DECAY = 0.995;
+
+  private static final double PRIOR_READ_COUNT = 16;
+
   private final LayeredRows rows;
   private final Owner owner;
   private final RowStoreManager manager;
@@ -38,6 +43,7 @@ public final class LiveRows implements RowStore, AutoCloseable {
   private boolean hasFailed;
   private boolean isWaitingForImage;
   private boolean hasDelayedRead;
+  private double recentReadCount;
 
   /** The lifecycle that has put the rows on the live path. */
   public interface Owner {
@@ -87,6 +93,7 @@ public final class LiveRows implements RowStore, AutoCloseable {
 
   @Override
   public boolean prepareRow(byte[] key, Runnable onLoaded) {
+    recentReadCount++;
     if (rows.prepareRow(key, onLoaded)) {
       return true;
     }
@@ -199,7 +206,13 @@ public final class LiveRows implements RowStore, AutoCloseable {
                 });
   }
 
-  void evictExpiredRowsIfDue(long nowNanos) {
+  /** Returns the price of keeping the base in memory. A few reads hardly change it. */
+  double computeBaseBytesPerRead() {
+    return getBase().getSizeBytes() / (PRIOR_READ_COUNT + recentReadCount);
+  }
+
+  void runHousekeeping(long nowNanos) {
+    recentReadCount *= READ_COUNT_DECAY;
     if (nowNanos > cacheExpiryNanos) {
       cacheExpiryNanos = Long.MAX_VALUE;
       getCache().evictExpiredRows();
@@ -284,6 +297,7 @@ public final class LiveRows implements RowStore, AutoCloseable {
           failure.toString());
     }
     hasFailed = true;
+    stopWaitingForImage();
     retryNanos = manager.getNowNanos() + RETRY_NANOS;
   }
 

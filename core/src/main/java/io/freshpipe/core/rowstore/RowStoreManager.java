@@ -38,9 +38,9 @@ public final class RowStoreManager {
   private final RandomGenerator random;
   private final MergeTuning tuning;
   private final Set<LiveRows> stores = new LinkedHashSet<>();
+  private final ResidentBases residentBases;
   // Housekeeping fills these, so that the end of a task does not visit every store.
   private final Queue<LiveRows> mergeQueue = new ArrayDeque<>();
-  private final Queue<LiveRows> imageLoadQueue = new ArrayDeque<>();
   private final Queue<RowLoader> preloadQueue = new ArrayDeque<>();
   private boolean isRefillingPool;
   private long rowLoadCount;
@@ -75,6 +75,7 @@ public final class RowStoreManager {
     this.clock = clock;
     this.random = random;
     this.tuning = tuning;
+    residentBases = new ResidentBases(stores, tuning.maxChainBytes());
   }
 
   public RowMemory getMemory() {
@@ -95,7 +96,7 @@ public final class RowStoreManager {
   /** Called about every 100 ms. */
   public void runHousekeeping() {
     long nowNanos = getNowNanos();
-    stores.forEach(store -> store.evictExpiredRowsIfDue(nowNanos));
+    stores.forEach(store -> store.runHousekeeping(nowNanos));
     discardExcessChains();
     planMerges();
     evictHeapRows();
@@ -137,7 +138,7 @@ public final class RowStoreManager {
   void removeStore(LiveRows store) {
     stores.remove(store);
     mergeQueue.remove(store);
-    imageLoadQueue.remove(store);
+    residentBases.removeStore(store);
     preloadQueue.remove(store.getLoader());
   }
 
@@ -160,10 +161,7 @@ public final class RowStoreManager {
   }
 
   void startNextImageLoad() {
-    imageLoadQueue.removeIf(store -> store.isMerging() || store.getBase().isResident());
-    if (!imageLoadQueue.isEmpty()) {
-      imageLoadQueue.remove().startImageLoad();
-    }
+    residentBases.startNextLoad();
   }
 
   /** Provides huge pages for chains and cached rows, whose faults the event loop cannot afford. */
@@ -219,42 +217,28 @@ public final class RowStoreManager {
     }
   }
 
-  /** Queues the bases that fit: active ones first, and smaller ones first. */
   private void planImageLoads() {
-    if (stores.stream().anyMatch(LiveRows::isLoadingImage)) {
+    List<LiveRows> candidates = residentBases.listLoadCandidates(getNowNanos());
+    if (candidates.isEmpty()) {
       return;
     }
-    imageLoadQueue.clear();
-    long nowNanos = getNowNanos();
-    List<LiveRows> candidates =
-        stores.stream()
-            .filter(store -> !store.getBase().isResident() && store.canStartTask(nowNanos))
-            .toList();
-    boolean hasActive = candidates.stream().anyMatch(LiveRows::isActive);
-    double freeBytes = memory.getLimitBytes() * LOAD_FRACTION - (double) memory.getUsedBytes();
-    if (hasActive) {
-      freeBytes +=
-          (double) (sumBytes(store -> getImageBytes(store, false)) + countExcessCachedRowBytes());
+    LiveRows first = candidates.getFirst();
+    long limitBytes = memory.getLimitBytes();
+    long freeBytes = (long) (limitBytes * LOAD_FRACTION) - memory.getUsedBytes();
+    if (first.isActive()) {
+      freeBytes += residentBases.countInactiveBytes() + countExcessCachedRowBytes();
     }
-    // A long queue would outlast the free memory that it was planned for.
-    long queuedBytes = 0;
-    for (LiveRows store :
-        sortDescending(
-                candidates,
-                each -> each.isActive() == hasActive ? 1 + each.getBase().getSizeBytes() : 0)
-            .reversed()) {
-      if (queuedBytes > tuning.maxChainBytes()) {
-        break;
-      }
-      queuedBytes += store.getBase().getSizeBytes();
-      if (queuedBytes <= freeBytes) {
-        imageLoadQueue.add(store);
-      }
+    if (residentBases.tryLoadBases(candidates, freeBytes)) {
+      return;
     }
-    if (imageLoadQueue.isEmpty()) {
-      stores.forEach(LiveRows::stopWaitingForImage);
+
+    stores.forEach(LiveRows::stopWaitingForImage);
+    if (first.isActive()) {
+      long bytesToEviction =
+          (long) (limitBytes * EVICTION_FRACTION) - sumBytes(LiveRows::getMemoryBytes);
+      residentBases.displaceBases(
+          first, Math.min(bytesToEviction, limitBytes - memory.getUsedBytes()));
     }
-    startNextImageLoad();
   }
 
   /**
@@ -327,22 +311,12 @@ public final class RowStoreManager {
   private void evictToLimit() {
     long limitBytes = (long) (memory.getLimitBytes() * EVICTION_FRACTION);
     if (memory.getUsedBytes() > limitBytes) {
-      evictImages(false, memory.getUsedBytes() - limitBytes);
+      residentBases.evictBases(false, memory.getUsedBytes() - limitBytes);
       evictCachedRows(
           RowCache::getMemoryBytes,
           Math.min(memory.getUsedBytes() - limitBytes, countExcessCachedRowBytes()));
       // The memory of background work displaces no active base: that work spills to disk instead.
-      evictImages(true, sumBytes(LiveRows::getMemoryBytes) - limitBytes);
-    }
-  }
-
-  private void evictImages(boolean isActive, long byteCount) {
-    long remainingBytes = byteCount;
-    for (LiveRows store : sortDescending(stores, each -> getImageBytes(each, isActive))) {
-      if (remainingBytes > 0) {
-        remainingBytes -= store.getBase().getImageBytes();
-        store.getBase().setImage(null);
-      }
+      residentBases.evictBases(true, sumBytes(LiveRows::getMemoryBytes) - limitBytes);
     }
   }
 

@@ -7,6 +7,7 @@ import static io.freshpipe.core.feature.TestView.createFeature;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.freshpipe.core.rowstore.LiveRows;
 import io.freshpipe.core.rowstore.TestRows;
 import io.freshpipe.core.runtime.WorkClass;
 import io.freshpipe.protocol.catalog.FeatureFunction;
@@ -74,6 +75,30 @@ class RowPreloadTest {
   }
 
   @Test
+  void baseDisplacesOnlyOneThatIsReadFarLess() {
+    try (TestView view = createView(4 << 20, 1 << 30)) {
+      String value = "x".repeat(1000);
+      view.applyEvents(
+          NOW, IntStream.range(0, 2500).mapToObj(i -> createLive("k" + i, NOW, i, value)).toList());
+      view.rows.restartFromDisk();
+      view.rows.runHousekeeping(1);
+      LiveRows first = view.rows.getStore();
+      try (LiveRows second = view.rows.openSecondStore()) {
+        prepareReads(first, 100);
+        prepareReads(second, 150);
+        view.rows.runHousekeeping(1);
+        assertThat(first.getBase().isResident()).isTrue();
+        assertThat(second.getBase().isResident()).isFalse();
+
+        prepareReads(second, 150);
+        view.rows.runHousekeeping(1);
+        assertThat(first.getBase().isResident()).isFalse();
+        assertThat(second.getBase().isResident()).isTrue();
+      }
+    }
+  }
+
+  @Test
   void unreadLargeRowIsCachedAgainAfterAMerge() {
     try (TestView view = createView(1 << 30, 1 << 30)) {
       view.applyEvents(NOW, createLive("large", NOW, 1, LARGE_VALUE));
@@ -136,6 +161,12 @@ class RowPreloadTest {
 
   private static void applyEvents(TestView view, String key, int eventCount) {
     view.applyEvents(NOW, Collections.nCopies(eventCount, createLive(key, NOW, 1)));
+  }
+
+  private static void prepareReads(LiveRows store, int readCount) {
+    for (int i = 0; i < readCount; i++) {
+      store.prepareRow("k1".getBytes(UTF_8), () -> {});
+    }
   }
 
   private static long countLoads(TestView view) {

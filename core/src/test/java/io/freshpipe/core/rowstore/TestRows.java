@@ -40,6 +40,13 @@ public final class TestRows implements LiveRows.Owner, NodeClock, AutoCloseable 
     attachBase(RowBase.createEmpty(directory, program.getDefinition().id(), memory));
   }
 
+  /** Adds a store of the same base file, which the caller must close. */
+  public LiveRows openSecondStore() {
+    int programId = program.getDefinition().id();
+    RowBase base = runTask(() -> RowBase.openFile(directory, programId, offset, memory));
+    return manager.addStore(new LayeredRows(program, base), this);
+  }
+
   public ViewProgram getProgram() {
     return program;
   }
