@@ -46,6 +46,7 @@ public final class RowStoreManager {
   private long rowLoadCount;
   private long mergedBytes;
   private long rebuildCount;
+  private boolean isWarmingPostponed;
 
   /**
    * The sizes of a node's live rows, and counts since its start.
@@ -93,6 +94,11 @@ public final class RowStoreManager {
     return store;
   }
 
+  /** Postpones new image loads and preloads, which would take CPU time from a recovery. */
+  public void setWarmingPostponed(boolean isPostponed) {
+    isWarmingPostponed = isPostponed;
+  }
+
   /** Called about every 100 ms. */
   public void runHousekeeping() {
     long nowNanos = getNowNanos();
@@ -101,8 +107,10 @@ public final class RowStoreManager {
     planMerges();
     evictHeapRows();
     evictToLimit();
-    planImageLoads();
-    planPreloads();
+    if (!isWarmingPostponed) {
+      planImageLoads();
+      planPreloads();
+    }
     refillPagePool();
   }
 
@@ -196,13 +204,22 @@ public final class RowStoreManager {
       return;
     }
 
-    if (memory.getUsedBytes() > memory.getLimitBytes() * LOAD_FRACTION
-        && countCachedRowBytes()
-            > memory.getLimitBytes() * CACHED_ROW_FRACTION * PRELOAD_FRACTION) {
-      preloadQueue.forEach(RowLoader::skipPreloads);
+    if (memory.getUsedBytes() > memory.getLimitBytes() * LOAD_FRACTION) {
+      skipPreloadsAboveLimit(true);
+      skipPreloadsAboveLimit(false);
     }
     for (; runningCount < MAX_PRELOAD_COUNT; runningCount++) {
       startNextPreload();
+    }
+  }
+
+  /** Reads from disk fill the active stores' caches, so inactive stores have their own limit. */
+  private void skipPreloadsAboveLimit(boolean isActive) {
+    List<LiveRows> selected =
+        stores.stream().filter(store -> store.isActive() == isActive).toList();
+    if (selected.stream().mapToLong(store -> store.getCache().getMemoryBytes()).sum()
+        > memory.getLimitBytes() * CACHED_ROW_FRACTION * PRELOAD_FRACTION) {
+      selected.forEach(store -> store.getLoader().skipPreloads());
     }
   }
 
@@ -303,9 +320,11 @@ public final class RowStoreManager {
 
   /** Frees heap for further cached rows. */
   void evictHeapRows() {
+    long limitBytes = (long) (memory.getHeapLimitBytes() * HEAP_EVICTION_FRACTION);
     evictCachedRows(
-        RowCache::getHeapBytes,
-        memory.getHeapBytes() - (long) (memory.getHeapLimitBytes() * HEAP_EVICTION_FRACTION));
+        store -> store.isActive() ? 0 : store.getCache().getHeapBytes(),
+        memory.getHeapBytes() - limitBytes);
+    evictCachedRows(store -> store.getCache().getHeapBytes(), memory.getHeapBytes() - limitBytes);
   }
 
   private void evictToLimit() {
@@ -313,22 +332,22 @@ public final class RowStoreManager {
     if (memory.getUsedBytes() > limitBytes) {
       residentBases.evictBases(false, memory.getUsedBytes() - limitBytes);
       evictCachedRows(
-          RowCache::getMemoryBytes,
+          store -> store.getCache().getMemoryBytes(),
           Math.min(memory.getUsedBytes() - limitBytes, countExcessCachedRowBytes()));
       // The memory of background work displaces no active base: that work spills to disk instead.
       residentBases.evictBases(true, sumBytes(LiveRows::getMemoryBytes) - limitBytes);
     }
   }
 
-  /** Takes the inactive stores' old and young generations, and then those of all stores. */
-  private void evictCachedRows(ToLongFunction<RowCache> getBytes, long byteCount) {
+  /** Takes the old generations first, and the young ones in a second pass. */
+  private void evictCachedRows(ToLongFunction<LiveRows> getBytes, long byteCount) {
     long remainingBytes = byteCount;
-    for (int pass = 0; pass < 4 && remainingBytes > 0; pass++) {
-      for (LiveRows store : sortDescending(stores, each -> getBytes.applyAsLong(each.getCache()))) {
-        if (remainingBytes > 0 && (pass >= 2 || !store.isActive())) {
-          remainingBytes -= getBytes.applyAsLong(store.getCache());
+    for (int pass = 0; pass < 2 && remainingBytes > 0; pass++) {
+      for (LiveRows store : sortDescending(stores, getBytes)) {
+        if (remainingBytes > 0) {
+          remainingBytes -= getBytes.applyAsLong(store);
           store.getCache().evictOldRows();
-          remainingBytes += getBytes.applyAsLong(store.getCache());
+          remainingBytes += getBytes.applyAsLong(store);
         }
       }
     }
@@ -357,11 +376,6 @@ public final class RowStoreManager {
   private long countExcessCachedRowBytes() {
     return Math.max(
         0, countCachedRowBytes() - (long) (memory.getLimitBytes() * CACHED_ROW_FRACTION));
-  }
-
-  private static long getImageBytes(LiveRows store, boolean isActive) {
-    long imageBytes = store.getBase().getImageBytes();
-    return imageBytes > 0 && store.isActive() == isActive ? imageBytes : 0;
   }
 
   private long sumBytes(ToLongFunction<LiveRows> getBytes) {

@@ -83,7 +83,7 @@ class RowPreloadTest {
       view.rows.restartFromDisk();
       view.rows.runHousekeeping(1);
       LiveRows first = view.rows.getStore();
-      try (LiveRows second = view.rows.openSecondStore()) {
+      try (LiveRows second = view.rows.openSecondStore(/* isActive= */ true)) {
         prepareReads(first, 100);
         prepareReads(second, 150);
         view.rows.runHousekeeping(1);
@@ -94,6 +94,26 @@ class RowPreloadTest {
         view.rows.runHousekeeping(1);
         assertThat(first.getBase().isResident()).isFalse();
         assertThat(second.getBase().isResident()).isTrue();
+      }
+    }
+  }
+
+  @Test
+  void inactiveRowsArePreloadedWhileReadsFromDiskFillTheCache() {
+    try (TestView view = createView(4 << 20, 1 << 30)) {
+      String value = "x".repeat(1000);
+      view.applyEvents(
+          NOW, IntStream.range(0, 3200).mapToObj(i -> createLive("k" + i, NOW, i, value)).toList());
+      view.applyEvents(NOW, createLive("large", NOW, 1, LARGE_VALUE));
+      view.rows.restartFromDisk();
+      for (int i = 0; view.rows.memory.getUsedBytes() < 0.87 * (4 << 20); i++) {
+        assertThat(view.readFeatures("k" + i, NOW)).endsWith(value);
+      }
+
+      try (LiveRows inactive = view.rows.openSecondStore(/* isActive= */ false)) {
+        view.rows.runHousekeeping(1);
+        assertThat(inactive.isWarm()).isTrue();
+        assertThat(inactive.prepareRow("large".getBytes(UTF_8), () -> {})).isTrue();
       }
     }
   }

@@ -41,10 +41,27 @@ public final class TestRows implements LiveRows.Owner, NodeClock, AutoCloseable 
   }
 
   /** Adds a store of the same base file, which the caller must close. */
-  public LiveRows openSecondStore() {
+  public LiveRows openSecondStore(boolean isActive) {
     int programId = program.getDefinition().id();
     RowBase base = runTask(() -> RowBase.openFile(directory, programId, offset, memory));
-    return manager.addStore(new LayeredRows(program, base), this);
+    return manager.addStore(new LayeredRows(program, base), new FixedOwner(offset, isActive));
+  }
+
+  private record FixedOwner(long offset, boolean isActive) implements LiveRows.Owner {
+    @Override
+    public long getAppliedOffset() {
+      return offset;
+    }
+
+    @Override
+    public void onBaseWritten(long baseOffset) {
+      throw new AssertionError("a store without updates was merged");
+    }
+
+    @Override
+    public void onRowsLost() {
+      throw new AssertionError("the second store's base was lost");
+    }
   }
 
   public ViewProgram getProgram() {
