@@ -8,6 +8,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 
@@ -37,6 +38,7 @@ public final class WorkerPool {
   private static final class Worker {
     final Thread thread = Thread.currentThread();
     final BooleanSupplier isNeeded;
+    final AtomicBoolean isParked = new AtomicBoolean();
     volatile boolean isSuspended;
 
     Worker(BooleanSupplier isNeeded) {
@@ -106,6 +108,15 @@ public final class WorkerPool {
 
   /** Ends the current or next park of each needed worker of a class. Any thread may call this. */
   public void wakeWorkers(WorkClass workClass) {
+    // A row load is shorter than the wake-ups of its class's other workers.
+    if (workClass == WorkClass.ROW_LOAD) {
+      for (Worker worker : getWorkers(workClass)) {
+        if (worker.isParked.getAndSet(false)) {
+          LockSupport.unpark(worker.thread);
+          return;
+        }
+      }
+    }
     for (Worker worker : getWorkers(workClass)) {
       if (worker.isNeeded.getAsBoolean()) {
         LockSupport.unpark(worker.thread);
@@ -125,7 +136,8 @@ public final class WorkerPool {
 
   private void runWorker(
       BackgroundScheduler scheduler, WorkClass workClass, ThreadPriority priority) {
-    getWorkers(workClass).add(new Worker(() -> true));
+    Worker worker = new Worker(() -> true);
+    getWorkers(workClass).add(worker);
     // A live worker keeps the attributes that it inherited.
     if (priority != ThreadPriority.LIVE) {
       priority.applyToCurrentThread();
@@ -139,7 +151,9 @@ public final class WorkerPool {
         isLiveWorkerBusy = false;
       }
       if (waitNanos > 0 || priority != ThreadPriority.LIVE) {
+        worker.isParked.set(waitNanos > 0);
         releaseCpu(waitNanos);
+        worker.isParked.set(false);
       }
     }
   }
