@@ -37,7 +37,7 @@ final class LiveScheduler {
   private static final int MIN_PARALLEL_RECORDS = 512;
 
   // Reads wait for a cycle, so one without a backlog is a short time slice.
-  private static final long SLICE_NANOS = 400_000;
+  private static final long SLICE_NANOS = 200_000;
   private static final int SLICE_ROUND_RECORDS = 16;
   private static final long MAX_YIELDING_AGE_NANOS = 100_000_000;
 

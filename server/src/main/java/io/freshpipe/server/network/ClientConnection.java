@@ -107,14 +107,16 @@ final class ClientConnection extends FrameHandler {
 
   private void serveRequest(Principal sender, Request request) {
     String refusal = findRefusal(sender, request);
-    if (refusal == null) {
-      loop.runCallback(() -> requestHandler.accept(request, responder));
-    } else {
-      refuseRequest(request.requestId(), ErrorCode.FORBIDDEN, refusal);
-    }
-  }
+    if (refusal != null) {
+refuseRequest(request.requestId(), ErrorCode.FORBIDDEN, refusal);
+} else if (request instanceof Request.Read) {
+loop.runCallback(() -> requestHandler.accept(request, responder));
+} else {
+loop.enqueueCallback(() -> requestHandler.accept(request, responder));
+}
+}
 
-  private void refuseRequest(long requestId, ErrorCode error, String reason) {
+private void refuseRequest(long requestId, ErrorCode error, String reason) {
     addResponse(new Response.Failure(requestId, error, NodeAddress.NO_NODE, 0, reason));
   }
 

@@ -110,7 +110,7 @@ public final class NettyPeerTransport implements PeerTransport {
   }
 
   void deliverFrame(byte[] frame) {
-    loop.runCallback(decoder.apply(frame));
+    loop.enqueueCallback(decoder.apply(frame));
   }
 
   /** Resolves a peer's address off the event loop, and runs one callback on it. */

@@ -1,5 +1,6 @@
 package io.freshpipe.server.network;
 
+import java.util.Objects;
 import io.freshpipe.core.runtime.NodeClock;
 import io.netty.channel.EventLoop;
 import io.netty.util.concurrent.Future;
@@ -14,24 +15,35 @@ import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Drives a node on its event loop. After each batch of I/O events or callbacks it runs one duty
- * cycle, and then flushes the connections, so that one frame carries all that the batch produced.
+ * Drives a node on its event loop. Reads run at once. All other work runs in order of arrival, in
+ * short slices between polls of the sockets, and is followed by a duty cycle. Connections are flushed
+ * before and after each slice, so that one frame carries all that it produced.
  */
 public final class NodeLoop implements Executor {
   private static final long MAX_TIMER_DELAY_NANOS = TimeUnit.SECONDS.toNanos(1);
 
-  private final EventLoop eventLoop;
+  private static final long SLICE_NANOS = TimeUnit.MICROSECONDS.toNanos(200);
+
+/** Older work extends a slice, so that reads cannot starve it and the queue stays short. */
+private static final long MAX_QUEUE_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
+
+private final EventLoop eventLoop;
   private final NodeClock clock;
   private final Consumer<Throwable> onFailure;
-  private final Runnable cycleTask = this::runCycle;
+  private final Runnable sliceTask = () -> runGuarded(this::runSlice);
+private final Runnable cycleTask = this::runCycle;
+private final Queue<QueuedCallback> queuedCallbacks = new ArrayDeque<>();
   private final Runnable timerTask = this::onTimer;
   private final Queue<Runnable> flushActions = new ArrayDeque<>();
-  private final List<Runnable> deferredCallbacks = new ArrayList<>();
+  
   private @Nullable LongSupplier dutyCycle;
   private @Nullable Future<?> timer;
   private long timerDeadlineNanos;
-  private boolean cycleRequested;
-  private boolean inDutyCycle;
+  private boolean isCycleQueued;
+  private boolean isSliceRequested;
+private long cycleDeadlineNanos;
+
+private record QueuedCallback(Runnable callback, long queuedNanos) {}
 
   /** Creates a loop. {@code onFailure} receives whatever the node throws, and must stop it. */
   public NodeLoop(EventLoop eventLoop, NodeClock clock, Consumer<Throwable> onFailure) {
@@ -49,41 +61,43 @@ public final class NodeLoop implements Executor {
     eventLoop.execute(
         () -> {
           dutyCycle = nodeDutyCycle;
-          deferredCallbacks.forEach(this::runCallback);
-          deferredCallbacks.clear();
-          requestCycle();
+          requestSlice();
         });
   }
 
   /** Runs a callback into the node, from any thread. */
   @Override
   public void execute(Runnable callback) {
-    eventLoop.execute(() -> runCallback(callback));
+    eventLoop.execute(() -> enqueueCallback(callback));
   }
 
   EventLoop getEventLoop() {
     return eventLoop;
   }
 
-  /** Calls into the node at once. Only the event loop may call this. */
-  void runCallback(Runnable callback) {
-    if (dutyCycle == null) {
-      deferredCallbacks.add(callback);
-      return;
-    }
-    runGuarded(callback);
-    requestCycle();
-  }
+  /** Calls into the node ahead of the queued callbacks. Only the event loop may call this. */
+void runCallback(Runnable callback) {
+if (dutyCycle == null) {
+enqueueCallback(callback);
+} else {
+runGuarded(callback);
+requestCycle();
+}
+}
 
-  /** Runs {@code action} after the current or the next duty cycle. */
-  void scheduleFlush(Runnable action) {
-    flushActions.add(action);
-    if (!inDutyCycle) {
-      requestCycle();
-    }
-  }
+/** Calls into the node after the queued callbacks. Only the event loop may call this. */
+void enqueueCallback(Runnable callback) {
+queuedCallbacks.add(new QueuedCallback(callback, clock.getMonotonicNanos()));
+requestSlice();
+}
 
-  /** Netty would log an exception and continue, with the node's state possibly inconsistent. */
+/** Runs {@code action} after the current slice, or before the next. */
+void scheduleFlush(Runnable action) {
+flushActions.add(action);
+requestSlice();
+}
+
+/** Netty would log an exception and continue, with the node's state possibly inconsistent. */
   void runGuarded(Runnable action) {
     try {
       action.run();
@@ -93,34 +107,54 @@ public final class NodeLoop implements Executor {
   }
 
   private void requestCycle() {
-    if (!cycleRequested) {
-      cycleRequested = true;
-      // Netty runs tasks after the I/O events of one poll.
-      eventLoop.execute(cycleTask);
-    }
-  }
+cycleDeadlineNanos = Long.MIN_VALUE;
+requestSlice();
+}
 
-  private void onTimer() {
-    timer = null;
-    requestCycle();
-  }
+private void requestSlice() {
+if (!isSliceRequested) {
+isSliceRequested = true;
+// Netty runs tasks after the I/O events of one poll.
+eventLoop.execute(sliceTask);
+}
+}
 
-  private void runCycle() {
-    cycleRequested = false;
-    try {
-      inDutyCycle = true;
-      // The answers to this poll's reads do not wait for the duty cycle.
-      runFlushActions();
-      long deadlineNanos = dutyCycle == null ? Long.MAX_VALUE : dutyCycle.getAsLong();
-      runFlushActions();
-      inDutyCycle = false;
-      scheduleTimer(deadlineNanos);
-    } catch (Throwable failure) {
-      onFailure.accept(failure);
-    }
-  }
+private void onTimer() {
+timer = null;
+requestSlice();
+}
 
-  private void runFlushActions() {
+private void runSlice() {
+runFlushActions();
+if (dutyCycle != null) {
+runQueuedCallbacks();
+runFlushActions();
+scheduleTimer(queuedCallbacks.isEmpty() ? cycleDeadlineNanos : Long.MIN_VALUE);
+}
+isSliceRequested = false;
+}
+
+private void runQueuedCallbacks() {
+long startNanos = clock.getMonotonicNanos();
+if (!isCycleQueued && (startNanos >= cycleDeadlineNanos || !queuedCallbacks.isEmpty())) {
+isCycleQueued = true;
+queuedCallbacks.add(new QueuedCallback(cycleTask, startNanos));
+}
+long nowNanos = startNanos;
+while (!queuedCallbacks.isEmpty()
+&& (nowNanos - startNanos < SLICE_NANOS || nowNanos - queuedCallbacks.element().queuedNanos() > MAX_QUEUE_NANOS)) {
+cycleDeadlineNanos = Long.MIN_VALUE;
+runGuarded(queuedCallbacks.remove().callback());
+nowNanos = clock.getMonotonicNanos();
+}
+}
+
+private void runCycle() {
+isCycleQueued = false;
+cycleDeadlineNanos = Objects.requireNonNull(dutyCycle).getAsLong();
+}
+
+private void runFlushActions() {
     for (Runnable action = flushActions.poll(); action != null; action = flushActions.poll()) {
       action.run();
     }
@@ -128,13 +162,13 @@ public final class NodeLoop implements Executor {
 
   /** Uses a timer even for a deadline that has passed, so that I/O is polled between two cycles. */
   private void scheduleTimer(long deadlineNanos) {
-    if (timer != null) {
-      if (timerDeadlineNanos <= deadlineNanos) {
+    long nowNanos = clock.getMonotonicNanos();
+if (timer != null) {
+if (timerDeadlineNanos <= Math.max(nowNanos, deadlineNanos)) {
         return;
       }
       timer.cancel(false);
     }
-    long nowNanos = clock.getMonotonicNanos();
     timerDeadlineNanos = Math.clamp(deadlineNanos, nowNanos, nowNanos + MAX_TIMER_DELAY_NANOS);
     timer = eventLoop.schedule(timerTask, timerDeadlineNanos - nowNanos, TimeUnit.NANOSECONDS);
   }
