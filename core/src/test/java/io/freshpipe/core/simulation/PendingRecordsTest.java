@@ -82,13 +82,15 @@ class PendingRecordsTest {
 
   @Test
   void uncommittedEntryHoldsBackNoEarlierHeartbeat() {
-    fixture.cluster.getMachines().forEach(machine -> machine.setExtraDiskNanos(3 * MILLISECOND));
+    // Frames do not wait for such a slow sync, so heartbeats arrive before the commit.
+fixture.cluster.getMachines().forEach(machine -> machine.setExtraDiskNanos(6 * MILLISECOND));
     List<Long> agesMillis = new ArrayList<>();
-    for (int millis = 0; millis < 3000; millis++) {
+    // An inspection applies heartbeats too, so most entries must not get one at once.
+for (int millis = 0; millis < 6000; millis += 11) {
       fixture.timeline.schedule(millis * MILLISECOND, () -> inspectUncommittedLogs(agesMillis));
     }
 
-    for (int i = 0; i < 100; i++) {
+    for (int i = 0; i < 200; i++) {
       fixture.measureWriteMillis(0);
     }
 
