@@ -52,6 +52,9 @@ final class ClientConnection extends FrameHandler {
   private int authenticatorVersion;
   private boolean flushScheduled;
   private int outstandingCount;
+// A read overtakes other connections' queued requests, but not these.
+private int queuedCount;
+private boolean hasExceededUnsentLimit;
 
   ClientConnection(
       Channel channel,
@@ -109,10 +112,18 @@ final class ClientConnection extends FrameHandler {
     String refusal = findRefusal(sender, request);
     if (refusal != null) {
 refuseRequest(request.requestId(), ErrorCode.FORBIDDEN, refusal);
-} else if (request instanceof Request.Read) {
+} else if (request instanceof Request.Read && queuedCount == 0) {
 loop.runCallback(() -> requestHandler.accept(request, responder));
 } else {
-loop.enqueueCallback(() -> requestHandler.accept(request, responder));
+queuedCount++;
+loop.enqueueCallback(() -> serveQueuedRequest(request));
+}
+}
+
+private void serveQueuedRequest(Request request) {
+queuedCount--;
+if (!hasExceededUnsentLimit) {
+requestHandler.accept(request, responder);
 }
 }
 
@@ -211,7 +222,8 @@ private void refuseRequest(long requestId, ErrorCode error, String reason) {
           "Closing the connection with {}: it has not read {} bytes of responses",
           channel.remoteAddress(),
           MAX_UNSENT_BYTES);
-      closeConnection();
+hasExceededUnsentLimit = true;
+closeConnection();
     } else {
       sendFrame(responses);
     }

@@ -1,0 +1,96 @@
+package io.freshpipe.server.network;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.freshpipe.core.runtime.NodeClock;
+import io.netty.channel.embedded.EmbeddedChannel;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class NodeLoopOrderTest {
+  private static final long MILLISECOND = 1_000_000;
+
+  private final EmbeddedChannel channel = new EmbeddedChannel();
+  private final List<String> events = new ArrayList<>();
+  private final ManualClock clock = new ManualClock();
+  private final NodeLoop loop =
+      new NodeLoop(channel.eventLoop(), clock, failure -> events.add(failure.toString()));
+
+  private static final class ManualClock implements NodeClock {
+    long nowNanos = MILLISECOND;
+
+    @Override
+    public long getMonotonicNanos() {
+      return nowNanos;
+    }
+
+    @Override
+    public long getWallMillis() {
+      return 0;
+    }
+
+    @Override
+    public long getThreadCpuNanos() {
+      return 0;
+    }
+  }
+
+  @BeforeEach
+  void startNode() {
+    loop.startNode(
+        () -> {
+          events.add("cycle");
+          return Long.MAX_VALUE;
+        });
+    runLoop();
+    events.clear();
+  }
+
+  @Test
+  void readOvertakesQueuedCallbacksAndIsFlushedBeforeThem() {
+    enqueueFrame("first", 0);
+    enqueueFrame("second", 0);
+    loop.runCallback(() -> loop.scheduleFlush(() -> events.add("answer")));
+
+    runLoop();
+
+    assertThat(events).containsExactly("answer", "first", "second", "cycle", "flush", "flush");
+  }
+
+  @Test
+  void longCallbackEndsTheSliceAndTheCycleFollowsTheLast() {
+    enqueueFrame("first", MILLISECOND);
+    enqueueFrame("second", MILLISECOND);
+
+    runLoop();
+
+    assertThat(events).containsExactly("first", "flush", "second", "flush", "cycle");
+  }
+
+  @Test
+  void overdueCallbacksExtendTheSlice() {
+    enqueueFrame("first", 100 * MILLISECOND);
+    enqueueFrame("second", MILLISECOND);
+
+    runLoop();
+
+    assertThat(events).containsExactly("first", "second", "cycle", "flush", "flush");
+  }
+
+  private void enqueueFrame(String name, long durationNanos) {
+    loop.enqueueCallback(
+        () -> {
+          events.add(name);
+          clock.nowNanos += durationNanos;
+          loop.scheduleFlush(() -> events.add("flush"));
+        });
+  }
+
+  private void runLoop() {
+    for (int i = 0; i < 10; i++) {
+      channel.runPendingTasks();
+    }
+  }
+}
