@@ -223,7 +223,8 @@ public final class Node {
     if (pacer.isSendDue(context.getWal().getPendingBatchCount(), nowNanos)) {
       pacer.finishFlush(context.sendFrames(), context.getLimits().getLiveRecordRate(nowNanos));
     }
-    if (liveScheduler.runCycle() || hasTickSteps) {
+    boolean hasBackfill = context.runBackfillAppend();
+    if (liveScheduler.runCycle() || hasTickSteps || hasBackfill) {
       return nowNanos;
     }
     return Math.min(

@@ -1,5 +1,6 @@
 package io.freshpipe.core.node;
 
+import java.util.function.BooleanSupplier;
 import io.freshpipe.core.admission.BackgroundScheduler;
 import io.freshpipe.core.admission.IoMeter;
 import io.freshpipe.core.control.ClusterMetadata;
@@ -71,6 +72,7 @@ final class NodeContext implements RaftHost, ServingHost {
   private final ByteWriter scratchBuffer = new ByteWriter();
   private final AnswerComposers composers = new AnswerComposers();
   private final List<RaftGroup> unflushedGroups = new ArrayList<>();
+  private final Queue<BooleanSupplier> backfillAppends = new ArrayDeque<>();
   private final Queue<Runnable> stagedAppends = new ArrayDeque<>();
   private volatile @Nullable ClusterMetadata metadata;
   private boolean isShuttingDown;
@@ -165,6 +167,20 @@ final class NodeContext implements RaftHost, ServingHost {
   @Override
   public void scheduleAppend(Runnable append) {
     stagedAppends.add(append);
+  }
+
+  @Override
+  public void scheduleBackfillAppend(BooleanSupplier tryAppend) {
+    backfillAppends.add(tryAppend);
+  }
+
+  /** Ends at most one backfill write, and returns whether another can be tried at once. */
+  boolean runBackfillAppend() {
+    if (backfillAppends.isEmpty() || !backfillAppends.element().getAsBoolean()) {
+      return false;
+    }
+    backfillAppends.remove();
+    return !backfillAppends.isEmpty();
   }
 
   @Override

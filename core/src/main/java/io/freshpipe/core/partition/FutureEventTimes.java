@@ -25,14 +25,13 @@ final class FutureEventTimes {
   }
 
   /**
-   * Returns whether a record with a source time up to {@code horizon} may have an event time from
-   * {@code minTime} to {@code maxTime}, which lie in one second.
+   * Returns whether a record with a source time up to {@code horizon} may have {@code eventTime}.
    */
-  boolean mayContain(long minTime, long maxTime, long horizon) {
-    Second second = seconds.isEmpty() ? null : seconds.get(minTime / 1000);
+  boolean mayContain(long eventTime, long horizon) {
+    Second second = seconds.isEmpty() ? null : seconds.get(eventTime / 1000);
     return second != null
         && second.minSourceTime <= horizon
-        && second.millis.previousSetBit((int) (maxTime % 1000)) >= minTime % 1000;
+        && second.millis.get((int) (eventTime % 1000));
   }
 
   void removeBefore(long horizon) {

@@ -1,5 +1,6 @@
 package io.freshpipe.core.partition;
 
+import java.util.function.BooleanSupplier;
 import io.freshpipe.core.admission.BackgroundScheduler;
 import io.freshpipe.core.history.HistoryResources;
 import io.freshpipe.core.raft.RaftHost;
@@ -16,6 +17,12 @@ public interface PartitionHost {
 
   /** Runs {@code append} at the start of the next flush, whose WAL batch takes its entries. */
   void scheduleAppend(Runnable append);
+
+  /**
+   * Queues {@code tryAppend} behind the node's other backfill writes. Each cycle of the event loop
+   * calls only the first, and removes it if it returns true.
+   */
+  void scheduleBackfillAppend(BooleanSupplier tryAppend);
 
   NodeRuntime getRuntime();
 

@@ -273,11 +273,11 @@ final class RecentIds {
     }
   }
 
-  /** Returns whether a copy of a record with this event time could be in history only. */
-  boolean needsHistoryLookup(long eventTime, boolean isLive) {
+  /** Returns whether a copy of a live record with this event time could be in history only. */
+  boolean needsHistoryLookup(long eventTime) {
     return eventTime <= horizonMillis
         || futureTimes.mayContain(
-            eventTime, RecordTimes.computeMaxLiveCopyTime(eventTime, !isLive), horizonMillis);
+            eventTime, horizonMillis);
   }
 
   void raiseHorizon(long eventTime) {

@@ -41,7 +41,7 @@ final class WriteQueue {
   /**
    * One replica's CPU time to store, fold and seal a record (journal/http-and-backfill-input.md).
    */
-  private static final long BACKFILL_RECORD_COST_NANOS = 4000;
+  private static final long BACKFILL_RECORD_COST_NANOS = 2000;
 
   /** A deferral costs its keys a round trip, which is longer than a lookup in cached pages. */
   private static final long DEFERRAL_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
@@ -309,7 +309,7 @@ final class WriteQueue {
   private void admitBackfill() {
     while (!backfillQueue.isEmpty()) {
       PendingWrite write = backfillQueue.getFirst();
-      String exceededLimit = findExceededBackfillLimit(write);
+      String exceededLimit = findExceededBackfillLimit();
       if (exceededLimit == null) {
         if (!tryStartLookup(backfillQueue.removeFirst())) {
           appendWrite(write);
@@ -412,7 +412,7 @@ final class WriteQueue {
         : exceededLimit;
   }
 
-  private @Nullable String findExceededBackfillLimit(PendingWrite write) {
+  private @Nullable String findExceededBackfillLimit() {
     String exceededLimit = host.getLimits().findExceededBackfillLimit();
     if (exceededLimit != null) {
       return exceededLimit;
@@ -423,14 +423,37 @@ final class WriteQueue {
     if (getUncommittedBytes() > MAX_BACKFILL_UNCOMMITTED_BYTES || !log.acceptsBackfill()) {
       return "the partition is still storing earlier records";
     }
+    return null;
+  }
+
+  /**
+   * Appends a backfill write whose lookup has ended, or fails it after the timeout. Returns false if
+   * it must wait. Lookups end in bursts, so an earlier permit would not spread the appends.
+   */
+  private boolean tryAppendBackfill(Lookup lookup) {
+    if (!lookups.contains(lookup)) {
+      return true;
+    }
+    PendingWrite write = lookup.write;
+    String exceededLimit = findExceededBackfillLimit();
+    if (exceededLimit == null && tryTakePermit(write)) {
+      appendWrite(write);
+    } else if (host.getNowNanos() - write.arrivalNanos > MAX_WAIT_NANOS) {
+      fail(write, ErrorCode.THROTTLED, Objects.requireNonNullElse(exceededLimit, "waiting for a permit"));
+    } else {
+      return false;
+    }
+    lookups.remove(lookup);
+    return true;
+  }
+
+  private boolean tryTakePermit(PendingWrite write) {
     // A node follows in proportion to what it leads, and takes no permit as a follower.
     long replicaCount = log.getGroup().getMembership().voters().size();
     return host.getScheduler()
             .tryTakePermit(
                 replicaCount * write.recordCount * BACKFILL_RECORD_COST_NANOS,
-                replicaCount * write.getByteCount())
-        ? null
-        : "waiting for a permit";
+                replicaCount * write.getByteCount());
   }
 
   /** Returns false if the recent ids cover all of the write's records that are not deferred. */
@@ -444,7 +467,7 @@ final class WriteQueue {
     BitSet candidates = new BitSet();
     resetCursor(write);
     for (int i = 0; recentIds != null && cursor.next(); i++) {
-      if (recentIds.needsHistoryLookup(cursor.getTimeMillis(), !write.request.backfill())) {
+      if (write.request.backfill() || recentIds.needsHistoryLookup(cursor.getTimeMillis())) {
         candidates.set(i);
       }
     }
@@ -466,6 +489,10 @@ final class WriteQueue {
             copies -> {
               if (lookups.contains(lookup) && lookup.isAwaited()) {
                 write.duplicates.setHistoryCopies(copies);
+ if (write.request.backfill()) {
+ host.scheduleBackfillAppend(() -> tryAppendBackfill(lookup));
+ return;
+ }
                 // The lookup's eviction limit must hold until the last record is checked.
                 appendWrite(write);
               }

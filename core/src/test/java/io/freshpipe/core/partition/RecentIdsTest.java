@@ -76,7 +76,7 @@ class RecentIdsTest {
       selectIdentity("c-" + i % 100, "p-" + i);
       if (!containsCopy(eventTimes[i], true, sourceTime)) {
         evictedCount++;
-        assertThat(ids.needsHistoryLookup(eventTimes[i], true)).isTrue();
+        assertThat(ids.needsHistoryLookup(eventTimes[i])).isTrue();
         assertThat(NOW + i * 20L).isLessThan(sourceTime - 30_000);
       }
     }
@@ -124,7 +124,7 @@ class RecentIdsTest {
       selectIdentity("c-1", "p-" + i);
       ids.addRecord(futureTime, true, NOW);
     }
-    assertThat(ids.needsHistoryLookup(futureTime, true)).isFalse();
+    assertThat(ids.needsHistoryLookup(futureTime)).isFalse();
 
     ids.setEvictionLimit(new RecentIds.EvictionLimit(NOW + 100_000, NOW + 130_000));
     for (int i = 0; i < 32; i++) {
@@ -132,10 +132,9 @@ class RecentIdsTest {
     }
 
     assertThat(containsCopy(futureTime, true, NOW + 130_000)).isFalse();
-    assertThat(ids.needsHistoryLookup(futureTime, true)).isTrue();
-    assertThat(ids.needsHistoryLookup(futureTime - 500, false)).isTrue();
-    assertThat(ids.needsHistoryLookup(futureTime - 500, true)).isFalse();
-    assertThat(ids.needsHistoryLookup(futureTime + 1, true)).isFalse();
+    assertThat(ids.needsHistoryLookup(futureTime)).isTrue();
+    assertThat(ids.needsHistoryLookup(futureTime - 500)).isFalse();
+    assertThat(ids.needsHistoryLookup(futureTime + 1)).isFalse();
   }
 
   @Test
