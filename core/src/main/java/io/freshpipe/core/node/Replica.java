@@ -146,6 +146,11 @@ final class Replica implements PartitionLog.Downstream {
   }
 
   @Override
+  public boolean isRecoveryRunning() {
+    return views.isRecoveryRunning();
+  }
+
+  @Override
   public SlicedTask<?> createBaseDeletion(long afterOffset) {
     return views.createBaseDeletion(partition, afterOffset);
   }

@@ -1,6 +1,5 @@
 package io.freshpipe.core.partition;
 
-import java.util.function.BooleanSupplier;
 import io.freshpipe.core.admission.BackgroundScheduler;
 import io.freshpipe.core.history.HistoryResources;
 import io.freshpipe.core.raft.RaftHost;
@@ -9,6 +8,7 @@ import io.freshpipe.core.rowstore.RowStoreManager;
 import io.freshpipe.core.runtime.NodeRuntime;
 import io.freshpipe.core.transport.ClusterClock;
 import io.freshpipe.protocol.catalog.Catalog;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** What a node provides to the stages of its partitions, on the event loop. */

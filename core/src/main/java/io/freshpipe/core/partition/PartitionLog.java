@@ -71,6 +71,9 @@ public final class PartitionLog implements RaftListener {
 
     boolean isServing();
 
+    /** Returns whether tasks on this node are rebuilding rows that reads wait for. */
+    boolean isRecoveryRunning();
+
     /** Returns the offset after which a view needs history before it can serve. */
     long getUrgentAfterOffset();
 
@@ -173,8 +176,7 @@ public final class PartitionLog implements RaftListener {
     updateHistoryContext();
     if (recentIds.isLoaded()) {
       recentIds.evictIds(writes.computeEvictionLimit(), nowNanos);
-    } else if (offeredSnapshot == null && (group.isLeader() || mark.watermark().hasProof())) {
-      // Until a follower has caught up, a snapshot may replace all that it would load.
+    } else if (offeredSnapshot == null && isIdLoadDue()) {
       recentIds.loadIfCovered();
     }
     // The table is loaded from history and the unsealed entries, so no entry may move between them.
@@ -421,6 +423,14 @@ public final class PartitionLog implements RaftListener {
                 host.getCatalog(),
                 logTime));
     isHistoryComplete = history.isLoaded() && history.covers(0, sealedOffset);
+  }
+
+  /**
+   * Only a leader needs the recent ids. A follower first catches up, since a snapshot may replace
+   * all that it would load, and lets its node recover the rows that reads wait for.
+   */
+  private boolean isIdLoadDue() {
+    return group.isLeader() || (mark.watermark().hasProof() && !downstream.isRecoveryRunning());
   }
 
   private void trackLastBatch(RecordBatch batch) {

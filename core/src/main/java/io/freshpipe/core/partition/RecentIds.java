@@ -275,9 +275,7 @@ final class RecentIds {
 
   /** Returns whether a copy of a live record with this event time could be in history only. */
   boolean needsHistoryLookup(long eventTime) {
-    return eventTime <= horizonMillis
-        || futureTimes.mayContain(
-            eventTime, horizonMillis);
+    return eventTime <= horizonMillis || futureTimes.mayContain(eventTime, horizonMillis);
   }
 
   void raiseHorizon(long eventTime) {

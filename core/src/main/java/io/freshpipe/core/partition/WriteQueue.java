@@ -427,8 +427,8 @@ final class WriteQueue {
   }
 
   /**
-   * Appends a backfill write whose lookup has ended, or fails it after the timeout. Returns false if
-   * it must wait. Lookups end in bursts, so an earlier permit would not spread the appends.
+   * Appends a backfill write whose lookup has ended, or fails it after the timeout. Returns false
+   * if it must wait. Lookups end in bursts, so an earlier permit would not spread the appends.
    */
   private boolean tryAppendBackfill(Lookup lookup) {
     if (!lookups.contains(lookup)) {
@@ -439,7 +439,10 @@ final class WriteQueue {
     if (exceededLimit == null && tryTakePermit(write)) {
       appendWrite(write);
     } else if (host.getNowNanos() - write.arrivalNanos > MAX_WAIT_NANOS) {
-      fail(write, ErrorCode.THROTTLED, Objects.requireNonNullElse(exceededLimit, "waiting for a permit"));
+      fail(
+          write,
+          ErrorCode.THROTTLED,
+          Objects.requireNonNullElse(exceededLimit, "waiting for a permit"));
     } else {
       return false;
     }
@@ -451,9 +454,9 @@ final class WriteQueue {
     // A node follows in proportion to what it leads, and takes no permit as a follower.
     long replicaCount = log.getGroup().getMembership().voters().size();
     return host.getScheduler()
-            .tryTakePermit(
-                replicaCount * write.recordCount * BACKFILL_RECORD_COST_NANOS,
-                replicaCount * write.getByteCount());
+        .tryTakePermit(
+            replicaCount * write.recordCount * BACKFILL_RECORD_COST_NANOS,
+            replicaCount * write.getByteCount());
   }
 
   /** Returns false if the recent ids cover all of the write's records that are not deferred. */
@@ -489,10 +492,10 @@ final class WriteQueue {
             copies -> {
               if (lookups.contains(lookup) && lookup.isAwaited()) {
                 write.duplicates.setHistoryCopies(copies);
- if (write.request.backfill()) {
- host.scheduleBackfillAppend(() -> tryAppendBackfill(lookup));
- return;
- }
+                if (write.request.backfill()) {
+                  host.scheduleBackfillAppend(() -> tryAppendBackfill(lookup));
+                  return;
+                }
                 // The lookup's eviction limit must hold until the last record is checked.
                 appendWrite(write);
               }

@@ -30,7 +30,16 @@ class BackfillPacingTest {
     for (SimulatedClient client : List.of(fixture.connectClient(), fixture.connectClient())) {
       List<EncodedEvent> events =
           IntStream.range(0, EVENT_COUNT)
-              .mapToObj(index -> client.encodePayment(Map.of("event_id", index, "event_time", eventTime, "card", "c-" + index % 100)))
+              .mapToObj(
+                  index ->
+                      client.encodePayment(
+                          Map.of(
+                              "event_id",
+                              index,
+                              "event_time",
+                              eventTime,
+                              "card",
+                              "c-" + index % 100)))
               .toList();
       client.runOnLoop(
           () -> client.getCore().writeBackfill(events, WriteOptions.DEFAULT, results::addAll));

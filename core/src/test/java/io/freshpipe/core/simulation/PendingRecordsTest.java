@@ -83,10 +83,10 @@ class PendingRecordsTest {
   @Test
   void uncommittedEntryHoldsBackNoEarlierHeartbeat() {
     // Frames do not wait for such a slow sync, so heartbeats arrive before the commit.
-fixture.cluster.getMachines().forEach(machine -> machine.setExtraDiskNanos(6 * MILLISECOND));
+    fixture.cluster.getMachines().forEach(machine -> machine.setExtraDiskNanos(6 * MILLISECOND));
     List<Long> agesMillis = new ArrayList<>();
     // An inspection applies heartbeats too, so most entries must not get one at once.
-for (int millis = 0; millis < 6000; millis += 11) {
+    for (int millis = 0; millis < 6000; millis += 11) {
       fixture.timeline.schedule(millis * MILLISECOND, () -> inspectUncommittedLogs(agesMillis));
     }
 

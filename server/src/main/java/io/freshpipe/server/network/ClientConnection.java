@@ -52,9 +52,9 @@ final class ClientConnection extends FrameHandler {
   private int authenticatorVersion;
   private boolean flushScheduled;
   private int outstandingCount;
-// A read overtakes other connections' queued requests, but not these.
-private int queuedCount;
-private boolean hasExceededUnsentLimit;
+  // A read overtakes other connections' queued requests, but not these.
+  private int queuedCount;
+  private boolean hasExceededUnsentLimit;
 
   ClientConnection(
       Channel channel,
@@ -111,23 +111,23 @@ private boolean hasExceededUnsentLimit;
   private void serveRequest(Principal sender, Request request) {
     String refusal = findRefusal(sender, request);
     if (refusal != null) {
-refuseRequest(request.requestId(), ErrorCode.FORBIDDEN, refusal);
-} else if (request instanceof Request.Read && queuedCount == 0) {
-loop.runCallback(() -> requestHandler.accept(request, responder));
-} else {
-queuedCount++;
-loop.enqueueCallback(() -> serveQueuedRequest(request));
-}
-}
+      refuseRequest(request.requestId(), ErrorCode.FORBIDDEN, refusal);
+    } else if (request instanceof Request.Read && queuedCount == 0) {
+      loop.runCallback(() -> requestHandler.accept(request, responder));
+    } else {
+      queuedCount++;
+      loop.enqueueCallback(() -> serveQueuedRequest(request));
+    }
+  }
 
-private void serveQueuedRequest(Request request) {
-queuedCount--;
-if (!hasExceededUnsentLimit) {
-requestHandler.accept(request, responder);
-}
-}
+  private void serveQueuedRequest(Request request) {
+    queuedCount--;
+    if (!hasExceededUnsentLimit) {
+      requestHandler.accept(request, responder);
+    }
+  }
 
-private void refuseRequest(long requestId, ErrorCode error, String reason) {
+  private void refuseRequest(long requestId, ErrorCode error, String reason) {
     addResponse(new Response.Failure(requestId, error, NodeAddress.NO_NODE, 0, reason));
   }
 
@@ -222,8 +222,8 @@ private void refuseRequest(long requestId, ErrorCode error, String reason) {
           "Closing the connection with {}: it has not read {} bytes of responses",
           channel.remoteAddress(),
           MAX_UNSENT_BYTES);
-hasExceededUnsentLimit = true;
-closeConnection();
+      hasExceededUnsentLimit = true;
+      closeConnection();
     } else {
       sendFrame(responses);
     }

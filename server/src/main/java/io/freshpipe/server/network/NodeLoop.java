@@ -1,12 +1,10 @@
 package io.freshpipe.server.network;
 
-import java.util.Objects;
 import io.freshpipe.core.runtime.NodeClock;
 import io.netty.channel.EventLoop;
 import io.netty.util.concurrent.Future;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.List;
+import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
@@ -16,34 +14,34 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Drives a node on its event loop. Reads run at once. All other work runs in order of arrival, in
- * short slices between polls of the sockets, and is followed by a duty cycle. Connections are flushed
- * before and after each slice, so that one frame carries all that it produced.
+ * short slices between polls of the sockets, and is followed by a duty cycle. Connections are
+ * flushed before and after each slice, so that one frame carries all that it produced.
  */
 public final class NodeLoop implements Executor {
   private static final long MAX_TIMER_DELAY_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   private static final long SLICE_NANOS = TimeUnit.MICROSECONDS.toNanos(200);
 
-/** Older work extends a slice, so that reads cannot starve it and the queue stays short. */
-private static final long MAX_QUEUE_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
+  /** Older work extends a slice, so that reads cannot starve it and the queue stays short. */
+  private static final long MAX_QUEUE_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
 
-private final EventLoop eventLoop;
+  private final EventLoop eventLoop;
   private final NodeClock clock;
   private final Consumer<Throwable> onFailure;
   private final Runnable sliceTask = () -> runGuarded(this::runSlice);
-private final Runnable cycleTask = this::runCycle;
-private final Queue<QueuedCallback> queuedCallbacks = new ArrayDeque<>();
+  private final Runnable cycleTask = this::runCycle;
+  private final Queue<QueuedCallback> queuedCallbacks = new ArrayDeque<>();
   private final Runnable timerTask = this::onTimer;
   private final Queue<Runnable> flushActions = new ArrayDeque<>();
-  
+
   private @Nullable LongSupplier dutyCycle;
   private @Nullable Future<?> timer;
   private long timerDeadlineNanos;
   private boolean isCycleQueued;
   private boolean isSliceRequested;
-private long cycleDeadlineNanos;
+  private long cycleDeadlineNanos;
 
-private record QueuedCallback(Runnable callback, long queuedNanos) {}
+  private record QueuedCallback(Runnable callback, long queuedNanos) {}
 
   /** Creates a loop. {@code onFailure} receives whatever the node throws, and must stop it. */
   public NodeLoop(EventLoop eventLoop, NodeClock clock, Consumer<Throwable> onFailure) {
@@ -76,28 +74,28 @@ private record QueuedCallback(Runnable callback, long queuedNanos) {}
   }
 
   /** Calls into the node ahead of the queued callbacks. Only the event loop may call this. */
-void runCallback(Runnable callback) {
-if (dutyCycle == null) {
-enqueueCallback(callback);
-} else {
-runGuarded(callback);
-requestCycle();
-}
-}
+  void runCallback(Runnable callback) {
+    if (dutyCycle == null) {
+      enqueueCallback(callback);
+    } else {
+      runGuarded(callback);
+      requestCycle();
+    }
+  }
 
-/** Calls into the node after the queued callbacks. Only the event loop may call this. */
-void enqueueCallback(Runnable callback) {
-queuedCallbacks.add(new QueuedCallback(callback, clock.getMonotonicNanos()));
-requestSlice();
-}
+  /** Calls into the node after the queued callbacks. Only the event loop may call this. */
+  void enqueueCallback(Runnable callback) {
+    queuedCallbacks.add(new QueuedCallback(callback, clock.getMonotonicNanos()));
+    requestSlice();
+  }
 
-/** Runs {@code action} after the current slice, or before the next. */
-void scheduleFlush(Runnable action) {
-flushActions.add(action);
-requestSlice();
-}
+  /** Runs {@code action} after the current slice, or before the next. */
+  void scheduleFlush(Runnable action) {
+    flushActions.add(action);
+    requestSlice();
+  }
 
-/** Netty would log an exception and continue, with the node's state possibly inconsistent. */
+  /** Netty would log an exception and continue, with the node's state possibly inconsistent. */
   void runGuarded(Runnable action) {
     try {
       action.run();
@@ -107,54 +105,55 @@ requestSlice();
   }
 
   private void requestCycle() {
-cycleDeadlineNanos = Long.MIN_VALUE;
-requestSlice();
-}
+    cycleDeadlineNanos = Long.MIN_VALUE;
+    requestSlice();
+  }
 
-private void requestSlice() {
-if (!isSliceRequested) {
-isSliceRequested = true;
-// Netty runs tasks after the I/O events of one poll.
-eventLoop.execute(sliceTask);
-}
-}
+  private void requestSlice() {
+    if (!isSliceRequested) {
+      isSliceRequested = true;
+      // Netty runs tasks after the I/O events of one poll.
+      eventLoop.execute(sliceTask);
+    }
+  }
 
-private void onTimer() {
-timer = null;
-requestSlice();
-}
+  private void onTimer() {
+    timer = null;
+    requestSlice();
+  }
 
-private void runSlice() {
-runFlushActions();
-if (dutyCycle != null) {
-runQueuedCallbacks();
-runFlushActions();
-scheduleTimer(queuedCallbacks.isEmpty() ? cycleDeadlineNanos : Long.MIN_VALUE);
-}
-isSliceRequested = false;
-}
+  private void runSlice() {
+    runFlushActions();
+    if (dutyCycle != null) {
+      runQueuedCallbacks();
+      runFlushActions();
+      scheduleTimer(queuedCallbacks.isEmpty() ? cycleDeadlineNanos : Long.MIN_VALUE);
+    }
+    isSliceRequested = false;
+  }
 
-private void runQueuedCallbacks() {
-long startNanos = clock.getMonotonicNanos();
-if (!isCycleQueued && (startNanos >= cycleDeadlineNanos || !queuedCallbacks.isEmpty())) {
-isCycleQueued = true;
-queuedCallbacks.add(new QueuedCallback(cycleTask, startNanos));
-}
-long nowNanos = startNanos;
-while (!queuedCallbacks.isEmpty()
-&& (nowNanos - startNanos < SLICE_NANOS || nowNanos - queuedCallbacks.element().queuedNanos() > MAX_QUEUE_NANOS)) {
-cycleDeadlineNanos = Long.MIN_VALUE;
-runGuarded(queuedCallbacks.remove().callback());
-nowNanos = clock.getMonotonicNanos();
-}
-}
+  private void runQueuedCallbacks() {
+    long startNanos = clock.getMonotonicNanos();
+    if (!isCycleQueued && (startNanos >= cycleDeadlineNanos || !queuedCallbacks.isEmpty())) {
+      isCycleQueued = true;
+      queuedCallbacks.add(new QueuedCallback(cycleTask, startNanos));
+    }
+    long nowNanos = startNanos;
+    while (!queuedCallbacks.isEmpty()
+        && (nowNanos - startNanos < SLICE_NANOS
+            || nowNanos - queuedCallbacks.element().queuedNanos() > MAX_QUEUE_NANOS)) {
+      cycleDeadlineNanos = Long.MIN_VALUE;
+      runGuarded(queuedCallbacks.remove().callback());
+      nowNanos = clock.getMonotonicNanos();
+    }
+  }
 
-private void runCycle() {
-isCycleQueued = false;
-cycleDeadlineNanos = Objects.requireNonNull(dutyCycle).getAsLong();
-}
+  private void runCycle() {
+    isCycleQueued = false;
+    cycleDeadlineNanos = Objects.requireNonNull(dutyCycle).getAsLong();
+  }
 
-private void runFlushActions() {
+  private void runFlushActions() {
     for (Runnable action = flushActions.poll(); action != null; action = flushActions.poll()) {
       action.run();
     }
@@ -163,8 +162,8 @@ private void runFlushActions() {
   /** Uses a timer even for a deadline that has passed, so that I/O is polled between two cycles. */
   private void scheduleTimer(long deadlineNanos) {
     long nowNanos = clock.getMonotonicNanos();
-if (timer != null) {
-if (timerDeadlineNanos <= Math.max(nowNanos, deadlineNanos)) {
+    if (timer != null) {
+      if (timerDeadlineNanos <= Math.max(nowNanos, deadlineNanos)) {
         return;
       }
       timer.cancel(false);
