@@ -28,7 +28,7 @@ public final class NodeLoop implements Executor {
   private final EventLoop eventLoop;
   private final NodeClock clock;
   private final Consumer<Throwable> onFailure;
-  private final Runnable sliceTask = () -> runGuarded(this::runSlice);
+  private final Runnable sliceTask = this::runSlice;
   private final Runnable cycleTask = this::runCycle;
   private final Queue<QueuedCallback> queuedCallbacks = new ArrayDeque<>();
   private final Runnable timerTask = this::onTimer;
@@ -113,7 +113,7 @@ public final class NodeLoop implements Executor {
     if (!isSliceRequested) {
       isSliceRequested = true;
       // Netty runs tasks after the I/O events of one poll.
-      eventLoop.execute(sliceTask);
+      eventLoop.execute(() -> runGuarded(sliceTask));
     }
   }
 
