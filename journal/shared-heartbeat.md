@@ -51,8 +51,8 @@ steps were about 18% of the event loop, system calls 21%, the processor and inde
 | 2.5 ms | 0.98, 0.89 | 0.11, 0.11 | 8.3, in the second run |
 | 4 ms | 0.88, 0.89 | 0.10, 0.11 | 12.8, 14.9 |
 
-That trades latency for CPU on a cluster that has CPU to spare, and larger clusters have such intervals already. To try it, add a lower
-limit in `CyclePacer.finishFlush`. Halving the CPU needs fewer entries for each flush: one log for each replica set, which was not built.
+That trades latency for CPU on a cluster that has CPU to spare, and larger clusters have such intervals already.
+[The cost of a flush](cost-of-a-flush.md) later made that trade for loaded nodes.
 
 ## Wrong guesses
 
