@@ -45,7 +45,7 @@ def wait_until(condition: Callable[[], object], description: str, timeout_second
                 return time.monotonic() - start
         except OSError:
             pass
-        time.sleep(0.1)
+        time.sleep(0.25)
     raise TimeoutError(f"timed out after {timeout_seconds} s waiting for {description}")
 
 

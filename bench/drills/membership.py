@@ -123,7 +123,7 @@ def measure_restart(cluster: Cluster, name: str, *node_ids: int) -> None:
 def run_dead_peer(drill: Drill) -> None:
     """With node 1 dead, restarts node 2, kills both survivors, and gives node 3 an old and an empty disk. Needs no `recover`."""
     with (open_cluster(drill) as cluster, run_monitor(cluster, 2) as monitor,
-          run_load(cluster, 240, "--load-factor", 0.4) as load):
+          run_load(cluster, 300, "--load-factor", 0.4) as load):
         load.begin_phase("backup")
         cluster.stop_nodes(3, signal_number=signal.SIGTERM)
         cluster.back_up_data(3)
