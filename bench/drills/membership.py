@@ -125,7 +125,7 @@ def run_dead_peer(drill: Drill) -> None:
     with (open_cluster(drill) as cluster, run_monitor(cluster, 2) as monitor,
           run_load(cluster, 300, "--load-factor", 0.4) as load):
         load.begin_phase("backup")
-        cluster.stop_nodes(3, signal_number=signal.SIGTERM)
+        cluster.stop_nodes(3)
         cluster.back_up_data(3)
         measure_restart(cluster, "backup", 3)
 
