@@ -23,6 +23,6 @@ security:         # relative to this file
   tokens_file: tokens.yaml
 
 data_dir: /var/lib/freshpipe/node-1   # a local SSD: every acknowledgment waits for fsync
-memory_limit: 32GiB                   # feature rows; the Java heap takes up to 35% of the machine more
+memory_limit: 32GiB                   # feature rows; the Java heap takes up to 30% of the machine more
 disk_reserve: 4GiB
 replacement_delay_seconds: 600        # longer than a reboot, so that one moves no data

@@ -38,6 +38,7 @@ public final class ViewManager {
   private final Set<Integer> deferredViewIds = new TreeSet<>();
   // Sampled by housekeeping.
   private boolean isRecoveryRunning;
+  private boolean isStarting = true;
 
   /** A view version with its replicas, by partition. */
   private record LocalView(ReplayJob job, Map<Integer, ViewReplica> replicas) {
@@ -143,6 +144,9 @@ public final class ViewManager {
       continueBuilds(view);
     }
     isRecoveryRunning = views.values().stream().anyMatch(this::hasRecoveryTask);
+    // A later recovery may last long, and the node's other replicas need warm rows meanwhile.
+    isStarting &= views.isEmpty() || hasActiveRecovery;
+    host.getRowStores().setWarmingPostponed(isStarting && isRecoveryRunning);
   }
 
   public void onBuildStatus(int peerId, BuildStatus status) {
