@@ -23,7 +23,14 @@ class RecoveryOrderTest {
   private final DirectedCluster test =
       new DirectedCluster(
           new SimulatedCluster.Shape(
-              3, 0, 1, MILLISECOND, 1L << 30, 1L << 30, 3_600_000, new LogTuning(50_000, SECOND, 100)));
+              3,
+              0,
+              1,
+              MILLISECOND,
+              1L << 30,
+              1L << 30,
+              3_600_000,
+              new LogTuning(50_000, SECOND, 100)));
 
   private final SimulatedMachine follower = test.cluster.getMachines().getLast();
   private SimulatedClient client;
@@ -97,7 +104,12 @@ class RecoveryOrderTest {
             .mapToObj(
                 index ->
                     Map.<String, Object>of(
-                        "event_id", "e-" + index, "event_time", test.timeline.getWallMillis(), "card", "c-" + index))
+                        "event_id",
+                        "e-" + index,
+                        "event_time",
+                        test.timeline.getWallMillis(),
+                        "card",
+                        "c-" + index))
             .toList();
     eventCount += ROUND_EVENT_COUNT;
     assertThat(test.writeEvents(client, "payments", events)).allMatch(WriteResult::isAcknowledged);

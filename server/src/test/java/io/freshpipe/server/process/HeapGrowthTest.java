@@ -6,14 +6,14 @@ import java.io.IOException;
 import java.lang.ref.Reference;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class HeapGrowthTest {
   @ParameterizedTest
-  @CsvSource({"256, 80, 100", "72, 72, 72"})
-  void pagesAheadOfTheCommittedHeapAreAllocated(int maxHeapMib, int minMib, int maxMib)
-      throws IOException {
+  @ValueSource(ints = {256, 72})
+  void pagesAheadOfTheCommittedHeapAreAllocated(int maxHeapMib) throws IOException {
     String output =
         runCommand(
             Path.of(System.getProperty("java.home"), "bin", "java").toString(),
@@ -25,7 +25,13 @@ class HeapGrowthTest {
             System.getProperty("java.class.path"),
             GrowingHeap.class.getName());
 
-    assertThat(Integer.parseInt(output.strip())).isBetween(minMib, maxMib);
+    List<Integer> sizesMib = output.lines().map(Integer::valueOf).toList();
+    int minCommittedMib = sizesMib.get(0);
+    int allocatedMib = sizesMib.get(1);
+    int maxCommittedMib = sizesMib.get(2);
+    assertThat(allocatedMib)
+        .isBetween(
+            Math.min(maxHeapMib, minCommittedMib * 5 / 4), Math.ceilDiv(maxCommittedMib * 5, 4));
   }
 
   private static String runCommand(String... command) throws IOException {
@@ -33,13 +39,16 @@ class HeapGrowthTest {
     return new String(process.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
   }
 
-  /** Grows its heap to about 66 MiB, and prints the MiB that the heap's file has allocated. */
+  /**
+   * Grows its heap, and prints the allocated MiB of the heap's file between two committed sizes.
+   */
   static final class GrowingHeap {
     private GrowingHeap() {}
 
     public static void main(String[] arguments) throws IOException {
       HeapSizer sizer = new HeapSizer(128 << 20);
       byte[] liveData = new byte[60 << 20];
+      System.out.println(Runtime.getRuntime().totalMemory() >> 20);
       try {
         sizer.run();
       } finally {
@@ -50,6 +59,7 @@ class HeapGrowthTest {
               "sh",
               "-c",
               "find /proc/$PPID/fd -lname '/memfd:java_heap*' -exec du -Dm {} ';' -quit | cut -f 1"));
+      System.out.println(Runtime.getRuntime().totalMemory() >> 20);
     }
   }
 }
