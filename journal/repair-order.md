@@ -30,3 +30,5 @@ sequential again.
 
 One budget serves the node, and the least recently verified file goes first. The manifest keeps the verification times,
 or else a node that restarts weekly would leave files unverified by chance.
+
+[A later drill](emptied-node.md) lowered a node's concurrent copies to two, with read-ahead.

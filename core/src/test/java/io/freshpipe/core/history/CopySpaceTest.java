@@ -55,6 +55,17 @@ class CopySpaceTest {
   }
 
   @Test
+  void atMostTwoBackgroundCopiesWriteAtATime() {
+    sealPeerSegments(100);
+    receiver.startTick(SEGMENT_COUNT, START_MILLIS);
+    while (receiver.executor.runSlice()) {
+      assertThat(receiver.files.getOpenHandleCount()).isLessThanOrEqualTo(2);
+    }
+
+    assertThat(receiver.history.getMissingOffsetCount()).isZero();
+  }
+
+  @Test
   void reserveGrowsWithHistoryUnlessTheCopyReplacesAFile() {
     CopySpace space = new CopySpace(1L << 30);
     space.addHistoryBytes(2_000_000_000_000L);
