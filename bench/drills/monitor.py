@@ -93,7 +93,9 @@ class Monitor:
         }
         self.drill.record_figure(f"{name}: reports", reports)
         command = ["nice", "-n19", LAUNCHER, "status", "--url", self.node_url]
-        return {**reports, "status": subprocess.run(command, capture_output=True, text=True, check=False).stdout}
+        result = subprocess.run(command, capture_output=True, text=True, check=False)
+        (self.drill.directory / f"status {name}.txt").write_text(result.stdout + result.stderr)
+        return {**reports, "status": result.stdout}
 
     def check_problem(self, name: str, expected_text: str, *expected_alerts: str) -> None:
         reports = self.record_reports(name)

@@ -138,7 +138,7 @@ def check_overload(cluster: Cluster) -> None:
     """Measures the peak with producers that wait for each answer, and then offers twice and ten times that."""
     cluster.fetch_json(1, "/v1/pipeline", PIPELINE)
     with (run_monitor(cluster, 1) as monitor,
-          run_load(cluster, 8 * PHASE_SECONDS, "--load-factor", 0.1, "--replay-rate", 0) as load):
+          run_load(cluster, 9 * PHASE_SECONDS, "--load-factor", 0.1, "--replay-rate", 0) as load):
         run_phase(cluster, load, WARM_UP, float("inf"), 1)
         peak = max(run_phase(cluster, load, f"{count} connections a producer", float("inf"), count) for count in (4, 16))
         for factor in (2, 10):
@@ -147,7 +147,12 @@ def check_overload(cluster: Cluster) -> None:
                 goodput > MIN_GOODPUT_SHARE * peak,
                 f"goodput at {factor} times the peak stays above {MIN_GOODPUT_SHARE:.0%} of it")
         if monitor.evaluate_query('freshpipe_http_requests_total{route=~".*events",code="503"} > 0'):
-            monitor.check_problem("overloaded", "have been blocked", "FreshpipeProducerBlocked")
+            # A producer stays listed for only 10 s, so the reports are read while another overload runs.
+            with ThreadPoolExecutor(1) as executor:
+                phase = executor.submit(run_phase, cluster, load, "reports", 10 * peak, MAX_CONNECTIONS_PER_PRODUCER)
+                time.sleep(PHASE_SECONDS * 0.75)
+                monitor.check_problem("overloaded", "have been blocked", "FreshpipeProducerBlocked")
+                phase.result()
         load.begin_phase("recovery")
         cluster.drill.check_condition(load.collect_result()["refused_write_count"] == 0, "no checked write is refused")
     cluster.check_nodes_running()
