@@ -256,8 +256,10 @@ final class Replica implements PartitionLog.Downstream {
 
   /** Returns whether the index is behind the log. */
   private boolean updateBacklog(long nowNanos) {
+    boolean hadBacklog = hasBacklog;
     hasBacklog = !index.getMark().equals(log.getMark());
-    caughtUpNanos = hasBacklog ? caughtUpNanos : nowNanos;
+    // An idle replica is checked only every few ticks, and that time was no backlog.
+    caughtUpNanos = hadBacklog && hasBacklog ? caughtUpNanos : nowNanos;
     return hasBacklog;
   }
 
