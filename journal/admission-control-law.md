@@ -1,5 +1,7 @@
 # The admission control law
 
+[Operating targets](operating-targets.md) have replaced the law below.
+
 **Problem.** Replay must be invisible to live decisions and use all the slack there is, with no tuning. The first version
 had one queue for all background work, normal thread priorities, and one signal, the watermark age. The second had the law
 below, and workers at `SCHED_BATCH` with nice 5. With uncapped replays its read p99 was 16 ms, against 5 with no replay.

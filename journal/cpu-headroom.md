@@ -55,3 +55,5 @@ share of the quota, so one signal serves both cases. The quota case has only a u
 so it is the default. Live traffic and the tunnel take about 70% of these machines, so every core saved there goes to replay.
 
 The last row is an ablation: the two older limits still earn their nine values. The other values were not ablated.
+
+[Operating targets](operating-targets.md) have since replaced those limits, and the ceiling is 85%.
