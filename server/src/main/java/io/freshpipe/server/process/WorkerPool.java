@@ -129,7 +129,8 @@ public final class WorkerPool {
         ? ThreadPriority.LIVE
         : switch (workClass) {
           case LIVE, ROW_LOAD -> ThreadPriority.LIVE;
-          case RECOVERY, SEALING, REPAIR -> ThreadPriority.BATCH;
+          case RECOVERY -> ThreadPriority.LOW;
+          case SEALING, REPAIR -> ThreadPriority.BATCH;
           case MAINTENANCE, REPLAY_COPY, REPLAY -> ThreadPriority.IDLE;
         };
   }
@@ -150,7 +151,8 @@ public final class WorkerPool {
       if (workClass == WorkClass.LIVE && waitNanos > 0) {
         isLiveWorkerBusy = false;
       }
-      if (waitNanos > 0 || priority != ThreadPriority.LIVE) {
+      // A yield forfeits the rest of a time slice, which starves recovery on busy CPUs.
+      if (waitNanos > 0 || priority == ThreadPriority.BATCH) {
         worker.isParked.set(waitNanos > 0);
         releaseCpu(waitNanos);
         worker.isParked.set(false);
