@@ -191,6 +191,16 @@ public final class PartitionHistory {
       RecentRecordConsumer consumer,
       LongConsumer onDone,
       Consumer<Exception> onFailure) {
+    scanRecentRecords(tasks.getJobId(), minTimeMillis, consumer, onDone, onFailure);
+  }
+
+  /** Scans as a task of {@code jobId}, instead of the partition's own job. */
+  public void scanRecentRecords(
+      int jobId,
+      long minTimeMillis,
+      RecentRecordConsumer consumer,
+      LongConsumer onDone,
+      Consumer<Exception> onFailure) {
     runAfterLoad(
         () -> {
           long maxMissingTime = segments.refreshCoverage().getMaxMissingEventTime(sealedOffset);
@@ -200,7 +210,8 @@ public final class PartitionHistory {
                     throw new IOException("history lacks records since " + minTimeMillis);
                   }
                   : new RecentScanTask(pinSnapshot(), minTimeMillis, maxMissingTime, consumer);
-          submitTask(WorkClass.RECOVERY, task, onDone::accept, onFailure);
+          tasks.submitTask(
+              resources.getExecutor(), WorkClass.RECOVERY, jobId, task, onDone::accept, onFailure);
         });
   }
 
