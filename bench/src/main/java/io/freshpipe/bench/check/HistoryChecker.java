@@ -208,6 +208,11 @@ public final class HistoryChecker {
     advanceTime(answer.receivedNanos());
   }
 
+  /** Skips the value checks of decisions, since another generator writes these keys. */
+  public void skipValueChecks() {
+    hasAllOffsets = false;
+  }
+
   /** Checks a {@code latest} answer that was requested after the last write ended. */
   public void checkReadBack(Answer answer) {
     readBackCount++;

@@ -43,6 +43,7 @@ public final class BenchRun {
 
   private final RunContext context;
   private final RunOptions options;
+  private final Generator generator;
   private final Workload workload;
   private final @Nullable NodeControl nodes;
   private final RunResult result;
@@ -58,8 +59,8 @@ public final class BenchRun {
     this.nodes = nodes;
     options = context.options();
     workload = context.workload();
-    Scale scale = workload.getScale();
-    result = RunResult.createEmpty(options.runId(), scale.generatorIndex(), scale.generatorCount());
+    generator = options.generator();
+    result = RunResult.createEmpty(options.runId(), generator.index(), generator.count());
   }
 
   /**
@@ -104,7 +105,11 @@ public final class BenchRun {
       ClusterSetup.preparePipeline(context);
       FreshpipeClient observer = connectClient();
       addSettings();
-      loadHistory(observer);
+      if (generator.isWriter()) {
+        loadHistory(observer);
+      } else {
+        context.recorder().visitCheckers(HistoryChecker::skipValueChecks).get();
+      }
       if (options.seededHistory() != null) {
         expectSeededRows(options.seededHistory(), observer);
       }
@@ -162,7 +167,7 @@ public final class BenchRun {
               index ->
                   new KafkaEventSender(
                       client.getRoutingTable().nodes(),
-                      "producer-" + workload.getScale().generatorIndex() + "-" + index));
+                      "producer-" + generator.index() + "-" + index));
       case JAVA -> {
         EventEncoder encoder = new EventEncoder(workload, client::newEventBuilder);
         yield writes ->
@@ -238,14 +243,14 @@ public final class BenchRun {
   private void runLoad(FreshpipeClient observer)
       throws IOException, InterruptedException, ExecutionException {
     List<FreshpipeClient> producers =
-        Stream.generate(this::connectClient).limit(options.producerCount()).toList();
+        Stream.generate(this::connectClient).limit(generator.isWriter() ? options.producerCount() : 0).toList();
     List<FreshpipeClient> deciders =
         Stream.generate(this::connectClient).limit(options.decisionClientCount()).toList();
     FaultInjector injector = nodes == null ? null : new FaultInjector(nodes, context.admin());
     if (injector != null) {
       injector.prepareFaults(options.faults());
     }
-    if (workload.getScale().generatorCount() > 1) {
+    if (generator.count() > 1) {
       context.listener().onMessage("waiting for the other generators");
       ClusterSetup.awaitGenerators(context, observer);
     }
@@ -320,13 +325,13 @@ public final class BenchRun {
 
   private void addBackgroundWork(
       List<TaskGroup.Task> drivers, Schedule schedule, ReplayDriver replays) {
-    if (workload.getScale().generatorIndex() == 0) {
+    if (generator.index() == 0) {
       drivers.add(replays::pollProgress);
       if (options.replayMultiple() > 0) {
         workload.getViews().forEach(view -> drivers.add(() -> replays.cycleVersions(view)));
       }
     }
-    if (options.backfillMultiple() > 0) {
+    if (options.backfillMultiple() > 0 && generator.isWriter()) {
       HistoryLoader loader = new HistoryLoader(context, connectClient(), "concurrent backfill");
       double rate = options.backfillMultiple() * workload.getEventRate();
       drivers.add(() -> backfillRate.set(Math.round(loader.streamHistory(schedule, rate))));
@@ -359,7 +364,7 @@ public final class BenchRun {
   private void exportFigures(Measurements measurements, ReplayDriver replays) throws IOException {
     measurements.exportTo(result);
     result.maxima().putAll(new TreeMap<>(usageFigures));
-    if (workload.getScale().generatorIndex() == 0) {
+    if (generator.index() == 0) {
       replays.exportFacts(result.facts());
     }
     if (options.backfillMultiple() > 0) {

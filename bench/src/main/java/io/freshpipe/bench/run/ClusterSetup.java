@@ -31,7 +31,7 @@ final class ClusterSetup {
     Map<String, WorkloadFile.StreamSpec> streams = new LinkedHashMap<>(pipeline.streams());
     Map<String, WorkloadFile.ViewSpec> views = new LinkedHashMap<>();
     pipeline.views().forEach((name, view) -> views.put(name, view.withVersion(1)));
-    if (context.workload().getScale().generatorCount() > 1) {
+    if (context.options().generator().count() > 1) {
       streams.put(
           BARRIER_NAME,
           new WorkloadFile.StreamSpec(
@@ -43,7 +43,7 @@ final class ClusterSetup {
           new WorkloadFile.ViewSpec(1, "generator_group", Map.of("arrival_count", count), null));
     }
     Set<String> unreadyViews = new TreeSet<>(views.keySet());
-    if (context.workload().getScale().generatorIndex() == 0) {
+    if (context.options().generator().index() == 0) {
       context.admin().fetchViews().forEach(status -> views.remove(status.name()));
       context.admin().applyPipeline(new WorkloadFile.Pipeline(streams, views), 0);
     }
@@ -66,12 +66,12 @@ final class ClusterSetup {
   /** Writes one event for this generator, and waits until the run's key counts one for each. */
   static void awaitGenerators(RunContext context, FreshpipeClient client)
       throws IOException, InterruptedException {
-    Scale scale = context.workload().getScale();
+    Generator generator = context.options().generator();
     String runId = context.options().runId();
     Map<String, Object> event =
         Map.of(
             "event_id",
-            "generator-" + scale.generatorIndex(),
+            "generator-" + generator.index(),
             "event_time",
             client.getClusterTimeMillis(),
             "run_id",
@@ -82,17 +82,17 @@ final class ClusterSetup {
     }
     long startNanos = context.clock().getNanos();
     long arrivalCount = 0;
-    while (arrivalCount < scale.generatorCount()) {
+    while (arrivalCount < generator.count()) {
       waitBeforePoll(
           context,
           startNanos,
-          scale.generatorCount() + " generators; " + arrivalCount + " have arrived");
+          generator.count() + " generators; " + arrivalCount + " have arrived");
       ReadResult result =
           client.readBlocking(List.of(new KeyRead(BARRIER_NAME, runId))).results().getFirst();
       arrivalCount =
           result.features().getValues().get("arrival_count") instanceof Long count ? count : 0;
     }
-    if (arrivalCount > scale.generatorCount()) {
+    if (arrivalCount > generator.count()) {
       throw new IOException("run id '" + runId + "' has been used on this cluster; choose another");
     }
   }

@@ -50,9 +50,11 @@ final class DecisionDriver {
     this.reader = reader;
     this.index = index;
 
-    double rate = context.workload().getDecisionRate() / context.options().decisionClientCount();
+    Generator process = context.options().generator();
+    name = process.index() + "/" + index;
+    double rate = context.workload().getDecisionRate() * process.getDecisionShare() / context.options().decisionClientCount();
     tickNanos = rate > MAX_UNBATCHED_RATE ? BATCH_TICK_NANOS : 1;
-    generator = new EventGenerator(context.workload(), "decision client " + index);
+    generator = new EventGenerator(context.workload(), "decision client " + name);
     pacer =
         new Pacer(
             schedule,
@@ -60,7 +62,6 @@ final class DecisionDriver {
             context.workload().getScale().loadFactor(),
             context.options().burst(),
             generator.getRandom());
-    name = context.workload().getScale().generatorIndex() + "/" + index;
   }
 
   void sendDecisions() throws InterruptedException {

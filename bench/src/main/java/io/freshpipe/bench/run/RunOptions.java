@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * The settings of a run, beyond its {@link Workload}.
  *
  * @param runId the name that the generators of one run share
+ * @param generator this process among them
  * @param historyEventCount the events of history that all generators load together
  * @param seededHistory the history with which the nodes were formatted, if any
  * @param replayMultiple each replay's cap as a multiple of the live rate: 0 for no replays, and
@@ -25,6 +26,7 @@ public record RunOptions(
     Credentials credentials,
     LoadInterface loadInterface,
     String runId,
+    Generator generator,
     Duration warmUp,
     Duration duration,
     long historyEventCount,

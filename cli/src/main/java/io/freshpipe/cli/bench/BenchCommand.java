@@ -7,6 +7,7 @@ import io.freshpipe.bench.report.Report;
 import io.freshpipe.bench.report.RunResult;
 import io.freshpipe.bench.run.BenchRun;
 import io.freshpipe.bench.run.Burst;
+import io.freshpipe.bench.run.Generator;
 import io.freshpipe.bench.run.LoadInterface;
 import io.freshpipe.bench.run.RunListener;
 import io.freshpipe.bench.run.RunOptions;
@@ -191,6 +192,12 @@ public final class BenchCommand implements Callable<Integer> {
   int generatorIndex;
 
   @Option(
+      names = "--writer-count",
+      paramLabel = "W",
+      description = "Only the first W generators send events. All send decisions. Default: all.")
+  @Nullable Integer writerCount;
+
+  @Option(
       names = "--run-id",
       paramLabel = "ID",
       description = "A short name that is new to the cluster. It is part of every key.")
@@ -302,6 +309,9 @@ public final class BenchCommand implements Callable<Integer> {
         generatorIndex >= 0 && generatorIndex < generatorCount,
         "--generator-index must be from 0 to --generator-count minus 1");
     requireOption(
+        writerCount == null || (writerCount >= 1 && generatorCount % writerCount == 0),
+        "--writer-count must be a divisor of --generator-count");
+    requireOption(
         generatorCount == 1 || (url != null && runId != null),
         "--generator-count needs --url and --run-id");
     requireOption(
@@ -336,14 +346,15 @@ public final class BenchCommand implements Callable<Integer> {
       throws IOException, InterruptedException, ExecutionException {
     try (AdminClient admin = new AdminClient(clusterUrl, credentials)) {
       int nodeCount = admin.getNodeCount();
+      Generator generator = new Generator(generatorIndex, generatorCount, Objects.requireNonNullElse(writerCount, generatorCount));
       Workload workload =
           new Workload(
               file,
               new Scale(
                   nodeCount,
                   loadFactor,
-                  generatorIndex,
-                  generatorCount,
+                  generator.getWriterIndex(),
+                  generator.writerCount(),
                   template == null ? id : "",
                   sampleKeyCount,
                   seed,
@@ -354,6 +365,7 @@ public final class BenchCommand implements Callable<Integer> {
               credentials,
               loadInterface,
               id,
+ generator,
               warmUp,
               duration,
               Objects.requireNonNullElse(
@@ -365,13 +377,13 @@ public final class BenchCommand implements Callable<Integer> {
               Objects.requireNonNullElse(
                   producerCount,
                   computeClientCount(
-                      nodeCount * PRODUCERS_PER_NODE,
+                      nodeCount * PRODUCERS_PER_NODE, generator.writerCount(),
                       workload.getEventRate() / MAX_EVENT_RATE_PER_PRODUCER)),
               Objects.requireNonNullElse(
                   clientCount,
                   computeClientCount(
-                      nodeCount * DECISION_CLIENTS_PER_NODE,
-                      workload.getDecisionRate() / MAX_DECISION_RATE_PER_CLIENT)),
+                      nodeCount * DECISION_CLIENTS_PER_NODE, generatorCount,
+                      workload.getDecisionRate() * generator.getDecisionShare() / MAX_DECISION_RATE_PER_CLIENT)),
               burst,
               faults,
               timelineFile);
@@ -387,7 +399,7 @@ public final class BenchCommand implements Callable<Integer> {
   }
 
   /** Returns this generator's share of the clients: at least 2, so that keys have several. */
-  private int computeClientCount(double countForCluster, double countForRate) {
+  private static int computeClientCount(double countForCluster, int generatorCount, double countForRate) {
     double share = Math.max(MIN_CLIENT_COUNT, countForCluster) / generatorCount;
     return (int) Math.ceil(Math.max(2, Math.max(share, countForRate)));
   }

@@ -5,6 +5,7 @@ import io.freshpipe.bench.report.Report;
 import io.freshpipe.bench.report.RunResult;
 import io.freshpipe.bench.run.BenchRun;
 import io.freshpipe.bench.run.Burst;
+import io.freshpipe.bench.run.Generator;
 import io.freshpipe.bench.run.LoadInterface;
 import io.freshpipe.bench.run.RunOptions;
 import io.freshpipe.bench.workload.Scale;
@@ -66,7 +67,7 @@ public final class DemoCommand implements Callable<Integer> {
               url,
               Credentials.NONE,
               LoadInterface.JAVA,
-              "",
+              "", Generator.SINGLE,
               WARM_UP,
               DURATION,
               HISTORY_EVENT_COUNT,

@@ -4,11 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.freshpipe.bench.workload.WorkloadFile;
 import io.freshpipe.cli.Main;
+import io.freshpipe.cli.cluster.LocalCluster;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -65,6 +67,35 @@ class BenchCommandTest {
     assertThat(report.get("checked_value_count").asLong()).isPositive();
   }
 
+  @Test
+  void secondGeneratorSendsOnlyDecisions(@TempDir Path directory) throws IOException {
+    try (ManagedCluster cluster = new ManagedCluster(null, new PrintWriter(errors, true))) {
+      LocalClusterOptions local = new LocalClusterOptions();
+      local.partitionCount = 3;
+      cluster.startCluster(
+          local.createClusterOptions(WorkloadFile.loadBundled("kestrel.yaml")),
+          LocalCluster::formatEmptyNodes);
+      String arguments =
+          "--history-events 1000 --load-factor 0.05 --warm-up 1s --duration 4s --replay-rate 0 --run-id a --generator-count 2 --writer-count 1 --url "
+              + cluster.getHttpUrl(1)
+              + " --result-file ";
+      CompletableFuture<Integer> readerExitCode =
+          CompletableFuture.supplyAsync(
+              () -> runBench(arguments + directory.resolve("1") + " --generator-index 1"),
+              Thread.ofPlatform()::start);
+
+      assertThat(runBench(arguments + directory.resolve("0"))).as(errors::toString).isZero();
+      assertThat(readerExitCode.join()).as(errors::toString).isZero();
+    }
+    output.getBuffer().setLength(0);
+
+    assertThat(runCommand("bench --json --merge " + directory.resolve("0") + " " + directory.resolve("1"))).isZero();
+    JsonNode report = JsonMapper.shared().readTree(output.toString());
+    assertThat(report.get("decision_count").asLong()).isBetween(300L, 420L);
+    assertThat(report.get("due_event_count").asLong()).isBetween(1670L, 1930L);
+    assertThat(report.get("checked_value_count").asLong()).isPositive();
+  }
+
   /** Without replays the read-back checks the seeded rows, and with them the seeded history. */
   @ParameterizedTest
   @CsvSource({"0, 0", "max, 1"})
@@ -107,6 +138,7 @@ class BenchCommandTest {
     "--fault kill@40s+1s, before the end",
     "--duration 30, followed by ms",
     "--replay-rate fast, or max",
+    "--writer-count 2, a divisor",
     "--load-factor 0, above 0",
     "--generator-count 2, needs --url"
   })
