@@ -243,7 +243,9 @@ public final class BenchRun {
   private void runLoad(FreshpipeClient observer)
       throws IOException, InterruptedException, ExecutionException {
     List<FreshpipeClient> producers =
-        Stream.generate(this::connectClient).limit(generator.isWriter() ? options.producerCount() : 0).toList();
+        Stream.generate(this::connectClient)
+            .limit(generator.isWriter() ? options.producerCount() : 0)
+            .toList();
     List<FreshpipeClient> deciders =
         Stream.generate(this::connectClient).limit(options.decisionClientCount()).toList();
     FaultInjector injector = nodes == null ? null : new FaultInjector(nodes, context.admin());

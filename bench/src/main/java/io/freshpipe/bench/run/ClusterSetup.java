@@ -1,7 +1,6 @@
 package io.freshpipe.bench.run;
 
 import io.freshpipe.bench.cluster.ViewStatus;
-import io.freshpipe.bench.workload.Scale;
 import io.freshpipe.bench.workload.WorkloadFile;
 import io.freshpipe.client.FreshpipeClient;
 import io.freshpipe.client.KeyRead;

@@ -52,7 +52,10 @@ final class DecisionDriver {
 
     Generator process = context.options().generator();
     name = process.index() + "/" + index;
-    double rate = context.workload().getDecisionRate() * process.getDecisionShare() / context.options().decisionClientCount();
+    double rate =
+        context.workload().getDecisionRate()
+            * process.getDecisionShare()
+            / context.options().decisionClientCount();
     tickNanos = rate > MAX_UNBATCHED_RATE ? BATCH_TICK_NANOS : 1;
     generator = new EventGenerator(context.workload(), "decision client " + name);
     pacer =

@@ -346,7 +346,11 @@ public final class BenchCommand implements Callable<Integer> {
       throws IOException, InterruptedException, ExecutionException {
     try (AdminClient admin = new AdminClient(clusterUrl, credentials)) {
       int nodeCount = admin.getNodeCount();
-      Generator generator = new Generator(generatorIndex, generatorCount, Objects.requireNonNullElse(writerCount, generatorCount));
+      Generator generator =
+          new Generator(
+              generatorIndex,
+              generatorCount,
+              Objects.requireNonNullElse(writerCount, generatorCount));
       Workload workload =
           new Workload(
               file,
@@ -365,7 +369,7 @@ public final class BenchCommand implements Callable<Integer> {
               credentials,
               loadInterface,
               id,
- generator,
+              generator,
               warmUp,
               duration,
               Objects.requireNonNullElse(
@@ -377,13 +381,17 @@ public final class BenchCommand implements Callable<Integer> {
               Objects.requireNonNullElse(
                   producerCount,
                   computeClientCount(
-                      nodeCount * PRODUCERS_PER_NODE, generator.writerCount(),
+                      nodeCount * PRODUCERS_PER_NODE,
+                      generator.writerCount(),
                       workload.getEventRate() / MAX_EVENT_RATE_PER_PRODUCER)),
               Objects.requireNonNullElse(
                   clientCount,
                   computeClientCount(
-                      nodeCount * DECISION_CLIENTS_PER_NODE, generatorCount,
-                      workload.getDecisionRate() * generator.getDecisionShare() / MAX_DECISION_RATE_PER_CLIENT)),
+                      nodeCount * DECISION_CLIENTS_PER_NODE,
+                      generatorCount,
+                      workload.getDecisionRate()
+                          * generator.getDecisionShare()
+                          / MAX_DECISION_RATE_PER_CLIENT)),
               burst,
               faults,
               timelineFile);
@@ -399,7 +407,8 @@ public final class BenchCommand implements Callable<Integer> {
   }
 
   /** Returns this generator's share of the clients: at least 2, so that keys have several. */
-  private static int computeClientCount(double countForCluster, int generatorCount, double countForRate) {
+  private static int computeClientCount(
+      double countForCluster, int generatorCount, double countForRate) {
     double share = Math.max(MIN_CLIENT_COUNT, countForCluster) / generatorCount;
     return (int) Math.ceil(Math.max(2, Math.max(share, countForRate)));
   }

@@ -89,7 +89,10 @@ class BenchCommandTest {
     }
     output.getBuffer().setLength(0);
 
-    assertThat(runCommand("bench --json --merge " + directory.resolve("0") + " " + directory.resolve("1"))).isZero();
+    assertThat(
+            runCommand(
+                "bench --json --merge " + directory.resolve("0") + " " + directory.resolve("1")))
+        .isZero();
     JsonNode report = JsonMapper.shared().readTree(output.toString());
     assertThat(report.get("decision_count").asLong()).isBetween(300L, 420L);
     assertThat(report.get("due_event_count").asLong()).isBetween(1670L, 1930L);

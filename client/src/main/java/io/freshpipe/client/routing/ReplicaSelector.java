@@ -35,7 +35,7 @@ final class ReplicaSelector {
   private final int preferredNodeId;
   private final Map<Integer, NodeHealth> nodes = new HashMap<>();
   private final HedgeBudget hedgeBudget = new HedgeBudget();
-  private final RoundTrip sessionRoundTrip = new RoundTrip(MILLISECOND, 8 * MILLISECOND);
+  private final RoundTrip sessionRoundTrip = new RoundTrip(MILLISECOND, 4 * MILLISECOND);
   private final RoundTrip latestRoundTrip = new RoundTrip(10 * MILLISECOND, 50 * MILLISECOND);
 
   private record Observation(long nanos, long expiresAt) {
