@@ -205,9 +205,9 @@ def search_limit(options: argparse.Namespace, results: list[Result]) -> None:
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("scenarios", nargs="*", default=["paced", "small", "large", "limit"])
-    parser.add_argument("--limit-rates", default="160000,180000,200000,220000,240000,260000,280000,300000", help="ascending")
+    parser.add_argument("--limit-rates", default="40000,60000,80000,100000,120000,140000", help="ascending")
     parser.add_argument("--only", choices=("peer", "freshpipe"), help="runs one system")
-    parser.add_argument("--peer-partitions", type=int, default=60)
+    parser.add_argument("--peer-partitions", type=int, default=6)
     parser.add_argument("--rounds", type=int, default=3)
     parser.add_argument("--server-cpus", default="0-5")
     parser.add_argument("--load-cpus", default="6-21")

@@ -5,6 +5,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Scanner;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.concurrent.locks.LockSupport;
 import org.apache.flink.api.common.eventtime.WatermarkStrategy;
@@ -87,7 +88,7 @@ public final class FeatureJob {
             .setBootstrapServers(System.getProperty("bootstrap"))
             .setTopics(topic)
             .setStartingOffsets(OffsetsInitializer.earliest())
-            .setDeserializer(new EventDeserializer(maxRate / parallelism))
+            .setDeserializer(new EventDeserializer(maxRate))
             .setProperty("commit.offsets.on.checkpoint", "false")
             .setProperty("fetch.min.bytes", "1")
             .setProperty("fetch.max.wait.ms", "100")
@@ -104,19 +105,21 @@ public final class FeatureJob {
   }
 
   /**
-   * Decodes (card, time in ms, amount, country) and limits the subtask to maxRate events/s; 0 is
+   * Decodes (card, time in ms, amount, country) and limits the job to maxRate events/s; 0 is
    * unlimited.
    */
   static final class EventDeserializer
       implements KafkaRecordDeserializationSchema<Tuple4<Long, Long, Integer, Integer>> {
     private static final int EVENTS_PER_CHECK = 256;
     private static final long MAX_CATCH_UP_NS = 1_000_000_000;
+    // Shared, since equal caps for the subtasks would leave the busiest partition to finish alone.
+    private static final AtomicLong NEXT_CHECK_NS = new AtomicLong();
     private final double maxRate;
     private long eventCount;
-    private long nextCheckNs;
 
     EventDeserializer(double maxRate) {
       this.maxRate = maxRate;
+      NEXT_CHECK_NS.set(System.nanoTime());
     }
 
     @Override
@@ -125,8 +128,10 @@ public final class FeatureJob {
         Collector<Tuple4<Long, Long, Integer, Integer>> output) {
       if (maxRate > 0 && eventCount++ % EVENTS_PER_CHECK == 0) {
         long nowNs = System.nanoTime();
-        nextCheckNs = eventCount == 1 ? nowNs : Math.max(nextCheckNs, nowNs - MAX_CATCH_UP_NS);
-        nextCheckNs += (long) (EVENTS_PER_CHECK * 1e9 / maxRate);
+        long intervalNs = (long) (EVENTS_PER_CHECK * 1e9 / maxRate);
+        long nextCheckNs =
+            NEXT_CHECK_NS.updateAndGet(
+                previousNs -> Math.max(previousNs, nowNs - MAX_CATCH_UP_NS) + intervalNs);
         LockSupport.parkNanos(nextCheckNs - nowNs);
       }
       ByteBuffer value = ByteBuffer.wrap(record.value());
