@@ -22,8 +22,11 @@ public final class NodeLoop implements Executor {
 
   private static final long SLICE_NANOS = TimeUnit.MICROSECONDS.toNanos(200);
 
-  /** Older work extends a slice, so that reads cannot starve it and the queue stays short. */
-  private static final long MAX_QUEUE_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
+  /**
+* Older work shows a saturated loop, which then empties its queue. A watermark passes the queue several
+* times, and each further poll would add to its age.
+*/
+private static final long MAX_QUEUE_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
 
   private final EventLoop eventLoop;
   private final NodeClock clock;
@@ -138,17 +141,19 @@ public final class NodeLoop implements Executor {
       isCycleQueued = true;
       queuedCallbacks.add(new QueuedCallback(cycleTask, startNanos));
     }
-    long nowNanos = startNanos;
-    while (!queuedCallbacks.isEmpty()
-        && (nowNanos - startNanos < SLICE_NANOS
-            || nowNanos - queuedCallbacks.element().queuedNanos() > MAX_QUEUE_NANOS)) {
-      cycleDeadlineNanos = Long.MIN_VALUE;
-      runGuarded(queuedCallbacks.remove().callback());
-      nowNanos = clock.getMonotonicNanos();
-    }
-  }
+    boolean isSaturated = false;
+while (!queuedCallbacks.isEmpty()) {
+long nowNanos = clock.getMonotonicNanos();
+isSaturated |= nowNanos - queuedCallbacks.element().queuedNanos() > MAX_QUEUE_NANOS;
+if (!isSaturated && nowNanos - startNanos >= SLICE_NANOS) {
+return;
+}
+cycleDeadlineNanos = Long.MIN_VALUE;
+runGuarded(queuedCallbacks.remove().callback());
+}
+}
 
-  private void runCycle() {
+private void runCycle() {
     isCycleQueued = false;
     cycleDeadlineNanos = Objects.requireNonNull(dutyCycle).getAsLong();
   }

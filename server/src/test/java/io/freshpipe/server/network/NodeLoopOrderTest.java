@@ -70,8 +70,9 @@ class NodeLoopOrderTest {
   }
 
   @Test
-  void overdueCallbacksExtendTheSlice() {
-    enqueueFrame("first", 100 * MILLISECOND);
+  void oneOverdueCallbackEmptiesTheQueue() {
+enqueueFrame("first", MILLISECOND);
+clock.nowNanos += 100 * MILLISECOND;
     enqueueFrame("second", MILLISECOND);
 
     runLoop();
