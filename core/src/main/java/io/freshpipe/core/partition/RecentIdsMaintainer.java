@@ -110,6 +110,7 @@ final class RecentIdsMaintainer {
     loadingTable = ids;
     long minSourceTime = computeRecentMinTime();
     history.scanRecentRecords(
+        selectJobId(),
         minSourceTime,
         (streamId,
             entityId,
@@ -167,7 +168,7 @@ final class RecentIdsMaintainer {
     long lastOffset = batches.getLast().getLastOffset();
     executor.submitTask(
         WorkClass.RECOVERY,
-        group.getGroupId(),
+        selectJobId(),
         new IdLoadTask(batches, ids),
         _ -> {
           if (Objects.equals(loadingTable, ids)) {
@@ -175,6 +176,11 @@ final class RecentIdsMaintainer {
           }
         },
         failure -> abandonLoad(ids, failure));
+  }
+
+  /** A leader takes no write until its table is loaded. */
+  private int selectJobId() {
+    return log.getGroup().isLeader() ? TaskExecutor.URGENT_JOB_ID : log.getGroup().getGroupId();
   }
 
   private void abandonLoad(RecentIds ids, Exception failure) {

@@ -23,10 +23,10 @@ public final class NodeLoop implements Executor {
   private static final long SLICE_NANOS = TimeUnit.MICROSECONDS.toNanos(200);
 
   /**
-* Older work shows a saturated loop, which then empties its queue. A watermark passes the queue several
-* times, and each further poll would add to its age.
-*/
-private static final long MAX_QUEUE_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
+   * Older work shows a saturated loop, which then empties its queue. A watermark passes the queue
+   * several times, and each further poll would add to its age.
+   */
+  private static final long MAX_QUEUE_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
 
   private final EventLoop eventLoop;
   private final NodeClock clock;
@@ -142,18 +142,18 @@ private static final long MAX_QUEUE_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
       queuedCallbacks.add(new QueuedCallback(cycleTask, startNanos));
     }
     boolean isSaturated = false;
-while (!queuedCallbacks.isEmpty()) {
-long nowNanos = clock.getMonotonicNanos();
-isSaturated |= nowNanos - queuedCallbacks.element().queuedNanos() > MAX_QUEUE_NANOS;
-if (!isSaturated && nowNanos - startNanos >= SLICE_NANOS) {
-return;
-}
-cycleDeadlineNanos = Long.MIN_VALUE;
-runGuarded(queuedCallbacks.remove().callback());
-}
-}
+    while (!queuedCallbacks.isEmpty()) {
+      long nowNanos = clock.getMonotonicNanos();
+      isSaturated |= nowNanos - queuedCallbacks.element().queuedNanos() > MAX_QUEUE_NANOS;
+      if (!isSaturated && nowNanos - startNanos >= SLICE_NANOS) {
+        return;
+      }
+      cycleDeadlineNanos = Long.MIN_VALUE;
+      runGuarded(queuedCallbacks.remove().callback());
+    }
+  }
 
-private void runCycle() {
+  private void runCycle() {
     isCycleQueued = false;
     cycleDeadlineNanos = Objects.requireNonNull(dutyCycle).getAsLong();
   }

@@ -71,8 +71,8 @@ class NodeLoopOrderTest {
 
   @Test
   void oneOverdueCallbackEmptiesTheQueue() {
-enqueueFrame("first", MILLISECOND);
-clock.nowNanos += 100 * MILLISECOND;
+    enqueueFrame("first", MILLISECOND);
+    clock.nowNanos += 100 * MILLISECOND;
     enqueueFrame("second", MILLISECOND);
 
     runLoop();
