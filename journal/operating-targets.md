@@ -72,6 +72,18 @@ Over that whole last run, context age p99.9 was 67 ms and acknowledgment p99.9 8
 The law replaced the run queue ceiling, both cutoffs, the jitter margins, the usage peak and each signal's smoothing. The disk target and the
 exponent were not ablated.
 
+## `IdleCpuGate`
+
+It kept an idle-priority worker from starting slices on busy CPUs, where it could hold up a safepoint, by spinning for 12 ms after any delay.
+That took 0.03 to 0.06 core on two-core machines. The ceiling now suspends those workers. With three nodes on six CPUs of one machine,
+and six busy loops for 4 s of every 10, no safepoint took 20 ms with or without it. It is deleted, at a cost that is within this run's noise:
+
+| setting | replay cores | bound | acknowledgment |
+| --- | --- | --- | --- |
+| stopped | 0 | 61; 122 | 77; 159 |
+| with the gate | 0.38 | 76; 113 | 108; 220 |
+| **without** | 0.43 | 82; 133 | 117; 226 |
+
 ## What the tests found
 
 - **The ceiling oscillated.** The load is a few hundred milliseconds old, but background usage is current, so their difference feeds back.

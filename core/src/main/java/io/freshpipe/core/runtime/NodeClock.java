@@ -13,11 +13,6 @@ public interface NodeClock {
     return getMonotonicNanos();
   }
 
-  /** Returns how long the calling thread has waited for a CPU, or 0 if that is not known. */
-  default long getThreadRunQueueNanos() {
-    return 0;
-  }
-
   /** Returns the recently used share of the CPU quota or else of the machine, or 0 if not known. */
   default double getCpuLoad() {
     return 0;

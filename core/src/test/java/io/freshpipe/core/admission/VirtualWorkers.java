@@ -20,7 +20,7 @@ final class VirtualWorkers {
   private long sliceNanos;
   private long cpuNanos;
   long runQueueNanosPerSlice;
-  long eventLoopRunQueueNanos;
+
   double cpuLoad;
   boolean isGuaranteeOnly;
   final BackgroundScheduler scheduler =
@@ -34,11 +34,6 @@ final class VirtualWorkers {
             @Override
             public long getThreadCpuNanos() {
               return cpuNanos;
-            }
-
-            @Override
-            public long getThreadRunQueueNanos() {
-              return eventLoopRunQueueNanos;
             }
 
             @Override

@@ -47,9 +47,4 @@ public final class SystemClock implements NodeClock {
   public long getThreadCpuNanos() {
     return threads.getCurrentThreadCpuTime();
   }
-
-  @Override
-  public long getThreadRunQueueNanos() {
-    return RunQueueClock.readWaitNanos();
-  }
 }

@@ -164,13 +164,10 @@ public final class WorkerPool {
       BackgroundScheduler scheduler, WorkClass workClass, int filledCpuCount) {
     Worker worker = new Worker(() -> scheduler.hasSurplus(workClass, filledCpuCount));
     getWorkers(workClass).add(worker);
-    IdleCpuGate gate =
-        new IdleCpuGate(new SystemClock(), () -> releaseCpu(0), LockSupport::parkNanos);
+
     ThreadPriority.IDLE.applyToCurrentThread();
     while (true) {
-      do {
-        worker.waitUntilNeeded();
-      } while (!gate.checkIdleCpu());
+      worker.waitUntilNeeded();
       releaseCpu(scheduler.runNextSlice(workClass));
     }
   }
