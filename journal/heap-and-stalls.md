@@ -55,3 +55,36 @@ regions inside a pause, and one expansion stopped a node for 2.2 s and caused 11
 - The pause after a flush rose from 0.5 to 1.25 ms a frame, and the client's linger from 0.5 to 1 ms a
   node. Together with the heap change, server CPU fell from 3.5-4.8 to 3.2-4.1 cores, and median
   acknowledgment latency rose from about 9 to 13 ms.
+
+## Day 35: growth is touched ahead
+
+With full rows and replays, the soft limit rose from 1,134 to 2,146 MB, and each rise stalled the event loop for 100 to 150 ms.
+Touching the first 1,536 MiB also delayed every start by 3 s.
+
+| option | result |
+| --- | --- |
+| A fixed heap, all touched at start | No growth stalls. A start takes 2 to 3 s more for each GiB, so a minute at the largest heap. Huge pages do not help, since the hypervisor supplies small ones. |
+| Allocate ballast arrays before raising the limit | Not built. ZGC gives the ballast the touched free pages first, and the event loop would get new ones. |
+| **Read ZGC's backing file ahead of the committed size** | Chosen. A read allocates the page, and cannot change the heap. The loop then only maps it. |
+
+The heap now starts empty, and its maximum is 30% of the machine, so that it fits in 6.5 GiB beside a full row cache. A first
+version kept a soft limit of 1,280 MiB from the start. A restart's garbage then cost 4 to 5 CPU seconds of page touches before
+the node was ready. With 512 MiB that is under 1 s, since collecting is cheaper than touching. The file's name is an internal
+of the JDK, so `HeapGrowthTest` checks it.
+
+`ZTenuringThreshold=1` stops young collections from marking the log's tail and cached rows again and again. They now take 0.1
+to 0.3 s, and the collector under 0.03 core instead of 0.04 to 0.07. Log entries were packed in the same period, so that gain is shared.
+
+The collectors were compared again on three 2-core machines, with day-35 rows and uncapped replays. Each row is one run of 90 s
+after 70 s of warm-up. A read time is the highest of a 100 ms interval. Only rows of one pair are comparable, and the second
+pair's builds are 7 minutes apart.
+
+| collector | event loop, cores | pauses | read p50; p99, ms | replayed events a second |
+| --- | --- | --- | --- | --- |
+| generational Shenandoah, huge pages | 0.45-0.51 | at most 7 ms | 18; 33 | 7.0 million |
+| ZGC | 0.49 | at most 15 ms | 16; 27 | 7.6 million |
+| G1, 5 ms goal, fixed heap, huge pages | 0.42-0.44 | 12 ms each second, at most 55 | 11; 24 | 21 million |
+| ZGC | 0.38-0.43 | at most 6 ms | 9; 20 | 24 million |
+
+**A wrong guess.** G1 first seemed to save a fifth of the loop, but that run also had a newer build and the inlining limits. With
+a growing heap, it paused for 0.8 to 1.4 s. ZGC stays. It gets huge pages only if the host sets `shmem_enabled`, so none are requested.
