@@ -142,7 +142,7 @@ final class BaseWriter implements Closeable {
   }
 
   private void flushChunk() throws IOException {
-    boolean isImageKept = memory.getUsedBytes() + chunk.getSize() <= memory.getLimitBytes();
+    boolean isImageKept = chunk.getSize() <= memory.getFreeImageBytes();
     needsFile |= !isImageKept;
     if (needsFile) {
       if (!directory.hasFreeSpace()) {

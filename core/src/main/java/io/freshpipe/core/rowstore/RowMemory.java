@@ -13,6 +13,9 @@ public final class RowMemory implements AutoCloseable {
   private static final double HEAP_FRACTION_PER_PRESSURE = 0.08;
   private static final int MAX_HEAP_PRESSURE = 4;
 
+  /** The rest of the limit is for free pages, and for chains that grow until the next eviction. */
+  private static final double IMAGE_FRACTION = 0.96;
+
   /** Several tasks may each hold a row, its encoding and its source on the heap at once. */
   private static final int HEAP_BYTES_PER_ROW_BYTE = 32;
 
@@ -44,6 +47,11 @@ public final class RowMemory implements AutoCloseable {
 
   public long getLimitBytes() {
     return limitBytes;
+  }
+
+  /** Returns the space for further images of bases, which may be negative. */
+  long getFreeImageBytes() {
+    return (long) (limitBytes * IMAGE_FRACTION) - getUsedBytes();
   }
 
   /** Returns the size limit of one decoded row; see {@link RowState#isOversized}. */

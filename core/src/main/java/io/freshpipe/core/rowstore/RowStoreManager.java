@@ -254,7 +254,7 @@ public final class RowStoreManager {
       long bytesToEviction =
           (long) (limitBytes * EVICTION_FRACTION) - sumBytes(LiveRows::getMemoryBytes);
       residentBases.displaceBases(
-          first, Math.min(bytesToEviction, limitBytes - memory.getUsedBytes()));
+          first, Math.min(bytesToEviction, memory.getFreeImageBytes()));
     }
   }
 
