@@ -18,6 +18,10 @@ import org.slf4j.LoggerFactory;
  */
 public final class LiveRows implements RowStore, AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(LiveRows.class);
+
+  /** Active bases and merges may delay a load without end, and reads can use the file. */
+  private static final long IMAGE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(20);
+
   private static final long RETRY_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   /** A cached row that is not used within this time after a merge or an image load is dropped. */
@@ -41,7 +45,7 @@ public final class LiveRows implements RowStore, AutoCloseable {
   private long cacheExpiryNanos = Long.MAX_VALUE;
   private boolean isMergeRequested;
   private boolean hasFailed;
-  private boolean isWaitingForImage;
+  private long imageDeadlineNanos = Long.MIN_VALUE;
   private boolean hasDelayedRead;
   private double recentReadCount;
 
@@ -71,7 +75,9 @@ public final class LiveRows implements RowStore, AutoCloseable {
     this.manager = manager;
     programId = getBase().getSummary().programId();
     loader = new RowLoader(rows, manager, failure -> handleFailure("reading a row", failure));
-    isWaitingForImage = !getBase().isResident();
+    if (!getBase().isResident()) {
+      imageDeadlineNanos = manager.getNowNanos() + IMAGE_TIMEOUT_NANOS;
+    }
     mergeDeadlineNanos = manager.drawMergeDeadline();
     compactionDeadlineNanos = manager.drawDeadline(0, getCompactionIntervalNanos());
   }
@@ -116,7 +122,7 @@ public final class LiveRows implements RowStore, AutoCloseable {
    * memory. Once true, it stays true.
    */
   public boolean isWarm() {
-    return loader.hasPreloaded() && !isWaitingForImage;
+    return loader.hasPreloaded() && manager.getNowNanos() >= imageDeadlineNanos;
   }
 
   /** Asks for a new base file at the current offset, unless a merge is already running. */
@@ -151,7 +157,7 @@ public final class LiveRows implements RowStore, AutoCloseable {
 
   /** Lets {@link #isWarm} become true without a resident base. */
   void stopWaitingForImage() {
-    isWaitingForImage = false;
+    imageDeadlineNanos = Long.MIN_VALUE;
   }
 
   RowCache getCache() {

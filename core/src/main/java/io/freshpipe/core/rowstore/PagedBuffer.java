@@ -36,6 +36,11 @@ final class PagedBuffer {
     addressSpace = memory.getPool().getAddressSpace();
   }
 
+  /** Returns the capacity of a buffer of {@code sizeBytes}. */
+  static long computeCapacity(long sizeBytes) {
+    return sizeBytes == 0 ? 0 : sizeBytes - 1 + countBytesToPageEnd(sizeBytes - 1);
+  }
+
   long getSize() {
     return size;
   }

@@ -57,7 +57,7 @@ final class ResidentBases {
     loadQueue.clear();
     long queuedBytes = 0;
     for (LiveRows store : candidates) {
-      long sizeBytes = store.getBase().getSizeBytes();
+      long sizeBytes = PagedBuffer.computeCapacity(store.getBase().getSizeBytes());
       if (queuedBytes <= maxQueuedBytes && queuedBytes + sizeBytes <= freeBytes) {
         queuedBytes += sizeBytes;
         loadQueue.add(store);
@@ -73,7 +73,7 @@ final class ResidentBases {
     double minBytesPerRead = DISPLACEMENT_RATIO * candidate.computeBaseBytesPerRead();
     List<LiveRows> displaceable = listResident(true);
     displaceable.removeIf(store -> store.computeBaseBytesPerRead() <= minBytesPerRead);
-    long missingBytes = candidate.getBase().getSizeBytes() - freeBytes;
+    long missingBytes = PagedBuffer.computeCapacity(candidate.getBase().getSizeBytes()) - freeBytes;
     if (!displaceable.isEmpty() && sumImageBytes(displaceable) >= missingBytes) {
       evictBases(true, missingBytes);
       candidate.startImageLoad();

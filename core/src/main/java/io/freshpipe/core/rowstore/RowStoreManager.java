@@ -253,8 +253,7 @@ public final class RowStoreManager {
     if (first.isActive()) {
       long bytesToEviction =
           (long) (limitBytes * EVICTION_FRACTION) - sumBytes(LiveRows::getMemoryBytes);
-      residentBases.displaceBases(
-          first, Math.min(bytesToEviction, memory.getFreeImageBytes()));
+      residentBases.displaceBases(first, Math.min(bytesToEviction, memory.getFreeImageBytes()));
     }
   }
 

@@ -119,6 +119,34 @@ class RowPreloadTest {
   }
 
   @Test
+  void waitForABaseWhoseLoadNeverRunsTimesOut() {
+    try (TestView view = createView(1 << 30, 1 << 30)) {
+      applyEvents(view, "k", 1);
+      view.rows.restartFromDisk();
+      view.rows.manager.setWarmingPostponed(true);
+      view.rows.runHousekeeping(TimeUnit.SECONDS.toNanos(19));
+      assertThat(view.rows.getStore().isWarm()).isFalse();
+      view.rows.runHousekeeping(TimeUnit.SECONDS.toNanos(2));
+
+      assertThat(view.rows.getBase().isResident()).isFalse();
+      assertThat(view.rows.getStore().isWarm()).isTrue();
+    }
+  }
+
+  @Test
+  void baseWhosePagesWouldBeEvictedAtOnceIsNotLoaded() {
+    try (TestView view = createView(32 << 10, 1 << 30)) {
+      view.applyEvents(NOW, createLive("k", NOW, 1, "x".repeat(17_000)));
+      view.rows.restartFromDisk();
+      long readCount = view.rows.files.getReadCount();
+      view.rows.runHousekeeping(1);
+
+      assertThat(view.rows.files.getReadCount()).isEqualTo(readCount);
+      assertThat(view.rows.getStore().isWarm()).isTrue();
+    }
+  }
+
+  @Test
   void unreadLargeRowIsCachedAgainAfterAMerge() {
     try (TestView view = createView(1 << 30, 1 << 30)) {
       view.applyEvents(NOW, createLive("large", NOW, 1, LARGE_VALUE));
