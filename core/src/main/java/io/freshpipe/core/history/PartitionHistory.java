@@ -183,18 +183,10 @@ public final class PartitionHistory {
    * later. It fails if an offset between {@link #getRecentAfterOffset} and the sealed offset of the
    * last tick is missing.
    *
+   * @param jobId the scheduler job to which the scan belongs
    * @param onDone receives an upper bound of the event times of the records that were not yielded,
    *     or {@link Long#MIN_VALUE} if there are none
    */
-  public void scanRecentRecords(
-      long minTimeMillis,
-      RecentRecordConsumer consumer,
-      LongConsumer onDone,
-      Consumer<Exception> onFailure) {
-    scanRecentRecords(tasks.getJobId(), minTimeMillis, consumer, onDone, onFailure);
-  }
-
-  /** Scans as a task of {@code jobId}, instead of the partition's own job. */
   public void scanRecentRecords(
       int jobId,
       long minTimeMillis,

@@ -114,6 +114,7 @@ class HistoryLookupTest {
   private static long scanRecentIds(TestReplica source, long minTime, List<String> yielded) {
     CompletableFuture<Long> result = new CompletableFuture<>();
     source.history.scanRecentRecords(
+        /* jobId= */ 0,
         minTime,
         (_, _, key, keyStart, keyLength, id, idStart, idLength, _, _, sourceTime) ->
             yielded.add(

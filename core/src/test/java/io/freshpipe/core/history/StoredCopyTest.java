@@ -96,6 +96,7 @@ class StoredCopyTest {
     List<Integer> hashes = new ArrayList<>();
     CompletableFuture<Long> result = new CompletableFuture<>();
     replica.history.scanRecentRecords(
+        /* jobId= */ 0,
         0,
         (_, _, _, _, _, _, _, _, hash, _, _) -> hashes.add(hash),
         result::complete,
