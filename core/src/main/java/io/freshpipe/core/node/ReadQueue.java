@@ -34,6 +34,9 @@ final class ReadQueue implements ReadHandler {
   /** Added to a read's own timeout, which covers only the wait for the index. */
   private static final long ROW_LOAD_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
 
+  /** A {@code latest} read outwaits a stalled stage, even if that has every required record. */
+  private static final long MAX_POLLED_PROOF_AGE_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
   private final NodeContext context;
   private final ReadSource stages;
   private final Set<PendingRead> waitingReads = new LinkedHashSet<>();
@@ -93,14 +96,22 @@ final class ReadQueue implements ReadHandler {
 
   /**
    * Returns an action for the {@code latest} reads that wait now. It takes an offset that covers
-   * all that they must include, and lets them wait for that instead of a proof.
+   * all that they must include, and lets them wait for that instead of a new proof.
    */
   LongConsumer captureLatestReads() {
     List<PendingRead> reads = new ArrayList<>(waitingReads);
     return offset -> {
       for (PendingRead read : reads) {
         if (read.request().latest() && !hasUnprovenSourceClaim(read) && waitingReads.remove(read)) {
-          submitRead(read.request().toSessionRead(offset), read.reply());
+          PendingRead released =
+              new PendingRead(
+                  read.request().toSessionRead(offset),
+                  read.reply(),
+                  read.minProofNanos() - MAX_POLLED_PROOF_AGE_NANOS,
+                  read.deadlineNanos());
+          if (!tryAnswer(released, context.getNowNanos())) {
+            waitingReads.add(released);
+          }
         }
       }
     };

@@ -5,12 +5,14 @@ import static io.freshpipe.core.simulation.Timeline.SECOND;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.freshpipe.core.node.Fault;
 import io.freshpipe.core.node.NodeInspector;
 import io.freshpipe.core.raft.CommitReport;
 import io.freshpipe.core.raft.RaftGroup;
 import io.freshpipe.core.simulation.SimulatedNetwork.Link;
 import io.freshpipe.protocol.message.Request;
 import io.freshpipe.protocol.message.Response;
+import io.freshpipe.protocol.message.Stage;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.AfterEach;
@@ -52,6 +54,20 @@ class LatestReadTest {
 
     assertThat(readOffset(secondId, true)).isEqualTo(1);
     assertThat(nodes.timeline.getNowNanos() - startNanos).isLessThan(10 * MILLISECOND);
+  }
+
+  @Test
+  void readWaitsForAStalledIndexThatHasEveryRecord() {
+    nodes
+        .cluster
+        .findProcess(firstId)
+        .getNode()
+        .injectFault(new Fault.SlowStage(Stage.INDEX, 0, 3500, 3500));
+    nodes.timeline.runFor(3 * SECOND);
+
+    Request read = new Request.Read(1, 0, "card", 1, "c-1".getBytes(UTF_8), 0, true, 1000);
+    assertThat(((Response.Context) nodes.sendRequest(firstId, read)).boundNanos())
+        .isLessThan(SECOND);
   }
 
   @Test
