@@ -114,3 +114,53 @@ gave 1.02 and 0.82, 1.44 and 1.07, and 1.42 and 0.86 cores. They do not isolate 
 risen from 28 to between 56 and 108 on 32 cores, which batches work by itself. The profile is otherwise flat.
 
 A read with no token is `latest`, and waits for a quorum: its median was 6.7 ms against 1.0 ms in the first pair.
+
+### Where the time goes
+
+The load is about 1,500 requests a second for each node, of three events or three keys each. On an 8-core virtual machine, the thread
+that runs HTTP and the client used 0.35 core. The event loop used about as much as with the Java client.
+
+| part | cores |
+| --- | --- |
+| HTTP itself: reading, decoding and writing; 0.036 of it is `writev` | 0.10 |
+| waking up | 0.04 |
+| frames to the nodes | 0.03 |
+| routing and its bookkeeping | 0.08 |
+| JSON, encoding events, and the rest | 0.09 |
+
+No Java method has over 3% of the thread. So 0.2 core would need the last three rows to fall by over two thirds. Larger requests do that.
+
+| tried | result |
+| --- | --- |
+| An in-process connection to the own node | Netty 4.2's `LocalChannel` does not run on an epoll loop. A separate path would repeat `ClientConnection`'s limits for an estimated 0.025 core, since the wake-ups stay. Dropped. |
+| A linger of 3 ms instead of 0.9 | The frames' cost fell from 0.058 to 0.030 core, in profiles of different builds. The linger now follows the round trip. |
+| HTTP on the node's event loop | Not built: a thousand connections with 32 KiB each would hold up heartbeats. |
+| [Polls for `latest` reads](latest-reads.md) | Half the median read latency, at the same CPU time. |
+
+The first guess was that thread hand-offs dominate. In a run of 40 s the optimizing compiler did, with up to 0.9 core a node.
+
+### Three alternating runs
+
+These are `kestrel.yaml` with 500,000 events of history, `--warm-up 25s --duration 15s`, three nodes on 6 CPUs of an 8-core virtual machine, and the
+generator on the other two. The halves ran on different machines, with 0.01 to 0.8 core of steal time. No run had a violation.
+
+| replay | interface | cores | ratio of medians | read p99, ms | context age p99.9, ms | not fresh, of 27,000 |
+| --- | --- | --- | --- | --- | --- | --- |
+| none | Java | 2.38; 2.01; 2.32 | | 7.7; 3.4; 4.9 | 42; 23; 24 | 0 |
+| | HTTP | 3.81; 3.90; 4.18 | **1.68** | **20.8; 21.5; 69.8** | 50; 60; **infinite** | 3; 0; 578 |
+| | Kafka | 2.93; 2.75; 3.03 | 1.26 | 5.5; 5.2; 4.9 | 28; 23; 28 | 0 |
+| 5x | Java | 3.09; 3.03; 2.90 | | 6.3; 7.0; 7.2 | 62; 47; 55 | 0 |
+| | HTTP | 4.27; 4.40; 3.98 | 1.41 | **35.1; 47.6; 27.7** | **infinite; infinite;** 90 | 59; 227; 23 |
+| | Kafka | 3.65; 3.59; 2.98 | 1.18 | 11.8; 6.9; 4.1 | 70; 49; 28 | 0 |
+
+An HTTP read waits for a thread at least five times, each of them half busy, and the Java client's once.
+
+## Overload by Kafka producers
+
+The Kafka listener had no limit on the writes in progress. It now uses `WriteAdmission` too, and counts the wait against the write's timeout.
+Forty closed-loop producers with 1 MB batches ran for 30 s against three nodes on 6 CPUs, once each:
+
+| | elections | events/s |
+| --- | --- | --- |
+| before | 66 | 68,000 |
+| after | 1 | 74,000 |

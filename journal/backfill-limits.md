@@ -1,0 +1,56 @@
+# What limits a backfill
+
+**The targets of 300,000 rows/s and 1.25 times the live tail are both missed.** All runs had three nodes on 6 CPUs, and payments with
+three keys, of which about a tenth had one merchant.
+
+## Limits found
+
+Counters in `WriteQueue` showed how long each batch waited, and for what.
+
+| limit | evidence | change |
+| --- | --- | --- |
+| The busiest partition | On an idle cluster no batch waited for admission, and half of the partitions had none in flight. One 32 KiB batch in each 28 ms round trip is 100,000 rows/s. | A batch grows with its partition's share of the pending records: 4 million rows in 34 s instead of 44, once each. |
+| The permit's price | 4 µs a record capped two workers at 166,000 rows/s. | 2 µs, since [sealing](sealing-cost.md) and chains became cheaper. |
+| Bursts | Permits came a tick at a time, before lookups that end together. | The permit follows the lookup, and a cycle of the event loop appends one batch, in arrival order. |
+| The command's heap | On a virtual machine, 20 to 29 s of a 45 s import were system time. | The parallel collector, a bounded young generation and huge pages. |
+| `bench --backfill-rate max` | It keeps 6,400 events in flight, so its batches had 30 to 55 records, and permits were often unused. | None. The runs below use the command beside `bench`. |
+| CPU | What remains. | None. |
+
+The id tables and the chains, the first suspects, held back almost no batch in 4 million rows.
+
+## Beside live load
+
+`kestrel.yaml` ran with no replay and with TLS, on an 8-core virtual machine, and the command on another. Each row is one run, in ms.
+
+| admission | appends | folding | rows/s | read p99 | context age p99.9 |
+| --- | --- | --- | --- | --- | --- |
+| | no import | | | 3.3 | 27 |
+| by baselines | at once | whole backlog | 120,000 | 16.8 | 126 |
+| | one a cycle | in slices | 90,000 | 10.8 | 309 |
+| | one a flush | in slices | 81,000 | 8.1 | 50 |
+| by [operating targets](operating-targets.md) | at once | whole backlog | 62,000 | 9.7 | 49 |
+| | one a flush | in slices | 70,000 | 6.4 | 40 |
+| | **permit after the lookup, one a cycle** | whole backlog | 62,000 | 7.0 | 40 |
+| | the same | in slices | 51,000 | 5.4 | 43 |
+
+One append a flush is as good here, but would cap an import by the flush interval on any hardware. Folding in slices traded rate for read latency,
+and would cost an idle cluster its parallel stages.
+
+## The roofline
+
+A replica spends about 1.1 µs on a record on its event loop and stages, 1 µs on sealing, and 0.4 µs on lookups and collection. Each of
+three nodes stores every record, so 300,000 rows/s need 2.3 cores a node before any live load. Only a
+[bulk path](http-and-backfill-input.md#speed), with one seal and no work on the event loop, can reach both targets. It was not built.
+
+## File formats
+
+Seconds from the command's start to its exit, each into a newly started idle cluster, on a machine with a load average of 16 to 48.
+The nodes' compilers took 0.4 to 0.9 core each.
+
+| format | 1,000 rows: f04337c; now | 4,000,000 rows: f04337c; now | the command's user time, now | `--dry-run` of 4,000,000 |
+| --- | --- | --- | --- | --- |
+| CSV | 3.2; 2.7 | 79.9; 61.8 | 52 | 8.6 |
+| JSON Lines | 2.6; 2.9 | 49.5; 46.7 | 52 | 11.5 |
+| Parquet | 2.5; 2.8 | 46.9; 43.3 | 55 | 8.2 |
+
+The CSV pair ran at the highest load. The format makes little difference to the command's own time.
