@@ -91,3 +91,12 @@ and six busy loops for 4 s of every 10, no safepoint took 20 ms with or without 
 - A quota that only the delays show, like a hypervisor's, still delays 5% of simulated requests: feedback needs some delay to act on.
 - After a lasting rise in network delay, replay takes 5 s to return, against 2 s before. A stalled log on a 120 ms network stops it in 200 ms
   instead of 100.
+
+## Open
+
+- **`measure_response.py` fails.** In one run on a noisy 8-core machine, replay gave way to six index stalls in 71 to 277 ms, against a limit of 100,
+  and returned in 0.5 to 2.2 s, against 2. The lowest allowance of a second was 0.10 core, with a mean of 0.36. The first law took 60 to 73 ms, on
+  another machine. The likely causes are the deleted cutoff, and a backlog baseline that noise raises. Next: a cutoff at a fixed backlog.
+- At 160,000 events/s on three nodes, the loop's own work exceeded the read delay target, and replay stayed at its minimum beside idle CPUs. A
+  baseline that falls more slowly may help. Two attempts to measure that were void, since the generator was seconds late.
+- Quotas were tested only in the simulator.
