@@ -60,8 +60,34 @@ The slowest acknowledgments (p99.9) after all three nodes start show the load of
 **A wrong guess.** We first blamed the 10 s on cold filters, and made their first load recovery work on four tasks. The
 next run took 11.5 s: writes were waiting for the footers. That change stayed, and its own gain is unmeasured.
 
+## Cached filters
+
+The seconds after a first start had a simple cause: a node without views reported ready while it was still reading footers. It now
+waits for them, and reads them directly. It is ready after 5 to 9 s, against 3 to 4 with empty history.
+
+A lookup's visit to a segment passed through its summary and the cache's locked hash map. A segment now refers to its cached
+filters, and one that covers the event's time decides alone. We expected a third of the CPU time, and got 1.1 s instead of 1.4, in
+single runs on a busy machine. A profile showed why: opening and reading the one file costs as much as all visits.
+
+The cache may now take a sixteenth of the heap, which holds a day of filters at 48,000 events a second.
+
+These runs of fcaa33a alternated on an otherwise idle 8-core machine. Times are p50; p99; p99.9 in ms.
+
+| events a second | day 35 | empty history | ratios | day 35: p99.9 of the first 15 s |
+| --- | --- | --- | --- | --- |
+| 12,000 | 5.6; 12.9; 16.9 | 4.7; 10.0; 13.8 | 1.20; **1.29**; 1.22 | 210 |
+| 12,000 | 4.6; 9.3; 12.1 | 4.3; 8.2; 12.6 | 1.07; 1.14; 0.96 | 193 |
+| 12,000 | 5.1; 12.4; 16.8 | 4.0; 7.9; 12.6 | **1.27; 1.56; 1.33** | 498 |
+| 48,000 | 10.3; 33.5; 49.4 | 9.1; 21.0; 28.7 | 1.13; **1.60; 1.72** | **4,329** |
+
+Every event was acknowledged. **The ratio of 1.25 is not met in every run.** We suspected the day of segments that expires at the
+start. But with a longer retention, three more runs had the same times, and median ratios of 1.08, 0.70 and 1.32. The known
+difference that remains is a disk read for each lookup, which holds back its producer's write; empty history needs none.
+
 ## Left
 
 - History imported in random time order still costs a read for each overlapping segment.
-- By calculation, 48,000 events a second need about 150 MB of small filters, and the cache keeps 48 to 64 MiB.
-- The first start after the upgrade has no manifest.
+- A node is ready before it has loaded its recent ids and filters. After all three were killed, acknowledgments took up to 1 s at
+  12,000 events a second, and 4 s at 48,000.
+- A lookup opens its file each time.
+- The first start after the upgrade has no manifest. With 106,400 segments it took 37 s.
