@@ -22,6 +22,12 @@ public final class AdmissionController {
   private static final double MIN_BYTES_PER_SECOND = 4e6;
   private static final double MAX_BYTES_PER_SECOND = 4e9;
 
+  /** An index backlog above this is a stall. It has no baseline, which a stall would raise. */
+  private static final long STALL_BACKLOG_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+
+  /** A watermark age this far above its target is a stall. */
+  private static final long STALL_EXCESS_AGE_NANOS = TimeUnit.MILLISECONDS.toNanos(60);
+
   /** Delays are divided by this while there is no live request to protect. */
   private static final int NO_TRAFFIC_DIVISOR = 10;
 
@@ -93,15 +99,14 @@ public final class AdmissionController {
       byteLimit.resetToMinimum();
       allowance = Allowance.NONE;
     } else {
-
-      updateLimits(
-          sample,
-          diskNanos,
-          hasTraffic ? 1 : NO_TRAFFIC_DIVISOR,
-          Math.min(elapsedSeconds, MAX_STEP_SECONDS));
+      int divisor = hasTraffic ? 1 : NO_TRAFFIC_DIVISOR;
+      updateLimits(sample, diskNanos, divisor, Math.min(elapsedSeconds, MAX_STEP_SECONDS));
       double maxWorkers =
           hasTraffic ? Math.max(spareCpus, WorkQueue.GUARANTEED_WORKERS) : workerCount;
-      allowance = new Allowance(Math.min(maxWorkers, workerLimit.getRate()), byteLimit.getRate());
+      allowance =
+          isStalled(sample, divisor)
+              ? new Allowance(MIN_WORKERS, MIN_BYTES_PER_SECOND)
+              : new Allowance(Math.min(maxWorkers, workerLimit.getRate()), byteLimit.getRate());
     }
     scheduler.setAllowance(allowance);
   }
@@ -125,6 +130,12 @@ public final class AdmissionController {
     return policy == AdmissionPolicy.SLACK && byteLimit.isBinding()
         ? "disk latency is above its baseline"
         : null;
+  }
+
+  private boolean isStalled(Sample sample, int divisor) {
+    long ageNanos = sample.worstAgeNanos() / divisor;
+    return sample.backlogNanos() / divisor > STALL_BACKLOG_NANOS
+        || ageNanos > watermarkAge.computeTargetNanos() + STALL_EXCESS_AGE_NANOS;
   }
 
   private void updateLimits(Sample sample, long diskNanos, int divisor, double seconds) {

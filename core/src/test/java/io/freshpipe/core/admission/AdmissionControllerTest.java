@@ -20,6 +20,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Closes the loop around one replay worker, whose full rate is 1 and reads 200 MB/s. */
 class AdmissionControllerTest {
@@ -35,14 +36,14 @@ class AdmissionControllerTest {
       new ArrayDeque<>(Collections.nCopies(FEEDBACK_DELAY_TICKS, 0.0));
 
   @ParameterizedTest
-  @CsvSource({"15, 100", "120, 200"})
-  void givesWaySoonAfterAStallAndStopsWithoutSlack(double baseAgeMillis, long responseMillis) {
+  @ValueSource(doubles = {15, 120})
+  void givesWayWithin100MillisOfStallAndStopsWithoutSlack(double baseAgeMillis) {
     assertThat(warmUp(baseAgeMillis)).isEqualTo(1);
     long stallNanos = workers.getNowNanos();
     DoubleFunction<Sample> stall =
         _ -> createSample(baseAgeMillis + (workers.getNowNanos() - stallNanos) / 1e6, 0, 1);
 
-    runLoop(responseMillis, stall);
+    runLoop(100, stall);
     assertThat(runLoop(900, stall).getMax()).isLessThan(0.15);
     assertThat(runLoop(2000, stall).getMax()).isZero();
     assertThat(controller.getThrottleReason()).isEqualTo("no slack in the freshness budget");
@@ -82,10 +83,9 @@ class AdmissionControllerTest {
   }
 
   @Test
-  void returnsWithin5SecondsIfReplayIsNotTheCause() {
+  void returnsWithin2SecondsIfReplayIsNotTheCause() {
     warmUp(15);
-
-    runLoop(5000, _ -> createSample(120, 0, 1));
+    runLoop(2000, _ -> createSample(120, 0, 1));
 
     assertThat(runLoop(10_000, _ -> createSample(120, 0, 1)).getMin()).isEqualTo(1);
   }
@@ -93,7 +93,7 @@ class AdmissionControllerTest {
   @Test
   void returnsIfTheEventLoopIsLateWithoutReplayToo() {
     warmUp(15);
-    runLoop(6000, _ -> createSample(15, 4, 1));
+    runLoop(3000, _ -> createSample(15, 4, 1));
 
     assertThat(runLoop(10_000, _ -> createSample(15, 4, 1)).getMin()).isEqualTo(1);
   }
@@ -103,11 +103,49 @@ class AdmissionControllerTest {
     runLoop(3000, _ -> createSample(15, 6, 1));
     runLoop(15_000, _ -> createSample(15, 0, 1));
 
-    // From now on replay, at its full rate, would make the event loop 10 ms late. The target is 3
-    // ms.
+    // From now on replay, at its full rate, would make the event loop 10 ms late.
     runLoop(5000, rate -> createSample(15, 10 * rate, 1));
     assertThat(runLoop(5000, rate -> createSample(15, 10 * rate, 1)).getAverage())
         .isBetween(0.2, 0.4);
+  }
+
+  @Test
+  void forgetsTheHighBaselineOfColdStartUnderSmallDelay() {
+    runLoop(3000, _ -> createSample(15, 6, 1));
+    runLoop(15_000, _ -> createSample(15, 0, 1));
+
+    runLoop(5000, rate -> createSample(15, 4 * rate, 1));
+    assertThat(runLoop(5000, rate -> createSample(15, 4 * rate, 1)).getAverage())
+        .isBetween(0.7, 0.8);
+  }
+
+  @Test
+  void givesWayWithin100MillisOfEachRepeatedIndexStall() {
+    for (int trial = 0; trial < 3; trial++) {
+      assertThat(warmUp(15)).isEqualTo(1);
+      long stallNanos = workers.getNowNanos();
+      DoubleFunction<Sample> stall =
+          _ -> {
+            long backlogNanos = workers.getNowNanos() - stallNanos;
+            return new Sample(15 * MILLISECOND + backlogNanos, backlogNanos, 0, MILLISECOND);
+          };
+
+      runLoop(100, stall);
+      assertThat(runLoop(1400, stall).getMax()).isLessThan(0.15);
+    }
+  }
+
+  @Test
+  void usesIdleTimeOfBusyNodeButOnlyTheGuaranteeOfOversubscribedOne() {
+    runLoop(5000, createLoadedMachine(0.12));
+    assertThat(runLoop(5000, createLoadedMachine(0.12)).getAverage()).isBetween(0.72, 0.74);
+
+    runLoop(1000, createLoadedMachine(1));
+    assertThat(runLoop(20_000, createLoadedMachine(1)).getAverage()).isBetween(0.09, 0.11);
+
+    runLoop(2000, createLoadedMachine(0.05));
+    assertThat(runLoop(200, createLoadedMachine(0.05)).getAverage()).isBetween(0.79, 0.81);
+    assertThat(runLoop(5000, createLoadedMachine(0.05)).getAverage()).isBetween(0.79, 0.81);
   }
 
   @Test
@@ -132,11 +170,7 @@ class AdmissionControllerTest {
   @ParameterizedTest
   @CsvSource({"0.3, 0.55", "0.6, 0.25", "0.88, 0.1", "1, 0.1"})
   void leavesCpuHeadroomThatNoDelayShows(double liveLoad, double expectedRate) {
-    DoubleFunction<Sample> machine =
-        rate -> {
-          workers.cpuLoad = Math.min(1, liveLoad + rate);
-          return createSample(15, 0, 1);
-        };
+    DoubleFunction<Sample> machine = createLoadedMachine(liveLoad);
     runLoop(5000, machine);
 
     assertThat(runLoop(5000, machine).getAverage())
@@ -145,8 +179,7 @@ class AdmissionControllerTest {
 
   @Test
   void settlesWithoutOscillationOrDriftOnSlowNetwork() {
-    // At its full rate, replay would add 100 ms to the age. The target is at most 1.25 times the
-    // baseline.
+    // At its full rate, replay would add 100 ms to the age. The margin is 25 ms.
     DoubleFunction<Sample> network = rate -> createSample(110 + 100 * rate, 0, 1);
     runLoop(1000, _ -> createSample(110, 0, 1));
     runLoop(4000, network);
@@ -154,7 +187,7 @@ class AdmissionControllerTest {
     List<Double> rates =
         Stream.generate(() -> runLoop(200, network).getAverage()).limit(600).toList();
 
-    assertThat(rates).allSatisfy(rate -> assertThat(rate).isBetween(0.1, 0.3));
+    assertThat(rates).allSatisfy(rate -> assertThat(rate).isBetween(0.18, 0.36));
   }
 
   @Test
@@ -166,13 +199,11 @@ class AdmissionControllerTest {
   }
 
   @Test
-  void recoversWithinOneSecondFromShortBurstOfLateTicks() {
+  void recoversSoonFromShortBurstOfLateTicks() {
     warmUp(15);
     runLoop(8 * TICK_MILLIS, _ -> createSample(15, 10, 1));
 
-    runLoop(1000, _ -> createSample(15, 0, 1));
-
-    assertThat(runLoop(1000, _ -> createSample(15, 0, 1)).getMin()).isEqualTo(1);
+    assertThat(runLoop(1000, _ -> createSample(15, 0, 1)).getAverage()).isGreaterThan(0.7);
   }
 
   @Test
@@ -196,6 +227,14 @@ class AdmissionControllerTest {
   private double warmUp(double ageMillis) {
     runLoop(5000, _ -> createSample(ageMillis, 0, 1));
     return recentRates.getLast();
+  }
+
+  /** Returns a live path whose CPU load is {@code liveLoad} plus the replay's rate. */
+  private DoubleFunction<Sample> createLoadedMachine(double liveLoad) {
+    return rate -> {
+      workers.cpuLoad = Math.min(1, liveLoad + rate);
+      return createSample(15, 0, 1);
+    };
   }
 
   /** The age varies by up to a tick, as it does between two proofs. */

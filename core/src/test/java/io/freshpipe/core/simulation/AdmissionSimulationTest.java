@@ -98,13 +98,12 @@ class AdmissionSimulationTest {
   void replayThatTakesTheEventLoopsCpuIsSlowedButNotStopped() {
     cluster.findProcess(1).getClock().setSliceCpuNanos(20 * MILLISECOND);
     timeline.runFor(3 * SECOND);
-    long startNanos = getNode(1).getScheduler().getUsedNanos(WorkClass.REPLAY);
+    long startCount = sliceCountsByNodeId[1];
 
     timeline.runFor(10 * SECOND);
 
-    // The endless task shares this time with the workload's replays.
-    assertThat(getNode(1).getScheduler().getUsedNanos(WorkClass.REPLAY) - startNanos)
-        .isBetween(500 * MILLISECOND, 5 * SECOND);
+    // 500 slices would be all of the core's time.
+    assertThat(sliceCountsByNodeId[1] - startCount).isBetween(10L, 250L);
   }
 
   private boolean isIndexBehindLog(int nodeId) {
