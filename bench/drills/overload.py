@@ -146,13 +146,13 @@ def check_overload(cluster: Cluster) -> None:
             cluster.drill.check_condition(
                 goodput > MIN_GOODPUT_SHARE * peak,
                 f"goodput at {factor} times the peak stays above {MIN_GOODPUT_SHARE:.0%} of it")
-        if monitor.evaluate_query('freshpipe_http_requests_total{route=~".*events",code="503"} > 0'):
-            # A producer stays listed for only 10 s, so the reports are read while another overload runs.
-            with ThreadPoolExecutor(1) as executor:
-                phase = executor.submit(run_phase, cluster, load, "reports", 10 * peak, MAX_CONNECTIONS_PER_PRODUCER)
-                time.sleep(PHASE_SECONDS * 0.75)
-                monitor.check_problem("overloaded", "have been blocked", "FreshpipeProducerBlocked")
-                phase.result()
+        # With this many connections, requests wait until they are refused. A producer stays listed for only 10 s, so
+        # the reports are read during the phase.
+        with ThreadPoolExecutor(1) as executor:
+            phase = executor.submit(run_phase, cluster, load, "refusals", 10 * peak, 4 * MAX_CONNECTIONS_PER_PRODUCER)
+            time.sleep(PHASE_SECONDS * 0.9)
+            monitor.check_problem("refusals", "have been blocked", "FreshpipeProducerBlocked")
+            phase.result()
         load.begin_phase("recovery")
         cluster.drill.check_condition(load.collect_result()["refused_write_count"] == 0, "no checked write is refused")
     cluster.check_nodes_running()
