@@ -129,8 +129,7 @@ public final class WorkerPool {
         ? ThreadPriority.LIVE
         : switch (workClass) {
           case LIVE, ROW_LOAD -> ThreadPriority.LIVE;
-          case RECOVERY -> ThreadPriority.LOW;
-          case SEALING, REPAIR -> ThreadPriority.BATCH;
+          case RECOVERY, SEALING, REPAIR -> ThreadPriority.BATCH;
           case MAINTENANCE, REPLAY_COPY, REPLAY -> ThreadPriority.IDLE;
         };
   }
@@ -151,8 +150,7 @@ public final class WorkerPool {
       if (workClass == WorkClass.LIVE && waitNanos > 0) {
         isLiveWorkerBusy = false;
       }
-      // A yield forfeits the rest of a time slice, which starves recovery on busy CPUs.
-      if (waitNanos > 0 || priority == ThreadPriority.BATCH) {
+      if (waitNanos > 0 || priority != ThreadPriority.LIVE) {
         worker.isParked.set(waitNanos > 0);
         releaseCpu(waitNanos);
         worker.isParked.set(false);
