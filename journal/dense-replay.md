@@ -89,13 +89,14 @@ replays started together, and each view's next replay was paused. Each row is on
 | build and history | merchant | device | card | cores for replay | decisions not fresh | context age p99.9 |
 | --- | --- | --- | --- | --- | --- | --- |
 | just before 63d37a4: true density in all 60 partitions | 9.2 | 17.9 | 24.9 | 0.40 | 0.096% | not recorded |
+| 41507a7: the same | 5.6 | 11.7 | 18.3 | 0.53 | 0.0013% | 53 ms |
 | 635d511: 1% of the busiest partition in each, so a fifth of it on a node | 5.9 | 3.0 | 5.3 | 0.42 | 0 | 63 ms |
 
-No run had a violation, but the first was stopped before its read-back. Its generator's machine also ran the timings above, and
+The last two columns cover whole runs, which lasted 28 and 7 minutes in the last two rows. No run had a violation, but the first was stopped before its read-back. Its generator's machine also ran the timings above, and
 nearly all of its late decisions fell in those minutes. An earlier build got 0.18 core, and its first 9 minutes extrapolate to an hour.
 
-After the first run, one changed card feature was `READY` in 4 s for a 1-hour count, 33 s for a 24-hour sum, and 60 s for a
-24-hour distinct count.
+After the replays of the first two runs, one changed card feature was `READY` in 4 and 5 s for a 1-hour count, 33 and 28 s for a
+24-hour sum, and 60 and 49 s for a 24-hour distinct count.
 
 **Extrapolations, at 0.4 core.** The whole busiest partition takes one node 30 minutes. Three replays that include it take 35
 minutes if its two peers fold that node's other partitions, and 55 if they fold none. A 24-hour distinct count of that merchant's cards
