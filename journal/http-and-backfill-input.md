@@ -154,6 +154,8 @@ generator on the other two. The halves ran on different machines, with 0.01 to 0
 | | Kafka | 3.65; 3.59; 2.98 | 1.18 | 11.8; 6.9; 4.1 | 70; 49; 28 | 0 |
 
 An HTTP read waits for a thread at least five times, each of them half busy, and the Java client's once.
+So it suffers most from a busy host. Twenty minutes later, with 0.02 core of steal time and 30 s of warm-up, one run of a3ab5a7 with no replay had 2.93 cores,
+a read p99 of 5.3 ms and a context age p99.9 of 18 ms.
 
 ## Overload by Kafka producers
 

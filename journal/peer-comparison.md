@@ -1,5 +1,35 @@
 # Comparison with Kafka, Flink and Redis
 
+## With the peer's best partition count
+
+**Only the replay of 4 million events meets its target.** This is commit a3ab5a7, with fsync, equal replay caps and both replays at `SCHED_IDLE`.
+Each ratio is of medians, against the better of the peer's two columns. No run had a violation.
+
+| figure | peer, 6 partitions | peer, 60 partitions | freshpipe | ratio | target |
+| --- | --- | --- | --- | --- | --- |
+| send-to-visible p99.9 with a 5x replay, ms | 73.5; 88.0; 71.0 | 187; 169; 251 | 20.1; 19.2; 21.4 | **3.7x** | 15x |
+| replay of 4 million events, thousand/s | 306; 274; 355 | 268; 339; 409 | 2,423; 2,527; 2,479 | 7.3x | 7x |
+| of 24 million | 531; 545; 815 | 1,112; 860; 1,009 | 6,409; 7,908; 7,416 | **7.4x** | 10x |
+| read p99 during the replay of 4 million, ms | 18.5; 9.9; 11.7 | 17.5; 17.2; 19.1 | 5.4; 4.7; 4.6 | **2.5x** | 10x |
+| of 24 million | 8.3; 4.6; 5.0 | 11.5; 7.2; 5.8 | 4.6; 3.7; 4.1 | **1.2x** | 10x |
+| highest valid live rate of those tried, thousand/s | 80; 80; 100 | | 120; 120; 80 | **1.5x** | 2x |
+
+```sh
+C="bench/peers/compare.py --duration 15 --warm-up 20"
+$C --load-cpus 6-7 --peer-partitions 60 paced small large
+$C --load-cpus 6-7 --only peer paced small large
+$C --only peer 60000 80000 100000; $C --only freshpipe 80000 120000 160000
+```
+
+- The first five rows ran on two 8-core virtual machines, with 6 CPUs for the servers and 2 for the load. Both generators were 1 to 5 ms late at p99,
+  which counts in every read. freshpipe alternated with the 60-partition runs. **The 6-partition runs followed them** on the same machines.
+- The last row needs a larger generator, so it alternated on a shared 32-core machine with a load average of 8 to 25. The peer's highest rate tried was 100,000.
+  Three later runs of freshpipe at 160,000 had 10 to 15% of decisions late. An earlier one had 0.06%, but its replay reached only 1.9x with 1.5 cores
+  idle, and its event loops used 0.8 core each. Admission probably takes the loop's own delay for the replay's.
+- In one early round, the peer's best send-to-visible p99.9 was 79, 56, 79 and 121 ms with 3, 6, 12 and 60 partitions. With 3, its replay missed 5x.
+- Two faults of the harness had favored freshpipe. Retention by partition deleted the preloaded events when there were few partitions. And each replay
+  subtask had its own cap, so the busiest partition finished alone.
+
 ## With equal replay priority
 
 The later sections ran the peer's replay at normal priority. With both at `SCHED_IDLE`, **freshpipe's lead in read p99 is gone.**
