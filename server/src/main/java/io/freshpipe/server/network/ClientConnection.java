@@ -18,6 +18,8 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.WriteBufferWaterMark;
 import io.netty.util.concurrent.Future;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -53,7 +55,7 @@ final class ClientConnection extends FrameHandler {
   private boolean flushScheduled;
   private int outstandingCount;
   // A read overtakes other connections' queued requests, but not these.
-  private int queuedCount;
+  private int queuedFrameCount;
   private boolean hasExceededUnsentLimit;
 
   ClientConnection(
@@ -91,6 +93,7 @@ final class ClientConnection extends FrameHandler {
         return;
       }
     }
+    List<Request> queuedRequests = new ArrayList<>();
     while (reader.hasRemaining() && !isClosed()) {
       if (++outstandingCount > MAX_OUTSTANDING_REQUESTS) {
         // Refusing one write could let a later one of the same key overtake it.
@@ -98,7 +101,7 @@ final class ClientConnection extends FrameHandler {
             "more than " + MAX_OUTSTANDING_REQUESTS + " requests are outstanding");
       }
       try {
-        serveRequest(principal, WireCodec.readRequest(reader, protocolVersion));
+        serveRequest(principal, WireCodec.readRequest(reader, protocolVersion), queuedRequests);
       } catch (UnknownRequestException exception) {
         refuseRequest(
             exception.getRequestId(),
@@ -108,22 +111,28 @@ final class ClientConnection extends FrameHandler {
     }
   }
 
-  private void serveRequest(Principal sender, Request request) {
+  /** A frame's {@code queuedRequests} run in one step, so that their responses share a frame. */
+  private void serveRequest(Principal sender, Request request, List<Request> queuedRequests) {
     String refusal = findRefusal(sender, request);
     if (refusal != null) {
       refuseRequest(request.requestId(), ErrorCode.FORBIDDEN, refusal);
-    } else if (request instanceof Request.Read && queuedCount == 0) {
+    } else if (request instanceof Request.Read && queuedFrameCount == 0) {
       loop.runCallback(() -> requestHandler.accept(request, responder));
     } else {
-      queuedCount++;
-      loop.enqueueCallback(() -> serveQueuedRequest(request));
+      if (queuedRequests.isEmpty()) {
+        queuedFrameCount++;
+        loop.enqueueCallback(() -> serveQueuedRequests(queuedRequests));
+      }
+      queuedRequests.add(request);
     }
   }
 
-  private void serveQueuedRequest(Request request) {
-    queuedCount--;
-    if (!hasExceededUnsentLimit) {
-      requestHandler.accept(request, responder);
+  private void serveQueuedRequests(List<Request> requests) {
+    queuedFrameCount--;
+    for (Request request : requests) {
+      if (!hasExceededUnsentLimit) {
+        requestHandler.accept(request, responder);
+      }
     }
   }
 
