@@ -89,14 +89,42 @@ and six busy loops for 4 s of every 10, no safepoint took 20 ms with or without 
 - **The ceiling oscillated.** The load is a few hundred milliseconds old, but background usage is current, so their difference feeds back.
   With 0.1 s of smoothing, 5% of requests under a simulated quota waited over 10 ms; with 0.3 s, none. The first two tables of this law had 0.1 s.
 - A quota that only the delays show, like a hypervisor's, still delays 5% of simulated requests: feedback needs some delay to act on.
-- After a lasting rise in network delay, replay takes 5 s to return, against 2 s before. A stalled log on a 120 ms network stops it in 200 ms
-  instead of 100.
+
+## Response limits
+
+The law first landed with looser test limits: 5 s instead of 2 to return after a lasting network delay, 6 s instead of 3 after lasting
+lateness, and 200 ms instead of 100 for a stall on a 120 ms network, among others. `measure_response.py` showed falls of 71 to 277 ms and
+returns of up to 2.2 s. The limits are restored, and these changes meet them. They were measured on real nodes only together.
+
+| cause | change |
+| --- | --- |
+| A stall raises the baselines, whose fourth power takes about 15 s to decay, so the next stall is detected late. | A cutoff at a fixed backlog of 50 ms. |
+| On a slow network, 100 ms more is under twice the target. | A cutoff at 60 ms above the age's target. |
+| The baseline froze once replay resumed, before it had converged, so the limit grew slowly and settled low. | It rises with a time constant of 0.3 s instead of 1 s, and at once after a lasting step. |
+| Eight late ticks took the limit to its minimum. | After 27 ms at the maximum pressure, a cutoff replaces the decrease. With 30 ms, the next second's mean rate was 0.699, against a limit of 0.7. |
+
+A synthetic two-core model had ages of 12 to 30 ms, bursts to 60 ms and exponential lateness. Replay cores before and after, by rising
+noise: 0.439 and 0.439; 0.401 and 0.401; 0.224 and 0.225; 0.119 and 0.135. Real two-core machines were not measured again.
+
+Three tests still differ from the first law's, because they encode its operating point:
+
+- **Cold start.** With 4 ms of lateness at the full rate, the 3 ms target gives a rate of 0.75, where the 1 ms margin gave 0.25. One test has
+  that workload and expects 0.7 to 0.8. Another has 10 ms and the original 0.2 to 0.4.
+- **Headroom** expects the 85% ceiling, with the same tolerance.
+- **Oversubscription** is driven by CPU load, since the run queue signal is deleted. Its times and its guarantee are unchanged.
+
+`measure_response.py`, with three nodes on six CPUs and the generator on four. Other processes shared those CPUs, at a load of 8 to 43 on 32 cores.
+
+| run, of 10 stalls | fall, ms | return, s | undisturbed allowance: mean; lowest second | result |
+| --- | --- | --- | --- | --- |
+| 1 | 21 to 87 | 0.4 to 1.1 | 0.363; 0.179 | dips |
+| 2 | 13 to 97 | 0.1 to 1.1 | 0.190; 0.087 | dips |
+| 3, which began at a load of 8 | 69 to 80 | 0.5 to 0.7 | 0.688; 0.492 | met |
 
 ## Open
 
-- **`measure_response.py` fails.** In one run on a noisy 8-core machine, replay gave way to six index stalls in 71 to 277 ms, against a limit of 100,
-  and returned in 0.5 to 2.2 s, against 2. The lowest allowance of a second was 0.10 core, with a mean of 0.36. The first law took 60 to 73 ms, on
-  another machine. The likely causes are the deleted cutoff, and a backlog baseline that noise raises. Next: a cutoff at a fixed backlog.
+- **The allowance dips** below half of its mean in `measure_response.py` on a busy machine. The share of the other processes' load in that was not measured.
+- For about 15 s after a long stall, the age and backlog targets are too high. The backlog cutoff, the read delay and the ceiling still act.
 - At 160,000 events/s on three nodes, the loop's own work exceeded the read delay target, and replay stayed at its minimum beside idle CPUs. A
   baseline that falls more slowly may help. Two attempts to measure that were void, since the generator was seconds late.
 - Quotas were tested only in the simulator.
