@@ -31,6 +31,8 @@ final class StreamProjector {
   private final Value result = new Value();
   // Indexed by an operand's index plus 1. The first element stands for Input.NONE.
   private final byte[][] states;
+  // The arrays of updates.values before copyColumn substitutes a block's, which may be shorter.
+  private final long[][] ownValues;
   private final ByteWriter computedStrings = new ByteWriter(0);
   // The string operands of the block that have no column.
   private final BitSet computedOperands = new BitSet();
@@ -47,6 +49,7 @@ final class StreamProjector {
   StreamProjector(StreamPlan stream, int capacity) {
     this.stream = stream;
     updates = new Updates(stream, capacity);
+    ownValues = updates.values.clone();
     states = new byte[stream.operands.length + 1][];
     Arrays.setAll(states, _ -> new byte[capacity]);
     Arrays.fill(states[0], NONZERO_VALUE);
@@ -105,6 +108,7 @@ final class StreamProjector {
     updates.maxEventTime = newBlock.getMaxEventTime();
     updates.maxStringBytes = 0;
     Arrays.fill(updates.entryIndexes, null);
+    System.arraycopy(ownValues, 0, updates.values, 0, ownValues.length);
     computedOperands.clear();
     for (int i = 0; i < stream.operands.length; i++) {
       StreamPlan.Operand operand = stream.operands[i];
