@@ -93,6 +93,19 @@ class DenseReplayTest {
   }
 
   @Test
+  void foldsABlockWithoutAColumnAfterASmallerBlockWithIt() throws IOException {
+    for (int segment = 0; segment < SEGMENT_COUNT; segment++) {
+      long time = segment % 3 == 2 ? NOW - HOUR : NOW - MINUTE;
+      sealSegment(segment % 3 == 1 ? 1 : 10, i -> TestEvent.createLive(formatKey(0), time, i));
+    }
+    // The features share their buckets, but only the count reaches the older segments.
+    replayAndCompare(
+        List.of(new Feature("count", 1, FeatureFunction.COUNT, null, null, 3 * HOUR, 10 * MINUTE, 0),
+        new Feature("sum", 1, FeatureFunction.SUM, "amount", null, 20 * MINUTE, 10 * MINUTE, 0)),
+        4L << 30);
+  }
+
+  @Test
   void prefersTheLaterOfTwoValuesWithEqualTimes() throws IOException {
     for (int segment = 0; segment < SEGMENT_COUNT; segment++) {
       sealSegment(4, _ -> TestEvent.createLive(formatKey(0), START_TIME, events.size()));
