@@ -2,7 +2,7 @@
 
 ## Problem
 
-100 two-core machines must hold the targets on full rows. Twelve have to hold them first. They do not yet, so no larger run was made.
+100 two-core machines must hold the targets on full rows. Twelve have to hold them first. The first runs did not; [later ones](#after-the-changes) come close.
 
 **Conditions.** Twelve 2-core, 8 GiB virtual machines with TLS, default settings and the systemd unit's CPU weight. Ten
 generators each have a machine, a producer and a decision client. Traffic passes a user-space tunnel that takes about 0.45 core
@@ -58,3 +58,26 @@ Ten seeds failed a progress check on a23a557, and none on 3395fc9.
 - Nine: a paused replay kept its chains, which nothing merges, so backfill stayed blocked. It now releases them under a backlog.
 - One: a backfill batch was admitted whatever its size, and its ids filled a tiny table, which stopped live writes. Two wrong
   guesses came first, a follower's margin and a lost reservation in the pacer. A trace of the appends showed the cause.
+
+## After the changes
+
+Warm rows, [a touched heap, fewer objects and earlier hedges](read-tail.md), [dense replay](dense-replay.md) and
+[operating targets](operating-targets.md) followed. The runs below are of 596d14c, in this order, on other machines, with true
+density for all 35 days. Generators had 4 cores. Each run measured 100 s after a 70 s warm-up from a cold start, with 721,265
+decisions. None had a violation, an undecided answer or a refused write.
+
+| replays | card; device; merchant, times live | late | age p50; p99.9 | read p99 | acknowledgment p99.9 | most steal time on a node, cores |
+| --- | --- | --- | --- | --- | --- | --- |
+| capped at 360x | 336; 361; 367 | 0 | 23; 79 | 14.3 | 128 | 0.12 |
+| none | | 2 | 20; 140 | 11.4 | 213 | 0.68 |
+| none | | 41 | 21; 107 | 13.0 | 168 | 0.72 |
+| uncapped | 602; 1,392; 4,267 | 0 | 24; 78 | 14.2 | 118 | 0.17 |
+| capped | 343; 361; 366 | 64 | 22; 90 | 13.6 | 136 | 0.19 |
+| none | | 0 | 20; 68 | 12.9 | 110 | 0.26 |
+| capped | 338; 361; 367 | 13 | 24; 92 | 17.3 | 142 | 0.21 |
+
+- Replays started half finished and none was promoted, so `bench` marks those runs invalid. The capped card replay also stayed 5 to 7% under 360x.
+- The idle echo's p99 was 11 ms, so the uncapped run meets the read target. The last capped run would not.
+- By medians, replays cost nothing, but two of the three controls had a node with heavy steal time. **Against the quiet control, context age
+  is 1.16 to 1.35 times as high, and acknowledgments 1.16 to 1.29,** so the target of 1.25 is not shown. The
+  [100 machines](hundred-machines-day-35.md) were started after the first four runs, before that control existed.

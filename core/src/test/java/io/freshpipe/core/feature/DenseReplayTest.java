@@ -100,8 +100,10 @@ class DenseReplayTest {
     }
     // The features share their buckets, but only the count reaches the older segments.
     replayAndCompare(
-        List.of(new Feature("count", 1, FeatureFunction.COUNT, null, null, 3 * HOUR, 10 * MINUTE, 0),
-        new Feature("sum", 1, FeatureFunction.SUM, "amount", null, 20 * MINUTE, 10 * MINUTE, 0)),
+        List.of(
+            new Feature("count", 1, FeatureFunction.COUNT, null, null, 3 * HOUR, 10 * MINUTE, 0),
+            new Feature(
+                "sum", 1, FeatureFunction.SUM, "amount", null, 20 * MINUTE, 10 * MINUTE, 0)),
         4L << 30);
   }
 
