@@ -149,6 +149,7 @@ MUTATIONS: list[tuple[str, Mutation]] = [
     ("WRONG_RETENTION", remove_profile_features("delayed")),
     ("REPLICAS_DIFFER", remove_profile_features("delayed")),
     ("WRONG_WINDOW", remove_profile_features("event_count")),
+    ("GROUPS_DIFFER", remove_profile_features("event_count_copy")),
     ("WRONG_ORDERED_VALUE", swap_tied_events),
     ("GROUPS_DIFFER", change_feature(f"{MASK}_copy_1", lambda mask: mask & mask - 1)),
     ("LOST_INVALID_RECORD", lambda records: find_record(records, "rejected")["ids"].clear()),

@@ -1,7 +1,8 @@
 """A stream with a short retention that gains fields and features, and the checks of its answers.
 
 Version N adds the field `immediate_N` with its windowless `last`, and a windowless `last` of `delayed_N`. That field has
-existed for DELAY_VERSION_COUNT versions, so retention has already removed some of its values.
+existed for DELAY_VERSION_COUNT versions, so retention has already removed some of its values. Each version also redefines
+`event_count_copy`, so dropping it leaves an unused feature, and the cluster regroups the windowless ones.
 """
 
 from collections import Counter, defaultdict
@@ -25,6 +26,7 @@ def build_profile_pipeline(version: int) -> Record:
               "fields": {"profile_id": "string"} | dict.fromkeys(list_fields(version), "long")}
     features = {name: {"stream": EXPIRING_STREAM, "function": "last", "value": name} for name in list_fields(version, 0)}
     features["event_count"] = {"stream": EXPIRING_STREAM, "function": "count", "window": f"{RETENTION_MS}ms", "resolution": "1ms"}
+    features["event_count_copy"] = features["event_count"] | {"where": f"delayed_1 > {-1 - version}"}
     return {"streams": {EXPIRING_STREAM: stream},
             "views": {PROFILE_VIEW: {"version": version, "entity": "profile", "features": features}}}
 
@@ -72,6 +74,7 @@ class SchemaChecker:
         features, event_time = result["features"], write["event_time"]
         expected_count = sum(time > result["evaluated_at"] - RETENTION_MS for time in (event_time, event_time - 1))
         self.require(features.get("event_count") == expected_count, "WRONG_WINDOW", write, result)
+        self.require(features.get("event_count_copy") == features.get("event_count"), "GROUPS_DIFFER", write, result)
         self.counts["profile answers"] += 1
         self.counts["profile answers past retention"] += expected_count == 0
         for version in range(1, result["version"] + 1):
