@@ -1,113 +1,149 @@
 # Promise audit
 
-An independent check of the promises, from what clients sent and received while nodes failed under load. In five runs with 9.7
+An independent check of the promises, from what clients sent and received while nodes failed under load. In five runs with 8.6
 million answers, no acknowledged event was lost, and no bound or value was wrong. Availability missed its targets: see
-[Misses](#misses). The last run was on 3395fc9. A later benchmark run on that commit did report
-[wrong values](against-first-release.md#checker-violations).
+[Misses](#misses). The last run was on a509697. The previous audit had no slow links, and so missed an ordering defect that is now
+[fixed](cluster-time.md). This one delays every link by 200 ms.
 
 ## Method
 
-Each of five nodes had a virtual machine with 2 cores, and the clients one with 8. TLS was on, with 24 partitions.
-`memory_limit` was 64 MiB, the minimum, so that merges, evictions and reads from disk were frequent. The network is a tunnel that
-uses the nodes' cores, and the machines' speeds differ, so latencies are high and noisy.
+In runs 1, 2 and 5, each of five nodes had a virtual machine with 2 cores, and the clients one with 8. TLS was on, with 30 partitions.
+`memory_limit` was 64 MiB, the minimum. The network is a tunnel that uses the nodes' cores, and the machines' speeds differ, so
+latencies are high and noisy. Runs 3 and 4 had three nodes with TLS on one machine.
 
-- **Java client:** `freshpipe bench --url --load-factor 0.3`, which is 3,600 events and 720 decisions a second (900 and 270 in run 3),
-  with resends and continuous replays.
+- **Java client:** `freshpipe bench --url --load-factor 0.25 --backfill-rate 0.2` with `kestrel.yaml`, which is 3,750 events and 750
+  decisions a second, with resends. Runs 1 and 5 had its continuous replays.
 - **HTTP, Kafka and backfill:** [`bench/audit`](../bench/audit/README.md), through every node, with late, invalid, altered,
-  restamped and truncated events.
+  restamped and truncated events, and with replays, promotions and drops of its own views.
 
 The benchmark's checker cannot order a `DUPLICATE` or `UNKNOWN` write exactly, and Kafka and backfill give no offsets. The
 recorder therefore gives each of a key's 60 events its own bit in a sum, so every answer lists its events. Each version redefines one
 of three copies of that sum, so an answer compares reused and rebuilt feature groups. A tenth of the values are extreme. Another
-stream has a 20 s retention, and gains two fields and two features with each version. `mutate.py` altered a valid record in 47
-ways, and each was detected.
-
-| faults | content |
-| --- | --- |
-| sequence | The 17 phases under [Availability](#availability), on four nodes and a spare. |
-| overlapping | Drawn on each node independently for 200 to 220 s: link cuts, pauses, stalls, kills, and damaged or deleted bases; on one node also old and empty disks. |
+stream has a 20 s retention. It gains two fields and two features with each version, and each drop makes its view due for a
+regrouping. `mutate.py` altered a valid record in 48 ways, and each was detected.
 
 ## Runs
 
-| run | commit | workload | faults | Java: events | answers | HTTP and Kafka: acknowledgments | answers | violations |
-| --- | --- | --- | --- | --- | --- | --- | --- | --- |
-| 1 | ccb0aa1 | kestrel | sequence, with shorter gaps | 1,813,982 | 2,418,529 | 72,122 | 257,881 | 0, but see miss 5 |
-| 2 | 463f78e | wide | overlapping, and an added node | 1,018,101 | 921,044 | 31,113 | 146,466 | 0 |
-| 3 | 7085f72 | declared-sources, on 2 index nodes | overlapping, one-way partitions, a power loss on all | 288,189 | 314,028 | 54,501 | 211,429 | 0 |
-| 4 | a23a557 | kestrel | sequence | 1,880,133 | 2,481,692 | 72,415 | 231,167 | 0 |
-| 5 | 3395fc9 | kestrel | sequence, and 7 replay pauses of 25 s | 1,892,395 | 2,473,506 | 72,796 | 243,399 | 0 |
+| run | commit | faults | Java: events | answers | HTTP and Kafka: acknowledgments | answers | violations |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 1 | c0f87fd | The 20 under [Availability](#availability). | 2,139,970 | 2,935,685 | 106,674 | 438,773 | 0 |
+| 2 | c0f87fd | Drawn independently on four nodes for 150 s: 37 pauses and 6 kills, and on one node 2 old and 2 empty disks. | 750,267 | 1,478,395 | 35,843 | 139,329 | 0 |
+| 3 | a509697 | `declared-sources.yaml` with 2 index nodes: each stage slowed, a pause, an isolation, a killed index node and an empty disk. | 99,038 | 150,408 | | | 0 |
+| 4 | a509697 | 6 kills in turn, beside 10 regroupings. | | | 24,761 | 81,442 | 0 |
+| 5 | a509697 | As in run 1. | 2,135,779 | 2,935,153 | 107,478 | 420,667 | 0 |
+
+Run 2's fifth node was meant to restart with a wrong clock. Its schedule was timed by that clock, and so ended at once.
 
 ## Promises
 
-Counts are from run 5 and `bench/audit`, unless they say otherwise. Every run had every check, except the last two.
+Counts are from run 5 and `bench/audit`, unless they say otherwise.
 
 | promise | result | evidence |
 | --- | --- | --- |
-| An acknowledged write survives a crash, pause, partition, old or empty disk, and a power loss on all nodes. | held | 27,819 `ACCEPTED` events, read back through each node. Java: 1,249,994 keys read back. |
-| That also holds beside a removed voter, and during a replacement. | held | The same events. No `recover` command was needed. |
-| A Kafka acknowledgment is the same promise, with `acks=1` too. An idempotent producer keeps its order. | held | 44,977 acknowledgments. |
-| An invalid Kafka record is stored and never applied, and the rest of its batch is applied. | held | 438 records, all listed after the last power loss. |
-| The bound is true. | held | 195,395 answers, of which 137 lacked an acknowledged event within their bound. Java: 2,473,506. |
-| An answer over the limit is never `FRESH`; `STALE` needs `mark`; `REFUSED` has no features. | held | 13,841 `STALE` and 14,596 `REFUSED` results. |
-| A key has one order, which follows acknowledgments and batches, late events included. An answer is the prefix up to its `offset`. | held | 195,395 answers; 4,521 events followed another of their key in a batch. |
-| A client's offset never decreases. `latest` includes every earlier acknowledgment, and a token its writes. | held | 117,620, 42,506 and 75,102 answers, over 67 promotions. Java: every answer's offset. |
-| A resend counts once, live, by backfill, restamped or truncated to seconds. Exactly the altered ones are conflicts. | held | 2,993 `DUPLICATE` results, and 1,727 altered backfill rows. |
-| A `READY` version equals a recomputation; replay and backfill overwrite no newer value; `first`, `last` and `last_n` have the stated order. | held | 306,823 sets of features. Java: 205,421 answers against the oracle, and 94,692 undecided. |
-| Reused features equal rebuilt ones, at one offset. | held | 297,295 comparisons of four sums. |
-| An event sent after `apply` keeps the new fields. Replicas agree, and a windowless `last` outlives retention. | held | 27 schema changes; 38,474 answers, 25,477 of them past retention. |
-| Rows beyond `memory_limit` fail no version. | held | Each node ended with 68 MiB of bases, and over 80,000 reads from disk since its last start. |
-| Replays and backfills never cause a live write to be refused. | no counterexample | With at most one faulty node, every Java write was acknowledged. 15,259 timed out in the outages of miss 1. There was no run without replays to compare. |
-| An invalid event is `REJECTED` alone. `UNKNOWN` comes only after 5 s, with status 503. | held; see miss 4 | 256 and 302 results. |
-| A token without the role is refused, and its events are never applied. | held | 322 HTTP requests and 268 Kafka records. |
-| With declared sources, the bound covers `event_time`. | held | Run 3, Java: 145,981 answers. |
-| Index nodes give the same guarantees. | held | Run 3. |
+| An acknowledged write survives a crash, pause, partition, a full, old or empty disk, and a power loss on all nodes. That also holds beside a removed voter. | held | 45,559 `ACCEPTED` events, read back through each node. Java: 1,498,432 keys read back. No `recover` command was needed. |
+| A Kafka acknowledgment is the same promise, with `acks=1` too. An idempotent producer keeps its order. | held | 55,972 acknowledgments. |
+| An invalid Kafka record is stored and never applied, and the rest of its batch is applied. | held | 630 records. |
+| The bound is true. | held | 344,461 answers, of which 101 lacked an acknowledged event within their bound. Java: 2,935,153. |
+| An answer over the limit is never `FRESH`; `STALE` needs `mark`; `REFUSED` has no features. | held | 13,856 `STALE` and 13,018 `REFUSED` results. |
+| A key has one order, which follows acknowledgments and batches, late events included. An answer is the prefix up to its `offset`. | held | 344,461 answers; 7,897 events followed another of their key in a batch. |
+| A client's offset never decreases. `latest` includes every earlier acknowledgment and `latest` answer, and a token its writes. | held | 207,722, 83,798 and 123,905 answers, over 85 promotions and 83 drops. Java: every answer's offset. |
+| A resend counts once, live, by backfill, restamped or truncated to seconds. Exactly the altered ones are conflicts. | held | 5,947 `DUPLICATE` results, and 2,141 altered backfill rows. |
+| A `READY` version equals a recomputation; replay and backfill overwrite no newer value; `first`, `last` and `last_n` have the stated order. | held | 541,653 sets of features. Java: 317,342 answers against the oracle, and 2,560 undecided. |
+| Reused and regrouped features equal rebuilt ones, at one offset. | held | 583,908 comparisons. Runs 1, 2, 4 and 5 had 2, 5, 10 and 1 regroupings. |
+| An event sent after `apply` keeps the new fields. Replicas agree, and a windowless `last` outlives retention. | held | 35 schema changes; 59,230 answers, 35,709 of them past retention. |
+| One wrong clock or slow links shift no source time or window. | held | 45,559 source times, each within 250 ms of its request. |
+| Replays and backfills never cause a live write to be refused. | held | Every Java write of every run was acknowledged within its 30 s. HTTP writes through a healthy node were `UNKNOWN` only with two or more nodes down (runs 1 and 5). |
+| An invalid event is `REJECTED` alone. `UNKNOWN` comes only after 5 s, with status 503. | held | 445 and 96 results. |
+| A token without the role is refused, and its events are never applied. | held | 433 HTTP requests and 280 Kafka records. |
+| With declared sources, the bound covers `event_time`. Index nodes give the same guarantees. | held | Run 3, Java, on one clock: 63,794 answers. |
 
-Not checked: wrong clocks, full disks, damaged WALs or segments, a failed fsync, a suspended machine, revocation, automatic replacement
-after its delay, `recover`, upgrades and restores, new fields through Kafka or the Java client, HTTP and Kafka declared sources, a full
-rejected store, oversized rows, `incomplete_features`, `nulls: keep`, day-35 data, and other clients and file formats. The
-[drills](../docs/guarantees.md#drills) and the test suite have most of those.
+Not checked: damaged files, a failed fsync, a restart with a wrong clock, a suspended machine, packet loss, drains and added nodes,
+revocation, `recover`, upgrades and restores, new fields through Kafka or the Java client, HTTP and Kafka declared sources, oversized
+rows, day-35 data, 2,000 partitions, and other clients and file formats. Nothing shows that a replay had enough segments to use
+partial aggregates, or that the full disk stalled the WAL, which reuses its files. The [drills](../docs/drills.md) and the test suite
+have most of those.
 
 ## Availability
 
-A phase includes the recovery. HTTP figures leave out requests to the faulty node. A Java write times out after 30 s.
+A phase includes the recovery. HTTP figures leave out requests to the faulty node.
 
-| phase | run 5: not fresh in 50 ms | longest read, ms | longest ack, ms | over HTTP | run 4: not fresh | longest ack, ms |
+| phase | run 5: not fresh in 50 ms | highest bound, ms | longest ack, ms | over HTTP | run 1: not fresh | longest ack, ms |
 | --- | --- | --- | --- | --- | --- | --- |
-| a pause of 1 s | 2 of 7,210 | 51 | 574 | 557 | 75 | 812 |
-| a pause of 4 s | 100 of 8,759 | 113 | 643 | 540 | 0 | 649 |
-| a pause of 14 s | 4 of 16,516 | 63 | 533 | 534 | 34 | 509 |
-| cut off from its peers for 25 s | 117 of 23,713 | 104 | 810 | 754 | 131 | 560 |
-| index commits of 3 s | 15 of 8,614 | 70 | 272 | 212 | 7 | 456 |
-| killed | 2 of 7,295 | 56 | 468 | 434 | 3 | 760 |
-| a restart beside the dead node | 6,935 of 19,524 | 279 | 14,715 | `UNKNOWN` | 6,884 | 12,187 |
-| an old disk beside it | 19,153 of 34,596 | 1,005 | timeout | `UNKNOWN` | 13,250 | 21,821 |
-| an empty disk beside it | 19,202 of 32,555 | 570 | timeout | `UNKNOWN` | 24,128 | timeout |
-| the dead node returns | 410 of 21,453 | 173 | 1,004 | 783 | 47 | 2,034 |
-| it is killed and drained, and the spare joins and is killed once | 1,100 of 28,939 | 164 | 1,236 | 2,122 | 2,453 | 5,197 |
-| an empty disk, during the drain in run 5 and 4 s after it in run 4 | 1,212 of 28,980 | 200 | 1,071 | 922 | 1,715 | 1,113 |
-| a node cannot send for 8 s | 34 of 12,864 | 68 | 607 | 583 | 69 | 847 |
-| a node cannot receive for 13 s | 103 of 15,666 | 93 | 840 | 636 | 111 | 781 |
-| one link cut one way for 13 s | 9 of 17,910 | 62 | 485 | `UNKNOWN` | 88 | 498 |
-| power loss on one node | 230 of 25,419 | 103 | 743 | 474 | 137 | 861 |
-| power loss on all, and one disk emptied | 35,312 of 44,499 | 1,021 | timeout | `UNKNOWN` | 32,055 | 29,375 |
+| no fault | 117 of 37,953 | 262 | 408 | 358 | 41 of 19,801 | 291 |
+| cut off from its peers for 14 s | 73 of 16,259 | 466 | 548 | 337 | 40 | 577 |
+| cannot send for 8 s | 20 of 12,215 | 475 | 529 | 428 | 1 | 543 |
+| cannot receive from its peers for 8 s | 11 of 11,971 | 533 | 590 | 587 | 40 | 722 |
+| delayed by 200 ms for 14 s | 0 of 10,592 | 396 | 892 | 861 | 10 | 928 |
+| all delayed by 200 ms for 22 s, to clients too | 16,753 of 22,924 | 4,115 | 4,859 | 4,159 | 16,749 | 5,132 |
+| power loss on one node | 105 of 22,496 | 492 | 809 | 667 | 27 | 546 |
+| power loss on all | 15,912 of 51,413 | 10,184 | 20,701 | `UNKNOWN` | 17,251 | 22,062 |
+| a pause of 1 s | 38 of 3,795 | 650 | 948 | 692 | 12 | 730 |
+| a pause of 4 s | 47 of 7,421 | 697 | 934 | 832 | 6 | 646 |
+| a pause of 14 s | 81 of 17,971 | 630 | 722 | 482 | 50 | 754 |
+| a clock 1 h ahead for 14 s | 26 of 10,457 | 388 | 771 | 412 | 24 | 687 |
+| that clock 1 h behind for 14 s | 31 of 15,648 | 344 | 361 | 336 | 55 | 848 |
+| a full disk for 30 s | 133 of 33,903 | 542 | 811 | 680 | 26 | 1,263 |
+| killed | 0 of 5,157 | 525 | 580 | 533 | 12 | 612 |
+| a restart beside the dead node | 2,458 of 22,398 | 8,972 | 9,222 | `UNKNOWN` | 3,046 | 11,515 |
+| an old disk beside it | 7,379 of 26,547 | 14,713 | 15,230 | `UNKNOWN` | 8,013 | 16,465 |
+| an empty disk beside it | 4,400 of 30,234 | 9,861 | 10,003 | `UNKNOWN` | 7,362 | 14,372 |
+| the dead node returns | 45 of 22,356 | 310 | 395 | 418 | 33 | 703 |
+| an old disk, 30 s later | 108 of 17,238 | 1,189 | 1,492 | 1,461 | 1,136 | 4,097 |
+| that disk emptied, 23 s later | 122 of 28,452 | 1,397 | 1,717 | 1,496 | 121 of 46,190 | 1,230 |
 
 ## Misses
 
-1. **Outages with two or more faulty nodes are long.** Beside a dead node, a restart stopped the shared partitions for 12 to 14 s,
-   an old disk for 22 to 30 s, and an empty one for 33 to 43 s. After the power loss on all nodes, the decisions that were not fresh
-   amount to 37, 45 and 49 s of load in runs 1, 4 and 5, against 24 s in the audit of 0.1.0. The data and `memory_limit` differ, and
-   the cause was not isolated. In run 2, restarted nodes had almost no idle CPU, and compiler threads took 0.4 to 0.7 of a core.
-2. **With one faulty node, 616 of 143,966 decisions took over 50 ms** (655 of 144,049 in run 4). No bound exceeded 870 ms. There was
-   no phase without faults, so the share that the small `memory_limit` causes is unknown.
-3. **Writes took over 1 s while a node returned, was replaced or was emptied:** up to 1.2 s in run 5, and 5.2 s in run 4.
-4. **One cut link blocks some HTTP writes.** A node forwards only to a partition's leader, so writes through either end of the link were
-   `UNKNOWN` although every partition had a quorum. The guarantees now state this.
-5. **The manual was wrong about a new feature's oldest event (corrected).** It excluded events that had expired at `apply`, and a check
-   of that failed 3,082 times in run 1. The minimum is the retention horizon, which lagged by 1.3 to 5.0 s. The values were the keys' true
-   last ones, and replicas agreed. The check now requires every unexpired event, and one minimum time for all keys.
-6. **Replays averaged 2.3 to 4.1 times the live rate,** outages and pauses included, so `bench` reports no run as valid.
+1. **With one faulty node, 565 of 167,885 decisions took over 50 ms,** in the 12 such phases up to the kill. That is 0.34%, against
+   0.31% with no fault, so the load causes most of it. No bound exceeded 697 ms there.
+2. **Writes took over 1 s with one faulty node:** 1.2 to 4.1 s with an old or empty disk, and once 1.3 s with a full one. In the
+   4.1 s case, bounds reached 3.9 s. The node that had returned 30 s earlier still had event loop stalls of 100 to 150 ms several
+   times a second, and the elections that needed its vote took up to three terms. The other cases' cause was not isolated.
+3. **Two faulty nodes stop their shared partitions for 9 to 16 s,** and a power loss on all nodes stops writes for 21 to 22 s.
+4. **With 200 ms of delay on every node, bounds reached 4.1 s and writes 5.1 s.** About 2% of the HTTP `session` reads and 7% of the
+   `latest` ones were not fresh. The cause was not isolated.
+5. **The slowest view's replays averaged 2.7 and 2.8 times the live rate,** outages included, and 4.2 in run 3. So `bench` reports
+   no run with replays as valid.
+
+## Code review
+
+These changes from f04337c to c0f87fd were read for wrong answers and lost data, and none was found: the commit poll of `latest`
+reads, on-demand stages, reads that overtake frames, a pair's leader and its emptied voter, the loading of id tables, the client's
+deferred keys, regrouping, cluster time, and the fold and combiners of dense replay. The reading left out `StreamProjector`, where the
+simulator then found an exception (fixed in a509697). Row warming is postponed only while a recovery task runs, so a partition that
+waits for history indefinitely does not prevent it.
 
 ## Changed tests
+
+The edits to existing tests and drills from f04337c to c0f87fd. No fault test's limit or seed was eased.
+
+| change | verdict |
+| --- | --- |
+| The cold-start case of `AdmissionControllerTest` has 10 ms of lateness instead of 4, with the same limits. | **Looser, by a change of policy.** At 4 ms the expected rate is now 0.7 to 0.8 instead of 0.2 to 0.4, so replay may make the event loop about 3 ms late instead of 1.2. |
+| Its case for an oversubscribed node uses CPU load instead of run queue wait. | The limits for a full CPU are unchanged. No case has run queue wait beside a low CPU load, since that signal is gone. |
+| Its headroom case expects rates that are 0.03 higher. | Looser by the new cutoff of 85%. The tolerance is unchanged. |
+| `IdleCpuGateTest` is gone. | Right: so is its class. |
+| `RecentIdsTest` lost its assertion for backfill. | Right: every backfill record now gets a history lookup. |
+| `CyclePacerTest` expects a 5 ms flush interval at 30,000 records a second. | A change of policy. The former assertion remains at 9,000. |
+| `ClusterClockTest` no longer asserts that cluster time lags. | Right: that was the defect, and new cases require the opposite. |
+| `WritePathTest` sends more records, and `OverloadTest` uses `DirectedCluster`. | As strict. The first still fills two batches, and the second keeps its seed and limits. |
+| `FeatureGroupsTest` no longer checks which node an error names. | Slightly looser. Its cases now also run with index nodes. |
+| The overload drills sample partitions concurrently. | The 10 s limit on commit gaps is unchanged. Less of the sampler's own delay counts against it. |
+| Drills poll every 250 ms instead of 100, and three have longer loads. | Timeouts and limits are unchanged. A fault that follows a poll can come 150 ms later. |
+| The upgrade drill restarts each node once the previous one is ready, as before. | The node itself now waits up to 60 s for its peers to warm up, so the restarts are further apart. |
+
+## Earlier audits
+
+### ccb0aa1 to 3395fc9
+
+Five runs with 9.7 million answers had no violation. They included a drain, an added node and damaged bases.
+
+1. **Outages with two or more faulty nodes were long.** Beside a dead node, a restart stopped the shared partitions for 12 to 14 s,
+   an old disk for 22 to 30 s, and an empty one for 33 to 43 s. A power loss on all nodes, with one disk emptied, cost 37 to 49 s.
+2. **With one faulty node, 616 of 143,966 decisions took over 50 ms.** Writes took up to 5.2 s while a node was replaced.
+3. **One cut link blocks some HTTP writes.** A node forwards only to a partition's leader. The guarantees now state this.
+4. **The manual was wrong about a new feature's oldest event (corrected).** It excluded events that had expired at `apply`, and a check
+   of that failed 3,082 times. The minimum is the retention horizon, which lagged by 1.3 to 5.0 s. The values were the keys' true
+   last ones, and replicas agreed. The check now requires every unexpired event, and one minimum time for all keys.
 
 The edits to existing drills, fault tests and this checker from 42ce57c to 3395fc9:
 
@@ -124,7 +160,7 @@ The edits to existing drills, fault tests and this checker from 42ce57c to 3395f
 | `HistoryLookupTest` allows 5 reads a lookup instead of 4. | Looser by the new column of source times. |
 | `BenchCommandTest` accepts Poisson counts. | Every due event must still be acknowledged. The range for decisions no longer shows that each was counted. |
 
-## Earlier audits
+### 0.1.0 and before
 
 The audit of 0.1.0 (473b08c to 9ff6b2b) had ten runs and 14 million answers, and included wrong clocks, full and damaged disks, and
 revocation. Run numbers in this section are its own.
