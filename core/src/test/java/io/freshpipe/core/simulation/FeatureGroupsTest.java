@@ -165,7 +165,7 @@ final class FeatureGroupsTest {
   void slowRecoveryOfAnInactiveGroupDoesNotDelayReadiness() {
     startCluster(0);
     applyVersion(2, LARGE_FEATURE, false);
-    writeEvents(500, "x".repeat(200));
+    writeEvents(3000, "x".repeat(200));
     getMachine().killProcess();
     getMachine().startProcess();
     test.waitUntil(() -> isGroupServed(1));

@@ -185,6 +185,18 @@ class OutdatedCatalogTest {
   }
 
   @Test
+  void nodeWithoutAMetadataLeaderDelaysARefresh() {
+    metadataIds.forEach(id -> test.cluster.getMachines().get(id - 1).killProcess());
+    test.timeline.runFor(10 * SECOND);
+    long startMillis = test.timeline.getWallMillis();
+
+    assertThat(test.sendRequest(replicaIds.getFirst(), new Request.GetRouting(1, 1)))
+        .isInstanceOf(Response.Routing.class);
+
+    assertThat(test.timeline.getWallMillis() - startMillis).isGreaterThanOrEqualTo(199);
+  }
+
+  @Test
   void isolatedNodeServesOnlyAClientsFirstTable() {
     int nodeId = replicaIds.getFirst();
     test.cutLinks(List.of(nodeId), test.listNodesExcept(List.of(nodeId)));
