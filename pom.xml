@@ -168,6 +168,12 @@
       <artifactId>junit-jupiter</artifactId>
       <scope>test</scope>
     </dependency>
+    <dependency>
+      <groupId>org.junit-pioneer</groupId>
+      <artifactId>junit-pioneer</artifactId>
+      <version>2.3.0</version>
+      <scope>test</scope>
+    </dependency>
     <!-- scripts/mutate runs single tests with it. -->
     <dependency>
       <groupId>org.junit.platform</groupId>
