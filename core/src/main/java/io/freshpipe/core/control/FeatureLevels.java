@@ -14,8 +14,11 @@ public final class FeatureLevels {
   /** The level of the first release that has levels, and of the data of earlier releases. */
   static final int FIRST = 1;
 
+  /** The level of all that docs/upgrades.md lists as needing level 2. */
+  public static final int SECOND = 2;
+
   /** The levels that this release can run at. */
-  public static final VersionRange SUPPORTED = new VersionRange(FIRST, 1);
+  public static final VersionRange SUPPORTED = new VersionRange(FIRST, 2);
 
   private FeatureLevels() {}
 
