@@ -38,10 +38,10 @@ public final class DeclaredSource implements AutoCloseable {
    */
   public CompletableFuture<List<WriteResult>> write(
       List<EncodedEvent> events, WriteOptions options) {
-    List<EncodedEvent> copy = SourceTracker.finalizeErrors(events);
+    List<EncodedEvent> copy = new ArrayList<>(events);
     BitSet lateIndexes = tracker.addEvents(copy);
     return client
-        .write(copy, options.withKeyListener(tracker.createKeyListener(copy)))
+        .write(copy, options.withKeyListener(createListener(copy, lateIndexes)))
         .thenApply(
             results -> {
               tracker.recordResults(copy, results);
@@ -55,6 +55,22 @@ public final class DeclaredSource implements AutoCloseable {
   public CompletableFuture<WriteResult> write(Map<String, ? extends @Nullable Object> properties) {
     return write(List.of(client.encode(stream, properties)), WriteOptions.DEFAULT)
         .thenApply(results -> results.get(0));
+  }
+
+  /** Returns a listener that keeps the arguments and the tracker in step with the write. */
+  private KeyListener createListener(List<EncodedEvent> events, BitSet lateIndexes) {
+    KeyListener trackerListener = tracker.createKeyListener(events);
+    return new KeyListener() {
+      @Override
+      public void onKeyAcknowledged(int eventIndex, String entity) {
+        trackerListener.onKeyAcknowledged(eventIndex, entity);
+      }
+
+      @Override
+      public void onEventEncodedAgain(int eventIndex, EncodedEvent event) {
+        lateIndexes.set(eventIndex, tracker.replaceEvent(events.set(eventIndex, event), event));
+      }
+    };
   }
 
   /**

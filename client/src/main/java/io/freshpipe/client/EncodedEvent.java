@@ -18,6 +18,9 @@ public final class EncodedEvent {
   private final @Nullable String error;
   private final int unknownFieldCount;
   private final @Nullable Input input;
+  // Null if the event is invalid.
+  private final @Nullable EventLayout layout;
+  private final boolean hasConvertedValue;
 
   /** The event's copy for one key, in the format of {@code RecordCursor}. */
   @SuppressWarnings("ArrayRecordComponent") // The bytes are handed over, not copied or compared.
@@ -34,27 +37,41 @@ public final class EncodedEvent {
       long eventTime,
       @Nullable String error,
       int unknownFieldCount,
-      @Nullable Input input) {
+      @Nullable Input input,
+      @Nullable EventLayout layout,
+      boolean hasConvertedValue) {
     this.records = records;
     this.eventTime = eventTime;
     this.error = error;
     this.unknownFieldCount = unknownFieldCount;
     this.input = input;
+    this.layout = layout;
+    this.hasConvertedValue = hasConvertedValue;
   }
 
   /**
    * Creates an event that a write reports as {@code REJECTED}, such as a row that did not parse.
    */
   public static EncodedEvent createInvalid(String error) {
-    return new EncodedEvent(List.of(), 0, error, 0, null);
+    return new EncodedEvent(List.of(), 0, error, 0, null, null, false);
   }
 
   static EncodedEvent createValid(List<KeyRecord> records, long eventTime) {
-    return new EncodedEvent(List.copyOf(records), eventTime, null, 0, null);
+    return createValid(records, eventTime, null, false);
+  }
+
+  static EncodedEvent createValid(
+      List<KeyRecord> records,
+      long eventTime,
+      @Nullable EventLayout layout,
+      boolean hasConvertedValue) {
+    return new EncodedEvent(
+        List.copyOf(records), eventTime, null, 0, null, layout, hasConvertedValue);
   }
 
   EncodedEvent withInput(Input newInput, int newUnknownFieldCount) {
-    return new EncodedEvent(records, eventTime, error, newUnknownFieldCount, newInput);
+    return new EncodedEvent(
+        records, eventTime, error, newUnknownFieldCount, newInput, layout, hasConvertedValue);
   }
 
   /** Returns why the event is invalid, or null if it is valid. */
@@ -76,8 +93,8 @@ public final class EncodedEvent {
   }
 
   /**
-   * Returns whether the event names a stream or field that the client's catalog lacks. A write
-   * encodes it again if the cluster's catalog is newer.
+   * Returns whether the event names a stream or field that the client's catalog lacks, or is
+   * invalid by that catalog. A write encodes it again if the cluster's catalog is newer.
    */
   public boolean isProvisional() {
     return input != null;
@@ -86,6 +103,20 @@ public final class EncodedEvent {
   /** Returns whether the event is provisional, and {@code catalog} lacks its stream. */
   public boolean hasUnknownStream(Catalog catalog) {
     return input != null && catalog.findStream(input.stream()) == null;
+  }
+
+  /** Returns whether the event's records, if it has any, keep their meaning in {@code catalog}. */
+  public boolean matchesCatalog(Catalog catalog) {
+    return layout == null || layout.matchesCatalog(catalog);
+  }
+
+  @Nullable EventLayout getLayout() {
+    return layout;
+  }
+
+  /** Returns whether a value lost its input form, as the string "007" does in a long field. */
+  boolean hasConvertedValue() {
+    return hasConvertedValue;
   }
 
   @Nullable Input getInput() {

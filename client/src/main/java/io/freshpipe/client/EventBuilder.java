@@ -22,6 +22,7 @@ public final class EventBuilder {
   private final OptionalLong importStartMillis;
   private final InputMapping mapping;
   private final StreamSchema schema;
+  private final EventLayout layout;
   private final RecordWriter recordWriter = new RecordWriter();
   private final ByteWriter output = new ByteWriter();
   private final boolean[] isPresent;
@@ -36,13 +37,14 @@ public final class EventBuilder {
     this.mapping = mapping;
     this.schema = mapping.getSchema();
     this.importStartMillis = importStartMillis;
+    layout = new EventLayout(schema, importStartMillis);
     isPresent = new boolean[schema.fields().size()];
     numbers = new long[isPresent.length];
     strings = new String[isPresent.length];
   }
 
   /**
-   * Returns a field's index, which never changes.
+   * Returns a field's index, which never changes for this builder.
    *
    * @throws IllegalArgumentException if the stream had no such field when this builder was created
    */
@@ -93,6 +95,25 @@ public final class EventBuilder {
    * Validates and encodes the event. An invalid event has an error, and is later {@code REJECTED}.
    */
   public EncodedEvent build() {
+    EncodedEvent event = encodeEvent(false);
+    EncodedEvent.Input input =
+        event.getError() == null ? null : layout.createInput(eventId, eventTime, this::getValue);
+    return input == null ? event : event.withInput(input, 0);
+  }
+
+  private @Nullable Object getValue(int fieldIndex) {
+    if (!isPresent[fieldIndex]) {
+      return null;
+    }
+    return switch (schema.fields().get(fieldIndex).type()) {
+      case STRING -> strings[fieldIndex];
+      case LONG -> numbers[fieldIndex];
+      case DOUBLE -> Double.longBitsToDouble(numbers[fieldIndex]);
+      case BOOLEAN -> numbers[fieldIndex] != 0;
+    };
+  }
+
+  private EncodedEvent encodeEvent(boolean hasConvertedValue) {
     try {
       if (eventId.isEmpty()) {
         throw new IllegalArgumentException(schema.eventIdField() + " must not be empty");
@@ -104,7 +125,7 @@ public final class EventBuilder {
       for (int i = 0; i < isPresent.length; i++) {
         encodeField(i);
       }
-      return EncodedEvent.createValid(encodeRecords(), eventTime);
+      return EncodedEvent.createValid(encodeRecords(), eventTime, layout, hasConvertedValue);
     } catch (IllegalArgumentException e) {
       return EncodedEvent.createInvalid(String.valueOf(e.getMessage()));
     }
@@ -114,6 +135,7 @@ public final class EventBuilder {
    * Converts and builds an event from the values of {@link InputMapping#getProperties}, by index.
    */
   public EncodedEvent buildFromValues(@Nullable Object[] values) {
+    boolean hasConvertedValue = false;
     try {
       InputProperty time = mapping.getEventTime();
       begin(
@@ -123,6 +145,10 @@ public final class EventBuilder {
               : InputTimes.toEpochMillis(time.name(), convertRequired(time, values)));
       for (int i = 0; i < isPresent.length; i++) {
         Object value = mapping.getProperties().get(i).convertValue(values[i]);
+        hasConvertedValue |=
+            value != null
+                && !value.equals(values[i])
+                && !(value instanceof Long && values[i] instanceof Number);
         if (value instanceof String text) {
           setString(i, text);
         } else if (value instanceof Long number) {
@@ -136,7 +162,7 @@ public final class EventBuilder {
     } catch (InvalidInputException e) {
       return EncodedEvent.createInvalid(String.valueOf(e.getMessage()));
     }
-    return build();
+    return encodeEvent(hasConvertedValue);
   }
 
   private static Object convertRequired(InputProperty property, @Nullable Object[] values) {

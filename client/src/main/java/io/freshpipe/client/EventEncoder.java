@@ -50,7 +50,7 @@ public final class EventEncoder {
       try {
         InputMapping.Match match = mapping.matchNames(properties);
         event = newEventBuilder(mapping, importStartMillis).buildFromValues(match.values());
-        if (match.isExact()) {
+        if (match.isExact() && event.getError() == null) {
           return event;
         }
         unknownFieldCount = match.unknownNames().size();
@@ -63,9 +63,26 @@ public final class EventEncoder {
         new EncodedEvent.Input(stream, copy, importStartMillis), unknownFieldCount);
   }
 
-  /** Encodes a provisional event against the current catalog, and returns any other unchanged. */
+  /**
+   * Encodes an event by its names against the current catalog, if that could change it. An event
+   * whose input cannot be recovered is returned unchanged, and fails {@link
+   * EncodedEvent#matchesCatalog}.
+   */
   public EncodedEvent encodeAgain(EncodedEvent event) {
     EncodedEvent.Input input = event.getInput();
+    EventLayout layout = event.getLayout();
+    if (layout != null) {
+      Catalog catalog = Objects.requireNonNull(tableSupplier.get()).catalog();
+      if (layout.matchesCatalog(catalog) && (input == null || !layout.lacksFields(catalog))) {
+        return event;
+      }
+      if (input == null) {
+        input = layout.decodeInput(event.getRecords().get(0).bytes());
+        if (input != null && event.hasConvertedValue() && layout.hasChangedType(input, catalog)) {
+          return event;
+        }
+      }
+    }
     return input == null
         ? event
         : encode(input.stream(), input.properties(), input.importStartMillis());
@@ -95,7 +112,7 @@ public final class EventEncoder {
   /** Returns the stream's current retention, which may have changed since {@code schema}. */
   long getRetentionMillis(StreamSchema schema) {
     Catalog catalog = Objects.requireNonNull(tableSupplier.get()).catalog();
-    return Objects.requireNonNullElse(catalog.findStream(schema.id()), schema).retentionMillis();
+    return Objects.requireNonNullElse(catalog.findStream(schema.name()), schema).retentionMillis();
   }
 
   private @Nullable StreamSchema findStream(String name) {

@@ -8,4 +8,10 @@ public interface KeyListener {
    * entity}.
    */
   void onKeyAcknowledged(int eventIndex, String entity);
+
+  /**
+   * Reports that a newer catalog has encoded the event at {@code eventIndex} as {@code event},
+   * which may have other keys and partitions. None of its records has been sent.
+   */
+  default void onEventEncodedAgain(int eventIndex, EncodedEvent event) {}
 }

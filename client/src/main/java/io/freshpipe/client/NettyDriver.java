@@ -30,6 +30,7 @@ import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.RejectedExecutionException;
@@ -60,6 +61,10 @@ final class NettyDriver implements ClientTransport {
           new LinkedBlockingQueue<>(),
           new DefaultThreadFactory("freshpipe-tls", true));
 
+  /** A thread for each name resolution in progress, so that a slow one delays no other. */
+  private static final Executor RESOLVER_EXECUTOR =
+      Executors.newCachedThreadPool(new DefaultThreadFactory("freshpipe-resolver", true));
+
   private final EventLoop eventLoop;
   private final Class<? extends SocketChannel> channelClass;
   private final @Nullable String authToken;
@@ -67,6 +72,8 @@ final class NettyDriver implements ClientTransport {
   private final RoutingCore core;
   private final Map<Long, Connection> connections = new HashMap<>();
   private final CompletableFuture<String> handshakeRefusal = new CompletableFuture<>();
+  // The first node's. The catalog, events and sessions of a client mean nothing in another cluster.
+  private @Nullable String clusterId;
   private boolean isPollQueued;
   private boolean isClosed;
   private @Nullable Future<?> pollTimer;
@@ -148,7 +155,8 @@ final class NettyDriver implements ClientTransport {
             () -> {
               InetSocketAddress unresolved = Addresses.parseAddress(address);
               return new InetSocketAddress(unresolved.getHostString(), unresolved.getPort());
-            })
+            },
+            RESOLVER_EXECUTOR)
         .whenCompleteAsync(
             (resolved, error) -> {
               if (error != null || resolved.isUnresolved()) {
@@ -203,6 +211,22 @@ final class NettyDriver implements ClientTransport {
   private void onPollTimer() {
     pollTimer = null;
     requestPoll();
+  }
+
+  /** Returns why the connection is unusable, or null. */
+  private @Nullable String checkHandshakeReply(ByteReader reply) {
+    String refusal = Handshake.readReply(reply);
+    if (refusal != null) {
+      return refusal;
+    }
+    String nodeClusterId = Handshake.readClusterId(reply);
+    if (clusterId == null) {
+      clusterId = nodeClusterId;
+    }
+    return nodeClusterId == null || nodeClusterId.equals(clusterId)
+        ? null
+        : "the node has cluster_id '%s', but this client belongs to '%s'; create a new client to change clusters"
+            .formatted(nodeClusterId, clusterId);
   }
 
   private final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
@@ -290,7 +314,7 @@ final class NettyDriver implements ClientTransport {
       if (isEstablished) {
         core.onFrame(connectionId, payload);
       } else {
-        String refusal = Handshake.readReply(new ByteReader(payload));
+        String refusal = checkHandshakeReply(new ByteReader(payload));
         if (refusal != null) {
           failHandshake(refusal);
           return;

@@ -31,6 +31,8 @@ public final class Session {
 
   // In order of update, so that a token omits the least recently used partitions.
   private final Map<Integer, Long> offsets = new LinkedHashMap<>();
+  // The writes to omitted partitions, which a read that was already in flight may lack.
+  private final Map<Integer, Long> omittedWriteOffsets = new HashMap<>();
   private final Map<PartitionKey, KeyFloor> floors = new HashMap<>();
   private boolean hasOmittedPartitions;
   private int restoreEpoch;
@@ -62,7 +64,9 @@ public final class Session {
     public void recordDelivery(long deliveredOffset) {
       synchronized (Session.this) {
         offset = Math.max(offset, deliveredOffset);
-        raiseOffset(id.partition(), deliveredOffset);
+        Long writeOffset = omittedWriteOffsets.remove(id.partition());
+        raiseOffset(
+            id.partition(), Math.max(deliveredOffset, writeOffset == null ? 0 : writeOffset));
       }
     }
 
@@ -136,7 +140,14 @@ public final class Session {
   public synchronized void recordWrite(int partition, long offset) {
     if (getOffset(partition).isPresent()) {
       raiseOffset(partition, offset);
+    } else {
+      omittedWriteOffsets.merge(partition, offset, Math::max);
     }
+  }
+
+  /** Returns whether the offsets are of the restore epoch of {@code metadataVersion}. */
+  public synchronized boolean matchesEpoch(long metadataVersion) {
+    return restoreEpoch == MetadataVersions.getRestoreEpoch(metadataVersion);
   }
 
   /**
@@ -147,9 +158,10 @@ public final class Session {
     int epoch = MetadataVersions.getRestoreEpoch(metadataVersion);
     if (epoch > restoreEpoch) {
       restoreEpoch = epoch;
-      hasUnreportedReset |= !offsets.isEmpty();
+      hasUnreportedReset |= !offsets.isEmpty() || !omittedWriteOffsets.isEmpty();
       hasOmittedPartitions |= hasUnreportedReset;
       offsets.clear();
+      omittedWriteOffsets.clear();
       floors.values().forEach(floor -> floor.offset = 0);
     }
   }

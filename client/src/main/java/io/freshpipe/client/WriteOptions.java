@@ -47,9 +47,18 @@ public record WriteOptions(
         rejectsWholeBatch,
         earlier == null
             ? listener
-            : (eventIndex, entity) -> {
-              earlier.onKeyAcknowledged(eventIndex, entity);
-              listener.onKeyAcknowledged(eventIndex, entity);
+            : new KeyListener() {
+              @Override
+              public void onKeyAcknowledged(int eventIndex, String entity) {
+                earlier.onKeyAcknowledged(eventIndex, entity);
+                listener.onKeyAcknowledged(eventIndex, entity);
+              }
+
+              @Override
+              public void onEventEncodedAgain(int eventIndex, EncodedEvent event) {
+                earlier.onEventEncodedAgain(eventIndex, event);
+                listener.onEventEncodedAgain(eventIndex, event);
+              }
             });
   }
 }

@@ -9,6 +9,9 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.ForkJoinPool;
+import java.util.concurrent.Semaphore;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -86,6 +89,46 @@ class FreshpipeClientTest {
     assertThatThrownBy(
             () -> FreshpipeClient.builder().bootstrap(node.getUrl() + "missing").connect())
         .hasMessageContaining("HTTP 404");
+  }
+
+  @Test
+  void clientRefusesAnotherClusterAtTheSameAddress() throws IOException {
+    try (FreshpipeClient client = createBuilder().connect()) {
+      node.clusterId = "rebuilt";
+      node.closeLastConnection();
+      WriteOptions options = WriteOptions.DEFAULT.withTimeout(Duration.ofMillis(200));
+      WriteResult result;
+      do {
+        result = client.write(client.encode("payments", createEvent("a")), options).join();
+        assertThat(result.status()).isEqualTo(WriteStatus.UNKNOWN);
+      } while (!result.error().contains("cluster_id 'rebuilt'"));
+      assertThat(node.recordCount).hasValue(0);
+    }
+  }
+
+  @Test
+  void connectsWhileTheCommonPoolIsBusy() throws InterruptedException {
+    int threadCount = ForkJoinPool.getCommonPoolParallelism();
+    CountDownLatch started = new CountDownLatch(threadCount);
+    Semaphore permits = new Semaphore(0);
+    for (int i = 0; i < threadCount; i++) {
+      ForkJoinPool.commonPool()
+          .execute(
+              () -> {
+                started.countDown();
+                permits.acquireUninterruptibly();
+              });
+    }
+    started.await();
+    try (FreshpipeClient client =
+        FreshpipeClient.builder()
+            .bootstrap(node.getAddress())
+            .authToken(LoopbackNode.TOKEN)
+            .connect()) {
+      assertThat(client.getRoutingTable().metadataVersion()).isEqualTo(1);
+    } finally {
+      permits.release(threadCount);
+    }
   }
 
   @Test

@@ -32,7 +32,9 @@ final class LoopbackNode implements AutoCloseable {
 
   final AtomicLong recordCount = new AtomicLong();
   volatile boolean ignoresWrites;
+  volatile String clusterId = "test";
 
+  private volatile Socket lastSocket;
   private final ServerSocket listener = new ServerSocket(0, 16, InetAddress.getLoopbackAddress());
   private final HttpServer httpServer =
       HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
@@ -58,6 +60,10 @@ final class LoopbackNode implements AutoCloseable {
     return "http://127.0.0.1:" + httpServer.getAddress().getPort() + "/";
   }
 
+  void closeLastConnection() throws IOException {
+    lastSocket.close();
+  }
+
   @Override
   public void close() throws IOException {
     listener.close();
@@ -69,13 +75,17 @@ final class LoopbackNode implements AutoCloseable {
     try (Socket socket = listener.accept()) {
       threads.execute(this::serveConnection);
       socket.setTcpNoDelay(true);
+      lastSocket = socket;
       DataInputStream input = new DataInputStream(new BufferedInputStream(socket.getInputStream()));
       DataOutputStream output = new DataOutputStream(socket.getOutputStream());
       ByteWriter frame = new ByteWriter();
       String token =
           Handshake.readHello(new ByteReader(input.readNBytes(input.readInt()))).authToken();
-      Handshake.writeReply(
-          Handshake.PROTOCOL_VERSION, TOKEN.equals(token) ? null : "invalid token", frame);
+      if (TOKEN.equals(token)) {
+        Handshake.writeAcceptance(Handshake.PROTOCOL_VERSION, clusterId, frame);
+      } else {
+        Handshake.writeReply(Handshake.PROTOCOL_VERSION, "invalid token", frame);
+      }
       while (true) {
         output.writeInt(frame.getSize());
         output.write(frame.toByteArray());

@@ -31,6 +31,20 @@ class SessionTest {
   }
 
   @Test
+  void readInFlightDoesNotHideAWriteToAnOmittedPartition() {
+    Session large = new Session();
+    for (int partition = 0; partition < 2000; partition++) {
+      large.recordWrite(partition, 5);
+    }
+    Session session = Session.fromToken(large.toToken());
+    Session.KeyFloor read = session.beginRead(0, "c-1");
+    session.recordWrite(0, 8);
+    read.recordDelivery(7);
+
+    assertThat(session.getOffset(0)).hasValue(8);
+  }
+
+  @Test
   void malformedTokenIsRefused() {
     Session session = new Session();
     session.recordWrite(1, 1000);

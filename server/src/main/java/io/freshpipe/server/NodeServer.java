@@ -157,7 +157,11 @@ public final class NodeServer {
             isPeerBlocked,
             workers::yieldToLiveLookups));
     ClientListener.bindListener(
-        loop, getListenAddress(endpoint.getClientPort()), security, node::onClientRequest);
+        loop,
+        getListenAddress(endpoint.getClientPort()),
+        config.clusterId(),
+        security,
+        node::onClientRequest);
     FreshpipeClient client = createClient(isPeerBlocked);
     NodeGateway gateway = new EventLoopGateway(config.getNodeId(), node, loop);
     HttpServer httpServer =

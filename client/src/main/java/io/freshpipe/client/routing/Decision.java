@@ -10,6 +10,7 @@ import io.freshpipe.client.ReadStatus;
 import io.freshpipe.client.Session;
 import io.freshpipe.protocol.catalog.Catalog;
 import io.freshpipe.protocol.catalog.ViewEntry;
+import io.freshpipe.protocol.message.MetadataVersions;
 import io.freshpipe.protocol.message.NodeAddress;
 import io.freshpipe.protocol.message.RoutingTable;
 import java.util.ArrayList;
@@ -42,6 +43,7 @@ final class Decision {
   // By index in reads. A read of an unknown view has no entry.
   private final Map<Integer, PendingRead> pendingReads = new LinkedHashMap<>();
   private boolean isStarted;
+  private int restoreEpoch;
   private boolean isSessionReset;
   private boolean isComplete;
 
@@ -102,6 +104,7 @@ final class Decision {
     isStarted = true;
     RoutingTable table = context.routing().findTable();
     if (table != null && !reads.isEmpty()) {
+      restoreEpoch = MetadataVersions.getRestoreEpoch(table.metadataVersion());
       session.observeVersion(table.metadataVersion());
       isSessionReset = session.takeUnreportedReset();
     }
@@ -134,7 +137,20 @@ final class Decision {
     }
   }
 
+  /** Starts over after a restore, which voids the reads' offsets, answers and entity ids. */
+  private void restartIfRestored() {
+    if (!pendingReads.isEmpty()
+        && MetadataVersions.getRestoreEpoch(context.routing().getTable().metadataVersion())
+            != restoreEpoch) {
+      pendingReads.values().forEach(PendingRead::cancel);
+      pendingReads.clear();
+      startReads();
+      advanceTimer.cancel();
+    }
+  }
+
   private void deliverOrSendReads() {
+    restartIfRestored();
     List<PendingRead> unsettledReads = new ArrayList<>();
     List<ReadResult> results = new ArrayList<>();
     long now;

@@ -1,20 +1,20 @@
 package io.freshpipe.client.routing;
 
 import static io.freshpipe.client.routing.Scheduler.MILLISECOND;
+import static io.freshpipe.protocol.message.MetadataVersions.getRestoreEpoch;
 
 import io.freshpipe.client.routing.WriteOperation.PendingRecord;
 import io.freshpipe.protocol.message.ErrorCode;
 import io.freshpipe.protocol.message.Request;
 import io.freshpipe.protocol.message.Response;
+import io.freshpipe.protocol.message.RoutingTable;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Deque;
 import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -53,7 +53,8 @@ final class PartitionWriter {
   private int leaderId;
   private long backoff;
   private boolean isActive;
-  private boolean isCatalogStale;
+  // Halved while the leader refuses batches as invalid, until the invalid record is alone.
+  private int maxBatchRecords = Integer.MAX_VALUE;
   private @Nullable Batch batch;
   private String lastError = NO_RESPONSE;
 
@@ -61,8 +62,9 @@ final class PartitionWriter {
     final List<PendingRecord> records;
     final byte[] bytes;
     final long formedAt;
-    // The oldest metadata version that encoded a provisional record.
-    final long provisionalVersion;
+    // All records are valid in this version's catalog.
+    final long metadataVersion;
+    final boolean dropsFields;
     final Set<Integer> pendingNodes = new HashSet<>();
     int abandonedPrefixLength;
     int attemptCount;
@@ -73,11 +75,12 @@ final class PartitionWriter {
     int redirectCount;
     long highestTerm;
 
-    Batch(List<PendingRecord> records, byte[] bytes, long formedAt, long provisionalVersion) {
+    Batch(List<PendingRecord> records, byte[] bytes, long formedAt, long metadataVersion) {
       this.records = records;
       this.bytes = bytes;
       this.formedAt = formedAt;
-      this.provisionalVersion = provisionalVersion;
+      this.metadataVersion = metadataVersion;
+      dropsFields = records.stream().anyMatch(PendingRecord::isProvisional);
     }
   }
 
@@ -147,18 +150,24 @@ final class PartitionWriter {
 
   /** Sends the batch, which it first forms if there is none, and returns its size. */
   int sendBatch(int nodeId) {
+    RoutingTable table = context.routing().getTable();
+    if (batch != null
+        && getRestoreEpoch(batch.metadataVersion) != getRestoreEpoch(table.metadataVersion())) {
+      requeueRecords(batch);
+    }
     if (batch == null) {
-      batch = formBatch();
+      batch = formBatch(table);
     }
     Batch sentBatch = batch;
+    if (sentBatch.records.isEmpty()) {
+      startNextBatch();
+      return 0;
+    }
     if (sentBatch.attemptCount++ > 0) {
       context.counters().resentWriteCount.increment();
     }
     sentBatch.ambiguousAttemptCount++;
     sentBatch.pendingNodes.add(nodeId);
-    boolean dropsFields = sentBatch.provisionalVersion != WriteOperation.NOT_PROVISIONAL;
-    long metadataVersion =
-        dropsFields ? sentBatch.provisionalVersion : context.routing().getTable().metadataVersion();
     context
         .pool()
         .getEndpoint(nodeId, profile.isBackfill())
@@ -167,31 +176,31 @@ final class PartitionWriter {
                 new Request.Write(
                     id,
                     partition,
-                    metadataVersion,
+                    sentBatch.metadataVersion,
                     profile.isBackfill(),
                     sentBatch.bytes,
-                    dropsFields,
+                    sentBatch.dropsFields,
                     mainWriter == null && !profile.isBackfill()),
             response -> onResponse(sentBatch, nodeId, response));
     return sentBatch.bytes.length;
   }
 
-  private Batch formBatch() {
+  private Batch formBatch(RoutingTable table) {
     List<PendingRecord> records = new ArrayList<>();
     int byteCount = 0;
-    long provisionalVersion = WriteOperation.NOT_PROVISIONAL;
     int targetBytes = sizer.computeTargetBytes(router.computeRelativeLoad(queuedRecords.size()));
-    while (!queuedRecords.isEmpty() && byteCount < targetBytes) {
+    while (!queuedRecords.isEmpty()
+        && byteCount < targetBytes
+        && records.size() < maxBatchRecords) {
       PendingRecord record = queuedRecords.remove();
-      if (!record.isAbandoned()) {
+      if (!record.isAbandoned() && record.prepareAttempt(table)) {
         records.add(record);
         byteCount += record.getBytes().length;
-        provisionalVersion = Math.min(provisionalVersion, record.getProvisionalVersion());
       }
     }
     ByteBuffer bytes = ByteBuffer.allocate(byteCount);
     records.forEach(record -> bytes.put(record.getBytes()));
-    return new Batch(records, bytes.array(), context.scheduler().getNow(), provisionalVersion);
+    return new Batch(records, bytes.array(), context.scheduler().getNow(), table.metadataVersion());
   }
 
   /** Keeps the queue's head awaited, so that a batch is never empty. */
@@ -214,6 +223,7 @@ final class PartitionWriter {
     if (isActive) {
       queueFor(leaderId);
     } else {
+      maxBatchRecords = Integer.MAX_VALUE;
       router.getNodeQueue(leaderId).removeWriter(this);
     }
   }
@@ -262,6 +272,7 @@ final class PartitionWriter {
   private void acknowledgeBatch(Batch sentBatch, Response.Written written) {
     lastError = NO_RESPONSE;
     lastSourceTime = written.sourceTime();
+    maxBatchRecords = (int) Math.min(Integer.MAX_VALUE, 2L * maxBatchRecords);
     sizer.recordAcknowledgment(
         sentBatch.bytes.length, context.scheduler().getNow() - sentBatch.formedAt);
     if (profile.isBackfill()) {
@@ -320,6 +331,12 @@ final class PartitionWriter {
     switch (failure.code()) {
       case INVALID_REQUEST, FORBIDDEN -> {
         boolean isNeverApplied = --sentBatch.ambiguousAttemptCount == 0;
+        if (failure.code() == ErrorCode.INVALID_REQUEST && sentBatch.records.size() > 1) {
+          maxBatchRecords = (sentBatch.records.size() + 1) / 2;
+          requeueRecords(sentBatch);
+          startNextBatch();
+          return;
+        }
         String error = "partition " + partition + " refused the write: " + lastError;
         startNextBatch();
         sentBatch.records.forEach(record -> record.fail(error, isNeverApplied));
@@ -327,7 +344,6 @@ final class PartitionWriter {
       case STALE_CATALOG -> {
         sentBatch.ambiguousAttemptCount--;
         setLeader(nodeId);
-        isCatalogStale = true;
         // An awaited refresh starts sooner than a hinted one.
         context.routing().awaitRefresh(() -> {}, table -> true);
         startBackoff();
@@ -372,27 +388,15 @@ final class PartitionWriter {
 
   private void endBackoff() {
     queueFor(leaderId);
-    if (isCatalogStale) {
-      isCatalogStale = false;
-      encodeQueuedRecordsAgain();
-    }
-  }
-
-  private void encodeQueuedRecordsAgain() {
-    Map<PendingRecord, String> errors = new LinkedHashMap<>();
-    for (PendingRecord record : queuedRecords) {
-      String error = record.encodeAgain(context.routing().getTable());
-      if (error != null) {
-        errors.put(record, error);
-      }
-    }
-    queuedRecords.removeIf(errors::containsKey);
-    dropAbandonedRecords();
-    errors.forEach(PendingRecord::failEncoding);
   }
 
   /** Returns the records of a refused batch to the queue. */
   private void dissolveBatch(Batch refusedBatch) {
+    requeueRecords(refusedBatch);
+    dropAbandonedRecords();
+  }
+
+  private void requeueRecords(Batch refusedBatch) {
     if (refusedBatch.ambiguousAttemptCount > 0) {
       refusedBatch.records.forEach(PendingRecord::recordAmbiguousAttempt);
     }
@@ -400,7 +404,6 @@ final class PartitionWriter {
       queuedRecords.addFirst(refusedBatch.records.get(i));
     }
     batch = null;
-    dropAbandonedRecords();
   }
 
   private void probeReplicas() {
@@ -426,16 +429,16 @@ final class PartitionWriter {
       context.routing().observeVersion(nodeId, failure.metadataVersion());
     } else if (response instanceof Response.ReplicaStatus status
         && isActive
-        && Objects.equals(probedBatch, batch)) {
+        && Objects.equals(probedBatch, batch)
+        // An isolated candidate's term can exceed the working leader's.
+        && context.pool().hasNode(status.leaderId())) {
       if (batch != null) {
         if (status.term() < batch.highestTerm) {
           return;
         }
         batch.highestTerm = status.term();
       }
-      if (context.pool().hasNode(status.leaderId())) {
-        queueFor(status.leaderId());
-      }
+      queueFor(status.leaderId());
     }
   }
 }

@@ -15,6 +15,7 @@ import io.freshpipe.protocol.Partitioner;
 import io.freshpipe.protocol.catalog.ViewEntry;
 import io.freshpipe.protocol.catalog.ViewState;
 import io.freshpipe.protocol.message.ErrorCode;
+import io.freshpipe.protocol.message.MetadataVersions;
 import io.freshpipe.protocol.message.Request;
 import io.freshpipe.protocol.message.Response;
 import java.nio.charset.StandardCharsets;
@@ -52,6 +53,7 @@ final class PendingRead {
   private final int entityId;
   private final byte[] key;
   private final int partition;
+  private final Session session;
   private final Session.KeyFloor floor;
   private final DeliveredAnswers.Entry equalReads;
   private final long sessionOffset;
@@ -88,6 +90,7 @@ final class PendingRead {
     this.read = read;
     this.entityId = entityId;
     this.options = options;
+    this.session = session;
     this.previousRead = previousRead;
     this.changeListener = changeListener;
     key = read.key().getBytes(StandardCharsets.UTF_8);
@@ -131,6 +134,11 @@ final class PendingRead {
               : previousAnswer.context().offset();
     }
     adoptOvertakingAnswer(now);
+    // Another client of the session may have seen a restore.
+    if (bestAnswer != null && !session.matchesEpoch(bestAnswer.context().metadataVersion())) {
+      errorsByNode.put(bestAnswer.nodeId(), "its restore epoch differs from the session's");
+      bestAnswer = null;
+    }
     if (bestAnswer != null && bestAnswer.context().offset() < getMinOffset()) {
       errorsByNode.put(
           bestAnswer.nodeId(),
@@ -241,6 +249,12 @@ final class PendingRead {
     return result;
   }
 
+  /** Ends the read without a result. */
+  void cancel() {
+    floor.release();
+    equalReads.endRead(null);
+  }
+
   private void onResponse(int nodeId, long sentAt, Response response) {
     long now = context.scheduler().getNow();
     sentAtByPendingNode.remove(nodeId);
@@ -273,13 +287,20 @@ final class PendingRead {
   }
 
   private void onAnswer(int nodeId, Response.Context response, long sentAt, long now) {
+    if (!hasCurrentEpoch(response)) {
+      errorsByNode.put(nodeId, "its restore epoch differs from the client's");
+      selector.recordFailure(nodeId, partition, now);
+      return;
+    }
     long nodeBound =
         (response.boundNanos() < 0
                 ? Answer.MAX_BOUND_NANOS
                 : Math.min(response.boundNanos(), Answer.MAX_BOUND_NANOS))
             + selector.getClockMonitor(nodeId).measureShortfall(response, sentAt, now);
     ViewEntry view = context.routing().getTable().catalog().findView(response.viewId());
-    if (view == null || view.definition().entityId() != entityId) {
+    if (view == null
+        || view.definition().entityId() != entityId
+        || !view.definition().name().equals(read.view())) {
       errorsByNode.put(
           nodeId, "view id " + response.viewId() + " does not match the client's catalog");
       return;
@@ -304,6 +325,11 @@ final class PendingRead {
         || (answer.isFresherThan(bestAnswer) && response.offset() >= getMinOffset())) {
       bestAnswer = answer;
     }
+  }
+
+  private boolean hasCurrentEpoch(Response.Context response) {
+    return MetadataVersions.getRestoreEpoch(response.metadataVersion())
+        == MetadataVersions.getRestoreEpoch(context.routing().getTable().metadataVersion());
   }
 
   private void recordFirstAnswer(long sentAt, long now) {

@@ -28,6 +28,9 @@ import org.jspecify.annotations.Nullable;
  * therefore sees every command that was answered before its registration.
  */
 final class RoutingCache {
+  static final String UNCONFIRMED_ERROR =
+      "no reachable node is in contact with a metadata leader, so the catalog may be outdated";
+
   private static final long PERIODIC_INTERVAL_NANOS = 5 * SECOND;
   private static final long HINTED_INTERVAL_NANOS = 100 * MILLISECOND;
   private static final long AWAITED_INTERVAL_NANOS = 10 * MILLISECOND;
@@ -145,9 +148,22 @@ final class RoutingCache {
     return sources;
   }
 
+  /**
+   * Returns whether the estimate is far from the node's time, as after a pause that stopped the
+   * local clock, or after a first sample with a long round trip.
+   */
+  private boolean contradictsClock(Response.Routing routing, long sentAt) {
+    long leadMillis = getClusterTimeMillis() - routing.clusterTimeMillis();
+    return leadMillis < -MAX_CLOCK_SAMPLE_ROUND_TRIP_NANOS / MILLISECOND
+        || leadMillis
+            > (scheduler.getNow() - sentAt + MAX_CLOCK_SAMPLE_ROUND_TRIP_NANOS) / MILLISECOND;
+  }
+
   private void applyRouting(Response.Routing routing, long sentAt) {
     long now = scheduler.getNow();
-    if (clockOffsetSamples.isEmpty() || now - sentAt <= MAX_CLOCK_SAMPLE_ROUND_TRIP_NANOS) {
+    if (clockOffsetSamples.isEmpty()
+        || now - sentAt <= MAX_CLOCK_SAMPLE_ROUND_TRIP_NANOS
+        || contradictsClock(routing, sentAt)) {
       if (clockOffsetSamples.size() == CLOCK_SAMPLE_COUNT) {
         clockOffsetSamples.removeFirst();
       }
@@ -201,6 +217,11 @@ final class RoutingCache {
         return;
       }
       if (response instanceof Response.Routing routing && table != null) {
+        if (contradictsClock(routing, sentAt)) {
+          // A waiter may reject events by their times, so it needs a majority of the samples.
+          nextWaiters.putAll(currentWaiters);
+          currentWaiters.clear();
+        }
         finish(routing.confirmed());
       } else if (queryCount < sources.size()) {
         queryNextSource();
@@ -217,8 +238,7 @@ final class RoutingCache {
             if (isConfirmed || isSufficient.test(getTable())) {
               waiters.add(waiter);
             } else {
-              lastError =
-                  "no reachable node is in contact with a metadata leader, so the catalog may be outdated";
+              lastError = UNCONFIRMED_ERROR;
               nextWaiters.put(waiter, isSufficient);
             }
           });

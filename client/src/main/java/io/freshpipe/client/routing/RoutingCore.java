@@ -24,7 +24,6 @@ import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The client's logic, with no I/O and no threads. Given the same clock readings, random numbers and
@@ -131,7 +130,6 @@ public final class RoutingCore {
   public void write(
       List<EncodedEvent> events, WriteOptions options, Consumer<List<WriteResult>> callback) {
     checkOpen();
-    updateSessionEpoch(options.session());
     liveWrites.write(
         events,
         options.session() == null ? options.withSession(defaultSession) : options,
@@ -144,15 +142,7 @@ public final class RoutingCore {
   public void writeBackfill(
       List<EncodedEvent> events, WriteOptions options, Consumer<List<WriteResult>> callback) {
     checkOpen();
-    updateSessionEpoch(options.session());
     backfillWrites.write(events, options, callback);
-  }
-
-  private void updateSessionEpoch(@Nullable Session session) {
-    RoutingTable table = context.routing().findTable();
-    if (session != null && table != null) {
-      session.observeVersion(table.metadataVersion());
-    }
   }
 
   /** Reads one decision. Throws {@link IllegalArgumentException} for too many reads. */

@@ -52,18 +52,6 @@ public final class SourceTracker {
   }
 
   /**
-   * Returns events whose errors are final. A write could otherwise encode one again and send it,
-   * with no hold on the watermark.
-   */
-  public static List<EncodedEvent> finalizeErrors(List<EncodedEvent> events) {
-    return events.stream()
-        .map(
-            event ->
-                event.getError() == null ? event : EncodedEvent.createInvalid(event.getError()))
-        .toList();
-  }
-
-  /**
    * Returns whether {@code watermark} has reached a valid event's time in all of its partitions.
    */
   public static boolean isLate(EncodedEvent event, PartitionedWatermark<Long> watermark) {
@@ -93,6 +81,13 @@ public final class SourceTracker {
       }
     }
     return lateIndexes;
+  }
+
+  /** Moves the hold of an event that was encoded again, and returns whether it is late. */
+  public synchronized boolean replaceEvent(EncodedEvent oldEvent, EncodedEvent newEvent) {
+    releaseEvent(oldEvent);
+    newEvent.getRecords().forEach(record -> addRecord(newEvent.getEventTime(), record));
+    return isLate(newEvent, watermark);
   }
 
   /**

@@ -1,5 +1,7 @@
 package io.freshpipe.client.routing;
 
+import static io.freshpipe.protocol.message.MetadataVersions.getRestoreEpoch;
+
 import io.freshpipe.client.EncodedEvent;
 import io.freshpipe.client.EventEncoder;
 import io.freshpipe.client.KeyListener;
@@ -10,20 +12,26 @@ import io.freshpipe.client.WriteStatus;
 import io.freshpipe.protocol.catalog.Catalog;
 import io.freshpipe.protocol.message.RoutingTable;
 import io.freshpipe.protocol.record.RecordCursor;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** One call's events, from submission until each has a result. */
 final class WriteOperation {
-  static final long NOT_PROVISIONAL = Long.MAX_VALUE;
+  private static final String RESTORED_ERROR =
+      "the cluster was restored from a backup during the write; send the event again";
+  private static final String EARLIER_FAILURE_ERROR =
+      "the event was not sent, since it would overtake an earlier event of its key: ";
 
   private final List<EncodedEvent> events;
   private final WriteOptions options;
@@ -32,15 +40,24 @@ final class WriteOperation {
   private final Consumer<List<WriteResult>> callback;
   private final Scheduler.Timer timeoutTimer;
   private final List<PendingRecord> records = new ArrayList<>();
+  // By entity and key, the first record that the caller must resend. No later one may overtake it.
+  private final Map<EntityKey, PendingRecord> firstFailedRecords = new HashMap<>();
+  private final RoutingCache routing;
+  private int oldestAcknowledgedEpoch = Integer.MAX_VALUE;
   private int unresolvedCount;
-  private @Nullable Catalog dispatchCatalog;
+  private boolean isDispatched;
+  private boolean isCatalogUnconfirmed;
   private boolean isComplete;
+
+  private record EntityKey(String entity, ByteBuffer key) {}
 
   /** One record of the operation, and its outcome. */
   final class PendingRecord {
     private final int eventIndex;
     private EncodedEvent.KeyRecord record;
-    private long provisionalVersion;
+    // The event that has the record, and the last metadata version that it was checked against.
+    private EncodedEvent event;
+    private long metadataVersion;
     private boolean hasAmbiguousAttempt;
     private boolean isAcknowledged;
     private RecordOutcome outcome = RecordOutcome.APPENDED;
@@ -52,43 +69,90 @@ final class WriteOperation {
     private PendingRecord(int eventIndex, EncodedEvent.KeyRecord record, long metadataVersion) {
       this.eventIndex = eventIndex;
       this.record = record;
-      provisionalVersion =
-          events.get(eventIndex).isProvisional() ? metadataVersion : NOT_PROVISIONAL;
+      this.metadataVersion = metadataVersion;
+      event = events.get(eventIndex);
+    }
+
+    boolean isProvisional() {
+      return event.isProvisional();
     }
 
     /**
-     * Returns the metadata version that encoded a provisional event, or else {@link
-     * #NOT_PROVISIONAL}.
+     * Makes the record valid in the catalog of {@code table}, and returns whether it may be sent.
+     * Otherwise it has failed.
      */
-    long getProvisionalVersion() {
-      return provisionalVersion;
-    }
-
-    /**
-     * Encodes a provisional event under the current {@code table}. Returns why the record is now
-     * invalid, or null.
-     */
-    @Nullable String encodeAgain(RoutingTable table) {
-      long metadataVersion = table.metadataVersion();
-      if (provisionalVersion >= metadataVersion) {
-        return isStreamMissing(table.catalog())
-            ? "the event was encoded for a stream that has since been dropped"
-            : null;
-      }
-      EncodedEvent event = encoder.encodeAgain(events.get(eventIndex));
-      for (EncodedEvent.KeyRecord newRecord : event.getRecords()) {
-        if (event.getRecords().size() == events.get(eventIndex).getRecords().size()
-            && newRecord.entity().equals(record.entity())
-            && newRecord.partition() == record.partition()) {
-          events.set(eventIndex, event);
-          record = newRecord;
-          provisionalVersion = event.isProvisional() ? metadataVersion : NOT_PROVISIONAL;
-          return null;
+    boolean prepareAttempt(RoutingTable table) {
+      String orderError = findOrderError();
+      if (orderError != null) {
+        fail(orderError, false);
+      } else if (oldestAcknowledgedEpoch < getRestoreEpoch(table.metadataVersion())) {
+        fail(RESTORED_ERROR, false);
+      } else if (metadataVersion != table.metadataVersion()) {
+        metadataVersion = table.metadataVersion();
+        if (!event.matchesCatalog(table.catalog())) {
+          failOutdatedRecord(table.catalog());
+        } else if (event.isProvisional()) {
+          encodeAgain();
         }
       }
-      return Objects.requireNonNullElse(
-          event.getError(),
-          "a new field of the stream changed the event's keys during the write; send it again");
+      return error == null;
+    }
+
+    /** The former stream may have taken the event's other keys, so the whole event is resent. */
+    private void failOutdatedRecord(Catalog catalog) {
+      String reason = "the event's stream was dropped or restored during the write; send it again";
+      if (catalog.findStream(openCursor().getStreamId()) == null) {
+        // All of the stream's records in this call fail alike, and other streams' go on.
+        error = reason;
+        countResolvedRecord();
+      } else {
+        fail(reason, false);
+      }
+    }
+
+    /** Encodes a provisional event with the fields that its stream has gained. */
+    private void encodeAgain() {
+      EncodedEvent newEvent = encoder.encodeAgain(events.get(eventIndex));
+      for (EncodedEvent.KeyRecord newRecord : newEvent.getRecords()) {
+        if (newEvent.getRecords().size() == event.getRecords().size()
+            && newRecord.entity().equals(record.entity())
+            && newRecord.partition() == record.partition()) {
+          events.set(eventIndex, newEvent);
+          event = newEvent;
+          record = newRecord;
+          return;
+        }
+      }
+      fail(
+          Objects.requireNonNullElse(
+              newEvent.getError(),
+              "a new field of the stream changed the event's keys during the write; send it again"),
+          newEvent.getError() != null);
+    }
+
+    /** Returns an error if an earlier event of the same key and call must be resent, or null. */
+    @Nullable String findOrderError() {
+      PendingRecord failed =
+          firstFailedRecords.isEmpty() ? null : firstFailedRecords.get(readKey());
+      if (failed == null || failed.eventIndex >= eventIndex) {
+        return null;
+      }
+      String cause = Objects.requireNonNull(failed.error);
+      return cause.startsWith(EARLIER_FAILURE_ERROR) ? cause : EARLIER_FAILURE_ERROR + cause;
+    }
+
+    private RecordCursor openCursor() {
+      RecordCursor cursor = new RecordCursor();
+      cursor.reset(record.bytes(), 0, record.bytes().length);
+      cursor.next();
+      return cursor;
+    }
+
+    private EntityKey readKey() {
+      RecordCursor cursor = openCursor();
+      return new EntityKey(
+          record.entity(),
+          ByteBuffer.wrap(record.bytes(), cursor.getKeyStart(), cursor.getKeyLength()));
     }
 
     /** Records that an attempt of an earlier batch may still commit. */
@@ -113,29 +177,13 @@ final class WriteOperation {
       return isAcknowledged || error != null || isComplete;
     }
 
-    /**
-     * Fails the record with an error of {@link #encodeAgain}. If its stream was dropped during the
-     * write, a new one may have the same name, so the caller is told to resend.
-     */
-    void failEncoding(String reason) {
-      fail(
-          reason,
-          provisionalVersion != NOT_PROVISIONAL
-              || isStreamMissing(Objects.requireNonNull(dispatchCatalog)));
-    }
-
-    private boolean isStreamMissing(Catalog catalog) {
-      RecordCursor cursor = new RecordCursor();
-      cursor.reset(record.bytes(), 0, record.bytes().length);
-      return cursor.next() && catalog.findStream(cursor.getStreamId()) == null;
-    }
-
     void acknowledge(long newOffset, long newSourceTime, RecordOutcome newOutcome) {
       KeyListener listener = options.keyListener();
       if (listener != null && !isComplete) {
         listener.onKeyAcknowledged(eventIndex, record.entity());
       }
       isAcknowledged = true;
+      oldestAcknowledgedEpoch = Math.min(oldestAcknowledgedEpoch, getRestoreEpoch(metadataVersion));
       offset = newOffset;
       sourceTime = newSourceTime;
       outcome = newOutcome;
@@ -145,6 +193,12 @@ final class WriteOperation {
     void fail(String reason, boolean neverApplied) {
       error = reason;
       isNeverApplied = neverApplied && !hasAmbiguousAttempt;
+      if (!neverApplied) {
+        firstFailedRecords.merge(
+            readKey(),
+            this,
+            (first, second) -> first.eventIndex < second.eventIndex ? first : second);
+      }
       countResolvedRecord();
     }
   }
@@ -161,6 +215,7 @@ final class WriteOperation {
     this.callback = callback;
     this.encoder = encoder;
     counters = context.counters();
+    routing = context.routing();
     timeoutTimer = context.scheduler().createTimeout(() -> timeoutHandler.accept(this));
   }
 
@@ -193,14 +248,38 @@ final class WriteOperation {
     return events.stream().anyMatch(event -> event.hasUnknownStream(catalog));
   }
 
+  /** Makes the events of unknown streams {@code UNKNOWN}, since those streams may exist. */
+  void markCatalogUnconfirmed() {
+    isCatalogUnconfirmed = true;
+  }
+
   List<PendingRecord> getRecords() {
     return records;
   }
 
+  /**
+   * Encodes again, by their names, the events whose ids have another meaning in {@code catalog}.
+   */
+  void encodeOutdatedEvents(Catalog catalog) {
+    encodeEventsAgain(event -> !event.matchesCatalog(catalog));
+  }
+
+  private void encodeEventsAgain(Predicate<EncodedEvent> isSelected) {
+    KeyListener listener = options.keyListener();
+    for (int i = 0; i < events.size(); i++) {
+      if (isSelected.test(events.get(i))) {
+        EncodedEvent event = encoder.encodeAgain(events.get(i));
+        if (!events.set(i, event).equals(event) && listener != null) {
+          listener.onEventEncodedAgain(i, event);
+        }
+      }
+    }
+  }
+
   /** Settles which events are valid, and passes each one's records to {@code sink} in order. */
   void dispatch(RoutingTable table, Consumer<List<PendingRecord>> sink) {
-    dispatchCatalog = table.catalog();
-    events.replaceAll(encoder::encodeAgain);
+    isDispatched = true;
+    encodeEventsAgain(event -> true);
     if (options.rejectsWholeBatch()) {
       rejectAllIfAnyIsInvalid();
     }
@@ -213,7 +292,17 @@ final class WriteOperation {
     int start = 0;
     for (EncodedEvent event : events) {
       int end = start + event.getRecords().size();
-      sink.accept(records.subList(start, end));
+      if (event.matchesCatalog(table.catalog())) {
+        sink.accept(records.subList(start, end));
+      } else {
+        records
+            .subList(start, end)
+            .forEach(
+                record ->
+                    record.fail(
+                        "the event was encoded for a former definition of its stream; encode it again",
+                        false));
+      }
       start = end;
     }
     countResolvedRecord();
@@ -227,7 +316,7 @@ final class WriteOperation {
       }
     }
     complete(
-        dispatchCatalog != null
+        isDispatched
             ? collectResults()
             : Collections.nCopies(
                 events.size(), WriteResult.createFailure(WriteStatus.UNKNOWN, routingError)));
@@ -260,17 +349,31 @@ final class WriteOperation {
       }
     }
     Session session = options.session();
-    if (session != null) {
-      for (PendingRecord record : records) {
-        if (record.isAcknowledged) {
-          session.recordWrite(record.getPartition(), record.offset);
-        }
-      }
+    if (session != null && isDispatched) {
+      recordWrites(session);
     }
     callback.accept(results);
   }
 
+  private void recordWrites(Session session) {
+    long version = routing.getTable().metadataVersion();
+    synchronized (session) {
+      session.observeVersion(version);
+      for (PendingRecord record : records) {
+        if (record.isAcknowledged && session.matchesEpoch(record.metadataVersion)) {
+          session.recordWrite(record.getPartition(), record.offset);
+        }
+      }
+    }
+  }
+
   private List<WriteResult> collectResults() {
+    int epoch = getRestoreEpoch(routing.getTable().metadataVersion());
+    for (PendingRecord record : records) {
+      if (record.isAcknowledged && getRestoreEpoch(record.metadataVersion) < epoch) {
+        record.error = RESTORED_ERROR;
+      }
+    }
     List<WriteResult> results = new ArrayList<>(events.size());
     int start = 0;
     for (EncodedEvent event : events) {
@@ -279,10 +382,18 @@ final class WriteOperation {
       results.add(
           error == null
               ? combineOutcomes(records.subList(start, end))
-              : WriteResult.createFailure(WriteStatus.REJECTED, error));
+              : createInvalidResult(event, error));
       start = end;
     }
     return Collections.unmodifiableList(results);
+  }
+
+  private WriteResult createInvalidResult(EncodedEvent event, String error) {
+    return isCatalogUnconfirmed && event.hasUnknownStream(routing.getTable().catalog())
+        ? WriteResult.createFailure(
+            WriteStatus.UNKNOWN,
+            "the event was not sent: " + error + ", but " + RoutingCache.UNCONFIRMED_ERROR)
+        : WriteResult.createFailure(WriteStatus.REJECTED, error);
   }
 
   private static WriteResult combineOutcomes(List<PendingRecord> eventRecords) {

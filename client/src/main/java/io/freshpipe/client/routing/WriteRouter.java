@@ -8,17 +8,18 @@ import io.freshpipe.client.Limits;
 import io.freshpipe.client.WriteOptions;
 import io.freshpipe.client.WriteResult;
 import io.freshpipe.client.routing.WriteOperation.PendingRecord;
+import io.freshpipe.protocol.message.RoutingTable;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
-import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Routes one class of writes, live or backfill: in submission order to partitions, and then in
@@ -76,10 +77,26 @@ final class WriteRouter {
   private final class QueuedOperation implements Runnable {
     private final WriteOperation operation;
     private boolean awaitsRefresh;
+    private int unconfirmedTableCount;
 
     QueuedOperation(WriteOperation operation) {
       this.operation = operation;
       awaitsRefresh = operation.needsRefresh();
+    }
+
+    /**
+     * Ends the wait at the second unconfirmed table that lacks a stream, so that later writes go
+     * on. Unlike a client's first table, it has every stream whose {@code apply} succeeded.
+     */
+    boolean acceptUnconfirmedTable(RoutingTable table) {
+      if (!operation.hasUnknownStream(table.catalog())) {
+        return true;
+      }
+      if (++unconfirmedTableCount < 2) {
+        return false;
+      }
+      operation.markCatalogUnconfirmed();
+      return true;
     }
 
     @Override
@@ -141,10 +158,10 @@ final class WriteRouter {
 
     private void flush() {
       lastFlushedAt = context.scheduler().getNow();
-      Iterator<PartitionWriter> iterator = readyWriters.iterator();
-      while (iterator.hasNext() && inFlightBytes < profile.targetNodeBytes()) {
-        PartitionWriter writer = iterator.next();
-        iterator.remove();
+      // Forming a batch can complete a call, whose callback may add a writer.
+      while (!readyWriters.isEmpty() && inFlightBytes < profile.targetNodeBytes()) {
+        PartitionWriter writer = readyWriters.iterator().next();
+        readyWriters.remove(writer);
         inFlightBytes += writer.sendBatch(nodeId);
         isFrameUnanswered = true;
       }
@@ -174,11 +191,15 @@ final class WriteRouter {
               callback.accept(results);
             });
     operation.startTimeout(context.scheduler().getNow());
+    RoutingTable knownTable = context.routing().findTable();
+    if (knownTable != null) {
+      operation.encodeOutdatedEvents(knownTable.catalog());
+    }
     QueuedOperation queued = new QueuedOperation(operation);
-    queued.awaitsRefresh |= context.routing().findTable() == null;
+    queued.awaitsRefresh |= knownTable == null;
     queuedOperations.add(queued);
     if (queued.awaitsRefresh) {
-      context.routing().awaitRefresh(queued, table -> !operation.hasUnknownStream(table.catalog()));
+      context.routing().awaitRefresh(queued, queued::acceptUnconfirmedTable);
     }
     dispatchQueuedOperations();
   }
@@ -228,15 +249,12 @@ final class WriteRouter {
   /**
    * An event that one overloaded partition would not take in time goes to none. Otherwise each
    * partition would take a different subset of the events, and few would be acknowledged for all of
-   * their keys.
+   * their keys. The same holds for the later events of those keys in the call.
    */
   private void dispatchEvent(List<PendingRecord> records, long maxDelayNanos, long stallStart) {
     for (PendingRecord record : records) {
-      if (getWriter(record.getPartition()).estimateQueueDelayNanos() > maxDelayNanos) {
-        String error =
-            "the event was not sent: partition "
-                + record.getPartition()
-                + " is overloaded, and its backlog would take over half of the timeout";
+      String error = findRefusal(record, maxDelayNanos, stallStart);
+      if (error != null) {
         records.forEach(each -> each.fail(error, false));
         return;
       }
@@ -254,6 +272,18 @@ final class WriteRouter {
         writer.addRecord(record);
       }
     }
+  }
+
+  /** Returns why the event of {@code record} goes to none of its partitions, or null. */
+  private @Nullable String findRefusal(PendingRecord record, long maxDelayNanos, long stallStart) {
+    PartitionWriter writer = getWriter(record.getPartition());
+    if (writer.estimateQueueDelayNanos() > maxDelayNanos) {
+      return "the event was not sent: partition "
+          + record.getPartition()
+          + " is overloaded, and its backlog would take over half of the timeout";
+    }
+    // A stalled partition takes no record of the call, and must not hold back other keys.
+    return writer.isStalledSince(stallStart) ? null : record.findOrderError();
   }
 
   private void dispatchQueuedOperations() {

@@ -6,6 +6,7 @@ import io.freshpipe.client.Fixtures;
 import io.freshpipe.protocol.ByteReader;
 import io.freshpipe.protocol.ByteWriter;
 import io.freshpipe.protocol.message.ErrorCode;
+import io.freshpipe.protocol.message.NodeAddress;
 import io.freshpipe.protocol.message.Request;
 import io.freshpipe.protocol.message.Response;
 import io.freshpipe.protocol.message.RoutingTable;
@@ -28,6 +29,7 @@ import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.function.LongSupplier;
 
@@ -46,6 +48,9 @@ final class FakeCluster implements ClientTransport {
   RoutingTable table = createTable(1);
   int leaderId = 1;
   long term = 1;
+  boolean hasMetadataLeader = true;
+  long clockLeadMillis;
+  Function<Request.Write, ErrorCode> writeValidator = write -> null;
   LongSupplier jitterNanos = () -> 0;
   int answerBytes = 2;
   long now;
@@ -63,7 +68,10 @@ final class FakeCluster implements ClientTransport {
     boolean dropsAcknowledgments;
     long delay;
     long bound = 10 * MILLISECOND;
-    long lostClockTime;
+    long lostClockTime; // If set, the node names this version in its answers, or this term and no
+    // leader.
+    Long answerVersion;
+    Long candidateTerm;
     long offset = 100;
     Runnable beforeRead = () -> {};
     int routingRequestCount;
@@ -190,7 +198,8 @@ final class FakeCluster implements ClientTransport {
       return new Response.Routing(
           id,
           getClusterTime(),
-          routing.knownMetadataVersion() < table.metadataVersion() ? table : null);
+          routing.knownMetadataVersion() < table.metadataVersion() ? table : null,
+          hasMetadataLeader);
     } else if (request instanceof Request.Read read) {
       node.reads.add(read);
       node.beforeRead.run();
@@ -198,7 +207,7 @@ final class FakeCluster implements ClientTransport {
           ? createFailure(id, ErrorCode.BEHIND)
           : new Response.Context(
               id,
-              table.metadataVersion(),
+              Objects.requireNonNullElse(node.answerVersion, table.metadataVersion()),
               1,
               node.offset,
               getClusterTime(),
@@ -217,10 +226,15 @@ final class FakeCluster implements ClientTransport {
           node.id == leaderId
               ? node.writeErrorByPartition.apply(write.partition())
               : ErrorCode.REDIRECTED;
+      error = error == null ? writeValidator.apply(write) : error;
       return error == null ? appendRecords(write) : createFailure(id, error);
     }
     return new Response.ReplicaStatus(
-        id, leaderId, term, null, List.of(new Response.StageWatermark(1, 2, -1)));
+        id,
+        node.candidateTerm == null ? leaderId : NodeAddress.NO_NODE,
+        Objects.requireNonNullElse(node.candidateTerm, term),
+        null,
+        List.of(new Response.StageWatermark(1, 2, -1)));
   }
 
   private Response appendRecords(Request.Write write) {
@@ -264,6 +278,6 @@ final class FakeCluster implements ClientTransport {
   }
 
   private long getClusterTime() {
-    return Fixtures.CLUSTER_TIME + now / MILLISECOND;
+    return Fixtures.CLUSTER_TIME + clockLeadMillis + now / MILLISECOND;
   }
 }

@@ -10,7 +10,8 @@ import org.jspecify.annotations.Nullable;
  * The first frame in each direction of a client connection. Both start with an 8-byte magic number.
  * The client's continues with its lowest protocol version, an optional token, and its highest
  * version. The node's continues with the highest version that both support and an optional error,
- * after which the node closes the connection. Both sides ignore any further bytes.
+ * after which the node closes the connection. An acceptance ends with the cluster id. Both sides
+ * ignore any further bytes.
  */
 public final class Handshake {
   /** The version that this release's client uses. */
@@ -69,6 +70,17 @@ public final class Handshake {
     writer.writeLong(MAGIC);
     writer.writeVarLong(protocolVersion);
     WireCodec.writeOptionalString(error, writer);
+  }
+
+  /** Accepts the connection, and names the node's cluster. */
+  public static void writeAcceptance(int protocolVersion, String clusterId, ByteWriter writer) {
+    writeReply(protocolVersion, null, writer);
+    writer.writeString(clusterId);
+  }
+
+  /** Continues after {@link #readReply}. Returns null if the node's release sends no cluster id. */
+  public static @Nullable String readClusterId(ByteReader reader) {
+    return reader.hasRemaining() ? reader.readString() : null;
   }
 
   /**

@@ -6,7 +6,6 @@ import io.freshpipe.client.Session;
 import io.freshpipe.client.WriteOptions;
 import io.freshpipe.client.WriteResult;
 import io.freshpipe.client.WriteStatus;
-import io.freshpipe.client.routing.SourceTracker;
 import io.freshpipe.core.control.BlockedProducer;
 import io.freshpipe.protocol.catalog.StreamSchema;
 import io.freshpipe.protocol.message.PartitionedWatermark;
@@ -139,10 +138,8 @@ final class EventRoutes {
             ? null
             : new SourceWrite(events, watermark.orElse(null));
     long startNanos = System.nanoTime();
-    return (sourceWrite == null
-            ? client.write(events, options)
-            : client.write(
-                SourceTracker.finalizeErrors(events), options.withKeyListener(sourceWrite)))
+    return client
+        .write(events, sourceWrite == null ? options : options.withKeyListener(sourceWrite))
         .thenApplyAsync(
             results -> {
               List<WriteResult> marked =

@@ -24,13 +24,18 @@ final class SourceWrite implements KeyListener {
 
   /** {@code watermark} is null before the source's first report. */
   SourceWrite(List<EncodedEvent> events, @Nullable PartitionedWatermark<Long> watermark) {
-    this.events = events;
+    this.events = new ArrayList<>(events);
     this.watermark = watermark;
   }
 
   @Override
   public void onKeyAcknowledged(int eventIndex, String entity) {
     getAcknowledgedIndexes(entity).set(eventIndex);
+  }
+
+  @Override
+  public void onEventEncodedAgain(int eventIndex, EncodedEvent event) {
+    events.set(eventIndex, event);
   }
 
   List<WriteResult> markLateEvents(List<WriteResult> results) {

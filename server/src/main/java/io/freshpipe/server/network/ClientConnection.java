@@ -41,6 +41,7 @@ final class ClientConnection extends FrameHandler {
   private static final long HANDSHAKE_TIMEOUT_SECONDS = 10;
 
   private final NodeLoop loop;
+  private final String clusterId;
   private final NodeSecurity security;
   private final BiConsumer<Request, Consumer<Response>> requestHandler;
   private final Consumer<Response> responder = this::addResponse;
@@ -61,10 +62,12 @@ final class ClientConnection extends FrameHandler {
   ClientConnection(
       Channel channel,
       NodeLoop loop,
+      String clusterId,
       NodeSecurity security,
       BiConsumer<Request, Consumer<Response>> requestHandler) {
     super(channel);
     this.loop = loop;
+    this.clusterId = clusterId;
     this.security = security;
     this.requestHandler = requestHandler;
     channel.config().setWriteBufferWaterMark(WATER_MARK);
@@ -180,7 +183,7 @@ final class ClientConnection extends FrameHandler {
       return;
     }
     handshakeTimeout.cancel(false);
-    Handshake.writeReply(protocolVersion, null, reply);
+    Handshake.writeAcceptance(protocolVersion, clusterId, reply);
     sendFrame(reply);
   }
 

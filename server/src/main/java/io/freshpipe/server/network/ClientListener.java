@@ -19,6 +19,7 @@ public final class ClientListener {
   public static Channel bindListener(
       NodeLoop loop,
       InetSocketAddress address,
+      String clusterId,
       NodeSecurity security,
       BiConsumer<Request, Consumer<Response>> requestHandler)
       throws IOException {
@@ -32,7 +33,8 @@ public final class ClientListener {
               security.transport().acceptClientConnection(channel.pipeline());
               channel
                   .pipeline()
-                  .addLast(new ClientConnection(channel, loop, security, requestHandler));
+                  .addLast(
+                      new ClientConnection(channel, loop, clusterId, security, requestHandler));
             }));
   }
 }

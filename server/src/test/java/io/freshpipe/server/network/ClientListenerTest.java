@@ -48,6 +48,7 @@ class ClientListenerTest {
             ClientListener.bindListener(
                 node.loop,
                 TestNode.createLoopbackAddress(0),
+                "test",
                 NodeSecurity.NONE,
                 (request, reply) -> {
                   requestCount.incrementAndGet();

@@ -61,6 +61,7 @@ class ListenerFuzzTest {
             ClientListener.bindListener(
                 node.loop,
                 TestNode.createLoopbackAddress(0),
+                "test",
                 NodeSecurity.NONE,
                 (request, reply) -> {
                   requestCount.incrementAndGet();

@@ -1,0 +1,135 @@
+package io.freshpipe.client;
+
+import io.freshpipe.protocol.catalog.Catalog;
+import io.freshpipe.protocol.catalog.StreamSchema;
+import io.freshpipe.protocol.record.RecordCursor;
+import java.nio.charset.StandardCharsets;
+import java.time.Instant;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The schema that encoded an event. Records hold only ids and field indexes, which a restore or a
+ * recreated stream assigns anew, so the names here define what the event means. Thread-safe.
+ */
+final class EventLayout {
+  private final StreamSchema schema;
+  private final OptionalLong importStartMillis;
+  // A builder's events share a layout, so its fields are compared once for each catalog.
+  private volatile StreamSchema lastCompatibleSchema;
+
+  EventLayout(StreamSchema schema, OptionalLong importStartMillis) {
+    this.schema = schema;
+    this.importStartMillis = importStartMillis;
+    lastCompatibleSchema = schema;
+  }
+
+  /** Returns whether every id and index of the schema has the same name in {@code catalog}. */
+  @SuppressWarnings("ReferenceEquality") // It only avoids a repeated comparison.
+  boolean matchesCatalog(Catalog catalog) {
+    StreamSchema current = catalog.findStream(schema.id());
+    if (current == lastCompatibleSchema) {
+      return true;
+    }
+    if (current == null || !isExtendedBy(current)) {
+      return false;
+    }
+    lastCompatibleSchema = current;
+    return true;
+  }
+
+  /** Returns whether {@code catalog} has fields of the stream that the schema lacks. */
+  boolean lacksFields(Catalog catalog) {
+    StreamSchema current = catalog.findStream(schema.id());
+    return current != null && current.fields().size() > schema.fields().size();
+  }
+
+  /** Returns whether {@code catalog} gives a property of {@code input} another type. */
+  boolean hasChangedType(EncodedEvent.Input input, Catalog catalog) {
+    StreamSchema current = catalog.findStream(schema.name());
+    if (current == null) {
+      return false;
+    }
+    Map<String, StreamSchema.Field> currentFields = new HashMap<>();
+    current.fields().forEach(field -> currentFields.put(field.name(), field));
+    return schema.fields().stream()
+        .filter(field -> input.properties().containsKey(field.name()))
+        .anyMatch(field -> currentFields.getOrDefault(field.name(), field).type() != field.type());
+  }
+
+  /** Returns the input that gives {@code record}, or null if none does. */
+  EncodedEvent.@Nullable Input decodeInput(byte[] record) {
+    RecordCursor cursor = new RecordCursor();
+    cursor.reset(record, 0, record.length);
+    cursor.next();
+    return createInput(
+        decodeText(record, cursor.getEventIdStart(), cursor.getEventIdLength()),
+        cursor.getTimeMillis(),
+        index -> cursor.isNull(index) ? null : decodeValue(cursor, index));
+  }
+
+  /**
+   * Returns an event's values by name. The result is null if the event id or time is also a field,
+   * to which a builder gave another value.
+   */
+  EncodedEvent.@Nullable Input createInput(
+      String eventId, long eventTime, IntFunction<@Nullable Object> valueByIndex) {
+    Map<String, Object> properties = new HashMap<>();
+    for (int i = 0; i < schema.fields().size(); i++) {
+      Object value = valueByIndex.apply(i);
+      if (value != null) {
+        properties.put(schema.fields().get(i).name(), value);
+      }
+    }
+    Object id = properties.putIfAbsent(schema.eventIdField(), eventId);
+    Object time = properties.putIfAbsent(schema.eventTimeField(), Instant.ofEpochMilli(eventTime));
+    return (id == null || id.toString().equals(eventId))
+            && (time == null || isSameTime(time, eventTime))
+        ? new EncodedEvent.Input(schema.name(), properties, importStartMillis)
+        : null;
+  }
+
+  private boolean isSameTime(Object value, long eventTime) {
+    try {
+      return InputTimes.toEpochMillis(schema.eventTimeField(), value) == eventTime;
+    } catch (InvalidInputException e) {
+      return false;
+    }
+  }
+
+  private boolean isExtendedBy(StreamSchema other) {
+    if (!other.name().equals(schema.name())
+        || !other.keys().equals(schema.keys())
+        || !other.eventIdField().equals(schema.eventIdField())
+        || !other.eventTimeField().equals(schema.eventTimeField())
+        || other.fields().size() < schema.fields().size()) {
+      return false;
+    }
+    for (int i = 0; i < schema.fields().size(); i++) {
+      StreamSchema.Field field = schema.fields().get(i);
+      StreamSchema.Field otherField = other.fields().get(i);
+      if (!otherField.name().equals(field.name()) || otherField.type() != field.type()) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private Object decodeValue(RecordCursor cursor, int index) {
+    return switch (schema.fields().get(index).type()) {
+      case STRING ->
+          decodeText(
+              cursor.getArray(), cursor.getStringStart(index), cursor.getStringLength(index));
+      case LONG -> cursor.getLong(index);
+      case DOUBLE -> cursor.getDouble(index);
+      case BOOLEAN -> cursor.getBoolean(index);
+    };
+  }
+
+  private static String decodeText(byte[] array, int start, int length) {
+    return new String(array, start, length, StandardCharsets.UTF_8);
+  }
+}

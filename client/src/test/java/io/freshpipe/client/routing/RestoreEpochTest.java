@@ -1,0 +1,95 @@
+package io.freshpipe.client.routing;
+
+import static io.freshpipe.client.Fixtures.createEvent;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.freshpipe.client.DecisionContext;
+import io.freshpipe.client.EncodedEvent;
+import io.freshpipe.client.KeyRead;
+import io.freshpipe.client.ReadCause;
+import io.freshpipe.client.ReadOptions;
+import io.freshpipe.client.ReadResult;
+import io.freshpipe.client.ReadStatus;
+import io.freshpipe.client.WriteOptions;
+import io.freshpipe.client.WriteResult;
+import io.freshpipe.client.WriteStatus;
+import io.freshpipe.protocol.message.ErrorCode;
+import io.freshpipe.protocol.message.MetadataVersions;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** Offsets, acknowledgments and answers count only in their own restore epoch. */
+class RestoreEpochTest {
+  private static final long RESTORED_VERSION = MetadataVersions.withRestoreEpoch(1, 7);
+
+  private final FakeCluster cluster = new FakeCluster();
+  private final List<WriteResult> results = new ArrayList<>();
+
+  @Test
+  void answerOfAnUnrestoredNodeIsIgnored() {
+    cluster.table = FakeCluster.createTable(RESTORED_VERSION);
+    cluster.runFor(6000);
+    cluster.getNode(1).answerVersion = 1L;
+
+    ReadResult result = readKey();
+
+    assertThat(result.status()).isEqualTo(ReadStatus.FRESH);
+    assertThat(result.nodeId()).isNotEqualTo(1);
+  }
+
+  @Test
+  void readThatFirstMeetsTheRestoreIsRefusedOnce() {
+    readKey();
+    cluster.table = FakeCluster.createTable(RESTORED_VERSION);
+
+    assertThat(readKey().cause()).isEqualTo(ReadCause.CLUSTER_RESTORED);
+    assertThat(readKey().status()).isEqualTo(ReadStatus.FRESH);
+  }
+
+  @Test
+  void sessionWhoseFirstWriteFollowsTheRestoreIsNotRefused() {
+    restoreCluster();
+    startWrite(encode());
+
+    assertThat(results).extracting(WriteResult::status).containsExactly(WriteStatus.ACCEPTED);
+    assertThat(readKey().status()).isEqualTo(ReadStatus.FRESH);
+  }
+
+  @Test
+  void acknowledgmentFromBeforeTheRestoreCountsForNothing() {
+    EncodedEvent event = encode();
+    int cardPartition = event.getRecords().get(0).partition();
+    cluster.writeValidator =
+        write -> write.partition() == cardPartition ? null : ErrorCode.UNAVAILABLE;
+    startWrite(event);
+    restoreCluster();
+    cluster.runFor(500);
+
+    assertThat(results).extracting(WriteResult::status).containsExactly(WriteStatus.UNKNOWN);
+    assertThat(cluster.core.getSession().getOffset(cardPartition)).hasValue(0);
+  }
+
+  private void restoreCluster() {
+    cluster.table = FakeCluster.createTable(RESTORED_VERSION);
+    cluster.writeValidator =
+        write -> write.metadataVersion() == RESTORED_VERSION ? null : ErrorCode.STALE_CATALOG;
+  }
+
+  private EncodedEvent encode() {
+    return cluster.core.getEncoder().encode("payments", createEvent("a", "device_id", 4));
+  }
+
+  private void startWrite(EncodedEvent event) {
+    cluster.core.write(List.of(event), WriteOptions.DEFAULT, results::addAll);
+    cluster.runFor(500);
+  }
+
+  private ReadResult readKey() {
+    List<KeyRead> reads = List.of(new KeyRead("cards", "c-1"));
+    DecisionContext context =
+        cluster.awaitResult(
+            2000, callback -> cluster.core.read(reads, ReadOptions.DEFAULT, callback));
+    return context.results().get(0);
+  }
+}
