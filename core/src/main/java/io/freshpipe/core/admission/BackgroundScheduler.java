@@ -1,5 +1,6 @@
 package io.freshpipe.core.admission;
 
+import io.freshpipe.core.runtime.HeapBudget;
 import io.freshpipe.core.runtime.NodeClock;
 import io.freshpipe.core.runtime.SlicedTask;
 import io.freshpipe.core.runtime.TaskExecutor;
@@ -41,7 +42,10 @@ public final class BackgroundScheduler implements TaskExecutor {
   private long lastSequence;
 
   public BackgroundScheduler(
-      NodeClock clock, Executor eventLoop, Consumer<WorkClass> workerWakeup) {
+      NodeClock clock,
+      Executor eventLoop,
+      Consumer<WorkClass> workerWakeup,
+      HeapBudget heapBudget) {
     this.clock = clock;
     this.workerWakeup = workerWakeup;
     for (WorkClass workClass : WorkClass.values()) {
@@ -52,7 +56,7 @@ public final class BackgroundScheduler implements TaskExecutor {
             case MAINTENANCE -> MAINTENANCE_MINIMUM;
             case REPLAY_COPY, REPLAY -> Allowance.NONE;
           };
-      queues.put(workClass, new WorkQueue(clock, eventLoop, minimum));
+      queues.put(workClass, new WorkQueue(clock, eventLoop, minimum, heapBudget));
     }
     setAllowance(Allowance.NONE);
   }
@@ -121,6 +125,11 @@ public final class BackgroundScheduler implements TaskExecutor {
   /** Sets or, with null, removes the throttle of a {@link WorkClass#REPLAY} job. */
   public void setReplayThrottle(int jobId, @Nullable JobThrottle throttle) {
     getQueue(WorkClass.REPLAY).setThrottle(jobId, throttle);
+  }
+
+  /** Returns whether a task of {@code workClass} waits for heap that others have reserved. */
+  public boolean isWaitingForHeap(WorkClass workClass) {
+    return getQueue(workClass).isWaitingForHeap();
   }
 
   /** Returns the CPU time that a class has used since the start. */

@@ -14,6 +14,7 @@ final class ScheduledTask<T> {
   final long submittedNanos;
   // Guarded by the lock of the task's WorkQueue.
   boolean isRunning;
+  boolean isWaitingForHeap;
   volatile boolean isCancelled;
   volatile boolean hasEnded;
 
@@ -34,6 +35,10 @@ final class ScheduledTask<T> {
     this.work = work;
     this.onSuccess = onSuccess;
     this.onFailure = onFailure;
+  }
+
+  long estimateHeapBytes() {
+    return work.estimateHeapBytes();
   }
 
   /** Runs a slice. If the task has ended, closes it and returns the event loop's callback. */

@@ -1,5 +1,6 @@
 package io.freshpipe.core.admission;
 
+import io.freshpipe.core.runtime.HeapBudget;
 import io.freshpipe.core.runtime.NodeClock;
 import io.freshpipe.core.runtime.TaskExecutor;
 import java.util.ArrayDeque;
@@ -48,6 +49,7 @@ final class WorkQueue {
   // The rest is guarded by this.
   private final Map<Integer, Job> jobs = new LinkedHashMap<>();
   private final ArrayDeque<ScheduledTask<?>> cancelledTasks = new ArrayDeque<>();
+  private final HeapReservations heap;
   private final Permits permits = new Permits();
   // Every slice is charged to these too, so they run out while other workers supply the guarantee.
   private final Permits guaranteedPermits = new Permits();
@@ -61,7 +63,7 @@ final class WorkQueue {
 
     @Nullable ScheduledTask<?> findIdleTask() {
       for (ScheduledTask<?> task : tasks) {
-        if (!task.isRunning) {
+        if (!task.isRunning && !task.isWaitingForHeap) {
           return task;
         }
       }
@@ -69,7 +71,8 @@ final class WorkQueue {
     }
   }
 
-  WorkQueue(NodeClock clock, Executor eventLoop, Allowance minimum) {
+  WorkQueue(NodeClock clock, Executor eventLoop, Allowance minimum, HeapBudget heapBudget) {
+    heap = new HeapReservations(heapBudget);
     this.clock = clock;
     this.eventLoop = eventLoop;
     this.minimum = minimum;
@@ -80,9 +83,18 @@ final class WorkQueue {
     return taskCount.get() > 0;
   }
 
+  /** Returns whether a task waits for its heap reservation. It takes no lock. */
+  boolean isWaitingForHeap() {
+    return heap.hasWaitingTasks();
+  }
+
   void addTask(ScheduledTask<?> task) {
     taskCount.incrementAndGet();
-    pendingChanges.add(() -> jobs.computeIfAbsent(task.jobId, _ -> new Job()).tasks.add(task));
+    pendingChanges.add(
+        () -> {
+          jobs.computeIfAbsent(task.jobId, _ -> new Job()).tasks.add(task);
+          heap.requestBytes(task, task.estimateHeapBytes());
+        });
   }
 
   void cancelTask(ScheduledTask<?> task) {
@@ -224,6 +236,7 @@ final class WorkQueue {
 
   private synchronized void finishSlice(ScheduledTask<?> task, boolean hasEnded) {
     task.isRunning = false;
+    heap.requestBytes(task, hasEnded ? 0 : task.estimateHeapBytes());
     if (hasEnded) {
       taskCount.decrementAndGet();
       removeTask(task);

@@ -50,7 +50,7 @@ public final class RowState {
   private long oversizedThrough;
   private long maxBytes;
   private long growthAllowanceBytes;
-  private boolean wasEverLarge;
+  private long peakBytes;
 
   RowState(ViewProgram program) {
     plans = program.sections;
@@ -98,7 +98,13 @@ public final class RowState {
 
   /** Returns whether the sections may hold much memory, even after another {@link #load}. */
   public boolean wasEverLarge() {
-    return wasEverLarge || (growthAllowanceBytes < 0 && estimateHeapBytes() > LARGE_ROW_BYTES);
+    return peakBytes > LARGE_ROW_BYTES
+        || (growthAllowanceBytes < 0 && estimateHeapBytes() > LARGE_ROW_BYTES);
+  }
+
+  /** Returns the largest size that has been measured, of any row that was loaded. */
+  long getPeakBytes() {
+    return peakBytes;
   }
 
   /** Returns a section in decoded form. */
@@ -159,7 +165,7 @@ public final class RowState {
 
   void enforceSizeLimit() {
     long byteCount = estimateHeapBytes();
-    wasEverLarge |= byteCount > LARGE_ROW_BYTES;
+    peakBytes = Math.max(peakBytes, byteCount);
     if (byteCount > maxBytes) {
       dropLargestSections();
     }

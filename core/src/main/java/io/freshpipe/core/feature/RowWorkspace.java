@@ -77,6 +77,13 @@ public final class RowWorkspace {
     answerWriter.writeAnswer(source, evaluatedAt, output);
   }
 
+  /** Returns the heap that large rows and their encodings have taken, or 0 if none was large. */
+  public long estimateLargeRowBytes() {
+    long byteCount =
+        row.getPeakBytes() + encoding.getArray().length + sectionEncoding.getArray().length;
+    return byteCount > RowState.LARGE_ROW_BYTES ? byteCount : 0;
+  }
+
   /** Returns false if keeping the workspace would keep the memory of a large row. */
   boolean isReusable() {
     return !hasHeldLargeRow

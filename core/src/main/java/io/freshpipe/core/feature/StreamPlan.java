@@ -68,6 +68,11 @@ final class StreamPlan {
         IntStream.range(0, operands.size()).filter(i -> consumerInputs[i].length > 0).toArray();
   }
 
+  /** Returns the heap of one update in a {@link StreamProjector} and its {@link Updates}. */
+  long estimateUpdateBytes() {
+    return 2L * Long.BYTES + (1L + Long.BYTES) * operands.length + inputs.length;
+  }
+
   /** Returns whether an operand is more than a field, so that it can fail or use the event time. */
   boolean isComputed(int operandIndex) {
     return operandIndex != Input.NONE && operands[operandIndex].fieldIndex() < 0;

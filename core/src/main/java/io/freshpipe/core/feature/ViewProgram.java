@@ -136,6 +136,17 @@ public final class ViewProgram {
         .sum();
   }
 
+  /** Returns the heap that a fold needs for each record of one of the stream's blocks. */
+  public long estimateUpdateBytes(int streamId) {
+    return Objects.requireNonNull(findStream(streamId)).estimateUpdateBytes();
+  }
+
+  /** Returns the heap of a {@link RowWorkspace}, without its row. */
+  public long estimateWorkspaceBytes() {
+    return BucketTargets.CAPACITY
+        * Arrays.stream(streams).mapToLong(StreamPlan::estimateUpdateBytes).sum();
+  }
+
   /** Returns whether the expressions together read more than {@code maxBytes} of a record. */
   public boolean exceedsEvaluatedBytes(RecordCursor record, long maxBytes) {
     StreamPlan stream = findStream(record.getStreamId());

@@ -8,7 +8,12 @@ import org.jspecify.annotations.Nullable;
 
 /** Splits the records of a section's current block into columns. */
 final class BlockBuilder {
-  private static final int MAX_RAW_BYTES = 128 << 10;
+  static final int MAX_RAW_BYTES = 128 << 10;
+
+  /** What each value counts toward {@link #MAX_RAW_BYTES}, besides its string. */
+  static final int RAW_BYTES_PER_VALUE = 2;
+
+  private static final int MAX_REUSED_STRING_BYTES = 16 * MAX_RAW_BYTES;
 
   private final List<ColumnBuilder> columnPool;
   private ColumnBuilder[] columns = new ColumnBuilder[0];
@@ -59,7 +64,7 @@ final class BlockBuilder {
             EventFilter.hashBytes(idArray, idStart, idLength),
             EventFilter.truncateToSecond(time));
     addFields(record, retainedFields);
-    rawBytes += idLength + 2L * columns.length;
+    rawBytes += idLength + (long) RAW_BYTES_PER_VALUE * columns.length;
     runLength++;
     recordCount++;
   }
@@ -77,7 +82,7 @@ final class BlockBuilder {
     return Arrays.copyOf(eventHashes, recordCount);
   }
 
-  /** Ends the block. Each of {@link #getColumns} must be cleared before the next record. */
+  /** Ends the block. Call {@link #clearColumns} before the next record. */
   BlockSummary finishBlock() {
     endRun();
     BlockSummary summary =
@@ -99,6 +104,18 @@ final class BlockBuilder {
 
   List<ColumnBuilder> getColumns() {
     return Arrays.asList(columns);
+  }
+
+  /** Limits the reused arrays, since each column may have had a large string in another block. */
+  void clearColumns() {
+    long arrayBytes = 0;
+    for (ColumnBuilder column : columnPool) {
+      column.clear();
+      arrayBytes += column.strings.getArray().length;
+    }
+    if (arrayBytes > MAX_REUSED_STRING_BYTES) {
+      columnPool.forEach(column -> column.strings.releaseArray());
+    }
   }
 
   private void addKey(byte[] array, int start, int length) {

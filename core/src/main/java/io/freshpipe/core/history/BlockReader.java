@@ -1,6 +1,7 @@
 package io.freshpipe.core.history;
 
 import io.freshpipe.core.history.BlockIndex.Block;
+import io.freshpipe.core.history.BlockIndex.Pages;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -15,7 +16,11 @@ final class BlockReader {
   private static final int MAX_UNSELECTED_BYTES_IN_READ = 32 << 10;
   private static final int TARGET_BUFFER_BYTES = 512 << 10;
 
+  /** Columns keep at most this much between blocks, though each may have had a large string. */
+  private static final int MAX_REUSED_COLUMN_BYTES = 4 * BlockBuilder.MAX_RAW_BYTES;
+
   private final SegmentFile file;
+  private final BlockIndex index;
   private final List<Block> blocks;
   private final BitSet selectedBlocks;
   private final int[] columnIndexes;
@@ -24,6 +29,9 @@ final class BlockReader {
   private final long[] bufferOrigins;
   private byte[] buffer = new byte[0];
   private int lastBufferedBlock = -1;
+  // The pages of the stripe that has the buffered blocks.
+  private List<Pages> stripePages = List.of();
+  private int firstStripeBlock;
 
   /**
    * {@code columns} receives the values, and is parallel to the ascending {@code columnIndexes},
@@ -36,11 +44,28 @@ final class BlockReader {
       int[] columnIndexes,
       DecodedColumn[] columns) {
     this.file = file;
+    this.index = index;
     this.blocks = index.blocks();
     this.selectedBlocks = selectedBlocks;
     this.columnIndexes = columnIndexes;
     this.columns = columns;
     bufferOrigins = new long[columns.length];
+  }
+
+  /** Estimates the heap of a reader of {@code fieldCount} fields, with its index and columns. */
+  static long estimateHeapBytes(SectionSummary section, int fieldCount) {
+    long columnCount = (long) SegmentFormat.FIRST_FIELD_COLUMN + fieldCount;
+    long bufferBytes =
+        Math.min(
+            Math.min(
+                section.indexPosition() - section.dataPosition(), SectionEncoder.MAX_STRIPE_BYTES),
+            TARGET_BUFFER_BYTES + columnCount * MAX_UNSELECTED_BYTES_IN_READ);
+    long valueCount =
+        columnCount * Math.min(section.recordCount(), SegmentFormat.MAX_BLOCK_RECORDS);
+    return BlockIndex.estimateHeapBytes(section)
+        + bufferBytes
+        + valueCount * DecodedColumn.BYTES_PER_VALUE
+        + MAX_REUSED_COLUMN_BYTES;
   }
 
   BlockSummary getSummary(int blockIndex) {
@@ -56,10 +81,12 @@ final class BlockReader {
     if (blockIndex > lastBufferedBlock) {
       fillBuffer(blockIndex);
     }
+    limitColumnBuffers();
     Block block = blocks.get(blockIndex);
+    Pages pages = getPages(blockIndex);
     for (int i = 0; i < columns.length; i++) {
       int column = columnIndexes[i];
-      if (column >= block.pageLengths().length || block.pageLengths()[column] == 0) {
+      if (column >= pages.pageLengths().length || pages.pageLengths()[column] == 0) {
         columns[i].fillWithNulls();
         continue;
       }
@@ -70,11 +97,11 @@ final class BlockReader {
         Arrays.fill(columns[i].numbers, block.summary().maxTime());
         continue;
       }
-      int start = (int) (block.pagePositions()[column] - bufferOrigins[i]);
+      int start = (int) (pages.pagePositions()[column] - bufferOrigins[i]);
       file.decodeColumn(
           buffer,
           start,
-          block.pageLengths()[column],
+          pages.pageLengths()[column],
           columns[i],
           columns[SegmentFormat.OFFSET_COLUMN].numbers);
       if (column == SegmentFormat.OFFSET_COLUMN || column == SegmentFormat.TIME_COLUMN) {
@@ -86,10 +113,29 @@ final class BlockReader {
     }
   }
 
+  private void limitColumnBuffers() {
+    long byteCount = 0;
+    for (DecodedColumn column : columns) {
+      byteCount += column.getBufferBytes();
+    }
+    if (byteCount > MAX_REUSED_COLUMN_BYTES) {
+      Arrays.stream(columns).forEach(DecodedColumn::releaseBuffers);
+    }
+  }
+
+  private Pages getPages(int blockIndex) {
+    return stripePages.get(blockIndex - firstStripeBlock);
+  }
+
   private void fillBuffer(int firstBlockIndex) throws IOException {
+    if (firstBlockIndex >= firstStripeBlock + stripePages.size()) {
+      BlockIndex.Stripe stripe = blocks.get(firstBlockIndex).stripe();
+      stripePages = index.decodePages(stripe);
+      firstStripeBlock = stripe.firstBlockIndex();
+    }
     lastBufferedBlock = findLastBlockOfRead(firstBlockIndex);
-    Block first = blocks.get(firstBlockIndex);
-    Block last = blocks.get(lastBufferedBlock);
+    Pages first = getPages(firstBlockIndex);
+    Pages last = getPages(lastBufferedBlock);
     int bufferPosition = 0;
     long readStart = first.pagePositions()[columnIndexes[0]];
     long readEnd = readStart;
@@ -107,11 +153,11 @@ final class BlockReader {
   }
 
   private int findLastBlockOfRead(int firstBlockIndex) {
-    Block first = blocks.get(firstBlockIndex);
+    Pages first = getPages(firstBlockIndex);
     int lastIndex = firstBlockIndex;
     long selectedBytes = 0;
     while (true) {
-      int[] pageLengths = blocks.get(lastIndex).pageLengths();
+      int[] pageLengths = getPages(lastIndex).pageLengths();
       for (int column : columnIndexes) {
         selectedBytes += column < pageLengths.length ? pageLengths[column] : 0;
       }
@@ -119,8 +165,8 @@ final class BlockReader {
       if (nextIndex < 0
           || selectedBytes >= TARGET_BUFFER_BYTES
           || nextIndex - lastIndex - 1 > MAX_UNSELECTED_BLOCKS_IN_READ
-          || blocks.get(nextIndex).stripeIndex() != first.stripeIndex()
-          || blocks.get(nextIndex).pageLengths().length != first.pageLengths().length) {
+          || nextIndex >= firstStripeBlock + stripePages.size()
+          || getPages(nextIndex).pageLengths().length != first.pageLengths().length) {
         return lastIndex;
       }
       lastIndex = nextIndex;

@@ -4,6 +4,10 @@ import io.freshpipe.protocol.record.ValueTag;
 
 /** Collects one column of a block. Each value is a tag and a number: for a string, its length. */
 final class ColumnBuilder {
+  /** The arrays of a builder and of its {@link StringList}, without the strings. */
+  static final long HEAP_BYTES =
+      (1L + 2 * Long.BYTES + Integer.BYTES) * SegmentFormat.MAX_BLOCK_RECORDS;
+
   final byte[] tags = new byte[SegmentFormat.MAX_BLOCK_RECORDS];
   final long[] numbers = new long[SegmentFormat.MAX_BLOCK_RECORDS];
 

@@ -10,6 +10,9 @@ import org.jspecify.annotations.Nullable;
 
 /** One column of the current block, as {@link ColumnEncoder} encoded it. It starts all null. */
 final class DecodedColumn {
+  /** The arrays that have an element for each value. */
+  static final int BYTES_PER_VALUE = 2 + Long.BYTES + Integer.BYTES;
+
   private static final VarHandle BIG_ENDIAN_LONG_VIEW =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
 
@@ -37,6 +40,16 @@ final class DecodedColumn {
     tags = new byte[capacity];
     numbers = new long[capacity];
     stringStarts = new int[capacity];
+  }
+
+  long getBufferBytes() {
+    return (long) page.length + text.length;
+  }
+
+  void releaseBuffers() {
+    contents = new byte[0];
+    page = contents;
+    text = contents;
   }
 
   void fillWithNulls() {

@@ -24,12 +24,13 @@ public final class HistoryResources {
   private final TaskExecutor scrubExecutor;
   private final LookupCache cache;
   private final long minFreeBytes;
+  private final long maxRewriteBytes;
   private final CopySpace copySpace;
   private RetentionRules retentionRules = new RetentionRules(Catalog.EMPTY);
   private final Scrubber scrubber;
 
   public HistoryResources(TaskExecutor executor) {
-    this(executor, DEFAULT_CACHE_BYTES, DEFAULT_MIN_FREE_BYTES);
+    this(executor, DEFAULT_CACHE_BYTES, DEFAULT_MIN_FREE_BYTES, Long.MAX_VALUE);
   }
 
   /**
@@ -37,8 +38,11 @@ public final class HistoryResources {
    *
    * @param minFreeBytes with less free disk space, merging and copies of old history stop, and
    *     snapshots no longer keep superseded files
+   * @param maxRewriteBytes the heap at which a merge takes no more inputs
    */
-  public HistoryResources(TaskExecutor executor, long cacheBytes, long minFreeBytes) {
+  public HistoryResources(
+      TaskExecutor executor, long cacheBytes, long minFreeBytes, long maxRewriteBytes) {
+    this.maxRewriteBytes = maxRewriteBytes;
     this.executor = executor;
     this.minFreeBytes = minFreeBytes;
     rewriteExecutor = new LimitedExecutor(executor, 2);
@@ -88,6 +92,10 @@ public final class HistoryResources {
 
   long getMinFreeBytes() {
     return minFreeBytes;
+  }
+
+  long getMaxRewriteBytes() {
+    return maxRewriteBytes;
   }
 
   CopySpace getCopySpace() {

@@ -10,6 +10,7 @@ import java.util.List;
 public final class HistorySnapshot implements AutoCloseable {
   private final Coverage coverage;
   private volatile boolean closed;
+  private volatile boolean hasSupersededSegments;
 
   HistorySnapshot(Coverage coverage) {
     this.coverage = coverage;
@@ -38,6 +39,15 @@ public final class HistorySnapshot implements AutoCloseable {
               + throughOffset);
     }
     return selected;
+  }
+
+  /** Returns whether the snapshot keeps a file that retention or a merge has replaced. */
+  public boolean isDelayingDeletion() {
+    return hasSupersededSegments && !closed;
+  }
+
+  void markSegmentSuperseded() {
+    hasSupersededSegments = true;
   }
 
   Coverage getCoverage() {

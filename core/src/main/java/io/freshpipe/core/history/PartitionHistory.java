@@ -174,7 +174,13 @@ public final class PartitionHistory {
           DuplicateLookupTask task =
               new DuplicateLookupTask(
                   pinSnapshot(), resources.getCache(), records, copy, isBackfill, maxMissingTime);
-          submitTask(isBackfill ? WorkClass.REPLAY : WorkClass.LIVE, task, onResult, onFailure);
+          tasks.submitTask(
+              resources.getExecutor(),
+              isBackfill ? WorkClass.REPLAY : WorkClass.LIVE,
+              isBackfill ? TaskExecutor.BACKFILL_JOB_ID : partition,
+              task,
+              onResult,
+              onFailure);
         });
   }
 

@@ -24,6 +24,7 @@ final class RecentScanTask implements SlicedTask<Long> {
   private @Nullable SegmentScanner scanner;
   private boolean isPlanned;
   private long maxOmittedTime;
+  private long heapBytes;
 
   private record SectionScan(
       SegmentRange range, long sectionId, int fieldCount, long maxSourceTime) {}
@@ -45,6 +46,9 @@ final class RecentScanTask implements SlicedTask<Long> {
     if (!isPlanned) {
       snapshot.getCoverage().findRanges(OffsetRange.ALL).forEach(this::planScans);
       isPlanned = true;
+      if (heapBytes > 0) {
+        return null;
+      }
     }
     SectionScan scan = scans.peek();
     if (scan == null) {
@@ -72,6 +76,11 @@ final class RecentScanTask implements SlicedTask<Long> {
   }
 
   @Override
+  public long estimateHeapBytes() {
+    return heapBytes;
+  }
+
+  @Override
   public void close() throws IOException {
     snapshot.close();
     if (scanner != null) {
@@ -85,6 +94,8 @@ final class RecentScanTask implements SlicedTask<Long> {
       boolean hasLiveRecords = section.maxLiveTime() != Long.MIN_VALUE;
       if (hasLiveRecords
           && Math.max(summary.maxLiveSourceTime(), section.maxLiveTime()) >= minTimeMillis) {
+        heapBytes =
+            Math.max(heapBytes, BlockReader.estimateHeapBytes(section, section.fieldCount()));
         scans.add(
             new SectionScan(
                 range, section.sectionId(), section.fieldCount(), summary.maxLiveSourceTime()));

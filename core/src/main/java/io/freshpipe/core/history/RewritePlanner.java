@@ -29,11 +29,17 @@ final class RewritePlanner {
   private final RetentionRules rules;
   private final long logTimeMillis;
   private final long maxSpanMillis;
+  private final long maxHeapBytes;
   // In an idle partition, scans for recent records count back from the last record, not from now.
   private final long sealedSourceTime;
 
   RewritePlanner(
-      List<SegmentRange> ranges, RetentionRules rules, long logTimeMillis, long sealedSourceTime) {
+      List<SegmentRange> ranges,
+      RetentionRules rules,
+      long logTimeMillis,
+      long sealedSourceTime,
+      long maxHeapBytes) {
+    this.maxHeapBytes = maxHeapBytes;
     this.ranges = ranges;
     this.rules = rules;
     this.logTimeMillis = logTimeMillis;
@@ -66,6 +72,7 @@ final class RewritePlanner {
   List<SegmentRange> planMerge() {
     long[] weights = ranges.stream().mapToLong(RewritePlanner::computeWeight).toArray();
     boolean[] isPunctual = new boolean[ranges.size()];
+    List<RewriteHeap> heaps = ranges.stream().map(RewriteHeap::estimateInput).toList();
     for (int i = 0; i < ranges.size(); i++) {
       isPunctual[i] =
           weights[i] < MAX_SEGMENT_BYTES && isPunctual(ranges.get(i).getSegment().getSummary());
@@ -73,7 +80,7 @@ final class RewritePlanner {
     List<SegmentRange> best = List.of();
     long bestMeanWeight = Long.MAX_VALUE;
     for (int start = 0; start < ranges.size(); start++) {
-      int end = findMergeEnd(start, weights, isPunctual);
+      int end = findMergeEnd(start, weights, isPunctual, heaps);
       if (end > start) {
         long meanWeight = Arrays.stream(weights, start, end).sum() / (end - start);
         if (meanWeight < bestMeanWeight) {
@@ -90,11 +97,13 @@ final class RewritePlanner {
    * A merge must grow its largest input fourfold, or by half if the output can grow no further.
    * Punctual segments wait for such a final merge, so that each record is rewritten only once.
    */
-  private int findMergeEnd(int start, long[] weights, boolean[] isPunctual) {
+  private int findMergeEnd(
+      int start, long[] weights, boolean[] isPunctual, List<RewriteHeap> heaps) {
     int bestEnd = start;
     long totalWeight = 0;
     long largestWeight = 0;
     long bufferedBytes = 0;
+    RewriteHeap heap = RewriteHeap.NONE;
     boolean arePunctual = true;
     long oldestTime = Long.MAX_VALUE;
     long newestTime = Long.MIN_VALUE;
@@ -113,7 +122,9 @@ final class RewritePlanner {
       long newWeight = totalWeight + weights[index];
       boolean exceedsSpan = newestTime > oldestTime && newestTime - oldestTime > maxSpanMillis;
       bufferedBytes += Math.min(range.getSegment().getSizeBytes(), SectionEncoder.MAX_STRIPE_BYTES);
+      heap = heap.addInput(heaps.get(index));
       if (newWeight > MAX_SEGMENT_BYTES
+          || (index - start >= 2 && heap.getTotalBytes() > maxHeapBytes)
           || bufferedBytes > MAX_BUFFERED_BYTES
           || (exceedsSpan && newWeight > MAX_WEIGHT_OF_ANY_SPAN)) {
         return index - start >= 2 && largestWeight * 3 <= totalWeight * 2 ? index : bestEnd;

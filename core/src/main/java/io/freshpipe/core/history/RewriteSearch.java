@@ -13,7 +13,12 @@ import java.util.function.Function;
 final class RewriteSearch {
   private static final int WINDOW_RANGE_COUNT = RewritePlanner.MAX_FAN_IN + 96;
 
+  private final long maxHeapBytes;
   private long windowEndOffset = Long.MAX_VALUE;
+
+  RewriteSearch(long maxHeapBytes) {
+    this.maxHeapBytes = maxHeapBytes;
+  }
 
   /** Returns the adjacent ranges to rewrite, or an empty list. */
   List<SegmentRange> findInputs(
@@ -28,7 +33,7 @@ final class RewriteSearch {
     Function<List<SegmentRange>, List<SegmentRange>> planRewrite =
         window -> {
           RewritePlanner planner =
-              new RewritePlanner(window, rules, logTimeMillis, sealedSourceTime);
+              new RewritePlanner(window, rules, logTimeMillis, sealedSourceTime, maxHeapBytes);
           List<SegmentRange> expired = planner.planRetention(freeBytes);
           return expired.isEmpty() && allowsMerge ? planner.planMerge() : expired;
         };

@@ -15,6 +15,7 @@ final class RewriteTask implements SlicedTask<Segment> {
   private final SegmentName name;
   private final List<SegmentRange> inputs;
   private final RetentionRules rules;
+  private final long heapBytes;
   private final TreeSet<Long> remainingSectionIds = new TreeSet<>();
   private final List<SegmentFile> files = new ArrayList<>();
   private long maxSourceTime = Long.MIN_VALUE;
@@ -29,6 +30,11 @@ final class RewriteTask implements SlicedTask<Segment> {
     this.directory = directory;
     this.rules = rules;
     inputs = ranges;
+    heapBytes =
+        ranges.stream()
+            .map(RewriteHeap::estimateInput)
+            .reduce(RewriteHeap.NONE, RewriteHeap::addInput)
+            .getTotalBytes();
     inputs.forEach(range -> range.getSegment().pin());
     PageDecoder decoder = new PageDecoder();
     inputs.forEach(range -> files.add(new SegmentFile(range.getSegment(), decoder)));
@@ -61,6 +67,11 @@ final class RewriteTask implements SlicedTask<Segment> {
       startSection(writer, sectionId);
     }
     return null;
+  }
+
+  @Override
+  public long estimateHeapBytes() {
+    return heapBytes;
   }
 
   @Override

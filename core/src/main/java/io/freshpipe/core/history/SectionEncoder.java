@@ -91,7 +91,7 @@ final class SectionEncoder {
       stripeIndex.writeVarLong(pageLength);
       stripeBytes += pageLength;
     }
-    columns.forEach(ColumnBuilder::clear);
+    block.clearColumns();
     if (++stripeBlockCount == MAX_STRIPE_BLOCKS || stripeBytes >= MAX_STRIPE_BYTES) {
       flushStripe();
     }
@@ -115,6 +115,11 @@ final class SectionEncoder {
     for (ByteWriter column : stripeColumns) {
       output.getBuffer().writeRaw(column.getArray(), 0, column.getSize());
       column.truncate(0);
+    }
+    // Each column may have been the largest in another stripe.
+    if (stripeColumns.stream().mapToLong(column -> column.getArray().length).sum()
+        > 4 * MAX_STRIPE_BYTES) {
+      stripeColumns.clear();
     }
     index.writeVarLong(stripeBlockCount);
     index.writeRaw(stripeIndex.getArray(), 0, stripeIndex.getSize());

@@ -178,6 +178,10 @@ final class SectionLookup implements Closeable {
         probe.compareRecord(records, section, hasher);
       }
     }
+    if (probesByBlock.isEmpty()) {
+      // Each partition may have a lookup that waits for its next slice.
+      records = null;
+    }
     stepCost = PROBES_PER_STEP;
   }
 }

@@ -13,4 +13,21 @@ public record SectionQuery(
     int entityId,
     int[] fieldIndexes,
     long minEventTime,
-    TimeEquivalence timeEquivalence) {}
+    TimeEquivalence timeEquivalence) {
+  /**
+   * Estimates the heap of a scan.
+   *
+   * @param bytesPerRecord what the caller allocates for each record of a block
+   */
+  public long estimateHeapBytes(long bytesPerRecord) {
+    SectionSummary section =
+        range
+            .getSegment()
+            .getSummary()
+            .findSection(SegmentFormat.computeSectionId(streamId, entityId));
+    return section == null
+        ? 0
+        : BlockReader.estimateHeapBytes(section, fieldIndexes.length)
+            + bytesPerRecord * Math.min(section.recordCount(), SegmentFormat.MAX_BLOCK_RECORDS);
+  }
+}

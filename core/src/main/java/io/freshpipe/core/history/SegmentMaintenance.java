@@ -27,7 +27,7 @@ final class SegmentMaintenance {
   private final NodeRuntime runtime;
   private final TaskGroup tasks;
   private final HistoryResources resources;
-  private final RewriteSearch rewriteSearch = new RewriteSearch();
+  private final RewriteSearch rewriteSearch;
   private boolean rewriting;
   private boolean rechecking;
   private boolean writingManifest;
@@ -47,6 +47,7 @@ final class SegmentMaintenance {
     this.runtime = runtime;
     this.tasks = tasks;
     this.resources = resources;
+    rewriteSearch = new RewriteSearch(resources.getMaxRewriteBytes());
   }
 
   void onTick(HistoryContext context) {

@@ -164,6 +164,7 @@ final class SegmentSet {
   private boolean retainIfPinned(Segment segment) {
     for (Map.Entry<HistorySnapshot, List<Segment>> entry : retainedBySnapshot.entrySet()) {
       if (entry.getKey().getCoverage().usesSegment(segment)) {
+        entry.getKey().markSegmentSuperseded();
         return entry.getValue().add(segment);
       }
     }

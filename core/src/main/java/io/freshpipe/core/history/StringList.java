@@ -36,6 +36,11 @@ final class StringList {
     size = 0;
   }
 
+  /** Frees the array of an empty list. */
+  void releaseArray() {
+    array = new byte[0];
+  }
+
   void addString(byte[] source, int start, int length) {
     addString(source, start, length, loadSuffix(source, start, length));
   }

@@ -19,6 +19,7 @@ import io.freshpipe.core.raft.SharedWal;
 import io.freshpipe.core.raft.TransferReason;
 import io.freshpipe.core.rowstore.RowMemory;
 import io.freshpipe.core.rowstore.RowStoreManager;
+import io.freshpipe.core.runtime.HeapBudget;
 import io.freshpipe.core.runtime.NodeRuntime;
 import io.freshpipe.core.runtime.WorkClass;
 import io.freshpipe.core.serving.AnswerComposers;
@@ -86,13 +87,16 @@ final class NodeContext implements RaftHost, ServingHost {
     catchUpBudget = new CatchUpBudget(runtime.clock().getMonotonicNanos());
     faults = new NetworkFaults(runtime.clock());
     network = new PeerNetwork(nodeId, runtime, faults::isPeerBlocked);
+    HeapBudget heapBudget = new HeapBudget(settings.heapBytes());
     scheduler =
-        new BackgroundScheduler(runtime.clock(), runtime.eventLoop(), runtime.workerWakeup());
+        new BackgroundScheduler(
+            runtime.clock(), runtime.eventLoop(), runtime.workerWakeup(), heapBudget);
     historyResources =
         new HistoryResources(
             scheduler,
             Math.min(HistoryResources.DEFAULT_CACHE_BYTES, settings.heapBytes() / 16),
-            HistoryResources.DEFAULT_MIN_FREE_BYTES);
+            HistoryResources.DEFAULT_MIN_FREE_BYTES,
+            heapBudget.getWorkClassBytes());
     RowMemory rowMemory = new RowMemory(settings.rowMemoryLimitBytes(), settings.heapBytes());
     rowStores =
         new RowStoreManager(

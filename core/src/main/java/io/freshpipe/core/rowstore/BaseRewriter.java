@@ -137,6 +137,11 @@ public final class BaseRewriter implements RowSink, Closeable {
         new BaseSummary(previous.getSummary().programId(), offset, foldedCount, evictionTime));
   }
 
+  /** Returns the heap that large rows have added to the buffers that every rewrite has. */
+  public long estimateLargeRowBytes() {
+    return workspace.estimateLargeRowBytes() + (scanner == null ? 0 : scanner.getLargeChunkBytes());
+  }
+
   @Override
   public void close() throws IOException {
     try (previous;

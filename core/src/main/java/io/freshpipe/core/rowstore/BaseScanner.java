@@ -37,6 +37,11 @@ final class BaseScanner implements Closeable {
     return size;
   }
 
+  /** Returns the size of the current chunk if a row has made it larger than usual, or 0. */
+  int getLargeChunkBytes() {
+    return row.array.length > CHUNK_BYTES ? row.array.length : 0;
+  }
+
   boolean nextRow() throws IOException {
     return row.nextRow() || (readChunk() > 0 && row.nextRow());
   }

@@ -52,6 +52,11 @@ final class MergeTask implements SlicedTask<RowBase> {
   }
 
   @Override
+  public long estimateHeapBytes() {
+    return chains.estimateListBytes() + rewriter.estimateLargeRowBytes();
+  }
+
+  @Override
   public void close() throws IOException {
     try (rewriter) {
       chains.release();

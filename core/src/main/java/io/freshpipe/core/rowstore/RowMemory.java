@@ -1,6 +1,7 @@
 package io.freshpipe.core.rowstore;
 
 import io.freshpipe.core.feature.RowState;
+import io.freshpipe.core.runtime.HeapBudget;
 import java.lang.foreign.MemorySegment;
 import java.nio.LongBuffer;
 import java.util.concurrent.atomic.AtomicLong;
@@ -28,6 +29,7 @@ public final class RowMemory implements AutoCloseable {
   private final long limitBytes;
   private final long heapLimitBytes;
   private final long maxRowBytes;
+  private final long maxFoldBytes;
 
   /**
    * Creates the memory of a node.
@@ -37,6 +39,7 @@ public final class RowMemory implements AutoCloseable {
    */
   public RowMemory(long limitBytes, long javaHeapBytes) {
     this.limitBytes = limitBytes;
+    maxFoldBytes = new HeapBudget(javaHeapBytes).getMaxFoldBytes();
     maxRowBytes = Math.clamp(javaHeapBytes / HEAP_BYTES_PER_ROW_BYTE, 1 << 20, 256 << 20);
     heapLimitBytes = Math.max(javaHeapBytes / 5, 2 * maxRowBytes);
   }
@@ -57,6 +60,11 @@ public final class RowMemory implements AutoCloseable {
   /** Returns the size limit of one decoded row; see {@link RowState#isOversized}. */
   public long getMaxRowBytes() {
     return maxRowBytes;
+  }
+
+  /** See {@link HeapBudget#getMaxFoldBytes}. */
+  public long getMaxFoldBytes() {
+    return maxFoldBytes;
   }
 
   /** Returns the memory of all updates that are not yet merged into a base. */

@@ -19,6 +19,9 @@ import org.jspecify.annotations.Nullable;
  * </pre>
  */
 final class UpdateChains {
+  /** A {@link Chain} with the longest key of an event. */
+  private static final int MAX_LISTED_CHAIN_BYTES = 1024 + 96;
+
   static final int NO_NODE = RowIndex.NO_LOCATION;
 
   private static final long HEAD = 0;
@@ -220,6 +223,11 @@ final class UpdateChains {
         });
     chains.sort((first, second) -> Arrays.compareUnsigned(first.key(), second.key()));
     return chains;
+  }
+
+  /** Estimates the heap of {@link #listSortedChains}. */
+  long estimateListBytes() {
+    return Math.min(2 * getMemoryBytes(), (long) index.getSize() * MAX_LISTED_CHAIN_BYTES);
   }
 
   long getMemoryBytes() {

@@ -12,6 +12,15 @@ public interface SlicedTask<T> extends AutoCloseable {
   @Nullable T runSlice() throws IOException;
 
   /**
+   * Returns the heap that the task holds or needs for its next slice, which waits until that much
+   * is reserved. A task that returns 0 between two steps lets waiting tasks go first. The workers'
+   * lock is held during the call, so it must be quick.
+   */
+  default long estimateHeapBytes() {
+    return 0;
+  }
+
+  /**
    * Releases files and memory. Called once, on a worker, after success, failure or cancellation.
    */
   @Override

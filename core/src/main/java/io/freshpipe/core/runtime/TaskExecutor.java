@@ -12,6 +12,9 @@ public interface TaskExecutor {
 
   int URGENT_JOB_WEIGHT = 256;
 
+  /** The job of backfill's lookups in {@link WorkClass#REPLAY}, whose other jobs are group ids. */
+  int BACKFILL_JOB_ID = Integer.MIN_VALUE + 1;
+
   /**
    * Queues a task. Exactly one callback runs, unless the task is cancelled first. {@code onFailure}
    * receives an {@link IOException} or a {@code MalformedDataException}; any other exception is a

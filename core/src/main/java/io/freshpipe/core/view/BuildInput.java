@@ -9,6 +9,7 @@ import io.freshpipe.core.rowstore.BaseDirectory;
 import io.freshpipe.core.rowstore.LayeredRows;
 import io.freshpipe.core.rowstore.RowBase;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** One replica's history and log as the input of a view version, and the tasks that read them. */
 final class BuildInput {
@@ -19,6 +20,8 @@ final class BuildInput {
   private final ReplayJob job;
   private long estimatedCount = UNKNOWN;
   private long cappedThroughOffset = UNKNOWN;
+  // That of the newest build task.
+  private @Nullable HistorySnapshot pinnedHistory;
 
   BuildInput(PartitionHost host, PartitionLog log, ReplayJob job) {
     this.host = host;
@@ -117,6 +120,7 @@ final class BuildInput {
     long historyEndOffset =
         offset < log.getSnapshotWatermark().getOffset() ? log.getSealedMark().getOffset() : offset;
     HistorySnapshot history = log.getHistory().pinSnapshot();
+    pinnedHistory = history;
     return new BuildTask(
         host.getRuntime().clock(),
         job,
@@ -129,6 +133,11 @@ final class BuildInput {
             cappedThroughOffset,
             host.getRowStores().getTuning().maxChainBytes(),
             endsWithBase));
+  }
+
+  /** Returns whether a build task keeps a segment that would otherwise be deleted. */
+  boolean isDelayingDeletion() {
+    return pinnedHistory != null && pinnedHistory.isDelayingDeletion();
   }
 
   private LocateBaseTask createSearch(List<Integer> peerIds, long minPeerGain) {

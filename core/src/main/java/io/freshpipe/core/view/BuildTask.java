@@ -14,17 +14,22 @@ import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Advances a {@link ViewBuild} in the background, for a replay, a restart or a catch-up. A little
  * history, and the log's tail, go to chains, so the base is not read. More history is folded in
- * passes that each rewrite the base, in bounded memory.
+ * passes that each rewrite the base, in bounded memory. Each fold, and the tail, is a step that
+ * reserves its heap before it starts.
  */
 final class BuildTask implements SlicedTask<ViewBuild> {
   private static final long PROGRESS_BASE_NANOS = TimeUnit.SECONDS.toNanos(30);
   static final int TYPICAL_UPDATE_BYTES = 32;
+
+  /** The chunks of the old and the new base, a batch of updates, and a row that is not large. */
+  private static final int BUFFER_BYTES = 2 << 20;
 
   private final NodeClock clock;
   private final ReplayJob job;
@@ -34,6 +39,9 @@ final class BuildTask implements SlicedTask<ViewBuild> {
   private final ArrayDeque<SegmentRange> ranges;
   private final Iterator<RecordBatch> batches;
   private final boolean rewritesBase;
+  private final long minStepBytes;
+  // Null between two steps.
+  private MergedFold.@Nullable Size stepSize;
   private @Nullable RecordBatch unfinishedBatch;
   // Becomes the fold once it has scanned its ranges.
   private @Nullable CombinedFold scan;
@@ -70,6 +78,8 @@ final class BuildTask implements SlicedTask<ViewBuild> {
     this.build = build;
     this.plan = plan;
     rows = build.getRows();
+    // A fold and a rewriter each have a workspace.
+    minStepBytes = BUFFER_BYTES + 2 * rows.getProgram().estimateWorkspaceBytes();
     rows.raiseEvictionTime(plan.evictionTime());
     ranges = new ArrayDeque<>(plan.ranges());
     batches = plan.batches().iterator();
@@ -84,9 +94,28 @@ final class BuildTask implements SlicedTask<ViewBuild> {
 
   @Override
   public @Nullable ViewBuild runSlice() throws IOException {
+    if (stepSize == null) {
+      stepSize = selectStepSize();
+      return null;
+    }
     isHandedOver = !tryRunStep();
     build.publishProgress();
     return isHandedOver ? build : null;
+  }
+
+  @Override
+  public long estimateHeapBytes() {
+    if (stepSize == null) {
+      return 0;
+    }
+    long foldBytes =
+        (scan == null ? fold : scan) instanceof CombinedFold combined
+            ? combined.estimateMaxHeapBytes()
+            : stepSize.heapBytes();
+    return minStepBytes
+        + foldBytes
+        + (rewriter == null ? 0 : rewriter.estimateLargeRowBytes())
+        + (merge == null ? 0 : merge.estimateHeapBytes());
   }
 
   @Override
@@ -105,6 +134,17 @@ final class BuildTask implements SlicedTask<ViewBuild> {
   @Override
   public void discardResult(ViewBuild result) {
     result.close();
+  }
+
+  private MergedFold.Size selectStepSize() {
+    // Progress is saved only between folds, so a capped replay takes fewer ranges.
+    long maxRecordCount = job.computeMaxRecordCount(PROGRESS_BASE_NANOS) / build.getCapWeight();
+    return MergedFold.selectSize(
+        rows.getProgram(),
+        ranges,
+        maxRecordCount,
+        Math.max(0, rows.getMemory().getMaxFoldBytes() - minStepBytes),
+        rows.getEvictionTime());
   }
 
   /** Returns false if nothing is left to do. */
@@ -184,6 +224,7 @@ final class BuildTask implements SlicedTask<ViewBuild> {
       scan = null;
       isCombiningUseful = false;
       rows.addFoldedCount(-current.cancelScan());
+      stepSize = null;
     } else if (!current.isScanning()) {
       scan = null;
       isCombiningUseful = !current.hasFilledEarly();
@@ -193,9 +234,9 @@ final class BuildTask implements SlicedTask<ViewBuild> {
 
   private HistoryFold openFold() {
     if (fold == null) {
-      // Progress is saved only between folds, so a capped replay takes fewer ranges.
-      long maxRecordCount = job.computeMaxRecordCount(PROGRESS_BASE_NANOS) / build.getCapWeight();
-      fold = new MergedFold(rows.getProgram(), ranges, maxRecordCount, rows.getEvictionTime());
+      fold =
+          new MergedFold(
+              rows.getProgram(), ranges, Objects.requireNonNull(stepSize), rows.getEvictionTime());
     }
     return fold;
   }
@@ -218,6 +259,7 @@ final class BuildTask implements SlicedTask<ViewBuild> {
     build.setOffset(finished.getLastOffset());
     fold = null;
     chainSink = null;
+    stepSize = null;
     finished.close();
   }
 

@@ -38,6 +38,7 @@ final class CombinedFold implements HistoryFold {
   private final Deque<SectionInput> sections = new ArrayDeque<>();
   private @Nullable RunScanner scanner;
   private int recordWork;
+  private long maxSectionBytes;
   private boolean isInRun;
   private int nextRecord;
   private int scannedSectionCount;
@@ -85,6 +86,11 @@ final class CombinedFold implements HistoryFold {
     return scannedRecordCount;
   }
 
+  /** Returns the heap of the partial rows at their limit, and of the largest section so far. */
+  long estimateMaxHeapBytes() {
+    return 2 * targetBytes + maxSectionBytes;
+  }
+
   boolean isScanning() {
     return sortedKeyIds == null;
   }
@@ -103,6 +109,12 @@ final class CombinedFold implements HistoryFold {
       }
       takenRanges.add(ranges.removeFirst());
       sections.addAll(listSections(takenRanges.getLast()));
+      long sectionBytes =
+          sections.stream().mapToLong(SectionInput::estimateHeapBytes).max().orElse(0);
+      if (sectionBytes > maxSectionBytes) {
+        maxSectionBytes = sectionBytes;
+        return 0;
+      }
     }
     long recordCount =
         scanner == null && sections.getFirst().isExpired()

@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * row is decoded and encoded once for all of them. See journal/replay-roofline.md.
  */
 final class MergedFold implements HistoryFold {
-  /** Each section has a read buffer of about 512 KiB. */
+  /** Finding the next key visits every section. */
   static final int MAX_SECTION_COUNT = 64;
 
   /** The blocks of all sections together exceed the CPU's cache. */
@@ -46,30 +46,57 @@ final class MergedFold implements HistoryFold {
   private boolean isInRow;
   private boolean isFinished;
 
+  /** How many ranges one fold takes, and the heap that it needs for them. */
+  record Size(int rangeCount, long heapBytes) {}
+
   /**
-   * Takes at least one range from the head of {@code ranges}.
+   * Selects at least one range from the head of {@code ranges}, and more while they fit.
    *
    * @param maxRecordCount no further range is taken once this many records are reached
    */
-  MergedFold(
-      ViewProgram program, Deque<SegmentRange> ranges, long maxRecordCount, long evictionTime) {
+  static Size selectSize(
+      ViewProgram program,
+      Deque<SegmentRange> ranges,
+      long maxRecordCount,
+      long maxHeapBytes,
+      long evictionTime) {
+    int[] streamIds = program.getStreamIds();
+    Size size = new Size(0, 0);
+    long recordCount = 0;
+    int sectionCount = 0;
+    for (SegmentRange range : ranges) {
+      long heapBytes = size.heapBytes();
+      for (int streamId : streamIds) {
+        SectionInput section = new SectionInput(program, range, streamId, evictionTime);
+        recordCount += section.getRecordCount();
+        sectionCount += section.isExpired() ? 0 : 1;
+        heapBytes += section.estimateHeapBytes();
+      }
+      if (size.rangeCount() > 0 && heapBytes > maxHeapBytes) {
+        break;
+      }
+      size = new Size(size.rangeCount() + 1, heapBytes);
+      if (sectionCount + streamIds.length > MAX_SECTION_COUNT || recordCount >= maxRecordCount) {
+        break;
+      }
+    }
+    return size;
+  }
+
+  /** Takes the ranges that {@link #selectSize} has selected from the head of {@code ranges}. */
+  MergedFold(ViewProgram program, Deque<SegmentRange> ranges, Size size, long evictionTime) {
     int[] streamIds = program.getStreamIds();
     projector = new BlockProjector(program, evictionTime);
     workspace = program.createRewriteWorkspace();
     recordWork = new int[Math.max(MAX_SECTION_COUNT, streamIds.length)];
     merger = new KeyMerger(recordWork.length);
-    long recordCount = 0;
-    do {
+    for (int i = 0; i < size.rangeCount(); i++) {
       SegmentRange range = ranges.removeFirst();
       lastOffset = range.getLastOffset();
       for (int streamId : streamIds) {
-        SectionInput section = new SectionInput(program, range, streamId, evictionTime);
-        recordCount += section.getRecordCount();
-        addSection(section);
+        addSection(new SectionInput(program, range, streamId, evictionTime));
       }
-    } while (!ranges.isEmpty()
-        && sectionCount + streamIds.length <= MAX_SECTION_COUNT
-        && recordCount < maxRecordCount);
+    }
   }
 
   /** A section that no window reaches is only counted, so a short window needs only one pass. */

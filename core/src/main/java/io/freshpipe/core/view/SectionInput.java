@@ -30,6 +30,11 @@ record SectionInput(ViewProgram program, SegmentRange range, int streamId, long 
         (minTime, maxTime) -> program.areTimesEquivalent(streamId, minTime, maxTime, evictionTime));
   }
 
+  /** Returns the heap that reading and projecting the section takes. */
+  long estimateHeapBytes() {
+    return isExpired() ? 0 : createQuery().estimateHeapBytes(program.estimateUpdateBytes(streamId));
+  }
+
   /** Returns the work of decoding a record, and of folding it; see {@link HistoryFold}. */
   int estimateRecordWork() {
     return 2 + program.estimateFoldCost(streamId, getMaxEventTime(), evictionTime);

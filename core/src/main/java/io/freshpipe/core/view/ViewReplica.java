@@ -184,10 +184,7 @@ final class ViewReplica implements LiveRows.Owner {
 
   /** Reviews the peers' builds and the files. Called every 100 to 500 ms. */
   void runHousekeeping() {
-    // Nothing merges a paused build's chains, which would block backfill and other replays.
-    if (job.isPaused()
-        && (state instanceof Building || state instanceof Built)
-        && host.getRowStores().getMemory().hasChainBacklog()) {
+    if (job.isPaused() && isBlockingOtherWork()) {
       resetState();
     }
     cleaner.deleteOlderBases(getProgress().baseOffset());
@@ -274,6 +271,22 @@ final class ViewReplica implements LiveRows.Owner {
   void release() {
     resetState();
     sharing.reset();
+  }
+
+  /**
+   * Returns whether other work needs the heap, the segments or the chains that a paused build
+   * holds. Nothing merges those chains, so they would block backfill and other replays.
+   */
+  private boolean isBlockingOtherWork() {
+    boolean hasChainBacklog = host.getRowStores().getMemory().hasChainBacklog();
+    return switch (state) {
+      case Building building ->
+          hasChainBacklog
+              || host.getScheduler().isWaitingForHeap(building.workClass())
+              || input.isDelayingDeletion();
+      case Built _ -> hasChainBacklog;
+      case Unlocated _, Locating _, Waiting _, Live _ -> false;
+    };
   }
 
   /** A restarted replica folds its own history while its log still catches up with the leader. */

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.withinPercentage;
 import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
 
 import io.freshpipe.core.admission.VirtualWorkers.EndlessTask;
+import io.freshpipe.core.runtime.HeapBudget;
 import io.freshpipe.core.runtime.ManualClock;
 import io.freshpipe.core.runtime.TaskExecutor;
 import io.freshpipe.core.runtime.WorkClass;
@@ -200,7 +201,7 @@ class BackgroundSchedulerTest {
   @Test
   void eventLoopDoesNotWaitForWorkerThatHoldsTheQueueLock() throws InterruptedException {
     BackgroundScheduler threaded =
-        new BackgroundScheduler(new ManualClock(), Runnable::run, _ -> {});
+        new BackgroundScheduler(new ManualClock(), Runnable::run, _ -> {}, new HeapBudget(1 << 30));
     var isLockHeld = new Semaphore(0);
     var mayContinue = new Semaphore(0);
     threaded.setReplayThrottle(

@@ -1,5 +1,6 @@
 package io.freshpipe.core.admission;
 
+import io.freshpipe.core.runtime.HeapBudget;
 import io.freshpipe.core.runtime.ManualClock;
 import io.freshpipe.core.runtime.NodeClock;
 import io.freshpipe.core.runtime.SlicedTask;
@@ -13,6 +14,7 @@ import org.jspecify.annotations.Nullable;
 final class VirtualWorkers {
   static final long MILLISECOND = 1_000_000;
   static final long SLICE_NANOS = 250_000;
+  static final HeapBudget HEAP_BUDGET = new HeapBudget(1 << 30);
 
   private final Map<WorkClass, Long> dueNanos = new EnumMap<>(WorkClass.class);
   private final ManualClock clock = new ManualClock();
@@ -47,7 +49,8 @@ final class VirtualWorkers {
             }
           },
           Runnable::run,
-          dueNanos::remove);
+          dueNanos::remove,
+          HEAP_BUDGET);
 
   /** A task that never ends, and counts what it uses. */
   final class EndlessTask implements SlicedTask<Boolean> {

@@ -28,6 +28,7 @@ import java.util.concurrent.TimeUnit;
 final class TestReplica implements NodeClock, RemoteFiles {
   static final int[] ALL_FIELDS = {0, 1, 2, 3, 4, 5, 6};
   static final long MIN_FREE_BYTES = 1 << 20;
+  static final long MAX_REWRITE_BYTES = 128 << 20;
 
   final MemoryFileStore files;
   final ManualTaskExecutor executor = new ManualTaskExecutor();
@@ -56,7 +57,10 @@ final class TestReplica implements NodeClock, RemoteFiles {
             this, new SplittableRandom(1), Runnable::run, null, null, files, this, _ -> {});
     history =
         new PartitionHistory(
-            7, runtime, new HistoryResources(executor, 1 << 20, MIN_FREE_BYTES), recoveredLog);
+            7,
+            runtime,
+            new HistoryResources(executor, 1 << 20, MIN_FREE_BYTES, MAX_REWRITE_BYTES),
+            recoveredLog);
     executor.runUntilIdle();
   }
 

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.freshpipe.core.admission.BackgroundScheduler;
 import io.freshpipe.core.feature.UpdateBatch;
 import io.freshpipe.core.feature.ViewProgram;
+import io.freshpipe.core.runtime.HeapBudget;
 import io.freshpipe.core.runtime.MemoryFileStore;
 import io.freshpipe.core.runtime.NodeClock;
 import io.freshpipe.core.runtime.SlicedTask;
@@ -26,7 +27,7 @@ public final class TestRows implements LiveRows.Owner, NodeClock, AutoCloseable 
   public boolean keepsOldBases;
 
   private final BackgroundScheduler scheduler =
-      new BackgroundScheduler(this, Runnable::run, _ -> {});
+      new BackgroundScheduler(this, Runnable::run, _ -> {}, new HeapBudget(1 << 30));
   private final ViewProgram program;
   private LayeredRows layers;
   private LiveRows store;

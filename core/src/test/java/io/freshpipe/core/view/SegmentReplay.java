@@ -54,7 +54,9 @@ public final class SegmentReplay implements NodeClock {
     try (HistorySnapshot snapshot = history.pinSnapshot()) {
       Deque<SegmentRange> ranges = new ArrayDeque<>(snapshot.getRanges(afterOffset, throughOffset));
       while (!ranges.isEmpty()) {
-        try (MergedFold fold = new MergedFold(program, ranges, Long.MAX_VALUE, evictionTime);
+        MergedFold.Size size =
+            MergedFold.selectSize(program, ranges, Long.MAX_VALUE, Long.MAX_VALUE, evictionTime);
+        try (MergedFold fold = new MergedFold(program, ranges, size, evictionTime);
             BaseRewriter rewriter = rows.startRewrite(evictionTime)) {
           while (!fold.isFinished()) {
             recordCount += fold.foldSlice(rewriter, 50);

@@ -1,0 +1,134 @@
+package io.freshpipe.core.admission;
+
+import io.freshpipe.core.runtime.HeapBudget;
+import io.freshpipe.core.runtime.TaskExecutor;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.LinkedHashSet;
+import java.util.Map;
+import java.util.SequencedSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Divides a work class's share of the {@link HeapBudget} among its tasks, in the order of their
+ * requests. One task at a time may exceed the share, so some task can always run. Small steps also
+ * have a share of their own, so a catch-up does not wait for long folds. The lock of the {@link
+ * WorkQueue} guards it.
+ */
+final class HeapReservations {
+  private static final int MIN_SMALL_STEP_COUNT = 4;
+
+  private final Share mainShare;
+  private final Share smallStepShare;
+  private final Map<ScheduledTask<?>, Reservation> reservations = new HashMap<>();
+  // Tasks that hold memory and need more.
+  private final SequencedSet<Reservation> growing = new LinkedHashSet<>();
+  // Tasks that hold nothing.
+  private final SequencedSet<Reservation> starting = new LinkedHashSet<>();
+  // The reservation that may grow beyond its share, until it is released.
+  private @Nullable Reservation unlimited;
+  private volatile boolean hasWaitingTasks;
+
+  private static final class Share {
+    final long limitBytes;
+    long usedBytes;
+
+    Share(long limitBytes) {
+      this.limitBytes = limitBytes;
+    }
+
+    boolean hasFreeBytes(long byteCount) {
+      return usedBytes + byteCount <= limitBytes;
+    }
+  }
+
+  private static final class Reservation {
+    final ScheduledTask<?> task;
+    Share share;
+    long requestedBytes;
+    long grantedBytes;
+
+    Reservation(ScheduledTask<?> task, Share share) {
+      this.task = task;
+      this.share = share;
+    }
+
+    void grantRequest() {
+      share.usedBytes += requestedBytes - grantedBytes;
+      grantedBytes = requestedBytes;
+      task.isWaitingForHeap = false;
+    }
+  }
+
+  HeapReservations(HeapBudget budget) {
+    mainShare = new Share(budget.getWorkClassBytes());
+    smallStepShare = new Share(budget.getSmallStepBytes());
+  }
+
+  /** Any thread may call this, without the lock. */
+  boolean hasWaitingTasks() {
+    return hasWaitingTasks;
+  }
+
+  /** Sets the total that a task needs, and grants the requests that fit. 0 releases everything. */
+  @SuppressWarnings("ReferenceEquality")
+  void requestBytes(ScheduledTask<?> task, long byteCount) {
+    Reservation reservation =
+        byteCount == 0
+            ? reservations.remove(task)
+            : reservations.computeIfAbsent(task, _ -> new Reservation(task, mainShare));
+    if (reservation == null || reservation.requestedBytes == byteCount) {
+      return;
+    }
+    reservation.requestedBytes = byteCount;
+    task.isWaitingForHeap = true;
+    if (byteCount <= reservation.grantedBytes) {
+      growing.remove(reservation);
+      starting.remove(reservation);
+      reservation.grantRequest();
+      unlimited = byteCount == 0 && unlimited == reservation ? null : unlimited;
+    } else if (reservation.grantedBytes > 0) {
+      growing.addLast(reservation);
+    } else if (task.jobId == TaskExecutor.URGENT_JOB_ID) {
+      starting.addFirst(reservation);
+    } else {
+      starting.addLast(reservation);
+    }
+    growing.removeIf(this::tryGrantGrowth);
+    grantStarts();
+    hasWaitingTasks = !growing.isEmpty() || !starting.isEmpty();
+  }
+
+  @SuppressWarnings("ReferenceEquality")
+  private boolean tryGrantGrowth(Reservation reservation) {
+    if (!reservation.share.hasFreeBytes(reservation.requestedBytes - reservation.grantedBytes)) {
+      if (unlimited != null && unlimited != reservation) {
+        return false;
+      }
+      unlimited = reservation;
+    }
+    reservation.grantRequest();
+    return true;
+  }
+
+  private void grantStarts() {
+    boolean isFirst = growing.isEmpty();
+    for (Iterator<Reservation> iterator = starting.iterator(); iterator.hasNext(); ) {
+      Reservation reservation = iterator.next();
+      long byteCount = reservation.requestedBytes;
+      if (isFirst && mainShare.hasFreeBytes(byteCount)) {
+        reservation.share = mainShare;
+      } else if (isFirst && mainShare.usedBytes == 0 && unlimited == null) {
+        unlimited = reservation;
+      } else if (byteCount <= smallStepShare.limitBytes / MIN_SMALL_STEP_COUNT
+          && smallStepShare.hasFreeBytes(byteCount)) {
+        reservation.share = smallStepShare;
+      } else {
+        isFirst = false;
+        continue;
+      }
+      reservation.grantRequest();
+      iterator.remove();
+    }
+  }
+}

@@ -1,0 +1,87 @@
+package io.freshpipe.core.history;
+
+import static io.freshpipe.core.history.TestLog.START_MILLIS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** The heap that history takes for a stream with the highest number of fields. */
+class WideStreamTest {
+  private static final int FIELD_COUNT = 1000;
+  private static final int[] FIELD_INDEXES = IntStream.range(0, FIELD_COUNT).toArray();
+
+  private final TestLog log = new TestLog();
+  private final TestReplica replica = new TestReplica();
+
+  @Test
+  void mergeOpensOnlyAsManyInputsAsFitInItsShare() throws IOException {
+    int segmentCount = 10;
+    for (int segment = 0; segment < segmentCount; segment++) {
+      sealSegment(SegmentFormat.MAX_BLOCK_RECORDS, index -> (long) index);
+    }
+
+    int maxOpenFileCount = 0;
+    for (int tick = 0; tick < 4; tick++) {
+      replica.startTick(log.getLastOffset(), START_MILLIS);
+      while (replica.executor.runSlice()) {
+        maxOpenFileCount = Math.max(maxOpenFileCount, replica.files.getOpenHandleCount());
+      }
+    }
+
+    long inputBytes =
+        (long) FIELD_COUNT * SegmentFormat.MAX_BLOCK_RECORDS * DecodedColumn.BYTES_PER_VALUE;
+    assertThat(maxOpenFileCount * inputBytes).isLessThan(TestReplica.MAX_REWRITE_BYTES);
+    assertThat(replica.getRanges(0, log.getLastOffset())).hasSizeLessThan(segmentCount);
+    replica.assertMatches(log, 0, log.getLastOffset(), new int[] {0, 500, FIELD_COUNT - 1});
+  }
+
+  @Test
+  void blockIndexIsMuchSmallerThanItsFile() throws IOException {
+    Segment segment = sealSegment(2000, index -> (long) index).getSegment();
+
+    try (SegmentFile file = new SegmentFile(segment)) {
+      BlockIndex index = file.readIndex(segment.getSummary().sections().getFirst());
+      assertThat(index.estimateHeapBytes()).isLessThan(segment.getSizeBytes() / 4);
+    }
+  }
+
+  @Test
+  void scannerDoesNotKeepTheLargestStringOfEachField() throws IOException {
+    int stringBytes = 20_000;
+    SegmentRange range = sealSegment(FIELD_COUNT, _ -> "x".repeat(stringBytes));
+
+    try (SegmentScanner scanner = range.openScanner(1, 1, FIELD_INDEXES, Long.MIN_VALUE)) {
+      for (int field : FIELD_INDEXES) {
+        assertThat(scanner.next()).isTrue();
+        assertThat(scanner.getStringLength(field)).isEqualTo(stringBytes);
+      }
+      assertThat(
+              IntStream.of(FIELD_INDEXES)
+                  .mapToLong(field -> scanner.getField(field).getBufferBytes())
+                  .sum())
+          .isLessThan(1 << 20);
+    }
+  }
+
+  /** Seals events that have one value each, in consecutive fields. */
+  private SegmentRange sealSegment(int recordCount, IntFunction<Object> createValue) {
+    long afterOffset = log.getLastOffset();
+    replica.sealBatches(
+        log.appendBatch(
+            START_MILLIS,
+            true,
+            IntStream.range(0, recordCount)
+                .mapToObj(
+                    index -> {
+                      Object[] fields = new Object[FIELD_COUNT];
+                      fields[index % FIELD_COUNT] = createValue.apply(index);
+                      return TestEvent.create(
+                          "key", "e" + (afterOffset + index), START_MILLIS, fields);
+                    })
+                .toList()));
+    return replica.getRanges(afterOffset, log.getLastOffset()).getFirst();
+  }
+}
