@@ -154,14 +154,12 @@ final class CommandQueue {
   }
 
   /**
-   * Withholds the success of an {@code apply} while two replicas of a partition lack it on disk,
-   * since after a restart they could acknowledge events without a new field.
+   * Withholds the success of a change of the catalog while two replicas of a partition lack it on
+   * disk, since they could acknowledge writes and prove bounds under the former catalog.
    */
   private AdminResult checkPropagation(
       AdminCommand command, CommandOutcome outcome, ClusterMetadata metadata) {
-    if (!(command instanceof AdminCommand.Apply apply)
-        || apply.dryRun()
-        || outcome.result().status() != Status.OK) {
+    if (!changesCatalog(command) || outcome.result().status() != Status.OK) {
       return outcome.result();
     }
     for (int partition = 0; partition < metadata.getPartitionCount(); partition++) {
@@ -173,11 +171,19 @@ final class CommandQueue {
         return AdminResult.of(
             Status.UNAVAILABLE,
             ("the command is committed, but nodes %s, which hold partition %d, have not received it"
-                    + " or cannot write it to disk; send new fields only after apply succeeds")
+                    + " or cannot write it to disk; until then they may use the former catalog")
                 .formatted(outdatedIds, partition));
       }
     }
     return outcome.result();
+  }
+
+  private static boolean changesCatalog(AdminCommand command) {
+    return switch (command) {
+      case AdminCommand.Apply apply -> !apply.dryRun();
+      case AdminCommand.ViewCommand _, AdminCommand.DropView _, AdminCommand.DropStream _ -> true;
+      case AdminCommand.Drain _, AdminCommand.FinalizeUpgrade _ -> false;
+    };
   }
 
   private void sendReply(PendingCommand command, AdminResult result) {

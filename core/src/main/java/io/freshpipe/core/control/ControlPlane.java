@@ -50,7 +50,6 @@ public final class ControlPlane {
 
   private static final Logger LOG = LoggerFactory.getLogger(ControlPlane.class);
   private static final long STATUS_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(1500);
-  private static final long FETCH_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
   private static final int MISSED_REPORT_LIMIT = 6;
   private static final int MAX_PIPELINE_LENGTH = 1 << 20;
 
@@ -71,12 +70,12 @@ public final class ControlPlane {
   private final RequestForwarder<ClusterStatus> statusRequests;
   private final ReplayProgress progress = new ReplayProgress();
   private final DowntimeTracker downtimes = new DowntimeTracker();
+  private final FetchBackoff fetches = new FetchBackoff();
   private @Nullable Controller controller;
   private @Nullable String clusterIdConflict;
   private List<NodeEntry> knownNodes = List.of();
   private Map<Integer, Long> replayTotals = Map.of();
   private long publishedVersion;
-  private long fetchDeadlineNanos;
   private boolean isSynchronized;
 
   public ControlPlane(
@@ -254,12 +253,9 @@ public final class ControlPlane {
 
   /** Fetches the missing metadata from a peer whose version is newer. */
   public void onPeerVersion(int peerId, long metadataVersion) {
-    if (metadataVersion > store.getVersion()) {
-      long nowNanos = runtime.clock().getMonotonicNanos();
-      if (nowNanos >= fetchDeadlineNanos) {
-        fetchDeadlineNanos = nowNanos + FETCH_TIMEOUT_NANOS;
-        channel.sendMessage(peerId, new Fetch());
-      }
+    if (metadataVersion > store.getVersion()
+        && fetches.tryStartFetch(peerId, runtime.clock().getMonotonicNanos())) {
+      channel.sendMessage(peerId, new Fetch());
     }
   }
 
@@ -419,7 +415,7 @@ public final class ControlPlane {
     if (metadata != null && metadata.version() > publishedVersion) {
       checkFeatureLevel(metadata);
       publishedVersion = metadata.version();
-      fetchDeadlineNanos = 0;
+      fetches.resetBackoff();
       updateNodes(metadata);
       progress.removeDroppedViews(metadata.catalog());
       host.onMetadataChanged(metadata);

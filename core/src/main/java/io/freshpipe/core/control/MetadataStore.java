@@ -98,7 +98,8 @@ final class MetadataStore {
     }
     while (appliedIndex < group.getCommitIndex()) {
       LogEntry entry = group.getEntry(++appliedIndex);
-      if (entry.kind() == LogEntry.Kind.DATA && !rejectedRecords.tryApplyEntry(group, entry)) {
+      if (entry.kind() == LogEntry.Kind.DATA
+          && !rejectedRecords.tryApplyEntry(group, entry, metadata.catalog())) {
         applyDelta(MetadataCodec.decodeDelta(entry.payload()));
       }
     }

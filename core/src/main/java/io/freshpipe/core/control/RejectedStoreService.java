@@ -8,6 +8,7 @@ import io.freshpipe.core.rejected.RejectedStore;
 import io.freshpipe.core.runtime.NodeRuntime;
 import io.freshpipe.protocol.ByteReader;
 import io.freshpipe.protocol.ByteWriter;
+import io.freshpipe.protocol.catalog.Catalog;
 import io.freshpipe.protocol.message.NodeAddress;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -85,12 +86,17 @@ public final class RejectedStoreService {
   }
 
   /** Applies a committed entry, and returns false if it is a metadata delta instead. */
-  boolean tryApplyEntry(RaftGroup group, LogEntry entry) {
+  boolean tryApplyEntry(RaftGroup group, LogEntry entry, Catalog catalog) {
     if (entry.payload()[0] != FORMAT_VERSION) {
       return false;
     }
     Proposal proposal = PROPOSALS.decodeValue(entry.payload());
     RejectedResult result = store.applyCommand(proposal.command(), proposal.timeMillis());
+    if (proposal.command() instanceof RejectedCommand.AddBatches add
+        && add.batches().stream().anyMatch(batch -> catalog.isStreamDropped(batch.streamId()))) {
+      // Such records expire at once, and may be valid in a new stream of the same name.
+      result = new RejectedResult.Unavailable("their stream was dropped");
+    }
     if (group.isLeader() && entry.term() == group.getTerm()) {
       channel.sendMessage(
           proposal.originId(), new ControlMessage.RejectedReply(proposal.requestId(), result));

@@ -5,6 +5,7 @@ import io.freshpipe.core.freshness.FreshnessBudget;
 import io.freshpipe.core.freshness.IndexedWatermark;
 import io.freshpipe.core.freshness.Watermark;
 import io.freshpipe.core.indexnode.FeedMessage.Position;
+import io.freshpipe.core.partition.CatalogCheck;
 import io.freshpipe.core.serving.Index;
 import io.freshpipe.core.serving.IndexBatch;
 import io.freshpipe.core.serving.ReadHandler;
@@ -293,10 +294,11 @@ public final class IndexCopy implements ReadSource {
     long knownProofNanos = position.mark().watermark().proofNanos();
     if (mark.watermark().proofNanos() > knownProofNanos) {
       feeder.recordProgress(batch.leaderId());
-    } else {
-      // A proof also holds for every later offset.
-      mark = mark.withProof(knownProofNanos);
     }
+    // A proof also holds for every later offset.
+    mark =
+        mark.withProof(
+            CatalogCheck.selectProof(host, mark.watermark().proofNanos(), knownProofNanos));
     position = new Position(mark, batch.position().term());
     logWatermark =
         batch.logWatermark().proofNanos() < knownProofNanos

@@ -33,7 +33,10 @@ final class CommitPoller {
 
   /** {@code readReleaser} takes the offset that the reads from before the poll must reach. */
   private record PartitionPoll(
-      Replica replica, LongConsumer readReleaser, Map<Integer, CommitReport> reportsByNode) {}
+      Replica replica,
+      long startNanos,
+      LongConsumer readReleaser,
+      Map<Integer, CommitReport> reportsByNode) {}
 
   CommitPoller(NodeContext context, ReplicaSet replicas, CyclePacer pacer) {
     this.context = context;
@@ -60,7 +63,8 @@ final class CommitPoller {
         (partition, replica) -> {
           polls.put(
               partition,
-              new PartitionPoll(replica, replica.getReads().captureLatestReads(), new HashMap<>()));
+              new PartitionPoll(
+                  replica, nowNanos, replica.getReads().captureLatestReads(), new HashMap<>()));
           for (int voter : replica.getGroup().getMembership().voters()) {
             partitionsByPeer.computeIfAbsent(voter, _ -> new ArrayList<>()).add(partition);
           }
@@ -127,6 +131,10 @@ final class CommitPoller {
     replica.getGroup().adoptCommitIndex(report);
     poll.reportsByNode().put(peerId, report);
     poll.reportsByNode().putIfAbsent(context.getNodeId(), ownReport);
+    if (context.hasNewerMetadataSince(poll.startNanos())) {
+      // The catalog may be outdated, so the reads wait for a proof.
+      return;
+    }
     OptionalLong index = CommitReport.findCoveringIndex(poll.reportsByNode());
     if (index.isPresent() && replica.getLog().getMark().index() >= index.getAsLong()) {
       polls.remove(report.groupId());

@@ -1,6 +1,7 @@
 package io.freshpipe.core.node;
 
 import io.freshpipe.core.feature.AnswerComposer;
+import io.freshpipe.core.freshness.FreshnessBudget;
 import io.freshpipe.core.freshness.SourceWatermarks;
 import io.freshpipe.core.freshness.Watermark;
 import io.freshpipe.core.rowstore.RowStore;
@@ -162,7 +163,17 @@ final class ReadQueue implements ReadHandler {
     ViewEntry view = context.getCatalog().findView(request.view(), request.version());
     List<RowStore> groups = view == null ? null : findGroups(view);
 
-    if (view == null) {
+    if ((view == null || view.state() != ViewState.READY) && !isCatalogProven(read, nowNanos)) {
+      if (nowNanos < read.deadlineNanos()) {
+        return false;
+      }
+      fail(
+          read,
+          ErrorCode.UNAVAILABLE,
+          "the node's catalog has no such READY version of view "
+              + request.view()
+              + ", but may be outdated");
+    } else if (view == null) {
       fail(
           read,
           ErrorCode.UNKNOWN_VIEW,
@@ -206,6 +217,13 @@ final class ReadQueue implements ReadHandler {
       return tryAnswerFromGroups(read, view.definition(), groups, nowNanos);
     }
     return true;
+  }
+
+  /** Returns whether the catalog is as recent as a fresh answer to {@code read} would need. */
+  private boolean isCatalogProven(PendingRead read, long nowNanos) {
+    Watermark watermark = stages.index().getMark().watermark();
+    return watermark.proofNanos() > read.minProofNanos()
+        && watermark.computeBoundNanos(nowNanos) <= FreshnessBudget.NANOS;
   }
 
   /** Returns the rows of the view's groups by ascending id, or null if any is not attached. */

@@ -6,19 +6,39 @@ import io.freshpipe.protocol.record.RecordCursor;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Decides whether a write may drop the properties that its client's catalog lacks.
+ * Keeps a node from acknowledging a write, or proving a bound, under an outdated catalog.
  *
- * <p>An {@code apply} succeeds only once a majority of every partition's replicas has it, and each
- * peer frame names its sender's metadata version. So after a round trip with a majority, the leader
- * knows of every {@code apply} that succeeded before the write arrived. The metadata group takes no
- * part.
+ * <p>A command succeeds only once at most one host of each partition lacks it, and each peer frame
+ * names its sender's metadata version. So after a round trip with a majority, a node knows of every
+ * command that succeeded before the round trip began. The metadata group takes no part.
  */
-final class CatalogCheck {
+public final class CatalogCheck {
   private CatalogCheck() {}
 
   /** Returns whether the node has every catalog that was applied before {@code arrivalNanos}. */
   static boolean isCatalogCurrent(PartitionHost host, long proofNanos, long arrivalNanos) {
     return proofNanos > arrivalNanos && !host.hasNewerMetadataSince(arrivalNanos);
+  }
+
+  /**
+   * Returns the proof instant to publish: {@code proofNanos} if it is later than {@code
+   * publishedNanos}, and the node has every command that succeeded before it.
+   */
+  public static long selectProof(PartitionHost host, long proofNanos, long publishedNanos) {
+    return proofNanos <= publishedNanos || host.hasNewerMetadataSince(proofNanos)
+        ? publishedNanos
+        : proofNanos;
+  }
+
+  static boolean hasDroppedStream(PartitionHost host, Write request) {
+    RecordCursor cursor = new RecordCursor();
+    cursor.reset(request.records(), 0, request.records().length);
+    while (cursor.next()) {
+      if (host.getCatalog().isStreamDropped(cursor.getStreamId())) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /**

@@ -52,6 +52,7 @@ public final class PartitionLog implements RaftListener {
   // Since when commits are unpublished, if any are, and that age at the last call of onProgress.
   private long unpublishedSinceNanos = Long.MAX_VALUE;
   private long publicationLagNanos;
+  private boolean isProofWithheld;
   private boolean isHistoryComplete;
   // Sampled by housekeeping, since every reply to the leader needs them.
   private boolean isServing;
@@ -159,6 +160,7 @@ public final class PartitionLog implements RaftListener {
   /** Returns whether, just after a tick, nothing waits for the next one. */
   public boolean isQuiescent(long nowNanos) {
     return unpublishedSinceNanos == Long.MAX_VALUE
+        && !isProofWithheld
         && !writes.hasWaitingWrites()
         && group.isQuiescent(nowNanos);
   }
@@ -260,9 +262,13 @@ public final class PartitionLog implements RaftListener {
     if (commit == null) {
       return;
     }
-    writes.acknowledgeThrough(commit.commitIndex());
-    if (commit.readableIndex() > mark.index()
-        || commit.proofNanos() > mark.watermark().proofNanos()) {
+    long proofNanos =
+        CatalogCheck.selectProof(host, commit.proofNanos(), mark.watermark().proofNanos());
+    isProofWithheld = proofNanos < commit.proofNanos();
+    if (isProofWithheld) {
+      requestTicks();
+    }
+    if (commit.readableIndex() > mark.index() || proofNanos > mark.watermark().proofNanos()) {
       if (mark.index() < lastBatchIndex && lastBatchIndex <= commit.readableIndex()) {
         // Decoding the entries would miss the CPU cache several times for each.
         mark =
@@ -272,9 +278,10 @@ public final class PartitionLog implements RaftListener {
       while (mark.index() < commit.readableIndex()) {
         mark = mark.advance(getBatch(mark.index() + 1));
       }
-      mark = mark.withProof(commit.proofNanos());
+      mark = mark.withProof(proofNanos);
       downstream.onLogAdvanced();
     }
+    writes.acknowledgeThrough(commit.commitIndex());
   }
 
   @Override

@@ -17,6 +17,9 @@ final class PendingWrite {
   final DuplicateSet duplicates = new DuplicateSet();
   final BitSet deferred = new BitSet();
   int recordCount;
+  // The metadata version and the log's last index when the write arrived.
+  long validatedVersion;
+  long arrivalIndex;
   // The log's end after the append.
   long index;
   long lastOffset;

@@ -108,6 +108,9 @@ final class WriteQueue {
         write.index = log.getGroup().getLastIndex();
         write.sourceTime = log.getLastSourceTime();
         commitQueue.addLast(write);
+        if (write.index == write.arrivalIndex) {
+          log.getGroup().requestProof();
+        }
       }
       log.onProgress();
     }
@@ -179,6 +182,8 @@ final class WriteQueue {
           String.valueOf(e.getMessage()));
       return;
     }
+    write.validatedVersion = host.getMetadataVersion();
+    write.arrivalIndex = log.getGroup().getLastIndex();
     if (request.dropsFields()) {
       catalogQueue.addLast(write);
       waitingBytes += request.records().length;
@@ -338,8 +343,28 @@ final class WriteQueue {
 
   void acknowledgeThrough(long commitIndex) {
     while (!commitQueue.isEmpty() && commitQueue.getFirst().index <= commitIndex) {
-      commitQueue.removeFirst().sendAcknowledgment();
+      if (!isCatalogConfirmed(commitQueue.getFirst())) {
+        return;
+      }
+      PendingWrite write = commitQueue.removeFirst();
+      if (write.validatedVersion < host.getMetadataVersion()
+          && CatalogCheck.hasDroppedStream(host, write.request)) {
+        // STALE_CATALOG would mean that no record is applied. The resend gets that code.
+        fail(write, ErrorCode.UNAVAILABLE, "a stream was dropped before the write committed");
+      } else {
+        write.sendAcknowledgment();
+      }
     }
+  }
+
+  /**
+   * Returns whether the node has every command that succeeded before a committed write arrived. The
+   * commit of a later entry is the round trip that shows it. A write of only duplicates may have
+   * none.
+   */
+  private boolean isCatalogConfirmed(PendingWrite write) {
+    return (write.index > write.arrivalIndex && !host.hasNewerMetadataSince(write.arrivalNanos))
+        || log.getMark().watermark().proofNanos() > write.arrivalNanos;
   }
 
   void failAll() {

@@ -50,9 +50,16 @@ class DurableApplyTest {
     assertSucceedsWithinOneSecond(createApply(1));
     cluster.nodes.values().forEach(node -> node.files.setCapacityBytes(0));
 
-    assertSucceedsWithinOneSecond(new AdminCommand.DropView(VIEW));
-
+    List<AdminResult> results = new ArrayList<>();
+    origin.control.handleAdmin(new AdminCommand.DropView(VIEW), results::add);
+    cluster.runFor(999);
     assertThat(cluster.nodes.values()).noneMatch(DurableApplyTest::hasView);
+
+    // Until the freed space lets them store the drop, two restarted nodes would serve the view.
+    assertThat(results).isEmpty();
+    cluster.nodes.values().forEach(node -> node.files.setCapacityBytes(1L << 30));
+    cluster.waitUntil(() -> !results.isEmpty());
+    assertThat(results.getFirst().status()).isEqualTo(Status.OK);
   }
 
   private void assertSucceedsWithinOneSecond(AdminCommand command) {

@@ -65,6 +65,14 @@ class RejectedStoreSimulationTest {
   }
 
   @Test
+  void confirmsNoRecordOfADroppedStream() {
+    cluster.sendAdminCommand(cluster.pickMachine(), new AdminCommand.DropStream("first"), _ -> {});
+    timeline.runFor(Timeline.SECOND);
+
+    assertThat(runCommand(createAddition(1, 1, 10))).isInstanceOf(RejectedResult.Unavailable.class);
+  }
+
+  @Test
   void expiresEntriesWithTheRetentionOfTheirStream() {
     assertThat(List.of(addRecord(1, 1, 10), addRecord(3, 2, 10))).containsOnly(true);
     timeline.runFor(50 * Timeline.SECOND);

@@ -39,6 +39,7 @@ enum Scenario {
   BACKFILL_RETENTION(0, 0, RetentionScenarios::expireBackfilledEvents),
   ROLLING_UPGRADE(0, 0, UpgradeScenarios::upgradeNodeByNode),
   REGROUPING(0, 0, RegroupingScenarios::regroupUnderFaults),
+  MISSED_COMMANDS(0, 0, CatalogScenarios::changeCatalogDuringCut),
   // The remaining scenarios simulate several minutes.
   ID_EVICTION(3, 1, AvailabilityScenarios::resendAfterEviction),
   LIVE_OVERLOAD(3, 1, AvailabilityScenarios::overloadSmallHeap),

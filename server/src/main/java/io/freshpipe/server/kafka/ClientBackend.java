@@ -22,8 +22,10 @@ import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -44,6 +46,7 @@ public record ClientBackend(
     WriteAdmission admission)
     implements KafkaBackend {
   private static final long CONFIRMATION_TIMEOUT_MILLIS = 1000;
+  private static final long VERSION_POLL_MILLIS = 10;
   private static final WriteOptions WRITE_OPTIONS =
       WriteOptions.DEFAULT.withTimeout(Duration.ofSeconds(5));
 
@@ -96,19 +99,43 @@ public record ClientBackend(
   }
 
   @Override
-  public boolean isCatalogOutdated() {
+  public long getCatalogVersion() {
     ClusterMetadata current = metadata.get();
     RoutingTable table = ClusterRouting.findCachedTable(client);
-    return current != null && (table == null || table.metadataVersion() < current.version());
+    return current == null || table == null
+        ? 0
+        : Math.min(current.version(), table.metadataVersion());
   }
 
   @Override
-  public CompletableFuture<?> refreshCatalog() {
-    return client
-        .refreshRouting()
-        .copy()
-        .orTimeout(WRITE_OPTIONS.timeout().toMillis(), TimeUnit.MILLISECONDS)
-        .handle((_, _) -> true);
+  public CompletableFuture<OptionalLong> confirmCatalog() {
+    CompletableFuture<OptionalLong> result = new CompletableFuture<>();
+    // Even an isolated node serves a client's first table, so only a later one is a confirmation.
+    CompletableFuture<RoutingTable> refresh =
+        ClusterRouting.findCachedTable(client) == null
+            ? client.refreshRouting().thenCompose(_ -> client.refreshRouting())
+            : client.refreshRouting();
+    CompletableFuture<?> _ =
+        refresh.thenAccept(table -> completeAtVersion(result, table.metadataVersion()));
+    return result.completeOnTimeout(
+        OptionalLong.empty(), WRITE_OPTIONS.timeout().toMillis(), TimeUnit.MILLISECONDS);
+  }
+
+  /**
+   * The client may learn of a version before its node, but only the node's catalog has on_invalid.
+   */
+  private void completeAtVersion(CompletableFuture<OptionalLong> result, long version) {
+    if (getCatalogVersion() >= version) {
+      result.complete(OptionalLong.of(version));
+    } else if (!result.isDone()) {
+      Future<?> _ =
+          client
+              .getEventLoop()
+              .schedule(
+                  () -> completeAtVersion(result, version),
+                  VERSION_POLL_MILLIS,
+                  TimeUnit.MILLISECONDS);
+    }
   }
 
   @Override

@@ -12,6 +12,7 @@ import io.freshpipe.protocol.catalog.StreamSchema;
 import io.freshpipe.protocol.message.ProducerSequence;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -31,11 +32,16 @@ public interface KafkaBackend {
   /** Returns those of {@code names} that a metadata leader confirms in time not to be streams. */
   CompletableFuture<Set<String>> findAbsentStreams(List<String> names);
 
-  /** Returns whether events are encoded under older metadata than the node's. */
-  boolean isCatalogOutdated();
+  /**
+   * Returns a metadata version that both {@link #findStream} and {@link #encodeEvent} have reached.
+   */
+  long getCatalogVersion();
 
-  /** Completes when the encoder has the newest catalog, or after the write timeout. */
-  CompletableFuture<?> refreshCatalog();
+  /**
+   * Returns a metadata version with every command that succeeded before this call, once {@link
+   * #getCatalogVersion} has reached it. The result is empty after the write timeout.
+   */
+  CompletableFuture<OptionalLong> confirmCatalog();
 
   EncodedEvent encodeEvent(StreamSchema schema, Map<String, @Nullable Object> properties);
 

@@ -104,6 +104,18 @@ final class ProduceBatch {
     return getError() != Errors.NONE;
   }
 
+  /** Returns whether the catalog lacks the batch's stream, or makes one of its records invalid. */
+  boolean isRefusedByCatalog() {
+    return !invalidRecords.isEmpty() || getError() == Errors.UNKNOWN_TOPIC_OR_PARTITION;
+  }
+
+  /** Reverts {@link #failWithRecordErrors}. */
+  void clearRecordErrors() {
+    if (!response.recordErrors().isEmpty()) {
+      response.setErrorCode(Errors.NONE.code()).setRecordErrors(List.of());
+    }
+  }
+
   Errors getError() {
     return Errors.forCode(response.errorCode());
   }

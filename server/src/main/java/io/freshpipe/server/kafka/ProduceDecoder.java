@@ -136,6 +136,7 @@ final class ProduceDecoder {
           "the batch has a producer id, but its base sequence is " + header.baseSequence());
     }
     return new SequenceGuard.Range(
+        schema.name(),
         new ProducerSequence(
             header.producerId(), header.producerEpoch(), schema.id(), topicPartition),
         header.baseSequence(),

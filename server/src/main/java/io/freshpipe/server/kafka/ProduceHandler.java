@@ -15,6 +15,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongFunction;
 import org.apache.kafka.common.message.ProduceRequestData;
 import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
@@ -71,6 +72,7 @@ final class ProduceHandler {
     private final String clientId;
     private final List<ProduceRequestData> requests;
     private final boolean isFirst;
+    private final long catalogVersion = backend.getCatalogVersion();
     private final ProduceDecoder decoder;
     private final List<ProduceBatch> batches;
 
@@ -84,21 +86,37 @@ final class ProduceHandler {
 
     CompletableFuture<Outcome> start() {
       runningAttempt = this;
-      if (isFirst
-          && batches.stream()
-              .anyMatch(batch -> batch.hasFailed() || !batch.getInvalidRecords().isEmpty())
-          && backend.isCatalogOutdated()) {
-        return restartWithNewCatalog();
-      }
+      return isFirst && batches.stream().anyMatch(ProduceBatch::isRefusedByCatalog)
+          ? confirmCatalog(version -> version > catalogVersion ? decodeAgain() : loadPositions())
+          : loadPositions();
+    }
+
+    /**
+     * Passes on a metadata version with every command that succeeded before the requests arrived.
+     */
+    private CompletableFuture<Outcome> confirmCatalog(
+        LongFunction<CompletableFuture<Outcome>> nextStep) {
+      return backend
+          .confirmCatalog()
+          .thenComposeAsync(
+              version -> {
+                if (version.isPresent()) {
+                  return nextStep.apply(version.getAsLong());
+                }
+                batches.forEach(ProduceBatch::clearRecordErrors);
+                return failWithTimeout("the node cannot confirm that its catalog is current");
+              },
+              eventLoop);
+    }
+
+    private CompletableFuture<Outcome> decodeAgain() {
+      return new Attempt(clientId, requests, false).start();
+    }
+
+    private CompletableFuture<Outcome> loadPositions() {
       return sequenceGuard
           .loadPositions(batches)
           .thenComposeAsync(_ -> storeInvalidRecords(), eventLoop);
-    }
-
-    private CompletableFuture<Outcome> restartWithNewCatalog() {
-      return backend
-          .refreshCatalog()
-          .thenComposeAsync(_ -> new Attempt(clientId, requests, false).start(), eventLoop);
     }
 
     private CompletableFuture<Outcome> storeInvalidRecords() {
@@ -156,7 +174,7 @@ final class ProduceHandler {
                 }
                 // Only a newer catalog rejects an event that was valid when it was decoded.
                 return isFirst && failure.status() == WriteStatus.REJECTED
-                    ? restartWithNewCatalog()
+                    ? confirmCatalog(_ -> decodeAgain())
                     : failWithTimeout(String.valueOf(failure.error()));
               },
               eventLoop);
@@ -179,13 +197,16 @@ final class ProduceHandler {
     }
 
     private void recordBlockedProducer(String reason) {
+      recordBlockedProducer(batches.stream().filter(batch -> !batch.hasFailed()).toList(), reason);
+    }
+
+    private void recordBlockedProducer(List<ProduceBatch> blockedBatches, String reason) {
       String name =
           clientId
               .substring(0, Math.min(clientId.length(), MAX_DISPLAYED_ID_LENGTH))
               .replaceAll("\\p{C}", "?");
       long blockedMillis = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - writeStartNanos);
-      batches.stream()
-          .filter(batch -> !batch.hasFailed())
+      blockedBatches.stream()
           .map(ProduceBatch::getTopic)
           .distinct()
           .forEach(
@@ -215,6 +236,9 @@ final class ProduceHandler {
 
     private CompletableFuture<Outcome> finish(boolean closesConnection) {
       runningAttempt = null;
+      recordBlockedProducer(
+          sequenceGuard.findRepeatedRefusals(batches),
+          "its batches are refused, since an earlier one is not known to be stored");
       advanceSources();
       batches.forEach(backend.getMetrics()::countBatch);
       batches.stream()

@@ -1,11 +1,15 @@
 package io.freshpipe.server.kafka;
 
+import com.dynatrace.hash4j.hashing.Hashing;
 import io.freshpipe.client.routing.SequenceQuorum;
 import io.freshpipe.protocol.message.ProducerSequence;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import org.apache.kafka.common.protocol.Errors;
@@ -22,13 +26,43 @@ import org.apache.kafka.common.protocol.Errors;
 final class SequenceGuard {
   private static final int MAX_TRACKED_SEQUENCES = 1024;
 
+  /** Above the id of any stream. */
+  private static final int MIN_TOPIC_ID = 1 << 30;
+
   private final KafkaBackend backend;
   private final Executor eventLoop;
   private final Map<ProducerSequence, Integer> storedPositions = new HashMap<>();
   private final Map<ProducerSequence, Integer> lowestRefusedSequences = new HashMap<>();
+  private final Set<Range> refusedRanges = new HashSet<>();
 
-  /** The sequence numbers of one batch. {@code nextSequence} follows its last record's. */
-  record Range(ProducerSequence sequence, int baseSequence, int nextSequence) {}
+  /**
+   * The sequence numbers of one batch. {@code nextSequence} follows its last record's.
+   *
+   * @param sequence identifies the topic by its name, since a producer continues its numbers when
+   *     the stream is created again
+   * @param streamSequence identifies it by the stream's id, as nodes of earlier releases do
+   */
+  record Range(
+      ProducerSequence sequence,
+      ProducerSequence streamSequence,
+      int baseSequence,
+      int nextSequence) {
+    Range(String topic, ProducerSequence streamSequence, int baseSequence, int nextSequence) {
+      this(createTopicSequence(topic, streamSequence), streamSequence, baseSequence, nextSequence);
+    }
+
+    /** Replaces the stream id and the topic's partition by 62 bits of a hash. */
+    private static ProducerSequence createTopicSequence(String topic, ProducerSequence sequence) {
+      long hash =
+          Hashing.komihash5_0()
+              .hashStream()
+              .putString(topic)
+              .putInt(sequence.topicPartition())
+              .getAsLong();
+      return new ProducerSequence(
+          sequence.producerId(), sequence.epoch(), MIN_TOPIC_ID | (int) (hash >>> 34), (int) hash);
+    }
+  }
 
   SequenceGuard(KafkaBackend backend, Executor eventLoop) {
     this.eventLoop = eventLoop;
@@ -54,8 +88,7 @@ final class SequenceGuard {
             .filter(range -> !isAdmissible(getStoredPosition(range.sequence()), range))
             .map(
                 range ->
-                    backend
-                        .advanceSequence(range.sequence(), ProducerSequence.UNKNOWN_POSITION)
+                    advanceQuorum(range, ProducerSequence.UNKNOWN_POSITION)
                         .thenAcceptAsync(result -> adoptPosition(range, result), eventLoop))
             .toArray(CompletableFuture<?>[]::new));
   }
@@ -83,23 +116,56 @@ final class SequenceGuard {
     }
   }
 
+  /**
+   * Returns the finished batches that follow a gap, and that this connection has refused before.
+   */
+  List<ProduceBatch> findRepeatedRefusals(List<ProduceBatch> batches) {
+    if (refusedRanges.size() > MAX_TRACKED_SEQUENCES) {
+      refusedRanges.clear();
+    }
+    List<ProduceBatch> repeatedBatches = new ArrayList<>();
+    for (ProduceBatch batch : batches) {
+      if (batch.getError() == Errors.NOT_ENOUGH_REPLICAS && !refusedRanges.add(batch.getRange())) {
+        repeatedBatches.add(batch);
+      }
+    }
+    return repeatedBatches;
+  }
+
   /** Advances the positions past {@code storedBatches}, and returns whether a quorum has them. */
   CompletableFuture<Boolean> publishPositions(List<ProduceBatch> storedBatches) {
-    Map<ProducerSequence, Integer> positions = new HashMap<>();
-    listRanges(storedBatches)
-        .forEach(
-            range ->
-                positions.put(
-                    range.sequence(), advancePosition(range.sequence(), range.nextSequence())));
+    Map<ProducerSequence, Range> lastRanges = new HashMap<>();
+    for (Range range : listRanges(storedBatches)) {
+      advancePosition(range.sequence(), range.nextSequence());
+      lastRanges.put(range.sequence(), range);
+    }
     CompletableFuture<Boolean> isPublished = CompletableFuture.completedFuture(true);
-    for (Map.Entry<ProducerSequence, Integer> entry : positions.entrySet()) {
-      lowestRefusedSequences.remove(entry.getKey());
+    for (Range range : lastRanges.values()) {
+      lowestRefusedSequences.remove(range.sequence());
       isPublished =
           isPublished.thenCombine(
-              backend.advanceSequence(entry.getKey(), entry.getValue()),
+              advanceQuorum(range, getStoredPosition(range.sequence())),
               (hasOthers, result) -> hasOthers && result.hasQuorum());
     }
     return isPublished;
+  }
+
+  /** Advances or reads both sequences of {@code range}, and returns the later position. */
+  private CompletableFuture<SequenceQuorum.Result> advanceQuorum(Range range, int position) {
+    return backend
+        .advanceSequence(range.sequence(), position)
+        .thenCombine(
+            backend.advanceSequence(range.streamSequence(), position), SequenceGuard::mergeResults);
+  }
+
+  private static SequenceQuorum.Result mergeResults(
+      SequenceQuorum.Result first, SequenceQuorum.Result second) {
+    // An unused sequence is at 0, which would count as later than a position that is about to wrap.
+    int position =
+        Math.min(first.position(), second.position()) == 0
+            ? Math.max(first.position(), second.position())
+            : ProducerSequence.selectLaterPosition(first.position(), second.position());
+    return new SequenceQuorum.Result(position, first.hasQuorum() && second.hasQuorum());
   }
 
   private void adoptPosition(Range range, SequenceQuorum.Result result) {

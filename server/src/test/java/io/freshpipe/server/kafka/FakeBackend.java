@@ -29,6 +29,7 @@ import java.util.IdentityHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -70,6 +71,10 @@ final class FakeBackend implements KafkaBackend {
   volatile boolean isRejectedStoreAvailable = true;
   volatile boolean hasSequenceQuorum = true;
   volatile boolean hasMetadataLeader = true;
+  volatile boolean canConfirmCatalog = true;
+
+  /** The result of a command that the node learns of only by a confirmation. */
+  volatile Catalog missedCatalog;
 
   /** Replacing the table simulates a restart of all nodes. */
   volatile SequenceTable sequences = new SequenceTable();
@@ -93,17 +98,23 @@ final class FakeBackend implements KafkaBackend {
                         "machine" + i,
                         "zone"))
             .toList();
-    ClusterMetadata initial = ClusterMetadata.createInitial("test", nodes, 3);
-    metadata =
-        new ClusterMetadata(
-            2,
-            "test",
-            initial.nodes(),
-            initial.metadataPlacement(),
-            initial.partitions(),
-            CATALOG,
-            Map.of(),
-            List.of());
+    metadata = replaceCatalog(ClusterMetadata.createInitial("test", nodes, 3), CATALOG);
+  }
+
+  synchronized void setCatalog(Catalog catalog) {
+    metadata = replaceCatalog(metadata, catalog);
+  }
+
+  private static ClusterMetadata replaceCatalog(ClusterMetadata initial, Catalog catalog) {
+    return new ClusterMetadata(
+        initial.version() + 1,
+        "test",
+        initial.nodes(),
+        initial.metadataPlacement(),
+        initial.partitions(),
+        catalog,
+        Map.of(),
+        List.of());
   }
 
   synchronized int getStoredCount() {
@@ -155,7 +166,7 @@ final class FakeBackend implements KafkaBackend {
 
   @Override
   public StreamSchema findStream(String name) {
-    return CATALOG.findStream(name);
+    return metadata.catalog().findStream(name);
   }
 
   @Override
@@ -164,13 +175,20 @@ final class FakeBackend implements KafkaBackend {
   }
 
   @Override
-  public boolean isCatalogOutdated() {
-    return false;
+  public long getCatalogVersion() {
+    return metadata.version();
   }
 
   @Override
-  public CompletableFuture<?> refreshCatalog() {
-    return completedFuture(null);
+  public CompletableFuture<OptionalLong> confirmCatalog() {
+    if (!canConfirmCatalog) {
+      return completedFuture(OptionalLong.empty());
+    }
+    if (missedCatalog != null) {
+      setCatalog(missedCatalog);
+      missedCatalog = null;
+    }
+    return completedFuture(OptionalLong.of(metadata.version()));
   }
 
   @Override

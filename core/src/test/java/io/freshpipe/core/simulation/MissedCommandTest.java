@@ -1,0 +1,203 @@
+package io.freshpipe.core.simulation;
+
+import static io.freshpipe.core.simulation.Timeline.MILLISECOND;
+import static io.freshpipe.core.simulation.Timeline.SECOND;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.freshpipe.client.EventEncoder;
+import io.freshpipe.core.control.AdminCommand;
+import io.freshpipe.core.control.AdminResult;
+import io.freshpipe.core.control.ClusterMetadata;
+import io.freshpipe.core.node.NodeInspector;
+import io.freshpipe.core.partition.LogTuning;
+import io.freshpipe.core.simulation.SimulatedNetwork.Link;
+import io.freshpipe.protocol.catalog.Catalog;
+import io.freshpipe.protocol.message.ErrorCode;
+import io.freshpipe.protocol.message.Request;
+import io.freshpipe.protocol.message.Response;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A node that has missed a successful command neither answers nor acknowledges by its catalog. */
+class MissedCommandTest {
+  private static final int PARTITION_COUNT = 9;
+  private static final String STREAM =
+      "streams: {%s: {retention: 1d, fields: {card: string}, keys: {card: card}}}";
+  private static final String VIEW =
+      "views: {cards: {version: VERSION, entity: card,"
+          + " features: {total: {stream: payments, function: count, window: 1h}}}}";
+
+  private DirectedCluster test;
+  private int adminNodeId;
+  // A partition with no replica in the metadata group.
+  private int partition;
+  private List<Integer> replicaIds;
+  private String key;
+
+  @AfterEach
+  void closeCluster() {
+    test.close();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 2})
+  void returningNodeProvesNoAnswerOfTheFormerVersion(int indexNodeCount) {
+    startCluster(indexNodeCount);
+    applyVersion(2);
+    int nodeId = getMetadata().getPlacement(partition).getReadHosts().getLast();
+    isolateNodes(List.of(nodeId));
+    requireSuccess(new AdminCommand.Promote("cards", 2));
+
+    List<Response> responses = reconnectAndRead(nodeId, Catalog.ACTIVE_VERSION);
+
+    assertThat(responses)
+        .filteredOn(Response.Context.class::isInstance)
+        .extracting(response -> ((Response.Context) response).viewId())
+        .containsOnly(getMetadata().catalog().findView("cards", 2).definition().id());
+  }
+
+  @Test
+  void returningNodeDoesNotDenyANewVersion() {
+    startCluster(0);
+    isolateNodes(List.of(replicaIds.getLast()));
+    applyVersion(2);
+
+    assertThat(reconnectAndRead(replicaIds.getLast(), 2))
+        .isNotEmpty()
+        .noneMatch(
+            response ->
+                response instanceof Response.Failure failure
+                    && failure.code() == ErrorCode.UNKNOWN_VIEW);
+  }
+
+  @Test
+  void commandsDoNotSucceedWhileAPartitionsMajorityLacksThem() {
+    startCluster(0);
+    applyVersion(2);
+    isolateNodes(replicaIds.subList(0, 2));
+
+    for (AdminCommand command :
+        List.of(
+            new AdminCommand.Promote("cards", 2),
+            new AdminCommand.Drop("cards", 1),
+            new AdminCommand.DropView("cards"),
+            new AdminCommand.DropStream("payments"))) {
+      AdminResult result = test.runCommand(adminNodeId, command);
+      assertThat(result.status()).as("%s", command).isEqualTo(AdminResult.Status.UNAVAILABLE);
+      assertThat(result.message()).contains("is committed");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void outdatedLeaderAcknowledgesNoEventOfADroppedStream(boolean isDuplicate) {
+    startCluster(0);
+    test.applyPipeline(adminNodeId, STREAM.formatted("logins"));
+    int leaderId =
+        NodeInspector.findGroup(
+                test.cluster.findProcess(replicaIds.getFirst()).getNode(), partition)
+            .getLeaderId();
+    // After the silence timeout, commands do not wait for the leader.
+    test.cutLinks(List.of(leaderId), test.listNodesExcept(replicaIds));
+    test.timeline.runFor(5 * SECOND);
+    byte[] record =
+        new EventEncoder(getMetadata()::toRoutingTable, test.timeline::getWallMillis)
+            .encode(
+                "logins",
+                Map.of("event_id", "a", "event_time", test.timeline.getWallMillis(), "card", key))
+            .getRecords()
+            .getFirst()
+            .bytes();
+    Request write = new Request.Write(1, partition, getMetadata().version(), false, record, false);
+    if (isDuplicate) {
+      assertThat(test.sendRequest(leaderId, write)).isInstanceOf(Response.Written.class);
+    }
+    for (int replicaId : replicaIds) {
+      Link link = new Link(replicaId, leaderId);
+      test.cluster.getNetwork().delayLink(link, 100 * MILLISECOND, SECOND);
+      test.cluster.getNetwork().delayLink(link.reverse(), 20 * MILLISECOND, SECOND);
+    }
+    requireSuccess(new AdminCommand.DropStream("logins"));
+    assertThat(getCatalog(leaderId).findStream("logins")).isNotNull();
+
+    assertThat(test.sendRequest(leaderId, write))
+        .isInstanceOfSatisfying(
+            Response.Failure.class, failure -> assertThat(failure.message()).contains("dropped"));
+  }
+
+  private void startCluster(int indexNodeCount) {
+    test =
+        new DirectedCluster(
+            new SimulatedCluster.Shape(
+                9,
+                indexNodeCount,
+                PARTITION_COUNT,
+                MILLISECOND,
+                1L << 30,
+                1L << 30,
+                3_600_000,
+                LogTuning.DEFAULT));
+    List<Integer> metadataIds = getMetadata().metadataPlacement().hosts();
+    adminNodeId = metadataIds.getFirst();
+    partition =
+        IntStream.range(0, PARTITION_COUNT)
+            .filter(
+                each -> Collections.disjoint(getMetadata().getPlacement(each).hosts(), metadataIds))
+            .findFirst()
+            .orElseThrow();
+    replicaIds = getMetadata().getPlacement(partition).hosts();
+    key = DirectedCluster.findKey(partition, PARTITION_COUNT);
+    test.applyPipeline(adminNodeId, STREAM.formatted("payments"));
+    applyVersion(1);
+  }
+
+  private void applyVersion(int version) {
+    test.applyPipeline(adminNodeId, VIEW.replace("VERSION", String.valueOf(version)));
+    test.waitUntilReady("cards", version);
+  }
+
+  private void requireSuccess(AdminCommand command) {
+    AdminResult result = test.runCommand(adminNodeId, command);
+    assertThat(result.status()).as(result.message()).isEqualTo(AdminResult.Status.OK);
+  }
+
+  private void isolateNodes(List<Integer> nodeIds) {
+    test.cutLinks(nodeIds, test.listNodesExcept(nodeIds));
+  }
+
+  /**
+   * Returns the responses to a {@code latest} read in each millisecond. The node receives before it
+   * can send, so its first request for metadata is lost.
+   */
+  private List<Response> reconnectAndRead(int nodeId, int version) {
+    for (int peerId : test.listNodesExcept(List.of(nodeId))) {
+      test.cluster.getNetwork().cutLink(new Link(nodeId, peerId), 50 * MILLISECOND);
+    }
+    test.restoreLinks();
+    Request read =
+        new Request.Read(1, partition, "cards", version, key.getBytes(UTF_8), 0, true, 500);
+    List<Response> responses = new ArrayList<>();
+    SimulatedProcess process = test.cluster.findProcess(nodeId);
+    for (int i = 0; i < 2000; i++) {
+      process.runOnLoop(() -> process.getNode().onClientRequest(read, responses::add));
+      test.timeline.runFor(MILLISECOND);
+    }
+    return responses;
+  }
+
+  private ClusterMetadata getMetadata() {
+    return test.cluster.getNewestMetadata();
+  }
+
+  private Catalog getCatalog(int nodeId) {
+    return test.cluster.findProcess(nodeId).getNode().getMetadata().catalog();
+  }
+}
