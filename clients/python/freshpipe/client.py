@@ -135,6 +135,8 @@ class Client:
 
         def classify_answer(answer: _Answer) -> Context:
             elapsed_ms = math.ceil((time.monotonic() - answer.sent_at) * 1000)
+            # The bounds already include the time that the node waited for its slowest key.
+            elapsed_ms = max(0, elapsed_ms - answer.reply.get("waited_ms", 0))
             return Context(
                 tuple(
                     _classify_freshness(result, elapsed_ms, max_staleness_ms, on_stale)
@@ -145,7 +147,7 @@ class Client:
         with self._lock:
             answers = self._collect_answers(request, reads, timeout_ms / 1000, classify_answer)
             # Earlier answers have aged meanwhile, so all are classified again.
-            best = min(answers, key=lambda answer: _rank_context(classify_answer(answer)))
+            best = min(answers, key=lambda answer: _rank_answer(answer, classify_answer(answer)))
             self._nodes.remove(best.node)
             self._nodes.insert(0, best.node)
             self._session_token = best.reply.get("session_token") or self._session_token
@@ -273,9 +275,15 @@ def _check_certificates(errors: Iterable[NodeError], node_count: int) -> None:
         raise causes[0]
 
 
-def _rank_context(context: Context) -> tuple[int, float]:
+def _rank_answer(answer: _Answer, context: Context) -> tuple[int, int, float, bool]:
+    """Ranks a node's refusal, which has a token, before the client's own for a silent node."""
     bound_ms = context.staleness_bound_ms
-    return list(ReadStatus).index(context.status), math.inf if bound_ms is None else bound_ms
+    return (
+        list(ReadStatus).index(context.status),
+        sum(result.status is not ReadStatus.FRESH for result in context.results),
+        math.inf if bound_ms is None else bound_ms,
+        "session_token" not in answer.reply,
+    )
 
 
 def _check_timeout(timeout_ms: int) -> None:

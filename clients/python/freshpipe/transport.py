@@ -13,6 +13,8 @@ from urllib.parse import urlsplit
 
 Reply = dict[str, Any]
 
+_CLOSED_CONNECTION_ERRORS = (ConnectionError, ssl.SSLEOFError, ssl.SSLZeroReturnError)
+
 
 class RequestError(Exception):
     """A node refused the request with a 4xx status. Resending it does not help."""
@@ -101,7 +103,7 @@ class NodeConnection:
             status_code, content = self._send_request(path, body, timeout_s)
         except (OSError, http.client.HTTPException) as error:
             self._connection.close()
-            if is_reused and isinstance(error, ConnectionError):
+            if is_reused and isinstance(error, _CLOSED_CONNECTION_ERRORS):
                 # The node closed the connection while it was idle. Every request is idempotent.
                 return self._post_json(path, body, result_count, timeout_s)
             raise NodeError(f"{self._url}: {error}") from error

@@ -1,3 +1,5 @@
+import http.client
+import itertools
 import socket
 import ssl
 import unittest
@@ -132,6 +134,37 @@ class ClientTest(unittest.TestCase):
         client = self.create_client(StubNode(Reply(create_answer(5), closes_connection=True)))
         for _ in range(2):
             self.assertEqual(client.read_context(READS).status, ReadStatus.FRESH)
+
+    def test_reconnects_after_an_idle_tls_connection_was_closed(self) -> None:
+        client = self.create_client(StubNode(Reply(create_answer(5))))
+        client.read_context(READS, timeout_ms=20_000)
+        errors = [ssl.SSLEOFError()]
+        send = http.client.HTTPConnection.send
+
+        def send_or_raise(connection: http.client.HTTPConnection, data: bytes) -> None:
+            if errors:
+                raise errors.pop()
+            send(connection, data)
+
+        with mock.patch("http.client.HTTPConnection.send", send_or_raise):
+            self.assertEqual(client.read_context(READS, timeout_ms=20_000).status, ReadStatus.FRESH)
+
+    def test_takes_the_token_of_a_refusal_beside_an_unreachable_node(self) -> None:
+        result = {"view": "card_risk", "key": "c-1", "status": "REFUSED"}
+        restored = StubNode(Reply({"session_token": "restored", "results": [result]}, 503))
+        client = self.create_client(StubNode(NO_RESPONSE), restored)
+        with mock.patch("freshpipe.client._MAX_HEDGE_DELAY_S", 10):
+            client.read_context(READS, timeout_ms=20_000)
+        self.assertEqual(client.session_token, "restored")
+
+    def test_does_not_add_the_time_that_the_node_waited(self) -> None:
+        result = {"view": "card_risk", "key": "c-1", "status": "FRESH", "staleness_bound_ms": 1350}
+        client = self.create_client(StubNode(Reply({"waited_ms": 1350, "results": [result]})))
+        with mock.patch("freshpipe.client.time") as clock:
+            # The first two readings give the deadline and the send time.
+            clock.monotonic.side_effect = itertools.chain([0, 0], itertools.repeat(1.5))
+            context = client.read_context(READS, timeout_ms=20_000)
+        self.assertEqual((context.status, context.staleness_bound_ms), (ReadStatus.FRESH, 1500))
 
     def test_raises_for_a_bad_request(self) -> None:
         client = self.create_client(StubNode(Reply({"error": "unknown view"}, 404)))

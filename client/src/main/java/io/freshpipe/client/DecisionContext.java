@@ -3,8 +3,17 @@ package io.freshpipe.client;
 import java.util.List;
 import java.util.OptionalLong;
 
-/** The answers to one decision's reads, in request order. */
-public record DecisionContext(List<ReadResult> results) {
+/**
+ * The answers to one decision's reads, in request order.
+ *
+ * @param waitedMillis a lower bound on the time from the call to the instant at which the bounds
+ *     hold
+ */
+public record DecisionContext(List<ReadResult> results, long waitedMillis) {
+  public DecisionContext(List<ReadResult> results) {
+    this(results, 0);
+  }
+
   /** Returns the worst status of the results. */
   public ReadStatus getStatus() {
     ReadStatus worstStatus = ReadStatus.FRESH;

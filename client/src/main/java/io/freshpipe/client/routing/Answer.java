@@ -22,7 +22,7 @@ record Answer(
   static final long MAX_BOUND_NANOS = Long.MAX_VALUE / 4;
 
   // Allows the client's clock to run 0.1% slow.
-  private static final long DRIFT_DIVISOR = 1000;
+  static final long DRIFT_DIVISOR = 1000;
 
   /**
    * Returns the bound at {@code now}, rounded up. The node answered no earlier than {@code sentAt}.

@@ -177,7 +177,11 @@ final class Decision {
     if (isComplete) {
       budget.releaseBytes();
       context.routing().cancelWaiter(refreshWaiter);
-      callback.accept(new DecisionContext(Collections.unmodifiableList(results)));
+      long waitedNanos = now - (deadline - options.timeout().toNanos());
+      callback.accept(
+          new DecisionContext(
+              Collections.unmodifiableList(results),
+              (waitedNanos - waitedNanos / Answer.DRIFT_DIVISOR) / Scheduler.MILLISECOND));
       return;
     }
     deferReadsOutsideWindow(unsettledReads, now);

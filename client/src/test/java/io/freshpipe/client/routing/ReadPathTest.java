@@ -58,6 +58,12 @@ class ReadPathTest {
         .isEqualTo(ReadStatus.REFUSED);
   }
 
+  @Test
+  void waitedTimeIsRoundedDown() {
+    cluster.nodes.forEach(node -> node.isPaused = true);
+    assertThat(read(1001, ONE_KEY, ReadOptions.DEFAULT).waitedMillis()).isEqualTo(999);
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {"killed", "paused", "slow", "stale", "lagging"})
   void everyDecisionStaysFreshWithOneFaultyNode(String fault) {

@@ -153,6 +153,7 @@ final class ContextRoutes {
         json -> {
           json.writeStringProperty("status", status.name());
           writeBound(json, context.getStalenessBoundMillis());
+          json.writeNumberProperty("waited_ms", context.waitedMillis());
           context.results().stream()
               .filter(result -> result.status() == ReadStatus.REFUSED)
               .findFirst()
