@@ -16,6 +16,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongFunction;
+import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.message.ProduceRequestData;
 import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
@@ -246,7 +247,16 @@ final class ProduceHandler {
           .findFirst()
           .ifPresent(ProduceHandler.this::logFailure);
       return CompletableFuture.completedFuture(
-          new Outcome(decoder.getResponses(), closesConnection));
+          new Outcome(decoder.getResponses(), closesConnection || awaitsUnsequencedResend()));
+    }
+
+    /** librdkafka sends its next request before such a resend, even with one request in flight. */
+    private boolean awaitsUnsequencedResend() {
+      return batches.stream()
+          .anyMatch(
+              batch ->
+                  batch.getRange() == null
+                      && batch.getError().exception() instanceof RetriableException);
     }
   }
 
