@@ -18,6 +18,8 @@ import io.freshpipe.core.pipeline.DefinitionHashes;
 import io.freshpipe.core.pipeline.PipelineCompiler;
 import io.freshpipe.core.pipeline.PipelineException;
 import io.freshpipe.core.pipeline.PromotionCheck;
+import io.freshpipe.core.runtime.CompilationTask;
+import io.freshpipe.protocol.MalformedDataException;
 import io.freshpipe.protocol.catalog.Catalog;
 import io.freshpipe.protocol.catalog.Catalog.DroppedVersion;
 import io.freshpipe.protocol.catalog.StreamSchema;
@@ -32,6 +34,8 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * What an admin command does to given metadata. The functions here are pure.
@@ -42,11 +46,24 @@ import org.jspecify.annotations.Nullable;
  */
 record CommandEffect(
     AdminResult result, @Nullable Catalog catalog, List<NodeEntry> nodes, int featureLevel) {
+  private static final Logger LOGGER = LoggerFactory.getLogger(CommandEffect.class);
+
   CommandEffect(AdminResult result, @Nullable Catalog catalog, List<NodeEntry> nodes) {
     this(result, catalog, nodes, 0);
   }
 
+  /** A failure becomes the command's result. Once that is committed, its resends end. */
   static CommandEffect evaluateCommand(
+      AdminCommand command, ClusterMetadata metadata, long timeMillis) {
+    try {
+      return new CompilationTask<>(() -> computeEffect(command, metadata, timeMillis)).runSlice();
+    } catch (MalformedDataException e) {
+      LOGGER.error("evaluating the command {} failed", command.getClass().getSimpleName(), e);
+      return changeNothing(Status.BAD_REQUEST, e.getMessage() + "; nothing is changed");
+    }
+  }
+
+  private static CommandEffect computeEffect(
       AdminCommand command, ClusterMetadata metadata, long timeMillis) {
     return switch (command) {
       case Apply apply -> applyPipeline(apply, metadata.catalog(), timeMillis);

@@ -1,5 +1,7 @@
 package io.freshpipe.core.control;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.fasterxml.jackson.annotation.JsonAutoDetect.Visibility;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonSetter;
@@ -25,6 +27,8 @@ import tools.jackson.databind.cfg.MapperConfig;
 import tools.jackson.databind.introspect.Annotated;
 import tools.jackson.databind.introspect.AnnotatedParameter;
 import tools.jackson.databind.introspect.JacksonAnnotationIntrospector;
+import tools.jackson.databind.module.SimpleModule;
+import tools.jackson.databind.ser.std.ToStringSerializerBase;
 import tools.jackson.dataformat.smile.SmileMapper;
 
 /**
@@ -38,6 +42,7 @@ final class RecordCodec<T> {
   private static final SmileMapper MAPPER =
       SmileMapper.builder()
           .annotationIntrospector(new NullnessIntrospector())
+          .addModule(new SimpleModule().addSerializer(new WellFormedStringSerializer()))
           .changeDefaultVisibility(
               visibility ->
                   visibility
@@ -122,6 +127,18 @@ final class RecordCodec<T> {
       return MAPPER.readValue(MAPPER.writeValueAsBytes(sample), type);
     } catch (JacksonException e) {
       return null;
+    }
+  }
+
+  /** Replaces each unpaired surrogate, which Smile refuses. Error messages quote users' text. */
+  private static final class WellFormedStringSerializer extends ToStringSerializerBase {
+    WellFormedStringSerializer() {
+      super(String.class);
+    }
+
+    @Override
+    public String valueToString(Object value) {
+      return new String(((String) value).getBytes(UTF_8), UTF_8);
     }
   }
 

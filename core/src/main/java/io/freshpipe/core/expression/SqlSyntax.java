@@ -205,6 +205,6 @@ final class SqlSyntax {
     return " at character "
         + (offset + 1)
         + ", near "
-        + Suggestions.quoteText(sql.substring(offset, Math.min(sql.length(), offset + 20)));
+        + Suggestions.quoteText(Suggestions.truncateText(sql.substring(offset), 20));
   }
 }

@@ -38,9 +38,15 @@ public final class Suggestions {
 
   /** Returns input text for an error message: quoted, truncated, and on one line. */
   public static String quoteText(String text) {
-    String prefix =
-        text.length() > MAX_QUOTED_LENGTH ? text.substring(0, MAX_QUOTED_LENGTH) + "..." : text;
-    return "'" + prefix.replaceAll("\\p{Cc}", " ") + "'";
+    String prefix = truncateText(text, MAX_QUOTED_LENGTH);
+    return "'"
+        + prefix.replaceAll("\\p{Cc}", " ")
+        + (prefix.length() < text.length() ? "...'" : "'");
+  }
+
+  static String truncateText(String text, int maxCodePointCount) {
+    int[] codePoints = text.codePoints().limit(maxCodePointCount).toArray();
+    return new String(codePoints, 0, codePoints.length);
   }
 
   private static int computeEditDistance(String left, String right) {

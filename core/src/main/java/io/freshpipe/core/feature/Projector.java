@@ -5,9 +5,6 @@ import java.util.Arrays;
 
 /** The processor stage: turns events into row updates. Used by one thread at a time. */
 public final class Projector {
-  // The feed of an index node cannot split a log entry, whose computed strings can be far larger.
-  private static final int MAX_BATCH_BYTES = 16 << 20;
-  private static final int MAX_STRING_BYTES_IN_FULL_BATCH = 1 << 10;
 
   private final ViewProgram program;
   private final StreamProjector[] streams;
@@ -46,11 +43,7 @@ public final class Projector {
     StreamPlan plan = program.findStream(streamId);
     if (plan != null) {
       StreamProjector stream = streams[plan.index];
-      int maxStringBytes =
-          output.getByteCount() < MAX_BATCH_BYTES
-              ? StreamProjector.MAX_EVENT_STRING_BYTES
-              : MAX_STRING_BYTES_IN_FULL_BATCH;
-      stream.projectEvent(event, backfill, evictionTime, maxStringBytes);
+      stream.projectEvent(event, backfill, evictionTime);
       if (stream.updates.hasAnyInput(0)) {
         stream.updates.writeUpdate(0, output.beginUpdate(keyArray, keyStart, keyLength));
       }

@@ -63,9 +63,9 @@ final class StreamProjector {
     return failedEventCount;
   }
 
-  /** Makes the event update 0, with at most {@code maxStringBytes} of computed strings. */
-  void projectEvent(FieldValues event, boolean backfill, long newEvictionTime, int maxStringBytes) {
-    remainingStringBytes = maxStringBytes;
+  /** Makes the event update 0, with at most {@link #MAX_EVENT_STRING_BYTES} of computed strings. */
+  void projectEvent(FieldValues event, boolean backfill, long newEvictionTime) {
+    remainingStringBytes = MAX_EVENT_STRING_BYTES;
     evictionTime = newEvictionTime;
     hasError = false;
     long eventTime = event.getTimeMillis();

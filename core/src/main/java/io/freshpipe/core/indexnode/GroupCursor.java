@@ -2,6 +2,7 @@ package io.freshpipe.core.indexnode;
 
 import io.freshpipe.core.feature.UpdateBatch;
 import io.freshpipe.core.freshness.IndexedWatermark;
+import io.freshpipe.core.partition.BatchSnapshot;
 import io.freshpipe.core.partition.PartitionLog;
 import io.freshpipe.core.processor.ViewProjection;
 import io.freshpipe.protocol.record.RecordBatch;
@@ -31,6 +32,11 @@ final class GroupCursor {
 
   long getOffset() {
     return offset;
+  }
+
+  /** Returns the log index through which the group no longer needs entries. */
+  long findConsumedIndex() {
+    return BatchSnapshot.findConsumedIndex(log.getGroup(), offset);
   }
 
   /**

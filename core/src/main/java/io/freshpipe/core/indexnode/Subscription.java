@@ -16,14 +16,17 @@ import io.freshpipe.protocol.catalog.FeatureGroup;
 import io.freshpipe.protocol.catalog.ViewState;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A replica's feed of one index copy: a {@link Processor} that runs from the copy's position, and
  * sends its batches instead of committing them. As on a replica, the processor has only the active
  * groups. Any other is deferred: it follows within a budget, and each batch says how far it has
- * come.
+ * come. An active group is deferred too while its updates are too large for a batch.
  */
 final class Subscription {
   private static final long WINDOW_BYTES = 2 << 20;
@@ -38,7 +41,7 @@ final class Subscription {
   private final PartitionLog log;
   private final Processor upstream;
   private final long subscribedNanos;
-  private final List<ViewProjection> processedGroups = new ArrayList<>();
+  private final Map<Integer, ViewProjection> processedGroups = new LinkedHashMap<>();
   private final ArrayDeque<GroupCursor> deferredGroups = new ArrayDeque<>();
   private final ArrayDeque<GroupCursor> joiningGroups = new ArrayDeque<>();
   private final List<FeedMessage.JoiningView> uncompiledViews;
@@ -71,7 +74,12 @@ final class Subscription {
 
   /** Returns the log index through which the copy no longer needs entries. */
   long getCommittedIndex() {
-    return isEnded ? Long.MAX_VALUE : committedIndex;
+    return isEnded
+        ? Long.MAX_VALUE
+        : deferredGroups.stream()
+            .filter(group -> isActive(group.getGroupId()))
+            .mapToLong(GroupCursor::findConsumedIndex)
+            .reduce(committedIndex, Math::min);
   }
 
   void acknowledgeIndex(long index) {
@@ -163,9 +171,9 @@ final class Subscription {
   /** Defers the groups that are no longer active, and resumes active ones that have caught up. */
   private void updateGroups(Processor current) {
     long offset = current.getMark().getOffset();
-    for (ViewProjection projection : List.copyOf(processedGroups)) {
+    for (ViewProjection projection : List.copyOf(processedGroups.values())) {
       if (!isActive(projection.getViewId())) {
-        processedGroups.remove(projection);
+        processedGroups.remove(projection.getViewId());
         current.detachView(projection.getViewId());
         deferredGroups.add(new GroupCursor(log, projection, offset));
       }
@@ -174,23 +182,30 @@ final class Subscription {
       if (group.getOffset() == offset && isActive(group.getGroupId())) {
         deferredGroups.remove(group);
         current.attachView(group.getProjection());
-        processedGroups.add(group.getProjection());
+        processedGroups.put(group.getGroupId(), group.getProjection());
       }
     }
   }
 
-  /** Adds a step of each deferred group to {@code views}, and returns the most records of any. */
+  /**
+   * Adds a step of each deferred group that fits to {@code views}, and returns the most records of
+   * any.
+   */
   private int advanceDeferredGroups(IndexedWatermark mark, List<IndexBatch.ViewUpdates> views) {
     int recordCount = 0;
+    int addedBytes = 0;
     for (GroupCursor group : List.copyOf(deferredGroups)) {
       long startOffset = group.getOffset();
-      if (startOffset < mark.getOffset() && canAdvance(group)) {
+      if (addedBytes < Processor.MAX_BATCH_BYTES
+          && startOffset < mark.getOffset()
+          && canAdvance(group)) {
         UpdateBatch updates = host.getUpdatePool().takeBatch();
         // It moves to the end, so that a costly group cannot starve the others.
         deferredGroups.remove(group);
         if (tryAdvance(group, mark, updates)) {
           deferredGroups.addLast(group);
           views.add(new IndexBatch.ViewUpdates(group.getGroupId(), updates));
+          addedBytes += updates.getByteCount();
           recordCount = Math.max(recordCount, (int) (group.getOffset() - startOffset));
         }
       }
@@ -258,6 +273,13 @@ final class Subscription {
   /** Returns null until every attached view is compiled, since a batch must omit none. */
   private @Nullable Processor createProcessor() {
     Processor cursor = new Processor(log, upstream::getMark, host.getUpdatePool());
+    cursor.setOverflowHandler(
+        (groupId, mark, _) ->
+            deferredGroups.add(
+                new GroupCursor(
+                    log,
+                    Objects.requireNonNull(processedGroups.remove(groupId)),
+                    mark.getOffset())));
     cursor.skipTo(request.position().mark().withProof(Watermark.NO_PROOF));
     deferredGroups.clear();
     for (int viewId : request.attachedViewIds()) {

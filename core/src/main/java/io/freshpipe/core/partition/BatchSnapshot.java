@@ -1,6 +1,7 @@
 package io.freshpipe.core.partition;
 
 import io.freshpipe.core.raft.LogEntry;
+import io.freshpipe.core.raft.RaftGroup;
 import io.freshpipe.protocol.record.RecordBatch;
 import java.util.AbstractList;
 import java.util.Iterator;
@@ -16,13 +17,22 @@ import org.jspecify.annotations.Nullable;
  * them all, so the event loop leaves both to a worker: a long tail takes milliseconds of cache
  * misses. Used by one thread at a time.
  */
-final class BatchSnapshot extends AbstractList<RecordBatch> implements RandomAccess {
+public final class BatchSnapshot extends AbstractList<RecordBatch> implements RandomAccess {
   private final List<LogEntry> entries;
   private @Nullable List<RecordBatch> batches;
 
   /** Takes the batches that end after {@code afterOffset}. {@code entries} must not change. */
   BatchSnapshot(List<LogEntry> entries, long afterOffset) {
     this.entries = entries.subList(findStart(entries, afterOffset), entries.size());
+  }
+
+  /**
+   * Returns the index of the last committed entry whose records end at or before {@code offset}, or
+   * else the snapshot's.
+   */
+  public static long findConsumedIndex(RaftGroup group, long offset) {
+    return group.getSnapshot().index()
+        + findStart(group.getEntriesThrough(group.getCommitIndex()), offset);
   }
 
   /** Returns the records of {@code entry}, or null if it has none. */

@@ -1,10 +1,11 @@
 package io.freshpipe.core.pipeline;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.util.Objects;
 import java.util.Optional;
 import org.snakeyaml.engine.v2.api.LoadSettings;
 import org.snakeyaml.engine.v2.api.lowlevel.Compose;
-import org.snakeyaml.engine.v2.api.lowlevel.Parse;
 import org.snakeyaml.engine.v2.events.CollectionEndEvent;
 import org.snakeyaml.engine.v2.events.CollectionStartEvent;
 import org.snakeyaml.engine.v2.events.Event;
@@ -13,6 +14,8 @@ import org.snakeyaml.engine.v2.exceptions.Mark;
 import org.snakeyaml.engine.v2.exceptions.MarkedYamlEngineException;
 import org.snakeyaml.engine.v2.exceptions.YamlEngineException;
 import org.snakeyaml.engine.v2.nodes.Node;
+import org.snakeyaml.engine.v2.parser.ParserImpl;
+import org.snakeyaml.engine.v2.scanner.StreamReader;
 
 /** Parses the YAML of a pipeline file, within limits on size and nesting. */
 final class YamlReader {
@@ -29,8 +32,9 @@ final class YamlReader {
     String text = (yaml.startsWith("\uFEFF") ? yaml.substring(1) : yaml).replace("\r\n", "\n");
     // One buffer holds the text, since the scanner copies its lookahead on each refill.
     LoadSettings settings = LoadSettings.builder().setBufferSize(text.length() + 2).build();
+    StreamReader reader = new StreamReader(settings, text);
     try {
-      checkEvents(new Parse(settings).parseString(text));
+      checkEvents(() -> new ParserImpl(settings, reader));
       Node root =
           new Compose(settings)
               .composeString(text)
@@ -51,6 +55,11 @@ final class YamlReader {
                   : "; check the indentation, and quote any expression that has punctuation"));
     } catch (YamlEngineException e) {
       throw new PipelineException("invalid YAML: " + e.getMessage());
+    } catch (NumberFormatException _) {
+      throw new PipelineException(
+          "line "
+              + getLine(reader.getMark())
+              + ": invalid YAML: an escape is incomplete, or is no Unicode code point");
     }
   }
 
@@ -71,6 +80,10 @@ final class YamlReader {
       } else if (event instanceof ScalarEvent scalar && scalar.getTag().isPresent()) {
         throw new PipelineException(
             location + "'!' starts a YAML tag, which is unsupported; negate a condition with NOT");
+      } else if (event instanceof ScalarEvent scalar
+          && !UTF_8.newEncoder().canEncode(scalar.getValue())) {
+        throw new PipelineException(
+            location + "invalid YAML: an escape is half of a surrogate pair");
       }
     }
   }

@@ -9,6 +9,7 @@ import io.freshpipe.core.serving.UpdateBatchPool;
 import io.freshpipe.protocol.record.RecordBatch;
 import io.freshpipe.protocol.record.RecordCursor;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Supplier;
@@ -24,20 +25,27 @@ public final class Processor {
   /** One entry's updates can be far larger than the entry, if a group computes strings. */
   private static final int MAX_GROUP_BATCH_BYTES = 1 << 20;
 
+  /** Each group has its own copy of a value. A batch must fit in the heap, and in a peer frame. */
+  public static final int MAX_BATCH_BYTES = 4 << 20;
+
   private final PartitionLog log;
   private final Supplier<IndexedWatermark> upstream;
   private final UpdateBatchPool pool;
   private final List<ViewProjection> projections = new ArrayList<>();
   private final StageGate<IndexedWatermark> gate = new StageGate<>();
   private final RecordCursor cursor = new RecordCursor();
+  // Indexes into projections, for the current batch.
+  private final BitSet overflowedIndexes = new BitSet();
   private IndexedWatermark mark;
   // The log's mark that the processor is working toward. Its proof applies only on arrival.
   private IndexedWatermark target;
   private long batchCount;
+  // The size of the current batch, without the groups that have overflowed.
+  private int batchBytes;
   private @Nullable OverflowHandler overflowHandler;
 
   /** Takes over a group that the processor has detached, because its updates are too large. */
-  interface OverflowHandler {
+  public interface OverflowHandler {
     /** The group's updates through {@code mark} are in earlier batches. */
     void onOverflow(int groupId, IndexedWatermark mark, long nowNanos);
   }
@@ -64,7 +72,7 @@ public final class Processor {
     return gate;
   }
 
-  void setOverflowHandler(OverflowHandler handler) {
+  public void setOverflowHandler(OverflowHandler handler) {
     overflowHandler = handler;
   }
 
@@ -94,6 +102,8 @@ public final class Processor {
     @Nullable UpdateBatch[] updates = new UpdateBatch[projections.size()];
     int recordCount = 0;
     IndexedWatermark startMark = mark;
+    batchBytes = 0;
+    overflowedIndexes.clear();
     boolean isFull = false;
     while (mark.index() < target.index() && recordCount < TARGET_BATCH_RECORDS && !isFull) {
       RecordBatch batch = log.getBatch(mark.index() + 1);
@@ -109,7 +119,7 @@ public final class Processor {
     List<IndexBatch.ViewUpdates> views = new ArrayList<>();
     for (int i = updates.length - 1; i >= 0; i--) {
       UpdateBatch viewUpdates = updates[i];
-      if (hasOverflowed(viewUpdates)) {
+      if (overflowedIndexes.get(i)) {
         Objects.requireNonNull(overflowHandler)
             .onOverflow(projections.remove(i).getViewId(), startMark, nowNanos);
       } else if (viewUpdates != null) {
@@ -119,27 +129,28 @@ public final class Processor {
     return new IndexBatch(++batchCount, mark, recordCount, views);
   }
 
-  private boolean hasOverflowed(@Nullable UpdateBatch updates) {
-    return overflowHandler != null
-        && updates != null
-        && updates.getByteCount() > MAX_GROUP_BATCH_BYTES;
-  }
-
-  /** Returns whether any of {@code updates} is now full. */
+  /** Returns whether {@code updates} should take no further entry. */
   private boolean projectBatch(RecordBatch batch, @Nullable UpdateBatch[] updates) {
     boolean isFull = false;
     batch.resetCursor(cursor);
     for (long offset = batch.firstOffset(); cursor.next(); offset++) {
       for (int i = 0; i < updates.length; i++) {
         ViewProjection projection = projections.get(i);
-        if (projection.isInput(cursor) && !hasOverflowed(updates[i])) {
+        if (projection.isInput(cursor) && !overflowedIndexes.get(i)) {
           UpdateBatch viewUpdates = updates[i];
           if (viewUpdates == null) {
             viewUpdates = pool.takeBatch();
             updates[i] = viewUpdates;
           }
+          int previousBytes = viewUpdates.getByteCount();
           projection.projectRecord(cursor, offset, batch.backfill(), viewUpdates);
-          isFull |= viewUpdates.isFull();
+          batchBytes += viewUpdates.getByteCount() - previousBytes;
+          isFull |= viewUpdates.isFull() || batchBytes > MAX_BATCH_BYTES / 2;
+          if (viewUpdates.getByteCount() > MAX_GROUP_BATCH_BYTES || batchBytes > MAX_BATCH_BYTES) {
+            overflowedIndexes.set(i);
+            batchBytes -= viewUpdates.getByteCount();
+            updates[i] = null;
+          }
         }
       }
     }

@@ -1,6 +1,7 @@
 package io.freshpipe.core.serving;
 
 import io.freshpipe.core.feature.AnswerComposer;
+import io.freshpipe.core.runtime.CompilationTask;
 import io.freshpipe.core.runtime.TaskExecutor;
 import io.freshpipe.core.runtime.WorkClass;
 import io.freshpipe.protocol.catalog.Catalog;
@@ -13,12 +14,16 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The {@link AnswerComposer} of each view version, compiled off the event loop. The one that a
  * version needs after a {@link Regrouping} is compiled in advance, so that no read waits for it.
  */
 public final class AnswerComposers {
+  private static final Logger LOGGER = LoggerFactory.getLogger(AnswerComposers.class);
+
   private final Map<Integer, Layout> layoutsByViewId = new HashMap<>();
   private final Set<Layout> submittedLayouts = new HashSet<>();
   private final Map<Layout, AnswerComposer> composersByLayout = new HashMap<>();
@@ -55,12 +60,14 @@ public final class AnswerComposers {
             executor.submitTask(
                 WorkClass.RECOVERY,
                 layout.viewId(),
-                () -> new AnswerComposer(view, catalog),
+                new CompilationTask<>(() -> new AnswerComposer(view, catalog)),
                 composer -> composersByLayout.put(layout, composer),
-                failure -> {
-                  throw new IllegalStateException(
-                      "compiling view " + layout.viewId() + " failed", failure);
-                });
+                failure ->
+                    LOGGER.error(
+                        "view {} version {} does not compile, so its reads are refused",
+                        view.definition().name(),
+                        view.definition().version(),
+                        failure));
           }
         });
   }

@@ -2,6 +2,7 @@ package io.freshpipe.core.view;
 
 import io.freshpipe.core.feature.ViewProgram;
 import io.freshpipe.core.partition.PartitionHost;
+import io.freshpipe.core.runtime.CompilationTask;
 import io.freshpipe.core.runtime.WorkClass;
 import io.freshpipe.protocol.catalog.Catalog;
 import io.freshpipe.protocol.catalog.FeatureGroup;
@@ -52,7 +53,7 @@ public final class ViewPrograms {
             .submitTask(
                 WorkClass.RECOVERY,
                 viewId,
-                () -> ViewProgram.compile(entry.definition(), catalog),
+                new CompilationTask<>(() -> ViewProgram.compile(entry.definition(), catalog)),
                 program -> {
                   if (viewIds.contains(viewId)) {
                     programs.put(viewId, program);

@@ -8,10 +8,12 @@ final class PeerTraffic {
   private long sentFrameCount;
   private long receivedFrameCount;
   private long byteCount;
+  private int maxSentFrameBytes;
 
   void recordSentFrame(int peerId, byte[] frame) {
     peerIds.set(peerId);
     sentFrameCount++;
+    maxSentFrameBytes = Math.max(maxSentFrameBytes, frame.length);
     byteCount += frame.length;
   }
 
@@ -36,5 +38,9 @@ final class PeerTraffic {
   /** Returns the size of all sent and received frames. */
   long getByteCount() {
     return byteCount;
+  }
+
+  int getMaxSentFrameBytes() {
+    return maxSentFrameBytes;
   }
 }

@@ -10,7 +10,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Splits a connection's input into length-prefixed frames. It allocates a frame only after it has
- * acquired the frame's size from the node's byte permits; the caller releases those.
+ * acquired the frame's size from the node's byte permits; the caller releases those. Frames before
+ * authentication take no permits, so that they cannot block producers.
  */
 final class FrameReader {
   private final Deque<ByteBuf> chunks = new ArrayDeque<>();
@@ -18,6 +19,7 @@ final class FrameReader {
   private final Semaphore bytePermits;
   private @Nullable ByteBuffer frame;
   private long frameStartNanos;
+  private int permitCount;
 
   FrameReader(Semaphore bytePermits) {
     this.bytePermits = bytePermits;
@@ -28,7 +30,7 @@ final class FrameReader {
   }
 
   /** Returns the next frame, or null if it is incomplete or has no permits yet. */
-  byte @Nullable [] pollFrame(int maxFrameBytes) {
+  byte @Nullable [] pollFrame(int maxFrameBytes, boolean needsPermits) {
     if (frame == null) {
       if (!fillBuffer(lengthPrefix)) {
         return null;
@@ -42,7 +44,8 @@ final class FrameReader {
                 + maxFrameBytes
                 + "; check the producer's security.protocol and max.request.size");
       }
-      if (!bytePermits.tryAcquire(length)) {
+      permitCount = needsPermits ? length : 0;
+      if (!bytePermits.tryAcquire(permitCount)) {
         return null;
       }
       lengthPrefix.clear();
@@ -56,6 +59,11 @@ final class FrameReader {
     byte[] bytes = frame.array();
     frame = null;
     return bytes;
+  }
+
+  /** Returns the permits that the last frame of {@link #pollFrame} holds. */
+  int getPermitCount() {
+    return permitCount;
   }
 
   boolean isWaitingForPermits() {
@@ -75,7 +83,7 @@ final class FrameReader {
     chunks.clear();
     lengthPrefix.clear();
     if (frame != null) {
-      bytePermits.release(frame.capacity());
+      bytePermits.release(permitCount);
       frame = null;
     }
   }

@@ -62,6 +62,7 @@ final class KafkaConnection extends ChannelInboundHandlerAdapter {
   private final ProduceHandler produceHandler;
   private final Deque<QueuedRequest> queue = new ArrayDeque<>();
   private int heldBytes;
+  private int unauthenticatedRequestCount;
   private boolean isOperationRunning;
   private boolean isPermitRetryScheduled;
   private boolean isClosing;
@@ -186,20 +187,26 @@ final class KafkaConnection extends ChannelInboundHandlerAdapter {
   }
 
   private void readRequests() {
+    boolean isAuthenticated = sasl.findRefusal() == null;
+    int maxQueuedCount = isAuthenticated ? KafkaLimits.MAX_QUEUED_REQUESTS_PER_CONNECTION : 1;
     int maxFrameBytes =
-        sasl.findRefusal() == null
-            ? limits.maxRequestBytes()
-            : KafkaLimits.MAX_UNAUTHENTICATED_REQUEST_BYTES;
-    while (queue.size() < KafkaLimits.MAX_QUEUED_REQUESTS_PER_CONNECTION
-        && heldBytes < KafkaLimits.TARGET_BYTES_PER_CONNECTION) {
-      byte[] frame = frameReader.pollFrame(maxFrameBytes);
+        isAuthenticated ? limits.maxRequestBytes() : KafkaLimits.MAX_UNAUTHENTICATED_REQUEST_BYTES;
+    while (queue.size() < maxQueuedCount && heldBytes < KafkaLimits.TARGET_BYTES_PER_CONNECTION) {
+      byte[] frame = frameReader.pollFrame(maxFrameBytes, isAuthenticated);
       if (frame == null) {
         return;
       }
-      heldBytes += frame.length;
+      heldBytes += frameReader.getPermitCount();
+      if (!isAuthenticated
+          && ++unauthenticatedRequestCount > KafkaLimits.MAX_UNAUTHENTICATED_REQUESTS) {
+        throw new ProtocolViolationException(
+            "it did not authenticate within "
+                + KafkaLimits.MAX_UNAUTHENTICATED_REQUESTS
+                + " requests");
+      }
       KafkaRequest request = KafkaRequest.parseFrame(frame);
       backend.getMetrics().countRequest(request.header().apiKey());
-      queue.add(new QueuedRequest(request, frame.length));
+      queue.add(new QueuedRequest(request, frameReader.getPermitCount()));
     }
   }
 
@@ -238,7 +245,12 @@ final class KafkaConnection extends ChannelInboundHandlerAdapter {
       outcome = CompletableFuture.completedFuture(answerLocally(first));
     }
     isOperationRunning = true;
-    outcome.whenCompleteAsync(this::finishOperation, channel.eventLoop());
+    if (sasl.findRefusal() != null && outcome.isDone()) {
+      // The parsed request holds no permits, so it must be freed before another connection is read.
+      outcome.whenComplete(this::finishOperation);
+    } else {
+      outcome.whenCompleteAsync(this::finishOperation, channel.eventLoop());
+    }
   }
 
   private Outcome answerLocally(KafkaRequest request) {

@@ -23,6 +23,10 @@ public record KafkaLimits(
           16 << 20, 32 << 20, 64 << 20, 4096, Duration.ofSeconds(30), Duration.ofMinutes(10));
 
   static final int MAX_UNAUTHENTICATED_REQUEST_BYTES = 16 << 10;
+
+  /** A login takes up to two ApiVersions requests, a SaslHandshake and a SaslAuthenticate. */
+  static final int MAX_UNAUTHENTICATED_REQUESTS = 16;
+
   static final int MAX_NON_PRODUCE_REQUEST_BYTES = 256 << 10;
   static final int MAX_BATCHES_PER_REQUEST = 10_000;
   static final int MAX_QUEUED_REQUESTS_PER_CONNECTION = 256;

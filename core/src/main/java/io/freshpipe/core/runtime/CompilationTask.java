@@ -1,0 +1,19 @@
+package io.freshpipe.core.runtime;
+
+import io.freshpipe.protocol.MalformedDataException;
+import java.util.function.Supplier;
+
+/**
+ * Runs a compiler, which changes no state, on a user's definition. Any failure fails only the task:
+ * every node compiles the same definitions at each start, so halting would stop the cluster.
+ */
+public record CompilationTask<T>(Supplier<T> compiler) implements SlicedTask<T> {
+  @Override
+  public T runSlice() {
+    try {
+      return compiler.get();
+    } catch (RuntimeException | StackOverflowError | LinkageError e) {
+      throw new MalformedDataException("the compiler failed with " + e, e);
+    }
+  }
+}
