@@ -14,3 +14,5 @@ that is behind keeps its entries in the log. `Projector`'s guard is removed. No 
 **Cost.** The updates of a group that overflows are computed twice, up to 1 MiB of them.
 
 **Test.** `LargeFeedTest`.
+
+`RowStoreTest` had pinned the dropped strings, and now requires them. `LargeFeedTest` has taken over its bound on the size of a batch.

@@ -192,7 +192,7 @@ class RowStoreTest {
   }
 
   @Test
-  void computedStringsBeyondTheLimitOfABatchMakeOnlyTheirRowOversized() {
+  void computedStringsDoNotDependOnTheSizeOfTheirBatch() {
     replaceView(
         1 << 30,
         4L << 30,
@@ -213,8 +213,7 @@ class RowStoreTest {
         new ArrayList<>(Collections.nCopies(600, createLive("l", NOW, null, "x".repeat(8000))));
     events.add(createLive("other", NOW, null, "y"));
     view.applyEvents(NOW, events);
-    assertThat(view.rows.memory.getChainBytes()).isLessThan(20 << 20);
-    assertThat(view.rows.writeFeatures(new byte[] {'l'}, NOW, new ByteWriter())).isFalse();
+    assertThat(view.readFeatures("l", NOW)).startsWith("x".repeat(8000) + "0");
     assertThat(view.readFeatures("other", NOW)).startsWith("y0", "y1");
   }
 

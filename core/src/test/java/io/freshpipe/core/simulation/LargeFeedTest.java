@@ -36,8 +36,15 @@ class LargeFeedTest {
 
   @Test
   void updatesOfManyViewsAreSplitIntoFrames() {
-    String feature = "note: {stream: payments, function: last, value: note, window: %dh}";
-    applyViews(joinEntries(100, index -> VIEW.formatted(index, feature.formatted(index + 1))));
+
+    applyViews(
+        joinEntries(
+            100,
+            index ->
+                VIEW.formatted(
+                    index,
+                    "note: {stream: payments, function: last, value: note, window: %dh}"
+                        .formatted(index + 1))));
 
     SimulatedClient client = writeEvents(_ -> "hot");
 
