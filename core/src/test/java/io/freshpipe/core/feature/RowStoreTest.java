@@ -191,12 +191,11 @@ class RowStoreTest {
     assertThat(view.readFeatures("k", later)).containsExactly(7L, 200_001L);
   }
 
-  @Test
-  void computedStringsDoNotDependOnTheSizeOfTheirBatch() {
+  private void replaceViewWithComputedStrings(int featureCount) {
     replaceView(
         1 << 30,
         4L << 30,
-        IntStream.range(0, 10)
+        IntStream.range(0, featureCount)
             .mapToObj(
                 i ->
                     new Feature(
@@ -209,6 +208,21 @@ class RowStoreTest {
                         MINUTE,
                         0))
             .toArray(Feature[]::new));
+  }
+
+  @Test
+  void computedStringsBeyondTheLimitOfAnEventMakeOnlyTheirRowOversized() {
+    replaceViewWithComputedStrings(300);
+    view.applyEvents(
+        NOW,
+        List.of(createLive("l", NOW, null, "x".repeat(8000)), createLive("other", NOW, null, "y")));
+    assertThat(view.rows.writeFeatures(new byte[] {'l'}, NOW, new ByteWriter())).isFalse();
+    assertThat(view.readFeatures("other", NOW)).startsWith("y0", "y1");
+  }
+
+  @Test
+  void computedStringsDoNotDependOnTheSizeOfTheirBatch() {
+    replaceViewWithComputedStrings(10);
     List<TestEvent> events =
         new ArrayList<>(Collections.nCopies(600, createLive("l", NOW, null, "x".repeat(8000))));
     events.add(createLive("other", NOW, null, "y"));
