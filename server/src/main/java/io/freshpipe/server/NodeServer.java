@@ -137,6 +137,7 @@ public final class NodeServer {
                     Math.min(settings.workerCount() - 1, MAX_STAGE_THREAD_COUNT),
                     FatalErrors::haltProcess)));
     faults.set(node.getFaults()::isPeerBlocked);
+    peers.setAdmission(node.getPeerAdmission(), FatalErrors::haltRetiredProcess);
 
     shutdown = new GracefulShutdown(node, loop, fileLoops);
     loop.startNode(this::runDutyCycle);

@@ -3,6 +3,7 @@ package io.freshpipe.core.control;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import io.freshpipe.core.rejected.RejectedCommand;
 import io.freshpipe.core.rejected.RejectedResult;
+import io.freshpipe.protocol.message.NodeAddress;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Map;
@@ -61,8 +62,13 @@ sealed interface ControlMessage {
       Map<Integer, Long> totalEventCounts)
       implements ControlMessage {}
 
-  /** Names the node that the sender believes to lead, or {@link NodeAddress#NO_NODE}. */
-  record LeaderHint(int leaderId) implements ControlMessage {}
+  /**
+   * Names the node that the sender believes to lead, or {@link NodeAddress#NO_NODE}.
+   *
+   * @param pendingAddresses of moved nodes, which may need each other to elect the leader that
+   *     registers them
+   */
+  record LeaderHint(int leaderId, List<NodeAddress> pendingAddresses) implements ControlMessage {}
 
   record AdminReply(long requestId, AdminResult result) implements ControlMessage {}
 

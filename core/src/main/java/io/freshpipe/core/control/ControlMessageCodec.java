@@ -2,6 +2,7 @@ package io.freshpipe.core.control;
 
 import io.freshpipe.core.control.ControlMessage.Envelope;
 import java.nio.ByteBuffer;
+import java.util.List;
 
 /** The wire format of control messages, in the encoding of {@link RecordCodec}. */
 final class ControlMessageCodec {
@@ -16,7 +17,8 @@ final class ControlMessageCodec {
   /** Loads and runs the codec once, blocking, so that the event loop's first message is quick. */
   static void warmUpCodec() {
     Envelope _ =
-        decodeEnvelope(encodeEnvelope(new Envelope("", 0, new ControlMessage.LeaderHint(0))));
+        decodeEnvelope(
+            encodeEnvelope(new Envelope("", 0, new ControlMessage.LeaderHint(0, List.of()))));
   }
 
   static byte[] encodeEnvelope(Envelope envelope) {

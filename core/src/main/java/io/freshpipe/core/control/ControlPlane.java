@@ -62,6 +62,8 @@ public final class ControlPlane {
   private final MetadataCache cache;
   private final MetadataStore store;
   private final PeerGate peerGate;
+  private final AddressPublisher addresses;
+  private final FirstMetadataRule firstMetadataRule;
   private final ControlChannel channel;
   private final ControlRelay relay;
   private final NodeReporter reporter;
@@ -115,8 +117,12 @@ public final class ControlPlane {
           "the data directory belongs to cluster %s, but the configured cluster id is %s"
               .formatted(cached.clusterId(), clusterId));
     }
+    int storedEpoch = cache.loadRestoreEpoch();
     store = new MetadataStore(cached);
-    peerGate = new PeerGate(self);
+    store.setStoredEpoch(storedEpoch);
+    peerGate = new PeerGate(self, storedEpoch);
+    addresses = new AddressPublisher(self.address(), runtime.transport(), cached);
+    firstMetadataRule = new FirstMetadataRule(self.id());
     publishedVersion = store.getVersion();
     channel =
         new ControlChannel(
@@ -151,10 +157,15 @@ public final class ControlPlane {
   /**
    * Marks the files of a stopped node as restored from a backup at {@code restoreTime}, blocking.
    *
-   * @throws IllegalArgumentException unless that minute is later than the files' last restore
+   * @throws IllegalArgumentException unless that minute is later than the files' last restore, or
+   *     if the backup was copied over later data
    */
   public static void markRestored(FileStore files, Instant restoreTime) throws IOException {
     ClusterMetadata metadata = MetadataCache.readFile(files);
+    if (VersionMarker.readVersion(files) > metadata.version()) {
+      throw new IllegalArgumentException(
+          "data_dir has files from after the backup; empty it, and copy the backup into it again");
+    }
     int epoch = MetadataVersions.toRestoreEpoch(restoreTime);
     if (epoch <= MetadataVersions.getRestoreEpoch(metadata.version())) {
       throw new IllegalArgumentException(
@@ -168,7 +179,17 @@ public final class ControlPlane {
 
   /** Returns whether to accept a frame with the given metadata version and feature level. */
   public boolean admitFrame(int peerId, long metadataVersion, int featureLevel) {
-    return peerGate.admitFrame(peerId, metadataVersion, featureLevel, store.getVersion());
+    return peerGate.admitFrame(peerId, metadataVersion, featureLevel);
+  }
+
+  public PeerGate getPeerGate() {
+    return peerGate;
+  }
+
+  /** Returns why the metadata's addresses must not be given to clients, or null. */
+  public @Nullable String findAddressProblem() {
+    ClusterMetadata metadata = store.getMetadata();
+    return metadata == null ? null : addresses.findOutdatedReason(metadata);
   }
 
   /**
@@ -179,6 +200,10 @@ public final class ControlPlane {
     if (replicaReason != null) {
       String refusal = peerGate.findAnyRefusal();
       return refusal == null ? replicaReason : replicaReason + "; " + refusal;
+    }
+    String addressProblem = findAddressProblem();
+    if (addressProblem != null) {
+      return "the node " + addressProblem;
     }
     ClusterMetadata metadata = store.getMetadata();
     NodeEntry entry = metadata == null ? null : metadata.findNode(self.id());
@@ -222,10 +247,14 @@ public final class ControlPlane {
       store.applyLog(group, rejectedRecords);
       publishMetadata();
     }
+    if (store.getMetadata() == null) {
+      adoptFirstMetadata();
+    }
     updateController(nowNanos);
     ClusterMetadata metadata = store.getMetadata();
     if (metadata != null) {
       cache.storeInBackground(metadata, nowNanos);
+      addresses.onTick(metadata, hasLeaderContact(), nowNanos);
     }
     reporter.onTick(metadata, nowNanos);
     relay.onTick(nowNanos);
@@ -253,6 +282,9 @@ public final class ControlPlane {
 
   /** Fetches the missing metadata from a peer whose version is newer. */
   public void onPeerVersion(int peerId, long metadataVersion) {
+    if (store.getMetadata() == null) {
+      firstMetadataRule.recordVersion(peerId, metadataVersion);
+    }
     if (metadataVersion > store.getVersion()
         && fetches.tryStartFetch(peerId, runtime.clock().getMonotonicNanos())) {
       channel.sendMessage(peerId, new Fetch());
@@ -331,12 +363,13 @@ public final class ControlPlane {
       case LeaderRequest request ->
           onLeaderRequest(senderId, envelope.senderVersion(), request, nowNanos);
       case Heartbeat heartbeat -> {
+        firstMetadataRule.recordLeaderContact(senderId);
         isSynchronized |= store.getVersion() >= envelope.senderVersion();
         heartbeat.replayedEventCounts().forEach(progress::raiseCount);
         replayTotals = heartbeat.totalEventCounts();
         reporter.onHeartbeat(senderId, heartbeat, store.getMetadata(), nowNanos);
       }
-      case LeaderHint hint -> reporter.onLeaderHint(senderId, hint);
+      case LeaderHint hint -> onLeaderHint(senderId, hint);
       case AdminReply reply -> adminRequests.completeRequest(reply.requestId(), reply.result());
       case StatusReply reply -> onStatusReply(reply);
       case ControlMessage.RejectedRequest request -> rejectedRecords.onRequest(senderId, request);
@@ -354,10 +387,34 @@ public final class ControlPlane {
         }
       }
       case Deltas deltas -> deltas.deltas().forEach(store::applyDelta);
-      case Snapshot snapshot -> store.installSnapshot(snapshot.metadata());
+      case Snapshot snapshot -> onSnapshot(senderId, snapshot.metadata());
       case Refusal _ -> {}
     }
     publishMetadata();
+  }
+
+  private void onLeaderHint(int senderId, LeaderHint hint) {
+    runtime.transport().updateAddresses(hint.pendingAddresses());
+    if (hint.leaderId() != NodeAddress.NO_NODE) {
+      firstMetadataRule.recordLeaderContact(senderId);
+    }
+    reporter.onLeaderHint(senderId, hint);
+  }
+
+  private void onSnapshot(int senderId, ClusterMetadata snapshot) {
+    if (store.getMetadata() != null) {
+      store.installSnapshot(snapshot);
+    } else {
+      firstMetadataRule.recordOffer(senderId, snapshot);
+    }
+  }
+
+  private void adoptFirstMetadata() {
+    ClusterMetadata offer = firstMetadataRule.takeConfirmedOffer();
+    if (offer != null) {
+      store.installSnapshot(offer);
+      publishMetadata();
+    }
   }
 
   private void onStatusReply(StatusReply reply) {
@@ -385,7 +442,7 @@ public final class ControlPlane {
         LOG.warn("Node {} tried to register as node {}", senderId, registration.node().id());
         return;
       }
-      runtime.transport().updateAddresses(List.of(registration.node().address()));
+      addresses.recordRegistration(registration.node().address());
     }
     if (controller != null) {
       controller.onRequest(senderId, senderVersion, request, nowNanos);
@@ -393,7 +450,9 @@ public final class ControlPlane {
       RaftGroup group = host.getMetadataGroup();
       relay.sendDownstream(
           List.of(senderId),
-          new LeaderHint(group == null ? reporter.getLeaderId() : group.getLeaderId()));
+          new LeaderHint(
+              group == null ? reporter.getLeaderId() : group.getLeaderId(),
+              addresses.listPendingAddresses()));
     }
   }
 
@@ -430,11 +489,12 @@ public final class ControlPlane {
   }
 
   private void updateNodes(ClusterMetadata metadata) {
+    peerGate.applyMetadata(metadata);
     if (!metadata.nodes().equals(knownNodes)) {
       knownNodes = metadata.nodes();
       relay.updateNodes(knownNodes);
       downtimes.recordStates(knownNodes, runtime.clock().getMonotonicNanos());
-      runtime.transport().updateAddresses(metadata.getAddresses());
+      addresses.applyMetadata(metadata);
     }
   }
 
@@ -470,6 +530,8 @@ public final class ControlPlane {
       return "no leader of the metadata group (nodes %s) answered in time"
           .formatted(metadata.metadataPlacement().hosts());
     }
-    return clusterIdConflict == null ? "no seed node has answered" : clusterIdConflict;
+    return clusterIdConflict == null
+        ? "no seed node has answered, or no second node has confirmed its metadata"
+        : clusterIdConflict;
   }
 }

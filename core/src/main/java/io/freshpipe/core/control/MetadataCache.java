@@ -3,10 +3,13 @@ package io.freshpipe.core.control;
 import io.freshpipe.core.runtime.FileStore;
 import io.freshpipe.core.runtime.TaskExecutor;
 import io.freshpipe.core.runtime.WorkClass;
+import io.freshpipe.core.transport.PeerIdentity;
 import io.freshpipe.protocol.ByteReader;
 import io.freshpipe.protocol.ByteWriter;
 import io.freshpipe.protocol.MalformedDataException;
+import io.freshpipe.protocol.message.MetadataVersions;
 import java.io.IOException;
+import java.nio.file.FileSystemException;
 import java.util.concurrent.TimeUnit;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
@@ -18,16 +21,18 @@ import org.slf4j.LoggerFactory;
  * metadata. It is rewritten in the background, so it may be older than what the node has acted on.
  */
 final class MetadataCache {
+  static final String DIRECTORY = "control";
   static final String FILE_NAME = "control/metadata";
 
   private static final Logger LOG = LoggerFactory.getLogger(MetadataCache.class);
-  private static final String DIRECTORY = "control";
+
   private static final int MAX_FILE_BYTES = 256 << 20;
   private static final long RETRY_DELAY_NANOS = TimeUnit.SECONDS.toNanos(5);
 
   private final FileStore files;
   private final TaskExecutor executor;
   private long storedVersion;
+  private long markedVersion;
   private boolean isWriting;
   private long retryNanos;
 
@@ -36,7 +41,27 @@ final class MetadataCache {
     this.executor = executor;
   }
 
-  /** Reads the file, blocking. Returns null if it is absent or damaged. */
+  /**
+   * Reads the restore epoch of the node's data, blocking. Returns {@code UNKNOWN_EPOCH} if it has
+   * no marker.
+   */
+  int loadRestoreEpoch() {
+    try {
+      markedVersion = VersionMarker.readVersion(files);
+    } catch (IOException e) {
+      throw createAccessFailure(e);
+    }
+    return markedVersion == 0
+        ? PeerIdentity.UNKNOWN_EPOCH
+        : MetadataVersions.getRestoreEpoch(markedVersion);
+  }
+
+  /**
+   * Reads the file, blocking. Returns null if it is absent or damaged.
+   *
+   * @throws IllegalStateException if it is inaccessible, since it may hold the only mark of a
+   *     restore
+   */
   @Nullable ClusterMetadata loadMetadata() {
     try {
       if (files.listFiles(DIRECTORY).stream().noneMatch(file -> file.name().equals(FILE_NAME))) {
@@ -45,6 +70,8 @@ final class MetadataCache {
       ClusterMetadata metadata = readFile(files);
       storedVersion = metadata.version();
       return metadata;
+    } catch (FileSystemException e) {
+      throw createAccessFailure(e);
     } catch (IOException | MalformedDataException e) {
       LOG.warn("Cannot read {}; the metadata will come from peers: {}", FILE_NAME, e.toString());
       return null;
@@ -58,7 +85,9 @@ final class MetadataCache {
 
   /** Starts to write {@code metadata}, unless it is stored or a write is in progress. */
   void storeInBackground(ClusterMetadata metadata, long nowNanos) {
-    if (isWriting || metadata.version() <= storedVersion || nowNanos < retryNanos) {
+    if (isWriting
+        || metadata.version() <= Math.min(storedVersion, markedVersion)
+        || nowNanos < retryNanos) {
       return;
     }
     isWriting = true;
@@ -72,6 +101,7 @@ final class MetadataCache {
         version -> {
           isWriting = false;
           storedVersion = version;
+          markedVersion = version;
         },
         failure -> {
           isWriting = false;
@@ -89,6 +119,7 @@ final class MetadataCache {
       writer.write(output.getArray(), 0, output.getSize());
       writer.publish();
     }
+    VersionMarker.writeVersion(files, metadata.version());
   }
 
   static ClusterMetadata readFile(FileStore files) throws IOException {
@@ -102,7 +133,8 @@ final class MetadataCache {
       ByteReader input = new ByteReader(contents);
       long expectedChecksum = input.readLong();
       byte[] encoded = input.readBytes();
-      if (computeChecksum(encoded) != expectedChecksum) {
+      // A zeroed file has the length 0, whose checksum is 0 too.
+      if (encoded.length == 0 || computeChecksum(encoded) != expectedChecksum) {
         throw new MalformedDataException("checksum mismatch");
       }
       try {
@@ -113,6 +145,12 @@ final class MetadataCache {
             FILE_NAME + " is from a later release (" + e.getMessage() + "); upgrade the node", e);
       }
     }
+  }
+
+  private static IllegalStateException createAccessFailure(IOException cause) {
+    return new IllegalStateException(
+        "cannot read " + FILE_NAME + " (" + cause + "); make data_dir readable for the node's user",
+        cause);
   }
 
   private static long computeChecksum(byte[] bytes) {

@@ -22,11 +22,17 @@ final class MetadataStore {
   private @Nullable ClusterMetadata metadata;
   private @Nullable RaftGroup appliedGroup;
   private long appliedIndex;
+  private int storedEpoch;
   // Such a base is replaced at once, so that the epoch survives damage to the metadata cache.
   private boolean isBaseFromBeforeRestore;
 
   MetadataStore(@Nullable ClusterMetadata metadata) {
     this.metadata = metadata;
+  }
+
+  /** Sets the restore epoch of the node's disk, which applies while there is no metadata. */
+  void setStoredEpoch(int epoch) {
+    storedEpoch = epoch;
   }
 
   @Nullable ClusterMetadata getMetadata() {
@@ -53,9 +59,11 @@ final class MetadataStore {
   void installSnapshot(ClusterMetadata snapshot) {
     if (MetadataVersions.getSequence(snapshot.version())
         > MetadataVersions.getSequence(getVersion())) {
+      int ownEpoch =
+          metadata == null ? storedEpoch : MetadataVersions.getRestoreEpoch(getVersion());
       metadata =
           snapshot.withRestoreEpoch(
-              MetadataVersions.getRestoreEpoch(Math.max(getVersion(), snapshot.version())));
+              Math.max(ownEpoch, MetadataVersions.getRestoreEpoch(snapshot.version())));
       recentDeltas.clear();
     }
   }

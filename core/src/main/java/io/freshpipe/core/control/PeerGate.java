@@ -1,56 +1,110 @@
 package io.freshpipe.core.control;
 
+import static io.freshpipe.core.transport.PeerIdentity.UNKNOWN_EPOCH;
+
+import io.freshpipe.core.transport.PeerIdentity;
 import io.freshpipe.protocol.message.MetadataVersions;
 import java.util.Map;
-import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentSkipListMap;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Refuses the frames of a peer whose formats this node cannot read, or whose data is from the other
- * side of a restore. The latter's logs have other entries under the same terms and indexes.
+ * Refuses a peer whose formats this node cannot read, or whose data has another partition count or
+ * is from the other side of a restore. The latter's logs have other entries under the same terms
+ * and indexes. Thread-safe.
  */
-final class PeerGate {
+public final class PeerGate {
   private static final Logger LOG = LoggerFactory.getLogger(PeerGate.class);
 
   private final NodeInfo self;
-  private final Map<Integer, String> refusalsByPeer = new TreeMap<>();
+  private final Map<Integer, String> refusalsByPeer = new ConcurrentSkipListMap<>();
+  // A refused process can share its node id with an admitted one, whose frames clear the refusal.
+  private final Map<Integer, String> loggedRefusals = new ConcurrentHashMap<>();
+  private volatile int ownEpoch;
+  private volatile int ownPartitionCount;
 
-  PeerGate(NodeInfo self) {
+  /** {@code storedEpoch} is the restore epoch of the node's disk, or {@code UNKNOWN_EPOCH}. */
+  PeerGate(NodeInfo self, int storedEpoch) {
     this.self = self;
+    ownEpoch = storedEpoch;
+  }
+
+  void applyMetadata(ClusterMetadata metadata) {
+    ownEpoch = MetadataVersions.getRestoreEpoch(metadata.version());
+    ownPartitionCount = metadata.getPartitionCount();
+  }
+
+  public PeerIdentity createIdentity(long incarnation) {
+    return new PeerIdentity(incarnation, ownEpoch, ownPartitionCount);
+  }
+
+  /** Returns why a connection is refused, or null. With no identity, the latest frame decides. */
+  public @Nullable String findRefusal(int peerId, @Nullable PeerIdentity identity) {
+    if (identity == null) {
+      return refusalsByPeer.get(peerId);
+    }
+    String refusal = findEpochMismatch(peerId, identity.restoreEpoch());
+    if (refusal == null) {
+      refusal = findPartitionMismatch(peerId, identity.partitionCount());
+    }
+    if (refusal != null) {
+      recordRefusal(peerId, refusal);
+    }
+    return refusal;
   }
 
   /** Returns whether to accept a frame. {@code peerVersion} is 0 if the peer has no metadata. */
-  boolean admitFrame(int peerId, long peerVersion, int peerFeatureLevel, long ownVersion) {
+  boolean admitFrame(int peerId, long peerVersion, int peerFeatureLevel) {
     String refusal =
-        peerVersion == 0 ? null : findRefusal(peerId, peerVersion, peerFeatureLevel, ownVersion);
+        peerVersion == 0 ? null : findFrameRefusal(peerId, peerVersion, peerFeatureLevel);
     if (refusal == null) {
       refusalsByPeer.remove(peerId);
-    } else if (!refusal.equals(refusalsByPeer.put(peerId, refusal))) {
-      LOG.error("Refusing the frames of node {}: {}", peerId, refusal);
+    } else {
+      recordRefusal(peerId, refusal);
     }
     return refusal == null;
   }
 
-  /** Returns why some peer's latest frame was refused, or null. */
+  /** Returns why some peer's latest frame or connection was refused, or null. */
   @Nullable String findAnyRefusal() {
     return refusalsByPeer.values().stream().findFirst().orElse(null);
   }
 
-  private @Nullable String findRefusal(
-      int peerId, long peerVersion, int peerFeatureLevel, long ownVersion) {
-    if (ownVersion != 0
-        && MetadataVersions.getRestoreEpoch(peerVersion)
-            != MetadataVersions.getRestoreEpoch(ownVersion)) {
-      return "node %d was %s, but node %d was %s; restore both from the same backup with the same --time, or empty the outdated node's data_dir"
-          .formatted(peerId, describeRestore(peerVersion), self.id(), describeRestore(ownVersion));
+  private void recordRefusal(int peerId, String refusal) {
+    refusalsByPeer.put(peerId, refusal);
+    if (!refusal.equals(loggedRefusals.put(peerId, refusal))) {
+      LOG.error("Refusing the frames of node {}: {}", peerId, refusal);
     }
-    return FeatureLevels.findIncompatibility(self, peerFeatureLevel);
   }
 
-  private static String describeRestore(long version) {
-    return MetadataVersions.findRestoreTime(version)
+  private @Nullable String findFrameRefusal(int peerId, long peerVersion, int peerFeatureLevel) {
+    String mismatch = findEpochMismatch(peerId, MetadataVersions.getRestoreEpoch(peerVersion));
+    return mismatch != null ? mismatch : FeatureLevels.findIncompatibility(self, peerFeatureLevel);
+  }
+
+  private @Nullable String findEpochMismatch(int peerId, int peerEpoch) {
+    int epoch = ownEpoch;
+    if (epoch == UNKNOWN_EPOCH || peerEpoch == UNKNOWN_EPOCH || peerEpoch == epoch) {
+      return null;
+    }
+    return "node %d was %s, but node %d was %s; restore both from the same backup with the same --time, or empty the outdated node's data_dir"
+        .formatted(peerId, describeRestore(peerEpoch), self.id(), describeRestore(epoch));
+  }
+
+  private @Nullable String findPartitionMismatch(int peerId, int peerCount) {
+    int count = ownPartitionCount;
+    if (count == 0 || peerCount == 0 || peerCount == count) {
+      return null;
+    }
+    return "node %d was formatted for %d partitions, but node %d for %d; empty the data_dir of the node that was formatted later"
+        .formatted(peerId, peerCount, self.id(), count);
+  }
+
+  private static String describeRestore(int epoch) {
+    return MetadataVersions.findRestoreTime(MetadataVersions.withRestoreEpoch(0, epoch))
         .map(time -> "restored at " + time)
         .orElse("never restored");
   }

@@ -27,7 +27,9 @@ import io.freshpipe.core.raft.RaftMessageCodec;
 import io.freshpipe.core.rejected.RejectedCommand;
 import io.freshpipe.core.rejected.RejectedResult;
 import io.freshpipe.core.rejected.RejectedStore;
+import io.freshpipe.core.rowstore.BaseDirectory;
 import io.freshpipe.core.runtime.NodeRuntime;
+import io.freshpipe.core.transport.PeerAdmission;
 import io.freshpipe.core.transport.PeerChannel;
 import io.freshpipe.core.transport.PeerNetwork;
 import io.freshpipe.core.view.BuildStatus;
@@ -35,6 +37,7 @@ import io.freshpipe.core.view.ViewManager;
 import io.freshpipe.protocol.ByteReader;
 import io.freshpipe.protocol.MalformedDataException;
 import io.freshpipe.protocol.message.ErrorCode;
+import io.freshpipe.protocol.message.MetadataVersions;
 import io.freshpipe.protocol.message.PartitionedWatermark;
 import io.freshpipe.protocol.message.Request;
 import io.freshpipe.protocol.message.Response;
@@ -116,6 +119,7 @@ public final class Node {
     routing = new RoutingService(context, control, replicaSet);
     ClusterMetadata metadata = control.getMetadata();
     if (metadata != null) {
+      deleteUnassignedBases(metadata.catalog().nextViewId());
       applyMetadata(metadata);
     }
     pacer = new CyclePacer(context.getNowNanos());
@@ -139,6 +143,11 @@ public final class Node {
   /** Returns the scheduler that worker threads drive. Any thread may call this. */
   public BackgroundScheduler getScheduler() {
     return context.getScheduler();
+  }
+
+  /** Returns the checks for connections with peers. Any thread may use them. */
+  public PeerAdmission getPeerAdmission() {
+    return new NodeAdmission(context.getNetwork(), control.getPeerGate());
   }
 
   /** Any thread may call this. */
@@ -175,6 +184,8 @@ public final class Node {
               new Response.SequencePosition(
                   advance.requestId(),
                   sequences.advanceSequence(advance.sequence(), advance.position())));
+      case Request.Write write when isFromOtherEpoch(write) ->
+          reply.accept(createEpochFailure(write));
       case Request.Write write ->
           withReplica(
               write,
@@ -398,6 +409,34 @@ public final class Node {
     sources.setPeerIds(peerIds.isEmpty() ? metadata.metadataPlacement().target() : peerIds);
   }
 
+  /**
+   * A restore can have discarded the groups with these ids, which the catalog then assigns again.
+   */
+  private void deleteUnassignedBases(int nextViewId) throws IOException {
+    for (Replica replica : replicaSet.getReplicas()) {
+      BaseDirectory.forReplica(context.getRuntime().files(), replica.getGroup().getGroupId())
+          .createDeletion(file -> file.programId() >= nextViewId)
+          .runSlice();
+    }
+  }
+
+  /**
+   * The ids in its records may have another meaning, and it may be meant for a copy of the cluster.
+   */
+  private boolean isFromOtherEpoch(Request.Write write) {
+    return MetadataVersions.getRestoreEpoch(write.metadataVersion())
+        != MetadataVersions.getRestoreEpoch(context.getMetadataVersion());
+  }
+
+  private Response createEpochFailure(Request.Write write) {
+    return context.createFailure(
+        write,
+        write.metadataVersion() < context.getMetadataVersion()
+            ? ErrorCode.STALE_CATALOG
+            : ErrorCode.UNAVAILABLE,
+        "the write has another restore epoch than node " + context.getNodeId());
+  }
+
   private void withReplica(
       Request request, int partition, Consumer<Response> reply, Consumer<Replica> action) {
     Replica replica = replicaSet.findReplica(partition);
@@ -424,6 +463,16 @@ public final class Node {
       replicaSet.getGroups().forEach(group -> group.onPeerRestarted(peerId));
       feeds.onPeerRestarted(peerId);
       indexes.onPeerRestarted(peerId);
+    }
+
+    @Override
+    public void onIncarnationConflict(int peerId) {
+      for (RaftGroup group : replicaSet.getGroups()) {
+        if (group.getHostPeerIds().contains(peerId)
+            || group.getMembership().getMembers().contains(peerId)) {
+          group.repeatRestartRule();
+        }
+      }
     }
 
     @Override

@@ -159,6 +159,16 @@ final class NodeContext implements RaftHost, ServingHost {
   }
 
   @Override
+  public Map<Integer, Long> getIncarnations(List<Integer> nodeIds) {
+    return network.getIncarnations(nodeIds);
+  }
+
+  @Override
+  public void requestFrame(int peerId) {
+    network.requestFrame(peerId);
+  }
+
+  @Override
   public long getMaxAppendBytes() {
     return limits.getTuning().maxAppendBytes();
   }

@@ -86,6 +86,10 @@ final class RoutingService {
     if (metadata == null || !context.getClusterClock().isTrusted()) {
       return createRefusal(request, "has not yet heard from the cluster");
     }
+    String addressProblem = control.findAddressProblem();
+    if (addressProblem != null) {
+      return createRefusal(request, addressProblem);
+    }
     if (context.hasNewerMetadataSince(sinceNanos)) {
       return createRefusal(request, "is fetching newer metadata");
     }

@@ -303,8 +303,17 @@ public final class RaftGroup {
     recovery.onPeerRestarted();
   }
 
+  /** Treats the replica as restarted, since another process of its node may have acted for it. */
+  public void repeatRestartRule() {
+    enterTerm(getTerm(), nodeId);
+    recovery.startRule();
+  }
+
   public void onMessage(RaftMessage message, FrameStamp stamp) {
     int peerId = stamp.senderId();
+    if (isFromUnknownVoter(message, peerId)) {
+      repeatRestartRule();
+    }
 
     if (!recovery.isParticipating()
         && !(message instanceof ReportRequest || message instanceof Report)) {
@@ -424,6 +433,21 @@ public final class RaftGroup {
   public void delete() {
     clearRole();
     storage.delete();
+  }
+
+  /**
+   * Returns whether a leader or candidate with a newer log is no known member. Every kept voter
+   * stores a learner's membership before its promotion, so this replica was removed or superseded.
+   */
+  private boolean isFromUnknownVoter(RaftMessage message, int peerId) {
+    boolean hasNewerLog =
+        switch (message) {
+          case VoteRequest request -> request.position().compareTo(log.getLastPosition()) > 0;
+          case Append append -> append.term() > getTerm();
+          case InstallSnapshot install -> install.term() > getTerm();
+          default -> false;
+        };
+    return hasNewerLog && recovery.isParticipating() && !recovery.isKnownMember(peerId);
   }
 
   // Roles

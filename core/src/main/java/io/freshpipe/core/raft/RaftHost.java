@@ -1,5 +1,7 @@
 package io.freshpipe.core.raft;
 
+import java.util.List;
+import java.util.Map;
 import java.util.random.RandomGenerator;
 
 /** What a node provides to its Raft groups, on the event loop. */
@@ -23,6 +25,12 @@ public interface RaftHost {
   boolean canSendEntries(int peerId);
 
   boolean isRefusingConnections(int peerId);
+
+  /** Returns the incarnation of each of {@code nodeIds} that is this node or an adopted peer. */
+  Map<Integer, Long> getIncarnations(List<Integer> nodeIds);
+
+  /** Makes a peer send a frame, which reveals a new incarnation. */
+  void requestFrame(int peerId);
 
   default void countTransfer(TransferReason reason) {}
 

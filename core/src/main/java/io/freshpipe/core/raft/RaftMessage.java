@@ -1,6 +1,7 @@
 package io.freshpipe.core.raft;
 
 import java.util.List;
+import java.util.Map;
 
 /** A message between two replicas of a group. */
 public sealed interface RaftMessage {
@@ -82,7 +83,16 @@ public sealed interface RaftMessage {
   /** A starting replica's request for a {@link Report}. */
   record ReportRequest(long startId) implements RaftMessage {}
 
-  /** A replica's state, as the restart rule needs it. */
-  record Report(long startId, long term, LogPosition position, Membership membership)
+  /**
+   * A replica's state, as the restart rule needs it.
+   *
+   * @param incarnations by node id, the sender's own and those that it has adopted for the members
+   */
+  record Report(
+      long startId,
+      long term,
+      LogPosition position,
+      Membership membership,
+      Map<Integer, Long> incarnations)
       implements RaftMessage {}
 }

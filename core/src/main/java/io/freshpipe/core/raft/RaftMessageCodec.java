@@ -11,6 +11,8 @@ import io.freshpipe.core.raft.RaftMessage.VoteRequest;
 import io.freshpipe.protocol.ByteReader;
 import io.freshpipe.protocol.ByteWriter;
 import io.freshpipe.protocol.MalformedDataException;
+import java.util.Map;
+import java.util.TreeMap;
 
 /** Encodes a {@link RaftMessage} as a type byte and its components in order. */
 public final class RaftMessageCodec {
@@ -23,6 +25,7 @@ public final class RaftMessageCodec {
   private static final int REPORT_REQUEST = 7;
   private static final int REPORT = 8;
   private static final int DETACH = 9;
+  private static final int INCARNATIONS_TAG = 1;
   private static final LeaderEligibility[] ELIGIBILITY_LEVELS = LeaderEligibility.values();
 
   private RaftMessageCodec() {}
@@ -65,6 +68,10 @@ public final class RaftMessageCodec {
         writer.writeVarLong(report.term());
         report.position().writeTo(writer);
         report.membership().writeTo(writer);
+        if (!report.incarnations().isEmpty()) {
+          writer.writeField(
+              INCARNATIONS_TAG, () -> writeIncarnations(report.incarnations(), writer));
+        }
       }
     }
   }
@@ -115,9 +122,29 @@ public final class RaftMessageCodec {
               reader.readLong(),
               reader.readVarLong(),
               LogPosition.readFrom(reader),
-              Membership.readFrom(reader));
+              Membership.readFrom(reader),
+              readIncarnations(reader));
       default -> throw new MalformedDataException("unknown replication message type " + type);
     };
+  }
+
+  private static void writeIncarnations(Map<Integer, Long> incarnations, ByteWriter writer) {
+    writer.writeList(
+        incarnations.entrySet(),
+        entry -> {
+          writer.writeVarLong(entry.getKey());
+          writer.writeLong(entry.getValue());
+        });
+  }
+
+  private static Map<Integer, Long> readIncarnations(ByteReader reader) {
+    Map<Integer, Long> incarnations = new TreeMap<>();
+    for (int count = reader.seekField(INCARNATIONS_TAG) ? reader.readVarInt() : 0;
+        count > 0;
+        count--) {
+      incarnations.put(reader.readVarInt(), reader.readLong());
+    }
+    return incarnations;
   }
 
   private static void writeAppend(Append append, ByteWriter writer) {

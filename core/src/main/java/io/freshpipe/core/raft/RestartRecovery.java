@@ -2,6 +2,7 @@ package io.freshpipe.core.raft;
 
 import io.freshpipe.core.raft.RaftMessage.Report;
 import io.freshpipe.core.raft.RaftMessage.ReportRequest;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -20,7 +21,19 @@ final class RestartRecovery {
     this.host = host;
     this.storage = storage;
     this.log = storage.getLog();
+    startRule();
+  }
+
+  /** Blocks the replica until it has new reports. */
+  void startRule() {
     rule = new RestartRule(host.getNodeId(), host.getRandom().nextLong());
+  }
+
+  /** Returns whether a node is a member in the newest membership that the replica knows. */
+  boolean isKnownMember(int peerId) {
+    Membership membership =
+        rule == null ? storage.getReportedMembership() : rule.findNewestMembership(storage);
+    return membership.isVoter(peerId) || membership.learners().contains(peerId);
   }
 
   boolean isParticipating() {
@@ -64,6 +77,14 @@ final class RestartRecovery {
   }
 
   void sendReport(ReportRequest request, int peerId) {
+    List<Integer> nodeIds = new ArrayList<>(List.of(host.getNodeId()));
+    for (int memberId : storage.getReportedMembership().getMembers()) {
+      if (memberId != host.getNodeId() && memberId != peerId) {
+        nodeIds.add(memberId);
+        // Two followers may exchange no other frames, and so miss each other's restarts.
+        host.requestFrame(memberId);
+      }
+    }
     host.sendMessage(
         peerId,
         storage.getGroupId(),
@@ -71,7 +92,8 @@ final class RestartRecovery {
             request.startId(),
             storage.getTerm(),
             log.getLastPosition(),
-            storage.getReportedMembership()));
+            storage.getReportedMembership(),
+            host.getIncarnations(nodeIds)));
   }
 
   /** Records a peer's report, and returns whether it unblocked the replica. */

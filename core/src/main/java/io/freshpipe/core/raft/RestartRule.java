@@ -4,10 +4,12 @@ import io.freshpipe.core.raft.RaftMessage.Report;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,13 +23,21 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A voter of a pair also waits for the pair's learner: it may have promoted that learner, and
  * formed a quorum with it, without the other voter's knowledge.
+ *
+ * <p>A node can have two live processes, which must never both have a quorum. So the reports must
+ * agree on each voter's incarnation, and a second set is requested once the first is complete. A
+ * peer never returns to a replaced incarnation, so all had adopted this one between the two sets.
  */
 final class RestartRule {
   private static final long ROUND_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
   private final int nodeId;
-  private final long startId;
+
   private final Map<Integer, Report> reports = new TreeMap<>();
+  private final Set<Integer> confirmedPeerIds = new TreeSet<>();
+  // The peers that had reported when startId last changed.
+  private Set<Integer> earlierPeerIds = Set.of();
+  private long startId;
   private @Nullable LogPosition voteFloor;
   private long roundDeadlineNanos;
 
@@ -66,10 +76,18 @@ final class RestartRule {
   /** Returns what a replica with no vote floor waits for. */
   String describeWait(GroupStorage storage) {
     Membership membership = findNewestMembership(storage);
-    return membership.voters().isEmpty()
-        ? "the replica is empty, and no peer has reported the group's members"
-        : "the replica restarted, and waits for reports from nodes "
-            + findUnresponsiveVoters(membership);
+    if (membership.voters().isEmpty()) {
+      return "the replica is empty, and no peer has reported the group's members";
+    }
+    List<Integer> disputedIds = findDisputedPeers(membership);
+    if (!disputedIds.isEmpty()) {
+      return "the replica restarted, and its peers know different processes of nodes "
+          + disputedIds;
+    }
+    Set<Integer> reporterIds =
+        hasEnoughReports(membership, reports.keySet()) ? confirmedPeerIds : reports.keySet();
+    return "the replica restarted, and waits for reports from nodes "
+        + findUnresponsiveVoters(membership, reporterIds);
   }
 
   void addReport(int peerId, Report report, GroupStorage storage) {
@@ -77,8 +95,19 @@ final class RestartRule {
       return;
     }
     reports.put(peerId, report);
-    if (hasEnoughReports(findNewestMembership(storage))) {
+    if (earlierPeerIds.contains(peerId)) {
+      confirmedPeerIds.add(peerId);
+    }
+    Membership membership = findNewestMembership(storage);
+    if (!hasEnoughReports(membership, reports.keySet())) {
+      return;
+    }
+    if (voteFloor != null || isConfirmed(membership)) {
       setFloorFromReports(storage);
+    } else if (!earlierPeerIds.containsAll(listRequiredReporters(membership))) {
+      earlierPeerIds = Set.copyOf(reports.keySet());
+      startId++;
+      expireRound();
     }
   }
 
@@ -115,14 +144,44 @@ final class RestartRule {
     return membership;
   }
 
-  private List<Integer> findUnresponsiveVoters(Membership membership) {
-    boolean needsLearners = membership.isPair() && membership.isVoter(nodeId);
-    return (needsLearners ? membership.getMembers() : membership.voters())
-        .stream().filter(voter -> voter != nodeId && !reports.containsKey(voter)).toList();
+  private boolean isConfirmed(Membership membership) {
+    return hasEnoughReports(membership, confirmedPeerIds)
+        && findDisputedPeers(membership).isEmpty();
   }
 
-  private boolean hasEnoughReports(Membership membership) {
-    int unresponsiveCount = findUnresponsiveVoters(membership).size();
+  /** Returns the peers for which the reports name more than one incarnation. */
+  private List<Integer> findDisputedPeers(Membership membership) {
+    List<Integer> peerIds = listRequiredReporters(membership);
+    List<Map<Integer, Long>> incarnations =
+        peerIds.stream().map(reports::get).map(Report::incarnations).toList();
+    return peerIds.stream()
+        .filter(
+            peerId ->
+                incarnations.stream()
+                        .map(byNode -> byNode.get(peerId))
+                        .filter(Objects::nonNull)
+                        .distinct()
+                        .count()
+                    > 1)
+        .toList();
+  }
+
+  private List<Integer> listRequiredReporters(Membership membership) {
+    return streamRequiredPeers(membership).filter(reports::containsKey).toList();
+  }
+
+  private List<Integer> findUnresponsiveVoters(Membership membership, Set<Integer> reporterIds) {
+    return streamRequiredPeers(membership).filter(peerId -> !reporterIds.contains(peerId)).toList();
+  }
+
+  private Stream<Integer> streamRequiredPeers(Membership membership) {
+    boolean needsLearners = membership.isPair() && membership.isVoter(nodeId);
+    return (needsLearners ? membership.getMembers() : membership.voters())
+        .stream().filter(voter -> voter != nodeId);
+  }
+
+  private boolean hasEnoughReports(Membership membership, Set<Integer> reporterIds) {
+    int unresponsiveCount = findUnresponsiveVoters(membership, reporterIds).size();
     if (membership.isVoter(nodeId)) {
       return unresponsiveCount == 0;
     }

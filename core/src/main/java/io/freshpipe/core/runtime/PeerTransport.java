@@ -24,4 +24,9 @@ public interface PeerTransport {
 
   /** Adds to the addresses that the node's configuration lists. */
   void updateAddresses(List<NodeAddress> nodes);
+
+  /** Returns whether the node's configuration lists {@code node} with this peer address. */
+  default boolean isSeedAddress(NodeAddress node) {
+    return true;
+  }
 }

@@ -5,6 +5,8 @@ import io.freshpipe.protocol.ByteReader;
 import io.freshpipe.protocol.ByteWriter;
 import io.freshpipe.protocol.MalformedDataException;
 import java.util.Arrays;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 
 /**
  * The exchange of frames with one peer, and the choice of its accepted incarnation.
@@ -28,14 +30,23 @@ import java.util.Arrays;
  * once it echoes a reading later than the previous adoption: it was then alive after the previously
  * adopted one had started, so it is the newer of the two. Messages are exchanged only between
  * incarnations that have adopted each other, in order, with losses.
+ *
+ * <p>The replaced incarnation may only be paused, so it is retired: its frames never count again. A
+ * restart forgets that. But a link has a retired incarnation at one end only, the one that outlived
+ * the other, unless one node has had two live processes. So an end with a retired incarnation says
+ * so, in an optional field of each frame's last message.
  */
 final class PeerLink {
   private static final int FORMAT_VERSION = 5;
   static final long NO_INCARNATION = 0;
 
+  /** The tag of that field, which has no value. A message's own fields have lower tags. */
+  static final int RETIREMENT_TAG = 64;
+
   private final int peerId;
   private final long ownIncarnation;
   private final ByteWriter messages = new ByteWriter();
+  private final Set<Long> retiredIncarnations = ConcurrentHashMap.newKeySet();
   private int lastMessageStart;
   private long sentFrameCount;
   private long adoptedIncarnation = NO_INCARNATION;
@@ -45,10 +56,11 @@ final class PeerLink {
   private long echoNanos;
   private boolean isScheduled;
   private boolean isAnswerRequested;
+  private boolean isConflictReported;
 
   /** What a received frame means for the link. */
   enum Receipt {
-    /** A duplicate or a reordered frame. */
+    /** A duplicate or a reordered frame, or one of a retired incarnation. */
     IGNORED,
     /** A step of the handshake, which needs an answer and whose messages are void. */
     CHALLENGED,
@@ -125,9 +137,33 @@ final class PeerLink {
     isAnswerRequested = true;
   }
 
+  long getAdoptedIncarnation() {
+    return adoptedIncarnation;
+  }
+
+  /** Any thread may call this. */
+  boolean isRetired(long incarnation) {
+    return retiredIncarnations.contains(incarnation);
+  }
+
+  /**
+   * Notes that the adopted incarnation has retired one of this node's. Returns true, once for each
+   * adoption, if this end has retired one too.
+   */
+  boolean detectConflict() {
+    if (isConflictReported || retiredIncarnations.isEmpty()) {
+      return false;
+    }
+    isConflictReported = true;
+    return true;
+  }
+
   Receipt receiveHeader(Header header, long nowNanos) {
     boolean isAdopted = header.incarnation() == adoptedIncarnation;
     if (isAdopted && header.sequence() <= receivedSequence) {
+      return Receipt.IGNORED;
+    }
+    if (!isAdopted && isRetired(header.incarnation())) {
       return Receipt.IGNORED;
     }
     echoIncarnation = header.incarnation();
@@ -140,6 +176,10 @@ final class PeerLink {
     if (isAdopted) {
       return Receipt.ACCEPTED;
     }
+    if (adoptedIncarnation != NO_INCARNATION) {
+      retiredIncarnations.add(adoptedIncarnation);
+    }
+    isConflictReported = false;
     adoptedIncarnation = header.incarnation();
     adoptedNanos = nowNanos;
     messages.truncate(0);
@@ -147,9 +187,19 @@ final class PeerLink {
   }
 
   byte[] takeFrame(int ownId, NodeClock clock, long metadataVersion, int featureLevel) {
+    if (messages.getSize() > 0) {
+      writeFrameFields(messages);
+    }
     endLastMessage();
     isScheduled = false;
     return createFrame(messages, ownId, clock, metadataVersion, featureLevel);
+  }
+
+  /** Appends the frame's optional fields to its last message, which must still be open. */
+  void writeFrameFields(ByteWriter message) {
+    if (!retiredIncarnations.isEmpty()) {
+      message.writeField(RETIREMENT_TAG, () -> {});
+    }
   }
 
   /** Moves the complete messages in {@code body} into the link's next frame. */

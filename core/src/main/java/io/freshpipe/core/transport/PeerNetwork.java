@@ -7,14 +7,18 @@ import io.freshpipe.core.runtime.PeerTransport;
 import io.freshpipe.protocol.ByteReader;
 import io.freshpipe.protocol.ByteWriter;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Coalesces all of a node's messages into one frame for each peer and flush. */
 public final class PeerNetwork {
+  private static final Logger LOGGER = LoggerFactory.getLogger(PeerNetwork.class);
   private static final int MAX_FRAME_ENTRY_BYTES = 4 << 20;
   private static final PeerChannel[] CHANNELS = PeerChannel.values();
 
@@ -24,7 +28,7 @@ public final class PeerNetwork {
   private final PeerTransport transport;
   private final IntPredicate isPeerBlocked;
   private final ClusterClock clusterClock;
-  private final Map<Integer, PeerLink> links = new HashMap<>();
+  private final Map<Integer, PeerLink> links = new ConcurrentHashMap<>();
   private final List<PeerLink> scheduledLinks = new ArrayList<>();
   private long sentFrameCount;
   private long sentBytes;
@@ -36,6 +40,12 @@ public final class PeerNetwork {
 
     /** Reports a peer's new incarnation, before any of its messages. */
     void onPeerRestarted(int peerId);
+
+    /**
+     * Reports, before any of its messages, that a peer's new incarnation has known another process
+     * of this node. Either process may be a superseded one.
+     */
+    void onIncarnationConflict(int peerId);
 
     void onPeerMetadataVersion(FrameStamp stamp, long metadataVersion);
 
@@ -54,6 +64,33 @@ public final class PeerNetwork {
 
   public long getIncarnation() {
     return incarnation;
+  }
+
+  /** Returns the incarnation of each of {@code nodeIds} that is this node or an adopted peer. */
+  public Map<Integer, Long> getIncarnations(List<Integer> nodeIds) {
+    Map<Integer, Long> incarnations = new TreeMap<>();
+    for (int id : nodeIds) {
+      long adopted = id == nodeId ? incarnation : getLink(id).getAdoptedIncarnation();
+      if (adopted != PeerLink.NO_INCARNATION) {
+        incarnations.put(id, adopted);
+      }
+    }
+    return incarnations;
+  }
+
+  /**
+   * Returns whether a later process has replaced a peer's incarnation. Any thread may call this.
+   */
+  public boolean isRetired(int peerId, long peerIncarnation) {
+    PeerLink link = links.get(peerId);
+    return link != null && link.isRetired(peerIncarnation);
+  }
+
+  /** Makes a peer send a frame, even if it has no message to send. */
+  public void requestFrame(int peerId) {
+    PeerLink link = getLink(peerId);
+    link.requestAnswer();
+    scheduleFrame(link);
   }
 
   public ClusterClock getClusterClock() {
@@ -80,9 +117,7 @@ public final class PeerNetwork {
     }
     for (int peerId : fallbackPeerIds) {
       if (peerId != nodeId) {
-        PeerLink link = getLink(peerId);
-        link.requestAnswer();
-        scheduleFrame(link);
+        requestFrame(peerId);
       }
     }
   }
@@ -135,6 +170,7 @@ public final class PeerNetwork {
     int start = message.beginDelimited();
     message.writeCode(channel);
     bodyWriter.accept(message);
+    getLink(peerId).writeFrameFields(message);
     message.endDelimited(start);
     byte[] frame =
         getLink(peerId).createFrame(message, nodeId, clock, metadataVersion, featureLevel);
@@ -151,6 +187,9 @@ public final class PeerNetwork {
     while (reader.hasRemaining()) {
       int frameLimit = reader.beginDelimited();
       messages.add(receiver.decodeMessage(reader.readCode(CHANNELS), reader));
+      if (reader.seekField(PeerLink.RETIREMENT_TAG)) {
+        messages.addFirst(stamp -> checkConflict(stamp.senderId(), receiver));
+      }
       reader.endDelimited(frameLimit);
     }
     return () -> applyFrame(header, messages, receiver);
@@ -188,6 +227,16 @@ public final class PeerNetwork {
     clusterClock.addSample(stamp, header.wallMillis());
     receiver.onPeerMetadataVersion(stamp, header.metadataVersion());
     messages.forEach(message -> message.accept(stamp));
+  }
+
+  private void checkConflict(int peerId, Receiver receiver) {
+    if (getLink(peerId).detectConflict()) {
+      LOGGER.error(
+          "Node {} or node {} has had two live processes; their groups repeat the restart rule",
+          nodeId,
+          peerId);
+      receiver.onIncarnationConflict(peerId);
+    }
   }
 
   private PeerLink getLink(int peerId) {

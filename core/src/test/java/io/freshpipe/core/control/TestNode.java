@@ -345,6 +345,14 @@ final class TestNode implements ControlHost, RaftHost, NodeClock, PeerTransport,
   }
 
   @Override
+  public Map<Integer, Long> getIncarnations(List<Integer> nodeIds) {
+    return Map.of();
+  }
+
+  @Override
+  public void requestFrame(int peerId) {}
+
+  @Override
   public void scheduleFlush(RaftGroup flushedGroup) {
     callbacks.add(flushedGroup::flush);
   }
@@ -372,6 +380,12 @@ final class TestNode implements ControlHost, RaftHost, NodeClock, PeerTransport,
   @Override
   public void updateAddresses(List<NodeAddress> nodes) {
     nodes.forEach(address -> addresses.put(address.id(), address));
+  }
+
+  /** A node on a host named {@code moved-N} has new addresses for all of its seeds. */
+  @Override
+  public boolean isSeedAddress(NodeAddress node) {
+    return !info.machine().startsWith("moved-");
   }
 
   @Override

@@ -1,6 +1,7 @@
 package io.freshpipe.core.simulation;
 
 import io.freshpipe.core.runtime.FileStore;
+import java.util.Set;
 
 /** A node's disk and wall clock, and the process that runs on them, if any. */
 final class SimulatedMachine {
@@ -8,6 +9,8 @@ final class SimulatedMachine {
   private final int id;
   private SimulatedDisk disk = new SimulatedDisk();
   private SimulatedProcess process;
+  private SimulatedProcess formerProcess;
+  private Set<Integer> formerPeerIds = Set.of();
   private long wallErrorMillis;
   private long extraDiskNanos;
   private double ioErrorProbability;
@@ -101,6 +104,34 @@ final class SimulatedMachine {
     if (process == null) {
       process = new SimulatedProcess(cluster, this);
     }
+  }
+
+  /** Starts a second process on {@code newDisk}. The first one stays alive, but reaches no peer. */
+  SimulatedProcess replaceProcess(SimulatedDisk newDisk) {
+    killFormerProcess();
+    formerProcess = process;
+    process = null;
+    disk = newDisk;
+    startProcess();
+    return formerProcess;
+  }
+
+  /** Connects exactly {@code peerIds} with the replaced process, instead of the current one. */
+  void routeToFormerProcess(Set<Integer> peerIds) {
+    formerPeerIds = peerIds;
+  }
+
+  /** Returns the process that a peer is connected with, or null. */
+  SimulatedProcess findProcessFor(int peerId) {
+    return formerPeerIds.contains(peerId) ? formerProcess : process;
+  }
+
+  void killFormerProcess() {
+    if (formerProcess != null) {
+      formerProcess.kill();
+      formerProcess = null;
+    }
+    formerPeerIds = Set.of();
   }
 
   void killProcess() {

@@ -25,6 +25,7 @@ final class SimulatedProcess implements PeerTransport, RemoteFiles {
   private final SimulatedMachine machine;
   private final Timeline timeline;
   private final SimulatedClock clock;
+  private final FileStore files;
   private final Node node;
   private final ArrayDeque<Runnable> deferredActions = new ArrayDeque<>();
   private PeerTraffic traffic = new PeerTraffic();
@@ -42,6 +43,7 @@ final class SimulatedProcess implements PeerTransport, RemoteFiles {
     this.machine = machine;
     timeline = cluster.getTimeline();
     clock = new SimulatedClock(timeline, cluster.getRandom(), machine::getWallErrorMillis);
+    files = machine.openFiles();
     NodeRuntime runtime =
         new NodeRuntime(
             clock,
@@ -49,7 +51,7 @@ final class SimulatedProcess implements PeerTransport, RemoteFiles {
             action -> timeline.schedule(0, () -> runOnLoop(action)),
             this,
             machine.getDisk().openWal(this::scheduleSync),
-            machine.openFiles(),
+            files,
             this,
             _ -> scheduleWorker(0));
     try {
@@ -163,13 +165,16 @@ final class SimulatedProcess implements PeerTransport, RemoteFiles {
         machine.runsNextRelease() ? NextReleaseFrames.addUnknownFields(encodedFrame) : encodedFrame;
     lastSentFrame = frame;
     traffic.recordSentFrame(nodeId, frame);
+    if (machine.findProcessFor(nodeId) != this) {
+      return;
+    }
     cluster
         .getNetwork()
         .sendUnreliably(
             getNodeId(),
             nodeId,
             () -> {
-              SimulatedProcess peer = cluster.findProcess(nodeId);
+              SimulatedProcess peer = findPeer(nodeId);
               if (peer != null) {
                 peer.traffic.recordReceivedFrame(frame);
                 peer.runOnLoop(() -> peer.node.decodePeerFrame(frame).run());
@@ -190,8 +195,18 @@ final class SimulatedProcess implements PeerTransport, RemoteFiles {
     return new ForwardingReader(getPeerFiles(nodeId).openFile(name), _ -> getPeerFiles(nodeId));
   }
 
+  private SimulatedProcess findPeer(int nodeId) {
+    return cluster.getMachines().get(nodeId - 1).findProcessFor(getNodeId());
+  }
+
+  private boolean refusesPeer(SimulatedProcess peer) {
+    return node.getPeerAdmission()
+            .findRefusal(peer.getNodeId(), peer.node.getPeerAdmission().getIdentity())
+        != null;
+  }
+
   private FileStore getPeerFiles(int nodeId) throws IOException {
-    SimulatedProcess peer = cluster.findProcess(nodeId);
+    SimulatedProcess peer = findPeer(nodeId);
     if (peer == null
         || !peer.isRunning()
         || machine.isFileTransferBlocked()
@@ -199,7 +214,10 @@ final class SimulatedProcess implements PeerTransport, RemoteFiles {
         || cluster.getNetwork().isCut(nodeId, getNodeId())) {
       throw new IOException("node " + nodeId + " is unreachable");
     }
-    return peer.machine.openFiles();
+    if (refusesPeer(peer) || peer.refusesPeer(this)) {
+      throw new IOException("the connection with node " + nodeId + " is refused");
+    }
+    return peer.files;
   }
 
   void runInProcess(Runnable action) {

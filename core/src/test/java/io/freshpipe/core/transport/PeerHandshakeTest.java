@@ -79,6 +79,9 @@ class PeerHandshakeTest {
     }
 
     @Override
+    public void onIncarnationConflict(int peerId) {}
+
+    @Override
     public void onPeerMetadataVersion(FrameStamp stamp, long metadataVersion) {}
 
     @Override

@@ -29,7 +29,7 @@ class PeerLinkTest {
     byte[] delayedFrame = takeFrame(oldPeer);
     PeerLink newPeer = connectPeer(150);
 
-    assertThat(deliverFrame(delayedFrame, local)).isEqualTo(Receipt.CHALLENGED);
+    assertThat(deliverFrame(delayedFrame, local)).isEqualTo(Receipt.IGNORED);
     assertThat(deliverFrame(takeFrame(newPeer), local)).isEqualTo(Receipt.ACCEPTED);
   }
 

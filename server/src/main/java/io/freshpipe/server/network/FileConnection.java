@@ -43,9 +43,10 @@ final class FileConnection implements Closeable {
     input = new DataInputStream(new BufferedInputStream(stream.getInputStream()));
     output = stream.getOutputStream();
     sendRequest(directory.createHello(nodeId, true, 0).encodeHello());
-    String refusalReason = PeerHello.decodeReply(readBytes(readFrameLength()));
-    if (!refusalReason.isEmpty()) {
-      throw new IOException("node " + nodeId + " refused the connection: " + refusalReason);
+    PeerHello.Reply reply = PeerHello.Reply.decodeReply(readBytes(readFrameLength()));
+    String refusalReason = directory.checkReply(nodeId, reply, /* fileTransfer= */ true);
+    if (refusalReason != null) {
+      throw new IOException("the connection with node " + nodeId + " is refused: " + refusalReason);
     }
     socket.setSoTimeout(READ_TIMEOUT_MILLIS);
   }

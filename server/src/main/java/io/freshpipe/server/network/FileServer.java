@@ -43,7 +43,7 @@ public final class FileServer {
   }
 
   /** Moves a connection whose hello is valid from the node's event loop to this server's. */
-  void acceptConnection(Channel channel, int peerId) {
+  void acceptConnection(Channel channel, int peerId, PeerHello.Reply reply) {
     if (isPeerBlocked.test(peerId) || !connectionPermits.tryAcquire()) {
       ChannelFuture _ = channel.close();
       return;
@@ -55,14 +55,16 @@ public final class FileServer {
             .addListener(
                 _ -> {
                   ChannelFuture _ =
-                      eventLoops.register(channel).addListener(_ -> startServing(channel, peerId));
+                      eventLoops
+                          .register(channel)
+                          .addListener(_ -> startServing(channel, peerId, reply));
                 });
   }
 
-  private void startServing(Channel channel, int peerId) {
+  private void startServing(Channel channel, int peerId, PeerHello.Reply reply) {
     ServedConnection connection = new ServedConnection(channel, peerId);
     channel.pipeline().addLast(new ReadTimeoutHandler(IDLE_TIMEOUT_SECONDS), connection);
-    connection.sendFrame(PeerHello.encodeReply(""));
+    connection.sendFrame(reply.encodeReply());
   }
 
   private final class ServedConnection extends FrameHandler {

@@ -105,6 +105,11 @@ public final class NettyPeerTransport implements PeerTransport {
     nodes.forEach(directory::updateAddress);
   }
 
+  @Override
+  public boolean isSeedAddress(NodeAddress node) {
+    return directory.isSeedAddress(node);
+  }
+
   PeerDirectory getDirectory() {
     return directory;
   }
@@ -168,17 +173,31 @@ public final class NettyPeerTransport implements PeerTransport {
         sendLastFrame(PeerHello.encodeReply(String.valueOf(exception.getMessage())));
         return;
       }
+      PeerSession session = getSession(hello.sender().id());
+      String refusal =
+          directory.findRefusal(hello.sender().id(), hello.identity(), hello.fileTransfer());
+      if (refusal == null) {
+        refusal = session.findDuplicateRefusal(hello.identity());
+      }
+      if (refusal != null) {
+        session.reportFailure(
+            "refused the process at " + hello.sender().peerAddress() + ": " + refusal);
+        sendLastFrame(directory.createRefusal(hello, refusal).encodeReply());
+        return;
+      }
+      directory.updateAddress(hello.sender());
       timeout.cancel(false);
       // The dialer sends nothing before the reply, so no bytes are buffered here.
       channel.pipeline().remove(this);
       if (hello.fileTransfer()) {
-        fileServer.acceptConnection(channel, hello.sender().id());
+        fileServer.acceptConnection(channel, hello.sender().id(), directory.createAcceptance());
         return;
       }
-      PeerSession session = getSession(hello.sender().id());
+
       PeerConnection connection = new PeerConnection(channel, session, true, hello.connectMillis());
+      connection.setIdentity(hello.identity());
       channel.pipeline().addLast(connection);
-      connection.sendFrame(PeerHello.encodeReply(""));
+      connection.sendFrame(directory.createAcceptance().encodeReply());
       session.acceptConnection(connection);
     }
   }

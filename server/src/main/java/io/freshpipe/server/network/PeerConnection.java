@@ -1,5 +1,6 @@
 package io.freshpipe.server.network;
 
+import io.freshpipe.core.transport.PeerIdentity;
 import io.freshpipe.protocol.MalformedDataException;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
@@ -9,6 +10,7 @@ import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.zip.CRC32C;
 import javax.net.ssl.SSLException;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A connection that carries peer frames in both directions, each followed by its CRC32C. An empty
@@ -28,6 +30,7 @@ final class PeerConnection extends FrameHandler {
   private final PeerSession session;
   private final int roundTripTicks;
   private boolean established;
+  private @Nullable PeerIdentity identity;
 
   /** Ticks since the first frame that the peer has not followed with any bytes, or -1. */
   private int silentTicks = -1;
@@ -51,6 +54,25 @@ final class PeerConnection extends FrameHandler {
 
   boolean isUsable() {
     return established && !isClosed();
+  }
+
+  void setIdentity(@Nullable PeerIdentity identity) {
+    this.identity = identity;
+  }
+
+  @Nullable PeerIdentity getIdentity() {
+    return identity;
+  }
+
+  /** Returns whether the connection is open, and to another process than {@code other}. */
+  boolean isToOtherProcess(@Nullable PeerIdentity other) {
+    return isUsable()
+        && identity != null
+        && (other == null || other.incarnation() != identity.incarnation());
+  }
+
+  boolean hasRecentTraffic() {
+    return idleTicks < HANDSHAKE_TIMEOUT_TICKS;
   }
 
   /** Sends a frame, or drops it if the send queue is full. */
@@ -104,7 +126,7 @@ final class PeerConnection extends FrameHandler {
   @Override
   void onFrame(byte[] payload) {
     if (!established) {
-      onReply(PeerHello.decodeReply(payload));
+      onReply(PeerHello.Reply.decodeReply(payload));
     } else if (payload.length > 0) {
       int frameBytes = payload.length - Integer.BYTES;
       if (frameBytes < 0
@@ -113,7 +135,10 @@ final class PeerConnection extends FrameHandler {
             "a peer frame of " + payload.length + " bytes fails its checksum");
       }
       unansweredTicks = Math.max(unansweredTicks, 0);
-      session.deliverFrame(Arrays.copyOf(payload, frameBytes));
+      // This node may have received its first metadata since the hello.
+      if (!closeIfRefused(session.findRefusal(identity))) {
+        session.deliverFrame(Arrays.copyOf(payload, frameBytes));
+      }
     }
   }
 
@@ -122,14 +147,20 @@ final class PeerConnection extends FrameHandler {
     session.reportFailure("TLS: " + failure.getMessage());
   }
 
-  private void onReply(String refusalReason) {
-    if (refusalReason.isEmpty()) {
+  private void onReply(PeerHello.Reply reply) {
+    if (!closeIfRefused(session.checkReply(reply))) {
+      identity = reply.identity();
       established = true;
-      session.onEstablished();
-    } else {
+      session.onEstablished(identity);
+    }
+  }
+
+  private boolean closeIfRefused(@Nullable String refusalReason) {
+    if (refusalReason != null) {
       session.reportFailure("refused: " + refusalReason);
       closeConnection();
     }
+    return refusalReason != null;
   }
 
   private static int computeChecksum(byte[] bytes, int length) {

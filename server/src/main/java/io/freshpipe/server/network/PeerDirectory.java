@@ -1,5 +1,7 @@
 package io.freshpipe.server.network;
 
+import io.freshpipe.core.transport.PeerAdmission;
+import io.freshpipe.core.transport.PeerIdentity;
 import io.freshpipe.protocol.MalformedDataException;
 import io.freshpipe.protocol.message.NodeAddress;
 import io.freshpipe.server.security.TransportSecurity;
@@ -10,6 +12,8 @@ import java.net.UnknownHostException;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** This node's identity and the addresses of its peers. Thread-safe. */
 public final class PeerDirectory {
@@ -19,6 +23,8 @@ public final class PeerDirectory {
   private final NodeAddress self;
   private final Map<Integer, String> peerAddresses = new ConcurrentHashMap<>();
   private final Map<Integer, String> seedAddresses;
+  private volatile @Nullable PeerAdmission admission;
+  private volatile Consumer<String> onRetired = _ -> {};
 
   public PeerDirectory(
       String clusterId,
@@ -34,12 +40,26 @@ public final class PeerDirectory {
     seedAddresses = Map.copyOf(peerAddresses);
   }
 
+  /**
+   * Makes {@code admission} check all connections. Call it before the first one.
+   *
+   * @param onRetired receives the reason when a peer reports that this process was replaced
+   */
+  public void setAdmission(PeerAdmission admission, Consumer<String> onRetired) {
+    this.admission = admission;
+    this.onRetired = onRetired;
+  }
+
   TransportSecurity getSecurity() {
     return security;
   }
 
   int getNodeId() {
     return self.id();
+  }
+
+  boolean isSeedAddress(NodeAddress node) {
+    return node.peerAddress().equals(seedAddresses.get(node.id()));
   }
 
   void updateAddress(NodeAddress node) {
@@ -66,7 +86,52 @@ public final class PeerDirectory {
 
   PeerHello createHello(int targetId, boolean fileTransfer, int connectMillis) {
     return new PeerHello(
-        clusterId, foundingDescription, self, targetId, fileTransfer, connectMillis);
+        clusterId,
+        foundingDescription,
+        self,
+        targetId,
+        fileTransfer,
+        connectMillis,
+        findIdentity());
+  }
+
+  PeerHello.Reply createAcceptance() {
+    return new PeerHello.Reply("", findIdentity(), false);
+  }
+
+  PeerHello.Reply createRefusal(PeerHello hello, String reason) {
+    PeerAdmission current = admission;
+    PeerIdentity identity = hello.identity();
+    return new PeerHello.Reply(
+        reason,
+        null,
+        current != null
+            && identity != null
+            && current.isRetired(hello.sender().id(), identity.incarnation()));
+  }
+
+  /** Returns why a peer's process is refused, or null. */
+  @Nullable String findRefusal(int peerId, @Nullable PeerIdentity identity, boolean fileTransfer) {
+    PeerAdmission current = admission;
+    // A peer that sends no identity is judged by its frames, so those must arrive.
+    return current == null || (identity == null && !fileTransfer)
+        ? null
+        : current.findRefusal(peerId, identity);
+  }
+
+  /** Returns why either end refuses a connection that this node dialed, or null. */
+  @Nullable String checkReply(int peerId, PeerHello.Reply reply, boolean fileTransfer) {
+    if (reply.isRetired()) {
+      onRetired.accept("node " + peerId + " reports that " + reply.refusalReason());
+    }
+    return reply.refusalReason().isEmpty()
+        ? findRefusal(peerId, reply.identity(), fileTransfer)
+        : reply.refusalReason();
+  }
+
+  private @Nullable PeerIdentity findIdentity() {
+    PeerAdmission current = admission;
+    return current == null ? null : current.getIdentity();
   }
 
   /** Decodes a hello, or throws {@link MalformedDataException} with the reason to refuse it. */
@@ -101,7 +166,7 @@ public final class PeerDirectory {
     if (hello.sender().id() == self.id()) {
       throw new MalformedDataException("both ends have node_id " + self.id());
     }
-    updateAddress(hello.sender());
+
     return hello;
   }
 }

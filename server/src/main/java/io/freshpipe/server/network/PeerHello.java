@@ -1,19 +1,21 @@
 package io.freshpipe.server.network;
 
+import io.freshpipe.core.transport.PeerIdentity;
 import io.freshpipe.protocol.ByteReader;
 import io.freshpipe.protocol.ByteWriter;
 import io.freshpipe.protocol.MalformedDataException;
 import io.freshpipe.protocol.VersionRange;
 import io.freshpipe.protocol.message.NodeAddress;
 import io.freshpipe.protocol.message.WireCodec;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The first frame on the peer port. The reply is a string: empty to accept, or the reason to
- * refuse.
+ * The first frame on the peer port. It is answered by a {@link Reply}.
  *
  * @param foundingDescription how the sender was formatted, or empty if it joined with an empty disk
  * @param fileTransfer whether the connection carries {@link FileProtocol}, not peer frames
  * @param connectMillis the duration of the TCP handshake, as an estimate of the round trip
+ * @param identity null from a release that sends none
  */
 record PeerHello(
     String clusterId,
@@ -21,10 +23,48 @@ record PeerHello(
     NodeAddress sender,
     int targetId,
     boolean fileTransfer,
-    int connectMillis) {
+    int connectMillis,
+    @Nullable PeerIdentity identity) {
   private static final long MAGIC = 0x5245455050524646L;
   // Later versions append fields. Those of frames and files follow the feature level instead.
   private static final VersionRange VERSIONS = new VersionRange(3, 3);
+
+  private static final int IDENTITY_TAG = 1;
+  private static final int RETIRED_TAG = 2;
+
+  /**
+   * The answer to a hello.
+   *
+   * @param refusalReason empty to accept
+   * @param identity null in a refusal, and from a release that sends none
+   * @param isRetired whether a later process has replaced the sender of the hello
+   */
+  record Reply(String refusalReason, @Nullable PeerIdentity identity, boolean isRetired) {
+    static Reply decodeReply(byte[] payload) {
+      ByteReader reader = new ByteReader(payload);
+      return new Reply(reader.readString(), readIdentity(reader), reader.seekField(RETIRED_TAG));
+    }
+
+    ByteWriter encodeReply() {
+      ByteWriter writer = new ByteWriter();
+      writer.writeString(refusalReason);
+      writeIdentity(identity, writer);
+      if (isRetired) {
+        writer.writeField(RETIRED_TAG, () -> {});
+      }
+      return writer;
+    }
+  }
+
+  PeerHello(
+      String clusterId,
+      String foundingDescription,
+      NodeAddress sender,
+      int targetId,
+      boolean fileTransfer,
+      int connectMillis) {
+    this(clusterId, foundingDescription, sender, targetId, fileTransfer, connectMillis, null);
+  }
 
   static PeerHello decodeHello(byte[] payload) {
     ByteReader reader = new ByteReader(payload);
@@ -45,17 +85,16 @@ record PeerHello(
         WireCodec.readNodeAddress(reader),
         reader.readVarInt(),
         reader.readBoolean(),
-        reader.readVarInt());
+        reader.readVarInt(),
+        readIdentity(reader));
   }
 
   static ByteWriter encodeReply(String refusalReason) {
-    ByteWriter writer = new ByteWriter();
-    writer.writeString(refusalReason);
-    return writer;
+    return new Reply(refusalReason, null, false).encodeReply();
   }
 
   static String decodeReply(byte[] payload) {
-    return new ByteReader(payload).readString();
+    return Reply.decodeReply(payload).refusalReason();
   }
 
   ByteWriter encodeHello() {
@@ -69,6 +108,17 @@ record PeerHello(
     writer.writeVarLong(targetId);
     writer.writeBoolean(fileTransfer);
     writer.writeVarLong(connectMillis);
+    writeIdentity(identity, writer);
     return writer;
+  }
+
+  private static @Nullable PeerIdentity readIdentity(ByteReader reader) {
+    return reader.seekField(IDENTITY_TAG) ? PeerIdentity.readFrom(reader) : null;
+  }
+
+  private static void writeIdentity(@Nullable PeerIdentity identity, ByteWriter writer) {
+    if (identity != null) {
+      writer.writeField(IDENTITY_TAG, () -> identity.writeTo(writer));
+    }
   }
 }

@@ -1,5 +1,6 @@
 package io.freshpipe.server.network;
 
+import io.freshpipe.core.transport.PeerIdentity;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ConnectTimeoutException;
@@ -9,6 +10,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -95,10 +97,29 @@ final class PeerSession {
       accepted.closeConnection();
     }
     accepted = connection;
-    onEstablished();
+    onEstablished(connection.getIdentity());
   }
 
-  void onEstablished() {
+  @Nullable String findRefusal(@Nullable PeerIdentity identity) {
+    return transport.getDirectory().findRefusal(peerId, identity, /* fileTransfer= */ false);
+  }
+
+  /** Returns why either end refuses a connection that this node dialed, or null. */
+  @Nullable String checkReply(PeerHello.Reply reply) {
+    String refusal = transport.getDirectory().checkReply(peerId, reply, /* fileTransfer= */ false);
+    return refusal == null ? findDuplicateRefusal(reply.identity()) : refusal;
+  }
+
+  /** Refuses a process that would replace one which is still sending; or returns null. */
+  @Nullable String findDuplicateRefusal(@Nullable PeerIdentity identity) {
+    return streamOtherConnections(identity).anyMatch(PeerConnection::hasRecentTraffic)
+        ? "node %d is connected with another running process with node_id %d; stop one of the two"
+            .formatted(transport.getDirectory().getNodeId(), peerId)
+        : null;
+  }
+
+  void onEstablished(@Nullable PeerIdentity identity) {
+    streamOtherConnections(identity).forEach(PeerConnection::closeConnection);
     isRefused = false;
     if (!recentFailures.isEmpty()) {
       LOGGER.info("Connected with node {}", peerId);
@@ -130,6 +151,11 @@ final class PeerSession {
       return dialed;
     }
     return canUseAccepted ? accepted : null;
+  }
+
+  private Stream<PeerConnection> streamOtherConnections(@Nullable PeerIdentity identity) {
+    return Stream.concat(Stream.ofNullable(dialed), Stream.ofNullable(accepted))
+        .filter(connection -> connection.isToOtherProcess(identity));
   }
 
   private void clearQueue() {

@@ -29,13 +29,13 @@ final class TestNode implements AutoCloseable {
   final NodeLoop loop;
   final NettyPeerTransport transport;
   final SocketRemoteFiles remoteFiles;
+  final PeerDirectory peers;
   final int peerPort;
 
   private final EventLoopGroup nodeLoops = Sockets.createEventLoops("test-node", 1);
   private final EventLoopGroup fileLoops = Sockets.createEventLoops("test-files", 1);
   private final Queue<Throwable> failures = new LinkedBlockingQueue<>();
   private final DataDirectory directory;
-  private final PeerDirectory peers;
 
   TestNode(Path root, String clusterId, int nodeId, int port) throws IOException {
     directory = DataDirectory.openDirectory(root.resolve(clusterId + nodeId), clusterId, nodeId);

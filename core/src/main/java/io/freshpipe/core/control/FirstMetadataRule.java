@@ -1,0 +1,97 @@
+package io.freshpipe.core.control;
+
+import static io.freshpipe.protocol.message.MetadataVersions.getRestoreEpoch;
+import static io.freshpipe.protocol.message.MetadataVersions.getSequence;
+
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides whose metadata a node with none adopts. The first peer to answer may have missed a
+ * restore, or may have been formatted again with other settings, so its word alone is not enough.
+ */
+final class FirstMetadataRule {
+  private static final long FOUNDING_SEQUENCE = 1;
+
+  private final int nodeId;
+  // 0 for a peer that has no metadata either.
+  private final Map<Integer, Long> versionsByPeer = new HashMap<>();
+
+  private final Map<Integer, ClusterMetadata> offersByPeer = new HashMap<>();
+
+  private final Set<Integer> peerIdsWithLeader = new HashSet<>();
+
+  FirstMetadataRule(int nodeId) {
+    this.nodeId = nodeId;
+  }
+
+  void recordVersion(int peerId, long version) {
+    versionsByPeer.put(peerId, version);
+  }
+
+  /** Notes that a peer is the metadata leader, or is in contact with one. */
+  void recordLeaderContact(int peerId) {
+    peerIdsWithLeader.add(peerId);
+  }
+
+  void recordOffer(int senderId, ClusterMetadata offer) {
+    recordVersion(senderId, offer.version());
+    offersByPeer.put(senderId, offer);
+  }
+
+  /** Returns the metadata to adopt, and forgets all offers; or returns null. */
+  @Nullable ClusterMetadata takeConfirmedOffer() {
+    for (Map.Entry<Integer, ClusterMetadata> entry : offersByPeer.entrySet()) {
+      ClusterMetadata offer = entry.getValue();
+      if (isConfirmed(entry.getKey(), offer)) {
+        offersByPeer.clear();
+        return offer;
+      }
+    }
+    return null;
+  }
+
+  private boolean isConfirmed(int senderId, ClusterMetadata offer) {
+    if (versionsByPeer.values().stream()
+        .anyMatch(version -> getRestoreEpoch(version) > getRestoreEpoch(offer.version()))) {
+      return false;
+    }
+    return peerIdsWithLeader.contains(senderId) || isConfirmedByPeers(offer);
+  }
+
+  private boolean isConfirmedByPeers(ClusterMetadata offer) {
+    long supporterCount =
+        versionsByPeer.entrySet().stream()
+            .filter(peer -> supportsOffer(peer.getKey(), peer.getValue(), offer))
+            .count();
+    if (isFounding(offer)
+        && supporterCount
+            < versionsByPeer.values().stream().filter(version -> version != 0).count()) {
+      return false;
+    }
+    return supporterCount >= 2
+        || offer.metadataPlacement().hosts().stream()
+            .allMatch(
+                hostId ->
+                    hostId == nodeId || versionsByPeer.containsKey(hostId) || !isUp(hostId, offer));
+  }
+
+  private boolean supportsOffer(int peerId, long version, ClusterMetadata offer) {
+    // No quorum has committed version 1, so only its contents show that two peers agree.
+    return isFounding(offer)
+        ? version == offer.version() && offer.equals(offersByPeer.get(peerId))
+        : version != 0 && getRestoreEpoch(version) == getRestoreEpoch(offer.version());
+  }
+
+  private static boolean isFounding(ClusterMetadata metadata) {
+    return getSequence(metadata.version()) == FOUNDING_SEQUENCE;
+  }
+
+  private static boolean isUp(int hostId, ClusterMetadata metadata) {
+    NodeEntry entry = metadata.findNode(hostId);
+    return entry != null && entry.state() == NodeState.UP;
+  }
+}

@@ -1,0 +1,28 @@
+package io.freshpipe.core.node;
+
+import io.freshpipe.core.control.PeerGate;
+import io.freshpipe.core.transport.PeerAdmission;
+import io.freshpipe.core.transport.PeerIdentity;
+import io.freshpipe.core.transport.PeerNetwork;
+import org.jspecify.annotations.Nullable;
+
+/** Refuses the processes that {@code network} has retired, and those that {@code gate} refuses. */
+record NodeAdmission(PeerNetwork network, PeerGate gate) implements PeerAdmission {
+  @Override
+  public PeerIdentity getIdentity() {
+    return gate.createIdentity(network.getIncarnation());
+  }
+
+  @Override
+  public boolean isRetired(int peerId, long incarnation) {
+    return network.isRetired(peerId, incarnation);
+  }
+
+  @Override
+  public @Nullable String findRefusal(int peerId, @Nullable PeerIdentity identity) {
+    if (identity != null && isRetired(peerId, identity.incarnation())) {
+      return "the process of node " + peerId + " was replaced by a later one";
+    }
+    return gate.findRefusal(peerId, identity);
+  }
+}

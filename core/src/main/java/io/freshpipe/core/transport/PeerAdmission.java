@@ -1,0 +1,20 @@
+package io.freshpipe.core.transport;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides with which processes a node may exchange frames, files and addresses. Both ends of a
+ * connection consult it. Thread-safe.
+ */
+public interface PeerAdmission {
+  PeerIdentity getIdentity();
+
+  /** Returns whether a later process of the peer has replaced {@code incarnation}. */
+  boolean isRetired(int peerId, long incarnation);
+
+  /**
+   * Returns why a peer's process is refused, or null. For a release that sends no {@code identity},
+   * its latest frame decides.
+   */
+  @Nullable String findRefusal(int peerId, @Nullable PeerIdentity identity);
+}

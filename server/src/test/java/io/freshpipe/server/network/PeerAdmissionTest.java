@@ -1,0 +1,102 @@
+package io.freshpipe.server.network;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
+import static org.awaitility.Awaitility.await;
+
+import io.freshpipe.core.transport.PeerAdmission;
+import io.freshpipe.core.transport.PeerIdentity;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+@Timeout(value = 30, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class PeerAdmissionTest {
+  private static final long SECOND_INCARNATION = 20;
+
+  @TempDir Path root;
+  private final Set<Long> retiredIncarnations = ConcurrentHashMap.newKeySet();
+  private final Set<Long> notifiedIncarnations = ConcurrentHashMap.newKeySet();
+  private TestNode first;
+  private TestNode second;
+
+  @BeforeEach
+  void startNodes() throws IOException {
+    first = startNode(1, 10);
+    second = startNode(2, SECOND_INCARNATION);
+    first.addPeer(2, second.peerPort);
+    second.addPeer(1, first.peerPort);
+  }
+
+  @AfterEach
+  void stopNodes() throws IOException {
+    first.close();
+    second.close();
+  }
+
+  @Test
+  void retiredProcessIsToldSoAndChangesNoAddress() throws IOException {
+    retiredIncarnations.add(SECOND_INCARNATION);
+    await()
+        .until(
+            () -> {
+              second.sendFrame(1, new byte[] {1});
+              return notifiedIncarnations.contains(SECOND_INCARNATION);
+            });
+
+    assertThat(first.receivedFrames).isEmpty();
+    assertThat(first.peers.resolveAddress(2, false).getPort()).isEqualTo(second.peerPort);
+  }
+
+  @Test
+  void refusedProcessSuppliesNoFiles() {
+    retiredIncarnations.add(SECOND_INCARNATION);
+
+    assertThatIOException()
+        .isThrownBy(() -> first.remoteFiles.listFiles(2, "a"))
+        .withMessageContaining("retired");
+    assertThat(notifiedIncarnations).isEmpty();
+  }
+
+  @Test
+  void secondProcessIsRefusedWhileTheFirstSends() throws Exception {
+    try (TestNode copy = startNode(2, SECOND_INCARNATION + 1)) {
+      copy.addPeer(1, first.peerPort);
+      second.sendFrame(1, new byte[] {1});
+      assertThat(first.receivedFrames.take()).containsExactly(1);
+
+      assertThatIOException()
+          .isThrownBy(() -> copy.remoteFiles.listFiles(1, "a"))
+          .withMessageContaining("another running process with node_id 2");
+    }
+  }
+
+  private TestNode startNode(int nodeId, long ownIncarnation) throws IOException {
+    TestNode node = new TestNode(root.resolve("process-" + ownIncarnation), "test", nodeId, 0);
+    node.peers.setAdmission(
+        new PeerAdmission() {
+          @Override
+          public PeerIdentity getIdentity() {
+            return new PeerIdentity(ownIncarnation, 0, 1);
+          }
+
+          @Override
+          public boolean isRetired(int peerId, long incarnation) {
+            return retiredIncarnations.contains(incarnation);
+          }
+
+          @Override
+          public String findRefusal(int peerId, PeerIdentity identity) {
+            return isRetired(peerId, identity.incarnation()) ? "retired" : null;
+          }
+        },
+        _ -> notifiedIncarnations.add(ownIncarnation));
+    return node;
+  }
+}
