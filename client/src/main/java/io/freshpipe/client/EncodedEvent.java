@@ -4,6 +4,7 @@ import io.freshpipe.protocol.catalog.Catalog;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,8 +30,24 @@ public final class EncodedEvent {
   /** The input of an event that a newer catalog may encode differently. */
   record Input(
       String stream,
-      Map<String, ? extends @Nullable Object> properties,
-      OptionalLong importStartMillis) {}
+      Supplier<Map<String, ? extends @Nullable Object>> source,
+      long heapBytes,
+      OptionalLong importStartMillis) {
+    Input(
+        String stream,
+        Map<String, ? extends @Nullable Object> properties,
+        OptionalLong importStartMillis) {
+      this(
+          stream,
+          () -> properties,
+          estimateMapBytes(properties, EventEncoder.MAX_COPIED_DEPTH),
+          importStartMillis);
+    }
+
+    Map<String, ? extends @Nullable Object> properties() {
+      return source.get();
+    }
+  }
 
   private EncodedEvent(
       List<KeyRecord> records,
@@ -123,14 +140,21 @@ public final class EncodedEvent {
     return input;
   }
 
-  long estimateHeapBytes() {
-    long byteCount = OVERHEAD_BYTES_PER_OBJECT;
+  /** Returns what the event counts toward the client's {@code maxBufferedBytes}. */
+  public long estimateHeapBytes() {
+    long byteCount = OVERHEAD_BYTES_PER_OBJECT + (error == null ? 0L : error.length());
     for (KeyRecord record : records) {
       byteCount += OVERHEAD_BYTES_PER_OBJECT + record.bytes().length;
     }
-    if (input != null) {
-      for (Object value : input.properties().values()) {
-        byteCount += OVERHEAD_BYTES_PER_OBJECT + (value instanceof String text ? text.length() : 0);
+    return byteCount + (input == null ? 0 : input.heapBytes());
+  }
+
+  private static long estimateMapBytes(Map<?, ?> properties, int maxDepth) {
+    long byteCount = OVERHEAD_BYTES_PER_OBJECT;
+    for (Object value : properties.values()) {
+      byteCount += OVERHEAD_BYTES_PER_OBJECT + (value instanceof String text ? text.length() : 0);
+      if (value instanceof Map<?, ?> members && maxDepth > 0) {
+        byteCount += estimateMapBytes(members, maxDepth - 1);
       }
     }
     return byteCount;

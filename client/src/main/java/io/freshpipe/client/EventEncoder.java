@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class EventEncoder {
   // Ends the copy of a cyclic map.
-  private static final int MAX_COPIED_DEPTH = 8;
+  static final int MAX_COPIED_DEPTH = 8;
 
   private final Supplier<@Nullable RoutingTable> tableSupplier;
   private final LongSupplier clusterClockMillis;
@@ -58,9 +58,13 @@ public final class EventEncoder {
         event = EncodedEvent.createInvalid(String.valueOf(e.getMessage()));
       }
     }
-    Map<String, @Nullable Object> copy = copyProperties(properties, MAX_COPIED_DEPTH);
     return event.withInput(
-        new EncodedEvent.Input(stream, copy, importStartMillis), unknownFieldCount);
+        properties instanceof ParsedProperties parsed
+            ? new EncodedEvent.Input(
+                stream, parsed.getParser(), parsed.getTextBytes(), importStartMillis)
+            : new EncodedEvent.Input(
+                stream, copyProperties(properties, MAX_COPIED_DEPTH), importStartMillis),
+        unknownFieldCount);
   }
 
   /**

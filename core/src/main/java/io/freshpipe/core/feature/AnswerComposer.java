@@ -8,12 +8,14 @@ import io.freshpipe.protocol.ByteWriter;
 import io.freshpipe.protocol.catalog.Catalog;
 import io.freshpipe.protocol.catalog.ViewDefinition;
 import io.freshpipe.protocol.catalog.ViewEntry;
+import io.freshpipe.protocol.message.WireCodec;
 import io.freshpipe.protocol.record.FieldValues;
 import io.freshpipe.protocol.record.ValueTag;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 
 /**
@@ -34,6 +36,7 @@ public final class AnswerComposer implements FieldValues {
   private final Value[] values;
   private final int[] encodedStarts;
   private final int[] encodedLengths;
+  private final BitSet usedSlots = new BitSet();
   private final BitSet incompleteSlots = new BitSet();
   private long evaluatedAt;
 
@@ -65,6 +68,7 @@ public final class AnswerComposer implements FieldValues {
                                 + location.featureIndex()),
                 IntStream.range(storedCount, storedCount + derived.size()))
             .toArray();
+    Arrays.stream(answerSlots).forEach(usedSlots::set);
     derivedInputSlots =
         derived.stream()
             .map(
@@ -83,6 +87,16 @@ public final class AnswerComposer implements FieldValues {
     return groupIds;
   }
 
+  /** Returns which features of the group at {@code groupIndex} the version uses. */
+  public IntPredicate getUsedFeatures(int groupIndex) {
+    return featureIndex -> usedSlots.get(firstSlots[groupIndex] + featureIndex);
+  }
+
+  /** Returns whether {@code features} do not fit in a frame. Their writer then stops early. */
+  public static boolean isTooLarge(ByteWriter features) {
+    return features.getSize() > WireCodec.MAX_FEATURE_BYTES;
+  }
+
   /**
    * Writes one {@link ValueTag} value for each feature, then for each derived feature, and then any
    * {@link ValueTag#INCOMPLETE_FEATURES}.
@@ -92,7 +106,7 @@ public final class AnswerComposer implements FieldValues {
   public void writeAnswer(ByteWriter groupFeatures, long time, ByteWriter output) {
     evaluatedAt = time;
     readGroups(groupFeatures);
-    for (int i = 0; i < answerSlots.length; i++) {
+    for (int i = 0; i < answerSlots.length && !isTooLarge(output); i++) {
       int slot = answerSlots[i];
       int derivedIndex = slot - encodedStarts.length;
       if (derivedIndex < 0) {

@@ -9,6 +9,7 @@ import io.freshpipe.protocol.catalog.FeatureFunction;
 import io.freshpipe.protocol.record.ValueTag;
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.IntPredicate;
 
 /** Evaluates a row's features, for {@link AnswerComposer}. */
 final class AnswerWriter {
@@ -24,7 +25,7 @@ final class AnswerWriter {
         program.totals.stream().map(plan -> plan.layout().createPage()).toArray(BucketPage[]::new);
   }
 
-  void writeAnswer(RowState row, long time, ByteWriter output) {
+  void writeAnswer(RowState row, long time, IntPredicate isFeatureUsed, ByteWriter output) {
     evaluatedAt = time;
     incompleteFeatures.clear();
     for (int i = 0; i < totals.length; i++) {
@@ -33,6 +34,10 @@ final class AnswerWriter {
       series.computeTotal(plan.window().computeFirstBucket(time), totals[i]);
     }
     for (int i = 0; i < program.features.size(); i++) {
+      if (!isFeatureUsed.test(i) || AnswerComposer.isTooLarge(output)) {
+        output.writeByte(ValueTag.NULL);
+        continue;
+      }
       ExtensionPlan extension = program.extensions.get(i);
       if (hasFailure(row, extension)) {
         incompleteFeatures.set(i);
@@ -107,7 +112,7 @@ final class AnswerWriter {
     }
     int recentIndex = 0;
     int cappedIndex = 0;
-    while (recentIndex + cappedIndex < count) {
+    while (recentIndex + cappedIndex < count && !AnswerComposer.isTooLarge(output)) {
       if (cappedIndex == capped.size()
           || (recentIndex < recentCount
               && recent.getRank(recentIndex) >= capped.get(cappedIndex).rank())) {

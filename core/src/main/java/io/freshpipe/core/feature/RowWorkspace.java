@@ -5,6 +5,7 @@ import io.freshpipe.protocol.ByteWriter;
 import io.freshpipe.protocol.MalformedDataException;
 import io.freshpipe.protocol.record.ValueTag;
 import java.util.Arrays;
+import java.util.function.IntPredicate;
 
 /** The scratch space in which one thread decodes, updates, encodes and evaluates rows. */
 public final class RowWorkspace {
@@ -72,9 +73,10 @@ public final class RowWorkspace {
     return target.removeExpired(scratch);
   }
 
-  /** Writes one {@link ValueTag} value for each feature, then for each derived feature. */
-  public void writeAnswer(RowState source, long evaluatedAt, ByteWriter output) {
-    answerWriter.writeAnswer(source, evaluatedAt, output);
+  /** Writes one {@link ValueTag} value for each feature, which is null for an unused one. */
+  public void writeAnswer(
+      RowState source, long evaluatedAt, IntPredicate isFeatureUsed, ByteWriter output) {
+    answerWriter.writeAnswer(source, evaluatedAt, isFeatureUsed, output);
   }
 
   /** Returns the heap that large rows and their encodings have taken, or 0 if none was large. */

@@ -16,6 +16,7 @@ import io.freshpipe.protocol.message.ErrorCode;
 import io.freshpipe.protocol.message.Request.Read;
 import io.freshpipe.protocol.message.Response;
 import io.freshpipe.protocol.message.Stage;
+import io.freshpipe.protocol.message.WireCodec;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -306,8 +307,10 @@ final class ReadQueue implements ReadHandler {
       return isExpired;
     }
     ByteWriter groupFeatures = context.takeScratchBuffer();
-    for (RowStore rows : groups) {
-      if (!rows.writeFeatures(key, evaluatedAt, groupFeatures)) {
+    for (int i = 0; i < groups.size(); i++) {
+      if (!groups
+          .get(i)
+          .writeFeatures(key, evaluatedAt, composer.getUsedFeatures(i), groupFeatures)) {
         fail(
             read,
             ErrorCode.ROW_TOO_LARGE,
@@ -316,11 +319,28 @@ final class ReadQueue implements ReadHandler {
         return true;
       }
     }
+    if (failIfTooLarge(read, groupFeatures)) {
+      return true;
+    }
     ByteWriter features =
         new ByteWriter(groupFeatures.getSize() + (1 + Double.BYTES) * view.derived().size());
     composer.writeAnswer(groupFeatures, evaluatedAt, features);
-    read.reply()
-        .accept(createAnswer(read.request(), view, watermark, evaluatedAt, features, nowNanos));
+    if (!failIfTooLarge(read, features)) {
+      read.reply()
+          .accept(createAnswer(read.request(), view, watermark, evaluatedAt, features, nowNanos));
+    }
+    return true;
+  }
+
+  private boolean failIfTooLarge(PendingRead read, ByteWriter features) {
+    if (!AnswerComposer.isTooLarge(features)) {
+      return false;
+    }
+    fail(
+        read,
+        ErrorCode.INVALID_REQUEST,
+        "the key's features in view %s exceed the limit of %d bytes; use fewer or shorter values"
+            .formatted(read.request().view(), WireCodec.MAX_FEATURE_BYTES));
     return true;
   }
 

@@ -1,10 +1,12 @@
 package io.freshpipe.core.rowstore;
 
+import io.freshpipe.core.feature.AnswerComposer;
 import io.freshpipe.core.feature.RowState;
 import io.freshpipe.core.feature.RowWorkspace;
 import io.freshpipe.core.feature.UpdateBatch;
 import io.freshpipe.core.feature.ViewProgram;
 import io.freshpipe.protocol.ByteWriter;
+import java.util.function.IntPredicate;
 
 /** The rows of one program in one partition, as the index stage and reads use them. */
 public interface RowStore {
@@ -38,6 +40,15 @@ public interface RowStore {
    * @param evaluatedAt at least {@link #getEvictionTime}
    */
   default boolean writeFeatures(byte[] key, long evaluatedAt, ByteWriter output) {
+    return writeFeatures(key, evaluatedAt, _ -> true, output);
+  }
+
+  /**
+   * Writes null for each unused feature. The output is invalid once it {@link
+   * AnswerComposer#isTooLarge is too large}.
+   */
+  default boolean writeFeatures(
+      byte[] key, long evaluatedAt, IntPredicate isFeatureUsed, ByteWriter output) {
     if (evaluatedAt < getEvictionTime()) {
       throw new IllegalArgumentException(
           "evaluatedAt " + evaluatedAt + " is before the eviction time " + getEvictionTime());
@@ -46,7 +57,7 @@ public interface RowStore {
     RowState row = openRow(key, workspace);
     boolean isReadable = !row.isOversized(evaluatedAt);
     if (isReadable) {
-      workspace.writeAnswer(row, evaluatedAt, output);
+      workspace.writeAnswer(row, evaluatedAt, isFeatureUsed, output);
     }
     getProgram().releaseWorkspace(workspace);
     return isReadable;

@@ -10,7 +10,7 @@ public record HeapBudget(long heapBytes) {
     return heapBytes / 8;
   }
 
-  /** Returns the further share of each class that only its small steps may use. */
+  /** Returns the further share of each class, and of requests, that only small steps may use. */
   public long getSmallStepBytes() {
     return heapBytes / 32;
   }
@@ -18,5 +18,23 @@ public record HeapBudget(long heapBytes) {
   /** Returns the size at which a fold takes no more segments, so that two folds run at once. */
   public long getMaxFoldBytes() {
     return getWorkClassBytes() / 2;
+  }
+
+  /**
+   * Returns the share of decoded HTTP and Kafka requests, and of the answers that are being
+   * encoded.
+   */
+  public long getRequestBytes() {
+    return heapBytes / 8;
+  }
+
+  /** Returns the limit of one such request, and of all of them while a very large one runs. */
+  public long getMaxRequestBytes() {
+    return heapBytes / 3;
+  }
+
+  /** Returns the share of one listener's received requests, and that of its unsent responses. */
+  public long getNetworkBufferBytes() {
+    return Math.clamp(heapBytes / 8, 32 << 20, 128 << 20);
   }
 }

@@ -290,6 +290,11 @@ public final class ViewManager {
     if (admissionThrottleReason != null) {
       return admissionThrottleReason;
     }
+    if (job.getActiveBuildCount() > 0
+        && host.getScheduler().isWaitingForHeap(job.getWorkClass())
+        && !job.isCapped()) {
+      return "folds are waiting for Java heap";
+    }
     if (job.getActiveBuildCount() > 0) {
       return job.isCapped() ? "the rate cap" : null;
     }

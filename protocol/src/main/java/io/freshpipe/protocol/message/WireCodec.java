@@ -27,6 +27,9 @@ public final class WireCodec {
   /** The limit on a frame's payload. A receiver closes the connection on a larger one. */
   public static final int MAX_FRAME_BYTES = 16 << 20;
 
+  /** The limit on one answer's features, which leaves room for its other fields in a frame. */
+  public static final int MAX_FEATURE_BYTES = MAX_FRAME_BYTES - 512;
+
   private static final int GET_ROUTING = 1;
   private static final int WRITE = 2;
   private static final int READ = 3;

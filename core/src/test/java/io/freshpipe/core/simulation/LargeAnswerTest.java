@@ -1,0 +1,105 @@
+package io.freshpipe.core.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.sun.management.ThreadMXBean;
+import io.freshpipe.client.KeyRead;
+import io.freshpipe.client.ReadResult;
+import io.freshpipe.client.WriteResult;
+import io.freshpipe.protocol.message.ErrorCode;
+import io.freshpipe.protocol.message.Request;
+import io.freshpipe.protocol.message.Response;
+import java.lang.management.ManagementFactory;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Reads of a small row whose features repeat one large value. */
+class LargeAnswerTest {
+  private static final int COPY_COUNT = 400;
+  private static final String NOTE = "n".repeat(250_000);
+  private static final String FIRST_NOTE =
+      "first%d: {stream: payments, function: first, value: note, window: 1%<03dm, resolution: 1m}";
+
+  @AutoClose private final DirectedCluster fixture = new DirectedCluster(3, 1);
+
+  @BeforeEach
+  void writeNote() {
+    fixture.applyPipeline(
+        1,
+        "streams: {payments: {retention: 35d, fields: {card: string, note: string}, keys: {card: card}}}");
+    assertThat(
+            fixture.writeEvents(
+                fixture.connectClient(),
+                "payments",
+                List.of(
+                    Map.of(
+                        "event_id",
+                        1,
+                        "event_time",
+                        fixture.timeline.getWallMillis(),
+                        "card",
+                        "c",
+                        "note",
+                        NOTE))))
+        .allMatch(WriteResult::isAcknowledged);
+  }
+
+  @Test
+  void derivedFeaturesStopAtTheLimit() {
+    applyVersion(
+        1,
+        "features: {%s}, derived: {%s}"
+            .formatted(FIRST_NOTE.formatted(0), repeatEntry("copy%d: first0", COPY_COUNT)));
+    assertRefusedBeforeItIsBuilt();
+  }
+
+  @Test
+  void storedFeaturesStopAtTheLimit() {
+    applyVersion(1, "features: {%s}".formatted(repeatEntry(FIRST_NOTE, COPY_COUNT)));
+    assertRefusedBeforeItIsBuilt();
+  }
+
+  @Test
+  void unusedFeaturesOfAReusedGroupDoNotCount() {
+    applyVersion(1, "features: {%s}".formatted(repeatEntry(FIRST_NOTE, 70)));
+    applyVersion(2, "features: {%s}".formatted(repeatEntry(FIRST_NOTE, 40)));
+
+    assertThat(fixture.cluster.getNewestMetadata().catalog().groups()).hasSize(1);
+    assertThat(readVersion(2).features().getValue("first39")).isEqualTo(NOTE);
+  }
+
+  private void assertRefusedBeforeItIsBuilt() {
+    ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+    assertThat(readVersion(1).error()).contains("exceed the limit of");
+    long startBytes = threads.getCurrentThreadAllocatedBytes();
+
+    Response response =
+        fixture.sendRequest(
+            1, new Request.Read(1, 0, "notes", 1, new byte[] {'c'}, 0, false, 1000));
+
+    assertThat(threads.getCurrentThreadAllocatedBytes() - startBytes)
+        .isLessThan((long) COPY_COUNT * NOTE.length());
+    assertThat(((Response.Failure) response).code()).isEqualTo(ErrorCode.INVALID_REQUEST);
+  }
+
+  private ReadResult readVersion(int version) {
+    return fixture.readKey(fixture.connectClient(), new KeyRead("notes", version, "c"));
+  }
+
+  private void applyVersion(int version, String entries) {
+    fixture.applyPipeline(
+        1, "views: {notes: {version: %d, entity: card, %s}}".formatted(version, entries));
+    fixture.waitUntilReady("notes", version);
+  }
+
+  private static String repeatEntry(String format, int count) {
+    return IntStream.range(0, count)
+        .mapToObj(index -> format.formatted(index))
+        .collect(Collectors.joining(", "));
+  }
+}
