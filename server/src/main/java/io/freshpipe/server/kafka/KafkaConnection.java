@@ -235,7 +235,10 @@ final class KafkaConnection extends ChannelInboundHandlerAdapter {
               .describeCluster(
                   request,
                   first.header().apiVersion(),
-                  remoteHost + "/" + first.header().clientId())
+                  remoteHost + "/" + first.header().clientId(),
+                  // Java waits for its request across brokers, and keeps an open connection's
+                  // address.
+                  !isJavaClient)
               .thenApply(response -> new Outcome(List.of(response), false));
     } else if (first.body() instanceof InitProducerIdRequestData request) {
       checkAuthorized();

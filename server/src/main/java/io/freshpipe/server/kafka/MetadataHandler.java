@@ -26,9 +26,16 @@ import org.apache.kafka.common.protocol.Errors;
  * That spreads producers over the nodes, and every node gives a producer the same answer. The
  * choice is probed first, because the cluster metadata marks a node {@code DOWN} only after
  * seconds.
+ *
+ * <p>When a leader's broker id changes, librdkafka sends to the new broker without waiting for its
+ * request to the old one, which reorders a producer that is not idempotent. When only the broker's
+ * address changes, it closes the connection and resends in order. So the leader can be given a
+ * broker id that is fixed for the producer.
  */
 final class MetadataHandler {
   private static final int MAX_PROBED_NODES = 3;
+  // Nodes that join later have higher ids, as a rule, and then change no fixed broker id.
+  private static final int FIXED_BROKER_ID_COUNT = 3;
 
   private final KafkaBackend backend;
 
@@ -37,7 +44,7 @@ final class MetadataHandler {
   }
 
   CompletableFuture<MetadataResponseData> describeCluster(
-      MetadataRequestData request, short version, String producerName) {
+      MetadataRequestData request, short version, String producerName, boolean hasFixedLeaderId) {
     ClusterMetadata metadata = backend.getMetadata();
     if (metadata == null) {
       throw new ProtocolViolationException("this node has no cluster metadata yet");
@@ -47,13 +54,7 @@ final class MetadataHandler {
             .filter(node -> node.state() != NodeState.REMOVED)
             .sorted(
                 Comparator.comparing((NodeEntry node) -> node.state() != NodeState.UP)
-                    .thenComparingLong(
-                        node ->
-                            Hashing.komihash5_0()
-                                .hashStream()
-                                .putString(producerName)
-                                .putInt(node.info().id())
-                                .getAsLong()))
+                    .thenComparingLong(node -> computeRank(producerName, node.id())))
             .map(node -> node.info().address())
             .toList();
     List<String> topics = listTopics(request, version, metadata.catalog());
@@ -65,22 +66,49 @@ final class MetadataHandler {
                 ? CompletableFuture.completedFuture(Set.<String>of())
                 : backend.findAbsentStreams(unknownTopics),
             (leaderId, absentTopics) -> {
-              MetadataResponseData response =
-                  new MetadataResponseData()
-                      .setClusterId(metadata.clusterId())
-                      .setControllerId(leaderId);
-              for (NodeEntry node : metadata.nodes()) {
-                if (node.state() == NodeState.UP || node.info().id() == leaderId) {
-                  response.brokers().add(describeBroker(node.info().address()));
-                }
-              }
+              int brokerId =
+                  hasFixedLeaderId ? selectFixedBrokerId(metadata, producerName) : leaderId;
+              MetadataResponseData response = describeBrokers(metadata, leaderId, brokerId);
               for (String topic : topics) {
                 response
                     .topics()
-                    .add(describeTopic(topic, metadata.catalog(), absentTopics, leaderId));
+                    .add(describeTopic(topic, metadata.catalog(), absentTopics, brokerId));
               }
               return response;
             });
+  }
+
+  private static long computeRank(String producerName, int nodeId) {
+    return Hashing.komihash5_0().hashStream().putString(producerName).putInt(nodeId).getAsLong();
+  }
+
+  /** In a healthy cluster of three nodes, the result is the node id of the producer's leader. */
+  private static int selectFixedBrokerId(ClusterMetadata metadata, String producerName) {
+    return metadata.nodes().stream()
+        .limit(FIXED_BROKER_ID_COUNT)
+        .map(NodeEntry::id)
+        .min(Comparator.comparingLong(id -> computeRank(producerName, id)))
+        .orElseThrow();
+  }
+
+  /**
+   * Exchanges the ids of the nodes {@code leaderId} and {@code brokerId}. The leader comes first,
+   * since librdkafka gives a new id to whichever broker has its address at that moment.
+   */
+  private static MetadataResponseData describeBrokers(
+      ClusterMetadata metadata, int leaderId, int brokerId) {
+    MetadataResponseData response =
+        new MetadataResponseData().setClusterId(metadata.clusterId()).setControllerId(brokerId);
+    metadata.nodes().stream()
+        .filter(node -> node.state() == NodeState.UP || node.id() == leaderId)
+        .sorted(Comparator.comparing(node -> node.id() != leaderId))
+        .forEachOrdered(
+            node -> {
+              int id =
+                  node.id() == leaderId ? brokerId : node.id() == brokerId ? leaderId : node.id();
+              response.brokers().add(describeBroker(node.info().address()).setNodeId(id));
+            });
+    return response;
   }
 
   private CompletableFuture<Integer> findLeaderId(
@@ -139,7 +167,6 @@ final class MetadataHandler {
     String address = node.kafkaAddress();
     int separator = address.lastIndexOf(':');
     return new MetadataResponseBroker()
-        .setNodeId(node.id())
         .setHost(address.substring(0, separator).replace("[", "").replace("]", ""))
         .setPort(Integer.parseInt(address.substring(separator + 1)));
   }

@@ -42,7 +42,7 @@ class MetadataHandlerTest {
             .setTopics(List.of(new MetadataRequestData.MetadataRequestTopic().setName(topic)));
     return Errors.forCode(
         new MetadataHandler(backend)
-            .describeCluster(request, REQUEST_VERSION, "producer")
+            .describeCluster(request, REQUEST_VERSION, "producer", false)
             .join()
             .topics()
             .find(topic)
@@ -54,7 +54,7 @@ class MetadataHandlerTest {
     MetadataHandler handler = new MetadataHandler(backend);
     MetadataRequestData request = new MetadataRequestData().setTopics(null);
     return IntStream.range(0, 100)
-        .mapToObj(_ -> handler.describeCluster(request, REQUEST_VERSION, "producer").join())
+        .mapToObj(_ -> handler.describeCluster(request, REQUEST_VERSION, "producer", false).join())
         .map(response -> response.topics().find("payments").partitions().getFirst().leaderId())
         .collect(Collectors.toSet());
   }

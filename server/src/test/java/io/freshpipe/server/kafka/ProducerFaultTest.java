@@ -1,6 +1,7 @@
 package io.freshpipe.server.kafka;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.freshpipe.core.node.SequenceTable;
@@ -18,6 +19,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.Random;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Future;
 import java.util.function.Supplier;
@@ -26,8 +28,10 @@ import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.Producer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.clients.producer.RecordMetadata;
+import org.apache.kafka.common.message.MetadataRequestData;
 import org.apache.kafka.common.serialization.StringSerializer;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -95,6 +99,55 @@ class ProducerFaultTest {
         });
   }
 
+  @Test
+  void librdkafkaKeepsItsOrderWhenTheLeaderChangesDuringItsOneRequest() throws Exception {
+    int[] ports = {
+      startNode(() -> Fault.NONE), startNode(() -> Fault.NONE), startNode(() -> Fault.NONE)
+    };
+    backend.setPorts(ports);
+    int leaderId =
+        new MetadataHandler(backend)
+            .describeCluster(new MetadataRequestData(), (short) 4, "127.0.0.1/single", false)
+            .join()
+            .controllerId();
+    backend.writeGate = new CompletableFuture<>();
+    Process process =
+        startKcat(
+            "127.0.0.1:" + ports[0],
+            TestRequests.listIds(10).stream().map(TestRequests::createEvent).toList(),
+            "client.id=single",
+            "max.in.flight=1",
+            "topic.metadata.refresh.interval.ms=50",
+            "enable.sparse.connections=false",
+            "socket.timeout.ms=5000");
+    await().until(() -> backend.writeGate.getNumberOfDependents() == 1);
+
+    // The first write never completes.
+    backend.writeGate = CompletableFuture.completedFuture(null);
+    backend.unreachableNodeIds.add(leaderId);
+
+    assertThat(awaitKcat(process)).isZero();
+    assertThat(backend.getStoredIds()).isEqualTo(TestRequests.listIds(10));
+  }
+
+  @Test
+  void librdkafkaKeepsItsOrderAfterARetriableError() throws Exception {
+    Queue<Fault> faults = new ConcurrentLinkedQueue<>(List.of(Fault.NONE, Fault.FLIP_TOPIC_BIT));
+    Supplier<Fault> nextFault = () -> Objects.requireNonNullElse(faults.poll(), Fault.NONE);
+    int[] ports = {startNode(nextFault), startNode(nextFault), startNode(nextFault)};
+    backend.setPorts(ports);
+
+    assertThat(
+            awaitKcat(
+                startKcat(
+                    "127.0.0.1:" + ports[0],
+                    TestRequests.listIds(10).stream().map(TestRequests::createEvent).toList(),
+                    "max.in.flight=1")))
+        .isZero();
+    assertThat(faults).isEmpty();
+    assertThat(backend.getStoredIds()).isEqualTo(TestRequests.listIds(10));
+  }
+
   private void produceAndCheck(Client client, Supplier<Fault> faults) throws Exception {
     int[] ports = {startNode(faults), startNode(faults), startNode(faults)};
     backend.setPorts(ports);
@@ -109,7 +162,13 @@ class ProducerFaultTest {
     if (client == Client.JAVA) {
       produceWithJava("127.0.0.1:" + ports[0], values);
     } else {
-      failedCount = produceWithKcat("127.0.0.1:" + ports[0], values);
+      failedCount =
+          awaitKcat(
+              startKcat(
+                  "127.0.0.1:" + ports[0],
+                  values,
+                  "enable.idempotence=true",
+                  "socket.timeout.ms=1000"));
     }
     assertThat(backend.getStoredIds().stream().map(Integer::valueOf))
         .isSorted()
@@ -158,8 +217,8 @@ class ProducerFaultTest {
     }
   }
 
-  /** Returns the number of reported failures, since librdkafka may not resend a damaged batch. */
-  private long produceWithKcat(String address, List<String> values) throws Exception {
+  private Process startKcat(String address, List<String> values, String... settings)
+      throws IOException {
     assumeTrue(
         Stream.of(System.getenv("PATH").split(File.pathSeparator, -1))
             .anyMatch(entry -> Files.isExecutable(Path.of(entry, "kcat"))),
@@ -174,18 +233,24 @@ class ProducerFaultTest {
                 address,
                 "-t",
                 "payments",
-                "-Xenable.idempotence=true",
+                "-F",
+                Files.write(directory.resolve("kcat.conf"), List.of(settings)).toString(),
                 "-Xbatch.num.messages=2",
                 "-Xretry.backoff.ms=5",
                 "-Xreconnect.backoff.ms=5",
                 "-Xreconnect.backoff.max.ms=20",
-                "-Xsocket.timeout.ms=1000",
                 "-l",
                 Files.write(directory.resolve("values.txt"), values).toString())
             .redirectErrorStream(true)
             .redirectOutput(output.toFile())
             .start();
     resources.add(process::destroyForcibly);
+    return process;
+  }
+
+  /** Returns the number of reported failures, since librdkafka may not resend a damaged batch. */
+  private long awaitKcat(Process process) throws Exception {
+    Path output = directory.resolve("kcat.log");
     process.waitFor();
     assertThat(Files.readString(output)).doesNotContain("FATAL");
     return Files.readAllLines(output).stream()
