@@ -108,7 +108,7 @@ final class DuplicateLookupTask implements SlicedTask<Map<Integer, StoredCopy>> 
       StoredCopy copy = probe.getCopy();
       if (copy != null) {
         copies.put(probe.getRecordIndex(), copy);
-      } else if (probe.getEventTime() <= maxMissingEventTime) {
+      } else if (probe.getMinTime() <= maxMissingEventTime) {
         throw new IOException(
             "history is being fetched, and may lack an event with time " + probe.getEventTime());
       }
@@ -118,7 +118,7 @@ final class DuplicateLookupTask implements SlicedTask<Map<Integer, StoredCopy>> 
       sectionId = section.getKey();
       probes = section.getValue();
       probeTimes.clear();
-      probes.forEach(probe -> probeTimes.add(probe.getEventTime()));
+      probes.forEach(probe -> probeTimes.add(probe.getMinTime()));
       ranges =
           snapshot
               .getCoverage()

@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
 final class EventProbe {
   private final int recordIndex;
   private final long eventTime;
+  private final long minTime;
   private final long maxTime;
   private final byte[] key;
   private final byte[] eventId;
@@ -21,6 +22,7 @@ final class EventProbe {
   EventProbe(RecordCursor record, int recordIndex, boolean isBackfill) {
     this.recordIndex = recordIndex;
     eventTime = record.getTimeMillis();
+    minTime = RecordTimes.computeTruncatedCopyTime(eventTime, isBackfill);
     maxTime = RecordTimes.computeMaxLiveCopyTime(eventTime, isBackfill);
     int keyStart = record.getKeyStart();
     key = Arrays.copyOfRange(record.getArray(), keyStart, keyStart + record.getKeyLength());
@@ -41,6 +43,11 @@ final class EventProbe {
     return eventTime;
   }
 
+  /** Returns the lowest event time of a copy. */
+  long getMinTime() {
+    return minTime;
+  }
+
   long getIdHash() {
     return idHash;
   }
@@ -59,11 +66,11 @@ final class EventProbe {
   }
 
   boolean overlapsTimes(long lowestTime, long highestTime) {
-    return eventTime <= highestTime && maxTime >= lowestTime;
+    return minTime <= highestTime && maxTime >= lowestTime;
   }
 
   boolean isWithinTimes(long lowestTime, long highestTime) {
-    return eventTime >= lowestTime && maxTime <= highestTime;
+    return minTime >= lowestTime && maxTime <= highestTime;
   }
 
   long getSecondHash() {
@@ -85,8 +92,11 @@ final class EventProbe {
   void compareRecord(SortedRecords record, SectionSummary section, FieldHasher hasher) {
     long time = record.getTimeMillis();
     int idStart = record.getEventIdStart();
-    if (time >= eventTime
-        && time <= (record.isBackfill() ? eventTime : maxTime)
+    boolean matchesTime =
+        record.isBackfill()
+            ? time == eventTime || time == minTime
+            : time >= eventTime && time <= maxTime;
+    if (matchesTime
         && Arrays.equals(
             record.getEventIdArray(),
             idStart,

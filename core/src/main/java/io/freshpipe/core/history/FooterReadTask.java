@@ -32,7 +32,7 @@ final class FooterReadTask implements SlicedTask<List<Segment>> {
     SegmentName name = Objects.requireNonNull(SegmentName.parse(file.name()));
     try (FileStore.Reader reader = directory.getFiles().openFileForRandomReads(file.name())) {
       return new Segment(
-          directory, name, file.sizeBytes(), SegmentFooter.read(reader, name).summary());
+          directory, name, reader.getSizeBytes(), SegmentFooter.read(reader, name).summary());
     } catch (IOException | MalformedDataException e) {
       return Segment.createDamaged(directory, name, file.sizeBytes(), e);
     }

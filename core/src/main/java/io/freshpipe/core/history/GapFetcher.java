@@ -23,7 +23,7 @@ final class GapFetcher {
   private static final long MIN_BACKOFF_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
   private static final long MAX_BACKOFF_NANOS = TimeUnit.SECONDS.toNanos(3);
   private static final long SPACE_RETRY_NANOS = TimeUnit.SECONDS.toNanos(10);
-  private static final FetchTask.Listing NO_LISTING = new FetchTask.Listing(-1, List.of());
+  static final FetchTask.Listing NO_LISTING = new FetchTask.Listing(-1, List.of());
   private static final int FAILURES_PER_WARNING = 20;
 
   private final SegmentSet segments;

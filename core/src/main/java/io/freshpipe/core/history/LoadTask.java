@@ -44,7 +44,10 @@ final class LoadTask implements SlicedTask<LoadTask.Result> {
         continue;
       }
       SegmentManifest.Entry entry = manifest.get(name);
-      if (entry == null || entry.sizeBytes() != file.sizeBytes()) {
+      // An earlier release may have cached the summary of a file whose version byte is damaged.
+      if (entry == null
+          || entry.sizeBytes() != file.sizeBytes()
+          || !entry.summary().sections().stream().allMatch(SectionSummary::hasSourceTimes)) {
         unreadFiles.add(file);
         continue;
       }

@@ -37,7 +37,8 @@ final class PageDecoder implements Closeable {
 
   /** Returns a reader of the page's contents, in a new array. */
   ByteReader decodePage(byte[] source, int start, int length) {
-    return new ByteReader(decodePage(source, start, length, new byte[0]));
+    byte[] contents = decodePage(source, start, length, new byte[0]);
+    return new ByteReader(contents, 0, new ByteReader(source, start, length).readVarInt());
   }
 
   @Override

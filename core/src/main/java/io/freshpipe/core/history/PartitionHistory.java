@@ -124,7 +124,7 @@ public final class PartitionHistory {
         startLoad();
       } else if (!segmentsBeforeTruncation.isEmpty()
           && recoveredLog.mayDeleteSegments().getAsBoolean()) {
-        startTruncation(segmentsBeforeTruncation);
+        startTruncation(segmentsBeforeTruncation, context.peerIds());
       }
       return;
     }
@@ -154,8 +154,8 @@ public final class PartitionHistory {
 
   /**
    * Finds which candidates are in history with the same stream, entity, key, event id and event
-   * time; a backfill row on a whole second also matches a live record in that second. The answer is
-   * exact: the lookup fails if missing offsets could change it.
+   * time; a backfill row on a whole second and a live record in that second also match. The answer
+   * is exact: the lookup fails if missing offsets could change it.
    *
    * @param records concatenated records, which must not change until a callback runs
    * @param candidates the indexes of the records to look up; {@code onResult} receives the copies
@@ -316,14 +316,27 @@ public final class PartitionHistory {
     }
   }
 
-  private void startTruncation(List<Segment> found) {
+  private void startTruncation(List<Segment> found, List<Integer> peerIds) {
     LOGGER.warn(
         "Partition {} discards its history after offset {}, where its log ends",
         partition,
         recoveredLog.lastOffset());
     segmentsBeforeTruncation = List.of();
+    CopySpace.Limit spaceLimit = resources.getCopySpace().getUrgentLimit();
     submitLoadStep(
-        new TruncateTask(segments.getDirectory(), found, recoveredLog.lastOffset()),
+        new TruncateTask(
+            segments.getDirectory(),
+            found,
+            recoveredLog.lastOffset(),
+            (gaps, sequence) ->
+                new FetchTask(
+                    segments.getDirectory(),
+                    runtime.remoteFiles(),
+                    gaps,
+                    peerIds,
+                    GapFetcher.NO_LISTING,
+                    sequence,
+                    spaceLimit)),
         _ -> startLoad());
   }
 

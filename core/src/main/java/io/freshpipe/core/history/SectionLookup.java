@@ -45,7 +45,11 @@ final class SectionLookup implements Closeable {
   boolean runStep() throws IOException {
     for (stepCost = 0; stepCost < PROBES_PER_STEP; stepCost++) {
       if (!untestedProbes.isEmpty()) {
-        testProbe(untestedProbes.removeLast());
+        EventProbe probe = untestedProbes.removeLast();
+        testProbe(probe, probe.getFilterHash(section));
+        if (section.hashesExactTimes() && probe.getMinTime() < probe.getEventTime()) {
+          testProbe(probe, probe.getSecondHash());
+        }
       } else if (filterIndex + 1 < section.filters().size()) {
         startFilter(section.filters().get(++filterIndex));
       } else if (!probesByBlock.isEmpty()) {
@@ -78,8 +82,7 @@ final class SectionLookup implements Closeable {
             Long.compareUnsigned(right.getFilterHash(section), left.getFilterHash(section)));
   }
 
-  private void testProbe(EventProbe probe) throws IOException {
-    long hash = probe.getFilterHash(section);
+  private void testProbe(EventProbe probe, long hash) throws IOException {
     boolean usesFilter = probe.canUseFilter(section);
     if (usesFilter) {
       loadFilterPage(hash);

@@ -36,9 +36,12 @@ record SegmentFooter(SegmentSummary summary, long fileChecksum) {
       tail = readTail(file, footerLength);
     }
     try (PageDecoder decoder = new PageDecoder()) {
-      SegmentSummary summary =
-          SegmentSummary.read(
-              decoder.decodePage(tail, tail.length - footerLength, (int) summaryLength), version);
+      ByteReader page = decoder.decodePage(tail, tail.length - footerLength, (int) summaryLength);
+      SegmentSummary summary = SegmentSummary.read(page, version);
+      // No checksum covers the version, but the page has one, and fits only its version's layout.
+      if (page.hasRemaining() || computeSectionsEnd(summary) != bodyBytes - summaryLength) {
+        throw new MalformedDataException("the summary does not have format version " + version);
+      }
       if (summary.firstOffset() != name.firstOffset()
           || summary.lastOffset() != name.lastOffset()) {
         throw new MalformedDataException(
@@ -46,6 +49,14 @@ record SegmentFooter(SegmentSummary summary, long fileChecksum) {
       }
       return new SegmentFooter(summary, fileChecksum);
     }
+  }
+
+  private static long computeSectionsEnd(SegmentSummary summary) {
+    return summary.sections().stream()
+        .flatMap(section -> section.filters().stream())
+        .mapToLong(filter -> filter.getPagePosition(filter.pageCount()))
+        .max()
+        .orElse(0);
   }
 
   private static byte[] readTail(FileStore.Reader file, int length) throws IOException {

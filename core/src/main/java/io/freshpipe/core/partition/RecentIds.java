@@ -275,7 +275,8 @@ final class RecentIds {
 
   /** Returns whether a copy of a live record with this event time could be in history only. */
   boolean needsHistoryLookup(long eventTime) {
-    return eventTime <= horizonMillis || futureTimes.mayContain(eventTime, horizonMillis);
+    return RecordTimes.computeTruncatedCopyTime(eventTime, false) <= horizonMillis
+        || futureTimes.mayContain(eventTime, horizonMillis);
   }
 
   void raiseHorizon(long eventTime) {
@@ -380,7 +381,8 @@ final class RecentIds {
 
   private boolean matchesTime(long fields, long eventTime, boolean isLive, long nowMillis) {
     if (!isLive(fields)) {
-      return hasEventTime(fields, eventTime);
+      return hasEventTime(fields, eventTime)
+          || hasEventTime(fields, RecordTimes.computeTruncatedCopyTime(eventTime, !isLive));
     }
     return (isLive && nowMillis - getTimeMillis(fields) <= RESEND_WINDOW_MILLIS)
         || decodeEventTime(fields, eventTime)

@@ -58,7 +58,7 @@ public record BaseDirectory(FileStore files, String path, int partition) {
 
   /** Returns the file with the highest offset of a program, and of two the first listed. */
   public static @Nullable Entry findNewest(List<FileStore.FileInfo> listing, int programId) {
-    return parseListing(listing).stream()
+    return parseListing(listing.stream().filter(file -> file.sizeBytes() > 0).toList()).stream()
         .filter(entry -> entry.programId() == programId)
         .max(Comparator.comparingLong(Entry::offset))
         .orElse(null);

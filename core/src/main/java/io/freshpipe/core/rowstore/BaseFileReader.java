@@ -2,6 +2,7 @@ package io.freshpipe.core.rowstore;
 
 import io.freshpipe.core.runtime.FileStore;
 import io.freshpipe.core.runtime.RemoteFiles;
+import io.freshpipe.core.runtime.UnreadableFileException;
 import io.freshpipe.protocol.ByteReader;
 import io.freshpipe.protocol.MalformedDataException;
 import java.io.IOException;
@@ -26,6 +27,9 @@ final class BaseFileReader implements BlockSource {
     FileStore files = directory.files();
     try {
       return new BaseFileReader(files.openFileForRandomReads(name), name, files);
+    } catch (UnreadableFileException e) {
+      files.deletePath(name);
+      throw new MalformedDataException(name + " is unreadable: " + e.getMessage());
     } catch (IOException e) {
       if (directory.listFiles().stream().noneMatch(file -> file.name().equals(name))) {
         throw new MalformedDataException(name + " is missing: " + e);

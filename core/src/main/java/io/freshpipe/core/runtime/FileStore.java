@@ -34,6 +34,7 @@ public interface FileStore {
    * A published file.
    *
    * @param name the whole relative name, with its directory
+   * @param sizeBytes 0 if the file's attributes cannot be read
    */
   record FileInfo(String name, long sizeBytes) {}
 

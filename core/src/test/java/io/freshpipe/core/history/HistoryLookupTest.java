@@ -34,7 +34,9 @@ class HistoryLookupTest {
     for (TestEvent stored : log.events) {
       int change = random.nextInt(10);
       candidates.set(probes.size(), change != 5);
-      expected.set(probes.size(), change > 5);
+      boolean isTruncatedRow =
+          log.backfillOffsets.get(probes.size() + 1) && stored.time() % 1000 == 0;
+      expected.set(probes.size(), change > 5 || (change == 4 && isTruncatedRow));
       probes.add(
           new TestEvent(
               change == 0 ? 3 - stored.streamId() : stored.streamId(),
@@ -82,7 +84,11 @@ class HistoryLookupTest {
     assertThatThrownBy(() -> scanRecentIds(incomplete, ahead.time(), new ArrayList<>()))
         .hasCauseInstanceOf(IOException.class);
     TestEvent later = TestEvent.create("a", "3", ahead.time() + 1);
-    assertThat(incomplete.findDuplicates(List.of(stored, later)).stream()).containsExactly(0);
+    // The missing record may be a backfill row on the whole second.
+    assertThatThrownBy(() -> incomplete.findDuplicates(List.of(later)))
+        .hasCauseInstanceOf(IOException.class);
+    TestEvent nextSecond = TestEvent.create("a", "3", ahead.time() + 1000);
+    assertThat(incomplete.findDuplicates(List.of(stored, nextSecond)).stream()).containsExactly(0);
     assertThat(incomplete.history.getRecentAfterOffset(ahead.time())).isZero();
     assertThat(incomplete.history.getRecentAfterOffset(later.time())).isEqualTo(2);
     assertThat(scanRecentIds(incomplete, later.time(), new ArrayList<>())).isEqualTo(ahead.time());

@@ -8,10 +8,13 @@ import io.freshpipe.core.runtime.FileStore;
 import io.freshpipe.core.runtime.MemoryFileStore;
 import io.freshpipe.core.runtime.WorkClass;
 import java.io.IOException;
+import java.util.List;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class HistoryRepairTest {
   private final RandomGenerator random = new SplittableRandom(3);
@@ -148,6 +151,61 @@ class HistoryRepairTest {
     restarted.runTicks(1, 250, START_MILLIS);
     restarted.assertMatches(log, 0, 250, TestReplica.ALL_FIELDS);
     assertThat(peer.files.listAllFiles())
+        .allMatch(file -> SegmentName.parse(file.name()).lastOffset() <= 250);
+  }
+
+  @Test
+  void repairsEveryFlippedBitOfATrailer() throws IOException {
+    FileStore.FileInfo file = peer.files.listAllFiles().getFirst();
+    for (int bit = 0; bit < SegmentFormat.TRAILER_BYTES * Byte.SIZE; bit++) {
+      MemoryFileStore files = peer.files.copy();
+      files.flipBits(file.name(), file.sizeBytes() - 1 - bit / Byte.SIZE, 1 << (bit % Byte.SIZE));
+      TestReplica replica = new TestReplica(files);
+      replica.peers.put(1, peer.files);
+      // The scrubber verifies one of the six files in each tick.
+      replica.runTicks(8, 600, START_MILLIS);
+      replica.assertMatches(log);
+      assertThat(files.listAllFiles()).doesNotContain(file);
+    }
+  }
+
+  @Test
+  void detectsEveryOtherVersionByteOfASingleSection() {
+    TestReplica original = new TestReplica();
+    original.sealBatches(
+        new TestLog()
+            .appendBatch(
+                START_MILLIS, false, List.of(TestEvent.create("a", "1", START_MILLIS, 5L))));
+    FileStore.FileInfo file = original.files.listAllFiles().getFirst();
+    for (int mask = 0; mask < 256; mask++) {
+      MemoryFileStore files = original.files.copy();
+      files.flipBits(file.name(), file.sizeBytes() - 1, mask);
+      assertThat(new TestReplica(files).history.covers(0, 1))
+          .as("mask %d", mask)
+          .isEqualTo(mask == 0);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void truncationKeepsAnUnreadableSegmentUntilItOpensOrIsCopied(boolean isCopied)
+      throws IOException {
+    MemoryFileStore files = peer.files.copy();
+    String name = files.listAllFiles().get(2).name();
+    files.setOpenFailure(name, new IOException("Too many open files"));
+    TestReplica restarted = new TestReplica(files, new RecoveredLog(250, () -> true, () -> true));
+    restarted.runTicks(5, 250, START_MILLIS);
+    assertThat(files.listAllFiles()).anyMatch(file -> file.name().equals(name));
+
+    if (isCopied) {
+      restarted.peers.put(1, peer.files);
+    } else {
+      files.setOpenFailure(name, null);
+    }
+    restarted.runTicks(5, 250, START_MILLIS);
+
+    restarted.assertMatches(log, 0, 250, TestReplica.ALL_FIELDS);
+    assertThat(files.listAllFiles())
         .allMatch(file -> SegmentName.parse(file.name()).lastOffset() <= 250);
   }
 }

@@ -105,4 +105,15 @@ class StoredCopyTest {
 
     assertThat(hashes.stream().sorted().toList()).isEqualTo(expected.stream().sorted().toList());
   }
+
+  @Test
+  void matchesLiveEventWithABackfillRowAtTheStartOfItsSecond() {
+    TestReplica replica = new TestReplica();
+    replica.sealBatches(
+        log.appendBatch(START_MILLIS, true, List.of(TestEvent.create("a", "1", SECOND_START))));
+
+    assertThat(replica.findCopy(TestEvent.create("a", "1", SECOND_START + 999), false)).isNotNull();
+    assertThat(replica.findCopy(TestEvent.create("a", "1", SECOND_START + 1000), false)).isNull();
+    assertThat(replica.findCopy(TestEvent.create("a", "1", SECOND_START - 1), false)).isNull();
+  }
 }

@@ -15,7 +15,7 @@ final class TestLog {
 
   final List<RecordBatch> batches = new ArrayList<>();
   final List<TestEvent> events = new ArrayList<>();
-  private final BitSet backfillOffsets = new BitSet();
+  final BitSet backfillOffsets = new BitSet();
 
   /** What a scanner yields for one record. */
   record Row(String key, long offset, boolean backfill, long time, List<Object> fields) {}

@@ -4,6 +4,7 @@ import io.freshpipe.protocol.ByteWriter;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -12,6 +13,8 @@ import java.util.TreeMap;
 /** A {@link FileStore} on the heap. Published files are durable; unpublished ones are not kept. */
 public final class MemoryFileStore implements FileStore {
   private final NavigableMap<String, byte[]> files = new TreeMap<>();
+
+  private final IdentityHashMap<byte[], IOException> openFailures = new IdentityHashMap<>();
 
   private long capacityBytes = 1L << 40;
   private long usedBytes;
@@ -31,8 +34,17 @@ public final class MemoryFileStore implements FileStore {
 
   /** Inverts one byte of a file. Readers that are already open keep the earlier contents. */
   public synchronized void corruptByte(String name, long position) {
+    flipBits(name, position, 0xFF);
+  }
+
+  /** Makes opening the current contents of a file fail, or with null succeed again. */
+  public synchronized void setOpenFailure(String name, IOException failure) {
+    openFailures.put(files.get(name), failure);
+  }
+
+  public synchronized void flipBits(String name, long position, int mask) {
     byte[] contents = files.get(name).clone();
-    contents[Math.toIntExact(position)] ^= (byte) 0xFF;
+    contents[Math.toIntExact(position)] ^= (byte) mask;
     files.put(name, contents);
   }
 
@@ -82,6 +94,9 @@ public final class MemoryFileStore implements FileStore {
     byte[] contents = files.get(name);
     if (contents == null) {
       throw new NoSuchFileException(name);
+    }
+    if (openFailures.get(contents) != null) {
+      throw openFailures.get(contents);
     }
     return new MemoryReader(contents);
   }

@@ -43,6 +43,22 @@ class ConflictingCopyTest {
         .containsExactly(false, true, false, true);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0, 80, 400})
+  void liveEventDuplicatesAnEarlierTruncatedRow(int delaySeconds) {
+    long secondStart = fixture.timeline.getWallMillis() / 1000 * 1000 - 2000;
+    assertThat(sendPayment(secondStart, 5, true).status()).isEqualTo(WriteStatus.ACCEPTED);
+    fixture.timeline.runFor(delaySeconds * SECOND);
+
+    assertThat(
+            List.of(
+                sendPayment(secondStart + 1, 5, false), sendPayment(secondStart + 999, 6, false)))
+        .allMatch(result -> result.status() == WriteStatus.DUPLICATE)
+        .extracting(WriteResult::conflict)
+        .containsExactly(false, true);
+    assertThat(sendPayment(secondStart + 1000, 5, false).status()).isEqualTo(WriteStatus.ACCEPTED);
+  }
+
   private WriteResult sendPayment(long eventTime, long amount, boolean isBackfill) {
     SimulatedClient client = fixture.client;
     List<EncodedEvent> events =

@@ -12,10 +12,12 @@ import io.freshpipe.core.partition.LogTuning;
 import io.freshpipe.core.rowstore.RowStoreManager;
 import io.freshpipe.core.runtime.FileStore;
 import io.freshpipe.core.runtime.MemoryFileStore;
+import io.freshpipe.core.runtime.UnreadableFileException;
 import io.freshpipe.protocol.ByteWriter;
 import io.freshpipe.protocol.message.Request;
 import io.freshpipe.protocol.message.Response;
 import io.freshpipe.protocol.record.ValueTag;
+import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Map;
@@ -124,6 +126,18 @@ class RowStoreFaultTest {
     if (!restarts) {
       assertThat(getStatistics().rebuildCount()).isEqualTo(1);
     }
+  }
+
+  @Test
+  void baseThatCannotBeOpenedIsReplaced() {
+    for (FileStore.FileInfo base : listBases()) {
+      getFiles()
+          .setOpenFailure(
+              base.name(), new UnreadableFileException(new IOException("Input/output error")));
+    }
+    restartNode();
+
+    requireCurrentRows(1);
   }
 
   @Test

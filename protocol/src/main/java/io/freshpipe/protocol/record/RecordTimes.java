@@ -18,6 +18,11 @@ public final class RecordTimes {
     return backfill && eventTime % 1000 == 0 ? eventTime + 999 : eventTime;
   }
 
+  /** Returns the time, apart from its own, of a backfill row that a new record duplicates. */
+  public static long computeTruncatedCopyTime(long eventTime, boolean backfill) {
+    return backfill ? eventTime : eventTime - Math.floorMod(eventTime, 1000);
+  }
+
   /** Returns the time by which a record is older or newer than its key's other records. */
   public static long computeOrderTime(long eventTime, long sourceTime, boolean backfill) {
     return backfill || sourceTime == UNKNOWN_SOURCE_TIME

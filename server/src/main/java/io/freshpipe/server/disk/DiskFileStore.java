@@ -1,11 +1,14 @@
 package io.freshpipe.server.disk;
 
 import io.freshpipe.core.runtime.FileStore;
+import io.freshpipe.core.runtime.UnreadableFileException;
 import java.io.EOFException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
+import java.nio.file.FileSystemException;
 import java.nio.file.Files;
+import java.nio.file.LinkOption;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -28,6 +31,11 @@ public final class DiskFileStore implements FileStore {
 
   private static final int MAX_NAME_LENGTH = 1024;
   private static final Pattern NAME_COMPONENT = Pattern.compile("(?!\\.\\.?$)[\\w.@=+,-]+");
+
+  // EIO, EUCLEAN, EBADMSG and ELOOP. The JDK exposes no error number.
+  private static final Pattern DAMAGED_INODE_REASON =
+      Pattern.compile(
+          "Input/output error|Structure needs cleaning|Bad message|Too many levels of symbolic links");
 
   private final Path root;
   private final Path temporaryDirectory;
@@ -89,6 +97,8 @@ public final class DiskFileStore implements FileStore {
         }
       } catch (NoSuchFileException _) {
         // Another thread deleted the file after the listing.
+      } catch (IOException _) {
+        files.add(new FileInfo(root.relativize(entry).toString(), 0));
       }
     }
     files.sort(Comparator.comparing(FileInfo::name));
@@ -102,7 +112,13 @@ public final class DiskFileStore implements FileStore {
 
   @Override
   public Reader openFileForRandomReads(String name) throws IOException {
-    return new RandomReader(openBulkReader(name));
+    try {
+      return new RandomReader(openBulkReader(name));
+    } catch (FileSystemException e) {
+      throw DAMAGED_INODE_REASON.matcher(String.valueOf(e.getReason())).lookingAt()
+          ? new UnreadableFileException(e)
+          : e;
+    }
   }
 
   /**
@@ -121,7 +137,7 @@ public final class DiskFileStore implements FileStore {
   public void deletePath(String name) throws IOException {
     Path path = resolveName(name);
 
-    if (Files.exists(path)) {
+    if (!Files.notExists(path, LinkOption.NOFOLLOW_LINKS)) {
       FileOperations.deleteRecursively(path);
       FileOperations.syncPath(Objects.requireNonNull(path.getParent()));
     }

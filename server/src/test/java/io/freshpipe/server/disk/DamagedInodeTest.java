@@ -1,0 +1,32 @@
+package io.freshpipe.server.disk;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.freshpipe.core.runtime.FileStore.FileInfo;
+import io.freshpipe.core.runtime.UnreadableFileException;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class DamagedInodeTest {
+  @Test
+  void fileWithoutAttributesIsListedAndCanBeDeleted(@TempDir Path root) throws IOException {
+    try (DataDirectory directory = DataDirectory.openDirectory(root, "test", 1)) {
+      DiskFileStore files = new DiskFileStore(directory, 0);
+      Files.writeString(directory.getFilesDirectory().resolve("intact"), "abc");
+      // A link to itself fails stat and open, as a damaged inode does.
+      Files.createSymbolicLink(
+          directory.getFilesDirectory().resolve("damaged"), Path.of("damaged"));
+
+      assertThat(files.listFiles(""))
+          .containsExactly(new FileInfo("damaged", 0), new FileInfo("intact", 3));
+      assertThatThrownBy(() -> files.openFileForRandomReads("damaged"))
+          .isInstanceOf(UnreadableFileException.class);
+      files.deletePath("damaged");
+      assertThat(files.listFiles("")).containsExactly(new FileInfo("intact", 3));
+    }
+  }
+}
