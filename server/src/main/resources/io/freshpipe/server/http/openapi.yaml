@@ -515,6 +515,7 @@ components:
       properties:
         status: {$ref: "#/components/schemas/ReadStatus"}
         staleness_bound_ms: {type: integer, format: int64, description: Absent if a result has no bound.}
+        waited_ms: {type: integer, format: int64, description: The bounds hold at least this long after the request arrived.}
         error: {type: string, description: The error of the first REFUSED result.}
         session_token: {type: string}
         results: {type: array, items: {$ref: "#/components/schemas/ReadResult"}}
