@@ -17,7 +17,6 @@ import io.freshpipe.server.disk.DiskWal;
 import io.freshpipe.server.http.EventLoopGateway;
 import io.freshpipe.server.http.HttpServer;
 import io.freshpipe.server.http.NodeGateway;
-import io.freshpipe.server.http.RequestMetrics;
 import io.freshpipe.server.kafka.ClientBackend;
 import io.freshpipe.server.kafka.KafkaLimits;
 import io.freshpipe.server.kafka.KafkaMetrics;
@@ -172,7 +171,7 @@ public final class NodeServer {
             config.faultInjection(),
             gateway,
             client);
-    startKafkaServer(gateway, client, httpServer.getMetrics());
+    startKafkaServer(gateway, client, httpServer);
     LOGGER.info(
         "Node {} of cluster {} is running at {}",
         config.getNodeId(),
@@ -194,7 +193,7 @@ public final class NodeServer {
     return nextCycle;
   }
 
-  private void startKafkaServer(NodeGateway gateway, FreshpipeClient client, RequestMetrics metrics)
+  private void startKafkaServer(NodeGateway gateway, FreshpipeClient client, HttpServer httpServer)
       throws IOException {
     var _ =
         new KafkaServer(
@@ -204,7 +203,8 @@ public final class NodeServer {
                 () -> publishedMetadata,
                 client,
                 gateway,
-                new KafkaMetrics(metrics.getRegistry())),
+                new KafkaMetrics(httpServer.getMetrics().getRegistry()),
+                httpServer.getRequestMemory()),
             token -> security.authenticator().findRefusal(token, Role.WRITE),
             security.transport()::acceptPublicConnection,
             KafkaLimits.DEFAULT);

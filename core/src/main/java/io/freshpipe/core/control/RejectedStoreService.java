@@ -3,6 +3,7 @@ package io.freshpipe.core.control;
 import io.freshpipe.core.raft.LogEntry;
 import io.freshpipe.core.raft.RaftGroup;
 import io.freshpipe.core.rejected.RejectedCommand;
+import io.freshpipe.core.rejected.RejectedRecord;
 import io.freshpipe.core.rejected.RejectedResult;
 import io.freshpipe.core.rejected.RejectedStore;
 import io.freshpipe.core.runtime.NodeRuntime;
@@ -28,6 +29,9 @@ public final class RejectedStoreService {
   private static final long EXPIRY_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
   private static final int TIMEOUT_SECONDS = 5;
 
+  /** A new leader gets all pending commands in one frame. The store could not hold more either. */
+  private static final long MAX_PENDING_BYTES = RejectedStore.MAX_TOTAL_BYTES;
+
   private final ControlChannel channel;
   private final ControlHost host;
   private final NodeRuntime runtime;
@@ -35,6 +39,7 @@ public final class RejectedStoreService {
   private RejectedStore store = new RejectedStore();
   private int leaderId = NodeAddress.NO_NODE;
   private long expiryDeadlineNanos;
+  private long pendingBytes;
 
   /** The payload of a log entry. */
   record Proposal(int originId, long requestId, long timeMillis, RejectedCommand command) {}
@@ -53,17 +58,37 @@ public final class RejectedStoreService {
 
   /** Runs a command at the metadata leader, perhaps repeatedly. {@code callback} runs once. */
   public void submitCommand(RejectedCommand command, Consumer<RejectedResult> callback) {
+    long byteCount = countRecordBytes(command);
+    if (pendingBytes > 0 && pendingBytes + byteCount > MAX_PENDING_BYTES) {
+      callback.accept(
+          new RejectedResult.Unavailable(
+              pendingBytes + " bytes of other records wait for the store"));
+      return;
+    }
+    pendingBytes += byteCount;
     long requestId = runtime.random().nextLong();
     long nowNanos = runtime.clock().getMonotonicNanos();
     requests.addRequest(
         requestId,
         new ControlMessage.RejectedRequest(requestId, command),
-        callback,
+        result -> {
+          pendingBytes -= byteCount;
+          callback.accept(result);
+        },
         () ->
             new RejectedResult.Unavailable(
                 "no leader of the metadata group answered within " + TIMEOUT_SECONDS + " s"),
         nowNanos);
     requests.onTick(leaderId, nowNanos);
+  }
+
+  private static long countRecordBytes(RejectedCommand command) {
+    return command instanceof RejectedCommand.AddBatches add
+        ? add.batches().stream()
+            .flatMap(batch -> batch.records().stream())
+            .mapToLong(RejectedRecord::computeSizeBytes)
+            .sum()
+        : 0;
   }
 
   void onRequest(int originId, ControlMessage.RejectedRequest request) {

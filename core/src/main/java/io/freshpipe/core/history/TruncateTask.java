@@ -70,6 +70,11 @@ final class TruncateTask implements SlicedTask<Boolean> {
   }
 
   @Override
+  public long estimateHeapBytes() {
+    return step == null ? 0 : step.estimateHeapBytes();
+  }
+
+  @Override
   public void close() throws IOException {
     try (Closeable _ = step == null ? null : step::close) {
       step = null;

@@ -95,6 +95,20 @@ class RejectedStoreSimulationTest {
     assertThat(addRecord(3, 4, 2000)).isTrue();
   }
 
+  @Test
+  void limitsTheRecordsThatWaitForTheLeader() {
+    List<RejectedResult> results = new ArrayList<>();
+    SimulatedProcess process = cluster.pickMachine().getProcess();
+    for (int streamId = 1; streamId <= 3; streamId++) {
+      RejectedCommand command = createAddition(streamId, streamId, 6 << 20);
+      process.runOnLoop(() -> process.getNode().handleRejectedCommand(command, results::add));
+    }
+    assertThat(results).singleElement().isInstanceOf(RejectedResult.Unavailable.class);
+
+    timeline.runFor(6 * Timeline.SECOND);
+    assertThat(addRecord(1, 1, 6 << 20)).isTrue();
+  }
+
   private boolean addRecord(int streamId, long identity, int valueBytes) {
     return ((RejectedResult.Added) runCommand(createAddition(streamId, identity, valueBytes)))
         .refusedIndexes()

@@ -10,6 +10,7 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import tools.jackson.core.JsonGenerator;
 
 /** A complete HTTP response. */
@@ -22,7 +23,23 @@ record ApiResponse(
   /** Returns a JSON object whose properties {@code writeProperties} writes. */
   static ApiResponse createJson(
       HttpResponseStatus status, Consumer<JsonGenerator> writeProperties) {
-    ByteArrayOutputStream body = new ByteArrayOutputStream(512);
+    return createJson(status, _ -> {}, writeProperties);
+  }
+
+  /** {@code heapCounter} receives the heap that the body takes as it grows. */
+  static ApiResponse createJson(
+      HttpResponseStatus status,
+      LongConsumer heapCounter,
+      Consumer<JsonGenerator> writeProperties) {
+    ByteArrayOutputStream body =
+        new ByteArrayOutputStream(512) {
+          @Override
+          public synchronized void write(byte[] bytes, int start, int length) {
+            // The buffer doubles, and is copied at the end.
+            heapCounter.accept(3L * length);
+            super.write(bytes, start, length);
+          }
+        };
     try (JsonGenerator json = Json.MAPPER.createGenerator(body)) {
       json.writeStartObject();
       writeProperties.accept(json);

@@ -20,6 +20,7 @@ import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonGenerator;
 
@@ -36,13 +37,22 @@ final class ContextRoutes {
   private static final List<String> READ_PROPERTIES = List.of("view", "key", "version");
   private static final int MAX_TIMEOUT_MILLIS = 120_000;
 
+  /** The usual heap of an answer's decoded values, for each byte of its encoded features. */
+  private static final long VALUE_BYTES_PER_BYTE = 2;
+
+  /** The same with the buffers of its JSON. */
+  private static final long HEAP_BYTES_PER_BYTE = 6;
+
   private final FreshpipeClient client;
   private final RequestMetrics metrics;
   private final Executor workers;
+  private final RequestMemory memory;
   private final Semaphore encodingBytes = new Semaphore(HttpLimits.MAX_ENCODING_ANSWER_BYTES);
   private final Semaphore keyPermits = new Semaphore(HttpLimits.MAX_PENDING_READ_KEYS);
 
-  ContextRoutes(FreshpipeClient client, RequestMetrics metrics, Executor workers) {
+  ContextRoutes(
+      FreshpipeClient client, RequestMetrics metrics, Executor workers, RequestMemory memory) {
+    this.memory = memory;
     this.workers = workers;
     this.client = client;
     this.metrics = metrics;
@@ -90,7 +100,7 @@ final class ContextRoutes {
     int byteCount =
         context.results().stream().mapToInt(result -> result.features().getEncodedBytes()).sum();
     if (byteCount <= RequestBody.SMALL_BODY_BYTES) {
-      return CompletableFuture.completedFuture(encodeContext(context, session));
+      return CompletableFuture.completedFuture(encodeContext(context, session, _ -> {}));
     }
     if (!encodingBytes.tryAcquire(byteCount)) {
       throw ApiException.unavailable(
@@ -98,8 +108,30 @@ final class ContextRoutes {
               + HttpLimits.MAX_ENCODING_ANSWER_BYTES
               + " bytes of features");
     }
-    return CompletableFuture.supplyAsync(() -> encodeContext(context, session), workers)
+    return memory
+        .runRequest(
+            HEAP_BYTES_PER_BYTE * byteCount,
+            workers,
+            reservation ->
+                CompletableFuture.supplyAsync(
+                    () -> encodeLargeContext(context, session, byteCount, reservation), workers),
+            () ->
+                CompletableFuture.failedFuture(
+                    ApiException.unavailable(RequestMemory.TIMEOUT_REASON)))
         .whenComplete((_, _) -> encodingBytes.release(byteCount));
+  }
+
+  private ApiResponse encodeLargeContext(
+      DecisionContext context,
+      Session session,
+      int featureBytes,
+      RequestMemory.Reservation reservation) {
+    try {
+      reservation.addBytes(VALUE_BYTES_PER_BYTE * featureBytes);
+      return encodeContext(context, session, reservation::addBytes);
+    } catch (RequestMemory.LimitException e) {
+      throw ApiException.badRequest(String.valueOf(e.getMessage()));
+    }
   }
 
   private static KeyRead parseRead(JsonObjectReader read) {
@@ -136,7 +168,8 @@ final class ContextRoutes {
     return options;
   }
 
-  private ApiResponse encodeContext(DecisionContext context, Session session) {
+  private ApiResponse encodeContext(
+      DecisionContext context, Session session, LongConsumer heapCounter) {
     for (ReadResult result : context.results()) {
       if (result.cause() == ReadCause.UNKNOWN_VIEW) {
         throw ApiException.notFound(String.valueOf(result.error()));
@@ -150,6 +183,7 @@ final class ContextRoutes {
         status == ReadStatus.REFUSED
             ? HttpResponseStatus.SERVICE_UNAVAILABLE
             : HttpResponseStatus.OK,
+        heapCounter,
         json -> {
           json.writeStringProperty("status", status.name());
           writeBound(json, context.getStalenessBoundMillis());

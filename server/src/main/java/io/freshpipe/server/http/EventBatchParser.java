@@ -4,6 +4,8 @@ import io.netty.handler.codec.http.HttpResponseStatus;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
+import java.util.function.LongConsumer;
+import java.util.function.ToLongFunction;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
@@ -14,17 +16,32 @@ import tools.jackson.core.JsonToken;
  */
 final class EventBatchParser<T> {
   private final byte[] body;
+  private final LongConsumer heapCounter;
+  private final ToLongFunction<T> sizeEstimator;
+  // What the events count in heapCounter.
+  private long eventBytes;
   private final Function<ParsedEvent, T> converter;
   private final List<T> events = new ArrayList<>();
 
-  private EventBatchParser(byte[] body, Function<ParsedEvent, T> converter) {
+  private EventBatchParser(
+      byte[] body,
+      LongConsumer heapCounter,
+      ToLongFunction<T> sizeEstimator,
+      Function<ParsedEvent, T> converter) {
+    this.sizeEstimator = sizeEstimator;
     this.converter = converter;
     this.body = body;
+    this.heapCounter = heapCounter;
   }
 
   /** Converts each event as soon as it is parsed, so that its map is short-lived. */
-  static <T> List<T> parseBatch(byte[] body, Function<ParsedEvent, T> converter) {
-    EventBatchParser<T> parser = new EventBatchParser<>(body, converter);
+  static <T> List<T> parseBatch(
+      byte[] body,
+      LongConsumer heapCounter,
+      ToLongFunction<T> sizeEstimator,
+      Function<ParsedEvent, T> converter) {
+    EventBatchParser<T> parser =
+        new EventBatchParser<>(body, heapCounter, sizeEstimator, converter);
     int start = parser.skipWhitespace(Json.skipByteOrderMark(body), body.length);
     if (start == body.length) {
       throw ApiException.badRequest(
@@ -42,7 +59,7 @@ final class EventBatchParser<T> {
     try (JsonParser parser = Json.MAPPER.createParser(body, start, body.length - start)) {
       parser.nextToken();
       while (parser.nextToken() != JsonToken.END_ARRAY) {
-        addEvent(EventParser.readEvent(parser));
+        readEvent(parser, start);
       }
       if (parser.nextToken() != null) {
         throw ApiException.badRequest(
@@ -62,7 +79,7 @@ final class EventBatchParser<T> {
     boolean isComplete;
     try (JsonParser parser = Json.MAPPER.createParser(body, start, body.length - start)) {
       while (parser.nextToken() == JsonToken.START_OBJECT) {
-        addEvent(EventParser.readEvent(parser));
+        readEvent(parser, start);
       }
       isComplete = parser.currentToken() == null;
     } catch (JacksonException e) {
@@ -70,6 +87,7 @@ final class EventBatchParser<T> {
     }
     if (!isComplete) {
       events.clear();
+      heapCounter.accept(-eventBytes);
     }
     return isComplete;
   }
@@ -82,7 +100,9 @@ final class EventBatchParser<T> {
         lineEnd++;
       }
       if (skipWhitespace(lineStart, lineEnd) < lineEnd) {
-        addEvent(EventParser.parseEvent(body, lineStart, lineEnd - lineStart));
+        addEvent(
+            new EventParser(body, lineStart, heapCounter)
+                .convertOnlyEvent(lineEnd - lineStart, converter));
       }
       lineStart = lineEnd + 1;
     }
@@ -100,7 +120,12 @@ final class EventBatchParser<T> {
     return index;
   }
 
-  private void addEvent(ParsedEvent event) {
+  private void readEvent(JsonParser parser, int origin) {
+    EventParser reader = new EventParser(body, origin, heapCounter);
+    addEvent(reader.convertEvent(reader.readEvent(parser), converter));
+  }
+
+  private void addEvent(T event) {
     if (events.size() == HttpLimits.MAX_EVENTS_PER_REQUEST) {
       throw new ApiException(
           HttpResponseStatus.REQUEST_ENTITY_TOO_LARGE,
@@ -108,6 +133,9 @@ final class EventBatchParser<T> {
               + HttpLimits.MAX_EVENTS_PER_REQUEST
               + " events; no event was applied");
     }
-    events.add(converter.apply(event));
+    long byteCount = sizeEstimator.applyAsLong(event);
+    heapCounter.accept(byteCount);
+    eventBytes += byteCount;
+    events.add(event);
   }
 }

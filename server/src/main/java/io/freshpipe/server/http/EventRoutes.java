@@ -28,9 +28,12 @@ final class EventRoutes {
   private final NodeGateway node;
   private final FreshpipeClient client;
   private final RequestMetrics metrics;
+  private final RequestMemory memory;
   private final WriteAdmission admission = new WriteAdmission(WRITE_TIMEOUT);
 
-  EventRoutes(NodeGateway node, FreshpipeClient client, RequestMetrics metrics) {
+  EventRoutes(
+      NodeGateway node, FreshpipeClient client, RequestMetrics metrics, RequestMemory memory) {
+    this.memory = memory;
     this.node = node;
     this.client = client;
     this.metrics = metrics;
@@ -56,7 +59,8 @@ final class EventRoutes {
                     .thenCompose(
                         watermark ->
                             admitWrite(
-                                request, () -> writeBatch(schema, watermark, request, session))));
+                                request,
+                                () -> reserveAndWrite(schema, watermark, request, session))));
   }
 
   private CompletableFuture<ApiResponse> admitWrite(
@@ -113,14 +117,44 @@ final class EventRoutes {
             reason));
   }
 
-  private CompletableFuture<ApiResponse> writeBatch(
+  private CompletableFuture<ApiResponse> reserveAndWrite(
       StreamSchema schema,
       Optional<PartitionedWatermark<Long>> watermark,
       ApiRequest request,
       Session session) {
+    long startNanos = System.nanoTime();
+    return memory.runRequest(
+        EventHeap.BYTES_PER_JSON_BYTE * request.body().length,
+        request.executor(),
+        reservation -> {
+          try {
+            return writeBatch(schema, watermark, request, session, reservation);
+          } catch (RequestMemory.LimitException e) {
+            throw new ApiException(
+                HttpResponseStatus.REQUEST_ENTITY_TOO_LARGE,
+                e.getMessage() + "; no event was applied");
+          }
+        },
+        () -> {
+          recordBlockedProducer(request, startNanos, RequestMemory.TIMEOUT_REASON);
+          return CompletableFuture.completedFuture(
+              ApiException.unavailable(
+                      RequestMemory.TIMEOUT_REASON + "; nothing was applied, so resend the request")
+                  .toResponse());
+        });
+  }
+
+  private CompletableFuture<ApiResponse> writeBatch(
+      StreamSchema schema,
+      Optional<PartitionedWatermark<Long>> watermark,
+      ApiRequest request,
+      Session session,
+      RequestMemory.Reservation reservation) {
     List<EncodedEvent> events =
         EventBatchParser.parseBatch(
             request.body(),
+            reservation::addBytes,
+            EventHeap::estimateBytes,
             parsed ->
                 switch (parsed) {
                   case ParsedEvent.Invalid invalid -> EncodedEvent.createInvalid(invalid.error());

@@ -1,5 +1,6 @@
 package io.freshpipe.server.http;
 
+import io.freshpipe.core.runtime.HeapBudget;
 import java.time.Duration;
 
 /**
@@ -17,12 +18,19 @@ public record HttpLimits(
     int maxConnections,
     Duration requestTimeout,
     Duration idleTimeout) {
-  public static final HttpLimits DEFAULT =
-      new HttpLimits(16 << 20, 128L << 20, 4096, Duration.ofSeconds(60), Duration.ofMinutes(5));
 
   static final int MAX_REQUEST_LINE_BYTES = 16 << 10;
   static final int MAX_HEADER_BYTES = 16 << 10;
   static final int MAX_EVENTS_PER_REQUEST = 100_000;
   static final int MAX_PENDING_READ_KEYS = 16_384;
   static final int MAX_ENCODING_ANSWER_BYTES = 64 << 20;
+
+  static HttpLimits createDefault(HeapBudget budget) {
+    return new HttpLimits(
+        16 << 20,
+        budget.getNetworkBufferBytes(),
+        4096,
+        Duration.ofSeconds(60),
+        Duration.ofMinutes(5));
+  }
 }

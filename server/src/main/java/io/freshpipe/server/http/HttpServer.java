@@ -1,10 +1,12 @@
 package io.freshpipe.server.http;
 
 import io.freshpipe.client.FreshpipeClient;
+import io.freshpipe.core.runtime.HeapBudget;
 import io.freshpipe.server.security.NodeSecurity;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.time.Duration;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -19,9 +21,12 @@ import java.util.concurrent.Executors;
  */
 public final class HttpServer implements AutoCloseable {
   private static final int MAX_WORKER_COUNT = 4;
+  private static final Duration MAX_MEMORY_WAIT = Duration.ofSeconds(5);
 
   private final ExecutorService workers;
   private final RequestMetrics metrics = new RequestMetrics();
+  private final HeapBudget heapBudget = new HeapBudget(Runtime.getRuntime().maxMemory());
+  private final RequestMemory memory = new RequestMemory(heapBudget, MAX_MEMORY_WAIT);
   private final HttpListener listener;
 
   /**
@@ -44,10 +49,16 @@ public final class HttpServer implements AutoCloseable {
             workerCount, new DefaultThreadFactory("freshpipe-http-worker", true));
 
     SecurityMetrics.registerGauges(security, metrics.getRegistry());
-    Router router = createRouter(isFaultInjectionEnabled, node, client, metrics, workers);
+    Router router = createRouter(isFaultInjectionEnabled, node, client, metrics, workers, memory);
     this.listener =
         new HttpListener(
-            client.getEventLoop(), address, security, HttpLimits.DEFAULT, router, workers, metrics);
+            client.getEventLoop(),
+            address,
+            security,
+            HttpLimits.createDefault(heapBudget),
+            router,
+            workers,
+            metrics);
   }
 
   static Router createRouter(
@@ -55,10 +66,11 @@ public final class HttpServer implements AutoCloseable {
       NodeGateway node,
       FreshpipeClient client,
       RequestMetrics metrics,
-      Executor workers) {
+      Executor workers,
+      RequestMemory memory) {
     Router router = new Router();
-    new ContextRoutes(client, metrics, workers).addRoutes(router);
-    new EventRoutes(node, client, metrics).addRoutes(router);
+    new ContextRoutes(client, metrics, workers, memory).addRoutes(router);
+    new EventRoutes(node, client, metrics, memory).addRoutes(router);
     new SourceRoutes(node, client).addRoutes(router);
     new RejectedRoutes(node, client).addRoutes(router);
     new PartitionRoutes(client).addRoutes(router);
@@ -74,6 +86,11 @@ public final class HttpServer implements AutoCloseable {
   /** Returns the request metrics of {@code /metrics}, to which other listeners add theirs. */
   public RequestMetrics getMetrics() {
     return metrics;
+  }
+
+  /** Returns the memory for requests, which the Kafka listener shares. */
+  public RequestMemory getRequestMemory() {
+    return memory;
   }
 
   public int getPort() {

@@ -10,6 +10,7 @@ import tools.jackson.core.exc.UnexpectedEndOfInputException;
 import tools.jackson.core.json.JsonFactory;
 import tools.jackson.core.json.JsonWriteFeature;
 import tools.jackson.core.util.JsonRecyclerPools;
+import tools.jackson.databind.SerializationFeature;
 import tools.jackson.databind.json.JsonMapper;
 
 /**
@@ -33,6 +34,8 @@ final class Json {
                   .disable(TokenStreamFactory.Feature.CHARSET_DETECTION)
                   .enable(JsonWriteFeature.WRITE_NAN_AS_STRINGS)
                   .build())
+          // The exceptions of RequestMemory must pass through a serializer unchanged.
+          .disable(SerializationFeature.WRAP_EXCEPTIONS)
           .build();
 
   private static final int MAX_QUOTED_LENGTH = 100;

@@ -17,6 +17,7 @@ import io.freshpipe.protocol.message.ProducerSequence;
 import io.freshpipe.protocol.message.RoutingTable;
 import io.freshpipe.server.http.ClusterRouting;
 import io.freshpipe.server.http.NodeGateway;
+import io.freshpipe.server.http.RequestMemory;
 import io.freshpipe.server.http.WriteAdmission;
 import java.time.Duration;
 import java.util.Collections;
@@ -43,6 +44,7 @@ public record ClientBackend(
     FreshpipeClient client,
     NodeGateway node,
     KafkaMetrics metrics,
+    RequestMemory memory,
     WriteAdmission admission)
     implements KafkaBackend {
   private static final long CONFIRMATION_TIMEOUT_MILLIS = 1000;
@@ -55,8 +57,16 @@ public record ClientBackend(
       Supplier<@Nullable ClusterMetadata> metadata,
       FreshpipeClient client,
       NodeGateway node,
-      KafkaMetrics metrics) {
-    this(nodeId, metadata, client, node, metrics, new WriteAdmission(WRITE_OPTIONS.timeout()));
+      KafkaMetrics metrics,
+      RequestMemory memory) {
+    this(
+        nodeId,
+        metadata,
+        client,
+        node,
+        metrics,
+        memory,
+        new WriteAdmission(WRITE_OPTIONS.timeout()));
   }
 
   @Override
@@ -72,6 +82,11 @@ public record ClientBackend(
   @Override
   public KafkaMetrics getMetrics() {
     return metrics;
+  }
+
+  @Override
+  public RequestMemory getRequestMemory() {
+    return memory;
   }
 
   @Override

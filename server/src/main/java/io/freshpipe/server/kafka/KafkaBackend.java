@@ -10,6 +10,7 @@ import io.freshpipe.core.rejected.RejectedCommand;
 import io.freshpipe.core.rejected.RejectedResult;
 import io.freshpipe.protocol.catalog.StreamSchema;
 import io.freshpipe.protocol.message.ProducerSequence;
+import io.freshpipe.server.http.RequestMemory;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
@@ -25,6 +26,8 @@ public interface KafkaBackend {
   @Nullable ClusterMetadata getMetadata();
 
   KafkaMetrics getMetrics();
+
+  RequestMemory getRequestMemory();
 
   /** Returns a stream whose events can be encoded, or null. */
   @Nullable StreamSchema findStream(String name);

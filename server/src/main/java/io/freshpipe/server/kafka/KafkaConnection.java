@@ -15,6 +15,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.Future;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadLocalRandom;
@@ -316,7 +317,9 @@ final class KafkaConnection extends ChannelInboundHandlerAdapter {
       return;
     }
     if (outcome == null) {
-      closeAfterError(Objects.requireNonNull(failure));
+      closeAfterError(
+          Objects.requireNonNull(
+              failure instanceof CompletionException ? failure.getCause() : failure));
       return;
     }
     try {

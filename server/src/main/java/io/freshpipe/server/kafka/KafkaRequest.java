@@ -32,7 +32,11 @@ record KafkaRequest(RequestHeader header, ApiMessage body) {
                   + KafkaLimits.MAX_NON_PRODUCE_REQUEST_BYTES
                   + " bytes");
         }
-        body.read(new ByteBufferAccessor(buffer), header.apiVersion());
+        body.read(
+            header.apiKey() == ApiKeys.PRODUCE
+                ? new ProduceAccessor(buffer)
+                : new ByteBufferAccessor(buffer),
+            header.apiVersion());
       }
       return new KafkaRequest(header, body);
     } catch (ProtocolViolationException e) {

@@ -86,6 +86,11 @@ final class ProduceBatch {
     watermark = Math.max(watermark, Math.max(0, eventTime) - 1);
   }
 
+  void discardRecords() {
+    events.clear();
+    invalidRecords.clear();
+  }
+
   void addTombstone() {
     tombstoneCount++;
   }

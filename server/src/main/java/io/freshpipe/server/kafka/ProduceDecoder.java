@@ -7,11 +7,15 @@ import io.freshpipe.core.rejected.RejectedRecord;
 import io.freshpipe.core.rejected.RejectedStore;
 import io.freshpipe.protocol.catalog.StreamSchema;
 import io.freshpipe.protocol.message.ProducerSequence;
+import io.freshpipe.server.http.EventHeap;
 import io.freshpipe.server.http.EventParser;
 import io.freshpipe.server.http.ParsedEvent;
+import io.freshpipe.server.http.RequestMemory;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
+import java.util.function.LongConsumer;
 import org.apache.kafka.common.InvalidRecordException;
 import org.apache.kafka.common.errors.ApiException;
 import org.apache.kafka.common.errors.InvalidRequiredAcksException;
@@ -22,7 +26,6 @@ import org.apache.kafka.common.message.ProduceRequestData.TopicProduceData;
 import org.apache.kafka.common.message.ProduceResponseData;
 import org.apache.kafka.common.message.ProduceResponseData.TopicProduceResponse;
 import org.apache.kafka.common.protocol.Errors;
-import org.apache.kafka.common.record.internal.DefaultRecord;
 import org.apache.kafka.common.record.internal.DefaultRecordBatch;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.RecordBatch;
@@ -31,18 +34,48 @@ import org.jspecify.annotations.Nullable;
 
 /** Decodes the produce requests of one write into batches of events and invalid records. */
 final class ProduceDecoder {
+  /** A write takes no further request once it has this much heap. */
+  private static final long TARGET_HEAP_BYTES = 16 << 20;
+
   private final KafkaBackend backend;
   private final KafkaLimits limits;
   private final String clientId;
+  private final LongConsumer heapCounter;
   private final List<ProduceResponseData> responses = new ArrayList<>();
   private final List<ProduceBatch> batches = new ArrayList<>();
   private long decodedBytes;
+  private long heapBytes;
   private long invalidBytesOfRequest;
 
-  ProduceDecoder(KafkaBackend backend, KafkaLimits limits, String clientId) {
+  /** See {@link RequestMemory.Reservation#addBytes} for {@code heapCounter}. */
+  ProduceDecoder(
+      KafkaBackend backend, KafkaLimits limits, String clientId, LongConsumer heapCounter) {
+    this.heapCounter = heapCounter;
     this.backend = backend;
     this.limits = limits;
     this.clientId = clientId;
+  }
+
+  /** Estimates the heap of the next write, without decompressing anything. */
+  static long estimateHeapBytes(List<ProduceRequestData> requests) {
+    long byteCount = 0;
+    for (int i = 0; i < requests.size() && byteCount < TARGET_HEAP_BYTES; i++) {
+      for (TopicProduceData topic : requests.get(i).topicData()) {
+        for (PartitionProduceData partition : topic.partitionData()) {
+          byteCount +=
+              partition.records() == null
+                  ? 0
+                  : EventHeap.BYTES_PER_JSON_BYTE * partition.records().sizeInBytes();
+        }
+      }
+    }
+    return byteCount;
+  }
+
+  /** Frees the decoded records, before the requests are decoded again. */
+  void discardRecords() {
+    batches.forEach(ProduceBatch::discardRecords);
+    countBytes(-heapBytes);
   }
 
   /** Returns a response for each decoded request. It changes as the request's batches fail. */
@@ -53,6 +86,7 @@ final class ProduceDecoder {
   /** Returns the batches of a non-empty prefix of {@code requests}. */
   List<ProduceBatch> decodeRequests(List<ProduceRequestData> requests) {
     while (responses.size() < requests.size()
+        && heapBytes < TARGET_HEAP_BYTES
         && decodedBytes < KafkaLimits.TARGET_BYTES_PER_CONNECTION) {
       responses.add(decodeRequest(requests.get(responses.size())));
     }
@@ -67,7 +101,8 @@ final class ProduceDecoder {
       throw new ProtocolViolationException(
           "the request has more than " + KafkaLimits.MAX_BATCHES_PER_REQUEST + " record batches");
     }
-    RecordBatchReader reader = new RecordBatchReader(limits.maxDecompressedBytes());
+    RecordBatchReader reader =
+        new RecordBatchReader(limits.maxDecompressedBytes(), this::countBytes);
     invalidBytesOfRequest = 0;
     ProduceResponseData response = new ProduceResponseData();
     for (TopicProduceData topic : request.topicData()) {
@@ -77,16 +112,26 @@ final class ProduceDecoder {
         ProduceBatch batch = new ProduceBatch(topic.name(), partition.index());
         topicResponse.partitionResponses().add(batch.getResponse());
         batches.add(batch);
+        long previousHeapBytes = heapBytes;
         try {
           checkRequest(request);
           decodeBatch(batch, partition, reader);
         } catch (ApiException e) {
           batch.fail(Errors.forException(e), String.valueOf(e.getMessage()));
+        } catch (RequestMemory.LimitException e) {
+          batch.fail(Errors.RECORD_LIST_TOO_LARGE, String.valueOf(e.getMessage()));
+          batch.discardRecords();
+          countBytes(previousHeapBytes - heapBytes);
         }
       }
     }
     decodedBytes += reader.getDecompressedBytes() + invalidBytesOfRequest;
     return response;
+  }
+
+  private void countBytes(long byteCount) {
+    heapCounter.accept(byteCount);
+    heapBytes += byteCount;
   }
 
   private static void checkRequest(ProduceRequestData request) {
@@ -110,7 +155,7 @@ final class ProduceDecoder {
         header,
         ((MemoryRecords) partition.records()).buffer(),
         record -> {
-          if (!record.hasValue()) {
+          if (record.value() == null) {
             batch.addTombstone();
             if (ProducerSource.HEARTBEAT_KEY.equals(record.key())
                 && record.timestamp()
@@ -143,15 +188,20 @@ final class ProduceDecoder {
         DefaultRecordBatch.incrementSequence(header.baseSequence(), header.countOrNull()));
   }
 
-  private void decodeRecord(ProduceBatch batch, DefaultRecord record) {
-    ByteBuffer value = record.value();
+  private void decodeRecord(ProduceBatch batch, KafkaRecord record) {
+    ByteBuffer value = Objects.requireNonNull(record.value());
     EncodedEvent event =
-        switch (EventParser.parseEvent(
-            value.array(), value.arrayOffset() + value.position(), value.remaining())) {
-          case ParsedEvent.Valid valid ->
-              backend.encodeEvent(batch.getSchema(), valid.properties());
-          case ParsedEvent.Invalid invalid -> EncodedEvent.createInvalid(invalid.error());
-        };
+        new EventParser(value.array(), value.arrayOffset() + value.position(), this::countBytes)
+            .convertOnlyEvent(
+                value.remaining(),
+                parsed ->
+                    switch (parsed) {
+                      case ParsedEvent.Valid valid ->
+                          backend.encodeEvent(batch.getSchema(), valid.properties());
+                      case ParsedEvent.Invalid invalid ->
+                          EncodedEvent.createInvalid(invalid.error());
+                    });
+    countBytes(EventHeap.estimateBytes(event));
     String reason = event.getError();
     if (reason == null) {
       batch.addEvent(event);
@@ -162,6 +212,7 @@ final class ProduceDecoder {
               : event.getEventTime());
       return;
     }
+    countBytes(value.remaining());
     byte[] bytes = Utils.toArray(value);
     RejectedRecord rejected =
         new RejectedRecord(

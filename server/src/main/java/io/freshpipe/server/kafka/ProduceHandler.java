@@ -8,6 +8,7 @@ import io.freshpipe.core.control.BlockedProducer;
 import io.freshpipe.core.freshness.SourceWatermarks;
 import io.freshpipe.core.rejected.RejectedCommand;
 import io.freshpipe.core.rejected.RejectedResult;
+import io.freshpipe.server.http.RequestMemory;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -15,8 +16,10 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongConsumer;
 import java.util.function.LongFunction;
 import org.apache.kafka.common.errors.RetriableException;
+import org.apache.kafka.common.errors.TimeoutException;
 import org.apache.kafka.common.message.ProduceRequestData;
 import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
@@ -56,7 +59,21 @@ final class ProduceHandler {
   /** Writes a non-empty prefix of {@code requests}. */
   CompletableFuture<Outcome> writeRequests(String clientId, List<ProduceRequestData> requests) {
     writeStartNanos = System.nanoTime();
-    return new Attempt(clientId, requests, true).start();
+    return backend
+        .getRequestMemory()
+        .runRequest(
+            ProduceDecoder.estimateHeapBytes(requests),
+            eventLoop,
+            reservation -> new Attempt(clientId, requests, true, reservation::addBytes).start(),
+            () ->
+                new Attempt(
+                        clientId,
+                        requests,
+                        true,
+                        _ -> {
+                          throw new TimeoutException(RequestMemory.TIMEOUT_REASON);
+                        })
+                    .finishWithoutMemory());
   }
 
   /** Records the producer as blocked if its write has already taken longer than the budget. */
@@ -73,15 +90,21 @@ final class ProduceHandler {
     private final String clientId;
     private final List<ProduceRequestData> requests;
     private final boolean isFirst;
+    private final LongConsumer heapCounter;
     private final long catalogVersion = backend.getCatalogVersion();
     private final ProduceDecoder decoder;
     private final List<ProduceBatch> batches;
 
-    Attempt(String clientId, List<ProduceRequestData> requests, boolean isFirst) {
+    Attempt(
+        String clientId,
+        List<ProduceRequestData> requests,
+        boolean isFirst,
+        LongConsumer heapCounter) {
+      this.heapCounter = heapCounter;
       this.clientId = clientId;
       this.requests = requests;
       this.isFirst = isFirst;
-      decoder = new ProduceDecoder(backend, limits, clientId);
+      decoder = new ProduceDecoder(backend, limits, clientId, heapCounter);
       batches = decoder.decodeRequests(requests);
     }
 
@@ -111,7 +134,16 @@ final class ProduceHandler {
     }
 
     private CompletableFuture<Outcome> decodeAgain() {
-      return new Attempt(clientId, requests, false).start();
+      decoder.discardRecords();
+      return new Attempt(clientId, requests, false, heapCounter).start();
+    }
+
+    /** Answers batches that have all failed, since they got no memory. */
+    CompletableFuture<Outcome> finishWithoutMemory() {
+      recordBlockedProducer(
+          batches.stream().filter(batch -> batch.getError() == Errors.REQUEST_TIMED_OUT).toList(),
+          RequestMemory.TIMEOUT_REASON);
+      return finish(true);
     }
 
     private CompletableFuture<Outcome> loadPositions() {

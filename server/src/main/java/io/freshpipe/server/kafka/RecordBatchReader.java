@@ -1,15 +1,17 @@
 package io.freshpipe.server.kafka;
 
+import io.freshpipe.protocol.ByteWriter;
+import io.freshpipe.server.http.RequestMemory;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import org.apache.kafka.common.InvalidRecordException;
 import org.apache.kafka.common.errors.ApiException;
 import org.apache.kafka.common.errors.RecordBatchTooLargeException;
 import org.apache.kafka.common.record.internal.BaseRecords;
 import org.apache.kafka.common.record.internal.CompressionType;
-import org.apache.kafka.common.record.internal.DefaultRecord;
 import org.apache.kafka.common.record.internal.DefaultRecordBatch;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.RecordBatch;
@@ -19,16 +21,20 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Extracts the values of one request's record batches, under one limit on their decompressed size.
- * Every failure is an {@link ApiException}, whose class gives the Kafka error code.
+ * Every failure but those of the heap counter is an {@link ApiException}, whose class gives the
+ * Kafka error code.
  */
 final class RecordBatchReader {
   private static final long SNAPPY_STREAM_MAGIC = 0x82534E4150505900L;
   private static final int SNAPPY_STREAM_HEADER_BYTES = 16;
+  private static final int CHUNK_BYTES = 8 << 10;
 
   private final int maxDecompressedBytes;
+  private final LongConsumer heapCounter;
   private int decompressedBytes;
 
-  RecordBatchReader(int maxDecompressedBytes) {
+  RecordBatchReader(int maxDecompressedBytes, LongConsumer heapCounter) {
+    this.heapCounter = heapCounter;
     this.maxDecompressedBytes = maxDecompressedBytes;
   }
 
@@ -61,7 +67,7 @@ final class RecordBatchReader {
    * @param serialized the bytes of {@code batch}
    */
   void readRecords(
-      DefaultRecordBatch batch, ByteBuffer serialized, Consumer<DefaultRecord> consumer) {
+      DefaultRecordBatch batch, ByteBuffer serialized, Consumer<KafkaRecord> consumer) {
     ByteBuffer records = readPayload(batch, serialized);
     int recordCount = 0;
     for (; records.hasRemaining(); recordCount++) {
@@ -73,9 +79,9 @@ final class RecordBatchReader {
     }
   }
 
-  private static DefaultRecord readRecord(ByteBuffer records, long baseTimestamp) {
+  private static KafkaRecord readRecord(ByteBuffer records, long baseTimestamp) {
     try {
-      return DefaultRecord.readFrom(records, 0, baseTimestamp, RecordBatch.NO_SEQUENCE, null);
+      return KafkaRecord.readFrom(records, baseTimestamp);
     } catch (RuntimeException e) {
       throw convertFailure(e);
     }
@@ -87,22 +93,39 @@ final class RecordBatchReader {
       ByteBuffer payload =
           serialized.slice(
               serialized.position() + headerBytes, serialized.remaining() - headerBytes);
+      heapCounter.accept(headerBytes);
       if (batch.compressionType() == CompressionType.SNAPPY) {
-        checkSize(sumSnappyLengths(payload.duplicate()));
+        long byteCount = sumSnappyLengths(payload.duplicate());
+        checkSize(byteCount);
+        heapCounter.accept(byteCount);
       }
       if (batch.isCompressed()) {
         try (InputStream input = batch.recordInputStream(BufferSupplier.NO_CACHING)) {
-          payload = ByteBuffer.wrap(input.readNBytes(maxDecompressedBytes - decompressedBytes + 1));
+          payload = readDecompressed(input);
         }
       }
       checkSize(payload.remaining());
       decompressedBytes += payload.remaining();
       return payload;
+    } catch (RequestMemory.LimitException | RequestMemory.RetryException e) {
+      throw e;
     } catch (IOException | RuntimeException e) {
       // Failed decompression also costs time, so it uses up the request's limit.
       decompressedBytes = maxDecompressedBytes;
       throw convertFailure(e);
     }
+  }
+
+  private ByteBuffer readDecompressed(InputStream input) throws IOException {
+    ByteWriter output = new ByteWriter(0);
+    byte[] chunk = new byte[CHUNK_BYTES];
+    for (int count = input.read(chunk); count >= 0; count = input.read(chunk)) {
+      checkSize((long) output.getSize() + count);
+      // The array doubles.
+      heapCounter.accept(2L * count);
+      output.writeRaw(chunk, 0, count);
+    }
+    return ByteBuffer.wrap(output.getArray(), 0, output.getSize());
   }
 
   private void checkSize(long byteCount) {

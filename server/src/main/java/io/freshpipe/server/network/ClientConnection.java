@@ -21,6 +21,7 @@ import io.netty.util.concurrent.Future;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -41,6 +42,8 @@ final class ClientConnection extends FrameHandler {
   private static final long HANDSHAKE_TIMEOUT_SECONDS = 10;
 
   private final NodeLoop loop;
+  // The bytes of large frames that all connections together may have unsent. It may be negative.
+  private final AtomicLong freeUnsentBytes;
   private final String clusterId;
   private final NodeSecurity security;
   private final BiConsumer<Request, Consumer<Response>> requestHandler;
@@ -62,11 +65,13 @@ final class ClientConnection extends FrameHandler {
   ClientConnection(
       Channel channel,
       NodeLoop loop,
+      AtomicLong freeUnsentBytes,
       String clusterId,
       NodeSecurity security,
       BiConsumer<Request, Consumer<Response>> requestHandler) {
     super(channel);
     this.loop = loop;
+    this.freeUnsentBytes = freeUnsentBytes;
     this.clusterId = clusterId;
     this.security = security;
     this.requestHandler = requestHandler;
@@ -192,6 +197,10 @@ final class ClientConnection extends FrameHandler {
     if (isClosed()) {
       return;
     }
+    // With earlier responses, a large answer could exceed the limit of a frame.
+    if (responses.getSize() > 0 && isLargeAnswer(response)) {
+      sendResponses();
+    }
     WireCodec.writeResponse(limitUnsentAnswers(response), responses, protocolVersion);
     if (responses.getSize() >= TARGET_FRAME_BYTES) {
       sendResponses();
@@ -202,8 +211,21 @@ final class ClientConnection extends FrameHandler {
     }
   }
 
+  private static boolean isLargeAnswer(Response response) {
+    return response instanceof Response.Context answer
+        && answer.features().length >= TARGET_FRAME_BYTES;
+  }
+
   /** Refuses answers, the large ones first, before they could close a connection that is in use. */
   private Response limitUnsentAnswers(Response response) {
+    if (isLargeAnswer(response) && freeUnsentBytes.get() <= 0) {
+      return new Response.Failure(
+          response.requestId(),
+          ErrorCode.OVERLOADED,
+          NodeAddress.NO_NODE,
+          0,
+          "other large answers hold the node's memory for unsent responses");
+    }
     long unsentBytes = channel.bytesBeforeWritable();
     if (!(response instanceof Response.Context answer)
         || unsentBytes
@@ -228,6 +250,24 @@ final class ClientConnection extends FrameHandler {
     }
   }
 
+  private void sendCountedFrame(ByteWriter payload) {
+    int byteCount = payload.getSize();
+    if (byteCount < TARGET_FRAME_BYTES) {
+      sendFrame(payload);
+      return;
+    }
+    freeUnsentBytes.addAndGet(-byteCount);
+    channel
+        .writeAndFlush(allocateFrame(byteCount).writeBytes(payload.getArray(), 0, byteCount))
+        .addListener(
+            write -> {
+              freeUnsentBytes.addAndGet(byteCount);
+              if (!write.isSuccess()) {
+                closeConnection();
+              }
+            });
+  }
+
   private void sendResponses() {
     if (channel.bytesBeforeWritable() > MAX_UNSENT_BYTES) {
       LOGGER.warn(
@@ -237,7 +277,7 @@ final class ClientConnection extends FrameHandler {
       hasExceededUnsentLimit = true;
       closeConnection();
     } else {
-      sendFrame(responses);
+      sendCountedFrame(responses);
     }
     responses.truncate(0);
   }

@@ -1,11 +1,13 @@
 package io.freshpipe.server.network;
 
+import io.freshpipe.core.runtime.HeapBudget;
 import io.freshpipe.protocol.message.Request;
 import io.freshpipe.protocol.message.Response;
 import io.freshpipe.server.security.NodeSecurity;
 import io.netty.channel.Channel;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 
@@ -24,6 +26,8 @@ public final class ClientListener {
       BiConsumer<Request, Consumer<Response>> requestHandler)
       throws IOException {
 
+    AtomicLong freeUnsentBytes =
+        new AtomicLong(new HeapBudget(Runtime.getRuntime().maxMemory()).getNetworkBufferBytes());
     return Sockets.bindListener(
         loop.getEventLoop(),
         address,
@@ -34,7 +38,8 @@ public final class ClientListener {
               channel
                   .pipeline()
                   .addLast(
-                      new ClientConnection(channel, loop, clusterId, security, requestHandler));
+                      new ClientConnection(
+                          channel, loop, freeUnsentBytes, clusterId, security, requestHandler));
             }));
   }
 }

@@ -130,6 +130,6 @@ final class EventBatchParserTest {
   }
 
   private static List<ParsedEvent> parseBytes(byte[] body) {
-    return EventBatchParser.parseBatch(body, event -> event);
+    return EventBatchParser.parseBatch(body, _ -> {}, _ -> 0, event -> event);
   }
 }

@@ -61,7 +61,13 @@ final class HttpSecurityTest {
   @Test
   void everyApiRouteNeedsATokenAndOnlyAdminChangesTheCluster() throws IOException {
     List<Router.Route> routes =
-        HttpServer.createRouter(true, node, cluster.client(), new RequestMetrics(), Runnable::run)
+        HttpServer.createRouter(
+                true,
+                node,
+                cluster.client(),
+                new RequestMetrics(),
+                Runnable::run,
+                server.getRequestMemory())
             .getRoutes()
             .stream()
             .filter(route -> route.template().matches("/metrics|/v1/(?!openapi).*"))

@@ -71,7 +71,13 @@ final class HttpServerTest {
                                 .map(parameter -> parameter.path("name").asString())
                                 .toList())));
     Map<String, List<String>> served = new TreeMap<>();
-    HttpServer.createRouter(true, node, cluster.client(), new RequestMetrics(), Runnable::run)
+    HttpServer.createRouter(
+            true,
+            node,
+            cluster.client(),
+            new RequestMetrics(),
+            Runnable::run,
+            server.getRequestMemory())
         .getRoutes()
         .forEach(
             route -> served.put(route.method() + " " + route.template(), route.queryParameters()));

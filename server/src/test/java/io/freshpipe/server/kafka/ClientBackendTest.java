@@ -32,7 +32,14 @@ final class ClientBackendTest {
                 .maxBlock(Duration.ZERO)
                 .build()) {
       KafkaBackend backend =
-          new ClientBackend(1, () -> null, client, null, encoder.getMetrics(), admission);
+          new ClientBackend(
+              1,
+              () -> null,
+              client,
+              null,
+              encoder.getMetrics(),
+              encoder.getRequestMemory(),
+              admission);
 
       var _ = backend.writeEvents(Collections.nCopies(10_000, event), false);
       assertThat(getBufferedBytes(client)).isZero();

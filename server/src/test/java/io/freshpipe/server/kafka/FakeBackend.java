@@ -16,11 +16,13 @@ import io.freshpipe.core.rejected.RejectedCommand;
 import io.freshpipe.core.rejected.RejectedRecord;
 import io.freshpipe.core.rejected.RejectedResult;
 import io.freshpipe.core.rejected.RejectedStore;
+import io.freshpipe.core.runtime.HeapBudget;
 import io.freshpipe.protocol.catalog.Catalog;
 import io.freshpipe.protocol.catalog.FieldType;
 import io.freshpipe.protocol.catalog.StreamSchema;
 import io.freshpipe.protocol.message.NodeAddress;
 import io.freshpipe.protocol.message.ProducerSequence;
+import io.freshpipe.server.http.RequestMemory;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.nio.ByteBuffer;
 import java.time.Duration;
@@ -70,6 +72,7 @@ final class FakeBackend implements KafkaBackend {
 
   volatile boolean isRejectedStoreAvailable = true;
   volatile boolean hasSequenceQuorum = true;
+  volatile RequestMemory memory = new RequestMemory(new HeapBudget(1 << 30), Duration.ofSeconds(5));
   volatile boolean hasMetadataLeader = true;
   volatile boolean canConfirmCatalog = true;
 
@@ -162,6 +165,11 @@ final class FakeBackend implements KafkaBackend {
   @Override
   public KafkaMetrics getMetrics() {
     return metrics;
+  }
+
+  @Override
+  public RequestMemory getRequestMemory() {
+    return memory;
   }
 
   @Override

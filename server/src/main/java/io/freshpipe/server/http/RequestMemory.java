@@ -1,0 +1,258 @@
+package io.freshpipe.server.http;
+
+import io.freshpipe.core.runtime.HeapBudget;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.PriorityQueue;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import java.util.function.Supplier;
+
+/**
+ * Limits the heap of a node's decoded HTTP and Kafka requests, which can be a hundred times their
+ * size on the wire. Thread-safe.
+ *
+ * <p>A request waits for its estimated size, and enlarges its reservation as it decodes. If that
+ * does not fit, it releases everything and starts again with a higher estimate, so no request waits
+ * while it holds memory. Small requests have a pool of their own, and never wait for large ones.
+ */
+public final class RequestMemory {
+  public static final String TIMEOUT_REASON = "other requests hold the node's memory for requests";
+
+  private static final long MAX_SMALL_BYTES = 512 << 10;
+  private static final int RETRY_FACTOR = 4;
+
+  private final HeapBudget budget;
+  private final Duration maxWait;
+  private final Pool smallPool = new Pool();
+  private final Pool largePool = new Pool();
+
+  private static final class Pool {
+    // In order of arrival, so a retry keeps its position.
+    final Queue<Reservation> waiting =
+        new PriorityQueue<>(
+            (first, second) -> Long.signum(first.deadlineNanos - second.deadlineNanos));
+    long usedBytes;
+  }
+
+  /** The request needs more heap than any one request may have. */
+  public static final class LimitException extends RuntimeException {
+    private static final long serialVersionUID = 1;
+
+    private LimitException(long limitBytes) {
+      super(
+          "the request needs more than "
+              + limitBytes
+              + " bytes of memory, a third of the node's Java heap; split it",
+          null,
+          false,
+          false);
+    }
+  }
+
+  /** Ends an attempt whose reservation cannot grow now. It must reach {@link #runRequest}. */
+  public static final class RetryException extends RuntimeException {
+    private static final long serialVersionUID = 1;
+
+    private RetryException() {
+      super(null, null, false, false);
+    }
+  }
+
+  /** The heap of one attempt of a request. One thread at a time uses it. */
+  public final class Reservation {
+    private final CompletableFuture<Boolean> isGranted = new CompletableFuture<>();
+    private final long deadlineNanos;
+    private long reservedBytes;
+    private long usedBytes;
+
+    private Reservation(long estimatedBytes, long deadlineNanos) {
+      this.deadlineNanos = deadlineNanos;
+      reservedBytes = estimatedBytes;
+    }
+
+    public long getUsedBytes() {
+      return usedBytes;
+    }
+
+    /**
+     * Counts bytes that the request allocates, or frees if {@code byteCount} is negative.
+     *
+     * @throws LimitException if the request can never fit
+     * @throws RetryException if it does not fit now
+     */
+    public void addBytes(long byteCount) {
+      if (usedBytes + byteCount > budget.getMaxRequestBytes()) {
+        throw new LimitException(budget.getMaxRequestBytes());
+      }
+      usedBytes += byteCount;
+      if (usedBytes > reservedBytes
+          && byteCount > 0
+          && !tryResize(this, Math.min(usedBytes + usedBytes / 8, budget.getMaxRequestBytes()))) {
+        throw new RetryException();
+      }
+    }
+  }
+
+  public RequestMemory(HeapBudget budget, Duration maxWait) {
+    this.budget = budget;
+    this.maxWait = maxWait;
+  }
+
+  /**
+   * Runs {@code attempt} with a reservation, which lasts until its future completes. It runs at
+   * once if the estimate fits, and otherwise later on {@code executor}. It may run several times.
+   *
+   * @param onTimeout runs on {@code executor} instead, once the request has waited for the maximum
+   */
+  public <T> CompletableFuture<T> runRequest(
+      long estimatedBytes,
+      Executor executor,
+      Function<Reservation, CompletableFuture<T>> attempt,
+      Supplier<CompletableFuture<T>> onTimeout) {
+    return new Request<>(executor, attempt, onTimeout, System.nanoTime() + maxWait.toNanos())
+        .reserveAndRun(estimatedBytes, /* isRetry= */ false);
+  }
+
+  private final class Request<T> {
+    private final Executor executor;
+    private final Function<Reservation, CompletableFuture<T>> attempt;
+    private final Supplier<CompletableFuture<T>> onTimeout;
+    private final long deadlineNanos;
+
+    Request(
+        Executor executor,
+        Function<Reservation, CompletableFuture<T>> attempt,
+        Supplier<CompletableFuture<T>> onTimeout,
+        long deadlineNanos) {
+      this.executor = executor;
+      this.attempt = attempt;
+      this.onTimeout = onTimeout;
+      this.deadlineNanos = deadlineNanos;
+    }
+
+    CompletableFuture<T> reserveAndRun(long estimatedBytes, boolean isRetry) {
+      Reservation reservation =
+          new Reservation(Math.min(estimatedBytes, budget.getMaxRequestBytes()), deadlineNanos);
+      if (reserveOrEnqueue(reservation, isRetry)) {
+        return runAttempt(reservation);
+      }
+      return reservation
+          .isGranted
+          .completeOnTimeout(false, deadlineNanos - System.nanoTime(), TimeUnit.NANOSECONDS)
+          .thenComposeAsync(
+              isGranted -> {
+                if (isGranted) {
+                  return runAttempt(reservation);
+                }
+                grantWaitingRequests();
+                return onTimeout.get();
+              },
+              executor);
+    }
+
+    private CompletableFuture<T> runAttempt(Reservation reservation) {
+      CompletableFuture<T> result =
+          CompletableFuture.completedFuture(reservation).thenCompose(attempt);
+      return result
+          .handle(
+              (_, failure) ->
+                  failure instanceof CompletionException
+                      && failure.getCause() instanceof RetryException)
+          .thenCompose(
+              needsRetry -> {
+                releaseBytes(reservation);
+                // A retry enters the queue before later requests can take the released bytes.
+                CompletableFuture<T> next =
+                    needsRetry
+                        ? reserveAndRun(
+                            RETRY_FACTOR
+                                * Math.max(reservation.usedBytes, reservation.reservedBytes),
+                            /* isRetry= */ true)
+                        : result;
+                grantWaitingRequests();
+                return next;
+              });
+    }
+  }
+
+  private synchronized boolean reserveOrEnqueue(Reservation reservation, boolean isRetry) {
+    Pool pool = selectPool(reservation.reservedBytes);
+    // A retry always passes through the queue, which returns it to the request's executor.
+    if (!isRetry && pool.waiting.isEmpty() && tryReserve(reservation.reservedBytes)) {
+      return true;
+    }
+    pool.waiting.add(reservation);
+    return false;
+  }
+
+  private void grantWaitingRequests() {
+    for (List<Reservation> granted = pollGranted(); !granted.isEmpty(); granted = pollGranted()) {
+      for (Reservation reservation : granted) {
+        if (!reservation.isGranted.complete(true)) {
+          releaseBytes(reservation);
+        }
+      }
+    }
+  }
+
+  private synchronized List<Reservation> pollGranted() {
+    List<Reservation> granted = new ArrayList<>();
+    for (Pool pool : List.of(smallPool, largePool)) {
+      for (; !pool.waiting.isEmpty(); pool.waiting.remove()) {
+        Reservation first = pool.waiting.element();
+        if (!first.isGranted.isDone()) {
+          if (!tryReserve(first.reservedBytes)) {
+            break;
+          }
+          granted.add(first);
+        }
+      }
+    }
+    return granted;
+  }
+
+  private synchronized boolean tryResize(Reservation reservation, long byteCount) {
+    if (reservation.reservedBytes <= MAX_SMALL_BYTES
+        && byteCount > MAX_SMALL_BYTES
+        && !largePool.waiting.isEmpty()) {
+      return false;
+    }
+    releaseBytes(reservation);
+    if (tryReserve(byteCount)) {
+      reservation.reservedBytes = byteCount;
+      return true;
+    }
+    selectPool(reservation.reservedBytes).usedBytes += reservation.reservedBytes;
+    return false;
+  }
+
+  private synchronized void releaseBytes(Reservation reservation) {
+    selectPool(reservation.reservedBytes).usedBytes -= reservation.reservedBytes;
+  }
+
+  private boolean tryReserve(long byteCount) {
+    Pool pool = selectPool(byteCount);
+    boolean fits = pool.usedBytes == 0 || pool.usedBytes + byteCount <= selectLimit(byteCount);
+    pool.usedBytes += fits ? byteCount : 0;
+    return fits;
+  }
+
+  private long selectLimit(long byteCount) {
+    if (byteCount <= MAX_SMALL_BYTES) {
+      return budget.getSmallStepBytes();
+    }
+    return byteCount <= budget.getRequestBytes() / 2
+        ? budget.getRequestBytes()
+        : budget.getMaxRequestBytes();
+  }
+
+  private Pool selectPool(long byteCount) {
+    return byteCount <= MAX_SMALL_BYTES ? smallPool : largePool;
+  }
+}

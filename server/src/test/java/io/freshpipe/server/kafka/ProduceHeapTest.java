@@ -1,0 +1,117 @@
+package io.freshpipe.server.kafka;
+
+import static io.freshpipe.server.kafka.TestRequests.createBatch;
+import static io.freshpipe.server.kafka.TestRequests.createEvent;
+import static io.freshpipe.server.kafka.TestRequests.createRequest;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.sun.management.ThreadMXBean;
+import io.freshpipe.core.runtime.HeapBudget;
+import io.freshpipe.server.http.RequestMemory;
+import java.lang.management.ManagementFactory;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.header.Header;
+import org.apache.kafka.common.header.internals.RecordHeader;
+import org.apache.kafka.common.message.ProduceResponseData;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.SimpleRecord;
+import org.junit.jupiter.api.Test;
+
+class ProduceHeapTest {
+  private final FakeBackend backend = new FakeBackend();
+
+  ProduceHeapTest() {
+    backend.setPorts(1, 2, 3);
+    backend.memory = new RequestMemory(new HeapBudget(16 << 20), Duration.ofMinutes(1));
+  }
+
+  @Test
+  void compressedBacklogsWaitUndecodedAndLoseNothing() {
+    backend.writeGate = new CompletableFuture<>();
+    List<CompletableFuture<Outcome>> writes =
+        IntStream.range(0, 20)
+            .mapToObj(producer -> startWrite(createBacklog(producer, 2000)))
+            .toList();
+    assertThat(backend.writeCount.get()).isBetween(1, 5);
+
+    backend.writeGate.complete(null);
+
+    writes.forEach(write -> assertThat(listErrors(write.join())).containsExactly(Errors.NONE));
+    assertThat(backend.getStoredCount()).isEqualTo(20 * 2000);
+  }
+
+  @Test
+  void requestThatGetsNoMemoryTimesOutAndClosesItsConnection() {
+    backend.memory = new RequestMemory(new HeapBudget(16 << 20), Duration.ofMillis(10));
+    backend.writeGate = new CompletableFuture<>();
+    assertThat(startWrite(createBacklog(1, 5000))).isNotDone();
+
+    Outcome outcome = startWrite(createBacklog(2, 5000)).join();
+
+    assertThat(listErrors(outcome)).containsExactly(Errors.REQUEST_TIMED_OUT);
+    assertThat(outcome.closesConnection()).isTrue();
+    assertThat(backend.blockedProducers).hasSize(1);
+  }
+
+  @Test
+  void batchThatCanNeverFitFailsWhole() {
+    assertThat(listErrors(startWrite(createBacklog(1, 20_000)).join()))
+        .containsExactly(Errors.RECORD_LIST_TOO_LARGE);
+    assertThat(backend.getStoredCount()).isZero();
+  }
+
+  @Test
+  void headersCreateNoObjects() {
+    Header[] headers = new Header[500_000];
+    Arrays.fill(headers, new RecordHeader("", new byte[0]));
+    MemoryRecords batch =
+        MemoryRecords.withRecords(
+            Compression.NONE, new SimpleRecord(0, null, createEvent("a").getBytes(UTF_8), headers));
+    ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+    // The first write loads classes.
+    startWrite(batch).join();
+
+    long startBytes = threads.getCurrentThreadAllocatedBytes();
+    assertThat(listErrors(startWrite(batch).join())).containsExactly(Errors.NONE);
+
+    assertThat(threads.getCurrentThreadAllocatedBytes() - startBytes)
+        .isLessThan(16L * headers.length);
+    assertThat(backend.getStoredIds()).containsExactly("a");
+  }
+
+  @Test
+  void parsingEndsEarlyInARequestOfFarTooManyBatches() {
+    byte[] frame =
+        TestRequests.encodeFrame(
+            createRequest(new MemoryRecords[10 * KafkaLimits.MAX_BATCHES_PER_REQUEST]));
+
+    assertThatThrownBy(() -> KafkaRequest.parseFrame(frame))
+        .hasMessageContaining("more than 10000 record batches");
+  }
+
+  private static MemoryRecords createBacklog(int producer, int eventCount) {
+    return createBatch(
+        "zstd",
+        IntStream.range(0, eventCount)
+            .mapToObj(index -> createEvent(producer + "-" + index))
+            .toArray(String[]::new));
+  }
+
+  /** Writes through a connection of its own. */
+  private CompletableFuture<Outcome> startWrite(MemoryRecords batch) {
+    return new ProduceHandler(backend, KafkaLimits.DEFAULT, Runnable::run, "test")
+        .writeRequests("test", List.of(createRequest(batch)));
+  }
+
+  private static List<Errors> listErrors(Outcome outcome) {
+    return TestRequests.listErrors((ProduceResponseData) outcome.responses().getFirst());
+  }
+}
