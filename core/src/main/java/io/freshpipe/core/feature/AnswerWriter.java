@@ -18,6 +18,7 @@ final class AnswerWriter {
   private final Value value = new Value();
   private final BitSet incompleteFeatures = new BitSet();
   private long evaluatedAt;
+  private boolean usesRevisedOrder;
 
   AnswerWriter(ViewProgram program) {
     this.program = program;
@@ -25,8 +26,14 @@ final class AnswerWriter {
         program.totals.stream().map(plan -> plan.layout().createPage()).toArray(BucketPage[]::new);
   }
 
-  void writeAnswer(RowState row, long time, IntPredicate isFeatureUsed, ByteWriter output) {
+  void writeAnswer(
+      RowState row,
+      long time,
+      IntPredicate isFeatureUsed,
+      boolean usesRevisedOrder,
+      ByteWriter output) {
     evaluatedAt = time;
+    this.usesRevisedOrder = usesRevisedOrder;
     incompleteFeatures.clear();
     for (int i = 0; i < totals.length; i++) {
       TotalPlan plan = program.totals.get(i);
@@ -81,7 +88,8 @@ final class AnswerWriter {
       value.setLong(count);
     } else if (!capped.isEmpty()
         && (count == 0
-            || capped.getFirst().rank() <= ((Selection) accumulator).getFirstRank(total))) {
+            || !isOlderThanCapped(
+                ((Selection) accumulator).getFirstRank(total), capped.subList(0, 1)))) {
       ValueCodec.readTagged(new ByteReader(capped.getFirst().taggedValue()), value);
     } else if (plan.function() == FeatureFunction.SUM
         && accumulator instanceof LongSum sum
@@ -115,13 +123,28 @@ final class AnswerWriter {
     while (recentIndex + cappedIndex < count && !AnswerComposer.isTooLarge(output)) {
       if (cappedIndex == capped.size()
           || (recentIndex < recentCount
-              && recent.getRank(recentIndex) >= capped.get(cappedIndex).rank())) {
+              && !isOlderThanCapped(
+                  recent.getRank(recentIndex),
+                  capped.subList(cappedIndex, Math.min(capped.size(), count - recentIndex))))) {
         recent.loadValue(recentIndex++, value);
       } else {
         ValueCodec.readTagged(new ByteReader(capped.get(cappedIndex++).taggedValue()), value);
       }
       writeFeature(index, output);
     }
+  }
+
+  /**
+   * Returns whether the value with {@code rank} is older than the first of {@code capped}. A
+   * backfill row has no cap, though its clock may be as fast as theirs. So it is also older if its
+   * event time does not exceed that of one of them, which it must not displace from the answer.
+   */
+  private boolean isOlderThanCapped(long rank, List<CappedValues.Entry> capped) {
+    return rank < capped.getFirst().rank()
+        || (usesRevisedOrder
+            && Updates.isBackfill(rank)
+            && capped.stream()
+                .anyMatch(entry -> entry.eventTime() >= Updates.extractEventTime(rank)));
   }
 
   private void writeFeature(int index, ByteWriter output) {

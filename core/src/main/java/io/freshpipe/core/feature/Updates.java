@@ -78,6 +78,10 @@ final class Updates {
     return rank >> 1;
   }
 
+  static boolean isBackfill(long rank) {
+    return (rank & 1) == 0;
+  }
+
   static long packString(int start, int length) {
     return (long) start << Integer.SIZE | length;
   }

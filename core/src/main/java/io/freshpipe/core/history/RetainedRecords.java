@@ -2,6 +2,7 @@ package io.freshpipe.core.history;
 
 import io.freshpipe.protocol.ByteReader;
 import io.freshpipe.protocol.ByteWriter;
+import io.freshpipe.protocol.record.RecordTimes;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.stream.IntStream;
@@ -18,6 +19,8 @@ final class RetainedRecords {
 
   private final long cutoffTime;
   private final int[] fieldIndexes;
+  // Two elements for each field: for ordinary records, and for those with a capped order time.
+  // Either can be the value of a last, depending on the backfill rows in other segments.
   private final long[] newestOffsets;
   private final long[] newestTimes;
   private final boolean[] newestIsBackfill;
@@ -33,9 +36,9 @@ final class RetainedRecords {
                 rule.retainedFields().stream(),
                 rule.keepsNewestRecord() ? IntStream.of(ANY_RECORD) : IntStream.empty())
             .toArray();
-    newestOffsets = new long[fieldIndexes.length];
-    newestTimes = new long[fieldIndexes.length];
-    newestIsBackfill = new boolean[fieldIndexes.length];
+    newestOffsets = new long[2 * fieldIndexes.length];
+    newestTimes = new long[newestOffsets.length];
+    newestIsBackfill = new boolean[newestOffsets.length];
   }
 
   /** Does one step of the first pass, and returns true when that is complete. */
@@ -72,12 +75,17 @@ final class RetainedRecords {
   /** The order is that of {@code last}: order time, then backfilled before live, then offset. */
   private void updateNewest(SortedRecords record) {
     long time = record.getOrderTimeMillis();
-    for (int i = 0; i < fieldIndexes.length; i++) {
+    boolean isCapped =
+        time
+            == RecordTimes.computeOrderTime(
+                Long.MAX_VALUE, record.getSourceTimeMillis(), record.isBackfill());
+    for (int i = isCapped ? 1 : 0; i < newestOffsets.length; i += 2) {
+      int fieldIndex = fieldIndexes[i / 2];
       boolean isNewer =
           newestOffsets[i] == NO_OFFSET
               || time > newestTimes[i]
               || (time == newestTimes[i] && (newestIsBackfill[i] || !record.isBackfill()));
-      if (isNewer && (fieldIndexes[i] == ANY_RECORD || !record.isNull(fieldIndexes[i]))) {
+      if (isNewer && (fieldIndex == ANY_RECORD || !record.isNull(fieldIndex))) {
         newestOffsets[i] = record.getOffset();
         newestTimes[i] = time;
         newestIsBackfill[i] = record.isBackfill();

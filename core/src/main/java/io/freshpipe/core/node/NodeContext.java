@@ -4,6 +4,7 @@ import io.freshpipe.core.admission.BackgroundScheduler;
 import io.freshpipe.core.admission.IoMeter;
 import io.freshpipe.core.control.ClusterMetadata;
 import io.freshpipe.core.control.ControlPlane;
+import io.freshpipe.core.control.FeatureLevels;
 import io.freshpipe.core.freshness.SourceWatermarks;
 import io.freshpipe.core.history.HistoryResources;
 import io.freshpipe.core.indexnode.ServingHost;
@@ -276,6 +277,11 @@ final class NodeContext implements RaftHost, ServingHost {
   @Override
   public boolean hasIndexNodes() {
     return metadata != null && metadata.hasIndexNodes();
+  }
+
+  @Override
+  public boolean usesRevisedOrder() {
+    return getFeatureLevel() >= FeatureLevels.SECOND;
   }
 
   @Nullable ClusterMetadata getMetadata() {

@@ -310,7 +310,12 @@ final class ReadQueue implements ReadHandler {
     for (int i = 0; i < groups.size(); i++) {
       if (!groups
           .get(i)
-          .writeFeatures(key, evaluatedAt, composer.getUsedFeatures(i), groupFeatures)) {
+          .writeFeatures(
+              key,
+              evaluatedAt,
+              composer.getUsedFeatures(i),
+              context.usesRevisedOrder(),
+              groupFeatures)) {
         fail(
             read,
             ErrorCode.ROW_TOO_LARGE,

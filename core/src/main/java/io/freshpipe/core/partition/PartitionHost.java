@@ -55,6 +55,12 @@ public interface PartitionHost {
   /** Returns whether index nodes serve the reads, and subscribe to the log over the network. */
   boolean hasIndexNodes();
 
+  /**
+   * Returns whether the feature level orders a future-dated event at its acceptance, and after the
+   * backfill rows up to its event time.
+   */
+  boolean usesRevisedOrder();
+
   default long getNowNanos() {
     return getRaftHost().getNowNanos();
   }

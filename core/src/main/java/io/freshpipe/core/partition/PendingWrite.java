@@ -16,6 +16,7 @@ final class PendingWrite {
   final long arrivalNanos;
   final DuplicateSet duplicates = new DuplicateSet();
   final BitSet deferred = new BitSet();
+  final SourceTimes sourceTimes = new SourceTimes();
   int recordCount;
   // The metadata version and the log's last index when the write arrived.
   long validatedVersion;

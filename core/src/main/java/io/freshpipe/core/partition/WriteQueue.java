@@ -73,13 +73,18 @@ final class WriteQueue {
    */
   private final class OpenEntry {
     final boolean isBackfill;
-    final long sourceTime =
-        Math.max(log.getLastSourceTime(), host.getClusterClock().getTimeMillis());
+    final long baseTime = SourceTimes.computeBaseTime(host);
+    final long sourceTime;
     final List<PendingWrite> writes = new ArrayList<>();
     final ByteWriter records;
     int recordCount;
 
-    OpenEntry(boolean isBackfill, long expectedBytes) {
+    OpenEntry(boolean isBackfill, long expectedBytes, Collection<PendingWrite> candidates) {
+      long minTime = Math.max(log.getLastSourceTime(), baseTime);
+      for (PendingWrite write : candidates) {
+        minTime = Math.max(minTime, write.sourceTimes.computeMinTime());
+      }
+      sourceTime = minTime;
       // Later heartbeats prove nothing until this entry commits.
       log.getGroup().applyHeartbeats(host.getNowNanos());
       this.isBackfill = isBackfill;
@@ -106,7 +111,7 @@ final class WriteQueue {
       // A duplicate's first copy is at or below the log's end, so a write waits for that to commit.
       for (PendingWrite write : writes) {
         write.index = log.getGroup().getLastIndex();
-        write.sourceTime = log.getLastSourceTime();
+        write.sourceTime = write.sourceTimes.computeAcknowledgedTime(log.getLastSourceTime(), host);
         commitQueue.addLast(write);
         if (write.index == write.arrivalIndex) {
           log.getGroup().requestProof();
@@ -231,6 +236,8 @@ final class WriteQueue {
     if (write.request.backfill()) {
       backfillQueue.addLast(write);
     } else {
+      resetCursor(write);
+      write.sourceTimes.scanRecords(cursor, host.getClusterClock());
       liveQueue.addLast(write);
       waitingBytes += write.getByteCount();
       admitLiveWrites();
@@ -297,7 +304,7 @@ final class WriteQueue {
   }
 
   private void appendStagedWrites() {
-    OpenEntry entry = new OpenEntry(false, waitingBytes);
+    OpenEntry entry = new OpenEntry(false, waitingBytes, stagedWrites);
     while (!stagedWrites.isEmpty()) {
       PendingWrite write = stagedWrites.removeFirst();
       waitingBytes -= write.getByteCount();
@@ -544,7 +551,8 @@ final class WriteQueue {
               + write.recordCount
               + " backfill records would take the memory reserved for live writes");
     } else if (checkWritable(write)) {
-      OpenEntry entry = new OpenEntry(write.request.backfill(), write.getByteCount());
+      OpenEntry entry =
+          new OpenEntry(write.request.backfill(), write.getByteCount(), List.of(write));
       addRecords(write, entry);
       entry.close();
     }
@@ -554,6 +562,7 @@ final class WriteQueue {
     RecentIds recentIds = Objects.requireNonNull(log.getRecentIds());
     boolean isLive = !write.request.backfill();
     long sourceTime = entry.sourceTime;
+    long nowMillis = host.getClusterClock().getTimeMillis();
     resetCursor(write);
     RecentIds.Identities identities = recentIds.hashRecords(cursor, write.recordCount);
     resetCursor(write);
@@ -564,7 +573,7 @@ final class WriteQueue {
       }
       StoredCopy copy =
           write.duplicates.checkRecord(
-              i, recentIds.findCopy(cursor.getTimeMillis(), isLive, sourceTime), sourceTime);
+              i, recentIds.findCopy(cursor.getTimeMillis(), isLive, sourceTime), entry.baseTime);
       if (copy != null) {
         if (copy.isConflict()) {
           host.getIngestStatistics().addConflict(cursor.getStreamId());
@@ -573,7 +582,7 @@ final class WriteQueue {
       }
       recentIds.addRecord(cursor.getTimeMillis(), isLive, sourceTime);
       if (isLive) {
-        host.getIngestStatistics().addRecord(write.request.partition(), cursor, sourceTime);
+        host.getIngestStatistics().addRecord(write.request.partition(), cursor, nowMillis);
       }
       entry.addRecord();
     }

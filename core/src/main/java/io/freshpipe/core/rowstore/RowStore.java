@@ -40,7 +40,7 @@ public interface RowStore {
    * @param evaluatedAt at least {@link #getEvictionTime}
    */
   default boolean writeFeatures(byte[] key, long evaluatedAt, ByteWriter output) {
-    return writeFeatures(key, evaluatedAt, _ -> true, output);
+    return writeFeatures(key, evaluatedAt, _ -> true, true, output);
   }
 
   /**
@@ -48,7 +48,11 @@ public interface RowStore {
    * AnswerComposer#isTooLarge is too large}.
    */
   default boolean writeFeatures(
-      byte[] key, long evaluatedAt, IntPredicate isFeatureUsed, ByteWriter output) {
+      byte[] key,
+      long evaluatedAt,
+      IntPredicate isFeatureUsed,
+      boolean usesRevisedOrder,
+      ByteWriter output) {
     if (evaluatedAt < getEvictionTime()) {
       throw new IllegalArgumentException(
           "evaluatedAt " + evaluatedAt + " is before the eviction time " + getEvictionTime());
@@ -57,7 +61,7 @@ public interface RowStore {
     RowState row = openRow(key, workspace);
     boolean isReadable = !row.isOversized(evaluatedAt);
     if (isReadable) {
-      workspace.writeAnswer(row, evaluatedAt, isFeatureUsed, output);
+      workspace.writeAnswer(row, evaluatedAt, isFeatureUsed, usesRevisedOrder, output);
     }
     getProgram().releaseWorkspace(workspace);
     return isReadable;

@@ -68,6 +68,11 @@ public final class ClusterClock {
     return getMonotonicMillis() + upperOffsetMillis;
   }
 
+  /** Returns the upper time, unless a stalled link makes that too imprecise to store. */
+  public long getMaxPlausibleTimeMillis() {
+    return getMonotonicMillis() + Math.min(upperOffsetMillis, offsetMillis + AGREEMENT_MILLIS);
+  }
+
   /** Returns whether enough clocks are known that one wrong clock cannot set the time. */
   public boolean isTrusted() {
     return isTrusted;

@@ -40,6 +40,51 @@ final class EventSelectionTest {
     assertAnswer(List.of(LAST_STATUS), events, NOW + 1000, "blocked");
   }
 
+  @ParameterizedTest
+  @ValueSource(longs = {0, 101, 800, 1000})
+  void backfillRowIsOlderThanAFutureDatedEventWithNoLowerEventTime(long rowMillis)
+      throws IOException {
+    List<Feature> features =
+        List.of(
+            LAST_STATUS,
+            new Feature("first", 1, FIRST, "merchant", null, MINUTE, 1000, 0),
+            new Feature("recent", 1, LAST_N, "merchant", null, MINUTE, 1000, 3));
+    TestEvent live = createEvent(NOW + 1000, NOW, "live");
+
+    for (List<TestEvent> events :
+        List.of(
+            List.of(live, createRow(NOW + rowMillis)), List.of(createRow(NOW + rowMillis), live))) {
+      assertAnswer(features, events, NOW + 2000, "live", "row", List.of("live", "row"));
+    }
+    assertAnswer(
+        features,
+        List.of(live, createRow(NOW + 1001)),
+        NOW + 2000,
+        "row",
+        "live",
+        List.of("row", "live"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3})
+  void backfillRowDisplacesNoLiveEventWithAHigherEventTime(int limit) {
+    SplittableRandom random = new SplittableRandom(limit);
+    for (int round = 0; round < 200; round++) {
+      try (TestView view =
+          new TestView(new Feature("recent", 1, LAST_N, "event_time", null, MINUTE, 1000, limit))) {
+        for (int i = 0; i < 5; i++) {
+          view.applyEvents(NOW, createEvent(NOW + random.nextInt(1000), NOW + 100L * i, "live"));
+        }
+        long rowTime = NOW + random.nextInt(1000);
+        List<Long> newerTimes = readTimes(view).stream().filter(time -> time >= rowTime).toList();
+
+        view.applyEvents(NOW, createRow(rowTime));
+
+        assertThat(readTimes(view)).containsAll(newerTimes);
+      }
+    }
+  }
+
   @Test
   void keptNullClearsTheLastValue() throws IOException {
     Feature cleared = new Feature("cleared", 1, LAST, "merchant", null, 0, 1, 0, true, 0);
@@ -161,6 +206,15 @@ final class EventSelectionTest {
     return new TestEvent(1, "a", eventTime, false, Arrays.asList(null, merchant), sourceTime);
   }
 
+  private static TestEvent createRow(long eventTime) {
+    return new TestEvent(1, "a", eventTime, true, Arrays.asList(null, "row"), NOW);
+  }
+
+  private static List<Long> readTimes(TestView view) {
+    return ((List<?>) view.readFeatures("a", NOW + 1000).getFirst())
+        .stream().map(Long.class::cast).toList();
+  }
+
   /** Checks the answer after live updates, and after a replay from a segment. */
   private static void assertAnswer(
       List<Feature> features, List<TestEvent> events, long evaluatedAt, Object... expected)
@@ -177,7 +231,7 @@ final class EventSelectionTest {
                           i + 1,
                           1,
                           events.get(i).sourceTime(),
-                          false,
+                          events.get(i).backfill(),
                           events.get(i).encodeRecord()))
               .toList());
       replay.foldOffsets(replayed.program, replayed.rows, 0, events.size(), NOW);

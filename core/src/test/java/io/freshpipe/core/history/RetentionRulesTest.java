@@ -60,12 +60,27 @@ class RetentionRulesTest {
     log.appendBatch(
         START_MILLIS - 1000,
         false,
-        List.of(TestEvent.create("a", "1", START_MILLIS + 240_000, "open")));
-    sealEvents(TestEvent.create("a", "2", START_MILLIS, "blocked"));
+        List.of(
+            TestEvent.create("a", "1", START_MILLIS + 240_000, "open"),
+            TestEvent.create("a", "2", START_MILLIS + 120_000, "active")));
+    sealEvents(TestEvent.create("a", "3", START_MILLIS, "blocked"));
 
     assertThat(
             purgeRecords(createCatalog("function: last, value: status", START_MILLIS + DAY_MILLIS)))
-        .containsExactly(2L);
+        .containsExactly(2L, 3L);
+  }
+
+  @Test
+  void backfillRowDoesNotDisplaceANewerFutureDatedRecord() throws IOException {
+    log.appendBatch(
+        START_MILLIS - 1000, false, List.of(TestEvent.create("a", "1", START_MILLIS, "blocked")));
+    log.appendBatch(
+        START_MILLIS, true, List.of(TestEvent.create("a", "2", START_MILLIS - 200, "open")));
+    replica.sealBatches(log.batches);
+
+    assertThat(
+            purgeRecords(createCatalog("function: last, value: status", START_MILLIS + DAY_MILLIS)))
+        .contains(1L);
   }
 
   @Test

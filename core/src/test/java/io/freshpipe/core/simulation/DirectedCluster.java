@@ -14,6 +14,7 @@ import io.freshpipe.client.WriteOptions;
 import io.freshpipe.client.WriteResult;
 import io.freshpipe.core.control.AdminCommand;
 import io.freshpipe.core.control.AdminResult;
+import io.freshpipe.core.control.FeatureLevels;
 import io.freshpipe.core.partition.LogTuning;
 import io.freshpipe.core.simulation.SimulatedNetwork.Link;
 import io.freshpipe.protocol.Partitioner;
@@ -54,7 +55,11 @@ final class DirectedCluster implements AutoCloseable {
   }
 
   DirectedCluster(SimulatedCluster.Shape shape) {
-    cluster = new SimulatedCluster(new SplittableRandom(1), shape);
+    this(shape, FeatureLevels.SUPPORTED.max());
+  }
+
+  DirectedCluster(SimulatedCluster.Shape shape, int featureLevel) {
+    cluster = new SimulatedCluster(new SplittableRandom(1), shape, featureLevel);
     timeline = cluster.getTimeline();
     timeline.runFor(3 * SECOND);
   }

@@ -54,7 +54,7 @@ record FeatureModel(
   }
 
   /** A record that the feature aggregates if it is recent enough, and its value. */
-  record Input(long offset, long time, Object value) {}
+  record Input(long offset, long time, Object value, TrueRecord record) {}
 
   /** Returns the inputs among one key's {@code records}, in the same order. */
   List<Input> selectInputs(List<TrueRecord> records) {
@@ -64,7 +64,7 @@ record FeatureModel(
           && (!isFiltered || (record.getValue(0) instanceof Long amount && amount % 2 == 0))) {
         Object input = evaluateValue(record);
         if (input != null || function.equals(LAST_KEEPING_NULLS)) {
-          inputs.add(new Input(record.offset(), getTime(record), input));
+          inputs.add(new Input(record.offset(), getTime(record), input, record));
         }
       }
     }
@@ -76,14 +76,15 @@ record FeatureModel(
    * TrueRecord#ORDER}.
    */
   Object computeValue(List<Input> inputs, long offset, long minTime) {
-    List<Object> values = new ArrayList<>();
+    List<Input> selected = new ArrayList<>();
     for (Input input : inputs) {
       if (input.offset() <= offset
           && input.time() >= minTime
           && !EVALUATION_ERROR.equals(input.value())) {
-        values.add(input.value());
+        selected.add(input);
       }
     }
+    List<Object> values = selected.stream().map(Input::value).toList();
     return switch (function) {
       case "count" -> (long) values.size();
       case "count_distinct" -> values.stream().distinct().count();
@@ -92,9 +93,10 @@ record FeatureModel(
       case "stddev" -> values.size() < 2 ? null : computeStandardDeviation(values);
       case "min" -> values.stream().min(FeatureModel::compareValues).orElse(null);
       case "max" -> values.stream().max(FeatureModel::compareValues).orElse(null);
-      case "first" -> values.isEmpty() ? null : values.getFirst();
-      case "last", LAST_KEEPING_NULLS -> values.isEmpty() ? null : values.getLast();
-      case "last_n" -> values.reversed().stream().limit(LIST_LENGTH).toList();
+      case "first" -> values.isEmpty() ? null : selectFirst(selected).value();
+      case "last", LAST_KEEPING_NULLS ->
+          values.isEmpty() ? null : selectNewest(selected, 1).getFirst();
+      case "last_n" -> selectNewest(selected, LIST_LENGTH);
       default -> throw new IllegalArgumentException("unknown function " + function);
     };
   }
@@ -132,6 +134,38 @@ record FeatureModel(
               : null;
       default -> record.getValue(SimulatedPipeline.listFields(stream).indexOf(value));
     };
+  }
+
+  private static Input selectFirst(List<Input> inputs) {
+    return inputs.stream()
+        .filter(input -> !input.record().isFutureDated())
+        .findFirst()
+        .filter(input -> isOlderBackfillRow(input, inputs.getFirst()))
+        .orElse(inputs.getFirst());
+  }
+
+  private static List<Object> selectNewest(List<Input> inputs, int count) {
+    List<Input> remaining = new ArrayList<>(inputs.reversed());
+    List<Object> values = new ArrayList<>();
+    while (values.size() < count && !remaining.isEmpty()) {
+      Input newest = remaining.getFirst();
+      List<Input> futureDated =
+          remaining.stream()
+              .filter(input -> input.record().isFutureDated())
+              .limit(newest.record().backfill() ? count - values.size() : 0)
+              .toList();
+      Input next =
+          futureDated.stream().anyMatch(input -> isOlderBackfillRow(newest, input))
+              ? futureDated.getFirst()
+              : newest;
+      remaining.remove(next);
+      values.add(next.value());
+    }
+    return values;
+  }
+
+  private static boolean isOlderBackfillRow(Input input, Input other) {
+    return input.record().backfill() && input.record().eventTime() <= other.record().eventTime();
   }
 
   private static long computeSum(List<Object> values) {

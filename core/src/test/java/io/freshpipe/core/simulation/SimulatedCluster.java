@@ -48,6 +48,10 @@ final class SimulatedCluster implements AutoCloseable {
   }
 
   SimulatedCluster(RandomGenerator random, Shape shape) {
+    this(random, shape, FeatureLevels.SUPPORTED.max());
+  }
+
+  SimulatedCluster(RandomGenerator random, Shape shape, int featureLevel) {
     this.random = random;
     this.shape = shape;
     network = new SimulatedNetwork(timeline, random, shape.networkDelayNanos());
@@ -56,6 +60,14 @@ final class SimulatedCluster implements AutoCloseable {
             CLUSTER_ID,
             IntStream.rangeClosed(1, shape.nodeCount() + shape.indexNodeCount())
                 .mapToObj(this::createNodeInfo)
+                .map(
+                    node ->
+                        new NodeInfo(
+                            node.address(),
+                            node.machine(),
+                            node.zone(),
+                            node.role(),
+                            new VersionRange(node.featureLevels().min(), featureLevel)))
                 .toList(),
             shape.partitionCount());
     for (int i = 0; i < shape.nodeCount() + shape.indexNodeCount(); i++) {

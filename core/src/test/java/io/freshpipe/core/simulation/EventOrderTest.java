@@ -1,0 +1,135 @@
+package io.freshpipe.core.simulation;
+
+import static io.freshpipe.core.simulation.Timeline.MILLISECOND;
+import static io.freshpipe.core.simulation.Timeline.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.freshpipe.client.KeyRead;
+import io.freshpipe.client.WriteOptions;
+import io.freshpipe.client.WriteResult;
+import io.freshpipe.core.control.AdminCommand;
+import io.freshpipe.core.node.NodeInspector;
+import io.freshpipe.core.simulation.SimulatedNetwork.Link;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The value of a {@code last} when the clock of a producer or of the leader is wrong. */
+class EventOrderTest {
+  private static final String PIPELINE =
+      """
+      streams: {accounts: {retention: 1h, fields: {status: string, card: string}, keys: {card: card}}}
+      views:
+        account:
+          version: 1
+          entity: card
+          features: {status: {stream: accounts, function: last, value: status}}
+      """;
+
+  @AutoClose private DirectedCluster nodes;
+  private SimulatedClient client;
+
+  @Test
+  void olderBackfillRowLosesToFutureDatedEventOnceTheUpgradeIsFinalized() {
+    startCluster(1);
+    long nowMillis = nodes.timeline.getWallMillis();
+    writeEvent("newer", nowMillis + 1000);
+    nodes.timeline.runFor(2 * SECOND);
+    importRow("older", nowMillis + 800);
+    assertThat(readStatus()).as("the previous release's value").isEqualTo("older");
+
+    nodes.runCommand(1, new AdminCommand.FinalizeUpgrade());
+
+    assertThat(readStatus()).isEqualTo("newer");
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {200, 60_000})
+  void futureDatedEventHidesNoEventCreatedAfterIt(long leadMillis) {
+    startCluster(2);
+    writeEvent("punctual", nodes.timeline.getWallMillis());
+    importRow("imported", nodes.timeline.getWallMillis());
+    WriteResult capped = writeEvent("earlier", nodes.timeline.getWallMillis() + leadMillis);
+    long sentMillis = nodes.timeline.getWallMillis();
+    WriteResult later = writeEvent("later", sentMillis);
+
+    assertThat(readStatus()).isEqualTo("later");
+    assertThat(capped.sourceTime() + 100).isLessThanOrEqualTo(sentMillis);
+    assertThat(later.sourceTime()).isGreaterThanOrEqualTo(sentMillis);
+  }
+
+  @Test
+  void ascendingEventTimesKeepTheirOrderAcrossTheTolerance() {
+    startCluster(2);
+    long nowMillis = nodes.timeline.getWallMillis();
+    writeEvent("earlier", nowMillis + 95);
+    writeEvent("later", nowMillis + 200);
+
+    assertThat(readStatus()).isEqualTo("later");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, -3600000", "2, -3600000", "2, -140"})
+  void leaderWithASlowClockAndSlowLinksKeepsCorrectEventsInOrder(int level, long errorMillis) {
+    startCluster(level);
+    int leaderId = nodes.cluster.getNewestMetadata().getPlacement(0).target().getFirst();
+    for (int fromId = 1; fromId <= 3; fromId++) {
+      for (int toId = 1; toId <= 3; toId++) {
+        nodes
+            .cluster
+            .getNetwork()
+            .delayLink(new Link(fromId, toId), 150 * MILLISECOND, 600 * SECOND);
+      }
+    }
+    SimulatedMachine leader = nodes.cluster.getMachines().get(leaderId - 1);
+    leader.setWallErrorMillis(errorMillis);
+    leader.killProcess();
+    leader.startProcess();
+    nodes.waitUntil(() -> NodeInspector.findGroup(leader.getProcess().getNode(), 0).isLeader());
+    writeEvent("routed", nodes.timeline.getWallMillis());
+
+    long nowMillis = nodes.timeline.getWallMillis();
+    nodes.writeEvents(
+        client,
+        "accounts",
+        List.of(createEvent("newer", nowMillis), createEvent("older", nowMillis - 10)));
+
+    assertThat(readStatus()).isEqualTo("newer");
+  }
+
+  private void startCluster(int featureLevel) {
+    nodes = new DirectedCluster(SimulatedCluster.Shape.SINGLE_PARTITION, featureLevel);
+    nodes.applyPipeline(1, PIPELINE);
+    nodes.waitUntilReady("account", 1);
+    client = nodes.connectClient();
+  }
+
+  private WriteResult writeEvent(String status, long eventTime) {
+    WriteResult result =
+        nodes.writeEvents(client, "accounts", List.of(createEvent(status, eventTime))).getFirst();
+    assertThat(result.isAcknowledged()).isTrue();
+    return result;
+  }
+
+  private void importRow(String status, long eventTime) {
+    List<WriteResult> results = new ArrayList<>();
+    var row = client.getCore().getEncoder().encode("accounts", createEvent(status, eventTime));
+    client.runOnLoop(
+        () -> client.getCore().writeBackfill(List.of(row), WriteOptions.DEFAULT, results::addAll));
+    nodes.waitUntil(() -> !results.isEmpty());
+    assertThat(results).allMatch(WriteResult::isAcknowledged);
+  }
+
+  private Object readStatus() {
+    return nodes.readKey(client, new KeyRead("account", "c")).features().getValues().get("status");
+  }
+
+  private static Map<String, Object> createEvent(String status, long eventTime) {
+    return Map.of("event_id", status, "event_time", eventTime, "card", "c", "status", status);
+  }
+}
