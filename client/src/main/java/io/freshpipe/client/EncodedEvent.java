@@ -1,8 +1,10 @@
 package io.freshpipe.client;
 
 import io.freshpipe.protocol.catalog.Catalog;
+import io.freshpipe.protocol.message.StreamFingerprint;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -125,6 +127,16 @@ public final class EncodedEvent {
   /** Returns whether the event's records, if it has any, keep their meaning in {@code catalog}. */
   public boolean matchesCatalog(Catalog catalog) {
     return layout == null || layout.matchesCatalog(catalog);
+  }
+
+  /** Returns the fingerprint of the schema that encoded a valid event. */
+  public StreamFingerprint computeFingerprint() {
+    return Objects.requireNonNull(layout).computeFingerprint();
+  }
+
+  /** Returns true only if both events have the same fingerprint, without computing it. */
+  public boolean hasSameSchema(EncodedEvent other) {
+    return layout != null && layout.hasSameSchema(other.layout);
   }
 
   @Nullable EventLayout getLayout() {

@@ -2,6 +2,7 @@ package io.freshpipe.client;
 
 import io.freshpipe.protocol.catalog.Catalog;
 import io.freshpipe.protocol.catalog.StreamSchema;
+import io.freshpipe.protocol.message.StreamFingerprint;
 import io.freshpipe.protocol.record.RecordCursor;
 import java.nio.charset.StandardCharsets;
 import java.time.Instant;
@@ -25,6 +26,15 @@ final class EventLayout {
     this.schema = schema;
     this.importStartMillis = importStartMillis;
     lastCompatibleSchema = schema;
+  }
+
+  StreamFingerprint computeFingerprint() {
+    return StreamFingerprint.of(schema, schema.fields().size());
+  }
+
+  @SuppressWarnings("ReferenceEquality") // It only avoids a repeated fingerprint.
+  boolean hasSameSchema(@Nullable EventLayout other) {
+    return other != null && other.schema == schema;
   }
 
   /** Returns whether every id and index of the schema has the same name in {@code catalog}. */

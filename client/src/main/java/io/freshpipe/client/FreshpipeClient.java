@@ -6,9 +6,11 @@ import io.freshpipe.client.routing.SequenceQuorum;
 import io.freshpipe.client.routing.SourceReporter;
 import io.freshpipe.client.routing.SourceTracker;
 import io.freshpipe.protocol.catalog.StreamSchema;
+import io.freshpipe.protocol.message.ErrorCode;
 import io.freshpipe.protocol.message.NodeAddress;
 import io.freshpipe.protocol.message.PartitionedWatermark;
 import io.freshpipe.protocol.message.ProducerSequence;
+import io.freshpipe.protocol.message.Request;
 import io.freshpipe.protocol.message.Response;
 import io.freshpipe.protocol.message.RoutingTable;
 import io.netty.channel.EventLoop;
@@ -372,6 +374,31 @@ public final class FreshpipeClient implements AutoCloseable {
   /** Asks every replica of a partition for its status, and waits at most 500 ms. */
   public CompletableFuture<List<ReplicaInspection>> inspectPartition(int partition) {
     return driver.submit(future -> core.inspectPartition(partition, future::complete));
+  }
+
+  /** Sends another client's write once to its target node. For nodes' client listeners. */
+  public CompletableFuture<Response> forwardWrite(Request.Write write) {
+    WriteBuffer buffer = write.backfill() ? backfillBuffer : liveBuffer;
+    int byteCount = write.records().length;
+    // The other half of the buffer is for this client's own writes.
+    if (buffer.isHalfFull() || !buffer.reserveBytes(byteCount, 0)) {
+      return CompletableFuture.completedFuture(
+          new Response.Failure(
+              write.requestId(),
+              ErrorCode.UNAVAILABLE,
+              NodeAddress.NO_NODE,
+              0,
+              "the forwarding node's write buffer is full"));
+    }
+    return driver.submit(
+        future ->
+            core.forwardWrite(
+                write,
+                response -> {
+                  buffer.releaseBytes(byteCount);
+                  future.complete(response);
+                }),
+        () -> buffer.releaseBytes(byteCount));
   }
 
   /**

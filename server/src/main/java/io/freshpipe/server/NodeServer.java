@@ -8,6 +8,8 @@ import io.freshpipe.core.node.Node;
 import io.freshpipe.core.node.NodeSettings;
 import io.freshpipe.core.partition.LogTuning;
 import io.freshpipe.core.runtime.NodeRuntime;
+import io.freshpipe.protocol.message.NodeAddress;
+import io.freshpipe.protocol.message.Request;
 import io.freshpipe.server.config.NodeConfig;
 import io.freshpipe.server.config.NodeEndpoint;
 import io.freshpipe.server.config.SecurityFiles;
@@ -156,13 +158,23 @@ public final class NodeServer {
             createTransferLoops(usesPriorities),
             isPeerBlocked,
             workers::yieldToLiveLookups));
+    FreshpipeClient client = createClient(isPeerBlocked);
     ClientListener.bindListener(
         loop,
         getListenAddress(endpoint.getClientPort()),
         config.clusterId(),
         security,
-        node::onClientRequest);
-    FreshpipeClient client = createClient(isPeerBlocked);
+        (request, reply) -> {
+          if (request instanceof Request.Write write
+              && write.targetNodeId() != NodeAddress.NO_NODE) {
+            var _ =
+                client
+                    .forwardWrite(write)
+                    .thenAccept(response -> loop.execute(() -> reply.accept(response)));
+          } else {
+            node.onClientRequest(request, reply);
+          }
+        });
     NodeGateway gateway = new EventLoopGateway(config.getNodeId(), node, loop);
     HttpServer httpServer =
         new HttpServer(

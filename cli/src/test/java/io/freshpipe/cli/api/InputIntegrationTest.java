@@ -2,9 +2,12 @@ package io.freshpipe.cli.api;
 
 import static io.freshpipe.cli.api.ClusterFixture.createPayment;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import io.freshpipe.cli.api.ClusterFixture.Answer;
 import io.freshpipe.cli.api.ClusterFixture.CommandResult;
+import java.time.Duration;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.MethodOrderer;
 import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
@@ -31,6 +34,27 @@ final class InputIntegrationTest extends SharedClusterTest {
 
     Answer reversal = postEvent(createPayment("7", eventTime, "4711").put("amount", -5));
     assertThat(reversal.json().at("/results/0/conflict").asBoolean()).isTrue();
+  }
+
+  @Test
+  @Order(Integer.MAX_VALUE - 1) // It leaves a link cut.
+  void writesContinueWhileTheLinkToALeaderIsCut() throws Exception {
+    await()
+        .atMost(Duration.ofSeconds(60))
+        .until(
+            () ->
+                fixture
+                    .callRoute(3, "GET", "/v1/status", "")
+                    .json()
+                    .path("partitions")
+                    .findValuesAsString("leader")
+                    .contains("2"));
+    fixture.callRoute(
+        1, "POST", "/v1/faults", "{\"stage\":\"network\",\"peers\":[2],\"duration_ms\":60000}");
+    Object[] events =
+        IntStream.range(0, 100).mapToObj(i -> createPayment("a", eventTime, "cut-" + i)).toArray();
+
+    assertThat(fixture.writePayments(events)).hasSize(100).doesNotContain("UNKNOWN", "REJECTED");
   }
 
   @Test

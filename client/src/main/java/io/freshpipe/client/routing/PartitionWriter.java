@@ -5,18 +5,25 @@ import static io.freshpipe.protocol.message.MetadataVersions.getRestoreEpoch;
 
 import io.freshpipe.client.routing.WriteOperation.PendingRecord;
 import io.freshpipe.protocol.message.ErrorCode;
+import io.freshpipe.protocol.message.NodeAddress;
 import io.freshpipe.protocol.message.Request;
 import io.freshpipe.protocol.message.Response;
 import io.freshpipe.protocol.message.RoutingTable;
+import io.freshpipe.protocol.message.StreamFingerprint;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,12 +31,15 @@ import org.jspecify.annotations.Nullable;
  * completes a batch; the log removes the other attempts' copies.
  *
  * <p>While a batch is unacknowledged, the writer probes the replicas for the leader. It never waits
- * for a silent node to fail.
+ * for a silent node to fail. If only its link to the leader has failed, a follower forwards the
+ * batch.
  */
 final class PartitionWriter {
   private static final int MAX_UNPROBED_REDIRECTS = 2;
   private static final long MIN_BACKOFF_NANOS = 10 * MILLISECOND;
   private static final long MAX_BACKOFF_NANOS = 200 * MILLISECOND;
+  // Longer than an election takes to begin, so that a failed leader causes no forwarding.
+  private static final long FORWARDING_DELAY_NANOS = 500 * MILLISECOND;
   private static final String NO_RESPONSE = "no response from the leader";
 
   private final CoreContext context;
@@ -53,6 +63,7 @@ final class PartitionWriter {
   private int leaderId;
   private long backoff;
   private boolean isActive;
+  private boolean wasLastBatchForwarded;
   // Halved while the leader refuses batches as invalid, until the invalid record is alone.
   private int maxBatchRecords = Integer.MAX_VALUE;
   private @Nullable Batch batch;
@@ -65,6 +76,8 @@ final class PartitionWriter {
     // All records are valid in this version's catalog.
     final long metadataVersion;
     final boolean dropsFields;
+    final List<StreamFingerprint> streams;
+    boolean isBeingForwarded;
     final Set<Integer> pendingNodes = new HashSet<>();
     int abandonedPrefixLength;
     int attemptCount;
@@ -73,7 +86,8 @@ final class PartitionWriter {
     int ambiguousAttemptCount;
     // Those of them that a follower only redirected.
     int redirectCount;
-    long highestTerm;
+    // The last term in which each node named a leader. A restore lowers terms.
+    final Map<Integer, Long> termsByNode = new HashMap<>();
 
     Batch(List<PendingRecord> records, byte[] bytes, long formedAt, long metadataVersion) {
       this.records = records;
@@ -81,6 +95,13 @@ final class PartitionWriter {
       this.formedAt = formedAt;
       this.metadataVersion = metadataVersion;
       dropsFields = records.stream().anyMatch(PendingRecord::isProvisional);
+      Set<StreamFingerprint> fingerprints = new LinkedHashSet<>();
+      for (int i = 0; i < records.size(); i++) {
+        if (i == 0 || !records.get(i).getEvent().hasSameSchema(records.get(i - 1).getEvent())) {
+          fingerprints.add(records.get(i).getEvent().computeFingerprint());
+        }
+      }
+      streams = List.copyOf(fingerprints);
     }
   }
 
@@ -163,11 +184,50 @@ final class PartitionWriter {
       startNextBatch();
       return 0;
     }
+    sentBatch.pendingNodes.add(nodeId);
+    sendAttempt(
+        sentBatch,
+        nodeId,
+        NodeAddress.NO_NODE,
+        response -> {
+          sentBatch.pendingNodes.remove(nodeId);
+          router.getNodeQueue(nodeId).releaseBytes(sentBatch.bytes.length);
+          wasLastBatchForwarded &= !(response instanceof Response.Written);
+          onResponse(sentBatch, nodeId, response);
+        });
+    return sentBatch.bytes.length;
+  }
+
+  /**
+   * Sends the batch through {@code followerId} if there is no connection to its leader. A leader
+   * that is only slow gets no second copy.
+   */
+  private void forwardIfUnreachable(Batch sentBatch, int followerId) {
+    long now = context.scheduler().getNow();
+    int targetId = leaderId;
+    if (followerId == targetId
+        || sentBatch.isBeingForwarded
+        || (!wasLastBatchForwarded && now - sentBatch.formedAt < FORWARDING_DELAY_NANOS)
+        || context.pool().getEndpoint(targetId, profile.isBackfill()).isConnected()) {
+      return;
+    }
+    sentBatch.isBeingForwarded = true;
+    sendAttempt(
+        sentBatch,
+        followerId,
+        targetId,
+        response -> {
+          sentBatch.isBeingForwarded = false;
+          wasLastBatchForwarded |= response instanceof Response.Written && sentBatch.equals(batch);
+          onResponse(sentBatch, targetId, response);
+        });
+  }
+
+  private void sendAttempt(Batch sentBatch, int nodeId, int targetId, Consumer<Response> handler) {
     if (sentBatch.attemptCount++ > 0) {
       context.counters().resentWriteCount.increment();
     }
     sentBatch.ambiguousAttemptCount++;
-    sentBatch.pendingNodes.add(nodeId);
     context
         .pool()
         .getEndpoint(nodeId, profile.isBackfill())
@@ -180,9 +240,10 @@ final class PartitionWriter {
                     profile.isBackfill(),
                     sentBatch.bytes,
                     sentBatch.dropsFields,
-                    mainWriter == null && !profile.isBackfill()),
-            response -> onResponse(sentBatch, nodeId, response));
-    return sentBatch.bytes.length;
+                    mainWriter == null && !profile.isBackfill(),
+                    sentBatch.streams,
+                    targetId),
+            handler);
   }
 
   private Batch formBatch(RoutingTable table) {
@@ -425,6 +486,9 @@ final class PartitionWriter {
 
   private void onProbeResponse(@Nullable Batch probedBatch, int nodeId, Response response) {
     probedNodes.remove(nodeId);
+    if (probedBatch != null) {
+      probedBatch.termsByNode.remove(nodeId);
+    }
     if (response instanceof Response.Failure failure) {
       context.routing().observeVersion(nodeId, failure.metadataVersion());
     } else if (response instanceof Response.ReplicaStatus status
@@ -433,12 +497,15 @@ final class PartitionWriter {
         // An isolated candidate's term can exceed the working leader's.
         && context.pool().hasNode(status.leaderId())) {
       if (batch != null) {
-        if (status.term() < batch.highestTerm) {
+        batch.termsByNode.put(nodeId, status.term());
+        if (status.term() < Collections.max(batch.termsByNode.values())) {
           return;
         }
-        batch.highestTerm = status.term();
       }
       queueFor(status.leaderId());
+      if (batch != null) {
+        forwardIfUnreachable(batch, nodeId);
+      }
     }
   }
 }

@@ -15,6 +15,7 @@ import io.freshpipe.client.WriteResult;
 import io.freshpipe.protocol.catalog.StreamSchema;
 import io.freshpipe.protocol.message.PartitionedWatermark;
 import io.freshpipe.protocol.message.ProducerSequence;
+import io.freshpipe.protocol.message.Request;
 import io.freshpipe.protocol.message.Response;
 import io.freshpipe.protocol.message.RoutingTable;
 import java.time.Duration;
@@ -143,6 +144,12 @@ public final class RoutingCore {
       List<EncodedEvent> events, WriteOptions options, Consumer<List<WriteResult>> callback) {
     checkOpen();
     backfillWrites.write(events, options, callback);
+  }
+
+  /** Sends another client's write once to its target node. The response has the write's id. */
+  public void forwardWrite(Request.Write write, Consumer<Response> callback) {
+    checkOpen();
+    WriteForwarder.forwardWrite(pool, write, callback);
   }
 
   /** Reads one decision. Throws {@link IllegalArgumentException} for too many reads. */

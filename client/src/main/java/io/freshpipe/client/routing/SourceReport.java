@@ -37,7 +37,8 @@ final class SourceReport {
     this.context = context;
     this.callback = callback;
     nodes = context.routing().getTable().nodes();
-    requestFactory = id -> new Request.ReportSource(id, streamId, source, watermark);
+    long version = context.routing().getTable().metadataVersion();
+    requestFactory = id -> new Request.ReportSource(id, streamId, source, watermark, version);
     resendTimer = context.scheduler().createTimer(this::sendToNextNode);
     timeoutTimer = context.scheduler().createTimeout(this::expire);
   }
@@ -57,16 +58,18 @@ final class SourceReport {
       endpoint = takeNextEndpoint();
     }
     resendTimer.scheduleAfter(RESEND_INTERVAL_NANOS);
-    endpoint.send(requestFactory, this::onResponse);
+    int nodeId = nodes.get((nextNodeIndex - 1) % nodes.size()).id();
+    endpoint.send(requestFactory, response -> onResponse(nodeId, response));
   }
 
   private Endpoint takeNextEndpoint() {
     return context.pool().getEndpoint(nodes.get(nextNodeIndex++ % nodes.size()).id());
   }
 
-  private void onResponse(Response response) {
+  private void onResponse(int nodeId, Response response) {
     if (response instanceof Response.Failure failure && failure.code() == ErrorCode.UNAVAILABLE) {
       lastError = failure.message();
+      context.routing().observeVersion(nodeId, failure.metadataVersion());
     } else {
       complete(response);
     }

@@ -73,6 +73,10 @@ final class WriteOperation {
       event = events.get(eventIndex);
     }
 
+    EncodedEvent getEvent() {
+      return event;
+    }
+
     boolean isProvisional() {
       return event.isProvisional();
     }

@@ -49,6 +49,7 @@ final class FakeCluster implements ClientTransport {
   int leaderId = 1;
   long term = 1;
   boolean hasMetadataLeader = true;
+  boolean forwardsWrites;
   long clockLeadMillis;
   Function<Request.Write, ErrorCode> writeValidator = write -> null;
   LongSupplier jitterNanos = () -> 0;
@@ -218,6 +219,12 @@ final class FakeCluster implements ClientTransport {
               null,
               Arrays.copyOf(new byte[] {ValueTag.LONG, 6}, answerBytes));
     } else if (request instanceof Request.Write write) {
+      if (write.targetNodeId() != NodeAddress.NO_NODE) {
+        if (!forwardsWrites) {
+          return createFailure(id, ErrorCode.REDIRECTED);
+        }
+        node = getNode(write.targetNodeId());
+      }
       if (write.dropsFields() && write.metadataVersion() < table.metadataVersion()) {
         return createFailure(id, ErrorCode.STALE_CATALOG);
       }

@@ -70,6 +70,18 @@ class RestoreEpochTest {
     assertThat(cluster.core.getSession().getOffset(cardPartition)).hasValue(0);
   }
 
+  @Test
+  void pendingWriteFindsALeaderWhoseTermTheRestoreLowered() {
+    cluster.term = 9;
+    cluster.writeValidator = write -> ErrorCode.UNAVAILABLE;
+    startWrite(encode());
+    restoreCluster();
+    cluster.term = 2;
+    cluster.runFor(500);
+
+    assertThat(results).extracting(WriteResult::status).containsExactly(WriteStatus.ACCEPTED);
+  }
+
   private void restoreCluster() {
     cluster.table = FakeCluster.createTable(RESTORED_VERSION);
     cluster.writeValidator =

@@ -37,7 +37,6 @@ import io.freshpipe.core.view.ViewManager;
 import io.freshpipe.protocol.ByteReader;
 import io.freshpipe.protocol.MalformedDataException;
 import io.freshpipe.protocol.message.ErrorCode;
-import io.freshpipe.protocol.message.MetadataVersions;
 import io.freshpipe.protocol.message.PartitionedWatermark;
 import io.freshpipe.protocol.message.Request;
 import io.freshpipe.protocol.message.Response;
@@ -173,6 +172,11 @@ public final class Node {
         || (request instanceof Request.Write write && !write.backfill())) {
       admission.recordLiveRequest();
     }
+    Response refusal = ForeignRequests.findRefusal(context, request);
+    if (refusal != null) {
+      reply.accept(refusal);
+      return;
+    }
     if (indexes.tryHandleRequest(request, reply)) {
       return;
     }
@@ -184,8 +188,6 @@ public final class Node {
               new Response.SequencePosition(
                   advance.requestId(),
                   sequences.advanceSequence(advance.sequence(), advance.position())));
-      case Request.Write write when isFromOtherEpoch(write) ->
-          reply.accept(createEpochFailure(write));
       case Request.Write write ->
           withReplica(
               write,
@@ -418,23 +420,6 @@ public final class Node {
           .createDeletion(file -> file.programId() >= nextViewId)
           .runSlice();
     }
-  }
-
-  /**
-   * The ids in its records may have another meaning, and it may be meant for a copy of the cluster.
-   */
-  private boolean isFromOtherEpoch(Request.Write write) {
-    return MetadataVersions.getRestoreEpoch(write.metadataVersion())
-        != MetadataVersions.getRestoreEpoch(context.getMetadataVersion());
-  }
-
-  private Response createEpochFailure(Request.Write write) {
-    return context.createFailure(
-        write,
-        write.metadataVersion() < context.getMetadataVersion()
-            ? ErrorCode.STALE_CATALOG
-            : ErrorCode.UNAVAILABLE,
-        "the write has another restore epoch than node " + context.getNodeId());
   }
 
   private void withReplica(

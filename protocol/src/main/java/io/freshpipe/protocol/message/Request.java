@@ -1,5 +1,7 @@
 package io.freshpipe.protocol.message;
 
+import java.util.List;
+
 /**
  * A message from a client to a node. A frame holds any number of requests. Each gets one {@link
  * Response} with the same id, in any order.
@@ -20,6 +22,9 @@ public sealed interface Request {
    * @param dropsFields whether an event had a property that is no field in {@code metadataVersion}
    * @param allowsDeferral whether the leader may leave out the keys that wait for a slow history
    *     lookup
+   * @param streams what the records' ids mean; empty if the client's release does not say
+   * @param targetNodeId the leader to which the receiver forwards the write, since the client
+   *     cannot reach it, or {@code NO_NODE}
    */
   record Write(
       long requestId,
@@ -28,8 +33,30 @@ public sealed interface Request {
       boolean backfill,
       byte[] records,
       boolean dropsFields,
-      boolean allowsDeferral)
+      boolean allowsDeferral,
+      List<StreamFingerprint> streams,
+      int targetNodeId)
       implements Request {
+    public Write(
+        long requestId,
+        int partition,
+        long metadataVersion,
+        boolean backfill,
+        byte[] records,
+        boolean dropsFields,
+        boolean allowsDeferral) {
+      this(
+          requestId,
+          partition,
+          metadataVersion,
+          backfill,
+          records,
+          dropsFields,
+          allowsDeferral,
+          List.of(),
+          NodeAddress.NO_NODE);
+    }
+
     public Write(
         long requestId, int partition, long metadataVersion, boolean backfill, byte[] records) {
       this(requestId, partition, metadataVersion, backfill, records, false);
@@ -43,6 +70,19 @@ public sealed interface Request {
         byte[] records,
         boolean dropsFields) {
       this(requestId, partition, metadataVersion, backfill, records, dropsFields, false);
+    }
+
+    public Write withTarget(long newRequestId, int newTargetNodeId) {
+      return new Write(
+          newRequestId,
+          partition,
+          metadataVersion,
+          backfill,
+          records,
+          dropsFields,
+          allowsDeferral,
+          streams,
+          newTargetNodeId);
     }
   }
 
@@ -76,10 +116,24 @@ public sealed interface Request {
 
   /**
    * Tells any node that all of a declared source's events up to {@code watermark} are acknowledged.
+   *
+   * @param metadataVersion the version whose catalog assigned {@code streamId}
    */
   record ReportSource(
-      long requestId, int streamId, String source, PartitionedWatermark<Long> watermark)
-      implements Request {}
+      long requestId,
+      int streamId,
+      String source,
+      PartitionedWatermark<Long> watermark,
+      long metadataVersion)
+      implements Request {
+    /** The version in the report of a client whose release sends none. */
+    public static final long UNKNOWN_VERSION = -1;
+
+    public ReportSource(
+        long requestId, int streamId, String source, PartitionedWatermark<Long> watermark) {
+      this(requestId, streamId, source, watermark, UNKNOWN_VERSION);
+    }
+  }
 
   /**
    * Advances a node's copy of a sequence to {@code position}, unless that is unknown or earlier,

@@ -50,8 +50,11 @@ public final class WireCodec {
   private static final int WRITTEN_DEFERRED_TAG = 2;
   private static final int FAILURE_SPECIFIC_CODE_TAG = 1;
   private static final int REPORT_SOURCE_PARTITIONS_TAG = 1;
+  private static final int REPORT_SOURCE_VERSION_TAG = 2;
   private static final int WRITE_DROPS_FIELDS_TAG = 1;
   private static final int WRITE_ALLOWS_DEFERRAL_TAG = 2;
+  private static final int WRITE_STREAMS_TAG = 3;
+  private static final int WRITE_TARGET_NODE_TAG = 4;
   private static final int ROUTING_UNCONFIRMED_TAG = 1;
 
   private static final int FIRST_DELIMITED_VERSION = 2;
@@ -89,11 +92,23 @@ public final class WireCodec {
       if (write.allowsDeferral()) {
         writer.writeField(WRITE_ALLOWS_DEFERRAL_TAG, () -> {});
       }
+      if (!write.streams().isEmpty()) {
+        writer.writeField(
+            WRITE_STREAMS_TAG,
+            () -> writer.writeList(write.streams(), stream -> writeFingerprint(stream, writer)));
+      }
+      if (write.targetNodeId() != NodeAddress.NO_NODE) {
+        writer.writeField(WRITE_TARGET_NODE_TAG, () -> writer.writeVarLong(write.targetNodeId()));
+      }
     } else if (request instanceof Request.ReportSource report) {
       writeHeader(REPORT_SOURCE, report.requestId(), writer);
       writer.writeVarLong(report.streamId());
       writer.writeString(report.source());
       writeSourceWatermark(report.watermark(), writer);
+      if (report.metadataVersion() != Request.ReportSource.UNKNOWN_VERSION) {
+        writer.writeField(
+            REPORT_SOURCE_VERSION_TAG, () -> writer.writeVarLong(report.metadataVersion()));
+      }
     } else if (request instanceof Request.AdvanceSequence advance) {
       writeHeader(ADVANCE_SEQUENCE, advance.requestId(), writer);
       writer.writeLong(advance.sequence().producerId());
@@ -151,14 +166,21 @@ public final class WireCodec {
               reader.readBoolean(),
               reader.readBytes(),
               seekField.test(WRITE_DROPS_FIELDS_TAG),
-              seekField.test(WRITE_ALLOWS_DEFERRAL_TAG));
+              seekField.test(WRITE_ALLOWS_DEFERRAL_TAG),
+              seekField.test(WRITE_STREAMS_TAG)
+                  ? reader.readList(() -> readFingerprint(reader))
+                  : List.of(),
+              seekField.test(WRITE_TARGET_NODE_TAG) ? reader.readVarInt() : NodeAddress.NO_NODE);
       case INSPECT -> new Request.Inspect(requestId, reader.readVarInt());
       case REPORT_SOURCE ->
           new Request.ReportSource(
               requestId,
               reader.readVarInt(),
               reader.readString(),
-              readSourceWatermark(reader, seekField));
+              readSourceWatermark(reader, seekField),
+              seekField.test(REPORT_SOURCE_VERSION_TAG)
+                  ? reader.readVarLong()
+                  : Request.ReportSource.UNKNOWN_VERSION);
       case ADVANCE_SEQUENCE ->
           new Request.AdvanceSequence(
               requestId,
@@ -353,6 +375,16 @@ public final class WireCodec {
     return seekField.test(REPORT_SOURCE_PARTITIONS_TAG)
         ? PartitionedWatermark.readFrom(reader, reader::readLong)
         : PartitionedWatermark.of(minimum);
+  }
+
+  private static void writeFingerprint(StreamFingerprint fingerprint, ByteWriter writer) {
+    writer.writeVarLong(fingerprint.streamId());
+    writer.writeVarLong(fingerprint.fieldCount());
+    writer.writeLong(fingerprint.hash());
+  }
+
+  private static StreamFingerprint readFingerprint(ByteReader reader) {
+    return new StreamFingerprint(reader.readVarInt(), reader.readVarInt(), reader.readLong());
   }
 
   private static void writeHeader(int type, long requestId, ByteWriter writer) {

@@ -1,0 +1,73 @@
+package io.freshpipe.client.routing;
+
+import static io.freshpipe.client.Fixtures.createEvent;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.freshpipe.client.EncodedEvent;
+import io.freshpipe.client.WriteOptions;
+import io.freshpipe.client.WriteResult;
+import io.freshpipe.protocol.message.NodeAddress;
+import io.freshpipe.protocol.message.Request;
+import io.freshpipe.protocol.message.Response;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** A client that cannot reach a leader writes through a follower. */
+class WriteForwardingTest {
+  private final FakeCluster cluster = new FakeCluster();
+
+  @Test
+  void writesReachAnUnreachableLeaderThroughAFollower() {
+    cluster.forwardsWrites = true;
+    cluster.blockedNodes.add(1);
+
+    assertThat(writeEvent(700, "a").isAcknowledged()).isTrue();
+    assertThat(writeEvent(20, "b").isAcknowledged()).isTrue();
+    cluster.blockedNodes.clear();
+    cluster.runFor(500);
+    assertThat(writeEvent(20, "c").isAcknowledged()).isTrue();
+
+    assertThat(cluster.writes)
+        .extracting(Request.Write::targetNodeId)
+        .containsExactly(1, 1, NodeAddress.NO_NODE);
+    assertThat(cluster.writes)
+        .extracting(Request.Write::streams)
+        .containsOnly(List.of(encode("a").computeFingerprint()));
+  }
+
+  @Test
+  void forwardedWriteIsSentOnceAndAnsweredUnderItsOwnId() {
+    assertThat(forwardWrite(1))
+        .isInstanceOf(Response.Written.class)
+        .returns(77L, Response::requestId);
+    assertThat(forwardWrite(2))
+        .isInstanceOf(Response.Failure.class)
+        .returns(77L, Response::requestId);
+    assertThat(forwardWrite(9))
+        .isInstanceOf(Response.Failure.class)
+        .returns(77L, Response::requestId);
+    assertThat(cluster.writes)
+        .extracting(Request.Write::targetNodeId)
+        .containsExactly(NodeAddress.NO_NODE, NodeAddress.NO_NODE);
+  }
+
+  private Response forwardWrite(int nodeId) {
+    byte[] record = encode("a").getRecords().get(0).bytes();
+    Request.Write write =
+        new Request.Write(77, 0, 1, false, record, false, false, List.of(), nodeId);
+    return cluster.awaitResult(20, callback -> cluster.core.forwardWrite(write, callback));
+  }
+
+  private EncodedEvent encode(String eventId) {
+    return cluster.core.getEncoder().encode("payments", createEvent(eventId));
+  }
+
+  private WriteResult writeEvent(long timeoutMillis, String eventId) {
+    List<WriteResult> results =
+        cluster.awaitResult(
+            timeoutMillis,
+            callback ->
+                cluster.core.write(List.of(encode(eventId)), WriteOptions.DEFAULT, callback));
+    return results.get(0);
+  }
+}
