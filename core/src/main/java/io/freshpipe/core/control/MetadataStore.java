@@ -8,6 +8,7 @@ import io.freshpipe.core.raft.RaftGroup;
 import io.freshpipe.core.rejected.RejectedStore;
 import io.freshpipe.protocol.message.MetadataVersions;
 import java.util.ArrayDeque;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -73,12 +74,17 @@ final class MetadataStore {
     if (metadata == null || peerVersion >= metadata.version()) {
       return null;
     }
-    return metadata.version() - peerVersion > recentDeltas.size()
+    if (metadata.version() - peerVersion > recentDeltas.size()) {
+      return new Snapshot(metadata);
+    }
+    List<MetadataDelta> deltas =
+        recentDeltas.stream()
+            .skip(recentDeltas.size() - (metadata.version() - peerVersion))
+            .toList();
+    // Each change of the catalog holds all of it, and the event loop encodes the message.
+    return deltas.stream().filter(delta -> delta.catalog() != null).count() > 1
         ? new Snapshot(metadata)
-        : new Deltas(
-            recentDeltas.stream()
-                .skip(recentDeltas.size() - (metadata.version() - peerVersion))
-                .toList());
+        : new Deltas(deltas);
   }
 
   /** Applies the group's newly committed entries, and compacts its log. */
