@@ -14,6 +14,9 @@ any exception of a compiler other than `PipelineException` halted the worker, an
 - `CompilationTask` turns any failure of a compiler into the task's failure. A command commits it as its result. A stored group that does
   not compile fails its version, and a stored derived feature that does not compile has its version's reads refused.
 
+Another independent tester (a model) found a further trigger: JSqlParser throws `ClassCastException` for `amount (+) (+) - 1`, and skips a
+single `(+)`. Both are now syntax errors.
+
 A catch around the event loop was not tried: it would continue with partly changed Raft state.
 
 **Cost.** One more copy of each string in a control message; not measured.

@@ -93,11 +93,13 @@ public final class NodeServer {
     FatalErrors.startThread("heap-sizer", FatalErrors::haltProcess, NodeServer::runHeapSizer);
     NativeLibraries.loadLibraries();
     EventLoopGroup fileLoops = Sockets.createEventLoops("files", 1);
-    SecurityFiles securityFiles = config.security();
-    tokens = securityFiles == null ? null : new TokenStore(securityFiles.tokensFile());
-    security = loadSecurity(fileLoops);
     directory =
         DataDirectory.openDirectory(config.dataDirectory(), config.clusterId(), config.getNodeId());
+    DiskFileStore files = new DiskFileStore(directory, config.diskReserveBytes());
+    SecurityFiles securityFiles = config.security();
+    tokens = securityFiles == null ? null : new TokenStore(securityFiles.tokensFile(), files);
+    security = loadSecurity(fileLoops);
+
     boolean usesPriorities = config.admissionPolicy().usesThreadPriorities();
     if (usesPriorities) {
       // The event loops and the WAL writer inherit it.
@@ -115,7 +117,7 @@ public final class NodeServer {
             config.seeds().stream().map(seed -> seed.toAddress(config.isTls())).toList(),
             security.transport());
     NettyPeerTransport transport = new NettyPeerTransport(loop, peers);
-    DiskFileStore files = new DiskFileStore(directory, config.diskReserveBytes());
+
     WorkerPool workers = new WorkerPool(usesPriorities);
     // The node owns the injected faults, but needs the runtime first.
     AtomicReference<IntPredicate> faults = new AtomicReference<>(_ -> false);
@@ -312,7 +314,7 @@ public final class NodeServer {
     try {
       files.sampleFreeBytes();
     } catch (IOException exception) {
-      FatalErrors.haltProcess(exception);
+      LOGGER.warn("Keeping the previous sample of the free disk space: {}", exception.toString());
     }
   }
 }

@@ -132,6 +132,10 @@ final class SqlSyntax {
     String text = matcher.group();
     String token = text.toUpperCase(Locale.ROOT);
     boolean followsCase = previousToken.equals("CASE");
+    if (previousToken.equals("+") && token.equals(")")) {
+      // JSqlParser would skip "(+)", as Oracle's outer join.
+      throw new ExpressionException("syntax error" + describePosition(matcher.start()));
+    }
     previousToken = token;
     // Without complex parsing, a part of CASE or CAST can be a condition only inside parentheses.
     if (token.equals("WHEN")) {

@@ -29,7 +29,13 @@ class MalformedTextTest {
 
   @ParameterizedTest
   @ValueSource(
-      strings = {"note LIKE '%a birthday gift! 🎁%", "note = '\\UFFFFFFFF'", "note = '\\ud83d'"})
+      strings = {
+        "length(note) (+) (+) = 1",
+        "length(note) (+) = 1",
+        "note LIKE '%a birthday gift! 🎁%",
+        "note = '\\UFFFFFFFF'",
+        "note = '\\ud83d'"
+      })
   void invalidExpressionIsRefusedWithItsLine(String expression) {
     AdminResult result =
         directed.runCommand(1, new AdminCommand.Apply(PIPELINE.formatted(expression), 0));

@@ -10,13 +10,18 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.util.Set;
+import java.util.zip.CRC32C;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Exclusive use of a node's data directory, which is marked with the node's identity. */
 public final class DataDirectory implements Closeable {
+  private static final Logger LOGGER = LoggerFactory.getLogger(DataDirectory.class);
   private static final int FORMAT_VERSION = 1;
   private static final String LOCK_NAME = "lock";
   private static final String IDENTITY_NAME = "identity";
   private static final String FOUNDING_NAME = "founding";
+  private static final String FOUNDING_CHECKSUM_NAME = "founding.crc32c";
   private static final String TEMPORARY_IDENTITY_NAME = "identity.tmp";
   private static final Set<String> IGNORED_NAMES =
       Set.of(LOCK_NAME, TEMPORARY_IDENTITY_NAME, "lost+found");
@@ -64,13 +69,41 @@ public final class DataDirectory implements Closeable {
   /** Records how this node was formatted, for comparison with other founding nodes. */
   public void writeFoundingDescription(String description) throws IOException {
     FileOperations.syncPath(Files.writeString(root.resolve(FOUNDING_NAME), description + "\n"));
+    writeFoundingChecksum(description);
     FileOperations.syncPath(root);
   }
 
-  /** Returns an empty string if the node joined with an empty disk. */
-  public String readFoundingDescription() throws IOException {
+  /** Returns an empty string if the node joined with an empty disk, or the file is damaged. */
+  public String readFoundingDescription() {
     Path file = root.resolve(FOUNDING_NAME);
-    return Files.exists(file) ? Files.readString(file).strip() : "";
+    if (Files.notExists(file)) {
+      return "";
+    }
+    try {
+      String description = Files.readString(file).strip();
+      Path checksumFile = root.resolve(FOUNDING_CHECKSUM_NAME);
+      if (Files.notExists(checksumFile)) {
+        writeFoundingChecksum(description);
+      }
+      if (Files.readString(checksumFile).equals(computeChecksum(description))) {
+        return description;
+      }
+      LOGGER.warn("Ignoring {}, which fails its checksum", file);
+    } catch (IOException exception) {
+      LOGGER.warn("Ignoring {}: {}", file, exception.toString());
+    }
+    return "";
+  }
+
+  private void writeFoundingChecksum(String description) throws IOException {
+    FileOperations.syncPath(
+        Files.writeString(root.resolve(FOUNDING_CHECKSUM_NAME), computeChecksum(description)));
+  }
+
+  private static String computeChecksum(String text) {
+    CRC32C checksum = new CRC32C();
+    checksum.update(text.getBytes(StandardCharsets.UTF_8));
+    return Long.toHexString(checksum.getValue());
   }
 
   public Path getWalDirectory() {

@@ -169,13 +169,9 @@ final class ConnectionHandler extends ChannelInboundHandlerAdapter {
 
   private void startExchange(ChannelHandlerContext context, HttpRequest request) {
     shared.originGuard().checkHeaders(request.headers());
-    Router.Match match =
-        shared
-            .accessGuard()
-            .authorizeRequest(
-                request,
-                shared.router().matchRequest(request.method(), request.uri()),
-                context.channel().remoteAddress());
+    Router.Match match = shared.router().matchRequest(request.method(), request.uri());
+    Router.Match _ =
+        shared.accessGuard().authorizeRequest(request, match, context.channel().remoteAddress());
     RequestBody body = new RequestBody(request, shared.limits(), shared.bufferedBytes());
     exchange = new Exchange(request, match, body, System.nanoTime());
     state = State.RECEIVING;
@@ -186,11 +182,17 @@ final class ConnectionHandler extends ChannelInboundHandlerAdapter {
   }
 
   private void serveRequest(ChannelHandlerContext context, Exchange current) {
+    // The token may have been removed while the body arrived.
+    Router.Match authorizedMatch =
+        shared
+            .accessGuard()
+            .authorizeRequest(
+                current.request(), current.match(), context.channel().remoteAddress());
     cancelRequestTimer();
     state = State.SERVING;
     exchange = null;
     Executor executor = current.body().isExpensive() ? shared.workers() : context.executor();
-    CompletableFuture.completedFuture(current.match())
+    CompletableFuture.completedFuture(authorizedMatch)
         .thenComposeAsync(
             match ->
                 match

@@ -1,5 +1,6 @@
 package io.freshpipe.server.security;
 
+import io.freshpipe.core.runtime.FileStore;
 import io.freshpipe.server.config.ConfigException;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -17,6 +18,7 @@ public final class TokenStore implements Authenticator {
   private static final Logger LOGGER = LoggerFactory.getLogger(TokenStore.class);
 
   private final Path file;
+  private final RevokedNodes revokedNodes;
   private final AtomicInteger version = new AtomicInteger();
   private volatile List<Grant> grants;
   private volatile TokenFile contents;
@@ -25,10 +27,14 @@ public final class TokenStore implements Authenticator {
   @SuppressWarnings("ArrayRecordComponent") // The hash is compared only by findPrincipal.
   private record Grant(byte[] hash, Principal principal) {}
 
-  public TokenStore(Path file) throws IOException {
+  /** {@code files} keeps the revocations of nodes, which no later tokens file can undo. */
+  public TokenStore(Path file, FileStore files) throws IOException {
     this.file = file;
     contents = TokenFile.readFile(file);
     grants = createGrants(contents);
+    revokedNodes = new RevokedNodes(files);
+    revokedNodes.addNodes(contents.revokedNodeIds());
+    reloadTokens();
   }
 
   @Override
@@ -58,7 +64,7 @@ public final class TokenStore implements Authenticator {
   }
 
   public boolean isNodeRevoked(int nodeId) {
-    return contents.revokedNodeIds().contains(nodeId);
+    return revokedNodes.containsNode(nodeId);
   }
 
   /**
@@ -68,7 +74,7 @@ public final class TokenStore implements Authenticator {
   public void reloadTokens() {
     try {
       TokenFile current = TokenFile.readFile(file);
-      lastFailure = null;
+      revokedNodes.addNodes(current.revokedNodeIds());
       if (!current.equals(contents)) {
         contents = current;
         grants = createGrants(current);
@@ -79,10 +85,13 @@ public final class TokenStore implements Authenticator {
             current.revokedNodeIds(),
             file);
       }
+      revokedNodes.storeNodes();
+      lastFailure = null;
     } catch (IOException | ConfigException exception) {
       if (!exception.toString().equals(lastFailure)) {
         lastFailure = exception.toString();
-        LOGGER.warn("Keeping the previous tokens: {}", lastFailure);
+        LOGGER.warn(
+            "Reloading the tokens failed; the last valid ones stay in force: {}", lastFailure);
       }
     }
   }

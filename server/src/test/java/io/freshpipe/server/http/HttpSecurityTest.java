@@ -31,6 +31,7 @@ final class HttpSecurityTest {
   private final FakeGateway node = new FakeGateway();
   private UnreachableCluster cluster;
   private HttpServer server;
+  private volatile boolean areTokensRemoved;
 
   @BeforeEach
   void startServer() throws IOException {
@@ -39,7 +40,7 @@ final class HttpSecurityTest {
     Authenticator authenticator =
         token ->
             Stream.of(Role.values())
-                .filter(role -> role.getName().equals(token))
+                .filter(role -> role.getName().equals(token) && !areTokensRemoved)
                 .findAny()
                 .map(role -> new Principal(role.getName(), Set.of(role)))
                 .orElse(null);
@@ -91,6 +92,23 @@ final class HttpSecurityTest {
     assertThat(node.received).isEmpty();
     assertThat(getStatus("POST /v1/faults", FAULT, "Authorization: bearer admin")).isEqualTo(200);
     assertThat(getStatus("GET /metrics", "", "Authorization: Bearer read")).isEqualTo(200);
+  }
+
+  @Test
+  void tokenThatIsRemovedBeforeTheBodyRunsNothing() throws IOException {
+    try (RawConnection connection = new RawConnection(server.getPort())) {
+      connection.sendText(
+          "POST /v1/faults HTTP/1.1\r\nHost: localhost\r\nAuthorization: Bearer admin\r\n"
+              + "Expect: 100-continue\r\nContent-Length: "
+              + FAULT.length()
+              + "\r\n\r\n");
+      assertThat(connection.readHead().status()).isEqualTo(100);
+      areTokensRemoved = true;
+      connection.sendText(FAULT);
+
+      assertThat(connection.readReply().status()).isEqualTo(401);
+      assertThat(node.received).isEmpty();
+    }
   }
 
   @Test

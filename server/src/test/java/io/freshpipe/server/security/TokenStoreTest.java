@@ -3,10 +3,14 @@ package io.freshpipe.server.security;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.freshpipe.server.disk.DataDirectory;
+import io.freshpipe.server.disk.DiskFileStore;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -17,12 +21,33 @@ class TokenStoreTest {
           .withToken("ops", List.of(Role.ADMIN), "second-secret");
 
   @TempDir Path directory;
+  @AutoClose private DataDirectory dataDirectory;
+  private DiskFileStore files;
+
+  @BeforeEach
+  void openDataDirectory() throws IOException {
+    dataDirectory = DataDirectory.openDirectory(directory.resolve("data"), "test", 1);
+    files = new DiskFileStore(dataDirectory, 0);
+  }
+
+  @Test
+  void revocationSurvivesAnOlderFileAndARestart() throws IOException {
+    Path file = Files.writeString(directory.resolve("tokens.yaml"), TOKENS.formatYaml());
+    TokenStore store = new TokenStore(file, files);
+    for (TokenFile contents : List.of(TOKENS.withRevokedNode(4), TOKENS)) {
+      Files.writeString(file, contents.formatYaml());
+      store.reloadTokens();
+    }
+
+    assertThat(List.of(store, new TokenStore(file, files)))
+        .allMatch(each -> each.isNodeRevoked(4) && !each.isNodeRevoked(3));
+  }
 
   @Test
   void readsFormatVersion1AndFollowsRevokedNodes(@TempDir Path directory) throws IOException {
     Path file = directory.resolve("version-1.yaml");
     Files.writeString(file, "format_version: 1\ntokens: []\n");
-    TokenStore store = new TokenStore(file);
+    TokenStore store = new TokenStore(file, files);
     assertThat(store.isNodeRevoked(4)).isFalse();
     Files.writeString(file, TokenFile.readFile(file).withRevokedNode(4).formatYaml());
     store.reloadTokens();
@@ -40,7 +65,7 @@ class TokenStoreTest {
   void grantsRolesFromHashesAndFollowsOnlyAValidFile() throws IOException {
     Path file = Files.writeString(directory.resolve("tokens.yaml"), TOKENS.formatYaml());
     assertThat(file).content().doesNotContain("secret");
-    TokenStore store = new TokenStore(file);
+    TokenStore store = new TokenStore(file, files);
     assertThat(store.findRefusal("first-secret", Role.WRITE)).isNull();
     assertThat(store.findRefusal("first-secret", Role.READ)).contains("lacks the role 'read'");
     assertThat(store.findRefusal("second-secret", Role.READ)).isNull();
@@ -59,7 +84,7 @@ class TokenStoreTest {
   @Test
   void anErrorDoesNotQuoteTheFile() throws IOException {
     Path file = Files.writeString(directory.resolve("admin.token"), "fp_secret");
-    assertThatThrownBy(() -> new TokenStore(file))
+    assertThatThrownBy(() -> new TokenStore(file, files))
         .hasMessageContaining("is not a valid tokens file")
         .hasMessageNotContaining("fp_secret");
   }
