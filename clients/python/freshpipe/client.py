@@ -3,6 +3,7 @@
 import json
 import math
 import os
+import socket
 import ssl
 import threading
 import time
@@ -14,7 +15,7 @@ from typing import Any, Literal
 from urllib.parse import quote, urlencode
 
 from .results import Context, KeyRead, ReadResult, ReadStatus, WriteResult, WriteStatus
-from .transport import NodeConnection, NodeError, Reply
+from .transport import NodeConnection, NodeError, Reply, RequestError
 
 STALENESS_BUDGET_MS = 2000
 
@@ -27,6 +28,7 @@ _NODE_TIMEOUT_FRACTION = 0.9
 _WRITE_ATTEMPT_TIMEOUT_S = 7.0
 _MIN_BACKOFF_S = 0.02
 _MAX_BACKOFF_S = 1.0
+_CONNECT_ERRORS = (ConnectionRefusedError, socket.gaierror, ssl.SSLCertVerificationError)
 
 
 @dataclass(frozen=True)
@@ -91,18 +93,30 @@ class Client:
         pending = list(range(len(encoded)))
         errors: dict[NodeConnection, NodeError] = {}
         backoff_s = _MIN_BACKOFF_S
+        has_ambiguous_attempt = False
         with self._lock:
             deadline = time.monotonic() + timeout_ms / 1000
             while pending and (remaining_s := deadline - time.monotonic()) > 0:
+                is_sent = True
                 try:
                     attempt = self._send_events(stream, [encoded[i] for i in pending], remaining_s)
                 except NodeError as error:
                     errors[self._nodes[0]] = error
                     _check_certificates(errors.values(), len(self._nodes))
                     attempt = [WriteResult(WriteStatus.UNKNOWN, error=str(error))] * len(pending)
+                    is_sent = not isinstance(error.__cause__, _CONNECT_ERRORS)
+                except RequestError as error:
+                    if not has_ambiguous_attempt:
+                        raise
+                    attempt = [WriteResult(WriteStatus.REJECTED, error=str(error))] * len(pending)
                 for index, result in zip(pending, attempt, strict=True):
-                    results[index] = result
-                pending = [i for i in pending if results[i].status is WriteStatus.UNKNOWN]
+                    results[index] = _classify_resend(result) if has_ambiguous_attempt else result
+                has_ambiguous_attempt |= is_sent
+                pending = [
+                    index
+                    for index, result in zip(pending, attempt, strict=True)
+                    if result.status is WriteStatus.UNKNOWN
+                ]
                 if pending:
                     self._select_next_node()
                     time.sleep(max(0, min(backoff_s, deadline - time.monotonic())))
@@ -262,6 +276,14 @@ def _classify_freshness(
         incomplete_features=tuple(served.get("incomplete_features", ())),
         error=error,
     )
+
+
+def _classify_resend(result: WriteResult) -> WriteResult:
+    """REJECTED means never applied, which a resend cannot show."""
+    if result.status is not WriteStatus.REJECTED:
+        return result
+    error = f"an earlier attempt may be applied, and its resend was rejected: {result.error}"
+    return WriteResult(WriteStatus.UNKNOWN, error=error)
 
 
 def _create_refusal(reads: Sequence[KeyRead], error: str) -> Reply:

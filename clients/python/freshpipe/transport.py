@@ -3,6 +3,7 @@
 import http.client
 import ipaddress
 import json
+import os
 import re
 import ssl
 import threading
@@ -54,8 +55,12 @@ class NodeConnection:
             if parts.scheme == "https"
             else partial(http.client.HTTPConnection, parts.hostname, parts.port or 80)
         )
+        self._reset_connection()
+
+    def _reset_connection(self) -> None:
         self._connection: http.client.HTTPConnection = self._create_connection()
         self._connection_lock = threading.Lock()
+        self._process_id = os.getpid()
 
     def start_post(
         self, path: str, body: bytes, result_count: int, timeout_s: float
@@ -64,6 +69,9 @@ class NodeConnection:
 
         The future has a reply with `result_count` results, or a NodeError or RequestError.
         """
+        if self._process_id != os.getpid():
+            # Processes that share an inherited socket would read each other's replies.
+            self._reset_connection()
         future: Future[Reply] = Future()
 
         def run_request() -> None:

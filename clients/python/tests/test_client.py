@@ -3,6 +3,7 @@ import itertools
 import socket
 import ssl
 import unittest
+import warnings
 from datetime import datetime, timezone
 from unittest import mock
 
@@ -181,6 +182,23 @@ class ClientTest(unittest.TestCase):
             ["DUPLICATE", "ACCEPTED", "REJECTED", "ACCEPTED"],
         )
         self.assertEqual(last.requests[0][1], [{"event_id": "a"}, {"event_id": "d"}])
+
+    def test_rejected_resend_stays_unknown(self) -> None:
+        for rejection in (create_write_reply("REJECTED"), Reply({"error": "unknown token"}, 401)):
+            node = StubNode(create_write_reply("ACCEPTED", "UNKNOWN"), rejection)
+            results = self.create_client(node).write_events("payments", [{}, {}])
+            self.assertEqual([result.status.name for result in results], ["ACCEPTED", "UNKNOWN"])
+            self.assertEqual(len(node.requests), 2)
+
+    def test_forked_process_opens_its_own_connection(self) -> None:
+        with mock.patch("socket.create_connection", wraps=socket.create_connection) as connect:
+            client = self.create_client(StubNode(Reply(create_answer(5))))
+            client.read_context(READS, timeout_ms=20_000)
+            with mock.patch("os.getpid", return_value=-1), warnings.catch_warnings():
+                warnings.simplefilter("ignore", ResourceWarning)
+                for _ in range(2):
+                    client.read_context(READS, timeout_ms=20_000)
+        self.assertEqual(connect.call_count, 2)
 
     def test_reports_unknown_at_the_timeout(self) -> None:
         client = self.create_client(StubNode(create_write_reply("UNKNOWN")))

@@ -31,12 +31,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -490,7 +492,7 @@ public final class FreshpipeClient implements AutoCloseable {
       long blockNanos,
       Consumer<Consumer<List<WriteResult>>> write) {
     int byteCount = buffer.computeReservation(events);
-    if (!buffer.reserveBytes(byteCount, driver.isOnEventLoop() ? 0 : blockNanos)) {
+    if (!reserveBytes(events, buffer, byteCount, driver.isOnEventLoop() ? 0 : blockNanos)) {
       return CompletableFuture.completedFuture(buffer.createFullResults(events));
     }
     return driver.submit(
@@ -501,6 +503,24 @@ public final class FreshpipeClient implements AutoCloseable {
                   future.complete(results);
                 }),
         () -> buffer.releaseBytes(byteCount));
+  }
+
+  /** Waits for space, and meanwhile asks the core to take it from stalled partitions. */
+  @SuppressWarnings("FutureReturnValueIgnored") // The task fails only if the client is closed.
+  private boolean reserveBytes(
+      List<EncodedEvent> events, WriteBuffer buffer, int byteCount, long blockNanos) {
+    if (buffer.reserveBytes(byteCount, 0)) {
+      return true;
+    }
+    if (buffer.equals(liveBuffer)) {
+      Set<Integer> partitions =
+          events.stream()
+              .flatMap(event -> event.getRecords().stream())
+              .map(EncodedEvent.KeyRecord::partition)
+              .collect(Collectors.toSet());
+      driver.submit(future -> core.evictStalledRecords(partitions));
+    }
+    return buffer.reserveBytes(byteCount, blockNanos);
   }
 
   private <T> T awaitResult(CompletableFuture<T> future) {

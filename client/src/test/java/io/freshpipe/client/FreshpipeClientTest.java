@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.netty.buffer.ByteBufAllocator;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
@@ -128,6 +129,32 @@ class FreshpipeClientTest {
       assertThat(client.getRoutingTable().metadataVersion()).isEqualTo(1);
     } finally {
       permits.release(threadCount);
+    }
+  }
+
+  @Test
+  void burstToAStalledPartitionBlocksNoOtherKey() {
+    try (FreshpipeClient client = createBuilder().maxBufferedBytes(100_000).connect()) {
+      String note = "x".repeat(9000);
+      EncodedEvent stalled = client.encode("payments", createEvent("a", "note", note));
+      node.stalledPartition = stalled.getRecords().get(0).partition();
+      List<CompletableFuture<WriteResult>> burst = new ArrayList<>(List.of(client.write(stalled)));
+      EncodedEvent healthy =
+          client.encode(
+              "payments", createEvent("b", "card_id", null, "device_id", 4, "note", note + note));
+      client.write(healthy).join();
+      IntStream.range(0, 9).forEach(i -> burst.add(client.write(stalled)));
+
+      assertThat(
+              client
+                  .write(healthy, WriteOptions.DEFAULT.withTimeout(Duration.ofSeconds(20)))
+                  .join()
+                  .status())
+          .isEqualTo(WriteStatus.ACCEPTED);
+      assertThat(burst.get(9).join().error()).contains("stalled");
+      assertThat(burst.get(0)).isNotDone();
+      // On the event loop, close does not wait for the stalled writes.
+      client.getEventLoop().execute(client::close);
     }
   }
 

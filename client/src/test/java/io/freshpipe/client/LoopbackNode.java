@@ -32,6 +32,7 @@ final class LoopbackNode implements AutoCloseable {
 
   final AtomicLong recordCount = new AtomicLong();
   volatile boolean ignoresWrites;
+  volatile int stalledPartition = -1;
   volatile String clusterId = "test";
 
   private volatile Socket lastSocket;
@@ -124,7 +125,9 @@ final class LoopbackNode implements AutoCloseable {
               null,
               new byte[] {ValueTag.NULL}),
           frame);
-    } else if (request instanceof Request.Write write && !ignoresWrites) {
+    } else if (request instanceof Request.Write write
+        && !ignoresWrites
+        && write.partition() != stalledPartition) {
       RecordCursor cursor = new RecordCursor();
       cursor.reset(write.records(), 0, write.records().length);
       while (cursor.next()) {

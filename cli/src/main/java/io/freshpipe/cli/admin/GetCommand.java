@@ -52,6 +52,10 @@ public final class GetCommand implements Runnable {
 
   @Override
   public void run() {
+    if (key.contains("\uFFFD")) {
+      throw new CommandException(
+          "KEY has bytes that the locale cannot decode; pass it as UTF-8, and set LC_ALL=C.UTF-8");
+    }
     ObjectNode request =
         JsonNodeFactory.instance.objectNode().put("max_staleness_ms", maxStalenessMillis);
     request.putArray("reads").addObject().put("view", view).put("key", key).put("version", version);

@@ -106,6 +106,10 @@ final class ConnectionPool {
     }
   }
 
+  void disconnectAll(String reason) {
+    listEndpoints().forEach(endpoint -> endpoint.disconnect(reason));
+  }
+
   void close() {
     listEndpoints().forEach(Endpoint::closeConnection);
   }

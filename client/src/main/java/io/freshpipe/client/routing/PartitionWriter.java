@@ -23,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -145,6 +146,24 @@ final class PartitionWriter {
       waitingSince = context.scheduler().getNow();
       drainRate.startBacklog(waitingSince);
       startNextBatch();
+    }
+  }
+
+  void failStalledRecord(PendingRecord record) {
+    record.fail(
+        "the event was not sent to partition "
+            + partition
+            + ", which is stalled while half of the client's write buffer is in use: "
+            + lastError,
+        false);
+  }
+
+  void evictNewestRecords(BooleanSupplier needsSpace) {
+    while (!queuedRecords.isEmpty() && needsSpace.getAsBoolean()) {
+      PendingRecord record = queuedRecords.removeLast();
+      if (!record.isAbandoned()) {
+        failStalledRecord(record);
+      }
     }
   }
 

@@ -20,6 +20,7 @@ import io.freshpipe.protocol.message.Response;
 import io.freshpipe.protocol.message.RoutingTable;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
@@ -35,6 +36,11 @@ import java.util.random.RandomGenerator;
  * exactly once, on that thread. The owner bounds the operations in flight.
  */
 public final class RoutingCore {
+  /**
+   * After a longer pause of a process, an old write may arrive too late to be found a duplicate.
+   */
+  public static final long LONG_PAUSE_NANOS = 60 * Scheduler.SECOND;
+
   private final Scheduler scheduler;
   private final Counters counters = new Counters();
   private final ConnectionPool pool;
@@ -48,6 +54,8 @@ public final class RoutingCore {
   private final int preferredNodeId;
   private final Session defaultSession = new Session();
   private final AnswerBudget.ClientTotal answerBytes = new AnswerBudget.ClientTotal();
+
+  private long lastPolledAt;
 
   /** A wait for a refresh, with a timeout. */
   private final class RefreshRequest implements Runnable {
@@ -106,6 +114,12 @@ public final class RoutingCore {
       return Scheduler.SECOND;
     }
     scheduler.runDueTimers();
+    long now = scheduler.getNow();
+    if (now - lastPolledAt > LONG_PAUSE_NANOS) {
+      // The unsent frames may hold writes whose timeouts have just run.
+      pool.disconnectAll("the client's process was paused");
+    }
+    lastPolledAt = now;
     pool.flush();
     return scheduler.getNextDelayNanos();
   }
@@ -125,6 +139,14 @@ public final class RoutingCore {
   /** Sets the test of whether the owner's buffer for live events is more than half full. */
   public void setBufferMonitor(BooleanSupplier isBufferHalfFull) {
     liveWrites.setBufferMonitor(isBufferHalfFull);
+  }
+
+  /**
+   * Frees the owner's full buffer for a live write to {@code partitions}, if one has no backlog.
+   */
+  public void evictStalledRecords(Set<Integer> partitions) {
+    checkOpen();
+    liveWrites.evictStalledRecords(partitions);
   }
 
   /** Writes live events. A key's events are appended in the order of the calls and of the list. */

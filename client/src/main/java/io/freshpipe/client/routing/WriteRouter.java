@@ -57,6 +57,8 @@ final class WriteRouter {
   private long pendingRecordCount;
   private long lastAcknowledgedAt = Scheduler.DISTANT_PAST;
   private long smoothedRoundTripNanos;
+  private final Scheduler.Timer evictionTimer;
+  private long lastBlockedAt = Scheduler.DISTANT_PAST;
   private long lastThrottledAt = Scheduler.DISTANT_PAST;
 
   /**
@@ -173,6 +175,7 @@ final class WriteRouter {
     this.profile = profile;
     this.encoder = encoder;
     maxLingerNanos = maxLinger.toNanos();
+    evictionTimer = context.scheduler().createTimer(this::runEviction);
   }
 
   void write(
@@ -230,6 +233,30 @@ final class WriteRouter {
     this.isBufferHalfFull = isBufferHalfFull;
   }
 
+  /** A burst can fill the buffer before its partition counts as stalled. */
+  void evictStalledRecords(Set<Integer> blockedPartitions) {
+    long now = context.scheduler().getNow();
+    if (blockedPartitions.stream()
+        .map(writers::get)
+        .anyMatch(writer -> writer == null || !writer.isStalledSince(now))) {
+      lastBlockedAt = now;
+      evictionTimer.scheduleNoLaterThan(now + profile.probeInterval());
+    }
+  }
+
+  /** Repeats until every backlog from before the last blocked write has had time to stall. */
+  private void runEviction() {
+    long stallStart = context.scheduler().getNow() - Limits.STALENESS_BUDGET.toNanos();
+    if (stallStart < lastBlockedAt) {
+      evictionTimer.scheduleAfter(profile.probeInterval());
+    }
+    for (PartitionWriter writer : List.copyOf(writers.values())) {
+      if (writer.isStalledSince(stallStart)) {
+        writer.evictNewestRecords(isBufferHalfFull);
+      }
+    }
+  }
+
   /**
    * An operation holds its part of the buffer until its last record is answered. So while the
    * buffer is half full and other partitions work, a stalled one gets no more records.
@@ -262,12 +289,7 @@ final class WriteRouter {
     for (PendingRecord record : records) {
       PartitionWriter writer = getWriter(record.getPartition());
       if (writer.isStalledSince(stallStart)) {
-        record.fail(
-            "the event was not sent to partition "
-                + record.getPartition()
-                + ", which is stalled while half of the client's write buffer is in use: "
-                + writer.getLastError(),
-            false);
+        writer.failStalledRecord(record);
       } else {
         writer.addRecord(record);
       }

@@ -53,6 +53,19 @@ class StalledPartitionTest {
     assertThat(results).hasSize(EVENT_COUNT).allMatch(WriteResult::isAcknowledged);
   }
 
+  @Test
+  void writeThatExpiredDuringAPauseIsNotSent() {
+    cluster.core.write(List.of(encodeEvent()), WriteOptions.DEFAULT, results::addAll);
+    cluster.runFor(100);
+    cluster.writes.clear();
+    cluster.core.write(List.of(encodeEvent()), WriteOptions.DEFAULT, results::addAll);
+    cluster.now += 130 * Scheduler.SECOND;
+    cluster.runFor(1000);
+
+    assertThat(results.get(1).status()).isEqualTo(WriteStatus.UNKNOWN);
+    assertThat(cluster.writes).isEmpty();
+  }
+
   private void writeEvents() {
     for (; submittedCount < EVENT_COUNT; submittedCount++) {
       cluster.core.write(List.of(encodeEvent()), WriteOptions.DEFAULT, results::addAll);

@@ -1,6 +1,6 @@
 package io.freshpipe.server.http;
 
-import io.freshpipe.server.network.Sockets;
+import io.freshpipe.server.network.PauseGuard;
 import io.freshpipe.server.security.NodeSecurity;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelOption;
@@ -50,7 +50,7 @@ final class HttpListener implements AutoCloseable {
             new AtomicLong());
     channels = new DefaultChannelGroup(eventLoop, true);
     Channel listener =
-        Sockets.bindListener(
+        PauseGuard.bindListener(
             eventLoop,
             address,
             channel -> {

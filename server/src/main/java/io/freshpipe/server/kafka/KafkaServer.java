@@ -1,5 +1,6 @@
 package io.freshpipe.server.kafka;
 
+import io.freshpipe.server.network.PauseGuard;
 import io.freshpipe.server.network.Sockets;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelPipeline;
@@ -52,7 +53,7 @@ public final class KafkaServer implements AutoCloseable {
     connectionPermits = new Semaphore(limits.maxConnections());
     bytePermits = new Semaphore(limits.maxBufferedBytes());
     try {
-      Channel listener = Sockets.bindListener(eventLoops, address, this::acceptConnection);
+      Channel listener = PauseGuard.bindListener(eventLoops, address, this::acceptConnection);
       port = ((InetSocketAddress) listener.localAddress()).getPort();
     } catch (IOException e) {
       close();

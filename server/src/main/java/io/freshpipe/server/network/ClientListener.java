@@ -28,7 +28,7 @@ public final class ClientListener {
 
     AtomicLong freeUnsentBytes =
         new AtomicLong(new HeapBudget(Runtime.getRuntime().maxMemory()).getNetworkBufferBytes());
-    return Sockets.bindListener(
+    return PauseGuard.bindListener(
         loop.getEventLoop(),
         address,
         Sockets.limitConnections(

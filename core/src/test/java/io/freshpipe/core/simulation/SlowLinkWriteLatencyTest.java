@@ -1,0 +1,53 @@
+package io.freshpipe.core.simulation;
+
+import static io.freshpipe.core.simulation.Timeline.MILLISECOND;
+import static io.freshpipe.core.simulation.Timeline.SECOND;
+
+import io.freshpipe.client.WriteResult;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeoutException;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+class SlowLinkWriteLatencyTest {
+  private static final int WRITES_PER_SECOND = 50;
+
+  @Test
+  @ExpectedToFail(
+      value = "A write waits for its partition's previous batch, so it takes two slow round trips",
+      withExceptions = TimeoutException.class)
+  void writesTakeUnderASecondWhileTheLeadersLinksBecomeSlow() throws TimeoutException {
+    try (DirectedCluster test = new DirectedCluster(3, 1)) {
+      test.applyPipeline(
+          1, "streams: {payments: {retention: 35d, fields: {card: string}, keys: {card: card}}}");
+      SimulatedClient client = test.connectClient();
+      test.timeline.runFor(5 * SECOND);
+      int leaderId = client.getCore().getRoutingTable().replicas().getFirst().getFirst();
+      for (int peerId : test.listNodesExcept(List.of(leaderId))) {
+        for (SimulatedNetwork.Link link :
+            List.of(
+                new SimulatedNetwork.Link(leaderId, peerId),
+                new SimulatedNetwork.Link(peerId, leaderId))) {
+          test.cluster.getNetwork().delayLink(link, 290 * MILLISECOND, 8 * SECOND);
+        }
+      }
+
+      List<List<WriteResult>> results = new ArrayList<>();
+      for (int i = 0; i < 3 * WRITES_PER_SECOND; i++) {
+        if (i >= WRITES_PER_SECOND && results.get(i - WRITES_PER_SECOND).isEmpty()) {
+          throw new TimeoutException("write " + (i - WRITES_PER_SECOND) + " took over 1 s");
+        }
+        results.add(
+            test.startWrite(
+                client,
+                "payments",
+                List.of(
+                    Map.of(
+                        "event_id", i, "event_time", test.timeline.getWallMillis(), "card", "c"))));
+        test.timeline.runFor(SECOND / WRITES_PER_SECOND);
+      }
+    }
+  }
+}
