@@ -86,8 +86,16 @@ sealed interface ControlMessage {
   /** Committed deltas with consecutive versions. */
   record Deltas(List<MetadataDelta> deltas) implements ControlMessage {}
 
-  /** Committed metadata, for a node that is too far behind for deltas. */
-  record Snapshot(ClusterMetadata metadata) implements ControlMessage {}
+  /**
+   * Committed metadata, for a node that is too far behind for deltas.
+   *
+   * @param voterIds the metadata group's voters, or none if the sender has no replica of it
+   */
+  record Snapshot(ClusterMetadata metadata, List<Integer> voterIds) implements ControlMessage {
+    Snapshot(ClusterMetadata metadata) {
+      this(metadata, List.of());
+    }
+  }
 
   /** Asks a relay to pass a message on. */
   record RelayRequest(List<Integer> recipientIds, ControlMessage message)

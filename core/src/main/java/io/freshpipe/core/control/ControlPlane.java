@@ -182,6 +182,13 @@ public final class ControlPlane {
     return peerGate.admitFrame(peerId, metadataVersion, featureLevel);
   }
 
+  /**
+   * Lets a node with no metadata adopt what one peer has offered, without a second peer's support.
+   */
+  public void trustOfferedMetadata() {
+    firstMetadataRule.trustOffers();
+  }
+
   public PeerGate getPeerGate() {
     return peerGate;
   }
@@ -197,6 +204,9 @@ public final class ControlPlane {
    * A ready node's release is known to the cluster, so an upgrade can be finalized at once.
    */
   public @Nullable String findUnreadyReason(@Nullable String replicaReason) {
+    if (store.getMetadata() == null && firstMetadataRule.hasOffers()) {
+      return "the node has no metadata, and waits for a metadata leader or a second node to confirm a peer's";
+    }
     if (replicaReason != null) {
       String refusal = peerGate.findAnyRefusal();
       return refusal == null ? replicaReason : replicaReason + "; " + refusal;
@@ -380,14 +390,9 @@ public final class ControlPlane {
               relayed.originId(),
               senderId,
               new Envelope(clusterId, relayed.originVersion(), relayed.message()));
-      case Fetch _ -> {
-        ControlMessage update = store.createUpdate(envelope.senderVersion());
-        if (update != null) {
-          channel.sendMessage(senderId, update);
-        }
-      }
+      case Fetch _ -> onFetch(senderId, envelope.senderVersion());
       case Deltas deltas -> deltas.deltas().forEach(store::applyDelta);
-      case Snapshot snapshot -> onSnapshot(senderId, snapshot.metadata());
+      case Snapshot snapshot -> onSnapshot(senderId, snapshot);
       case Refusal _ -> {}
     }
     publishMetadata();
@@ -401,9 +406,20 @@ public final class ControlPlane {
     reporter.onLeaderHint(senderId, hint);
   }
 
-  private void onSnapshot(int senderId, ClusterMetadata snapshot) {
+  private void onFetch(int senderId, long senderVersion) {
+    ControlMessage update = store.createUpdate(senderVersion);
+    RaftGroup group = host.getMetadataGroup();
+    if (update instanceof Snapshot snapshot && group != null) {
+      update = new Snapshot(snapshot.metadata(), group.getMembership().voters());
+    }
+    if (update != null) {
+      channel.sendMessage(senderId, update);
+    }
+  }
+
+  private void onSnapshot(int senderId, Snapshot snapshot) {
     if (store.getMetadata() != null) {
-      store.installSnapshot(snapshot);
+      store.installSnapshot(snapshot.metadata());
     } else {
       firstMetadataRule.recordOffer(senderId, snapshot);
     }

@@ -5,7 +5,9 @@ import static io.freshpipe.protocol.message.MetadataVersions.getSequence;
 
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -22,7 +24,10 @@ final class FirstMetadataRule {
 
   private final Map<Integer, ClusterMetadata> offersByPeer = new HashMap<>();
 
+  private final Map<Integer, List<Integer>> voterIdsByPeer = new HashMap<>();
   private final Set<Integer> peerIdsWithLeader = new HashSet<>();
+
+  private boolean isOverridden;
 
   FirstMetadataRule(int nodeId) {
     this.nodeId = nodeId;
@@ -37,7 +42,20 @@ final class FirstMetadataRule {
     peerIdsWithLeader.add(peerId);
   }
 
-  void recordOffer(int senderId, ClusterMetadata offer) {
+  /** Stops waiting for a second peer, at an operator's command. */
+  void trustOffers() {
+    isOverridden = hasOffers();
+  }
+
+  boolean hasOffers() {
+    return !offersByPeer.isEmpty();
+  }
+
+  void recordOffer(int senderId, ControlMessage.Snapshot snapshot) {
+    ClusterMetadata offer = snapshot.metadata();
+    voterIdsByPeer.put(
+        senderId,
+        snapshot.voterIds().isEmpty() ? offer.metadataPlacement().hosts() : snapshot.voterIds());
     recordVersion(senderId, offer.version());
     offersByPeer.put(senderId, offer);
   }
@@ -59,10 +77,12 @@ final class FirstMetadataRule {
         .anyMatch(version -> getRestoreEpoch(version) > getRestoreEpoch(offer.version()))) {
       return false;
     }
-    return peerIdsWithLeader.contains(senderId) || isConfirmedByPeers(offer);
+    return isOverridden
+        || peerIdsWithLeader.contains(senderId)
+        || isConfirmedByPeers(senderId, offer);
   }
 
-  private boolean isConfirmedByPeers(ClusterMetadata offer) {
+  private boolean isConfirmedByPeers(int senderId, ClusterMetadata offer) {
     long supporterCount =
         versionsByPeer.entrySet().stream()
             .filter(peer -> supportsOffer(peer.getKey(), peer.getValue(), offer))
@@ -73,7 +93,7 @@ final class FirstMetadataRule {
       return false;
     }
     return supporterCount >= 2
-        || offer.metadataPlacement().hosts().stream()
+        || Objects.requireNonNull(voterIdsByPeer.get(senderId)).stream()
             .allMatch(
                 hostId ->
                     hostId == nodeId || versionsByPeer.containsKey(hostId) || !isUp(hostId, offer));

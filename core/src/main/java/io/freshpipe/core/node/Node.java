@@ -292,6 +292,9 @@ public final class Node {
    * needs, and returns their ids.
    */
   public List<Integer> trustDisk(IntPredicate isGroupSelected) {
+    if (isGroupSelected.test(ClusterMetadata.METADATA_GROUP)) {
+      control.trustOfferedMetadata();
+    }
     List<Integer> groupIds = new ArrayList<>();
     for (RaftGroup group : replicaSet.getGroups()) {
       if (isGroupSelected.test(group.getGroupId()) && group.trustDisk()) {

@@ -8,6 +8,7 @@ import io.freshpipe.core.control.ControlPlane;
 import io.freshpipe.core.freshness.Watermark;
 import io.freshpipe.core.node.FoundingStorage;
 import io.freshpipe.core.node.Node;
+import io.freshpipe.core.node.NodeInspector;
 import io.freshpipe.core.rowstore.BaseDirectory;
 import io.freshpipe.core.runtime.FileStore;
 import io.freshpipe.core.transport.PeerIdentity;
@@ -112,6 +113,33 @@ class ForeignDataSimulationTest {
   }
 
   @Test
+  void emptiedVoterOfAPairAdoptsTheOtherVotersMetadata() {
+    test.applyPipeline(1, SimulatedPipeline.createFile("card", 1));
+    machines.getFirst().killProcess();
+    test.waitUntil(
+        () ->
+            NodeInspector.findGroup(getNode(2), ClusterMetadata.METADATA_GROUP)
+                    .getMembership()
+                    .voters()
+                    .size()
+                == 2);
+    restartBesideEmptiedNode();
+
+    assertThat(getNode(3).getMetadata()).isNotNull();
+  }
+
+  @Test
+  void operatorCanMakeAnEmptiedNodeAdoptTheMetadataOfItsOnlyPeer() {
+    test.applyPipeline(1, SimulatedPipeline.createFile("card", 1));
+    restartBesideEmptiedNode();
+    assertThat(getNode(3).findUnreadyReason()).contains("second node");
+
+    getNode(3).trustDisk(_ -> true);
+
+    test.waitUntil(() -> getNode(3).getMetadata() != null);
+  }
+
+  @Test
   void startDeletesBasesOfUnassignedIds() throws IOException {
     FileStore files = machines.getFirst().getDisk().getFiles();
     BaseDirectory directory = BaseDirectory.forReplica(files, 0);
@@ -164,6 +192,14 @@ class ForeignDataSimulationTest {
     startMachines();
     assertThat(getNode(3).getMetadata()).isNull();
     test.restoreLinks();
+    test.timeline.runFor(5 * Timeline.SECOND);
+  }
+
+  /** Leaves node 1 stopped, restarts node 2, and empties node 3. */
+  private void restartBesideEmptiedNode() {
+    machines.forEach(SimulatedMachine::killProcess);
+    machines.getLast().replaceDisk(new SimulatedDisk());
+    machines.subList(1, 3).forEach(SimulatedMachine::startProcess);
     test.timeline.runFor(5 * Timeline.SECOND);
   }
 
