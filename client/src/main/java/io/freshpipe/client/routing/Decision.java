@@ -8,6 +8,7 @@ import io.freshpipe.client.ReadOptions;
 import io.freshpipe.client.ReadResult;
 import io.freshpipe.client.ReadStatus;
 import io.freshpipe.client.Session;
+import io.freshpipe.client.StoredKeys;
 import io.freshpipe.protocol.catalog.Catalog;
 import io.freshpipe.protocol.catalog.ViewEntry;
 import io.freshpipe.protocol.message.MetadataVersions;
@@ -42,6 +43,7 @@ final class Decision {
   private final Runnable refreshWaiter = this::startReads;
   // By index in reads. A read of an unknown view has no entry.
   private final Map<Integer, PendingRead> pendingReads = new LinkedHashMap<>();
+  private final List<KeyRead> ambiguousReads = new ArrayList<>();
   private boolean isStarted;
   private int restoreEpoch;
   private boolean isSessionReset;
@@ -111,14 +113,23 @@ final class Decision {
     Map<EntityKey, PendingRead> lastReadByKey = new HashMap<>();
     for (int i = 0; i < reads.size() && !isSessionReset; i++) {
       ViewEntry view = findView(reads.get(i));
-      if (view != null) {
-        EntityKey key = new EntityKey(view.definition().entityId(), reads.get(i).key());
+      String storedKey =
+          view == null
+              ? null
+              : StoredKeys.findStoredKey(
+                  context.routing().getTable().catalog(), view.definition(), reads.get(i).key());
+      if (view != null && storedKey == null) {
+        ambiguousReads.add(reads.get(i));
+      }
+      if (view != null && storedKey != null) {
+        EntityKey key = new EntityKey(view.definition().entityId(), storedKey);
         PendingRead read =
             new PendingRead(
                 context,
                 selector,
                 reads.get(i),
                 key.entityId(),
+                storedKey,
                 options,
                 session,
                 lastReadByKey.get(key),
@@ -241,6 +252,14 @@ final class Decision {
               + context.scheduler().describeExpiry(options.timeout())
               + ": "
               + context.routing().getLastError());
+    }
+    if (ambiguousReads.contains(read)) {
+      return createRefusal(
+          read,
+          UNKNOWN_PARTITION,
+          ReadCause.INVALID_REQUEST,
+          "the streams of view '%s' store the key '%s' both as a long and as a string; write and read it as plain digits, with no leading zero"
+              .formatted(read.view(), read.key()));
     }
     String version = read.version() == Catalog.ACTIVE_VERSION ? "" : " version " + read.version();
     return createRefusal(

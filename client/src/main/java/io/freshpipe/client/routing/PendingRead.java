@@ -81,6 +81,7 @@ final class PendingRead {
       ReplicaSelector selector,
       KeyRead read,
       int entityId,
+      String storedKey,
       ReadOptions options,
       Session session,
       @Nullable PendingRead previousRead,
@@ -93,12 +94,12 @@ final class PendingRead {
     this.session = session;
     this.previousRead = previousRead;
     this.changeListener = changeListener;
-    key = read.key().getBytes(StandardCharsets.UTF_8);
+    key = storedKey.getBytes(StandardCharsets.UTF_8);
     partition =
         Partitioner.computePartition(entityId, key, context.routing().getTable().replicas().size());
     equalReads = context.deliveredAnswers().beginRead(read);
     // The floor is registered first, so that no concurrent delivery falls between the two calls.
-    floor = session.beginRead(partition, read.key());
+    floor = session.beginRead(partition, storedKey);
     OptionalLong knownOffset = session.getOffset(partition);
     sessionOffset = knownOffset.orElse(0);
     isLatest = options.consistency() == Consistency.LATEST || knownOffset.isEmpty();
