@@ -56,7 +56,8 @@ record CommandEffect(
   static CommandEffect evaluateCommand(
       AdminCommand command, ClusterMetadata metadata, long timeMillis) {
     try {
-      return new CompilationTask<>(() -> computeEffect(command, metadata, timeMillis)).runSlice();
+      return Objects.requireNonNull(
+          new CompilationTask<>(() -> computeEffect(command, metadata, timeMillis)).runSlice());
     } catch (MalformedDataException e) {
       LOGGER.error("evaluating the command {} failed", command.getClass().getSimpleName(), e);
       return changeNothing(Status.BAD_REQUEST, e.getMessage() + "; nothing is changed");
@@ -66,7 +67,7 @@ record CommandEffect(
   private static CommandEffect computeEffect(
       AdminCommand command, ClusterMetadata metadata, long timeMillis) {
     return switch (command) {
-      case Apply apply -> applyPipeline(apply, metadata.catalog(), timeMillis);
+      case Apply apply -> applyPipeline(apply, metadata, timeMillis);
       case ViewCommand viewCommand -> changeView(viewCommand, metadata.catalog(), timeMillis);
       case DropView drop -> dropView(drop.view(), metadata.catalog());
       case DropStream drop -> dropStream(drop.stream(), metadata.catalog());
@@ -94,7 +95,9 @@ record CommandEffect(
     return catalog.withViews(views);
   }
 
-  private static CommandEffect applyPipeline(Apply apply, Catalog catalog, long timeMillis) {
+  private static CommandEffect applyPipeline(
+      Apply apply, ClusterMetadata metadata, long timeMillis) {
+    Catalog catalog = metadata.catalog();
     ApplyResult applied;
     try {
       applied =
@@ -105,10 +108,19 @@ record CommandEffect(
     } catch (PipelineException e) {
       return changeNothing(Status.BAD_REQUEST, String.valueOf(e.getMessage()));
     }
+    Catalog newCatalog = applied.catalog();
     List<ViewVersion> views = new ArrayList<>();
     for (int viewId : applied.viewIds()) {
-      ViewDefinition view = Objects.requireNonNull(applied.catalog().findView(viewId)).definition();
+      ViewEntry entry = Objects.requireNonNull(applied.catalog().findView(viewId));
+      ViewDefinition view = entry.definition();
       views.add(new ViewVersion(view.name(), view.version()));
+      // Even a version that replays nothing must compile. Nodes of level 1 would never report it.
+      if (viewId >= catalog.nextViewId()
+          && entry.state() == ViewState.READY
+          && !view.derived().isEmpty()
+          && metadata.featureLevel() >= FeatureLevels.SECOND) {
+        newCatalog = changeViewState(newCatalog, entry, ViewState.REPLAYING, null);
+      }
     }
     boolean isChanged = !applied.catalog().equals(catalog);
     String message =
@@ -119,7 +131,7 @@ record CommandEffect(
                 : "the pipeline file is applied";
     return new CommandEffect(
         new AdminResult(Status.OK, message, applied.changes(), List.copyOf(views)),
-        isChanged && !apply.dryRun() ? applied.catalog() : null,
+        isChanged && !apply.dryRun() ? newCatalog : null,
         List.of());
   }
 

@@ -7,6 +7,7 @@ import io.freshpipe.core.runtime.TaskExecutor;
 import io.freshpipe.core.runtime.WorkClass;
 import io.freshpipe.protocol.catalog.Catalog;
 import io.freshpipe.protocol.catalog.ViewEntry;
+import io.freshpipe.protocol.catalog.ViewState;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -138,11 +139,23 @@ final class CommandQueue {
     boolean isFinished =
         outcome.result().status() != Status.OK
             || nowNanos - command.committedNanos > PROPAGATION_TIMEOUT_NANOS
-            || isPropagationFinished(command.request.command(), outcome, metadata, nowNanos);
+            || (isPropagationFinished(command.request.command(), outcome, metadata, nowNanos)
+                && (nowNanos - command.receivedNanos > CATCH_UP_TIMEOUT_NANOS
+                    || !hasCompilingVersion(outcome, metadata.catalog())));
     if (isFinished) {
       sendReply(command, checkPropagation(command.request.command(), outcome, metadata));
     }
     return isFinished;
+  }
+
+  /** A caller may promote a version that replays nothing as soon as its {@code apply} returns. */
+  private static boolean hasCompilingVersion(CommandOutcome outcome, Catalog catalog) {
+    return catalog.views().stream()
+        .filter(view -> view.state() == ViewState.REPLAYING && !view.hasOwnGroup())
+        .map(
+            view ->
+                new AdminResult.ViewVersion(view.definition().name(), view.definition().version()))
+        .anyMatch(outcome.result().views()::contains);
   }
 
   /** Returns whether every running node has the outcome, and no disk write can change the reply. */

@@ -31,6 +31,7 @@ final class NodeReporter {
 
   private static final long REPLAY_POLL_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(30);
   private static final long POLL_INTERVAL_PER_REPLICA_NANOS = TimeUnit.MICROSECONDS.toNanos(125);
+  private static final long POLL_INTERVAL_PER_GROUP_NANOS = TimeUnit.MICROSECONDS.toNanos(4);
   private static final long IDLE_POLL_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
   private static final long MIN_REGISTRATION_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
   private static final long NOT_STARTED = Long.MIN_VALUE;
@@ -189,7 +190,10 @@ final class NodeReporter {
             + Math.max(
                 isReplaying ? REPLAY_POLL_INTERVAL_NANOS : IDLE_POLL_INTERVAL_NANOS,
                 Math.min(
-                    MIN_REPORT_INTERVAL_NANOS / 2, replicaCount * POLL_INTERVAL_PER_REPLICA_NANOS));
+                    MIN_REPORT_INTERVAL_NANOS / 2,
+                    replicaCount
+                        * (POLL_INTERVAL_PER_REPLICA_NANOS
+                            + metadata.catalog().groups().size() * POLL_INTERVAL_PER_GROUP_NANOS)));
     long stateHash = host.computeStateHash();
     if (nowNanos < reportDeadlineNanos && stateHash == polledStateHash) {
       return;

@@ -3,9 +3,11 @@ package io.freshpipe.core.control;
 import io.freshpipe.protocol.catalog.Catalog;
 import io.freshpipe.protocol.catalog.ViewEntry;
 import io.freshpipe.protocol.catalog.ViewState;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -41,18 +43,36 @@ final class ReadinessTracker {
   @Nullable MetadataDelta createReadyDelta(ClusterMetadata metadata, long nowNanos) {
     Catalog catalog = metadata.catalog();
     Map<Integer, Long> eventCounts = new TreeMap<>();
-    for (ViewEntry view : metadata.catalog().views()) {
+    Set<Integer> checkedIds = new HashSet<>();
+    for (ViewEntry view : ReplayQueue.listAdmittedVersions(catalog)) {
       int viewId = view.definition().id();
       if (view.state() != ViewState.REPLAYING) {
-        checks.remove(viewId);
-      } else if (isConfirmed(viewId, metadata, nowNanos)) {
-        progress.measureViews(metadata, tracker.getReports().values(), nowNanos);
+        continue;
+      }
+      checkedIds.add(viewId);
+      if (isConfirmed(viewId, metadata, nowNanos)) {
+        if (eventCounts.isEmpty()) {
+          progress.measureViews(metadata, tracker.getReports().values(), nowNanos);
+        }
         eventCounts.put(viewId, progress.raiseCount(viewId, 0));
-        catalog = CommandEffect.changeViewState(catalog, view, ViewState.READY, null);
       }
     }
-    checks.keySet().removeIf(viewId -> metadata.catalog().findGroup(viewId) == null);
-    return eventCounts.isEmpty() ? null : createDelta(metadata, catalog, eventCounts);
+    if (catalog.regrouping() != null) {
+      checkedIds.add(catalog.regrouping().group().id());
+    }
+    checks.keySet().retainAll(checkedIds);
+    if (eventCounts.isEmpty()) {
+      return null;
+    }
+    List<ViewEntry> views =
+        catalog.views().stream()
+            .map(
+                view ->
+                    eventCounts.containsKey(view.definition().id())
+                        ? view.withState(ViewState.READY, null)
+                        : view)
+            .toList();
+    return createDelta(metadata, catalog.withViews(views), eventCounts);
   }
 
   /** Returns a delta that fails an unfinished version that a node cannot build, or null. */
@@ -103,6 +123,8 @@ final class ReadinessTracker {
 
   private boolean isServed(int viewId, int partition, ClusterMetadata metadata, long nowNanos) {
     Placement placement = metadata.getPlacement(partition);
+    // A version without a group only compiles, which takes no replica that does not serve.
+    boolean isReplayed = metadata.catalog().findGroup(viewId) != null;
     int servingCount = 0;
     boolean isMoving =
         metadata.hasIndexNodes()
@@ -120,11 +142,11 @@ final class ReadinessTracker {
       boolean isReplicaServing = replica != null && replica.serving();
       if (report.isViewServed(viewId, partition)) {
         servingCount += isReplicaServing ? 1 : 0;
-      } else if (isReplicaServing || !isMoving) {
+      } else if (isReplicaServing || (isReplayed && !isMoving)) {
         // Only a replica that is still being copied, or is already removed, is not waited for.
         return false;
       }
     }
-    return servingCount >= MIN_SERVING_REPLICA_COUNT;
+    return !isReplayed || servingCount >= MIN_SERVING_REPLICA_COUNT;
   }
 }

@@ -70,7 +70,7 @@ final class ReplayProgress {
 
   /** Updates each unfinished view. A partition counts as far as its slowest reported replica. */
   void measureViews(ClusterMetadata metadata, Collection<IndexedReport> reports, long nowNanos) {
-    for (ViewEntry view : metadata.catalog().views()) {
+    for (ViewEntry view : ReplayQueue.listAdmittedVersions(metadata.catalog())) {
       if (isUnfinished(view)) {
         measureView(view.definition().id(), metadata.getPartitionCount(), reports, nowNanos);
       }

@@ -8,6 +8,8 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -32,6 +34,10 @@ final class StatusBuilder {
       int metadataLeaderId,
       @Nullable String warning) {
     StatusBuilder builder = new StatusBuilder(metadata, reports);
+    Set<Integer> admittedIds =
+        ReplayQueue.listAdmittedVersions(metadata.catalog()).stream()
+            .map(view -> view.definition().id())
+            .collect(Collectors.toSet());
     return new ClusterStatus(
         metadata.clusterId(),
         metadata.version(),
@@ -41,7 +47,7 @@ final class StatusBuilder {
         List.of(),
         List.of(),
         metadata.catalog().views().stream()
-            .map(view -> builder.buildView(view, progress, metadataLeaderId))
+            .map(view -> builder.buildView(view, admittedIds, progress, metadataLeaderId))
             .toList());
   }
 
@@ -151,7 +157,7 @@ final class StatusBuilder {
   }
 
   private ClusterStatus.View buildView(
-      ViewEntry view, ReplayProgress progress, int metadataLeaderId) {
+      ViewEntry view, Set<Integer> admittedIds, ReplayProgress progress, int metadataLeaderId) {
     ViewDefinition definition = view.definition();
     int viewId = definition.id();
     long eventCount =
@@ -178,7 +184,7 @@ final class StatusBuilder {
         rate,
         remainingMillis,
         view.maxReplayRate(),
-        isReplaying ? findThrottleReason(viewId) : null,
+        isReplaying ? findThrottleReason(viewId, admittedIds) : null,
         view.failure(),
         countFailedEvents(view));
   }
@@ -199,7 +205,10 @@ final class StatusBuilder {
     return countsByPartition.values().stream().mapToLong(Long::longValue).sum();
   }
 
-  private @Nullable String findThrottleReason(int viewId) {
+  private @Nullable String findThrottleReason(int viewId, Set<Integer> admittedIds) {
+    if (!admittedIds.contains(viewId)) {
+      return "waiting for earlier replays";
+    }
     for (Map.Entry<Integer, IndexedReport> entry : reports.entrySet()) {
       NodeReport.View view = entry.getValue().findView(viewId);
       if (view != null && view.throttleReason() != null) {

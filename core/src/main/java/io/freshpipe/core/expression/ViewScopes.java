@@ -63,29 +63,21 @@ public final class ViewScopes {
    */
   public static List<CompiledExpression> compileDerived(
       ViewDefinition view, List<FieldType> resultTypes) {
-    Scope scope = createDerivedScope(view.features(), resultTypes);
-    List<CompiledExpression> expressions = new ArrayList<>();
-    for (ViewDefinition.Derived derived : view.derived()) {
-      CompiledExpression expression = ExpressionCompiler.compile(derived.expression(), scope);
-      expressions.add(expression);
-      scope = scope.addVariable(derived.name(), expression.getType());
-    }
-    return List.copyOf(expressions);
+    DerivedCompiler compiler = new DerivedCompiler(view, resultTypes);
+    while (compiler.compileNext()) {}
+    return compiler.getExpressions();
   }
 
   /** Returns each feature's {@link #getResultType}. This parses SQL. */
   public static List<FieldType> analyzeResultTypes(ViewDefinition view, Catalog catalog) {
-    List<FieldType> types = new ArrayList<>();
-    for (Feature feature : view.features()) {
-      String value = feature.value();
-      Scope scope =
-          createStreamScope(Objects.requireNonNull(catalog.findStream(feature.streamId())));
-      types.add(
-          getResultType(
-              feature.function(),
-              value == null ? null : ExpressionCompiler.analyze(value, scope).type()));
-    }
-    return types;
+    return view.features().stream().map(feature -> analyzeResultType(feature, catalog)).toList();
+  }
+
+  public static FieldType analyzeResultType(Feature feature, Catalog catalog) {
+    String value = feature.value();
+    Scope scope = createStreamScope(Objects.requireNonNull(catalog.findStream(feature.streamId())));
+    return getResultType(
+        feature.function(), value == null ? null : ExpressionCompiler.analyze(value, scope).type());
   }
 
   /**

@@ -2,7 +2,6 @@ package io.freshpipe.core.feature;
 
 import io.freshpipe.core.expression.CompiledExpression;
 import io.freshpipe.core.expression.Value;
-import io.freshpipe.core.expression.ViewScopes;
 import io.freshpipe.protocol.ByteReader;
 import io.freshpipe.protocol.ByteWriter;
 import io.freshpipe.protocol.catalog.Catalog;
@@ -40,8 +39,8 @@ public final class AnswerComposer implements FieldValues {
   private final BitSet incompleteSlots = new BitSet();
   private long evaluatedAt;
 
-  /** Compiles the derived features of {@code view}, which takes milliseconds for each. */
-  public AnswerComposer(ViewEntry view, Catalog catalog) {
+  /** {@code derived} has the compiled derived features of {@code view}, in order. */
+  public AnswerComposer(ViewEntry view, Catalog catalog, List<CompiledExpression> derived) {
     definition = view.definition();
     groupIds = view.listGroupIds();
     firstSlots = new int[groupIds.size() + 1];
@@ -53,11 +52,7 @@ public final class AnswerComposer implements FieldValues {
                   .features()
                   .size();
     }
-    derived =
-        definition.derived().isEmpty()
-            ? List.of()
-            : ViewScopes.compileDerived(
-                definition, ViewScopes.analyzeResultTypes(definition, catalog));
+    this.derived = derived;
     int storedCount = firstSlots[groupIds.size()];
     answerSlots =
         IntStream.concat(

@@ -1,13 +1,10 @@
 package io.freshpipe.core.feature;
 
 import io.freshpipe.core.expression.CompiledExpression;
-import io.freshpipe.core.expression.ExpressionCompiler;
-import io.freshpipe.core.expression.Scope;
 import io.freshpipe.core.expression.ViewScopes;
 import io.freshpipe.core.feature.FeaturePlan.ExtensionPlan;
 import io.freshpipe.core.feature.FeaturePlan.TotalPlan;
 import io.freshpipe.core.feature.ViewProgram.SectionPlan;
-import io.freshpipe.protocol.catalog.Catalog;
 import io.freshpipe.protocol.catalog.FeatureFunction;
 import io.freshpipe.protocol.catalog.FieldType;
 import io.freshpipe.protocol.catalog.StreamSchema;
@@ -37,8 +34,7 @@ final class ViewPlanner {
   final FieldType[] resultTypes;
   final List<ExtensionPlan> extensions = new ArrayList<>();
 
-  private final ViewDefinition view;
-  private final Catalog catalog;
+  private final ProgramCompiler compiler;
   private final Map<Integer, StreamPlanner> streams = new LinkedHashMap<>();
   private final Map<SectionKey, Integer> sectionIndexes = new HashMap<>();
   private final Map<Integer, BucketLayout> layoutsBySection = new HashMap<>();
@@ -49,10 +45,9 @@ final class ViewPlanner {
   private record InputKey(
       int whereIndex, int valueIndex, long minEventTime, long minOrderTime, boolean keepsNulls) {}
 
-  private static final class StreamPlanner {
+  private final class StreamPlanner {
     final int streamId;
     final int index;
-    final Scope scope;
     final Map<String, Integer> operandIndexes = new HashMap<>();
     final List<StreamPlan.Operand> operands = new ArrayList<>();
     final BitSet sectionIndexes = new BitSet();
@@ -65,7 +60,6 @@ final class ViewPlanner {
     StreamPlanner(StreamSchema schema, int index) {
       streamId = schema.id();
       this.index = index;
-      scope = ViewScopes.createStreamScope(schema);
     }
 
     int addOperand(@Nullable String sql, long maxAge) {
@@ -75,7 +69,7 @@ final class ViewPlanner {
       return operandIndexes.computeIfAbsent(
           sql,
           _ -> {
-            operands.add(new StreamPlan.Operand(ExpressionCompiler.compile(sql, scope), maxAge));
+            operands.add(new StreamPlan.Operand(compiler.compileExpression(streamId, sql), maxAge));
             return operands.size() - 1;
           });
     }
@@ -114,9 +108,8 @@ final class ViewPlanner {
     }
   }
 
-  ViewPlanner(ViewDefinition view, Catalog catalog) {
-    this.view = view;
-    this.catalog = catalog;
+  ViewPlanner(ViewDefinition view, ProgramCompiler compiler) {
+    this.compiler = compiler;
     List<Feature> definitions = view.features();
     features = new FeaturePlan[definitions.size()];
     resultTypes = new FieldType[definitions.size()];
@@ -234,11 +227,6 @@ final class ViewPlanner {
   }
 
   private StreamPlanner createStreamPlanner(int streamId) {
-    StreamSchema schema = catalog.findStream(streamId);
-    if (schema == null) {
-      throw new IllegalArgumentException(
-          "view " + view.name() + " uses stream id " + streamId + ", which is not in the catalog");
-    }
-    return new StreamPlanner(schema, streams.size());
+    return new StreamPlanner(compiler.getStream(streamId), streams.size());
   }
 }

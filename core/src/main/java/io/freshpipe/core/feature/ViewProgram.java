@@ -38,7 +38,7 @@ public final class ViewProgram {
   // It has no lock, since the event loop must not wait for a descheduled worker.
   private final Deque<RowWorkspace> idleWorkspaces = new ConcurrentLinkedDeque<>();
 
-  private ViewProgram(ViewDefinition definition, ViewPlanner planner) {
+  ViewProgram(ViewDefinition definition, ViewPlanner planner) {
     this.definition = definition;
     streams = planner.createStreamPlans();
     sections = List.copyOf(planner.sections);
@@ -50,7 +50,7 @@ public final class ViewProgram {
 
   /** Compiles a validated definition against the streams of {@code catalog}. */
   public static ViewProgram compile(ViewDefinition definition, Catalog catalog) {
-    return new ViewProgram(definition, new ViewPlanner(definition, catalog));
+    return new ProgramCompiler(definition, catalog).finishProgram();
   }
 
   public ViewDefinition getDefinition() {

@@ -7,6 +7,7 @@ import io.freshpipe.core.control.NodeHealth;
 import io.freshpipe.core.control.NodeInfo;
 import io.freshpipe.core.control.NodeReport;
 import io.freshpipe.core.control.NodeRole;
+import io.freshpipe.core.control.ReplayQueue;
 import io.freshpipe.core.freshness.FreshnessBudget;
 import io.freshpipe.core.freshness.SourceWatermarks;
 import io.freshpipe.core.indexnode.IndexService;
@@ -18,11 +19,14 @@ import io.freshpipe.core.runtime.WorkClass;
 import io.freshpipe.core.transport.PeerNetwork;
 import io.freshpipe.core.view.ViewManager;
 import io.freshpipe.protocol.catalog.StreamSchema;
+import io.freshpipe.protocol.catalog.ViewEntry;
+import io.freshpipe.protocol.catalog.ViewState;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -94,7 +98,16 @@ final class NodeMonitor {
         return "group " + group.getGroupId() + ": the replica is not yet a voter";
       }
     }
+    if (!hasBeenReady
+        && streamCompilingVersions().anyMatch(view -> view.state() == ViewState.READY)) {
+      return "the node is compiling derived features";
+    }
     return indexes.findUnreadyReason();
+  }
+
+  private Stream<ViewEntry> streamCompilingVersions() {
+    return context.getCatalog().views().stream()
+        .filter(view -> context.getComposers().isCompiling(view.definition().id()));
   }
 
   NodeMetrics collectMetrics() {
@@ -118,7 +131,7 @@ final class NodeMonitor {
                                 0,
                                 0)))
             .toList(),
-        createReport(),
+        createReport(_ -> true),
         admission.getSlackNanos(),
         admission.getAllowedWorkers(),
         backgroundNanos,
@@ -152,7 +165,7 @@ final class NodeMonitor {
       // Always a change: an index node's report is cheap, and a start is short.
       return context.getNowNanos();
     }
-    long hash = views.computeBuildStateHash();
+    long hash = views.computeBuildStateHash() + streamCompilingVersions().count();
     for (Replica replica : replicaSet.getReplicas()) {
       RaftGroup group = replica.getGroup();
       long leaderState = group.isLeader() ? 1 + group.getSettledEpoch() : 0;
@@ -166,7 +179,12 @@ final class NodeMonitor {
     return hash;
   }
 
+  /** Omits the groups for which no version and no regrouping waits. */
   NodeReport createReport() {
+    return createReport(ReplayQueue.collectAdmittedGroupIds(context.getCatalog())::contains);
+  }
+
+  private NodeReport createReport(IntPredicate isGroupSelected) {
     long nowNanos = context.getNowNanos();
     RowMemory rowMemory = context.getRowStores().getMemory();
     return new NodeReport(
@@ -174,7 +192,8 @@ final class NodeMonitor {
                 replicaSet.getReplicas().stream().map(replica -> replica.createReport(nowNanos)),
                 indexes.getCopies().stream().map(copy -> copy.createReport(nowNanos)))
             .toList(),
-        createViewReports(),
+        VersionReports.combineReports(
+            createViewReports(isGroupSelected), context.getCatalog(), context.getComposers()),
         rowMemory.getUsedBytes(),
         rowMemory.getLimitBytes(),
         context.getRuntime().files().getFreeBytes(),
@@ -195,10 +214,12 @@ final class NodeMonitor {
   }
 
   /** With index nodes, those report on the views, since they answer the reads. */
-  private List<NodeReport.View> createViewReports() {
+  private List<NodeReport.View> createViewReports(IntPredicate isGroupSelected) {
     if (self.role() == NodeRole.INDEX) {
       return indexes.createViewReports(admission.getThrottleReason());
     }
-    return context.hasIndexNodes() ? List.of() : views.createReports(admission.getThrottleReason());
+    return context.hasIndexNodes()
+        ? List.of()
+        : views.createReports(isGroupSelected, admission.getThrottleReason());
   }
 }

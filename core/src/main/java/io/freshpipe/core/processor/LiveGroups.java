@@ -9,6 +9,7 @@ import io.freshpipe.core.serving.Index;
 import io.freshpipe.core.serving.UpdateBatchPool;
 import io.freshpipe.protocol.record.RecordBatch;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -33,9 +34,13 @@ public final class LiveGroups {
   private final Processor processor;
   private final Index index;
   private final UpdateBatchPool pool;
-  private final List<Group> groups = new ArrayList<>();
+  private final Map<Integer, Group> groups = new LinkedHashMap<>();
+  // Only these need work of their own, so no tick visits the others.
+  private final List<Group> deferredGroups = new ArrayList<>();
+  private final List<ViewProjection> failedProjections = new ArrayList<>();
+  private boolean hasDeactivation;
 
-  private static final class Group {
+  private final class Group {
     final ViewProjection projection;
     final BooleanSupplier isActive;
     final Runnable onStalled;
@@ -59,6 +64,7 @@ public final class LiveGroups {
     }
 
     void deferFrom(IndexedWatermark startMark, long nowNanos) {
+      deferredGroups.add(this);
       isDeferred = true;
       mark = startMark;
       target = startMark;
@@ -96,12 +102,14 @@ public final class LiveGroups {
                 log.getGroup().getSnapshot().index(), new Watermark(offset, 0, Watermark.NO_PROOF));
     Group group = new Group(projection, isActive, onStalled, mark);
     group.deferFrom(mark, nowNanos);
-    groups.add(group);
+    groups.put(projection.getViewId(), group);
+    projection.setFailureListener(() -> failedProjections.add(projection));
     updateGroup(group, nowNanos);
   }
 
   public void detachGroup(int groupId) {
-    groups.removeIf(group -> group.projection.getViewId() == groupId);
+    deferredGroups.remove(groups.remove(groupId));
+    failedProjections.removeIf(projection -> projection.getViewId() == groupId);
     processor.detachView(groupId);
   }
 
@@ -125,9 +133,8 @@ public final class LiveGroups {
    */
   public long getProcessedIndex(long nowNanos) {
     long processedIndex = index.getMark().index();
-    for (Group group : groups) {
-      if (group.isDeferred
-          && (group.isActive.getAsBoolean() || nowNanos - group.targetNanos <= MAX_LAG_NANOS)) {
+    for (Group group : deferredGroups) {
+      if (group.isActive.getAsBoolean() || nowNanos - group.targetNanos <= MAX_LAG_NANOS) {
         processedIndex = Math.min(processedIndex, group.mark.index());
       }
     }
@@ -136,24 +143,29 @@ public final class LiveGroups {
 
   /** Returns each nonzero {@link ViewProjection#getFailedEventCount}, by group id. */
   public Map<Integer, Long> collectFailedEventCounts() {
-    return groups.stream()
-        .map(group -> group.projection)
-        .filter(projection -> projection.getFailedEventCount() > 0)
+    return failedProjections.stream()
         .collect(Collectors.toMap(ViewProjection::getViewId, ViewProjection::getFailedEventCount));
+  }
+
+  /** Must be called when a group ceases to be active. */
+  public void recordDeactivation() {
+    hasDeactivation = true;
   }
 
   /** Defers or resumes each group as it now requires, and returns whether any has work. */
   public boolean updateGroups(long nowNanos) {
     boolean hasWork = false;
-    for (Group group : groups) {
+    for (Group group : List.copyOf(hasDeactivation ? groups.values() : deferredGroups)) {
       updateGroup(group, nowNanos);
       hasWork |= hasWork(group);
     }
+    hasDeactivation = false;
     return hasWork;
   }
 
   public boolean hasActiveWork() {
-    return groups.stream().anyMatch(group -> hasWork(group) && group.isActive.getAsBoolean());
+    return deferredGroups.stream()
+        .anyMatch(group -> hasWork(group) && group.isActive.getAsBoolean());
   }
 
   /**
@@ -161,15 +173,16 @@ public final class LiveGroups {
    * canContinue} allows, and by at least one record.
    */
   public void advanceGroups(boolean selectsActive, BooleanSupplier canContinue, long nowNanos) {
-    for (Group group : List.copyOf(groups)) {
+    for (Group group : List.copyOf(deferredGroups)) {
       while (group.isActive.getAsBoolean() == selectsActive
           && hasWork(group)
           && tryAdvance(group, canContinue)) {
         updateGroup(group, nowNanos);
         if (!canContinue.getAsBoolean()) {
           // The others run first in the next call, so that a costly group cannot starve them.
-          groups.remove(group);
-          groups.add(group);
+          if (deferredGroups.remove(group)) {
+            deferredGroups.add(group);
+          }
           return;
         }
       }
@@ -219,6 +232,7 @@ public final class LiveGroups {
       }
     } else if (isActive && group.mark.index() == processor.getMark().index()) {
       group.isDeferred = false;
+      deferredGroups.remove(group);
       processor.attachView(group.projection);
     } else if (group.mark.index() >= group.target.index()) {
       group.mark =
@@ -238,11 +252,6 @@ public final class LiveGroups {
   }
 
   private @Nullable Group findGroup(int groupId) {
-    for (Group group : groups) {
-      if (group.projection.getViewId() == groupId) {
-        return group;
-      }
-    }
-    return null;
+    return groups.get(groupId);
   }
 }

@@ -8,6 +8,7 @@ import io.freshpipe.protocol.record.RecordCursor;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 
 /** Turns the log's records into one feature group's row updates. One thread at a time uses it. */
 public final class ViewProjection {
@@ -20,6 +21,7 @@ public final class ViewProjection {
   private long cursorOffset;
   private long inputCount;
   private long replayFailureCount;
+  private @Nullable Runnable failureListener;
 
   public ViewProjection(ViewProgram program) {
     this.program = program;
@@ -35,6 +37,19 @@ public final class ViewProjection {
   /** Returns {@link Projector#getFailedEventCount}, with the events of folded history. */
   public long getFailedEventCount() {
     return replayFailureCount + projector.getFailedEventCount();
+  }
+
+  /** Runs {@code listener} once, as soon as {@link #getFailedEventCount} is above 0. */
+  void setFailureListener(Runnable listener) {
+    failureListener = listener;
+    reportFirstFailure();
+  }
+
+  private void reportFirstFailure() {
+    if (failureListener != null && getFailedEventCount() > 0) {
+      failureListener.run();
+      failureListener = null;
+    }
   }
 
   public void addFailedEvents(long eventCount) {
@@ -61,6 +76,7 @@ public final class ViewProjection {
         offset,
         backfill,
         output);
+    reportFirstFailure();
   }
 
   /** Returns the number of inputs that {@link #projectRecords} has projected. */

@@ -32,6 +32,9 @@ public final class RowStoreManager {
 
   private static final int MAX_PRELOAD_COUNT = 2;
 
+  /** Planning visits every store several times, so with more stores it runs less often. */
+  private static final int PLANNED_STORES_PER_HOUSEKEEPING = 4096;
+
   private final RowMemory memory;
   private final TaskExecutor executor;
   private final NodeClock clock;
@@ -43,6 +46,7 @@ public final class RowStoreManager {
   private final Queue<LiveRows> mergeQueue = new ArrayDeque<>();
   private final Queue<RowLoader> preloadQueue = new ArrayDeque<>();
   private boolean isRefillingPool;
+  private long housekeepingCount;
   private long rowLoadCount;
   private long mergedBytes;
   private long rebuildCount;
@@ -102,12 +106,18 @@ public final class RowStoreManager {
   /** Called about every 100 ms. */
   public void runHousekeeping() {
     long nowNanos = getNowNanos();
-    stores.forEach(store -> store.runHousekeeping(nowNanos));
+    boolean isPlanningDue =
+        ++housekeepingCount % (1 + stores.size() / PLANNED_STORES_PER_HOUSEKEEPING) == 0;
+    if (isPlanningDue) {
+      stores.forEach(store -> store.runHousekeeping(nowNanos));
+    }
     discardExcessChains();
-    planMerges();
+    if (isPlanningDue || memory.getChainBytes() > memory.getTargetChainBytes()) {
+      planMerges();
+    }
     evictHeapRows();
     evictToLimit();
-    if (!isWarmingPostponed) {
+    if (isPlanningDue && !isWarmingPostponed) {
       planImageLoads();
       planPreloads();
     }

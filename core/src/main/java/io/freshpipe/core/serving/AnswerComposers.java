@@ -28,6 +28,7 @@ public final class AnswerComposers {
   private final Set<Layout> submittedLayouts = new HashSet<>();
   private final Map<Layout, AnswerComposer> composersByLayout = new HashMap<>();
   private final Map<Integer, AnswerComposer> composersByViewId = new HashMap<>();
+  private final Map<Integer, String> failuresByViewId = new HashMap<>();
 
   private record Layout(int viewId, List<ViewEntry.FeatureLocation> locations) {
     Layout(ViewEntry view) {
@@ -41,6 +42,14 @@ public final class AnswerComposers {
         viewId, id -> composersByLayout.get(layoutsByViewId.get(id)));
   }
 
+  public @Nullable String findFailure(int viewId) {
+    return failuresByViewId.get(viewId);
+  }
+
+  public boolean isCompiling(int viewId) {
+    return findComposer(viewId) == null && findFailure(viewId) == null;
+  }
+
   public void applyCatalog(Catalog catalog, TaskExecutor executor) {
     layoutsByViewId.clear();
     composersByViewId.clear();
@@ -52,6 +61,7 @@ public final class AnswerComposers {
       views.put(new Layout(view), view);
       views.put(new Layout(relocated), relocated);
     }
+    failuresByViewId.keySet().retainAll(layoutsByViewId.keySet());
     submittedLayouts.retainAll(views.keySet());
     composersByLayout.keySet().retainAll(views.keySet());
     views.forEach(
@@ -60,14 +70,17 @@ public final class AnswerComposers {
             executor.submitTask(
                 WorkClass.RECOVERY,
                 layout.viewId(),
-                new CompilationTask<>(() -> new AnswerComposer(view, catalog)),
+                new CompilationTask<>(new ComposerCompiler(view, catalog)::runSlice),
                 composer -> composersByLayout.put(layout, composer),
-                failure ->
-                    LOGGER.error(
-                        "view {} version {} does not compile, so its reads are refused",
-                        view.definition().name(),
-                        view.definition().version(),
-                        failure));
+                failure -> {
+                  failuresByViewId.put(
+                      layout.viewId(), "the derived features do not compile: " + failure);
+                  LOGGER.error(
+                      "view {} version {} does not compile, so its reads are refused",
+                      view.definition().name(),
+                      view.definition().version(),
+                      failure);
+                });
           }
         });
   }

@@ -35,6 +35,9 @@ final class ReplayJob implements JobThrottle {
   private boolean isActive;
   private boolean hasLagged;
   private long recoveryDeadlineNanos = Long.MAX_VALUE;
+  private boolean isAdmitted;
+  private int attachedCount;
+  private Runnable detachmentListener = () -> {};
   private int activeBuildCount;
   private int sharedFoldCount;
   private long measuredRecordCount;
@@ -171,6 +174,31 @@ final class ReplayJob implements JobThrottle {
     double rate = maxRecordsPerSecond;
     rateLimit.setRate(rate, nowNanos);
     return rate > 0 && isCapped() ? rateLimit.computeWaitNanos(nowNanos) : 0;
+  }
+
+  /** Returns whether the replay waits for earlier ones, and has done no work on this node. */
+  boolean isQueued() {
+    return !isAdmitted;
+  }
+
+  void admitBuilds() {
+    isAdmitted = true;
+  }
+
+  /** Returns the number of partitions that have the rows on their live path. */
+  int getAttachedCount() {
+    return attachedCount;
+  }
+
+  void addAttachedReplicas(int delta) {
+    attachedCount += delta;
+    if (delta < 0) {
+      detachmentListener.run();
+    }
+  }
+
+  void setDetachmentListener(Runnable listener) {
+    detachmentListener = listener;
   }
 
   int getActiveBuildCount() {

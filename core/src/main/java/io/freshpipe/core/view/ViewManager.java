@@ -2,6 +2,7 @@ package io.freshpipe.core.view;
 
 import com.dynatrace.hash4j.hashing.Hashing;
 import io.freshpipe.core.control.NodeReport;
+import io.freshpipe.core.control.ReplayQueue;
 import io.freshpipe.core.feature.ViewProgram;
 import io.freshpipe.core.partition.PartitionHost;
 import io.freshpipe.core.rowstore.BaseDirectory;
@@ -21,11 +22,16 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** Keeps every view version of the catalog built on every replica of a node. */
 public final class ViewManager {
   private static final int MAX_REPLICAS_FOR_IMMEDIATE_PASS = 256;
+
+  /** Replicas on the live path only have old files to delete, so they can take turns. */
+  private static final int ATTACHED_REPLICAS_PER_HOUSEKEEPING = 4096;
+
   private static final Comparator<Candidate> START_ORDER =
       Comparator.comparing(Candidate::priority).thenComparingLong(Candidate::getSizeRank);
 
@@ -35,15 +41,29 @@ public final class ViewManager {
   private final int maxBuildCount;
   private final Map<Integer, PartitionStages> partitions = new LinkedHashMap<>();
   private final Map<Integer, LocalView> views = new TreeMap<>();
+  // Has every admitted view that a partition lacks. Housekeeping removes the others.
+  private final Map<Integer, LocalView> unattachedViews = new TreeMap<>();
   private final Set<Integer> deferredViewIds = new TreeSet<>();
   // Sampled by housekeeping.
   private boolean isRecoveryRunning;
   private boolean isStarting = true;
+  private long housekeepingCount;
+  // Groups from this id on were added while this process ran.
+  private int firstNewGroupId = Integer.MAX_VALUE;
 
   /** A view version with its replicas, by partition. */
   private record LocalView(ReplayJob job, Map<Integer, ViewReplica> replicas) {
     boolean isRecovering() {
-      return job.isRequired() && !replicas.values().stream().allMatch(ViewReplica::isAttached);
+      return job.isRequired() && !isAttached();
+    }
+
+    boolean isAttached() {
+      return job.getAttachedCount() == replicas.size();
+    }
+
+    /** Returns whether no replica has anything to build, or to tell its peers. */
+    boolean isFinished() {
+      return !job.isShared() && isAttached();
     }
   }
 
@@ -74,6 +94,7 @@ public final class ViewManager {
   public void addPartition(PartitionStages stages) {
     partitions.put(stages.partition(), stages);
     views.values().forEach(view -> addReplica(view, stages));
+    views.values().forEach(this::trackIfUnattached);
     deleteObsoleteBases(stages.partition());
   }
 
@@ -95,16 +116,22 @@ public final class ViewManager {
           .replicas()
           .values()
           .forEach(ViewReplica::release);
+      unattachedViews.remove(viewId);
       host.getScheduler().setReplayThrottle(viewId, null);
     }
     if (!removedIds.isEmpty()) {
       partitions.keySet().forEach(this::deleteObsoleteBases);
     }
+    firstNewGroupId = Math.min(firstNewGroupId, catalog.nextViewId());
+    Set<Integer> admittedIds = ReplayQueue.collectAdmittedGroupIds(catalog);
     for (FeatureGroup entry : catalog.groups()) {
       if (needsRows(entry)) {
         LocalView view = views.computeIfAbsent(entry.definition().id(), this::createView);
         updateJob(view, entry);
-
+        if (entry.state() != ViewState.REPLAYING || admittedIds.contains(entry.definition().id())) {
+          view.job().admitBuilds();
+          trackIfUnattached(view);
+        }
         continueBuilds(view);
       }
     }
@@ -136,11 +163,17 @@ public final class ViewManager {
   public void runHousekeeping(boolean hasSlack) {
     boolean hasActiveRecovery =
         views.values().stream().anyMatch(view -> view.job().isActive() && view.isRecovering());
+    unattachedViews.values().removeIf(LocalView::isAttached);
+    housekeepingCount++;
+    int turnCount = 1 + views.size() * partitions.size() / ATTACHED_REPLICAS_PER_HOUSEKEEPING;
     for (LocalView view : views.values()) {
       view.job()
           .limitInactiveRecovery(!hasActiveRecovery && view.isRecovering(), host.getNowNanos());
       view.job().setHasSlack(hasSlack);
-      view.replicas().values().forEach(ViewReplica::runHousekeeping);
+      boolean hasTurn = (housekeepingCount + view.job().getViewId()) % turnCount == 0;
+      if (view.isFinished() ? hasTurn : !view.job().isQueued()) {
+        view.replicas().values().forEach(ViewReplica::runHousekeeping);
+      }
       continueBuilds(view);
     }
     isRecoveryRunning = views.values().stream().anyMatch(this::hasRecoveryTask);
@@ -180,8 +213,8 @@ public final class ViewManager {
    * live path.
    */
   public boolean isServing(int partition) {
-    for (LocalView view : views.values()) {
-      if (view.job().isRequired() && !getReplica(view, partition).isAttached()) {
+    for (LocalView view : unattachedViews.values()) {
+      if (view.isRecovering() && !getReplica(view, partition).isAttached()) {
         return false;
       }
     }
@@ -214,7 +247,7 @@ public final class ViewManager {
   /** Returns the offset after which a partition needs history before it can serve. */
   public long getUrgentAfterOffset(int partition) {
     long offset = Long.MAX_VALUE;
-    for (LocalView view : views.values()) {
+    for (LocalView view : unattachedViews.values()) {
       offset = Math.min(offset, getReplica(view, partition).getUrgentAfterOffset());
     }
     return offset;
@@ -246,8 +279,10 @@ public final class ViewManager {
   }
 
   /** Describes each version's progress, with the reason for which it is throttled. */
-  public List<NodeReport.View> createReports(@Nullable String admissionThrottleReason) {
+  public List<NodeReport.View> createReports(
+      IntPredicate isGroupSelected, @Nullable String admissionThrottleReason) {
     return views.values().stream()
+        .filter(view -> !view.job().isQueued() && isGroupSelected.test(view.job().getViewId()))
         .map(
             view -> {
               List<NodeReport.ViewPartition> reports =
@@ -266,7 +301,7 @@ public final class ViewManager {
   public long computeBuildStateHash() {
     var stream = Hashing.komihash5_0().hashStream();
     for (LocalView view : views.values()) {
-      if (view.job().getState() != ViewState.READY) {
+      if (view.job().getState() != ViewState.READY && !view.job().isQueued()) {
         int viewId = view.job().getViewId();
         stream.putInt(viewId).putBoolean(programs.findFailure(viewId) != null);
         view.replicas().values().forEach(replica -> stream.putBoolean(replica.isCaughtUp()));
@@ -298,7 +333,7 @@ public final class ViewManager {
     if (job.getActiveBuildCount() > 0) {
       return job.isCapped() ? "the rate cap" : null;
     }
-    if (view.replicas().values().stream().allMatch(ViewReplica::isAttached)) {
+    if (view.isAttached()) {
       return "the new features are behind live traffic";
     }
     if (job.hasCopies()) {
@@ -317,14 +352,24 @@ public final class ViewManager {
         job.getInputShare() > 0
             ? job.getInputShare()
             : (double) partitions.size() / host.getPartitionCount();
+    if (job.isActive() && !entry.active()) {
+      partitions.values().forEach(stages -> stages.groups().recordDeactivation());
+    }
     job.setActive(entry.active());
     job.update(entry.state(), entry.maxReplayRate() * share);
+  }
+
+  private void trackIfUnattached(LocalView view) {
+    if (!view.job().isQueued() && !view.isAttached()) {
+      unattachedViews.put(view.job().getViewId(), view);
+    }
   }
 
   private LocalView createView(int viewId) {
     ReplayJob job = new ReplayJob(viewId);
     host.getScheduler().setReplayThrottle(job.getViewId(), job);
     LocalView view = new LocalView(job, new LinkedHashMap<>());
+    job.setDetachmentListener(() -> trackIfUnattached(view));
     partitions.values().forEach(stages -> addReplica(view, stages));
     return view;
   }
@@ -341,7 +386,13 @@ public final class ViewManager {
     view.replicas()
         .put(
             stages.partition(),
-            new ViewReplica(host, stages, view.job(), sender, () -> requestBuildPass(view)));
+            new ViewReplica(
+                host,
+                stages,
+                view.job(),
+                view.job().getViewId() < firstNewGroupId,
+                sender,
+                () -> requestBuildPass(view)));
   }
 
   /**
@@ -349,7 +400,9 @@ public final class ViewManager {
    * replicas that would saturate the event loop, so the events of one tick share a pass.
    */
   private void requestBuildPass(LocalView view) {
-    if (view.job().isShared() && partitions.size() > MAX_REPLICAS_FOR_IMMEDIATE_PASS) {
+    if (view.job().isShared()
+        && partitions.size() * Math.max(1, unattachedViews.size())
+            > MAX_REPLICAS_FOR_IMMEDIATE_PASS) {
       deferredViewIds.add(view.job().getViewId());
     } else {
       continueBuilds(view);
@@ -358,7 +411,10 @@ public final class ViewManager {
 
   private void continueBuilds(LocalView view) {
     ReplayJob job = view.job();
-    if (!job.isCompiled() || !views.containsKey(job.getViewId())) {
+    if (!job.isCompiled()
+        || job.isQueued()
+        || view.isFinished()
+        || !views.containsKey(job.getViewId())) {
       return;
     }
     // The replicas divide a replay evenly only if each node chooses among all of its partitions.
@@ -387,7 +443,7 @@ public final class ViewManager {
 
   private boolean hasRecoveryTask(LocalView view) {
     ReplayJob job = view.job();
-    if (!job.isRequired()) {
+    if (!view.isRecovering()) {
       return false;
     }
     return job.isCompiled()

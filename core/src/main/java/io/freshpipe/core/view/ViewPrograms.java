@@ -1,5 +1,6 @@
 package io.freshpipe.core.view;
 
+import io.freshpipe.core.feature.ProgramCompiler;
 import io.freshpipe.core.feature.ViewProgram;
 import io.freshpipe.core.partition.PartitionHost;
 import io.freshpipe.core.runtime.CompilationTask;
@@ -53,7 +54,7 @@ public final class ViewPrograms {
             .submitTask(
                 WorkClass.RECOVERY,
                 viewId,
-                new CompilationTask<>(() -> ViewProgram.compile(entry.definition(), catalog)),
+                new CompilationTask<>(new ProgramCompiler(entry.definition(), catalog)::runSlice),
                 program -> {
                   if (viewIds.contains(viewId)) {
                     programs.put(viewId, program);

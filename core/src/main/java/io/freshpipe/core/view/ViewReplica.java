@@ -44,6 +44,8 @@ final class ViewReplica implements LiveRows.Owner {
   private final SharedBuild sharing;
   private final BaseCleaner cleaner;
   private State state = new Unlocated();
+  // A search lists the bases of all groups, so a new replay skips it.
+  private boolean mayHaveBase;
   private boolean hasStartedEarly;
   private long retryNanos;
   private long nextPeerQueryNanos;
@@ -81,8 +83,10 @@ final class ViewReplica implements LiveRows.Owner {
       PartitionHost host,
       PartitionStages stages,
       ReplayJob job,
+      boolean mayHaveBase,
       BuildStatus.Sender sender,
       Runnable onTaskEnded) {
+    this.mayHaveBase = mayHaveBase;
     this.host = host;
     this.stages = stages;
     this.log = stages.log();
@@ -237,10 +241,11 @@ final class ViewReplica implements LiveRows.Owner {
       return null;
     }
     if (state instanceof Unlocated
-        && log.getSealedMark().getOffset() == 0
-        && getIndexOffset() == 0) {
+        && ((job.isShared() && !mayHaveBase)
+            || (log.getSealedMark().getOffset() == 0 && getIndexOffset() == 0))) {
       setState(new Waiting(input.createEmptyBase(), false));
     }
+    mayHaveBase = true;
     if (job.isShared()) {
       continueSharing();
     }
@@ -516,6 +521,8 @@ final class ViewReplica implements LiveRows.Owner {
     if (state instanceof Building building) {
       job.addActiveBuilds(delta);
       job.addSharedFolds(isForPeers(building.priority()) ? delta : 0);
+    } else if (isAttached()) {
+      job.addAttachedReplicas(delta);
     }
   }
 }

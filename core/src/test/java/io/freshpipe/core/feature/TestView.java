@@ -1,5 +1,6 @@
 package io.freshpipe.core.feature;
 
+import io.freshpipe.core.expression.ViewScopes;
 import io.freshpipe.core.rowstore.TestRows;
 import io.freshpipe.protocol.ByteReader;
 import io.freshpipe.protocol.ByteWriter;
@@ -64,7 +65,12 @@ final class TestView implements AutoCloseable {
     program = rows.getProgram();
     projector = program.createProjector();
     ViewEntry view = new ViewEntry(program.getDefinition(), ViewState.READY, true, 0, null);
-    composer = new AnswerComposer(view, CATALOG.withViews(List.of(view)));
+    composer =
+        new AnswerComposer(
+            view,
+            CATALOG.withViews(List.of(view)),
+            ViewScopes.compileDerived(
+                view.definition(), ViewScopes.analyzeResultTypes(view.definition(), CATALOG)));
   }
 
   static ViewProgram compileView(List<Feature> features, List<Derived> derived) {

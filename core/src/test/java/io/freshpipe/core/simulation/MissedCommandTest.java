@@ -6,6 +6,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.freshpipe.client.EventEncoder;
+import io.freshpipe.client.KeyRead;
+import io.freshpipe.client.ReadCause;
+import io.freshpipe.client.ReadOptions;
+import io.freshpipe.client.ReadResult;
 import io.freshpipe.core.control.AdminCommand;
 import io.freshpipe.core.control.AdminResult;
 import io.freshpipe.core.control.ClusterMetadata;
@@ -49,19 +53,47 @@ class MissedCommandTest {
 
   @ParameterizedTest
   @ValueSource(ints = {0, 2})
-  void returningNodeProvesNoAnswerOfTheFormerVersion(int indexNodeCount) {
+  void latestReadOfAnOutdatedNodeHasThePromotedVersion(int indexNodeCount) {
     startCluster(indexNodeCount);
     applyVersion(2);
     int nodeId = getMetadata().getPlacement(partition).getReadHosts().getLast();
-    isolateNodes(List.of(nodeId));
+    cutFromMetadataGroup(nodeId);
+    delayLinks(nodeId);
     requireSuccess(new AdminCommand.Promote("cards", 2));
+    assertThat(getCatalog(nodeId).findView("cards", 2).active()).isFalse();
 
-    List<Response> responses = reconnectAndRead(nodeId, Catalog.ACTIVE_VERSION);
+    Response response = test.sendRequest(nodeId, createLatestRead(Catalog.ACTIVE_VERSION));
 
-    assertThat(responses)
-        .filteredOn(Response.Context.class::isInstance)
-        .extracting(response -> ((Response.Context) response).viewId())
-        .containsOnly(getMetadata().catalog().findView("cards", 2).definition().id());
+    assertThat(((Response.Context) response).viewId())
+        .isEqualTo(getMetadata().catalog().findView("cards", 2).definition().id());
+  }
+
+  @Test
+  void clientIgnoresTheDenialOfANodeWithAnOlderCatalog() {
+    startCluster(0);
+    List<Integer> isolatedIds = List.of(replicaIds.getLast());
+    isolateNodes(isolatedIds);
+    test.cluster.sendAdminCommand(
+        test.cluster.getMachines().get(adminNodeId - 1),
+        new AdminCommand.Apply(VIEW.replace("VERSION", "2"), 0),
+        _ -> {});
+    test.timeline.runFor(200 * MILLISECOND);
+    SimulatedClient client = test.connectClient();
+    assertThat(client.getCore().getRoutingTable().catalog().findView("cards", 2)).isNotNull();
+    test.cutLinks(List.of(client.getId()), test.listNodesExcept(isolatedIds));
+
+    List<ReadResult> results = new ArrayList<>();
+    client.runOnLoop(
+        () ->
+            client
+                .getCore()
+                .read(
+                    List.of(new KeyRead("cards", 2, key)),
+                    ReadOptions.DEFAULT,
+                    decision -> results.addAll(decision.results())));
+    test.waitUntil(() -> !results.isEmpty());
+
+    assertThat(results.getFirst().cause()).isEqualTo(ReadCause.UNAVAILABLE);
   }
 
   @Test
@@ -105,9 +137,7 @@ class MissedCommandTest {
         NodeInspector.findGroup(
                 test.cluster.findProcess(replicaIds.getFirst()).getNode(), partition)
             .getLeaderId();
-    // After the silence timeout, commands do not wait for the leader.
-    test.cutLinks(List.of(leaderId), test.listNodesExcept(replicaIds));
-    test.timeline.runFor(5 * SECOND);
+    cutFromMetadataGroup(leaderId);
     byte[] record =
         new EventEncoder(getMetadata()::toRoutingTable, test.timeline::getWallMillis)
             .encode(
@@ -120,11 +150,7 @@ class MissedCommandTest {
     if (isDuplicate) {
       assertThat(test.sendRequest(leaderId, write)).isInstanceOf(Response.Written.class);
     }
-    for (int replicaId : replicaIds) {
-      Link link = new Link(replicaId, leaderId);
-      test.cluster.getNetwork().delayLink(link, 100 * MILLISECOND, SECOND);
-      test.cluster.getNetwork().delayLink(link.reverse(), 20 * MILLISECOND, SECOND);
-    }
+    delayLinks(leaderId);
     requireSuccess(new AdminCommand.DropStream("logins"));
     assertThat(getCatalog(leaderId).findStream("logins")).isNotNull();
 
@@ -169,6 +195,25 @@ class MissedCommandTest {
     assertThat(result.status()).as(result.message()).isEqualTo(AdminResult.Status.OK);
   }
 
+  /** Leaves a node only the partition's replicas, until commands no longer wait for it. */
+  private void cutFromMetadataGroup(int nodeId) {
+    test.cutLinks(List.of(nodeId), test.listNodesExcept(replicaIds));
+    test.timeline.runFor(5 * SECOND);
+  }
+
+  /** A request's round trip then ends 100 ms before the metadata that its frames name arrives. */
+  private void delayLinks(int nodeId) {
+    for (int replicaId : replicaIds) {
+      Link link = new Link(replicaId, nodeId);
+      test.cluster.getNetwork().delayLink(link, 100 * MILLISECOND, SECOND);
+      test.cluster.getNetwork().delayLink(link.reverse(), 20 * MILLISECOND, SECOND);
+    }
+  }
+
+  private Request createLatestRead(int version) {
+    return new Request.Read(1, partition, "cards", version, key.getBytes(UTF_8), 0, true, 500);
+  }
+
   private void isolateNodes(List<Integer> nodeIds) {
     test.cutLinks(nodeIds, test.listNodesExcept(nodeIds));
   }
@@ -182,8 +227,7 @@ class MissedCommandTest {
       test.cluster.getNetwork().cutLink(new Link(nodeId, peerId), 50 * MILLISECOND);
     }
     test.restoreLinks();
-    Request read =
-        new Request.Read(1, partition, "cards", version, key.getBytes(UTF_8), 0, true, 500);
+    Request read = createLatestRead(version);
     List<Response> responses = new ArrayList<>();
     SimulatedProcess process = test.cluster.findProcess(nodeId);
     for (int i = 0; i < 2000; i++) {

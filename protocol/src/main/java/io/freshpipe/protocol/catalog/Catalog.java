@@ -93,9 +93,17 @@ public record Catalog(
   }
 
   public @Nullable FeatureGroup findGroup(int groupId) {
-    for (FeatureGroup group : groups) {
-      if (group.definition().id() == groupId) {
-        return group;
+    int low = 0;
+    int high = groups.size();
+    while (low < high) {
+      int middle = (low + high) >>> 1;
+      int middleId = groups.get(middle).definition().id();
+      if (middleId == groupId) {
+        return groups.get(middle);
+      } else if (middleId < groupId) {
+        low = middle + 1;
+      } else {
+        high = middle;
       }
     }
     return null;

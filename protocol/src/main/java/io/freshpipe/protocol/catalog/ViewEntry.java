@@ -46,6 +46,11 @@ public record ViewEntry(
     return locations.stream().map(FeatureLocation::groupId).distinct().sorted().toList();
   }
 
+  /** Returns false if all features are in other groups, so that a new version replays nothing. */
+  public boolean hasOwnGroup() {
+    return locations.stream().anyMatch(location -> location.groupId() == definition.id());
+  }
+
   public ViewEntry withState(ViewState newState, @Nullable String newFailure) {
     return new ViewEntry(definition, newState, active, maxReplayRate, newFailure, locations);
   }

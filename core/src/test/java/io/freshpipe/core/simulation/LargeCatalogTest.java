@@ -1,0 +1,128 @@
+package io.freshpipe.core.simulation;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.freshpipe.core.control.AdminCommand;
+import io.freshpipe.core.control.AdminResult;
+import io.freshpipe.core.feature.ProgramCompiler;
+import io.freshpipe.core.node.Node;
+import io.freshpipe.protocol.catalog.Catalog;
+import io.freshpipe.protocol.catalog.ViewEntry;
+import io.freshpipe.protocol.catalog.ViewState;
+import io.freshpipe.protocol.message.Request;
+import io.freshpipe.protocol.message.Response;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Many views or expressions cause no long step, and are readable once they are {@code READY}. */
+class LargeCatalogTest {
+  private static final String FEATURES =
+      "entity: card, features: {total: {stream: payments, function: count, window: 1h}}";
+  private static final String DERIVED_VERSION =
+      "views: {cards: {version: 2, %s, derived: {%s}}}"
+          .formatted(FEATURES, repeatEntry("sum_#: total + #", 300));
+
+  private final DirectedCluster test = new DirectedCluster(3, 1);
+
+  @BeforeEach
+  void createView() {
+    test.applyPipeline(
+        1,
+        "streams: {payments: {retention: 1d, fields: {card: string}, keys: {card: card}}}\n"
+            + "views: {cards: {version: 1, %s}}".formatted(FEATURES));
+    test.waitUntilReady("cards", 1);
+  }
+
+  @AfterEach
+  void closeCluster() {
+    test.close();
+  }
+
+  @Test
+  void versionThatReplaysNothingIsReadyAndCompiledWhenApplyReturns() {
+    List<AdminResult> results = new ArrayList<>();
+    test.cluster.sendAdminCommand(
+        test.cluster.pickMachine(), new AdminCommand.Apply(DERIVED_VERSION, 0), results::add);
+    test.waitUntil(() -> !results.isEmpty() || isReady(getCatalog().findView("cards", 2)));
+
+    assertThat(isReady(getCatalog().findView("cards", 2))).isTrue();
+    assertAnswersAtOnce(2);
+  }
+
+  @Test
+  void restartedNodeIsReadyOnlyOnceItHasCompiled() {
+    test.applyPipeline(1, DERIVED_VERSION);
+    test.waitUntilReady("cards", 2);
+    SimulatedMachine machine = test.cluster.getMachines().getFirst();
+    machine.killProcess();
+    machine.startProcess();
+
+    test.waitUntil(() -> machine.getProcess() != null && getNode().findUnreadyReason() == null);
+
+    assertAnswersAtOnce(2);
+  }
+
+  @Test
+  void replaysTakeTurns() {
+    String views = repeatEntry("view_#: {version: 1, " + FEATURES + "}", 100);
+    test.cluster.sendAdminCommand(
+        test.cluster.pickMachine(), new AdminCommand.Apply("views: {" + views + "}", 0), _ -> {});
+
+    test.waitUntil(
+        () -> {
+          assertThat(getNode().collectMetrics().report().views())
+              .filteredOn(view -> !isReady(getCatalog().findView(view.viewId())))
+              .filteredOn(view -> !view.partitions().isEmpty())
+              .hasSizeLessThanOrEqualTo(32);
+          return getCatalog().views().stream().filter(LargeCatalogTest::isReady).count() == 101;
+        });
+  }
+
+  @Test
+  void groupCompilesOneExpressionInEachSlice() {
+    String features =
+        repeatEntry("n_#: {stream: payments, function: count, window: 1h, where: card = '#'}", 5);
+    test.applyPipeline(
+        1, "views: {cards: {version: 2, entity: card, features: {" + features + "}}}");
+    ProgramCompiler compiler =
+        new ProgramCompiler(getCatalog().groups().getLast().definition(), getCatalog());
+
+    for (int slice = 0; slice < 5; slice++) {
+      assertThat(compiler.runSlice()).isNull();
+    }
+    assertThat(compiler.runSlice()).isNotNull();
+  }
+
+  private void assertAnswersAtOnce(int version) {
+    List<Response> responses = new ArrayList<>();
+    getNode()
+        .onClientRequest(
+            new Request.Read(1, 0, "cards", version, "c".getBytes(UTF_8), 0, false, 0),
+            responses::add);
+    assertThat(responses).singleElement().isInstanceOf(Response.Context.class);
+  }
+
+  private static boolean isReady(ViewEntry view) {
+    return view != null && view.state() == ViewState.READY;
+  }
+
+  private static String repeatEntry(String template, int count) {
+    return IntStream.range(0, count)
+        .mapToObj(index -> template.replace("#", String.valueOf(index)))
+        .collect(Collectors.joining(", "));
+  }
+
+  private Node getNode() {
+    return test.cluster.findProcess(1).getNode();
+  }
+
+  private Catalog getCatalog() {
+    return getNode().getMetadata().catalog();
+  }
+}
