@@ -117,7 +117,7 @@ public final class PartialRows {
       row.addExtensions(update, 0, 1, scratch);
     }
     if (movedCount > 0) {
-      row.enforceSizeLimit();
+      row.enforceSizeLimit(scratch);
     }
     return movedCount;
   }

@@ -151,7 +151,7 @@ public final class RowState {
     addToSections(updates, start, end, scratch);
     growthAllowanceBytes -= maxGrowthBytes;
     if (growthAllowanceBytes < 0) {
-      enforceSizeLimit();
+      enforceSizeLimit(scratch);
     }
   }
 
@@ -163,13 +163,41 @@ public final class RowState {
             maxAge == Long.MAX_VALUE ? maxAge : evictionTime + MAX_EVENT_LEAD_MILLIS + maxAge);
   }
 
-  void enforceSizeLimit() {
+  void enforceSizeLimit(SectionScratch scratch) {
     long byteCount = estimateHeapBytes();
+    if (byteCount + countEncodedBytes() > maxBytes) {
+      decodeSectionsWithinLimit(scratch);
+      byteCount = Math.max(byteCount, estimateHeapBytes());
+    }
     peakBytes = Math.max(peakBytes, byteCount);
     if (byteCount > maxBytes) {
       dropLargestSections();
     }
     growthAllowanceBytes = Math.max(LARGE_ROW_BYTES, Math.min(byteCount, maxBytes) / 8);
+  }
+
+  private long countEncodedBytes() {
+    long byteCount = 0;
+    for (int i = 0; i < sectionLimit; i++) {
+      byteCount += states[i] == ENCODED ? encodedLengths[i] : 0;
+    }
+    return byteCount;
+  }
+
+  /** Makes the sections that no update has touched count too, without their expired entries. */
+  private void decodeSectionsWithinLimit(SectionScratch scratch) {
+    long addedBytes = 0;
+    for (int i = 0; i < sectionLimit; i++) {
+      if (states[i] == ENCODED && encodedLengths[i] > 0) {
+        openSection(i).removeExpired(scratch);
+        sections[i].releaseSpareMemory();
+        addedBytes += sections[i].estimateHeapBytes();
+      }
+      if (addedBytes > maxBytes) {
+        dropLargestSections();
+        addedBytes = 0;
+      }
+    }
   }
 
   private void dropLargestSections() {

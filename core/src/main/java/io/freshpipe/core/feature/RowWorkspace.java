@@ -55,6 +55,10 @@ public final class RowWorkspace {
       long evictionTime,
       long maxRowBytes) {
     hasHeldLargeRow |= row.wasEverLarge() || array.length > RowState.LARGE_ROW_BYTES;
+    if (row.getPeakBytes() > RowState.LARGE_ROW_BYTES) {
+      // Sections keep their memory, and each could keep that of another large row.
+      row = new RowState(program);
+    }
     row.load(array, start, stateLength, evictionTime, maxRowBytes);
     addUpdates(row, array, start + stateLength, dataLength - stateLength);
     return row;

@@ -11,12 +11,19 @@ import org.jspecify.annotations.Nullable;
 
 /** Decodes one key's row from a base, and folds its chains as they were when the task was made. */
 final class LoadRowTask implements SlicedTask<LoadRowTask.Result> {
+  /** A usual ratio of a decoded row to its block and its updates. */
+  private static final int HEAP_BYTES_PER_INPUT_BYTE = 8;
+
+  /** A smaller load ends within a few slices, so it need not wait for a reservation. */
+  private static final int MAX_UNRESERVED_BYTES = 1 << 20;
+
   private final ViewProgram program;
   private final RowBase base;
   private final byte[] key;
   private final @Nullable DetachedRow initialRow;
   private final List<Range> ranges;
   private final long evictionTime;
+  private final long expectedBytes;
   private final UpdateChains.Reader reader = new UpdateChains.Reader();
   private @Nullable RowWorkspace workspace;
   private @Nullable RowState row;
@@ -54,6 +61,13 @@ final class LoadRowTask implements SlicedTask<LoadRowTask.Result> {
     this.initialRow = initialRow;
     this.ranges = ranges;
     this.evictionTime = evictionTime;
+    int block = base.getIndex().findBlock(key);
+    long inputBytes = block == BaseIndex.NO_BLOCK ? 0 : base.getIndex().getLength(block);
+    for (Range range : ranges) {
+      inputBytes += range.getByteCount();
+    }
+    expectedBytes =
+        Math.min(HEAP_BYTES_PER_INPUT_BYTE * inputBytes, 2 * base.getMemory().getMaxRowBytes());
   }
 
   @Override
@@ -73,6 +87,11 @@ final class LoadRowTask implements SlicedTask<LoadRowTask.Result> {
       reader.selectRange(ranges.get(rangeIndex++));
     }
     return null;
+  }
+
+  @Override
+  public long estimateHeapBytes() {
+    return expectedBytes > MAX_UNRESERVED_BYTES ? expectedBytes : 0;
   }
 
   @Override

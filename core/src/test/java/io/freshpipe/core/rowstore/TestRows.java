@@ -128,6 +128,12 @@ public final class TestRows implements LiveRows.Owner, NodeClock, AutoCloseable 
         runTask(() -> RowBase.openFile(directory, program.getDefinition().id(), offset, memory)));
   }
 
+  public long estimateLoadHeapBytes(byte[] key) {
+    try (LoadRowTask task = layers.createLoadTask(key, null)) {
+      return task.estimateHeapBytes();
+    }
+  }
+
   public BaseRewriter startRewrite(long evictionTime) {
     layers.raiseEvictionTime(evictionTime);
     return layers.startRewrite(++offset, /* isDurable= */ false);
