@@ -14,6 +14,7 @@ import io.freshpipe.core.view.ViewPrograms;
 import io.freshpipe.protocol.catalog.FeatureGroup;
 import io.freshpipe.protocol.catalog.ViewState;
 import io.freshpipe.protocol.message.NodeAddress;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -228,6 +229,10 @@ public final class IndexCopy implements ReadSource {
           isRequired(Objects.requireNonNull(host.getCatalog().findGroup(view.getViewId()))));
       view.requestBase(feeder.getFeederId(), nowNanos);
     }
+  }
+
+  Collection<ViewLoad> getViewLoads() {
+    return views.values();
   }
 
   void onMessage(int senderId, FeedMessage.Downstream message) {

@@ -15,6 +15,8 @@ import io.freshpipe.protocol.message.Response;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -143,6 +145,9 @@ public final class IndexService {
    * @return the worst index watermark age on this node
    */
   public long onTick(long nowNanos, long tickNanos, long latenessNanos) {
+    if (host.getRowStores().getMemory().hasChainBacklog()) {
+      restartLargestCatchUp();
+    }
     for (IndexCopy copy : copies.values()) {
       copy.onTick(nowNanos, tickNanos);
       Feed feed = feedsByNodeId.computeIfAbsent(copy.getFeeder().getFeederId(), _ -> new Feed());
@@ -168,6 +173,18 @@ public final class IndexService {
       feed.worstAgeNanos = 0;
     }
     return worstAgeNanos;
+  }
+
+  /** A backlog stops the catch-ups, so it would never end while their own chains cause it. */
+  private void restartLargestCatchUp() {
+    List<ViewLoad> loads =
+        copies.values().stream().flatMap(copy -> copy.getViewLoads().stream()).toList();
+    if (host.getRowStores()
+        .getMemory()
+        .canSustainBacklog(loads.stream().mapToLong(ViewLoad::getReplayChainBytes).sum())) {
+      Collections.max(loads, Comparator.comparingLong(ViewLoad::getReplayChainBytes))
+          .restartCatchUp();
+    }
   }
 
   /** Describes each version's progress, with the reason for which it is throttled. */

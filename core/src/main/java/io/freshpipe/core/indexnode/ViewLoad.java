@@ -11,6 +11,7 @@ import io.freshpipe.core.rowstore.RowMemory;
 import io.freshpipe.core.runtime.TaskExecutor;
 import io.freshpipe.core.runtime.WorkClass;
 import io.freshpipe.core.serving.Index;
+import io.freshpipe.protocol.catalog.ViewState;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -222,6 +223,21 @@ final class ViewLoad implements LiveRows.Owner {
   void requestNewerBase() {
     release();
     hasLoadFailed = true;
+  }
+
+  /** Returns the size of the chains that wait for a replay's permits before they can be merged. */
+  long getReplayChainBytes() {
+    return state instanceof Joining joining
+            && Objects.requireNonNull(host.getCatalog().findGroup(viewId)).state()
+                != ViewState.READY
+        ? joining.rows().getChainBytes()
+        : 0;
+  }
+
+  /** Ends the catch-up, and starts again from a base that has its updates. */
+  void restartCatchUp() {
+    requestNewerBase();
+    onLost.run();
   }
 
   /** Frees the rows, and deletes their files. */

@@ -82,6 +82,11 @@ public final class RowMemory implements AutoCloseable {
     return getChainBytes() > getTargetChainBytes() / 2 * 3;
   }
 
+  /** Returns whether chains that no merge takes can keep {@link #hasChainBacklog} true for good. */
+  public boolean canSustainBacklog(long unmergedChainBytes) {
+    return unmergedChainBytes > getTargetChainBytes() / 2;
+  }
+
   /**
    * Returns whether further rows may be built. Rows that were discarded for their chains would
    * otherwise return at once, and displace others.
