@@ -17,7 +17,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Supplier;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonGenerator;
 
@@ -60,18 +60,21 @@ final class EventRoutes {
                         watermark ->
                             admitWrite(
                                 request,
-                                () -> reserveAndWrite(schema, watermark, request, session))));
+                                lease ->
+                                    reserveAndWrite(schema, watermark, request, session, lease))));
   }
 
   private CompletableFuture<ApiResponse> admitWrite(
-      ApiRequest request, Supplier<CompletableFuture<ApiResponse>> write) {
+      ApiRequest request,
+      Function<Optional<WriteAdmission.Lease>, CompletableFuture<ApiResponse>> write) {
     if (!WriteAdmission.isRequired(request.body().length)) {
       return CompletableFuture.completedFuture(write)
-          .thenComposeAsync(Supplier::get, request.executor());
+          .thenComposeAsync(small -> small.apply(Optional.empty()), request.executor());
     }
     long startNanos = System.nanoTime();
     return admission
-        .submitWrite(request.body().length, request.executor(), write)
+        .submitWrite(
+            request.body().length, request.executor(), lease -> write.apply(Optional.of(lease)))
         .exceptionally(
             failure -> {
               ApiResponse response = ConnectionHandler.describeHandlerFailure(failure);
@@ -121,14 +124,15 @@ final class EventRoutes {
       StreamSchema schema,
       Optional<PartitionedWatermark<Long>> watermark,
       ApiRequest request,
-      Session session) {
+      Session session,
+      Optional<WriteAdmission.Lease> lease) {
     long startNanos = System.nanoTime();
     return memory.runRequest(
         EventHeap.BYTES_PER_JSON_BYTE * request.body().length,
         request.executor(),
         reservation -> {
           try {
-            return writeBatch(schema, watermark, request, session, reservation);
+            return writeBatch(schema, watermark, request, session, lease, reservation);
           } catch (RequestMemory.LimitException e) {
             throw new ApiException(
                 HttpResponseStatus.REQUEST_ENTITY_TOO_LARGE,
@@ -149,6 +153,7 @@ final class EventRoutes {
       Optional<PartitionedWatermark<Long>> watermark,
       ApiRequest request,
       Session session,
+      Optional<WriteAdmission.Lease> lease,
       RequestMemory.Reservation reservation) {
     List<EncodedEvent> events =
         EventBatchParser.parseBatch(
@@ -172,8 +177,11 @@ final class EventRoutes {
             ? null
             : new SourceWrite(events, watermark.orElse(null));
     long startNanos = System.nanoTime();
+    if (sourceWrite != null) {
+      options = options.withKeyListener(sourceWrite);
+    }
     return client
-        .write(events, sourceWrite == null ? options : options.withKeyListener(sourceWrite))
+        .write(events, lease.isEmpty() ? options : lease.get().trackRecords(events, options))
         .thenApplyAsync(
             results -> {
               List<WriteResult> marked =

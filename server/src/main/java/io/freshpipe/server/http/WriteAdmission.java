@@ -1,14 +1,19 @@
 package io.freshpipe.server.http;
 
+import io.freshpipe.client.EncodedEvent;
+import io.freshpipe.client.KeyListener;
+import io.freshpipe.client.WriteOptions;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.PriorityQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Supplier;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Function;
 
 /**
  * Limits the bytes of large write requests in progress. An overload over HTTP then waits as raw
@@ -36,6 +41,64 @@ public final class WriteAdmission {
   private record Waiter(
       int byteCount, long virtualFinishTime, CompletableFuture<Boolean> isAdmitted) {}
 
+  /** The bytes of an admitted write. Those of its acknowledged records return early. */
+  public final class Lease {
+    private final int byteCount;
+    private final AtomicInteger heldBytes;
+
+    private Lease(int byteCount) {
+      this.byteCount = byteCount;
+      heldBytes = new AtomicInteger(byteCount);
+    }
+
+    /**
+     * Returns options that report the acknowledgments of {@code events}, so that a write holds only
+     * the bytes of a stalled partition while it waits for that.
+     */
+    public WriteOptions trackRecords(List<EncodedEvent> events, WriteOptions options) {
+      int recordCount = events.stream().mapToInt(event -> event.getRecords().size()).sum();
+      return options.withKeyListener(
+          new Progress(
+              this,
+              byteCount / Math.max(1, recordCount),
+              Objects.requireNonNullElse(options.keyListener(), (_, _) -> {})));
+    }
+
+    private void returnBytes(int maxBytes) {
+      releaseBytes(
+          Math.min(maxBytes, heldBytes.getAndUpdate(held -> Math.max(0, held - maxBytes))));
+    }
+  }
+
+  /** Runs on the client's event loop. */
+  private static final class Progress implements KeyListener {
+    private final Lease lease;
+    private final int bytesPerRecord;
+    private final KeyListener next;
+    private int acknowledgedBytes;
+
+    Progress(Lease lease, int bytesPerRecord, KeyListener next) {
+      this.lease = lease;
+      this.bytesPerRecord = bytesPerRecord;
+      this.next = next;
+    }
+
+    @Override
+    public void onKeyAcknowledged(int eventIndex, String entity) {
+      next.onKeyAcknowledged(eventIndex, entity);
+      acknowledgedBytes += bytesPerRecord;
+      if (isRequired(acknowledgedBytes)) {
+        lease.returnBytes(acknowledgedBytes);
+        acknowledgedBytes = 0;
+      }
+    }
+
+    @Override
+    public void onEventEncodedAgain(int eventIndex, EncodedEvent event) {
+      next.onEventEncodedAgain(eventIndex, event);
+    }
+  }
+
   public WriteAdmission(Duration maxWait) {
     this(DEFAULT_MAX_ACTIVE_BYTES, maxWait);
   }
@@ -54,7 +117,7 @@ public final class WriteAdmission {
    * Runs {@code write} on {@code executor} once admitted, or fails with 503 after the maximum wait.
    */
   public <T> CompletableFuture<T> submitWrite(
-      int byteCount, Executor executor, Supplier<CompletableFuture<T>> write) {
+      int byteCount, Executor executor, Function<Lease, CompletableFuture<T>> write) {
     Waiter waiter;
     synchronized (this) {
       waiter = new Waiter(byteCount, virtualTime + byteCount, new CompletableFuture<>());
@@ -77,9 +140,10 @@ public final class WriteAdmission {
   }
 
   private <T> CompletableFuture<T> runWrite(
-      int byteCount, Executor executor, Supplier<CompletableFuture<T>> write) {
+      int byteCount, Executor executor, Function<Lease, CompletableFuture<T>> write) {
+    Lease lease = new Lease(byteCount);
     CompletableFuture<T> result =
-        CompletableFuture.completedFuture(write).thenComposeAsync(Supplier::get, executor);
+        CompletableFuture.completedFuture(lease).thenComposeAsync(write, executor);
     // A write that waits for a stalled partition must not keep the other requests out. So
     // its bytes expire, and at least maxActiveBytes are admitted in each fifth of the maximum wait.
     long leaseNanos = maxWait.toNanos() / 5 * Math.max(1, byteCount / maxActiveBytes);
@@ -87,7 +151,7 @@ public final class WriteAdmission {
         result
             .copy()
             .orTimeout(leaseNanos, TimeUnit.NANOSECONDS)
-            .whenComplete((_, _) -> releaseBytes(byteCount));
+            .whenComplete((_, _) -> lease.returnBytes(byteCount));
     return result;
   }
 

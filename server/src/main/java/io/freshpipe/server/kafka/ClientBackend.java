@@ -193,11 +193,12 @@ public record ClientBackend(
         .submitWrite(
             byteCount,
             client.getEventLoop(),
-            () ->
+            lease ->
                 client.write(
                     events,
-                    options.withTimeout(
-                        options.timeout().minusNanos(System.nanoTime() - startNanos))))
+                    lease
+                        .trackRecords(events, options)
+                        .withTimeout(options.timeout().minusNanos(System.nanoTime() - startNanos))))
         .exceptionally(
             _ ->
                 Collections.nCopies(

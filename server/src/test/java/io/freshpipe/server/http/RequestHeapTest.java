@@ -101,20 +101,26 @@ class RequestHeapTest {
 
   @Test
   void eventKeepsItsTextForAFieldThatIsAddedLater() {
-    AtomicReference<RoutingTable> table = new AtomicReference<>(createTable(1));
+    AtomicReference<RoutingTable> table = new AtomicReference<>(createTable(1, address));
     EventEncoder encoder = new EventEncoder(table::get, System::currentTimeMillis);
     String event =
         createEvent("\"merchant\" : {\"é\":{}, \"id\":7, " + repeatMember("1", 100) + "}");
     for (String text : List.of(" [{}, " + event + "]", " {}\n" + event, "broken\n " + event)) {
-      table.set(createTable(1));
+      table.set(createTable(1, address));
       EncodedEvent early = encodeLastEvent(encoder, text);
-      table.set(createTable(2));
+      table.set(createTable(2, address));
 
       assertThat(early.estimateHeapBytes()).isLessThan(2L * event.length());
       assertThat(encoder.encodeAgain(early).getRecords().getFirst().bytes())
           .isEqualTo(encodeLastEvent(encoder, text).getRecords().getFirst().bytes())
           .isNotEqualTo(early.getRecords().getFirst().bytes());
     }
+  }
+
+  static EncodedEvent encodeValidEvent() {
+    RoutingTable table = createTable(1, "");
+    return encodeLastEvent(
+        new EventEncoder(() -> table, System::currentTimeMillis), createEvent("\"other\":1"));
   }
 
   private static EncodedEvent encodeLastEvent(EventEncoder encoder, String body) {
@@ -159,14 +165,14 @@ class RequestHeapTest {
   private Response answerRequest(Request request) {
     if (request instanceof Request.GetRouting) {
       return new Response.Routing(
-          request.requestId(), System.currentTimeMillis(), createTable(1000));
+          request.requestId(), System.currentTimeMillis(), createTable(1000, address));
     }
     writeCount.addAndGet(request instanceof Request.Write ? 1 : 0);
     return new Response.Failure(
         request.requestId(), ErrorCode.INVALID_REQUEST, 1, 0, CLUSTER_ERROR);
   }
 
-  private RoutingTable createTable(int fieldCount) {
+  private static RoutingTable createTable(int fieldCount, String address) {
     StreamSchema schema =
         new StreamSchema(
             1,

@@ -3,8 +3,12 @@ package io.freshpipe.server.http;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.freshpipe.client.EncodedEvent;
+import io.freshpipe.client.KeyListener;
+import io.freshpipe.client.WriteOptions;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.Collections;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
@@ -33,10 +37,10 @@ final class WriteAdmissionTest {
   @Test
   void stalledWriteReleasesItsBytes() {
     WriteAdmission admission = new WriteAdmission(1, Duration.ofMillis(100));
-    var _ = admission.submitWrite(1, Runnable::run, CompletableFuture::new);
+    var _ = admission.submitWrite(1, Runnable::run, _ -> new CompletableFuture<>());
     assertThat(
             admission
-                .submitWrite(1, Runnable::run, () -> CompletableFuture.completedFuture("done"))
+                .submitWrite(1, Runnable::run, _ -> CompletableFuture.completedFuture("done"))
                 .join())
         .isEqualTo("done");
   }
@@ -45,11 +49,40 @@ final class WriteAdmissionTest {
   void refusesWriteAfterTheMaximumWait() {
     WriteAdmission admission = new WriteAdmission(1, Duration.ofMillis(100));
     CompletableFuture<?>[] writes =
-        Stream.generate(() -> admission.submitWrite(1, Runnable::run, CompletableFuture::new))
+        Stream.generate(
+                () -> admission.submitWrite(1, Runnable::run, _ -> new CompletableFuture<>()))
             .limit(1000)
             .toArray(CompletableFuture<?>[]::new);
     assertThatThrownBy(CompletableFuture.anyOf(writes)::join)
         .hasMessageContaining("nothing was applied");
+  }
+
+  @Test
+  void acknowledgedRecordsReturnTheirBytesBeforeTheWriteEnds() {
+    WriteAdmission admission = new WriteAdmission(1 << 20, Duration.ofHours(1));
+    CompletableFuture<WriteAdmission.Lease> stalled = new CompletableFuture<>();
+    var _ =
+        admission.submitWrite(
+            2 << 20,
+            Runnable::run,
+            lease -> {
+              stalled.complete(lease);
+              return new CompletableFuture<>();
+            });
+    EncodedEvent event = RequestHeapTest.encodeValidEvent();
+    KeyListener listener =
+        stalled
+            .join()
+            .trackRecords(Collections.nCopies(4, event), WriteOptions.DEFAULT)
+            .keyListener();
+    CompletableFuture<String> next =
+        admission.submitWrite(1, Runnable::run, _ -> CompletableFuture.completedFuture("done"));
+
+    listener.onKeyAcknowledged(0, "card");
+    listener.onKeyAcknowledged(1, "card");
+    assertThat(next).isNotDone();
+    listener.onKeyAcknowledged(2, "card");
+    assertThat(next).isCompletedWithValue("done");
   }
 
   private void runProducer(WriteAdmission admission, int byteCount) {
@@ -58,7 +91,7 @@ final class WriteAdmissionTest {
             .submitWrite(
                 byteCount,
                 Runnable::run,
-                () -> {
+                _ -> {
                   admittedBytesBySize.merge(byteCount, byteCount, Integer::sum);
                   activeWrites.add(new CompletableFuture<>());
                   return activeWrites.getLast();

@@ -24,7 +24,7 @@ final class ClientBackendTest {
             Map.of("event_id", "a", "event_time", System.currentTimeMillis(), "card_id", "c"));
     WriteAdmission admission = new WriteAdmission(Duration.ofHours(1));
     CompletableFuture<String> earlierWrite = new CompletableFuture<>();
-    var _ = admission.submitWrite(2 << 20, Runnable::run, () -> earlierWrite);
+    var _ = admission.submitWrite(2 << 20, Runnable::run, _ -> earlierWrite);
     try (ServerSocket silentNode = new ServerSocket(0, 1, InetAddress.getLoopbackAddress());
         FreshpipeClient client =
             FreshpipeClient.builder()
