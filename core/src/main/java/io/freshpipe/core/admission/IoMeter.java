@@ -70,6 +70,16 @@ public final class IoMeter {
     public long getFreeBytes() {
       return files.getFreeBytes();
     }
+
+    @Override
+    public Writer createReplacementFile(String name) throws IOException {
+      return new MeteredWriter(files.createReplacementFile(name));
+    }
+
+    @Override
+    public long getReplacementBytes() {
+      return files.getReplacementBytes();
+    }
   }
 
   private record MeteredRemoteFiles(RemoteFiles files) implements RemoteFiles {

@@ -52,7 +52,7 @@ final class RewriteTask implements SlicedTask<Segment> {
   @Override
   public @Nullable Segment runSlice() throws IOException {
     if (writer == null) {
-      writer = new SegmentWriter(directory, name);
+      writer = new SegmentWriter(directory, name, /* isReplacement= */ true);
     } else if (search != null) {
       if (search.retained().runSearchStep(search.records())) {
         startCopy(writer, search.sectionId(), search.retained(), Long.MIN_VALUE);

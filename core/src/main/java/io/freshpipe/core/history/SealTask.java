@@ -47,7 +47,7 @@ final class SealTask implements SlicedTask<Segment> {
         collectRecords(batches.next());
       }
     } else if (writer == null) {
-      writer = new SegmentWriter(directory, name);
+      writer = new SegmentWriter(directory, name, /* isReplacement= */ false);
     } else if (!writer.runStep()) {
       Map.Entry<Long, SortedRun> section = runsBySection.pollFirstEntry();
       if (section == null) {

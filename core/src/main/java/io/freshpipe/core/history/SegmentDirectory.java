@@ -41,10 +41,15 @@ final class SegmentDirectory {
   }
 
   FileStore.Writer createFile(String path) throws IOException {
+    return createFile(path, /* isReplacement= */ false);
+  }
+
+  /** See {@link FileStore#createReplacementFile}. */
+  FileStore.Writer createFile(String path, boolean isReplacement) throws IOException {
     deletionLock.readLock().lock();
     try {
       requireNotDeleted();
-      return files.createFile(path);
+      return isReplacement ? files.createReplacementFile(path) : files.createFile(path);
     } finally {
       deletionLock.readLock().unlock();
     }

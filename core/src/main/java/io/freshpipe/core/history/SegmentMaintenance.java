@@ -114,7 +114,7 @@ final class SegmentMaintenance {
             segments.refreshCoverage(),
             rules,
             logTimeMillis,
-            runtime.files().getFreeBytes(),
+            runtime.files().getReplacementBytes(),
             !isDiskShort());
     if (inputs.isEmpty()) {
       return;

@@ -19,10 +19,11 @@ final class SegmentWriter implements Closeable {
   private final List<ColumnBuilder> columnPool = new ArrayList<>();
   private @Nullable PendingSection pending;
 
-  SegmentWriter(SegmentDirectory directory, SegmentName name) throws IOException {
+  SegmentWriter(SegmentDirectory directory, SegmentName name, boolean isReplacement)
+      throws IOException {
     this.directory = directory;
     this.name = name;
-    output = new SegmentOutput(directory.createFile(name));
+    output = new SegmentOutput(directory.createFile(directory.getPath(name), isReplacement));
   }
 
   /** Starts a section with the records of {@code inputs} that {@code isIncluded} accepts. */

@@ -24,11 +24,21 @@ public interface FileStore {
   /** Starts a file that is invisible until it is published. Parent directories are created. */
   Writer createFile(String name) throws IOException;
 
+  /** Starts a file that replaces larger ones, and so may use a part of the disk's reserve. */
+  default Writer createReplacementFile(String name) throws IOException {
+    return createFile(name);
+  }
+
   /** Deletes a file, or a directory with its contents, if it exists. */
   void deletePath(String name) throws IOException;
 
   /** Returns the most recent sample of the disk's free space, without blocking. */
   long getFreeBytes();
+
+  /** Like {@link #getFreeBytes}, for {@link #createReplacementFile}. */
+  default long getReplacementBytes() {
+    return getFreeBytes();
+  }
 
   /**
    * A published file.

@@ -181,6 +181,25 @@ class HistoryRewriteTest {
     assertThat(replica.findDuplicates(log.events).stream()).containsExactly(0);
   }
 
+  @Test
+  void deletesExpiredRecordsWhenOnlyTheReserveIsFree() throws IOException {
+    replica.sealBatches(
+        log.appendBatch(
+            START_MILLIS,
+            false,
+            List.of(
+                new TestEvent(2, 1, "a", "kept", START_MILLIS, List.of()),
+                TestEvent.create("a", "expired", START_MILLIS))));
+    replica.files.setCapacityBytes(1 << 20);
+    replica.files.setReserveBytes(1 << 20);
+    replica.catalog = createCatalog(START_MILLIS + RETENTION_MILLIS);
+
+    replica.runTicks(3, 2, START_MILLIS + 2 * RETENTION_MILLIS);
+
+    assertThat(replica.scanRows(2)).isEmpty();
+    assertThat(replica.findDuplicates(log.events).stream()).containsExactly(0);
+  }
+
   private void sealMergeableSegments() {
     for (int i = 0; i < 8; i++) {
       List<TestEvent> events =

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.function.LongSupplier;
 
 /** A {@link FileStore} on the heap. Published files are durable; unpublished ones are not kept. */
 public final class MemoryFileStore implements FileStore {
@@ -18,6 +19,7 @@ public final class MemoryFileStore implements FileStore {
 
   private long capacityBytes = 1L << 40;
   private long usedBytes;
+  private long reserveBytes;
   private long readCount;
   private long readBytes;
   private long writtenBytes;
@@ -103,7 +105,22 @@ public final class MemoryFileStore implements FileStore {
 
   @Override
   public synchronized Writer createFile(String name) {
-    return new MemoryWriter(name);
+    return new MemoryWriter(name, this::getFreeBytes);
+  }
+
+  /** Sets the part of the capacity that only replacement files may use. */
+  public synchronized void setReserveBytes(long reserveBytes) {
+    this.reserveBytes = reserveBytes;
+  }
+
+  @Override
+  public synchronized Writer createReplacementFile(String name) {
+    return new MemoryWriter(name, this::getReplacementBytes);
+  }
+
+  @Override
+  public synchronized long getReplacementBytes() {
+    return Math.max(0, capacityBytes - usedBytes);
   }
 
   @Override
@@ -114,7 +131,7 @@ public final class MemoryFileStore implements FileStore {
 
   @Override
   public synchronized long getFreeBytes() {
-    return Math.max(0, capacityBytes - usedBytes);
+    return Math.max(0, capacityBytes - usedBytes - reserveBytes);
   }
 
   private Map<String, byte[]> getDescendants(String directory) {
@@ -187,9 +204,11 @@ public final class MemoryFileStore implements FileStore {
 
   private final class MemoryWriter extends Handle implements Writer {
     private final String name;
+    private final LongSupplier freeBytes;
     private final ByteWriter contents = new ByteWriter();
 
-    MemoryWriter(String name) {
+    MemoryWriter(String name, LongSupplier freeBytes) {
+      this.freeBytes = freeBytes;
       this.name = name;
     }
 
@@ -212,7 +231,7 @@ public final class MemoryFileStore implements FileStore {
 
     private void requireSpace(int additionalBytes) throws IOException {
       requireOpen();
-      if ((long) contents.getSize() + additionalBytes > getFreeBytes()) {
+      if ((long) contents.getSize() + additionalBytes > freeBytes.getAsLong()) {
         throw new IOException("no space left for " + name);
       }
     }

@@ -45,7 +45,7 @@ public final class DiskFileStore implements FileStore {
 
   private final AtomicLong nextTemporaryId = new AtomicLong();
   private final Object directoryCreationLock = new Object();
-  private volatile long freeBytes;
+  private volatile long usableBytes;
 
   /**
    * Opens the store, and deletes the unpublished files of an earlier process.
@@ -69,14 +69,24 @@ public final class DiskFileStore implements FileStore {
 
   /** Measures the free space above the reserve, for {@link #getFreeBytes}, and returns it. */
   public long sampleFreeBytes() throws IOException {
-    long sample = Math.max(0, volume.getUsableSpace() - reserveBytes);
-    freeBytes = sample;
-    return sample;
+    usableBytes = volume.getUsableSpace();
+    return getFreeBytes();
   }
 
   @Override
   public long getFreeBytes() {
-    return freeBytes;
+    return Math.max(0, usableBytes - reserveBytes);
+  }
+
+  /** A quarter of the reserve stays with the WAL, unless the replacement is a single chunk. */
+  @Override
+  public long getReplacementBytes() {
+    return Math.max(0, usableBytes - reserveBytes / 4);
+  }
+
+  @Override
+  public Writer createReplacementFile(String name) throws IOException {
+    return new DiskWriter(resolveName(name), /* isReplacement= */ true);
   }
 
   @Override
@@ -130,7 +140,7 @@ public final class DiskFileStore implements FileStore {
 
   @Override
   public Writer createFile(String name) throws IOException {
-    return new DiskWriter(resolveName(name));
+    return new DiskWriter(resolveName(name), /* isReplacement= */ false);
   }
 
   @Override
@@ -209,13 +219,15 @@ public final class DiskFileStore implements FileStore {
   private final class DiskWriter implements Writer {
     private final Path file;
     private final Path temporaryFile;
+    private final boolean isReplacement;
     private final FileChannel channel;
     private @Nullable FileChannel directChannel;
     private long sizeBytes;
     private boolean hasCachedPages;
     private boolean failed;
 
-    DiskWriter(Path file) throws IOException {
+    DiskWriter(Path file, boolean isReplacement) throws IOException {
+      this.isReplacement = isReplacement;
       this.file = file;
       this.temporaryFile =
           temporaryDirectory.resolve(Long.toString(nextTemporaryId.incrementAndGet()));
@@ -229,7 +241,7 @@ public final class DiskFileStore implements FileStore {
       failed = true;
       for (int copiedBytes = 0; copiedBytes < length; ) {
         int unsyncedBytes = (int) (sizeBytes % CHUNK_BYTES);
-        if (unsyncedBytes == 0 && sampleFreeBytes() < CHUNK_BYTES) {
+        if (unsyncedBytes == 0 && !hasSpaceForChunk()) {
           throw new IOException(
               "cannot write "
                   + file
@@ -271,6 +283,11 @@ public final class DiskFileStore implements FileStore {
     public void close() throws IOException {
       closeChannels();
       Files.deleteIfExists(temporaryFile);
+    }
+
+    private boolean hasSpaceForChunk() throws IOException {
+      return sampleFreeBytes() >= CHUNK_BYTES
+          || (isReplacement && (sizeBytes == 0 || getReplacementBytes() >= CHUNK_BYTES));
     }
 
     /** Writes a prefix and returns its length. Large runs of whole blocks bypass the page cache. */

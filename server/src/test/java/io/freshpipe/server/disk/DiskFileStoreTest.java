@@ -147,6 +147,23 @@ class DiskFileStoreTest {
     assertThat(fullStore.listFiles("")).isEmpty();
   }
 
+  @Test
+  void replacementFileMayUseAPartOfTheReserve() throws IOException {
+    DiskFileStore fullStore = new DiskFileStore(directory, 2 * store.getFreeBytes());
+    byte[] contents = new byte[20 << 20];
+    try (FileStore.Writer writer = fullStore.createReplacementFile("a")) {
+      writer.write(contents, 0, contents.length);
+      writer.publish();
+    }
+    assertThat(fullStore.listFiles("")).hasSize(1);
+
+    try (FileStore.Writer writer =
+        new DiskFileStore(directory, Long.MAX_VALUE).createReplacementFile("b")) {
+      writer.write(contents, 0, 100);
+      assertThatIOException().isThrownBy(() -> writer.write(contents, 0, contents.length));
+    }
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {"../identity", "a/../../identity", "..", ".", "", "a//b", "a\0b"})
   void refusesNamesOutsideTheStore(String name) {
