@@ -9,10 +9,12 @@ import org.jspecify.annotations.Nullable;
  *
  * @param startingReason why the node has not yet been ready since its start, or null
  * @param rejectedRecordCounts by stream name; empty outside the metadata group
+ * @param clockProblem why wrong clocks make the node refuse reads, or null
  */
 public record NodeHealth(
     @Nullable String startingReason,
     List<BlockedProducer> blockedProducers,
-    Map<String, Integer> rejectedRecordCounts) {
-  public static final NodeHealth HEALTHY = new NodeHealth(null, List.of(), Map.of());
+    Map<String, Integer> rejectedRecordCounts,
+    @Nullable String clockProblem) {
+  public static final NodeHealth HEALTHY = new NodeHealth(null, List.of(), Map.of(), null);
 }

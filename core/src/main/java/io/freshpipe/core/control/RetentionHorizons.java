@@ -5,8 +5,10 @@ import io.freshpipe.protocol.catalog.StreamSchema;
 import io.freshpipe.protocol.catalog.ViewDefinition;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -30,6 +32,7 @@ final class RetentionHorizons {
   private static final int MAX_SPEED = 10;
 
   private final Map<Integer, Long> raisedNanosByStreamId = new HashMap<>();
+  private final Set<Integer> prematureStreamIds = new HashSet<>();
   private long scanDeadlineNanos = Long.MIN_VALUE;
 
   /**
@@ -42,6 +45,7 @@ final class RetentionHorizons {
     }
     scanDeadlineNanos = nowNanos + SCAN_INTERVAL_NANOS;
     raisedNanosByStreamId.keySet().removeIf(catalog::isStreamDropped);
+    prematureStreamIds.removeIf(catalog::isStreamDropped);
     List<StreamSchema> streams = new ArrayList<>();
     for (StreamSchema stream : catalog.streams()) {
       long elapsedMillis =
@@ -54,9 +58,10 @@ final class RetentionHorizons {
         horizon =
             Math.min(
                 horizon,
-                stream.retentionHorizon() + MAX_SPEED * Math.min(elapsedMillis, MAX_STEP_MILLIS));
+                Math.max(stream.retentionHorizon(), stream.firstHorizon())
+                    + MAX_SPEED * Math.min(elapsedMillis, MAX_STEP_MILLIS));
       }
-      if (horizon >= stream.retentionHorizon() + stepMillis) {
+      if (horizon >= stream.retentionHorizon() + stepMillis || checkPremature(stream, timeMillis)) {
         raisedNanosByStreamId.put(stream.id(), nowNanos);
         streams.add(stream.withRetentionHorizon(horizon));
       } else {
@@ -64,6 +69,19 @@ final class RetentionHorizons {
       }
     }
     return streams.equals(catalog.streams()) ? null : catalog.withStreams(streams);
+  }
+
+  /**
+   * Returns whether this scan and the previous one found the horizon within the retention. Clocks
+   * that were ahead have then set it, and it must fall, or it would delete new events too. One scan
+   * is not enough, since this node's time lags briefly after a suspension.
+   */
+  private boolean checkPremature(StreamSchema stream, long timeMillis) {
+    if (stream.retentionHorizon() > Math.max(0, timeMillis - stream.retentionMillis())) {
+      return !prematureStreamIds.add(stream.id());
+    }
+    prematureStreamIds.remove(stream.id());
+    return false;
   }
 
   /** Returns an event time before every window's oldest bucket at {@code timeMillis}. */

@@ -495,6 +495,7 @@ public final class Node {
           Heartbeat heartbeat = Heartbeat.readFrom(reader);
           yield stamp -> context.getHeartbeats().onHeartbeat(heartbeat, stamp);
         }
+        case CLUSTER_TIME -> context.getClusterClock().decodeTime(reader);
         case COMMIT_POLL -> commitPoller.decodePoll(reader);
         case COMMIT_REPORTS -> commitPoller.decodeReports(reader);
         case BUILD -> {

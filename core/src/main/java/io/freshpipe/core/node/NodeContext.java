@@ -2,6 +2,7 @@ package io.freshpipe.core.node;
 
 import io.freshpipe.core.admission.BackgroundScheduler;
 import io.freshpipe.core.admission.IoMeter;
+import io.freshpipe.core.control.ClockVoters;
 import io.freshpipe.core.control.ClusterMetadata;
 import io.freshpipe.core.control.ControlPlane;
 import io.freshpipe.core.control.FeatureLevels;
@@ -291,6 +292,8 @@ final class NodeContext implements RaftHost, ServingHost {
   void setMetadata(ClusterMetadata metadata) {
 
     this.metadata = metadata;
+    network.getClusterClock().setVoterIds(ClockVoters.selectPeerIds(metadata, nodeId));
+    network.setSharesClusterTime(metadata.featureLevel() >= FeatureLevels.SECOND);
     composers.applyCatalog(metadata.catalog(), scheduler);
   }
 

@@ -70,10 +70,11 @@ final class NodeMonitor {
     if (context.isShuttingDown()) {
       return "the node is shutting down";
     }
-    if (metadata == null
-        || metadata.findNode(context.getNodeId()) == null
-        || !context.getClusterClock().isTrusted()) {
+    if (metadata == null || metadata.findNode(context.getNodeId()) == null) {
       return "the node has not yet heard from the cluster";
+    }
+    if (!context.getClusterClock().isTrusted()) {
+      return "the node has not yet heard from the cluster's majority, or their wall clocks differ by over 1 s";
     }
     NodeInfo registered = Objects.requireNonNull(metadata.findNode(context.getNodeId())).info();
     if (registered.role() != self.role()) {
@@ -210,7 +211,19 @@ final class NodeMonitor {
         rejectedCounts.put(stream.name(), usage.recordCount());
       }
     }
-    return new NodeHealth(startingReason, producers.listBlockedProducers(), rejectedCounts);
+    return new NodeHealth(
+        startingReason, producers.listBlockedProducers(), rejectedCounts, findClockProblem());
+  }
+
+  private @Nullable String findClockProblem() {
+    return replicaSet.getReplicas().stream()
+            .anyMatch(
+                replica ->
+                    context
+                        .getClusterClock()
+                        .isInFuture(replica.getLog().getMark().getSourceTime()))
+        ? "refusing reads of partitions whose log is ahead of cluster time; most wall clocks are or were wrong"
+        : null;
   }
 
   /** With index nodes, those report on the views, since they answer the reads. */

@@ -81,7 +81,7 @@ final class NodeTicker {
     }
     if (nowNanos >= housekeepingDeadlineNanos) {
       housekeepingDeadlineNanos = nowNanos + TICKS_PER_HOUSEKEEPING * tick.intervalNanos();
-      addHousekeepingSteps(metadata == null ? List.of() : metadata.metadataPlacement().hosts());
+      addHousekeepingSteps();
     }
     steps.addStep(stepNanos -> tickLinks(tick, stepNanos));
     steps.addStep(this::tickControlPlane);
@@ -128,8 +128,8 @@ final class NodeTicker {
     context.getLimits().setHasSlack(admission.getAllowedWorkers() > 0);
   }
 
-  private void addHousekeepingSteps(List<Integer> metadataHostIds) {
-    steps.addStep(_ -> context.getNetwork().updateClusterClock(metadataHostIds));
+  private void addHousekeepingSteps() {
+    steps.addStep(_ -> context.getNetwork().updateClusterClock());
     steps.addStep(_ -> context.getWal().releaseOldFiles());
     steps.addStep(
         _ -> {

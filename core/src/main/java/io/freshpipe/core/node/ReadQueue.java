@@ -17,6 +17,7 @@ import io.freshpipe.protocol.message.Request.Read;
 import io.freshpipe.protocol.message.Response;
 import io.freshpipe.protocol.message.Stage;
 import io.freshpipe.protocol.message.WireCodec;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -293,6 +294,14 @@ final class ReadQueue implements ReadHandler {
     for (RowStore rows : groups) {
       isPrepared &= rows.prepareRow(key, new RowListener(this, read));
       evaluatedAt = Math.max(evaluatedAt, rows.getEvictionTime());
+    }
+    if (context.getClusterClock().isInFuture(evaluatedAt)) {
+      fail(
+          read,
+          ErrorCode.UNAVAILABLE,
+          "the log's time %s is ahead of cluster time, so windows would lack events; most wall clocks are or were wrong"
+              .formatted(Instant.ofEpochMilli(evaluatedAt)));
+      return true;
     }
     if (composer == null || !isPrepared) {
       boolean isExpired = nowNanos - read.deadlineNanos() >= ROW_LOAD_TIMEOUT_NANOS;

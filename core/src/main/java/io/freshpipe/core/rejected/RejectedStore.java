@@ -62,14 +62,20 @@ public final class RejectedStore {
     for (int streamId : streams.keySet()) {
       StreamSchema schema = catalog.findStream(streamId);
       getEntries(streamId).entriesByIdentity.values().stream()
-          .takeWhile(
-              entry ->
-                  schema == null || timeMillis - entry.storedAtMillis() > schema.retentionMillis())
+          .takeWhile(entry -> schema == null || isExpired(entry, schema, timeMillis))
           .mapToLong(RejectedEntry::id)
           .max()
           .ifPresent(id -> commands.add(new RejectedCommand.ClearEntries(streamId, id)));
     }
     return commands;
+  }
+
+  /** The horizon follows a jump of all clocks slowly, so it limits the speed of expiry. */
+  private static boolean isExpired(RejectedEntry entry, StreamSchema schema, long timeMillis) {
+    return timeMillis - entry.storedAtMillis() > schema.retentionMillis()
+        && (schema.retentionHorizon() == 0
+            || entry.storedAtMillis()
+                < schema.retentionHorizon() + schema.computeHorizonMarginMillis());
   }
 
   public void writeSnapshot(ByteWriter writer) {

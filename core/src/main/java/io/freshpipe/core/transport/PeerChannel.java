@@ -19,7 +19,9 @@ public enum PeerChannel implements CodedEnum {
   /** A poll's number, and the partitions whose commit indexes the sender needs. */
   COMMIT_POLL(6),
   /** A poll's number, and a {@code CommitReport} for each partition that can give one. */
-  COMMIT_REPORTS(7);
+  COMMIT_REPORTS(7),
+  /** The sender's trusted cluster time, as offsets from its monotonic clock. From level 2. */
+  CLUSTER_TIME(8);
 
   private final int code;
 

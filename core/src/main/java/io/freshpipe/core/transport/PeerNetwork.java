@@ -32,6 +32,7 @@ public final class PeerNetwork {
   private final List<PeerLink> scheduledLinks = new ArrayList<>();
   private long sentFrameCount;
   private long sentBytes;
+  private boolean sharesClusterTime;
 
   /** Receives the contents of valid frames. */
   public interface Receiver {
@@ -105,21 +106,15 @@ public final class PeerNetwork {
     return sentBytes;
   }
 
-  /**
-   * Recomputes cluster time. If other traffic supplies too few clock samples, as on a node that has
-   * no replica and talks only to the metadata leader, it requests one from each of {@code
-   * fallbackPeerIds}.
-   */
-  public void updateClusterClock(List<Integer> fallbackPeerIds) {
+  /** Sets whether the feature level allows {@link PeerChannel#CLUSTER_TIME}. */
+  public void setSharesClusterTime(boolean isAllowed) {
+    sharesClusterTime = isAllowed;
+  }
+
+  /** Recomputes cluster time, and requests the clock samples that are due. */
+  public void updateClusterClock() {
     clusterClock.updateMedian();
-    if (!clusterClock.needsSamples()) {
-      return;
-    }
-    for (int peerId : fallbackPeerIds) {
-      if (peerId != nodeId) {
-        requestFrame(peerId);
-      }
-    }
+    clusterClock.takeDueVoterIds().forEach(this::requestFrame);
   }
 
   /**
@@ -225,6 +220,9 @@ public final class PeerNetwork {
     }
     FrameStamp stamp = new FrameStamp(peerId, header.senderNanos(), header.echoNanos(), nowNanos);
     clusterClock.addSample(stamp, header.wallMillis());
+    if (header.needsAnswer() && sharesClusterTime && clusterClock.isTrusted()) {
+      clusterClock.writeTime(beginMessage(peerId, PeerChannel.CLUSTER_TIME));
+    }
     receiver.onPeerMetadataVersion(stamp, header.metadataVersion());
     messages.forEach(message -> message.accept(stamp));
   }

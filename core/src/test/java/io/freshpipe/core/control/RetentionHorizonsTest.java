@@ -48,6 +48,15 @@ class RetentionHorizonsTest {
         .isEqualTo(firstHorizon + 600_000);
   }
 
+  @Test
+  void firstHorizonFromClocksThatWereAheadFallsOnceTheyAreCorrected() {
+    long wrongHorizon = raiseHorizon(START_MILLIS + 1000 * HOUR_MILLIS, 0);
+
+    assertThat(raiseHorizon(START_MILLIS, 2000)).isEqualTo(wrongHorizon);
+    assertThat(raiseHorizon(START_MILLIS + 2000, 4000))
+        .isEqualTo(START_MILLIS - 35 * HOUR_MILLIS + 1000);
+  }
+
   private long raiseHorizon(long timeMillis, long monotonicMillis) {
     Catalog raised =
         horizons.raiseHorizons(catalog, timeMillis, TimeUnit.MILLISECONDS.toNanos(monotonicMillis));

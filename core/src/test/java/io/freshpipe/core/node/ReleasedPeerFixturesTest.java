@@ -40,7 +40,7 @@ class ReleasedPeerFixturesTest {
   @ParameterizedTest
   @EnumSource(
       mode = EnumSource.Mode.EXCLUDE,
-      names = {"REPLICATION", "CONTROL", "FEED"})
+      names = {"REPLICATION", "CONTROL", "FEED", /* level 2: */ "CLUSTER_TIME"})
   void channelWithOneMessageTypeKeepsItsBytes(PeerChannel channel) {
     String name = channel.name();
     // Decoding uses none of the poller's state.

@@ -14,8 +14,9 @@ import org.junit.jupiter.api.Test;
 class ClusterTimeTest {
   private static final long HOUR_MILLIS = 3_600_000;
 
+  // At feature level 1, the node cannot adopt the time of the leader.
   private final SimulatedCluster cluster =
-      new SimulatedCluster(new SplittableRandom(1), SimulatedCluster.Shape.SINGLE_PARTITION);
+      new SimulatedCluster(new SplittableRandom(1), SimulatedCluster.Shape.SINGLE_PARTITION, 1);
   private final Timeline timeline = cluster.getTimeline();
   private final SimulatedMachine spareMachine = cluster.addMachine();
 

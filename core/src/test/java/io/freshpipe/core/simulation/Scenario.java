@@ -46,6 +46,7 @@ enum Scenario {
   ROLLING_UPGRADE(0, 0, UpgradeScenarios::upgradeNodeByNode),
   REGROUPING(0, 0, RegroupingScenarios::regroupUnderFaults),
   MISSED_COMMANDS(0, 0, CatalogScenarios::changeCatalogDuringCut),
+  HALF_OF_CLOCKS_WRONG(0, 0, ClockScenarios::shiftHalfOfClocks),
   // The remaining scenarios simulate several minutes.
   ID_EVICTION(3, 1, AvailabilityScenarios::resendAfterEviction),
   LIVE_OVERLOAD(3, 1, AvailabilityScenarios::overloadSmallHeap),

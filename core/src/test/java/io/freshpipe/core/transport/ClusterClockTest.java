@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.freshpipe.core.raft.FrameStamp;
 import io.freshpipe.core.runtime.ManualClock;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -18,7 +19,7 @@ class ClusterClockTest {
   @Test
   void outvotesItsOwnWrongClock() {
     clock.stepWallClock(YEAR_MILLIS);
-    ClusterClock clusterClock = new ClusterClock(clock);
+    ClusterClock clusterClock = createClusterClock();
 
     addSample(clusterClock, 2, trueMillis);
     assertThat(clusterClock.isTrusted()).isFalse();
@@ -32,7 +33,7 @@ class ClusterClockTest {
 
   @Test
   void ignoresAJumpWhileOnePeerIsDown() {
-    ClusterClock clusterClock = new ClusterClock(clock);
+    ClusterClock clusterClock = createClusterClock();
     addSample(clusterClock, 2, trueMillis);
     addSample(clusterClock, 3, trueMillis);
 
@@ -47,7 +48,7 @@ class ClusterClockTest {
   @ValueSource(longs = {0, -300, -3_600_000, 3_600_000})
   void upperTimeDoesNotLagByThePeersTransitTime(long ownErrorMillis) {
     clock.stepWallClock(ownErrorMillis);
-    ClusterClock clusterClock = new ClusterClock(clock);
+    ClusterClock clusterClock = createClusterClock();
 
     addDelayedSamples(clusterClock, 400);
 
@@ -56,7 +57,7 @@ class ClusterClockTest {
 
   @Test
   void correctClocksGiveTheTrueTimeIfEveryFrameIsDelayed() {
-    ClusterClock clusterClock = new ClusterClock(clock);
+    ClusterClock clusterClock = createClusterClock();
 
     addDelayedSamples(clusterClock, 400);
 
@@ -67,7 +68,7 @@ class ClusterClockTest {
   @ValueSource(longs = {0, -300, 300, -3_600_000, 3_600_000})
   void stallDoesNotChangeTheTime(long ownErrorMillis) {
     clock.stepWallClock(ownErrorMillis);
-    ClusterClock clusterClock = new ClusterClock(clock);
+    ClusterClock clusterClock = createClusterClock();
     addSample(clusterClock, 2, trueMillis);
     addSample(clusterClock, 3, trueMillis);
 
@@ -79,7 +80,7 @@ class ClusterClockTest {
   @ParameterizedTest
   @ValueSource(longs = {-3_600_000, 3_600_000})
   void followsAStepOfBothPeersClocks(long stepMillis) {
-    ClusterClock clusterClock = new ClusterClock(clock);
+    ClusterClock clusterClock = createClusterClock();
     addSample(clusterClock, 2, trueMillis);
     addSample(clusterClock, 3, trueMillis);
 
@@ -88,6 +89,12 @@ class ClusterClockTest {
     clusterClock.updateMedian();
 
     assertThat(clusterClock.getTimeMillis()).isEqualTo(trueMillis + stepMillis);
+  }
+
+  private ClusterClock createClusterClock() {
+    ClusterClock clusterClock = new ClusterClock(clock);
+    clusterClock.setVoterIds(List.of(2, 3));
+    return clusterClock;
   }
 
   /** Delivers frames that both peers built at {@code trueMillis}, after {@code delayMillis}. */

@@ -96,6 +96,9 @@ final class StatusProblems {
       return new Problem(
           Severity.WARNING, node.state() == NodeState.DOWN ? "down" : "no current report");
     }
+    if (health.clockProblem() != null && health.startingReason() == null) {
+      return new Problem(Severity.CRITICAL, health.clockProblem());
+    }
     return health.startingReason() == null
         ? null
         : new Problem(Severity.WARNING, "starting; " + health.startingReason());

@@ -41,7 +41,8 @@ class StatusProblemsTest {
   void nodeIsUpOnlyWithAReportThatItHasServed() {
     assertThat(describeState(NodeState.UP, null)).isEqualTo("UNKNOWN");
     assertThat(describeState(NodeState.DOWN, null)).isEqualTo("DOWN");
-    assertThat(describeState(NodeState.UP, new NodeHealth("catching up", List.of(), Map.of())))
+    assertThat(
+            describeState(NodeState.UP, new NodeHealth("catching up", List.of(), Map.of(), null)))
         .isEqualTo("STARTING");
     assertThat(describeState(NodeState.UP, NodeHealth.HEALTHY)).isEqualTo("UP");
   }

@@ -1,0 +1,49 @@
+package io.freshpipe.core.control;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.freshpipe.protocol.message.NodeAddress;
+import java.util.List;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class ClockVotersTest {
+  @Test
+  void eachOfThreeMachinesHasOneVote() {
+    ClusterMetadata metadata = createMetadata(7, id -> "machine-" + Math.min(id, 3));
+
+    assertThat(ClockVoters.selectPeerIds(metadata, 1)).hasSize(2).contains(2);
+    assertThat(ClockVoters.selectPeerIds(metadata, 5)).containsExactly(1, 2);
+  }
+
+  @Test
+  void eachNodeOfTwoMachinesHasOneVote() {
+    assertThat(ClockVoters.selectPeerIds(createMetadata(5, id -> "machine-" + id % 2), 2))
+        .containsExactly(3, 4, 5, 1);
+  }
+
+  @Test
+  void largeClusterSpreadsTheRequestsEvenly() {
+    ClusterMetadata metadata = createMetadata(100, id -> "machine-" + id);
+
+    assertThat(
+            IntStream.rangeClosed(1, 100).mapToObj(id -> ClockVoters.selectPeerIds(metadata, id)))
+        .allSatisfy(ids -> assertThat(ids).hasSize(14).doesNotHaveDuplicates())
+        .filteredOn(ids -> ids.contains(1))
+        .hasSize(14);
+  }
+
+  private static ClusterMetadata createMetadata(int nodeCount, IntFunction<String> machineById) {
+    List<NodeInfo> nodes =
+        IntStream.rangeClosed(1, nodeCount)
+            .mapToObj(
+                id ->
+                    new NodeInfo(
+                        new NodeAddress(id, "peer", "client", "http", "kafka"),
+                        machineById.apply(id),
+                        "zone"))
+            .toList();
+    return ClusterMetadata.createInitial("cluster", nodes, nodeCount);
+  }
+}

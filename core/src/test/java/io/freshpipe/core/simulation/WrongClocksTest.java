@@ -1,0 +1,113 @@
+package io.freshpipe.core.simulation;
+
+import static io.freshpipe.core.simulation.Timeline.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.freshpipe.client.KeyRead;
+import io.freshpipe.client.ReadResult;
+import io.freshpipe.client.ReadStatus;
+import io.freshpipe.core.node.Node;
+import io.freshpipe.core.node.NodeInspector;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Cluster time while the running nodes have no majority of correct clocks. */
+class WrongClocksTest {
+  @AutoClose private DirectedCluster nodes;
+
+  @ParameterizedTest
+  @ValueSource(longs = {-7_200_000, 7_200_000})
+  void coldStartWaitsForAMajorityOfAllClocks(long errorMillis) {
+    nodes = new DirectedCluster(5, 5);
+    nodes.cluster.getMachines().forEach(SimulatedMachine::killProcess);
+    List.of(4, 5).forEach(id -> getMachine(id).setWallErrorMillis(errorMillis));
+
+    for (int nodeId : List.of(4, 5, 1, 2)) {
+      getMachine(nodeId).startProcess();
+      nodes.timeline.runFor(2 * SECOND);
+      assertThat(getNode(nodeId).findUnreadyReason()).isNotNull();
+    }
+    assertThat(getNode(4).findUnreadyReason()).contains("wall clocks");
+    getMachine(3).startProcess();
+
+    List.of(1, 2, 3, 4, 5).forEach(this::assertReadyWithTrueTime);
+  }
+
+  @Test
+  void failuresGiveAMinorityOfClocksNoMajority() {
+    nodes = new DirectedCluster(5, 5);
+    List<Integer> hostIds = nodes.cluster.getNewestMetadata().metadataPlacement().hosts();
+    nodes.listNodesExcept(hostIds).forEach(id -> getMachine(id).killProcess());
+    hostIds.subList(0, 2).forEach(id -> getMachine(id).setWallErrorMillis(7_200_000));
+
+    nodes.timeline.runFor(20 * SECOND);
+
+    hostIds.forEach(this::assertTrueTime);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, 1500", "2, 1500", "1, -3600000", "2, -3600000"})
+  void restartBesideADeadNodeTakesThePeersTime(int wrongNodeId, long errorMillis) {
+    nodes = new DirectedCluster(3, 2);
+    getMachine(wrongNodeId).setWallErrorMillis(errorMillis);
+    getMachine(3).killProcess();
+    nodes.timeline.runFor(15 * SECOND);
+
+    getMachine(1).killProcess();
+    getMachine(1).startProcess();
+
+    assertReadyWithTrueTime(1);
+  }
+
+  @Test
+  void readsAreRefusedUntilTheTimeReachesALogThatIsAhead() {
+    nodes = new DirectedCluster(3, 1);
+    nodes.applyPipeline(1, SimulatedPipeline.createFile("card", 1));
+    nodes.waitUntilReady("card", 1);
+    SimulatedClient client = nodes.connectClient();
+    setAllClockErrors(20_000);
+    nodes.writeEvents(
+        client,
+        SimulatedPipeline.PAYMENTS,
+        List.of(Map.of("event_id", 1, "event_time", nodes.timeline.getWallMillis(), "card", "c")));
+    setAllClockErrors(0);
+
+    ReadResult result = nodes.readKey(client, new KeyRead("card", "c"));
+
+    assertThat(result.status()).isEqualTo(ReadStatus.REFUSED);
+    assertThat(result.error()).contains("ahead of cluster time");
+    assertThat(getNode(1).collectMetrics().report().health().clockProblem())
+        .contains("ahead of cluster time");
+    nodes.timeline.runFor(20 * SECOND);
+    assertThat(nodes.readKey(client, new KeyRead("card", "c")).status())
+        .isEqualTo(ReadStatus.FRESH);
+  }
+
+  private void setAllClockErrors(long errorMillis) {
+    nodes.cluster.getMachines().forEach(machine -> machine.setWallErrorMillis(errorMillis));
+    nodes.timeline.runFor(SECOND);
+  }
+
+  private void assertReadyWithTrueTime(int nodeId) {
+    nodes.waitUntil(() -> getNode(nodeId).findUnreadyReason() == null);
+    assertTrueTime(nodeId);
+  }
+
+  private void assertTrueTime(int nodeId) {
+    assertThat(NodeInspector.getClusterTimeMillis(getNode(nodeId)) - nodes.timeline.getWallMillis())
+        .isBetween(-100L, 100L);
+  }
+
+  private Node getNode(int nodeId) {
+    return nodes.cluster.findProcess(nodeId).getNode();
+  }
+
+  private SimulatedMachine getMachine(int nodeId) {
+    return nodes.cluster.getMachines().get(nodeId - 1);
+  }
+}
