@@ -4,6 +4,10 @@ import static io.freshpipe.client.Fixtures.createEvent;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.freshpipe.protocol.catalog.Catalog;
+import io.freshpipe.protocol.catalog.FieldType;
+import io.freshpipe.protocol.catalog.StreamSchema;
+import io.freshpipe.protocol.message.RoutingTable;
 import io.netty.buffer.ByteBufAllocator;
 import java.io.IOException;
 import java.time.Duration;
@@ -156,6 +160,36 @@ class FreshpipeClientTest {
       // On the event loop, close does not wait for the stalled writes.
       client.getEventLoop().execute(client::close);
     }
+  }
+
+  @Test
+  void sourcesEventIsValidatedByTheRecreatedStream() {
+    defineSourceStream(1, FieldType.LONG);
+    try (FreshpipeClient client = createBuilder().connect();
+        DeclaredSource source = client.openSource("payments", "east", Duration.ZERO)) {
+      defineSourceStream(2, FieldType.STRING);
+
+      assertThat(source.write(createEvent("a")).join().status()).isEqualTo(WriteStatus.ACCEPTED);
+    }
+  }
+
+  private void defineSourceStream(int streamId, FieldType keyType) {
+    StreamSchema stream =
+        new StreamSchema(
+            streamId,
+            "payments",
+            Duration.ofDays(1).toMillis(),
+            List.of(new StreamSchema.Field("card_id", keyType)),
+            List.of(new StreamSchema.KeyBinding(1, "card", 0)),
+            "event_id",
+            "event_time",
+            List.of("east"));
+    node.table =
+        new RoutingTable(
+            streamId,
+            node.table.nodes(),
+            node.table.replicas(),
+            new Catalog(List.of(stream), List.of(), 1));
   }
 
   @Test

@@ -6,6 +6,7 @@ import io.freshpipe.protocol.ByteWriter;
 import io.freshpipe.protocol.message.Handshake;
 import io.freshpipe.protocol.message.Request;
 import io.freshpipe.protocol.message.Response;
+import io.freshpipe.protocol.message.RoutingTable;
 import io.freshpipe.protocol.message.Stage;
 import io.freshpipe.protocol.message.WireCodec;
 import io.freshpipe.protocol.record.RecordCursor;
@@ -40,6 +41,8 @@ final class LoopbackNode implements AutoCloseable {
   private final HttpServer httpServer =
       HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
   private final ExecutorService threads = Executors.newCachedThreadPool();
+
+  volatile RoutingTable table = Fixtures.createTable(1, nodeId -> getAddress());
 
   LoopbackNode() throws IOException {
     httpServer.createContext(
@@ -104,10 +107,7 @@ final class LoopbackNode implements AutoCloseable {
   private void serveRequest(Request request, ByteWriter frame) {
     long id = request.requestId();
     if (request instanceof Request.GetRouting) {
-      WireCodec.writeResponse(
-          new Response.Routing(
-              id, Fixtures.CLUSTER_TIME, Fixtures.createTable(1, nodeId -> getAddress())),
-          frame);
+      WireCodec.writeResponse(new Response.Routing(id, Fixtures.CLUSTER_TIME, table), frame);
     } else if (request instanceof Request.Inspect) {
       WireCodec.writeResponse(new Response.ReplicaStatus(id, 1, 1, null, List.of()), frame);
     } else if (request instanceof Request.Read) {
