@@ -4,6 +4,8 @@ import io.freshpipe.protocol.ByteReader;
 import io.freshpipe.protocol.ByteWriter;
 import io.freshpipe.protocol.MalformedDataException;
 import io.freshpipe.protocol.message.MetadataVersions;
+import io.freshpipe.protocol.message.RoutingTable;
+import io.freshpipe.protocol.message.VersionGap;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Base64;
@@ -29,6 +31,9 @@ public final class Session {
   // Leaves room for the header and one more entry in the 1,535 bytes that 2,047 characters encode.
   private static final int MAX_TOKEN_ENTRY_BYTES = 1500;
 
+  // A token has the metadata sequence as this partition's offset, which earlier releases pass on.
+  private static final int SEQUENCE_PARTITION = Integer.MAX_VALUE;
+
   // In order of update, so that a token omits the least recently used partitions.
   private final Map<Integer, Long> offsets = new LinkedHashMap<>();
   // The writes to omitted partitions, which a read that was already in flight may lack.
@@ -36,6 +41,7 @@ public final class Session {
   private final Map<PartitionKey, KeyFloor> floors = new HashMap<>();
   private boolean hasOmittedPartitions;
   private int restoreEpoch;
+  private long metadataSequence;
   private boolean hasUnreportedReset;
 
   private record PartitionKey(int partition, String key) {}
@@ -110,6 +116,10 @@ public final class Session {
   public synchronized String toToken() {
     List<Map.Entry<Integer, Long>> entries = new ArrayList<>(offsets.entrySet());
     ByteWriter body = new ByteWriter();
+    if (metadataSequence != 0) {
+      body.writeVarLong(SEQUENCE_PARTITION);
+      body.writeVarLong(metadataSequence);
+    }
     int entryCount = 0;
     while (entryCount < entries.size() && body.getSize() < MAX_TOKEN_ENTRY_BYTES) {
       Map.Entry<Integer, Long> entry = entries.get(entries.size() - ++entryCount);
@@ -158,12 +168,43 @@ public final class Session {
     int epoch = MetadataVersions.getRestoreEpoch(metadataVersion);
     if (epoch > restoreEpoch) {
       restoreEpoch = epoch;
-      hasUnreportedReset |= !offsets.isEmpty() || !omittedWriteOffsets.isEmpty();
-      hasOmittedPartitions |= hasUnreportedReset;
-      offsets.clear();
-      omittedWriteOffsets.clear();
-      floors.values().forEach(floor -> floor.offset = 0);
+      discardOffsets();
     }
+  }
+
+  /**
+   * Like {@link #observeVersion}, and also detects a restore that was not marked. For the routing
+   * core.
+   */
+  public synchronized void observeTable(RoutingTable table) {
+    observeVersion(table.metadataVersion());
+    if (matchesEpoch(table.metadataVersion())
+        && VersionGap.isSkipped(table.versionGaps(), metadataSequence)) {
+      discardOffsets();
+    }
+    recordVersion(table.metadataVersion());
+  }
+
+  /** Notes a metadata version of the history that the offsets belong to. For the routing core. */
+  public synchronized void recordVersion(long metadataVersion) {
+    long sequence = MetadataVersions.getSequence(metadataVersion);
+    if (matchesEpoch(metadataVersion) && sequence >= VersionGap.MIN_TIME_SEQUENCE) {
+      metadataSequence = Math.max(metadataSequence, sequence);
+    }
+  }
+
+  /** Returns the highest recorded metadata sequence, or 0. For the routing core. */
+  public synchronized long getMetadataSequence() {
+    return metadataSequence;
+  }
+
+  private void discardOffsets() {
+    metadataSequence = 0;
+    hasUnreportedReset |= !offsets.isEmpty() || !omittedWriteOffsets.isEmpty();
+    hasOmittedPartitions |= hasUnreportedReset;
+    offsets.clear();
+    omittedWriteOffsets.clear();
+    floors.values().forEach(floor -> floor.offset = 0);
   }
 
   /** Returns true once after each restore that discarded offsets. For the routing core. */
@@ -213,7 +254,11 @@ public final class Session {
       if (entry.getValue() < 0) {
         throw new MalformedDataException("partition " + entry.getKey() + " has a negative offset");
       }
-      session.raiseOffset(entry.getKey(), entry.getValue());
+      if (entry.getKey() == SEQUENCE_PARTITION) {
+        session.metadataSequence = entry.getValue();
+      } else {
+        session.raiseOffset(entry.getKey(), entry.getValue());
+      }
     }
     return session;
   }

@@ -14,6 +14,7 @@ import io.freshpipe.protocol.catalog.ViewEntry;
 import io.freshpipe.protocol.message.MetadataVersions;
 import io.freshpipe.protocol.message.NodeAddress;
 import io.freshpipe.protocol.message.RoutingTable;
+import io.freshpipe.protocol.message.VersionGap;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -46,6 +47,7 @@ final class Decision {
   private final List<KeyRead> ambiguousReads = new ArrayList<>();
   private boolean isStarted;
   private int restoreEpoch;
+  private long sessionSequence;
   private boolean isSessionReset;
   private boolean isComplete;
 
@@ -107,7 +109,8 @@ final class Decision {
     RoutingTable table = context.routing().findTable();
     if (table != null && !reads.isEmpty()) {
       restoreEpoch = MetadataVersions.getRestoreEpoch(table.metadataVersion());
-      session.observeVersion(table.metadataVersion());
+      session.observeTable(table);
+      sessionSequence = session.getMetadataSequence();
       isSessionReset = session.takeUnreportedReset();
     }
     Map<EntityKey, PendingRead> lastReadByKey = new HashMap<>();
@@ -150,14 +153,18 @@ final class Decision {
 
   /** Starts over after a restore, which voids the reads' offsets, answers and entity ids. */
   private void restartIfRestored() {
-    if (!pendingReads.isEmpty()
-        && MetadataVersions.getRestoreEpoch(context.routing().getTable().metadataVersion())
-            != restoreEpoch) {
+    if (!pendingReads.isEmpty() && isRestored(context.routing().getTable())) {
       pendingReads.values().forEach(PendingRead::cancel);
       pendingReads.clear();
       startReads();
       advanceTimer.cancel();
     }
+  }
+
+  private boolean isRestored(RoutingTable table) {
+    return MetadataVersions.getRestoreEpoch(table.metadataVersion()) != restoreEpoch
+        || (session.matchesEpoch(table.metadataVersion())
+            && VersionGap.isSkipped(table.versionGaps(), sessionSequence));
   }
 
   private void deliverOrSendReads() {

@@ -24,6 +24,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
@@ -57,6 +58,7 @@ final class PendingRead {
   private final Session.KeyFloor floor;
   private final DeliveredAnswers.Entry equalReads;
   private final long sessionOffset;
+  private final long sessionSequence;
   private final boolean isLatest;
   // The decision's previous read of the same key, whose offset this one must not be below.
   private final @Nullable PendingRead previousRead;
@@ -101,6 +103,7 @@ final class PendingRead {
     // The floor is registered first, so that no concurrent delivery falls between the two calls.
     floor = session.beginRead(partition, storedKey);
     OptionalLong knownOffset = session.getOffset(partition);
+    sessionSequence = session.getMetadataSequence();
     sessionOffset = knownOffset.orElse(0);
     isLatest = options.consistency() == Consistency.LATEST || knownOffset.isEmpty();
   }
@@ -230,7 +233,8 @@ final class PendingRead {
                     key,
                     getMinOffset(),
                     isLatest,
-                    waitMillis),
+                    waitMillis,
+                    sessionSequence),
             response -> onResponse(nodeId, now, response));
   }
 
@@ -244,6 +248,7 @@ final class PendingRead {
     }
     if (result.status() != ReadStatus.REFUSED) {
       floor.recordDelivery(result.offset());
+      session.recordVersion(Objects.requireNonNull(bestAnswer).context().metadataVersion());
     }
     floor.release();
     equalReads.endRead(result.status() == ReadStatus.REFUSED ? null : bestAnswer);

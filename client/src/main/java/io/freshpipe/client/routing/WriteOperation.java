@@ -360,9 +360,8 @@ final class WriteOperation {
   }
 
   private void recordWrites(Session session) {
-    long version = routing.getTable().metadataVersion();
     synchronized (session) {
-      session.observeVersion(version);
+      session.observeTable(routing.getTable());
       for (PendingRecord record : records) {
         if (record.isAcknowledged && session.matchesEpoch(record.metadataVersion)) {
           session.recordWrite(record.getPartition(), record.offset);

@@ -4,6 +4,7 @@ import io.freshpipe.protocol.catalog.Catalog;
 import io.freshpipe.protocol.message.MetadataVersions;
 import io.freshpipe.protocol.message.NodeAddress;
 import io.freshpipe.protocol.message.RoutingTable;
+import io.freshpipe.protocol.message.VersionGap;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
@@ -24,6 +25,7 @@ import org.jspecify.annotations.Nullable;
  *     by view id
  * @param recentCommands the newest admin commands, oldest first
  * @param featureLevel which formats nodes may use; see {@link FeatureLevels}
+ * @param versionGaps the newest ranges of skipped versions, oldest first
  */
 public record ClusterMetadata(
     long version,
@@ -34,7 +36,8 @@ public record ClusterMetadata(
     Catalog catalog,
     Map<Integer, Long> replayedEventCounts,
     List<CommandOutcome> recentCommands,
-    int featureLevel) {
+    int featureLevel,
+    List<VersionGap> versionGaps) {
   /** The id of the Raft group that replicates the metadata. Partitions have ids from 0. */
   public static final int METADATA_GROUP = -1;
 
@@ -45,6 +48,31 @@ public record ClusterMetadata(
     partitions = List.copyOf(partitions);
     replayedEventCounts = Collections.unmodifiableMap(new TreeMap<>(replayedEventCounts));
     recentCommands = List.copyOf(recentCommands);
+    versionGaps = List.copyOf(versionGaps);
+  }
+
+  /** Creates the metadata of a cluster that has skipped no version. */
+  public ClusterMetadata(
+      long version,
+      String clusterId,
+      List<NodeEntry> nodes,
+      Placement metadataPlacement,
+      List<Placement> partitions,
+      Catalog catalog,
+      Map<Integer, Long> replayedEventCounts,
+      List<CommandOutcome> recentCommands,
+      int featureLevel) {
+    this(
+        version,
+        clusterId,
+        nodes,
+        metadataPlacement,
+        partitions,
+        catalog,
+        replayedEventCounts,
+        recentCommands,
+        featureLevel,
+        List.of());
   }
 
   /** Creates metadata with the highest feature level that all of {@code nodes} support. */
@@ -123,7 +151,8 @@ public record ClusterMetadata(
         catalog,
         replayedEventCounts,
         recentCommands,
-        featureLevel);
+        featureLevel,
+        versionGaps);
   }
 
   static List<NodeEntry> selectReplicaNodes(List<NodeEntry> nodes) {
@@ -205,6 +234,7 @@ public record ClusterMetadata(
         getAddresses(),
         partitions.stream().map(Placement::hosts).toList(),
         partitions.stream().map(placement -> placement.indexCopies().getHosts()).toList(),
-        catalog);
+        catalog,
+        versionGaps);
   }
 }

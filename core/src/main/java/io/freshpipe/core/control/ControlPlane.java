@@ -61,6 +61,7 @@ public final class ControlPlane {
   private final long replacementDelayNanos;
   private final MetadataCache cache;
   private final MetadataStore store;
+  private final VersionSkipper skipper;
   private final PeerGate peerGate;
   private final AddressPublisher addresses;
   private final FirstMetadataRule firstMetadataRule;
@@ -120,6 +121,7 @@ public final class ControlPlane {
     int storedEpoch = cache.loadRestoreEpoch();
     store = new MetadataStore(cached);
     store.setStoredEpoch(storedEpoch);
+    skipper = new VersionSkipper(runtime.clock().getMonotonicNanos(), store.getVersion() == 1);
     peerGate = new PeerGate(self, storedEpoch);
     addresses = new AddressPublisher(self.address(), runtime.transport(), cached);
     firstMetadataRule = new FirstMetadataRule(self.id());
@@ -354,6 +356,7 @@ public final class ControlPlane {
               channel,
               relay,
               store,
+              skipper,
               progress,
               downtimes,
               executor,

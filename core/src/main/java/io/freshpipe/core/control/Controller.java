@@ -35,6 +35,7 @@ final class Controller {
   private final ControlRelay relay;
   private final StatusService statuses;
   private final MetadataStore store;
+  private final VersionSkipper skipper;
   private final ReplayProgress progress;
   private final NodeTracker tracker;
   private final CommandQueue commands;
@@ -58,6 +59,7 @@ final class Controller {
       ControlChannel channel,
       ControlRelay relay,
       MetadataStore store,
+      VersionSkipper skipper,
       ReplayProgress progress,
       DowntimeTracker downtimes,
       TaskExecutor executor,
@@ -66,6 +68,7 @@ final class Controller {
     this.term = term;
     this.relay = relay;
     this.store = store;
+    this.skipper = skipper;
     this.progress = progress;
     startNanos = nowNanos;
     lastTickNanos = nowNanos;
@@ -151,6 +154,10 @@ final class Controller {
 
   private @Nullable MetadataDelta createDelta(
       ClusterMetadata metadata, RaftGroup group, long timeMillis, long nowNanos) {
+    MetadataDelta skip = skipper.createDelta(metadata, timeMillis, nowNanos);
+    if (skip != null) {
+      return skip;
+    }
     MetadataDelta delta = readiness.createReadyDelta(metadata, nowNanos);
     if (delta == null && nowNanos >= scanDeadlineNanos) {
       // Every delta costs several messages for each node, so large clusters batch more changes.

@@ -2,6 +2,7 @@ package io.freshpipe.core.control;
 
 import io.freshpipe.protocol.catalog.Catalog;
 import io.freshpipe.protocol.message.MetadataVersions;
+import io.freshpipe.protocol.message.VersionGap;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -17,6 +18,8 @@ import org.jspecify.annotations.Nullable;
  * @param placements changed placements, by group id
  * @param catalog the new catalog, or null if it is unchanged
  * @param featureLevel the new feature level, or 0 if it is unchanged
+ * @param skippedVersionCount how far the resulting version is above {@code version}; see {@link
+ *     VersionGap}
  */
 record MetadataDelta(
     long version,
@@ -25,8 +28,21 @@ record MetadataDelta(
     @Nullable Catalog catalog,
     Map<Integer, Long> replayedEventCounts,
     @Nullable CommandOutcome outcome,
-    int featureLevel) {
+    int featureLevel,
+    long skippedVersionCount) {
   static final int MAX_RECENT_COMMAND_COUNT = 64;
+  private static final int MAX_VERSION_GAP_COUNT = 256;
+
+  MetadataDelta(
+      long version,
+      List<NodeEntry> nodes,
+      Map<Integer, Placement> placements,
+      @Nullable Catalog catalog,
+      Map<Integer, Long> replayedEventCounts,
+      @Nullable CommandOutcome outcome,
+      int featureLevel) {
+    this(version, nodes, placements, catalog, replayedEventCounts, outcome, featureLevel, 0);
+  }
 
   MetadataDelta(
       long version,
@@ -60,7 +76,7 @@ record MetadataDelta(
       }
     }
     return new ClusterMetadata(
-        base.version() + 1,
+        base.version() + 1 + skippedVersionCount,
         base.clusterId(),
         nodes.isEmpty() ? base.nodes() : mergeNodes(base),
         placements.getOrDefault(ClusterMetadata.METADATA_GROUP, base.metadataPlacement()),
@@ -68,7 +84,15 @@ record MetadataDelta(
         newCatalog,
         newCounts,
         newCommands,
-        Math.max(featureLevel, base.featureLevel()));
+        Math.max(featureLevel, base.featureLevel()),
+        skippedVersionCount == 0 ? base.versionGaps() : addVersionGap(base));
+  }
+
+  private List<VersionGap> addVersionGap(ClusterMetadata base) {
+    List<VersionGap> gaps = new ArrayList<>(base.versionGaps());
+    long first = MetadataVersions.getSequence(version);
+    gaps.add(new VersionGap(first, first + skippedVersionCount - 1));
+    return gaps.subList(Math.max(0, gaps.size() - MAX_VERSION_GAP_COUNT), gaps.size());
   }
 
   private List<NodeEntry> mergeNodes(ClusterMetadata base) {

@@ -74,13 +74,11 @@ final class MetadataStore {
     if (metadata == null || peerVersion >= metadata.version()) {
       return null;
     }
-    if (metadata.version() - peerVersion > recentDeltas.size()) {
+    List<MetadataDelta> deltas =
+        recentDeltas.stream().dropWhile(delta -> !delta.followsVersion(peerVersion)).toList();
+    if (deltas.isEmpty()) {
       return new Snapshot(metadata);
     }
-    List<MetadataDelta> deltas =
-        recentDeltas.stream()
-            .skip(recentDeltas.size() - (metadata.version() - peerVersion))
-            .toList();
     // Each change of the catalog holds all of it, and the event loop encodes the message.
     return deltas.stream().filter(delta -> delta.catalog() != null).count() > 1
         ? new Snapshot(metadata)

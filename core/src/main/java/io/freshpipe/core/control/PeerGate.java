@@ -4,6 +4,7 @@ import static io.freshpipe.core.transport.PeerIdentity.UNKNOWN_EPOCH;
 
 import io.freshpipe.core.transport.PeerIdentity;
 import io.freshpipe.protocol.message.MetadataVersions;
+import io.freshpipe.protocol.message.VersionGap;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
@@ -24,7 +25,7 @@ public final class PeerGate {
   // A refused process can share its node id with an admitted one, whose frames clear the refusal.
   private final Map<Integer, String> loggedRefusals = new ConcurrentHashMap<>();
   private volatile int ownEpoch;
-  private volatile int ownPartitionCount;
+  private volatile @Nullable ClusterMetadata ownMetadata;
 
   /** {@code storedEpoch} is the restore epoch of the node's disk, or {@code UNKNOWN_EPOCH}. */
   PeerGate(NodeInfo self, int storedEpoch) {
@@ -34,11 +35,14 @@ public final class PeerGate {
 
   void applyMetadata(ClusterMetadata metadata) {
     ownEpoch = MetadataVersions.getRestoreEpoch(metadata.version());
-    ownPartitionCount = metadata.getPartitionCount();
+    ownMetadata = metadata;
   }
 
   public PeerIdentity createIdentity(long incarnation) {
-    return new PeerIdentity(incarnation, ownEpoch, ownPartitionCount);
+    ClusterMetadata metadata = ownMetadata;
+    return metadata == null
+        ? new PeerIdentity(incarnation, ownEpoch, 0, 0)
+        : new PeerIdentity(incarnation, ownEpoch, metadata.getPartitionCount(), metadata.version());
   }
 
   /** Returns why a connection is refused, or null. With no identity, the latest frame decides. */
@@ -46,7 +50,8 @@ public final class PeerGate {
     if (identity == null) {
       return refusalsByPeer.get(peerId);
     }
-    String refusal = findEpochMismatch(peerId, identity.restoreEpoch());
+    String refusal =
+        findHistoryMismatch(peerId, identity.restoreEpoch(), identity.metadataVersion());
     if (refusal == null) {
       refusal = findPartitionMismatch(peerId, identity.partitionCount());
     }
@@ -81,8 +86,21 @@ public final class PeerGate {
   }
 
   private @Nullable String findFrameRefusal(int peerId, long peerVersion, int peerFeatureLevel) {
-    String mismatch = findEpochMismatch(peerId, MetadataVersions.getRestoreEpoch(peerVersion));
+    String mismatch =
+        findHistoryMismatch(peerId, MetadataVersions.getRestoreEpoch(peerVersion), peerVersion);
     return mismatch != null ? mismatch : FeatureLevels.findIncompatibility(self, peerFeatureLevel);
+  }
+
+  private @Nullable String findHistoryMismatch(int peerId, int peerEpoch, long peerVersion) {
+    String mismatch = findEpochMismatch(peerId, peerEpoch);
+    ClusterMetadata metadata = ownMetadata;
+    if (mismatch == null
+        && metadata != null
+        && VersionGap.isSkipped(metadata.versionGaps(), peerVersion)) {
+      return "node %d has changes from after the backup or copy that node %d started from; restore both from the same backup, or empty the outdated node's data_dir"
+          .formatted(peerId, self.id());
+    }
+    return mismatch;
   }
 
   private @Nullable String findEpochMismatch(int peerId, int peerEpoch) {
@@ -95,7 +113,8 @@ public final class PeerGate {
   }
 
   private @Nullable String findPartitionMismatch(int peerId, int peerCount) {
-    int count = ownPartitionCount;
+    ClusterMetadata metadata = ownMetadata;
+    int count = metadata == null ? 0 : metadata.getPartitionCount();
     if (count == 0 || peerCount == 0 || peerCount == count) {
       return null;
     }

@@ -1,5 +1,6 @@
 package io.freshpipe.core.node;
 
+import io.freshpipe.core.control.ClusterMetadata;
 import io.freshpipe.protocol.catalog.Catalog;
 import io.freshpipe.protocol.catalog.StreamSchema;
 import io.freshpipe.protocol.message.ErrorCode;
@@ -7,6 +8,7 @@ import io.freshpipe.protocol.message.MetadataVersions;
 import io.freshpipe.protocol.message.Request;
 import io.freshpipe.protocol.message.Response;
 import io.freshpipe.protocol.message.StreamFingerprint;
+import io.freshpipe.protocol.message.VersionGap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,6 +28,14 @@ final class ForeignRequests {
                   ? ErrorCode.STALE_CATALOG
                   : ErrorCode.UNAVAILABLE,
               "the write has another restore epoch than node " + context.getNodeId());
+      case Request.Read read when isDiscarded(context, read.sessionSequence()) ->
+          context.createFailure(
+              read, ErrorCode.UNAVAILABLE, "the session is from before a restore of the cluster");
+      case Request.Write write when isDiscarded(context, write.metadataVersion()) ->
+          context.createFailure(
+              write,
+              ErrorCode.STALE_CATALOG,
+              "the client's catalog is from before a restore of the cluster");
       case Request.Write write when hasForeignStream(context, write) ->
           context.createFailure(
               write,
@@ -46,6 +56,11 @@ final class ForeignRequests {
   private static boolean isFromOtherEpoch(NodeContext context, long metadataVersion) {
     return MetadataVersions.getRestoreEpoch(metadataVersion)
         != MetadataVersions.getRestoreEpoch(context.getMetadataVersion());
+  }
+
+  private static boolean isDiscarded(NodeContext context, long metadataVersion) {
+    ClusterMetadata metadata = context.getMetadata();
+    return metadata != null && VersionGap.isSkipped(metadata.versionGaps(), metadataVersion);
   }
 
   private static boolean hasForeignStream(NodeContext context, Request.Write write) {

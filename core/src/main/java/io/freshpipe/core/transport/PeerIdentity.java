@@ -8,18 +8,24 @@ import io.freshpipe.protocol.ByteWriter;
  *
  * @param restoreEpoch {@link #UNKNOWN_EPOCH} if the node has no data yet
  * @param partitionCount 0 if the node has no metadata
+ * @param metadataVersion 0 if the node has no metadata
  */
-public record PeerIdentity(long incarnation, int restoreEpoch, int partitionCount) {
+public record PeerIdentity(
+    long incarnation, int restoreEpoch, int partitionCount, long metadataVersion) {
   public static final int UNKNOWN_EPOCH = -1;
 
   public static PeerIdentity readFrom(ByteReader reader) {
     return new PeerIdentity(
-        reader.readLong(), (int) reader.readSignedVarLong(), reader.readVarInt());
+        reader.readLong(),
+        (int) reader.readSignedVarLong(),
+        reader.readVarInt(),
+        reader.readVarLong());
   }
 
   public void writeTo(ByteWriter writer) {
     writer.writeLong(incarnation);
     writer.writeSignedVarLong(restoreEpoch);
     writer.writeVarLong(partitionCount);
+    writer.writeVarLong(metadataVersion);
   }
 }

@@ -108,7 +108,7 @@ class ForeignDataSimulationTest {
     startEmptiedNodeBesideSecondNode();
 
     assertThat(getNode(3).getMetadata().getPartitionCount()).isEqualTo(PARTITION_COUNT);
-    assertThat(getNode(3).getPeerAdmission().findRefusal(2, new PeerIdentity(1, 0, 1)))
+    assertThat(getNode(3).getPeerAdmission().findRefusal(2, new PeerIdentity(1, 0, 1, 1)))
         .contains("node 2 was formatted for 1 partitions");
   }
 

@@ -93,6 +93,8 @@ public sealed interface Request {
    *
    * @param version a view version, or {@code Catalog.ACTIVE_VERSION}
    * @param waitMillis how long the replica may wait before it fails with {@code BEHIND}
+   * @param sessionSequence the metadata sequence that the session has observed, or 0. The read
+   *     fails if it is in a {@link VersionGap}
    */
   record Read(
       long requestId,
@@ -102,12 +104,33 @@ public sealed interface Request {
       byte[] key,
       long minOffset,
       boolean latest,
-      int waitMillis)
+      int waitMillis,
+      long sessionSequence)
       implements Request {
+    public Read(
+        long requestId,
+        int partition,
+        String view,
+        int version,
+        byte[] key,
+        long minOffset,
+        boolean latest,
+        int waitMillis) {
+      this(requestId, partition, view, version, key, minOffset, latest, waitMillis, 0);
+    }
+
     /** Returns a read that waits for {@code offset} in place of the latest writes. */
     public Read toSessionRead(long offset) {
       return new Read(
-          requestId, partition, view, version, key, Math.max(minOffset, offset), false, waitMillis);
+          requestId,
+          partition,
+          view,
+          version,
+          key,
+          Math.max(minOffset, offset),
+          false,
+          waitMillis,
+          sessionSequence);
     }
   }
 

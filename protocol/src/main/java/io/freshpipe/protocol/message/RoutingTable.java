@@ -9,13 +9,25 @@ import java.util.List;
  *
  * @param replicas the node ids of each partition's replicas, with the preferred leader first
  * @param indexNodes the node ids of each partition's index copies; none if its replicas serve reads
+ * @param versionGaps the versions that the cluster has skipped, in ascending order
  */
 public record RoutingTable(
     long metadataVersion,
     List<NodeAddress> nodes,
     List<List<Integer>> replicas,
     List<List<Integer>> indexNodes,
-    Catalog catalog) {
+    Catalog catalog,
+    List<VersionGap> versionGaps) {
+  /** Creates the table of a cluster that has skipped no version. */
+  public RoutingTable(
+      long metadataVersion,
+      List<NodeAddress> nodes,
+      List<List<Integer>> replicas,
+      List<List<Integer>> indexNodes,
+      Catalog catalog) {
+    this(metadataVersion, nodes, replicas, indexNodes, catalog, List.of());
+  }
+
   /** Creates the table of a cluster without index nodes. */
   public RoutingTable(
       long metadataVersion,
@@ -24,6 +36,10 @@ public record RoutingTable(
       Catalog catalog) {
     this(
         metadataVersion, nodes, replicas, Collections.nCopies(replicas.size(), List.of()), catalog);
+  }
+
+  RoutingTable withVersionGaps(List<VersionGap> gaps) {
+    return new RoutingTable(metadataVersion, nodes, replicas, indexNodes, catalog, gaps);
   }
 
   /** Returns the nodes that answer a partition's reads. */

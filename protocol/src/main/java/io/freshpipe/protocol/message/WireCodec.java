@@ -56,6 +56,8 @@ public final class WireCodec {
   private static final int WRITE_STREAMS_TAG = 3;
   private static final int WRITE_TARGET_NODE_TAG = 4;
   private static final int ROUTING_UNCONFIRMED_TAG = 1;
+  private static final int ROUTING_VERSION_GAPS_TAG = 2;
+  private static final int READ_SESSION_SEQUENCE_TAG = 1;
 
   private static final int FIRST_DELIMITED_VERSION = 2;
 
@@ -80,6 +82,10 @@ public final class WireCodec {
       writer.writeVarLong(read.minOffset());
       writer.writeBoolean(read.latest());
       writer.writeVarLong(read.waitMillis());
+      if (read.sessionSequence() != 0) {
+        writer.writeField(
+            READ_SESSION_SEQUENCE_TAG, () -> writer.writeVarLong(read.sessionSequence()));
+      }
     } else if (request instanceof Request.Write write) {
       writeHeader(WRITE, write.requestId(), writer);
       writer.writeVarLong(write.partition());
@@ -157,7 +163,8 @@ public final class WireCodec {
               reader.readBytes(),
               reader.readVarLong(),
               reader.readBoolean(),
-              reader.readVarInt());
+              reader.readVarInt(),
+              seekField.test(READ_SESSION_SEQUENCE_TAG) ? reader.readVarLong() : 0);
       case WRITE ->
           new Request.Write(
               requestId,
@@ -232,9 +239,39 @@ public final class WireCodec {
     } else if (response instanceof Response.Failure failure
         && failure.code() != failure.code().getGeneralError()) {
       writer.writeField(FAILURE_SPECIFIC_CODE_TAG, () -> writer.writeCode(failure.code()));
-    } else if (response instanceof Response.Routing routing && !routing.confirmed()) {
+    } else if (response instanceof Response.Routing routing) {
+      writeRoutingFields(routing, writer);
+    }
+  }
+
+  private static void writeRoutingFields(Response.Routing routing, ByteWriter writer) {
+    if (!routing.confirmed()) {
       writer.writeField(ROUTING_UNCONFIRMED_TAG, () -> {});
     }
+    RoutingTable table = routing.table();
+    if (table != null && !table.versionGaps().isEmpty()) {
+      writer.writeField(
+          ROUTING_VERSION_GAPS_TAG,
+          () ->
+              writer.writeList(
+                  table.versionGaps(),
+                  gap -> {
+                    writer.writeVarLong(gap.first());
+                    writer.writeVarLong(gap.last());
+                  }));
+    }
+  }
+
+  private static Response readRouting(long requestId, ByteReader reader) {
+    long clusterTimeMillis = reader.readVarLong();
+    RoutingTable table = reader.readBoolean() ? readRoutingTable(reader) : null;
+    boolean isConfirmed = !reader.seekField(ROUTING_UNCONFIRMED_TAG);
+    if (table != null && reader.seekField(ROUTING_VERSION_GAPS_TAG)) {
+      table =
+          table.withVersionGaps(
+              reader.readList(() -> new VersionGap(reader.readVarLong(), reader.readVarLong())));
+    }
+    return new Response.Routing(requestId, clusterTimeMillis, table, isConfirmed);
   }
 
   private static void writeRequiredFields(Response response, ByteWriter writer) {
@@ -302,12 +339,7 @@ public final class WireCodec {
           new Response.SequencePosition(requestId, (int) reader.readSignedVarLong());
       case REPLICA_STATUS -> readReplicaStatus(requestId, reader);
       case SOURCE_WATERMARK -> new Response.SourceWatermark(requestId, reader.readLong());
-      case ROUTING ->
-          new Response.Routing(
-              requestId,
-              reader.readVarLong(),
-              reader.readBoolean() ? readRoutingTable(reader) : null,
-              !reader.seekField(ROUTING_UNCONFIRMED_TAG));
+      case ROUTING -> readRouting(requestId, reader);
       default -> throw new MalformedDataException("unknown response type " + type);
     };
   }

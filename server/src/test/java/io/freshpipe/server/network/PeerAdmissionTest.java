@@ -83,7 +83,7 @@ class PeerAdmissionTest {
         new PeerAdmission() {
           @Override
           public PeerIdentity getIdentity() {
-            return new PeerIdentity(ownIncarnation, 0, 1);
+            return new PeerIdentity(ownIncarnation, 0, 1, 1);
           }
 
           @Override

@@ -1,0 +1,170 @@
+package io.freshpipe.core.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.freshpipe.client.KeyRead;
+import io.freshpipe.client.ReadCause;
+import io.freshpipe.client.ReadOptions;
+import io.freshpipe.client.ReadResult;
+import io.freshpipe.client.ReadStatus;
+import io.freshpipe.client.Session;
+import io.freshpipe.client.WriteResult;
+import io.freshpipe.core.control.ClusterMetadata;
+import io.freshpipe.core.transport.PeerIdentity;
+import io.freshpipe.protocol.message.Request;
+import io.freshpipe.protocol.message.Response;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** All nodes start from a cold backup, without the {@code restore} command. */
+class UnmarkedRestoreTest {
+  private static final String PIPELINE =
+      """
+      streams: {payments: {retention: 35d, fields: {card: string}, keys: {card: card}}}
+      views:
+        totals:
+          version: 1
+          entity: card
+          features: {total: {stream: payments, function: count, window: 1h}}
+      """;
+
+  private final DirectedCluster test = new DirectedCluster(3, 1);
+  private final Session session = new Session();
+  private List<SimulatedDisk> backup;
+  private List<Runnable> observerRollbacks;
+  private SimulatedClient client;
+
+  @BeforeEach
+  void readEventsThatTheBackupLacks() {
+    test.applyPipeline(1, PIPELINE);
+    test.waitUntilReady("totals", 1);
+    backup = copyDisks();
+    observerRollbacks =
+        Stream.of(0, ClusterMetadata.METADATA_GROUP)
+            .map(test.cluster.getObserver()::prepareRollback)
+            .toList();
+    restartWithDisks(copyDisks());
+    client = test.connectClient();
+    writeEvents("observed", 5);
+    assertThat(readKey(client, session).offset()).isEqualTo(5);
+  }
+
+  @AfterEach
+  void closeCluster() {
+    test.close();
+  }
+
+  @Test
+  void tokenIsRefusedOnce() {
+    restoreBackup();
+    writeEvents("other", 10);
+
+    assertRefusedOnce(test.connectClient(), Session.fromToken(session.toToken()));
+  }
+
+  @Test
+  void clientWithTheDiscardedRoutingTableIsRefusedOnce() {
+    // The client's refresh and its read then arrive together.
+    test.cutLinks(List.of(client.getId()), List.of(1, 2, 3));
+    restoreBackup();
+    writeEvents("other", 10);
+    test.restoreLinks();
+
+    assertRefusedOnce(client, session);
+  }
+
+  @Test
+  void nodeRefusesAReadOfTheDiscardedHistory() {
+    restoreBackup();
+    Request read =
+        new Request.Read(
+            1, 0, "totals", 1, new byte[] {1}, 0, false, 50, session.getMetadataSequence());
+
+    assertThat(test.sendRequest(1, read))
+        .isInstanceOfSatisfying(
+            Response.Failure.class,
+            failure -> assertThat(failure.message()).contains("before a restore"));
+  }
+
+  @Test
+  void nodeWithTheDiscardedHistoryIsRefused() {
+    PeerIdentity discarded = test.cluster.findProcess(3).getNode().getPeerAdmission().getIdentity();
+    restoreBackup();
+
+    assertThat(test.cluster.findProcess(1).getNode().getPeerAdmission().findRefusal(3, discarded))
+        .contains("from after the backup");
+  }
+
+  @Test
+  void sessionSurvivesARestartOfAllNodes() {
+    restartWithDisks(copyDisks());
+
+    assertThat(readKey(test.connectClient(), session).status()).isEqualTo(ReadStatus.FRESH);
+  }
+
+  private void assertRefusedOnce(SimulatedClient reader, Session readSession) {
+    assertThat(readKey(reader, readSession).cause()).isEqualTo(ReadCause.CLUSTER_RESTORED);
+    assertThat(readKey(reader, readSession).status()).isEqualTo(ReadStatus.FRESH);
+  }
+
+  private List<SimulatedDisk> copyDisks() {
+    return test.cluster.getMachines().stream().map(machine -> machine.getDisk().copy()).toList();
+  }
+
+  private void restoreBackup() {
+    observerRollbacks.forEach(Runnable::run);
+    restartWithDisks(backup);
+  }
+
+  private void restartWithDisks(List<SimulatedDisk> disks) {
+    test.cluster.getMachines().forEach(SimulatedMachine::killProcess);
+    test.timeline.runFor(5 * Timeline.SECOND);
+    for (SimulatedMachine machine : test.cluster.getMachines()) {
+      machine.replaceDisk(disks.get(machine.getId() - 1));
+      machine.startProcess();
+    }
+    test.timeline.runFor(5 * Timeline.SECOND);
+  }
+
+  private void writeEvents(String card, int eventCount) {
+    assertThat(
+            test.writeEvents(
+                test.connectClient(),
+                "payments",
+                IntStream.range(0, eventCount)
+                    .mapToObj(
+                        index ->
+                            Map.of(
+                                "event_id",
+                                card + index,
+                                "event_time",
+                                test.timeline.getWallMillis(),
+                                "card",
+                                card))
+                    .toList()))
+        .allMatch(WriteResult::isAcknowledged);
+  }
+
+  private ReadResult readKey(SimulatedClient reader, Session readSession) {
+    List<ReadResult> results = new ArrayList<>();
+    ReadOptions options =
+        ReadOptions.DEFAULT.withSession(readSession).withTimeout(Duration.ofSeconds(10));
+    reader.runOnLoop(
+        () ->
+            reader
+                .getCore()
+                .read(
+                    List.of(new KeyRead("totals", "observed")),
+                    options,
+                    context -> results.addAll(context.results())));
+    test.waitUntil(() -> !results.isEmpty());
+    return results.getFirst();
+  }
+}

@@ -1,0 +1,27 @@
+# A restore without the `restore` command moved sessions backward
+
+**Found by** a review, and listed in the manual as a limit. An independent tester (a model) then showed it on separate processes.
+
+**Symptom.** All nodes started from a cold backup, unmarked. Once new events reached a session's offset, it got a `FRESH` answer without
+events that it had seen.
+
+**Cause.** A session held only offsets, and the nodes cannot tell such a start from a restart.
+
+**Fix.** They need not tell. After a restart, the metadata leader raises the metadata sequence to the current time in seconds, and records
+the skipped range as a `VersionGap`. A backup is cold, so the cluster restarts after it, and its sessions then observe a later sequence.
+A cluster that starts from the backup skips that sequence. So a session, write or peer with a version in a gap is from a discarded
+history, and is refused as after a marked restore. A plain restart skips only versions that never existed.
+
+The token carries the sequence as the offset of a partition that cannot exist, so earlier releases still parse it.
+
+**Rejected.** A source time beside each offset. It halves a token's capacity, needs the source time of any old offset, also on index nodes,
+and the session's own next write hides the restore.
+
+**Cost.** One more metadata change when a restarted node first leads the metadata group. After it, a read has 6 or 7 more bytes and a
+token 12 to 14 more characters. It needs feature level 2.
+
+**Limits.** A gap needs a metadata leader, while writes and reads go on without one. The restore is missed by a session that was last used
+before the first gap after the backup, or that reads before the restored cluster's gap. Closing that window would make all serving
+after a restart wait for the metadata group. The newest 256 gaps are kept. `restore` has none of these limits.
+
+**Tests.** `UnmarkedRestoreTest`; `scripts/mutate version-gaps`.
