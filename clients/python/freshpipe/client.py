@@ -250,7 +250,7 @@ def _classify_freshness(
 ) -> ReadResult:
     """Adds `elapsed_ms` to the node's bound, and lowers the status if that exceeds the limit."""
     status = ReadStatus(result["status"])
-    error = result.get("error")
+    error = result.get("error") or result.get("warning")
     bound_ms = result.get("staleness_bound_ms")
     if bound_ms is not None:
         bound_ms += elapsed_ms

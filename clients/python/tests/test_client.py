@@ -45,6 +45,12 @@ class ClientTest(unittest.TestCase):
         context = self.create_client(StubNode(Reply(answer))).read_context(READS)
         self.assertEqual(context.results[0].incomplete_features, ("count",))
 
+    def test_reports_the_cause_of_a_stale_result(self) -> None:
+        result = {"view": "card_risk", "key": "c-1", "status": "STALE", "staleness_bound_ms": 9000}
+        node = StubNode(Reply({"results": [{**result, "warning": "source east is behind"}]}))
+        context = self.create_client(node).read_context(READS, on_stale="mark", timeout_ms=20_000)
+        self.assertEqual(context.results[0].error, "source east is behind")
+
     def test_passes_the_newest_token_to_reads_and_writes(self) -> None:
         node = StubNode(
             create_write_reply("ACCEPTED", token="first"),

@@ -100,7 +100,6 @@ class FreshpipeClientTest {
   void clientRefusesAnotherClusterAtTheSameAddress() throws IOException {
     try (FreshpipeClient client = createBuilder().connect()) {
       node.clusterId = "rebuilt";
-      node.closeLastConnection();
       WriteOptions options = WriteOptions.DEFAULT.withTimeout(Duration.ofMillis(200));
       WriteResult result;
       do {

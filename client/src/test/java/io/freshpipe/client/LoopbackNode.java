@@ -36,7 +36,6 @@ final class LoopbackNode implements AutoCloseable {
   volatile int stalledPartition = -1;
   volatile String clusterId = "test";
 
-  private volatile Socket lastSocket;
   private final ServerSocket listener = new ServerSocket(0, 16, InetAddress.getLoopbackAddress());
   private final HttpServer httpServer =
       HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
@@ -64,10 +63,6 @@ final class LoopbackNode implements AutoCloseable {
     return "http://127.0.0.1:" + httpServer.getAddress().getPort() + "/";
   }
 
-  void closeLastConnection() throws IOException {
-    lastSocket.close();
-  }
-
   @Override
   public void close() throws IOException {
     listener.close();
@@ -79,14 +74,14 @@ final class LoopbackNode implements AutoCloseable {
     try (Socket socket = listener.accept()) {
       threads.execute(this::serveConnection);
       socket.setTcpNoDelay(true);
-      lastSocket = socket;
+      String connectionClusterId = clusterId;
       DataInputStream input = new DataInputStream(new BufferedInputStream(socket.getInputStream()));
       DataOutputStream output = new DataOutputStream(socket.getOutputStream());
       ByteWriter frame = new ByteWriter();
       String token =
           Handshake.readHello(new ByteReader(input.readNBytes(input.readInt()))).authToken();
       if (TOKEN.equals(token)) {
-        Handshake.writeAcceptance(Handshake.PROTOCOL_VERSION, clusterId, frame);
+        Handshake.writeAcceptance(Handshake.PROTOCOL_VERSION, connectionClusterId, frame);
       } else {
         Handshake.writeReply(Handshake.PROTOCOL_VERSION, "invalid token", frame);
       }
@@ -94,8 +89,12 @@ final class LoopbackNode implements AutoCloseable {
         output.writeInt(frame.getSize());
         output.write(frame.toByteArray());
         frame.truncate(0);
-        for (ByteReader reader = new ByteReader(input.readNBytes(input.readInt()));
-            reader.hasRemaining(); ) {
+        ByteReader reader = new ByteReader(input.readNBytes(input.readInt()));
+        // A connection ends with its cluster.
+        if (!connectionClusterId.equals(clusterId)) {
+          return;
+        }
+        while (reader.hasRemaining()) {
           serveRequest(WireCodec.readRequest(reader), frame);
         }
       }
