@@ -47,6 +47,7 @@ final class Endpoint {
   private long nextRequestId = 1;
   private long connectionId = NO_CONNECTION;
   private boolean isConnected;
+  private boolean isLocal;
   private boolean isPinging;
   private long unansweredSince;
   private @Nullable String failure;
@@ -74,6 +75,11 @@ final class Endpoint {
 
   boolean isConnected() {
     return isConnected;
+  }
+
+  /** Returns whether the last connection stayed on this machine. */
+  boolean isLocal() {
+    return isLocal;
   }
 
   /** Queues the request that {@code requestFactory} creates for a new id, until the next flush. */
@@ -125,6 +131,7 @@ final class Endpoint {
 
   void onConnected() {
     isConnected = true;
+    isLocal = pool.isLocal(connectionId);
     failure = null;
     unansweredSince = scheduler.getNow();
     pool.requestFlush(this);

@@ -125,6 +125,14 @@ final class ReplicaSelector {
     return hedgeBudget;
   }
 
+  /**
+   * Returns whether this client may be suspended together with the node, while other nodes go on.
+   */
+  boolean maySuspendWith(int nodeId) {
+    return nodeId == preferredNodeId
+        || (context.pool().hasSeveralHosts() && context.pool().getEndpoint(nodeId).isLocal());
+  }
+
   ClockMonitor getClockMonitor(int nodeId) {
     return getHealth(nodeId).clock;
   }

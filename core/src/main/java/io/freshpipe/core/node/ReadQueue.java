@@ -46,7 +46,11 @@ final class ReadQueue implements ReadHandler {
 
   /** A read whose answer needs a proof instant after {@code minProofNanos}. */
   private record PendingRead(
-      Read request, Consumer<Response> reply, long minProofNanos, long deadlineNanos) {
+      Read request,
+      Consumer<Response> reply,
+      long minProofNanos,
+      long deadlineNanos,
+      ClockCheck clockCheck) {
     boolean isSatisfiedBy(Watermark watermark) {
       return watermark.proofNanos() > minProofNanos && watermark.offset() >= request.minOffset();
     }
@@ -76,7 +80,8 @@ final class ReadQueue implements ReadHandler {
             reply,
             request.latest() ? nowNanos : Watermark.NO_PROOF,
             nowNanos
-                + TimeUnit.MILLISECONDS.toNanos(Math.min(request.waitMillis(), MAX_WAIT_MILLIS)));
+                + TimeUnit.MILLISECONDS.toNanos(Math.min(request.waitMillis(), MAX_WAIT_MILLIS)),
+            new ClockCheck(context, request, nowNanos));
     if (tryAnswer(read, nowNanos)) {
       return;
     }
@@ -111,7 +116,8 @@ final class ReadQueue implements ReadHandler {
                   read.request().toSessionRead(offset),
                   read.reply(),
                   read.minProofNanos() - MAX_POLLED_PROOF_AGE_NANOS,
-                  read.deadlineNanos());
+                  read.deadlineNanos(),
+                  read.clockCheck());
           if (!tryAnswer(released, context.getNowNanos())) {
             waitingReads.add(released);
           }
@@ -315,6 +321,9 @@ final class ReadQueue implements ReadHandler {
       }
       return isExpired;
     }
+    if (read.clockCheck().awaitPeers(watermark, nowNanos, new RowListener(this, read))) {
+      return false;
+    }
     ByteWriter groupFeatures = context.takeScratchBuffer();
     for (int i = 0; i < groups.size(); i++) {
       if (!groups
@@ -340,8 +349,7 @@ final class ReadQueue implements ReadHandler {
         new ByteWriter(groupFeatures.getSize() + (1 + Double.BYTES) * view.derived().size());
     composer.writeAnswer(groupFeatures, evaluatedAt, features);
     if (!failIfTooLarge(read, features)) {
-      read.reply()
-          .accept(createAnswer(read.request(), view, watermark, evaluatedAt, features, nowNanos));
+      read.reply().accept(createAnswer(read, view, watermark, evaluatedAt, features, nowNanos));
     }
     return true;
   }
@@ -359,13 +367,13 @@ final class ReadQueue implements ReadHandler {
   }
 
   private Response createAnswer(
-      Read request,
+      PendingRead read,
       ViewDefinition view,
       Watermark watermark,
       long evaluatedAt,
       ByteWriter features,
       long nowNanos) {
-    long boundNanos = watermark.computeBoundNanos(nowNanos);
+    long boundNanos = read.clockCheck().computeBoundNanos(watermark, nowNanos);
     SourceWatermarks.OldestSource oldestSource = findOldestSource(view, watermark.proofNanos());
     // Cluster time is rounded down to a millisecond.
     long sourceAgeNanos =
@@ -376,7 +384,7 @@ final class ReadQueue implements ReadHandler {
     // A stalled index holds the sources' claims back too, and is then the cause to name.
     boolean isSourceLimiting = sourceAgeNanos > 2 * boundNanos;
     return new Response.Context(
-        request.requestId(),
+        read.request().requestId(),
         context.getMetadataVersion(),
         view.id(),
         watermark.offset(),

@@ -28,6 +28,7 @@ public final class PeerNetwork {
   private final PeerTransport transport;
   private final IntPredicate isPeerBlocked;
   private final ClusterClock clusterClock;
+  private final SuspensionDetector suspensionDetector = new SuspensionDetector();
   private final Map<Integer, PeerLink> links = new ConcurrentHashMap<>();
   private final List<PeerLink> scheduledLinks = new ArrayList<>();
   private long sentFrameCount;
@@ -96,6 +97,10 @@ public final class PeerNetwork {
 
   public ClusterClock getClusterClock() {
     return clusterClock;
+  }
+
+  public SuspensionDetector getSuspensionDetector() {
+    return suspensionDetector;
   }
 
   public long getSentFrameCount() {
@@ -209,6 +214,7 @@ public final class PeerNetwork {
       }
       case ADOPTED -> {
         scheduleFrame(link);
+        suspensionDetector.onPeerRestarted(peerId);
         receiver.onPeerRestarted(peerId);
       }
       case ACCEPTED -> {
@@ -223,6 +229,7 @@ public final class PeerNetwork {
     if (header.needsAnswer() && sharesClusterTime && clusterClock.isTrusted()) {
       clusterClock.writeTime(beginMessage(peerId, PeerChannel.CLUSTER_TIME));
     }
+    suspensionDetector.recordFrame(stamp);
     receiver.onPeerMetadataVersion(stamp, header.metadataVersion());
     messages.forEach(message -> message.accept(stamp));
   }

@@ -6,6 +6,7 @@ import io.freshpipe.client.routing.RoutingConfig;
 import io.freshpipe.client.routing.RoutingCore;
 import io.freshpipe.protocol.ByteReader;
 import io.freshpipe.protocol.ByteWriter;
+import io.freshpipe.protocol.message.NodeAddress;
 import io.freshpipe.protocol.message.WireCodec;
 import java.util.HashMap;
 import java.util.List;
@@ -18,11 +19,17 @@ final class SimulatedClient implements ClientTransport {
   private final SimulatedCluster cluster;
   private final Timeline timeline;
   private final int id;
+  private final SimulatedClock clock;
   private final RoutingCore core;
   private final Map<Long, SimulatedProcess> connections = new HashMap<>();
   private long timerDueNanos = Long.MAX_VALUE;
+  private int localNodeId = NodeAddress.NO_NODE;
 
   SimulatedClient(SimulatedCluster cluster, int id) {
+    this(cluster, id, NodeAddress.NO_NODE);
+  }
+
+  SimulatedClient(SimulatedCluster cluster, int id, int preferredNodeId) {
     this.cluster = cluster;
     this.id = id;
     timeline = cluster.getTimeline();
@@ -30,10 +37,12 @@ final class SimulatedClient implements ClientTransport {
         cluster.getMachines().stream()
             .map(machine -> cluster.createNodeInfo(machine.getId()).address().clientAddress())
             .toList();
+    clock = new SimulatedClock(timeline, cluster.getRandom(), () -> 0);
     core =
         new RoutingCore(
-            new RoutingConfig(addresses),
-            new SimulatedClock(timeline, cluster.getRandom(), () -> 0)::getMonotonicNanos,
+            new RoutingConfig(
+                addresses, RoutingConfig.DEFAULT_MAX_LINGER, preferredNodeId, _ -> false),
+            clock::getMonotonicNanos,
             new SplittableRandom(cluster.getRandom().nextLong()),
             this);
     runOnLoop(() -> {});
@@ -41,6 +50,20 @@ final class SimulatedClient implements ClientTransport {
 
   int getId() {
     return id;
+  }
+
+  SimulatedClock getClock() {
+    return clock;
+  }
+
+  /** Puts the client on a node's machine. */
+  void setLocalNodeId(int nodeId) {
+    localNodeId = nodeId;
+  }
+
+  @Override
+  public boolean isLocal(long connectionId) {
+    return connections.get(connectionId).getNodeId() == localNodeId;
   }
 
   RoutingCore getCore() {

@@ -16,6 +16,7 @@ final class SimulatedClock implements NodeClock {
   private final double rate;
   private final List<Suspension> suspensions = new ArrayList<>();
   private long suspendedNanos;
+  private long stoppedNanos = Long.MAX_VALUE;
   private long sliceCpuNanos;
   private long cpuNanos;
   private CpuQuota quota;
@@ -31,7 +32,8 @@ final class SimulatedClock implements NodeClock {
 
   @Override
   public long getMonotonicNanos() {
-    return originNanos + (long) ((timeline.getNowNanos() - suspendedNanos) * rate);
+    return originNanos
+        + (long) ((Math.min(timeline.getNowNanos(), stoppedNanos) - suspendedNanos) * rate);
   }
 
   @Override
@@ -81,8 +83,14 @@ final class SimulatedClock implements NodeClock {
     return trueNanos;
   }
 
+  /** Stops the monotonic clock until {@link #omitTimeSince}. */
+  void stop() {
+    stoppedNanos = timeline.getNowNanos();
+  }
+
   /** Makes the monotonic clock omit the time since {@code startNanos}, as a suspended VM does. */
   void omitTimeSince(long startNanos) {
+    stoppedNanos = Long.MAX_VALUE;
     suspensions.add(new Suspension(startNanos, timeline.getNowNanos() - startNanos));
     suspendedNanos += suspensions.getLast().durationNanos();
   }

@@ -95,6 +95,8 @@ public sealed interface Request {
    * @param waitMillis how long the replica may wait before it fails with {@code BEHIND}
    * @param sessionSequence the metadata sequence that the session has observed, or 0. The read
    *     fails if it is in a {@link VersionGap}
+   * @param clockCheckMillis if above 0, the bound exceeds the budget unless a peer shows within
+   *     this time that the node was not suspended
    */
   record Read(
       long requestId,
@@ -105,8 +107,10 @@ public sealed interface Request {
       long minOffset,
       boolean latest,
       int waitMillis,
-      long sessionSequence)
+      long sessionSequence,
+      int clockCheckMillis)
       implements Request {
+
     public Read(
         long requestId,
         int partition,
@@ -116,7 +120,7 @@ public sealed interface Request {
         long minOffset,
         boolean latest,
         int waitMillis) {
-      this(requestId, partition, view, version, key, minOffset, latest, waitMillis, 0);
+      this(requestId, partition, view, version, key, minOffset, latest, waitMillis, 0, 0);
     }
 
     /** Returns a read that waits for {@code offset} in place of the latest writes. */
@@ -130,7 +134,8 @@ public sealed interface Request {
           Math.max(minOffset, offset),
           false,
           waitMillis,
-          sessionSequence);
+          sessionSequence,
+          clockCheckMillis);
     }
   }
 

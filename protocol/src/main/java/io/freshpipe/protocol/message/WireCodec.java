@@ -51,6 +51,7 @@ public final class WireCodec {
   private static final int FAILURE_SPECIFIC_CODE_TAG = 1;
   private static final int REPORT_SOURCE_PARTITIONS_TAG = 1;
   private static final int REPORT_SOURCE_VERSION_TAG = 2;
+  private static final int READ_CLOCK_CHECK_TAG = 2;
   private static final int WRITE_DROPS_FIELDS_TAG = 1;
   private static final int WRITE_ALLOWS_DEFERRAL_TAG = 2;
   private static final int WRITE_STREAMS_TAG = 3;
@@ -85,6 +86,9 @@ public final class WireCodec {
       if (read.sessionSequence() != 0) {
         writer.writeField(
             READ_SESSION_SEQUENCE_TAG, () -> writer.writeVarLong(read.sessionSequence()));
+      }
+      if (read.clockCheckMillis() > 0) {
+        writer.writeField(READ_CLOCK_CHECK_TAG, () -> writer.writeVarLong(read.clockCheckMillis()));
       }
     } else if (request instanceof Request.Write write) {
       writeHeader(WRITE, write.requestId(), writer);
@@ -164,7 +168,8 @@ public final class WireCodec {
               reader.readVarLong(),
               reader.readBoolean(),
               reader.readVarInt(),
-              seekField.test(READ_SESSION_SEQUENCE_TAG) ? reader.readVarLong() : 0);
+              seekField.test(READ_SESSION_SEQUENCE_TAG) ? reader.readVarLong() : 0,
+              seekField.test(READ_CLOCK_CHECK_TAG) ? reader.readVarInt() : 0);
       case WRITE ->
           new Request.Write(
               requestId,

@@ -1,0 +1,88 @@
+package io.freshpipe.core.transport;
+
+import io.freshpipe.core.freshness.FreshnessBudget;
+import io.freshpipe.core.freshness.Watermark;
+import io.freshpipe.core.raft.FrameStamp;
+import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Compares this node's monotonic clock with its peers', to find time that it did not count, as in a
+ * suspended virtual machine. Until a frame arrives, a resumed node cannot know that it was
+ * suspended. So only a round trip shows that the age of a proof instant is right.
+ */
+public final class SuspensionDetector {
+  private static final long MIN_LOSS_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
+
+  private final Map<Integer, PeerClock> peers = new HashMap<>();
+  private long lossDetectedNanos;
+
+  private record EchoListener(long addedNanos, Runnable action) {}
+
+  private static final class PeerClock {
+    final Queue<EchoListener> listeners = new ArrayDeque<>();
+    // The peer's clock minus the local one is at most this, unless the local one has lost time.
+    long maxOffsetNanos;
+    long receivedNanos;
+    // The local clock has lost no time against the peer's between these two local readings.
+    long verifiedFromNanos = Long.MAX_VALUE;
+    long echoNanos;
+  }
+
+  /** Returns whether the local clock has visibly lost time since its reading {@code nanos}. */
+  public boolean hasLossAfter(long nanos) {
+    return lossDetectedNanos > nanos;
+  }
+
+  /** Returns whether a peer's frames show that the local clock ran between two of its readings. */
+  public boolean isVerified(int peerId, long fromNanos, long toNanos) {
+    PeerClock peer = getPeer(peerId);
+    return peer.verifiedFromNanos <= fromNanos && peer.echoNanos >= toNanos;
+  }
+
+  /** Runs {@code action} when the peer echoes the present, or never if that takes too long. */
+  public void awaitEcho(int peerId, long nowNanos, Runnable action) {
+    Queue<EchoListener> listeners = getPeer(peerId).listeners;
+    while (!listeners.isEmpty()
+        && nowNanos - listeners.element().addedNanos() > FreshnessBudget.NANOS) {
+      listeners.remove();
+    }
+    listeners.add(new EchoListener(nowNanos, action));
+  }
+
+  void onPeerRestarted(int peerId) {
+    getPeer(peerId).verifiedFromNanos = Long.MAX_VALUE;
+  }
+
+  void recordFrame(FrameStamp stamp) {
+    PeerClock peer = getPeer(stamp.senderId());
+    long nowNanos = stamp.receivedNanos();
+    long limitNanos =
+        peer.maxOffsetNanos + Math.ceilDiv(nowNanos - peer.receivedNanos, Watermark.DRIFT_DIVISOR);
+    boolean hasBaseline = peer.verifiedFromNanos != Long.MAX_VALUE;
+    // The peer read its clock between the echoed reading and now, so transit never looks like loss.
+    boolean hasLoss = hasBaseline && stamp.senderNanos() - nowNanos - limitNanos > MIN_LOSS_NANOS;
+    peer.maxOffsetNanos = stamp.senderNanos() - stamp.echoNanos();
+    if (hasLoss) {
+      lossDetectedNanos = nowNanos;
+    }
+    // After a long time without a round trip, the drift allowance could hide a loss.
+    if (hasLoss || !hasBaseline || nowNanos - peer.echoNanos > FreshnessBudget.NANOS) {
+      peer.verifiedFromNanos = nowNanos;
+    } else {
+      peer.maxOffsetNanos = Math.min(peer.maxOffsetNanos, limitNanos);
+    }
+    peer.receivedNanos = nowNanos;
+    peer.echoNanos = stamp.echoNanos();
+    while (!peer.listeners.isEmpty() && peer.listeners.element().addedNanos() <= peer.echoNanos) {
+      peer.listeners.remove().action().run();
+    }
+  }
+
+  private PeerClock getPeer(int peerId) {
+    return peers.computeIfAbsent(peerId, _ -> new PeerClock());
+  }
+}

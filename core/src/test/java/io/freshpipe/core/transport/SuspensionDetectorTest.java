@@ -1,0 +1,50 @@
+package io.freshpipe.core.transport;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.freshpipe.core.raft.FrameStamp;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class SuspensionDetectorTest {
+  private static final long MILLISECOND = 1_000_000;
+
+  private final SuspensionDetector detector = new SuspensionDetector();
+
+  @BeforeEach
+  void recordBaseline() {
+    recordFrame(100, 5101, 102);
+  }
+
+  @Test
+  void slowReplyVerifiesTheClock() {
+    recordFrame(300, 5700, 701);
+
+    assertThat(detector.isVerified(2, 200 * MILLISECOND, 300 * MILLISECOND)).isTrue();
+    assertThat(detector.isVerified(2, 200 * MILLISECOND, 301 * MILLISECOND)).isFalse();
+    assertThat(detector.hasLossAfter(0)).isFalse();
+  }
+
+  @Test
+  void replyFromAPeerThatCountedMoreTimeShowsALoss() {
+    recordFrame(300, 5700, 302);
+
+    assertThat(detector.isVerified(2, 200 * MILLISECOND, 300 * MILLISECOND)).isFalse();
+    assertThat(detector.hasLossAfter(200 * MILLISECOND)).isTrue();
+  }
+
+  @Test
+  void restartedPeerVerifiesNothingBeforeItsFirstFrame() {
+    detector.onPeerRestarted(2);
+    recordFrame(300, 1, 302);
+
+    assertThat(detector.isVerified(2, 200 * MILLISECOND, 300 * MILLISECOND)).isFalse();
+    assertThat(detector.hasLossAfter(0)).isFalse();
+  }
+
+  private void recordFrame(long echoMillis, long peerMillis, long receivedMillis) {
+    detector.recordFrame(
+        new FrameStamp(
+            2, peerMillis * MILLISECOND, echoMillis * MILLISECOND, receivedMillis * MILLISECOND));
+  }
+}
