@@ -316,7 +316,9 @@ public final class FreshpipeClient implements AutoCloseable {
    * @throws IllegalArgumentException if the stream does not declare the source
    */
   public DeclaredSource openSource(String stream, String source, Duration maxDisorder) {
-    SourceTracker tracker = new SourceTracker(maxDisorder);
+    SourceTracker tracker =
+        new SourceTracker(
+            maxDisorder, () -> Math.max(getClusterTimeMillis(), System.currentTimeMillis()));
     awaitResult(
         refreshRouting(
             table -> {
@@ -325,7 +327,16 @@ public final class FreshpipeClient implements AutoCloseable {
             }));
     SourceReporter reporter =
         awaitResult(
-            driver.submit(future -> future.complete(core.startReporter(stream, source, tracker))));
+            driver.submit(
+                future ->
+                    future.complete(
+                        core.startReporter(stream, source, tracker, System::currentTimeMillis))));
+    StreamSchema declaringStream = core.getRoutingTable().catalog().findStream(stream);
+    if (declaringStream != null
+        && awaitResult(reportSource(declaringStream.id(), source, 0))
+            instanceof Response.SourceWatermark reported) {
+      tracker.inheritWatermark(reported.watermark());
+    }
     return new DeclaredSource(this, stream, tracker, reporter);
   }
 

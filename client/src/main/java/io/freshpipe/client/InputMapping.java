@@ -88,7 +88,8 @@ public final class InputMapping {
         continue;
       }
       if (matcher == null) {
-        matcher = new InexactMatcher(input.keySet(), values);
+        // The map's own key set may ignore case.
+        matcher = new InexactMatcher(new HashSet<>(input.keySet()), values);
       }
       matcher.matchPath(String.valueOf(entry.getKey()), entry.getValue(), false);
     }

@@ -14,6 +14,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 
 class InputRulesTest {
@@ -29,6 +30,13 @@ class InputRulesTest {
       assertThat(match.unknownNames().size()).isZero();
       assertThat(match.isExact()).isFalse();
     }
+  }
+
+  @Test
+  void matchesNamesOfACaseInsensitiveMap() {
+    Map<String, Object> input = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
+    input.put("AMOUNT", 5);
+    assertThat(createMapping("amount").matchNames(input).values()).startsWith(5);
   }
 
   @Test

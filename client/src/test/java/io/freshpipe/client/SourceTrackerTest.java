@@ -3,7 +3,9 @@ package io.freshpipe.client;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.freshpipe.client.routing.SourceTracker;
+import io.freshpipe.protocol.ByteWriter;
 import io.freshpipe.protocol.message.PartitionedWatermark;
+import io.freshpipe.protocol.record.ValueTag;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -13,12 +15,13 @@ class SourceTrackerTest {
   private static final WriteResult ACCEPTED =
       new WriteResult(WriteStatus.ACCEPTED, 1, Map.of(), null);
 
-  private final SourceTracker tracker = new SourceTracker(Duration.ofMillis(10));
+  private long nowMillis = 40_000;
+  private final SourceTracker tracker = new SourceTracker(Duration.ofMillis(10), () -> nowMillis);
 
   private static List<EncodedEvent> createEvent(int id, long eventTime) {
     return List.of(
         EncodedEvent.createValid(
-            List.of(new EncodedEvent.KeyRecord("card", 0, new byte[] {(byte) id})), eventTime));
+            List.of(new EncodedEvent.KeyRecord("card", 0, encodeRecord(id, 0))), eventTime));
   }
 
   @Test
@@ -64,8 +67,8 @@ class SourceTrackerTest {
         List.of(
             EncodedEvent.createValid(
                 List.of(
-                    new EncodedEvent.KeyRecord("card", 0, new byte[] {1}),
-                    new EncodedEvent.KeyRecord("merchant", 7, new byte[] {2})),
+                    new EncodedEvent.KeyRecord("card", 0, encodeRecord(1, 0)),
+                    new EncodedEvent.KeyRecord("merchant", 7, encodeRecord(2, 0))),
                 1000));
     tracker.addEvents(events);
     tracker.advanceTo(5000);
@@ -81,7 +84,7 @@ class SourceTrackerTest {
       tracker.addEvents(
           List.of(
               EncodedEvent.createValid(
-                  List.of(new EncodedEvent.KeyRecord("card", partition, new byte[] {1})),
+                  List.of(new EncodedEvent.KeyRecord("card", partition, encodeRecord(1, 0))),
                   1001 + partition)));
     }
     tracker.advanceTo(5000);
@@ -89,5 +92,68 @@ class SourceTrackerTest {
     assertThat(watermark.lowerValues()).hasSize(PartitionedWatermark.MAX_LISTED_PARTITIONS);
     assertThat(watermark.commonValue())
         .isEqualTo(1000 + PartitionedWatermark.MAX_LISTED_PARTITIONS);
+  }
+
+  @Test
+  void futureDatedEventsCountOnlyOnceAllEventsOfASecondAre() {
+    recordWrite(createEvent(1, 1000), WriteStatus.ACCEPTED);
+    recordWrite(createEvent(2, 200_000), WriteStatus.ACCEPTED);
+    nowMillis += 1000;
+    recordWrite(createEvent(3, 2000), WriteStatus.ACCEPTED);
+    recordWrite(createEvent(4, 200_000), WriteStatus.ACCEPTED);
+    assertThat(tracker.publishWatermark().getValue(0)).isEqualTo(1989);
+
+    nowMillis += 1000;
+    recordWrite(createEvent(5, 201_000), WriteStatus.ACCEPTED);
+    assertThat(tracker.publishWatermark().getValue(0)).isEqualTo(200_989);
+  }
+
+  @Test
+  void watermarkReturnsFromTheFutureWithACorrectedClock() {
+    tracker.advanceTo(200_000);
+    assertThat(tracker.publishWatermark().getValue(0)).isEqualTo(200_000);
+
+    tracker.advanceTo(nowMillis);
+    assertThat(tracker.publishWatermark().getValue(0)).isEqualTo(nowMillis);
+  }
+
+  @Test
+  void rejectedResendReleasesNoUnknownEvent() {
+    recordWrite(createEvent(1, 500), WriteStatus.REJECTED);
+    recordWrite(createEvent(2, 1000), WriteStatus.UNKNOWN);
+    recordWrite(createEvent(2, 1000), WriteStatus.REJECTED);
+    tracker.advanceTo(5000);
+
+    assertThat(tracker.publishWatermark().getValue(0)).isEqualTo(999);
+  }
+
+  @Test
+  void resendWithMoreFieldsAndAnotherPartitionReleasesTheEvent() {
+    recordWrite(createEvent(1, 1000), WriteStatus.UNKNOWN);
+    EncodedEvent.KeyRecord resent = new EncodedEvent.KeyRecord("card", 3, encodeRecord(1, 1));
+    recordWrite(List.of(EncodedEvent.createValid(List.of(resent), 1000)), WriteStatus.DUPLICATE);
+    tracker.advanceTo(5000);
+
+    assertThat(tracker.publishWatermark().getMinimum()).isEqualTo(5000);
+  }
+
+  private void recordWrite(List<EncodedEvent> events, WriteStatus status) {
+    tracker.addEvents(events);
+    tracker.recordResults(events, List.of(new WriteResult(status, 1, Map.of(), null)));
+  }
+
+  private static byte[] encodeRecord(int eventId, int fieldCount) {
+    ByteWriter writer = new ByteWriter();
+    int start = writer.beginDelimited();
+    writer.writeVarLong(1);
+    writer.writeVarLong(1);
+    writer.writeString("key");
+    writer.writeString("event-" + eventId);
+    writer.writeLong(0);
+    for (int i = 0; i < fieldCount; i++) {
+      writer.writeByte(ValueTag.NULL);
+    }
+    writer.endDelimited(start);
+    return writer.toByteArray();
   }
 }

@@ -193,9 +193,8 @@ class DeclaredSourcesIntegrationTest {
                 assertThat(result.path("warning").asString()).contains("payments/east is behind");
                 assertThat(result.path("staleness_bound_ms").asLong()).isGreaterThan(30_000);
               });
-      assertThat(
-              west.write(createEvent("w-2", System.currentTimeMillis() - 3_600_000)).join().late())
-          .isTrue();
+      long lateTime = System.currentTimeMillis() - 3_600_000;
+      assertThat(west.write(createEvent("w-2", lateTime)).join().late()).isTrue();
 
       applyToPayments("retired_sources: [east]");
       await()
@@ -211,6 +210,9 @@ class DeclaredSourcesIntegrationTest {
               () ->
                   assertThat(fixture.readCard(2, "c-1", "").json().path("error").asString(""))
                       .contains("payments/west"));
+      try (DeclaredSource reopened = client.openSource("payments", "west", Duration.ZERO)) {
+        assertThat(reopened.write(createEvent("w-2", lateTime)).join().late()).isTrue();
+      }
     }
   }
 

@@ -232,16 +232,27 @@ public final class RoutingCore {
       PartitionedWatermark<Long> watermark,
       Duration timeout,
       Consumer<Response> callback) {
+    reportSource(streamId, source, watermark, timeout, preferredNodeId, callback);
+  }
+
+  void reportSource(
+      int streamId,
+      String source,
+      PartitionedWatermark<Long> watermark,
+      Duration timeout,
+      int firstNodeId,
+      Consumer<Response> callback) {
     checkOpen();
     getRoutingTable();
     new SourceReport(context, streamId, source, watermark, callback)
-        .start(preferredNodeId, random, timeout.toNanos());
+        .start(firstNodeId, random, timeout.toNanos());
   }
 
   /**
    * Starts to report a watermark. Throws {@link IllegalArgumentException} for an undeclared source.
    */
-  public SourceReporter startReporter(String stream, String source, SourceTracker tracker) {
+  public SourceReporter startReporter(
+      String stream, String source, SourceTracker tracker, LongSupplier wallClockMillis) {
     checkOpen();
     StreamSchema schema = getRoutingTable().catalog().findStream(stream);
     if (schema == null) {
@@ -250,7 +261,7 @@ public final class RoutingCore {
     if (!schema.sources().contains(source)) {
       throw new IllegalArgumentException(schema.describeUndeclaredSource(source));
     }
-    return new SourceReporter(this, scheduler, schema.id(), source, tracker);
+    return new SourceReporter(this, scheduler, stream, source, tracker, wallClockMillis);
   }
 
   /** Fetches a table that is at least as new as the queried nodes' tables were at this call. */

@@ -7,23 +7,20 @@ import io.freshpipe.client.KeyListener;
 import io.freshpipe.client.WriteResult;
 import io.freshpipe.client.WriteStatus;
 import io.freshpipe.protocol.message.PartitionedWatermark;
-import java.nio.ByteBuffer;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
-import java.util.TreeMap;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Computes a declared source's watermark from its writes. Thread-safe, with no I/O.
  *
  * <p>A partition's watermark is the event time up to which the producer has finished, held below
- * that partition's oldest record that is neither acknowledged nor rejected. It never decreases.
+ * that partition's oldest record that is neither acknowledged nor rejected. It decreases only from
+ * the future.
  */
 public final class SourceTracker {
   static final int MAX_UNACKNOWLEDGED_COUNT = 2_000_000;
@@ -36,19 +33,28 @@ public final class SourceTracker {
   private static final long NONE = Long.MIN_VALUE;
 
   private final long maxDisorderMillis;
-  // By partition and event time. A record is identified by its content, so that a resend matches.
-  private final Map<Integer, TreeMap<Long, Set<ByteBuffer>>> unacknowledgedRecords =
-      new HashMap<>();
-  private int unacknowledgedCount;
+  private final LongSupplier clockMillis;
+  private final UnacknowledgedRecords unacknowledgedRecords = new UnacknowledgedRecords();
+  private final FutureEventFilter futureFilter = new FutureEventFilter();
+  private PartitionedWatermark<Long> inheritedWatermark = PartitionedWatermark.of(NONE);
   private long finishedTime = NONE;
   private PartitionedWatermark<Long> watermark = PartitionedWatermark.of(NONE);
 
-  /** {@code maxDisorder} is how much older than an earlier event a later event may be. */
-  public SourceTracker(Duration maxDisorder) {
+  /**
+   * {@code maxDisorder} is how much older than an earlier event a later event may be. An event
+   * beyond {@code clockMillis} is future-dated.
+   */
+  public SourceTracker(Duration maxDisorder, LongSupplier clockMillis) {
     if (maxDisorder.isNegative()) {
       throw new IllegalArgumentException("maxDisorder must not be negative, but is " + maxDisorder);
     }
     maxDisorderMillis = maxDisorder.toMillis();
+    this.clockMillis = clockMillis;
+  }
+
+  /** Makes the events up to an earlier instance's watermark late. They still hold this one's. */
+  public synchronized void inheritWatermark(PartitionedWatermark<Long> reported) {
+    inheritedWatermark = inheritedWatermark.mergeWith(reported);
   }
 
   /**
@@ -65,7 +71,7 @@ public final class SourceTracker {
 
   /** Registers events before they are sent, and returns the indexes of the late ones. */
   public synchronized BitSet addEvents(List<EncodedEvent> events) {
-    if (unacknowledgedCount > MAX_UNACKNOWLEDGED_COUNT
+    if (unacknowledgedRecords.getSize() > MAX_UNACKNOWLEDGED_COUNT
         && !events.stream().allMatch(this::isTracked)) {
       throw new FreshpipeException(
           "the source has over "
@@ -74,20 +80,15 @@ public final class SourceTracker {
     }
     BitSet lateIndexes = new BitSet();
     for (int index = 0; index < events.size(); index++) {
-      EncodedEvent event = events.get(index);
-      lateIndexes.set(index, isLate(event, watermark));
-      for (KeyRecord record : event.getRecords()) {
-        addRecord(event.getEventTime(), record);
-      }
+      lateIndexes.set(index, addEvent(events.get(index)));
     }
     return lateIndexes;
   }
 
   /** Moves the hold of an event that was encoded again, and returns whether it is late. */
   public synchronized boolean replaceEvent(EncodedEvent oldEvent, EncodedEvent newEvent) {
-    releaseEvent(oldEvent);
-    newEvent.getRecords().forEach(record -> addRecord(newEvent.getEventTime(), record));
-    return isLate(newEvent, watermark);
+    cancelAttempt(oldEvent);
+    return addEvent(newEvent);
   }
 
   /**
@@ -105,12 +106,15 @@ public final class SourceTracker {
   }
 
   /**
-   * Releases the events that need no resend. An {@code UNKNOWN} one keeps holding the watermark.
+   * Releases the events that need no resend. An {@code UNKNOWN} one keeps holding the watermark,
+   * even if its resend is {@code REJECTED}.
    */
   public synchronized void recordResults(List<EncodedEvent> events, List<WriteResult> results) {
     for (int index = 0; index < events.size(); index++) {
-      if (results.get(index).status() != WriteStatus.UNKNOWN) {
+      if (results.get(index).isAcknowledged()) {
         releaseEvent(events.get(index));
+      } else if (results.get(index).status() == WriteStatus.REJECTED) {
+        cancelAttempt(events.get(index));
       }
     }
   }
@@ -121,6 +125,7 @@ public final class SourceTracker {
 
   /** Records that every event up to and including {@code eventTime} has been registered. */
   public synchronized void advanceTo(long eventTime) {
+    observeTime(eventTime);
     finishedTime = Math.max(finishedTime, eventTime);
   }
 
@@ -129,13 +134,10 @@ public final class SourceTracker {
     if (finishedTime == NONE) {
       return null;
     }
-    List<Map.Entry<Integer, Long>> heldTimes = new ArrayList<>();
-    unacknowledgedRecords.forEach(
-        (partition, records) -> heldTimes.add(Map.entry(partition, records.firstKey() - 1)));
-    heldTimes.sort(Map.Entry.comparingByValue());
+
     long commonTime = finishedTime;
     Map<Integer, Long> listedTimes = new HashMap<>();
-    for (Map.Entry<Integer, Long> held : heldTimes) {
+    for (Map.Entry<Integer, Long> held : unacknowledgedRecords.listHeldTimes()) {
       if (held.getValue() + MIN_LISTED_LAG_MILLIS < finishedTime
           && listedTimes.size() < PartitionedWatermark.MAX_LISTED_PARTITIONS) {
         listedTimes.put(held.getKey(), held.getValue());
@@ -147,44 +149,46 @@ public final class SourceTracker {
     return watermark;
   }
 
-  private void addRecord(long eventTime, KeyRecord record) {
-    if (eventTime > watermark.getValue(record.partition())
-        && unacknowledgedRecords
-            .computeIfAbsent(record.partition(), partition -> new TreeMap<>())
-            .computeIfAbsent(eventTime, time -> new HashSet<>())
-            .add(ByteBuffer.wrap(record.bytes()))) {
-      unacknowledgedCount++;
-      advanceTo(eventTime - maxDisorderMillis - 1);
+  /** Holds the watermark below an event, and returns whether the event is late. */
+  private boolean addEvent(EncodedEvent event) {
+    long eventTime = event.getEventTime();
+    boolean isAdvancing = event.getError() == null && observeTime(eventTime);
+    for (KeyRecord record : event.getRecords()) {
+      if (eventTime > watermark.getValue(record.partition())) {
+        unacknowledgedRecords.addAttempt(eventTime, record);
+      }
     }
+    if (isAdvancing) {
+      finishedTime = Math.max(finishedTime, eventTime - maxDisorderMillis - 1);
+    }
+    return isLate(event, watermark) || isLate(event, inheritedWatermark);
+  }
+
+  /** Returns whether an event with {@code eventTime} may advance the watermark. */
+  private boolean observeTime(long eventTime) {
+    long nowMillis = clockMillis.getAsLong();
+    if (FutureEventFilter.isFuture(finishedTime, nowMillis)
+        && !FutureEventFilter.isFuture(eventTime, nowMillis)) {
+      // The source's clock was corrected. Its watermark would otherwise stand still, and hold
+      // nothing.
+      finishedTime = NONE;
+      watermark = PartitionedWatermark.of(NONE);
+    }
+    return futureFilter.checkEvent(eventTime, nowMillis);
+  }
+
+  private void cancelAttempt(EncodedEvent event) {
+    event
+        .getRecords()
+        .forEach(record -> unacknowledgedRecords.cancelAttempt(event.getEventTime(), record));
   }
 
   private synchronized void releaseRecord(long eventTime, KeyRecord record) {
-    Set<ByteBuffer> sameTime = findRecords(eventTime, record.partition());
-    if (sameTime == null || !sameTime.remove(ByteBuffer.wrap(record.bytes()))) {
-      return;
-    }
-    unacknowledgedCount--;
-    if (sameTime.isEmpty()) {
-      unacknowledgedRecords.computeIfPresent(
-          record.partition(),
-          (partition, records) -> {
-            records.remove(eventTime);
-            return records.isEmpty() ? null : records;
-          });
-    }
+    unacknowledgedRecords.removeRecord(eventTime, record);
   }
 
   private boolean isTracked(EncodedEvent event) {
     return event.getRecords().stream()
-        .anyMatch(
-            record -> {
-              Set<ByteBuffer> sameTime = findRecords(event.getEventTime(), record.partition());
-              return sameTime != null && sameTime.contains(ByteBuffer.wrap(record.bytes()));
-            });
-  }
-
-  private @Nullable Set<ByteBuffer> findRecords(long eventTime, int partition) {
-    TreeMap<Long, Set<ByteBuffer>> records = unacknowledgedRecords.get(partition);
-    return records == null ? null : records.get(eventTime);
+        .anyMatch(record -> unacknowledgedRecords.containsRecord(event.getEventTime(), record));
   }
 }

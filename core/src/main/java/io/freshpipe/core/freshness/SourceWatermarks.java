@@ -7,9 +7,12 @@ import io.freshpipe.protocol.catalog.StreamSchema;
 import io.freshpipe.protocol.catalog.ViewDefinition;
 import io.freshpipe.protocol.message.PartitionedWatermark;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,7 +26,7 @@ import org.jspecify.annotations.Nullable;
 public final class SourceWatermarks {
   private static final int MAX_RECEIPTS = 128;
 
-  private final Map<SourceId, List<Receipt>> receiptsBySource = new LinkedHashMap<>();
+  private final Map<SeriesId, List<Receipt>> receiptsBySource = new LinkedHashMap<>();
 
   /** A declared source of a stream. */
   public record SourceId(int streamId, String source) {}
@@ -89,11 +92,20 @@ public final class SourceWatermarks {
       @Nullable Long ageMillis,
       List<Integer> laggingPartitions) {}
 
+  /**
+   * Claims from the future are merged apart from the others. Otherwise one of them would supersede
+   * every correct claim until its time has come.
+   */
+  private record SeriesId(SourceId source, boolean isFromFuture) {}
+
   private record Receipt(Claim claim, long receivedNanos) {}
 
   /** Merges a claim with the earlier ones, and returns the result if it is news that peers need. */
   public @Nullable Claim addClaim(Claim received, long nowNanos) {
-    Claim newest = findNewestClaim(received.id());
+    Progress common = received.progress().commonValue();
+    SeriesId seriesId = new SeriesId(received.id(), common.eventTime() > common.agedFromMillis());
+    List<Receipt> receipts = receiptsBySource.computeIfAbsent(seriesId, _ -> new ArrayList<>());
+    Claim newest = receipts.isEmpty() ? null : receipts.getLast().claim();
     Claim claim =
         newest == null
             ? received
@@ -101,7 +113,7 @@ public final class SourceWatermarks {
     if (claim.equals(newest)) {
       return null;
     }
-    List<Receipt> receipts = receiptsBySource.computeIfAbsent(claim.id(), _ -> new ArrayList<>());
+
     if (receipts.size() == MAX_RECEIPTS) {
       // Only a stalled index needs the older half, and an earlier claim merely overstates its age.
       for (int i = MAX_RECEIPTS / 2 - 1; i > 0; i -= 2) {
@@ -113,20 +125,32 @@ public final class SourceWatermarks {
   }
 
   public @Nullable Claim findNewestClaim(SourceId id) {
-    List<Receipt> receipts = receiptsBySource.get(id);
-    return receipts == null ? null : receipts.getLast().claim();
+    return streamNewestProgress(id)
+        .reduce(PartitionedWatermark::mergeWith)
+        .map(progress -> new Claim(id, progress))
+        .orElse(null);
+  }
+
+  private Stream<PartitionedWatermark<Progress>> streamNewestProgress(SourceId id) {
+    return Stream.of(false, true)
+        .map(isFromFuture -> receiptsBySource.get(new SeriesId(id, isFromFuture)))
+        .filter(Objects::nonNull)
+        .map(receipts -> receipts.getLast().claim().progress());
   }
 
   public List<Status> listStatuses(Catalog catalog, long clusterMillis, long budgetMillis) {
     List<Status> statuses = new ArrayList<>();
     for (StreamSchema stream : catalog.streams()) {
       for (String source : stream.sources()) {
-        Claim claim = findNewestClaim(new SourceId(stream.id(), source));
-        if (claim == null) {
+        PartitionedWatermark<Progress> progress =
+            streamNewestProgress(new SourceId(stream.id(), source))
+                .max(Comparator.comparingLong(each -> each.commonValue().agedFromMillis()))
+                .orElse(null);
+        if (progress == null) {
           statuses.add(new Status(stream.name(), source, null, null, List.of()));
           continue;
         }
-        PartitionedWatermark<Progress> progress = claim.progress();
+
         List<Integer> laggingPartitions =
             progress.commonValue().computeAgeMillis(clusterMillis) > budgetMillis
                 ? List.of()
@@ -151,7 +175,7 @@ public final class SourceWatermarks {
 
   /** Removes the claims of the sources that {@code catalog} does not declare. */
   public void retainDeclared(Catalog catalog) {
-    receiptsBySource.keySet().removeIf(id -> !isDeclared(id, catalog));
+    receiptsBySource.keySet().removeIf(id -> !isDeclared(id.source(), catalog));
   }
 
   public static boolean isDeclared(SourceId id, Catalog catalog) {
@@ -173,8 +197,11 @@ public final class SourceWatermarks {
         continue;
       }
       for (String source : stream.sources()) {
+        SourceId id = new SourceId(stream.id(), source);
         long agedFromMillis =
-            findCoveredMillis(new SourceId(stream.id(), source), partition, proofNanos);
+            Math.max(
+                findCoveredMillis(new SeriesId(id, false), partition, proofNanos),
+                findCoveredMillis(new SeriesId(id, true), partition, proofNanos));
         if (oldestSource == null || agedFromMillis < oldestSource.agedFromMillis()) {
           oldestSource = new OldestSource(stream.name() + "/" + source, agedFromMillis);
         }
@@ -183,7 +210,7 @@ public final class SourceWatermarks {
     return oldestSource;
   }
 
-  private long findCoveredMillis(SourceId id, int partition, long proofNanos) {
+  private long findCoveredMillis(SeriesId id, int partition, long proofNanos) {
     for (Receipt receipt : receiptsBySource.getOrDefault(id, List.of()).reversed()) {
       if (receipt.receivedNanos() < proofNanos) {
         return Math.max(0, receipt.claim().progress().getValue(partition).agedFromMillis());

@@ -411,7 +411,8 @@ public final class Node {
                 replicaSet.findPeerIds().stream(),
                 metadata.findFeedPeerIds(context.getNodeId()).stream())
             .toList();
-    sources.setPeerIds(peerIds.isEmpty() ? metadata.metadataPlacement().target() : peerIds);
+    sources.selectPeers(
+        metadata, peerIds.isEmpty() ? metadata.metadataPlacement().target() : peerIds);
   }
 
   /**

@@ -1,27 +1,33 @@
 package io.freshpipe.core.node;
 
+import io.freshpipe.core.control.ClusterMetadata;
+import io.freshpipe.core.control.NodeEntry;
+import io.freshpipe.core.control.NodeState;
 import io.freshpipe.core.freshness.SourceWatermarks;
 import io.freshpipe.core.freshness.SourceWatermarks.Claim;
 import io.freshpipe.core.freshness.SourceWatermarks.SourceId;
 import io.freshpipe.core.transport.PeerChannel;
 import io.freshpipe.protocol.catalog.StreamSchema;
 import io.freshpipe.protocol.message.ErrorCode;
+import io.freshpipe.protocol.message.PartitionedWatermark;
 import io.freshpipe.protocol.message.Request;
 import io.freshpipe.protocol.message.Response;
 import java.util.ArrayDeque;
-import java.util.LinkedHashMap;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
 /**
- * Takes declared sources' reports, and floods them over the replication links. That needs no
- * metadata leader, and the claims ride on frames that are sent anyway.
+ * Takes declared sources' reports, and floods them over the replication links and a ring. That
+ * needs no metadata leader, and most claims ride on frames that are sent anyway.
  */
 final class SourceGossip {
   private static final long MAX_LEAD_MILLIS = TimeUnit.MINUTES.toMillis(5);
+  private static final long MAX_CLAMPED_LEAD_MILLIS = 1000;
+  private static final long ISOLATION_NANOS = TimeUnit.SECONDS.toNanos(1);
   private static final long REPEAT_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
   /**
@@ -31,7 +37,7 @@ final class SourceGossip {
 
   private final NodeContext context;
   private final SourceWatermarks watermarks;
-  private final Map<SourceId, Claim> unsentClaims = new LinkedHashMap<>();
+  private final Set<Claim> unsentClaims = new HashSet<>();
   private final ArrayDeque<DelayedReply> delayedReplies = new ArrayDeque<>();
   private List<Integer> peerIds = List.of();
   private long repeatDeadlineNanos;
@@ -43,8 +49,26 @@ final class SourceGossip {
     watermarks = context.getSourceWatermarks();
   }
 
-  void setPeerIds(List<Integer> peerIds) {
-    this.peerIds = peerIds;
+  /**
+   * The replication links need not connect all nodes. A ring with chords does, also beside a failed
+   * node, and in few hops.
+   */
+  void selectPeers(ClusterMetadata metadata, List<Integer> replicationPeerIds) {
+    Set<Integer> selectedIds = new LinkedHashSet<>(replicationPeerIds);
+    List<Integer> ringIds =
+        metadata.nodes().stream()
+            .filter(
+                node ->
+                    node.id() == context.getNodeId()
+                        || node.state() == NodeState.UP
+                        || node.state() == NodeState.DRAINING)
+            .map(NodeEntry::id)
+            .toList();
+    int ownIndex = ringIds.indexOf(context.getNodeId());
+    for (int distance = 1; distance < ringIds.size(); distance *= distance == 1 ? 2 : 4) {
+      selectedIds.add(ringIds.get((ownIndex + distance) % ringIds.size()));
+    }
+    peerIds = List.copyOf(selectedIds);
   }
 
   void onReport(Request.ReportSource report, Consumer<Response> reply) {
@@ -73,24 +97,41 @@ final class SourceGossip {
                   + nowMillis));
     } else {
       SourceId id = new SourceId(stream.id(), report.source());
-      addClaim(
-          new Claim(
-              id,
-              report
-                  .watermark()
-                  .mapValues(
-                      time -> new SourceWatermarks.Progress(time, Math.min(time, nowMillis)))));
+      if (report.watermark().commonValue() != 0) {
+        addClaim(createClaim(id, report.watermark(), nowMillis));
+      }
       Response response =
-          new Response.SourceWatermark(
-              report.requestId(),
-              Objects.requireNonNull(watermarks.findNewestClaim(id))
-                  .progress()
-                  .commonValue()
-                  .eventTime());
+          context.getPeerVersions().hasFrameSentSince(context.getNowNanos() - ISOLATION_NANOS)
+              ? new Response.SourceWatermark(report.requestId(), getHighestWatermark(id))
+              : context.createFailure(
+                  report,
+                  ErrorCode.UNAVAILABLE,
+                  "node " + context.getNodeId() + " reaches no peer to pass the watermark to");
       delayedReplies.addLast(
           new DelayedReply(
               context.getNowNanos() + REPLY_DELAY_NANOS, () -> reply.accept(response)));
     }
+  }
+
+  private Claim createClaim(SourceId id, PartitionedWatermark<Long> watermark, long nowMillis) {
+    // An earlier report from the far future must not supersede those of a slightly fast clock.
+    long limit = nowMillis + MAX_CLAMPED_LEAD_MILLIS;
+    long maxTime =
+        watermark.commonValue() <= limit && getHighestWatermark(id).commonValue() > limit
+            ? nowMillis
+            : Long.MAX_VALUE;
+    return new Claim(
+        id,
+        watermark.mapValues(
+            time ->
+                new SourceWatermarks.Progress(Math.min(time, maxTime), Math.min(time, nowMillis))));
+  }
+
+  private PartitionedWatermark<Long> getHighestWatermark(SourceId id) {
+    Claim claim = watermarks.findNewestClaim(id);
+    return claim == null
+        ? PartitionedWatermark.of(0L)
+        : claim.progress().mapValues(SourceWatermarks.Progress::eventTime);
   }
 
   void addClaim(Claim claim) {
@@ -99,7 +140,7 @@ final class SourceGossip {
             ? watermarks.addClaim(claim, context.getNowNanos())
             : null;
     if (merged != null) {
-      unsentClaims.put(claim.id(), merged);
+      unsentClaims.add(merged);
     }
   }
 
@@ -110,9 +151,13 @@ final class SourceGossip {
     if (nowNanos >= repeatDeadlineNanos) {
       repeatDeadlineNanos = nowNanos + REPEAT_NANOS;
       watermarks.retainDeclared(context.getCatalog());
-      watermarks.getNewestClaims().forEach(claim -> unsentClaims.put(claim.id(), claim));
+      unsentClaims.addAll(watermarks.getNewestClaims());
     }
-    for (Claim claim : unsentClaims.values()) {
+    if (unsentClaims.isEmpty()) {
+      return;
+    }
+    for (Claim claim :
+        watermarks.getNewestClaims().stream().filter(unsentClaims::contains).toList()) {
       peerIds.forEach(
           peerId -> claim.writeTo(context.getNetwork().beginMessage(peerId, PeerChannel.SOURCE)));
     }

@@ -57,7 +57,7 @@ class DeclaredSourceSimulationTest {
   /** Writes an event or a heartbeat every 100 ms, and resends what is UNKNOWN. */
   private final class Producer {
     final SimulatedClient client;
-    final SourceTracker tracker = new SourceTracker(Duration.ZERO);
+    final SourceTracker tracker = new SourceTracker(Duration.ZERO, timeline::getWallMillis);
     long delayMillis;
     long overstatementMillis;
     boolean isSilent;
@@ -67,7 +67,8 @@ class DeclaredSourceSimulationTest {
       this.delayMillis = delayMillis;
       client = new SimulatedClient(cluster, clientId);
       timeline.runFor(300 * MILLISECOND);
-      client.runOnLoop(() -> client.getCore().startReporter("payments", name, tracker));
+      client.runOnLoop(
+          () -> client.getCore().startReporter("payments", name, tracker, timeline::getWallMillis));
     }
 
     void produceEvent() {

@@ -144,6 +144,7 @@ public sealed interface Request {
 
   /**
    * Tells any node that all of a declared source's events up to {@code watermark} are acknowledged.
+   * A watermark of 0 only asks for the highest one so far.
    *
    * @param metadataVersion the version whose catalog assigned {@code streamId}
    */

@@ -111,7 +111,16 @@ public sealed interface Response {
   record StageWatermark(long offset, long sourceTime, long ageMillis) {}
 
   /** The highest watermark that the node knows for the source of a {@link Request.ReportSource}. */
-  record SourceWatermark(long requestId, long eventTime) implements Response {}
+  record SourceWatermark(long requestId, PartitionedWatermark<Long> watermark) implements Response {
+    public SourceWatermark(long requestId, long eventTime) {
+      this(requestId, PartitionedWatermark.of(eventTime));
+    }
+
+    /** Returns the value of the partitions that do not lag. */
+    public long eventTime() {
+      return watermark.commonValue();
+    }
+  }
 
   /** The node's position after a {@link Request.AdvanceSequence}, which may be unknown. */
   record SequencePosition(long requestId, int position) implements Response {}

@@ -296,6 +296,7 @@ public final class WireCodec {
     } else if (response instanceof Response.SourceWatermark watermark) {
       writeHeader(SOURCE_WATERMARK, watermark.requestId(), writer);
       writer.writeLong(watermark.eventTime());
+      writeLowerValues(watermark.watermark(), writer);
     } else if (response instanceof Response.SequencePosition position) {
       writeHeader(SEQUENCE_POSITION, position.requestId(), writer);
       writer.writeSignedVarLong(position.position());
@@ -343,7 +344,8 @@ public final class WireCodec {
       case SEQUENCE_POSITION ->
           new Response.SequencePosition(requestId, (int) reader.readSignedVarLong());
       case REPLICA_STATUS -> readReplicaStatus(requestId, reader);
-      case SOURCE_WATERMARK -> new Response.SourceWatermark(requestId, reader.readLong());
+      case SOURCE_WATERMARK ->
+          new Response.SourceWatermark(requestId, readSourceWatermark(reader, reader::seekField));
       case ROUTING -> readRouting(requestId, reader);
       default -> throw new MalformedDataException("unknown response type " + type);
     };
@@ -400,6 +402,10 @@ public final class WireCodec {
   private static void writeSourceWatermark(
       PartitionedWatermark<Long> watermark, ByteWriter writer) {
     writer.writeLong(watermark.getMinimum());
+    writeLowerValues(watermark, writer);
+  }
+
+  private static void writeLowerValues(PartitionedWatermark<Long> watermark, ByteWriter writer) {
     if (!watermark.lowerValues().isEmpty()) {
       writer.writeField(
           REPORT_SOURCE_PARTITIONS_TAG, () -> watermark.writeTo(writer, writer::writeLong));

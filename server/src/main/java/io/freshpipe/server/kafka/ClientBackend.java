@@ -220,6 +220,11 @@ public record ClientBackend(
   }
 
   @Override
+  public long getClusterTimeMillis() {
+    return client.getClusterTimeMillis();
+  }
+
+  @Override
   public CompletableFuture<?> reportSource(SourceWatermarks.SourceId id, long eventTime) {
     return client.reportSource(id.streamId(), id.source(), eventTime);
   }

@@ -67,5 +67,7 @@ public interface KafkaBackend {
   /** Reports a declared source's watermark, and completes whether or not a node took it. */
   CompletableFuture<?> reportSource(SourceWatermarks.SourceId id, long eventTime);
 
+  long getClusterTimeMillis();
+
   void recordBlockedProducer(BlockedProducer producer);
 }

@@ -159,7 +159,7 @@ final class ProduceDecoder {
             batch.addTombstone();
             if (ProducerSource.HEARTBEAT_KEY.equals(record.key())
                 && record.timestamp()
-                    <= System.currentTimeMillis() + Limits.MAX_EVENT_TIME_LEAD_MILLIS) {
+                    <= backend.getClusterTimeMillis() + Limits.MAX_EVENT_TIME_LEAD_MILLIS) {
               batch.advanceWatermark(record.timestamp());
             }
           } else if (!batch.hasFailed()) {

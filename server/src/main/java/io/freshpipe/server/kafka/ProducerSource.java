@@ -1,5 +1,7 @@
 package io.freshpipe.server.kafka;
 
+import io.freshpipe.client.EncodedEvent;
+import io.freshpipe.client.routing.FutureEventFilter;
 import io.freshpipe.core.freshness.SourceWatermarks;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
@@ -24,6 +26,7 @@ final class ProducerSource {
   private final KafkaBackend backend;
   private final Executor eventLoop;
   private final SourceWatermarks.SourceId id;
+  private final FutureEventFilter futureFilter = new FutureEventFilter();
   private long watermark = NO_WATERMARK;
   private long reportedWatermark = NO_WATERMARK;
   private boolean isReporting;
@@ -50,8 +53,22 @@ final class ProducerSource {
       logMissingIdempotence(batch.getTopic());
       return;
     }
-    watermark = Math.max(watermark, batch.getWatermark());
+    watermark = Math.max(watermark, computeWatermark(batch));
     reportWatermark();
+  }
+
+  private long computeWatermark(ProduceBatch batch) {
+    long nowMillis = backend.getClusterTimeMillis();
+    long limit = NO_WATERMARK;
+    boolean hasWrongTime = false;
+    for (EncodedEvent event : batch.getEvents()) {
+      if (futureFilter.checkEvent(event.getEventTime(), nowMillis)) {
+        limit = Math.max(limit, event.getEventTime() - 1);
+      } else {
+        hasWrongTime = true;
+      }
+    }
+    return hasWrongTime ? Math.min(limit, batch.getWatermark()) : batch.getWatermark();
   }
 
   private void logMissingIdempotence(String stream) {

@@ -252,6 +252,11 @@ final class FakeBackend implements KafkaBackend {
   }
 
   @Override
+  public long getClusterTimeMillis() {
+    return System.currentTimeMillis();
+  }
+
+  @Override
   public CompletableFuture<?> reportSource(SourceWatermarks.SourceId id, long eventTime) {
     return completedFuture(reportedWatermarks.add(eventTime));
   }

@@ -145,7 +145,8 @@ class ProduceHandlerTest {
     writeRecord("other", now, "key", event.formatted(now));
     writeRecord("switch", now, "key", event.formatted(now - 1000));
     writeRecord("switch", now, "deleted-key", null);
-    writeRecord("switch", now + 10, "key", event.formatted(now + 60_000));
+    writeRecord("switch", now + 5, "key", event.formatted(now + 60_000));
+    writeRecord("switch", now + 10, "key", event.formatted(now + 60));
     writeRecord("switch", now + 20, "freshpipe-watermark", null);
     assertThat(backend.blockedProducers).isEmpty();
     backend.timedOutWrites = _ -> true;
