@@ -64,10 +64,12 @@ class EventOrderTest {
   }
 
   @Test
-  void ascendingEventTimesKeepTheirOrderAcrossTheTolerance() {
+  void eventTimesKeepTheirOrderAcrossTheTolerance() {
     startCluster(2);
     long nowMillis = nodes.timeline.getWallMillis();
     writeEvent("earlier", nowMillis + 95);
+    writeEvent("delayed", nowMillis + 60);
+    assertThat(readStatus()).isEqualTo("earlier");
     writeEvent("later", nowMillis + 200);
 
     assertThat(readStatus()).isEqualTo("later");

@@ -1,6 +1,7 @@
 package io.freshpipe.core.simulation;
 
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 
@@ -138,8 +139,9 @@ record FeatureModel(
 
   private static Input selectFirst(List<Input> inputs) {
     return inputs.stream()
-        .filter(input -> !input.record().isFutureDated())
-        .findFirst()
+        .min(
+            Comparator.comparingLong((Input input) -> input.record().eventTime())
+                .thenComparing(input -> !input.record().backfill()))
         .filter(input -> isOlderBackfillRow(input, inputs.getFirst()))
         .orElse(inputs.getFirst());
   }
