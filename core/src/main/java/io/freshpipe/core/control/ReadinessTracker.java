@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -21,10 +22,14 @@ import org.jspecify.annotations.Nullable;
 final class ReadinessTracker {
   private static final int MIN_SERVING_REPLICA_COUNT = 2;
 
+  /** Each delta sends the whole catalog to every node and client, so versions share one. */
+  private static final long DELTA_INTERVAL_PER_VERSION_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
+
   private final NodeTracker tracker;
   private final ReplayProgress progress;
   private final LongSupplier roundStarter;
   private final Map<Integer, Check> checks = new TreeMap<>();
+  private long nextCheckNanos = Long.MIN_VALUE;
 
   private static final class Check {
     // A scan starts where the last one stopped, so an unfinished replay costs one lookup a tick.
@@ -41,6 +46,9 @@ final class ReadinessTracker {
 
   /** Returns a delta that makes the finished versions {@code READY}, or null if there is none. */
   @Nullable MetadataDelta createReadyDelta(ClusterMetadata metadata, long nowNanos) {
+    if (nowNanos < nextCheckNanos) {
+      return null;
+    }
     Catalog catalog = metadata.catalog();
     Map<Integer, Long> eventCounts = new TreeMap<>();
     Set<Integer> checkedIds = new HashSet<>();
@@ -64,6 +72,7 @@ final class ReadinessTracker {
     if (eventCounts.isEmpty()) {
       return null;
     }
+    nextCheckNanos = nowNanos + catalog.views().size() * DELTA_INTERVAL_PER_VERSION_NANOS;
     List<ViewEntry> views =
         catalog.views().stream()
             .map(

@@ -33,7 +33,7 @@ public final class RowStoreManager {
   private static final int MAX_PRELOAD_COUNT = 2;
 
   /** Planning visits every store several times, so with more stores it runs less often. */
-  private static final int PLANNED_STORES_PER_HOUSEKEEPING = 4096;
+  private static final int PLANNED_STORES_PER_HOUSEKEEPING = 2048;
 
   private final RowMemory memory;
   private final TaskExecutor executor;

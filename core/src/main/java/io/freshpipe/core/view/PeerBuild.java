@@ -78,7 +78,7 @@ final class PeerBuild {
    * @param totalCount the estimated number of the view's input records in the partition
    * @param localFoldNanos how long a local fold would take
    */
-  void measureSpeed(long totalCount, long localFoldNanos, long nowNanos) {
+  void measureSpeed(long totalCount, long localFoldNanos, ReplayJob job, long nowNanos) {
     long elapsedNanos = nowNanos - sampleNanos;
     if (!isInPhase(Phase.FOLDING)) {
       isSlow = elapsedNanos > Math.max(MIN_SAMPLE_NANOS, localFoldNanos);
@@ -88,6 +88,11 @@ final class PeerBuild {
           Math.max((double) (totalCount - status.foldedCount()), totalCount * MIN_REMAINING_SHARE);
       resetSample(nowNanos);
       isSlow = remainingCount * elapsedNanos >= gainedCount * SLOW_FACTOR * localFoldNanos;
+      // A takeover from a peer that only the rate cap slows would spend the cap twice.
+      if (gainedCount * SLOW_FACTOR * 1e9 > job.computeCappedFoldRate() * elapsedNanos) {
+        job.recordCappedPeer(peerId, nowNanos);
+      }
+      isSlow &= !job.wasPeerCappedSince(peerId, nowNanos - 2 * elapsedNanos);
     }
   }
 

@@ -2,6 +2,7 @@ package io.freshpipe.core.view;
 
 import io.freshpipe.core.admission.JobThrottle;
 import io.freshpipe.core.admission.PermitBucket;
+import io.freshpipe.core.control.Placement;
 import io.freshpipe.core.feature.ViewProgram;
 import io.freshpipe.core.freshness.FreshnessBudget;
 import io.freshpipe.core.runtime.WorkClass;
@@ -31,14 +32,15 @@ final class ReplayJob implements JobThrottle {
   private volatile double maxRecordsPerSecond;
   // The rest belongs to the event loop.
   private final Map<Integer, Integer> copyCountsByPeer = new HashMap<>();
+  private final Map<Integer, Long> cappedNanosByPeer = new HashMap<>();
   private double inputShare;
   private boolean isActive;
   private boolean hasLagged;
   private long recoveryDeadlineNanos = Long.MAX_VALUE;
-  private boolean isAdmitted;
   private int attachedCount;
   private Runnable detachmentListener = () -> {};
   private int activeBuildCount;
+  private int peakBuildCount = 1;
   private int sharedFoldCount;
   private long measuredRecordCount;
   private long measuredNanos;
@@ -176,15 +178,6 @@ final class ReplayJob implements JobThrottle {
     return rate > 0 && isCapped() ? rateLimit.computeWaitNanos(nowNanos) : 0;
   }
 
-  /** Returns whether the replay waits for earlier ones, and has done no work on this node. */
-  boolean isQueued() {
-    return !isAdmitted;
-  }
-
-  void admitBuilds() {
-    isAdmitted = true;
-  }
-
   /** Returns the number of partitions that have the rows on their live path. */
   int getAttachedCount() {
     return attachedCount;
@@ -207,6 +200,7 @@ final class ReplayJob implements JobThrottle {
 
   void addActiveBuilds(int delta) {
     activeBuildCount += delta;
+    peakBuildCount = Math.max(peakBuildCount, activeBuildCount);
   }
 
   /** Returns whether this node folds a partition for its peers. */
@@ -243,6 +237,25 @@ final class ReplayJob implements JobThrottle {
             : (double) measuredNanos / measuredRecordCount;
     return (long)
         (recordCount * Math.max(nanosPerRecord, isCapped() ? 1e9 / maxRecordsPerSecond : 0));
+  }
+
+  /**
+   * Returns the fewest records a second that the rate cap leaves one fold, or infinity without a
+   * cap.
+   */
+  double computeCappedFoldRate() {
+    return isCapped()
+        ? maxRecordsPerSecond / (Placement.REPLICA_COUNT * peakBuildCount)
+        : Double.POSITIVE_INFINITY;
+  }
+
+  /** Records that one of a peer's folds runs at the rate cap. Its others wait for that one. */
+  void recordCappedPeer(int peerId, long nowNanos) {
+    cappedNanosByPeer.put(peerId, nowNanos);
+  }
+
+  boolean wasPeerCappedSince(int peerId, long sinceNanos) {
+    return cappedNanosByPeer.getOrDefault(peerId, Long.MIN_VALUE) >= sinceNanos;
   }
 
   /** Returns whether the node had slack at the last housekeeping. No copy starts without it. */

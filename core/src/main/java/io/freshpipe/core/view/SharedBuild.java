@@ -95,7 +95,7 @@ final class SharedBuild {
       if (job.isPaused()) {
         peer.resetSample(nowNanos);
       } else {
-        peer.measureSpeed(totalCount, job.estimateFoldNanos(remainingCount), nowNanos);
+        peer.measureSpeed(totalCount, job.estimateFoldNanos(remainingCount), job, nowNanos);
       }
     }
   }

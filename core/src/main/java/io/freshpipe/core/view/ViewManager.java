@@ -2,7 +2,6 @@ package io.freshpipe.core.view;
 
 import com.dynatrace.hash4j.hashing.Hashing;
 import io.freshpipe.core.control.NodeReport;
-import io.freshpipe.core.control.ReplayQueue;
 import io.freshpipe.core.feature.ViewProgram;
 import io.freshpipe.core.partition.PartitionHost;
 import io.freshpipe.core.rowstore.BaseDirectory;
@@ -30,7 +29,7 @@ public final class ViewManager {
   private static final int MAX_REPLICAS_FOR_IMMEDIATE_PASS = 256;
 
   /** Replicas on the live path only have old files to delete, so they can take turns. */
-  private static final int ATTACHED_REPLICAS_PER_HOUSEKEEPING = 4096;
+  private static final int ATTACHED_REPLICAS_PER_HOUSEKEEPING = 1024;
 
   private static final Comparator<Candidate> START_ORDER =
       Comparator.comparing(Candidate::priority).thenComparingLong(Candidate::getSizeRank);
@@ -41,7 +40,7 @@ public final class ViewManager {
   private final int maxBuildCount;
   private final Map<Integer, PartitionStages> partitions = new LinkedHashMap<>();
   private final Map<Integer, LocalView> views = new TreeMap<>();
-  // Has every admitted view that a partition lacks. Housekeeping removes the others.
+  // Has every view that a partition lacks. Housekeeping removes the others.
   private final Map<Integer, LocalView> unattachedViews = new TreeMap<>();
   private final Set<Integer> deferredViewIds = new TreeSet<>();
   // Sampled by housekeeping.
@@ -123,15 +122,11 @@ public final class ViewManager {
       partitions.keySet().forEach(this::deleteObsoleteBases);
     }
     firstNewGroupId = Math.min(firstNewGroupId, catalog.nextViewId());
-    Set<Integer> admittedIds = ReplayQueue.collectAdmittedGroupIds(catalog);
     for (FeatureGroup entry : catalog.groups()) {
-      if (needsRows(entry)) {
+      if (programs.getViewIds().contains(entry.definition().id())) {
         LocalView view = views.computeIfAbsent(entry.definition().id(), this::createView);
         updateJob(view, entry);
-        if (entry.state() != ViewState.REPLAYING || admittedIds.contains(entry.definition().id())) {
-          view.job().admitBuilds();
-          trackIfUnattached(view);
-        }
+        trackIfUnattached(view);
         continueBuilds(view);
       }
     }
@@ -171,7 +166,7 @@ public final class ViewManager {
           .limitInactiveRecovery(!hasActiveRecovery && view.isRecovering(), host.getNowNanos());
       view.job().setHasSlack(hasSlack);
       boolean hasTurn = (housekeepingCount + view.job().getViewId()) % turnCount == 0;
-      if (view.isFinished() ? hasTurn : !view.job().isQueued()) {
+      if (hasTurn || !view.isFinished()) {
         view.replicas().values().forEach(ViewReplica::runHousekeeping);
       }
       continueBuilds(view);
@@ -282,7 +277,7 @@ public final class ViewManager {
   public List<NodeReport.View> createReports(
       IntPredicate isGroupSelected, @Nullable String admissionThrottleReason) {
     return views.values().stream()
-        .filter(view -> !view.job().isQueued() && isGroupSelected.test(view.job().getViewId()))
+        .filter(view -> isGroupSelected.test(view.job().getViewId()))
         .map(
             view -> {
               List<NodeReport.ViewPartition> reports =
@@ -301,7 +296,7 @@ public final class ViewManager {
   public long computeBuildStateHash() {
     var stream = Hashing.komihash5_0().hashStream();
     for (LocalView view : views.values()) {
-      if (view.job().getState() != ViewState.READY && !view.job().isQueued()) {
+      if (view.job().getState() != ViewState.READY) {
         int viewId = view.job().getViewId();
         stream.putInt(viewId).putBoolean(programs.findFailure(viewId) != null);
         view.replicas().values().forEach(replica -> stream.putBoolean(replica.isCaughtUp()));
@@ -360,7 +355,7 @@ public final class ViewManager {
   }
 
   private void trackIfUnattached(LocalView view) {
-    if (!view.job().isQueued() && !view.isAttached()) {
+    if (!view.isAttached()) {
       unattachedViews.put(view.job().getViewId(), view);
     }
   }
@@ -411,10 +406,7 @@ public final class ViewManager {
 
   private void continueBuilds(LocalView view) {
     ReplayJob job = view.job();
-    if (!job.isCompiled()
-        || job.isQueued()
-        || view.isFinished()
-        || !views.containsKey(job.getViewId())) {
+    if (!job.isCompiled() || view.isFinished() || !views.containsKey(job.getViewId())) {
       return;
     }
     // The replicas divide a replay evenly only if each node chooses among all of its partitions.

@@ -1,5 +1,6 @@
 package io.freshpipe.core.view;
 
+import io.freshpipe.core.control.ReplayQueue;
 import io.freshpipe.core.feature.ProgramCompiler;
 import io.freshpipe.core.feature.ViewProgram;
 import io.freshpipe.core.partition.PartitionHost;
@@ -7,6 +8,7 @@ import io.freshpipe.core.runtime.CompilationTask;
 import io.freshpipe.core.runtime.WorkClass;
 import io.freshpipe.protocol.catalog.Catalog;
 import io.freshpipe.protocol.catalog.FeatureGroup;
+import io.freshpipe.protocol.catalog.ViewState;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
@@ -28,7 +30,7 @@ public final class ViewPrograms {
     this.host = host;
   }
 
-  /** Returns the catalog's versions that have not failed, in ascending order. */
+  /** Returns the catalog's versions that have not failed and are not queued, in ascending order. */
   public Set<Integer> getViewIds() {
     return viewIds;
   }
@@ -47,9 +49,11 @@ public final class ViewPrograms {
     viewIds.removeIf(viewId -> !ViewManager.needsRows(catalog.findGroup(viewId)));
     programs.keySet().retainAll(viewIds);
     failures.keySet().retainAll(viewIds);
+    Set<Integer> admittedIds = ReplayQueue.collectAdmittedGroupIds(catalog);
     for (FeatureGroup entry : catalog.groups()) {
       int viewId = entry.definition().id();
-      if (ViewManager.needsRows(entry) && viewIds.add(viewId)) {
+      boolean isQueued = entry.state() == ViewState.REPLAYING && !admittedIds.contains(viewId);
+      if (ViewManager.needsRows(entry) && !isQueued && viewIds.add(viewId)) {
         host.getScheduler()
             .submitTask(
                 WorkClass.RECOVERY,

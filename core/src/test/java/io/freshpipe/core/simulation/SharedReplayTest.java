@@ -97,6 +97,14 @@ class SharedReplayTest {
     timeline.runFor(5 * SECOND);
     assertThat(getViewState(2)).isEqualTo(ViewState.REPLAYING);
     waitUntilReady(3);
+    assertThat(
+            NODE_IDS.stream()
+                .mapToLong(
+                    nodeId ->
+                        NodeInspector.getLocallyFoldedCount(
+                            getNode(nodeId), findView(2).definition().id()))
+                .sum())
+        .isEqualTo(EVENT_COUNT);
     requireEqualAnswers(NODE_IDS);
   }
 
