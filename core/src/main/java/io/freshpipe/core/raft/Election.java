@@ -152,7 +152,7 @@ final class Election {
       return;
     }
     campaign.grants().add(voterId);
-    if (campaign.grants().size() < log.getMembership().getQuorumSize()) {
+    if (campaign.grants().size() < getMembership().getQuorumSize()) {
       return;
     }
     if (campaign.preVote()) {

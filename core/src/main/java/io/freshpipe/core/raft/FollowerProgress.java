@@ -44,6 +44,9 @@ final class FollowerProgress {
 
   long repliedNanos;
 
+  /** When the follower was last seen to have stored the membership, or else was first tracked. */
+  long membershipStoredNanos;
+
   // Since when the follower has been responsive, with the same eligibility.
   private long stableSinceNanos;
 
@@ -57,6 +60,7 @@ final class FollowerProgress {
 
   FollowerProgress(HeartbeatLink link, long nextIndex, int probeId, long nowNanos) {
     createdNanos = nowNanos;
+    membershipStoredNanos = nowNanos;
     this.link = link;
     nodeId = link.peerId;
     attachment = link.new Attachment();

@@ -3,6 +3,7 @@ package io.freshpipe.core.raft;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 
 /** Schedules a leader's membership changes and transfers toward the group's target placement. */
 final class LeaderPlanner {
@@ -14,21 +15,26 @@ final class LeaderPlanner {
   private final RaftListener listener;
   private final LeadershipTransfer transfer;
   private final Consumer<Membership> membershipAppender;
+  private final LongSupplier emptyEntryAppender;
   private Reconfiguration target = Reconfiguration.NONE;
   private long stepDeadlineNanos;
   private long settledEpoch;
+  // The entry that was appended when the pending change to a pair became due, or 0.
+  private long probeIndex;
 
   LeaderPlanner(
       RaftHost host,
       RaftLog log,
       RaftListener listener,
       LeadershipTransfer transfer,
-      Consumer<Membership> membershipAppender) {
+      Consumer<Membership> membershipAppender,
+      LongSupplier emptyEntryAppender) {
     this.host = host;
     this.log = log;
     this.listener = listener;
     this.transfer = transfer;
     this.membershipAppender = membershipAppender;
+    this.emptyEntryAppender = emptyEntryAppender;
   }
 
   Reconfiguration getTarget() {
@@ -60,8 +66,19 @@ final class LeaderPlanner {
         && Reconfiguration.areFollowersComplete(leader, log, nowNanos)) {
       settledEpoch = target.epoch();
     }
+    for (FollowerProgress follower : leader.getFollowers()) {
+      if (follower.matchIndex >= log.getMembershipIndex()) {
+        follower.membershipStoredNanos = nowNanos;
+      }
+    }
     Membership next = target.planMembership(leader, log, host);
-    if (next != null) {
+    boolean formsPair = next != null && next.isPair() && !log.getMembership().isPair();
+    if (!formsPair) {
+      probeIndex = 0;
+    } else if (probeIndex < leader.getFirstIndex()) {
+      probeIndex = emptyEntryAppender.getAsLong();
+    }
+    if (next != null && (!formsPair || isProbeStoredBy(next, leader))) {
       membershipAppender.accept(next);
     } else if (transfer.canStart(leader, nowNanos)) {
       LeadershipPolicy.Transfer selected =
@@ -71,5 +88,13 @@ final class LeaderPlanner {
         transfer.start(selected.successor(), selected.reason(), nowNanos);
       }
     }
+  }
+
+  /** A pair with a stalled disk could commit nothing, not even the return of its third voter. */
+  private boolean isProbeStoredBy(Membership pair, Leadership leader) {
+    return leader.getDurableIndex() >= probeIndex
+        && leader.getFollowers().stream()
+            .allMatch(
+                follower -> !pair.isVoter(follower.nodeId) || follower.matchIndex >= probeIndex);
   }
 }

@@ -48,6 +48,10 @@ final class Leadership {
     return firstIndex;
   }
 
+  long getDurableIndex() {
+    return storage.getDurableIndex();
+  }
+
   long getElectedNanos() {
     return electedNanos;
   }

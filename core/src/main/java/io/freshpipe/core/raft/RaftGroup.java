@@ -72,7 +72,9 @@ public final class RaftGroup {
     election = new Election(host, storage, recovery, new ElectionRoles());
     transfer = new LeadershipTransfer(host, storage);
     pairOverride = new PairOverride(host, storage, election);
-    planner = new LeaderPlanner(host, log, listener, transfer, this::appendMembership);
+    planner =
+        new LeaderPlanner(
+            host, log, listener, transfer, this::appendMembership, this::appendEmptyEntry);
     commitIndex = log.getSnapshot().index();
     readableIndex = commitIndex;
   }
@@ -165,9 +167,13 @@ public final class RaftGroup {
     }
   }
 
-  /** Sets the nodes that may hold a replica, which one with an empty or old disk asks first. */
+  /**
+   * Sets the nodes that may hold a replica as of the last {@link #setTarget}. One with an empty or
+   * old disk asks them first.
+   */
   public void setHosts(List<Integer> hostIds) {
     hostPeerIds = hostIds.stream().filter(hostId -> hostId != nodeId).toList();
+    pairOverride.setHosts(hostPeerIds, planner.getTarget().epoch());
   }
 
   /** Returns the other nodes that may hold a replica. */
@@ -228,7 +234,7 @@ public final class RaftGroup {
     if (wasBlocked) {
       election.resetTimer();
     }
-    boolean isForced = pairOverride.forceElection(planner.getTarget().voters());
+    boolean isForced = pairOverride.forceElection();
     if (isForced) {
       // A pair's leader may have outlasted its quorum.
       clearRole();
@@ -485,7 +491,7 @@ public final class RaftGroup {
       if (!election.getMembership().equals(log.getMembership())) {
         appendMembership(election.getMembership());
       }
-      appendOwnEntry(LogEntry.Kind.EMPTY, new byte[0]);
+      appendEmptyEntry();
     }
   }
 
@@ -584,6 +590,10 @@ public final class RaftGroup {
     listener.onEntryAppended(entry);
     scheduleFlush();
     return entry.index();
+  }
+
+  private long appendEmptyEntry() {
+    return appendOwnEntry(LogEntry.Kind.EMPTY, new byte[0]);
   }
 
   private void appendMembership(Membership membership) {

@@ -1,6 +1,7 @@
 package io.freshpipe.core.raft;
 
 import io.freshpipe.protocol.ByteReader;
+import io.freshpipe.protocol.message.NodeAddress;
 import java.util.Arrays;
 import java.util.List;
 
@@ -19,6 +20,7 @@ final class RaftLog {
   private Membership membership;
   private Membership previousMembership = Membership.UNKNOWN;
   private long membershipIndex;
+  private int removedVoterId;
 
   RaftLog(LogSnapshot base) {
     this.base = base;
@@ -26,6 +28,7 @@ final class RaftLog {
     lastTerm = base.term();
     membership = base.membership();
     membershipIndex = base.index();
+    removedVoterId = base.removedVoterId();
   }
 
   LogSnapshot getSnapshot() {
@@ -82,6 +85,11 @@ final class RaftLog {
     return membershipIndex;
   }
 
+  /** Returns the current membership's {@link LogSnapshot#removedVoterId}. */
+  int getRemovedVoterId() {
+    return removedVoterId;
+  }
+
   void appendEntry(LogEntry entry) {
     if (entry.index() != getLastIndex() + 1) {
       throw new IllegalStateException(
@@ -99,6 +107,13 @@ final class RaftLog {
       previousMembership = membership;
       membership = Membership.readFrom(new ByteReader(entry.payload()));
       membershipIndex = entry.index();
+      removedVoterId =
+          membership.isPair()
+              ? previousMembership.voters().stream()
+                  .filter(voter -> !membership.isVoter(voter))
+                  .findFirst()
+                  .orElse(removedVoterId)
+              : NodeAddress.NO_NODE;
     }
   }
 
@@ -114,13 +129,16 @@ final class RaftLog {
       // The base needs the membership at index.
       truncateAfter(index);
     }
-    replaceContents(new LogSnapshot(index, getTerm(index), membership, state), remainingEntries);
+    replaceContents(
+        new LogSnapshot(index, getTerm(index), membership, state, removedVoterId),
+        remainingEntries);
   }
 
   void replaceContents(LogSnapshot newBase, List<LogEntry> newEntries) {
     base = newBase;
     membership = newBase.membership();
     membershipIndex = newBase.index();
+    removedVoterId = newBase.removedVoterId();
     entries = new EntryPages();
     lastIndex = newBase.index();
     lastTerm = newBase.term();

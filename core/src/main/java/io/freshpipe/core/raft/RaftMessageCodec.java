@@ -11,6 +11,7 @@ import io.freshpipe.core.raft.RaftMessage.VoteRequest;
 import io.freshpipe.protocol.ByteReader;
 import io.freshpipe.protocol.ByteWriter;
 import io.freshpipe.protocol.MalformedDataException;
+import io.freshpipe.protocol.message.NodeAddress;
 import java.util.Map;
 import java.util.TreeMap;
 
@@ -26,6 +27,7 @@ public final class RaftMessageCodec {
   private static final int REPORT = 8;
   private static final int DETACH = 9;
   private static final int INCARNATIONS_TAG = 1;
+  private static final int REMOVED_VOTER_TAG = 1;
   private static final LeaderEligibility[] ELIGIBILITY_LEVELS = LeaderEligibility.values();
 
   private RaftMessageCodec() {}
@@ -40,6 +42,10 @@ public final class RaftMessageCodec {
         writer.writeVarLong(install.term());
         install.base().writeTo(writer);
         writer.writeVarLong(install.replicatedOffset());
+        if (install.base().removedVoterId() != NodeAddress.NO_NODE) {
+          writer.writeField(
+              REMOVED_VOTER_TAG, () -> writer.writeVarLong(install.base().removedVoterId()));
+        }
       }
       case VoteRequest request -> {
         writer.writeByte(VOTE_REQUEST);
@@ -103,9 +109,7 @@ public final class RaftMessageCodec {
               reader.readBoolean(),
               reader.readBoolean(),
               reader.readBoolean());
-      case INSTALL_SNAPSHOT ->
-          new InstallSnapshot(
-              reader.readVarLong(), LogSnapshot.readFrom(reader), reader.readVarLong());
+      case INSTALL_SNAPSHOT -> readInstallSnapshot(reader);
       case VOTE_REQUEST ->
           new VoteRequest(
               reader.readVarLong(),
@@ -126,6 +130,16 @@ public final class RaftMessageCodec {
               readIncarnations(reader));
       default -> throw new MalformedDataException("unknown replication message type " + type);
     };
+  }
+
+  private static InstallSnapshot readInstallSnapshot(ByteReader reader) {
+    long term = reader.readVarLong();
+    LogSnapshot base = LogSnapshot.readFrom(reader);
+    long replicatedOffset = reader.readVarLong();
+    return new InstallSnapshot(
+        term,
+        reader.seekField(REMOVED_VOTER_TAG) ? base.withRemovedVoter(reader.readVarInt()) : base,
+        replicatedOffset);
   }
 
   private static void writeIncarnations(Map<Integer, Long> incarnations, ByteWriter writer) {

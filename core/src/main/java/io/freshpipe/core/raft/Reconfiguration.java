@@ -14,7 +14,8 @@ import org.jspecify.annotations.Nullable;
  * remove the old voter. The group has four voters between the last two.
  *
  * <p>A voter that is down is removed, as long as two remain, so that the {@link RestartRule} does
- * not wait for it. It returns by the same steps as a new replica.
+ * not wait for it. It returns by the same steps as a new replica. A leaving voter that does not
+ * store the membership, as on a full disk, is removed too, since it blocks the next step.
  *
  * @param voters the target voters, with the preferred leader first
  */
@@ -114,7 +115,9 @@ record Reconfiguration(List<Integer> voters, long epoch) {
             .filter(follower -> current.isVoter(follower.nodeId) && !current.isPair())
             .filter(
                 follower ->
-                    isDown(follower, host) || (hasExtraVoter && !voters.contains(follower.nodeId)))
+                    isDown(follower, host)
+                        || (!voters.contains(follower.nodeId)
+                            && (hasExtraVoter || isStalled(follower, nowNanos))))
             .min(Comparator.comparing(follower -> follower.getEligibility(nowNanos)));
     if (removed.isPresent()) {
       nextVoters.remove(Integer.valueOf(removed.get().nodeId));
@@ -135,6 +138,10 @@ record Reconfiguration(List<Integer> voters, long epoch) {
           .ifPresent(follower -> nextVoters.add(follower.nodeId));
     }
     return List.copyOf(nextVoters);
+  }
+
+  private static boolean isStalled(FollowerProgress follower, long nowNanos) {
+    return nowNanos - follower.membershipStoredNanos > UNRESPONSIVE_TIMEOUT_NANOS;
   }
 
   private static boolean isDown(FollowerProgress follower, RaftHost host) {

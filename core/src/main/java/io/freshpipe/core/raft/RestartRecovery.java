@@ -54,6 +54,10 @@ final class RestartRecovery {
 
   /** Returns why the replica is blocked, or null. */
   @Nullable String getBlockedReason() {
+    if (rule != null && rule.isFloorUnreachable(storage)) {
+      return "the replica restarted, and waits for log entries from nodes "
+          + rule.listUnresponsiveReporters();
+    }
     return rule == null || isParticipating() ? null : rule.describeWait(storage);
   }
 
@@ -63,7 +67,9 @@ final class RestartRecovery {
   void onTick(List<Integer> hostPeerIds, boolean hasLeader, long nowNanos) {
     if (rule == null || isVoteFloorReachedBy(log.getLastPosition())) {
       rule = null;
-    } else if (rule.isRoundDue(nowNanos) && !(hasLeader && isParticipating())) {
+    } else if (hasLeader && isParticipating()) {
+      rule.resetUnansweredRounds();
+    } else if (rule.isRoundDue(nowNanos)) {
       for (int peerId : rule.startRound(storage, hostPeerIds, nowNanos)) {
         host.sendMessage(peerId, storage.getGroupId(), new ReportRequest(rule.getStartId()));
       }
@@ -110,15 +116,17 @@ final class RestartRecovery {
     return true;
   }
 
-  /** Stops waiting for the missing reports, and returns whether that unblocked the replica. */
+  /** Stops waiting for unresponsive peers, and returns whether that unblocked the replica. */
   boolean trustDisk() {
     if (rule == null
-        || isParticipating()
+        || getBlockedReason() == null
         || rule.findNewestMembership(storage).voters().isEmpty()) {
       return false;
     }
-    rule.setFloorFromReports(storage);
-    adoptHighestTerm(rule);
+    if (!isParticipating()) {
+      adoptHighestTerm(rule);
+    }
+    rule.trustDisk(storage);
     return true;
   }
 

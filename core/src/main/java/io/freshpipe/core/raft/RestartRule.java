@@ -30,16 +30,19 @@ import org.jspecify.annotations.Nullable;
  */
 final class RestartRule {
   private static final long ROUND_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+  private static final int MAX_UNANSWERED_ROUND_COUNT = 20;
 
   private final int nodeId;
 
   private final Map<Integer, Report> reports = new TreeMap<>();
+  private final Map<Integer, Integer> unansweredRoundCounts = new TreeMap<>();
   private final Set<Integer> confirmedPeerIds = new TreeSet<>();
   // The peers that had reported when startId last changed.
   private Set<Integer> earlierPeerIds = Set.of();
   private long startId;
   private @Nullable LogPosition voteFloor;
   private long roundDeadlineNanos;
+  private boolean isDiskTrusted;
 
   RestartRule(int nodeId, long startId) {
     this.nodeId = nodeId;
@@ -67,6 +70,7 @@ final class RestartRule {
   /** Starts a round of report requests, and returns the peers to ask. */
   Set<Integer> startRound(GroupStorage storage, List<Integer> hostPeerIds, long nowNanos) {
     roundDeadlineNanos = nowNanos + ROUND_INTERVAL_NANOS;
+    unansweredRoundCounts.replaceAll((_, roundCount) -> roundCount + 1);
     Set<Integer> peerIds = new TreeSet<>(findNewestMembership(storage).getMembers());
     peerIds.addAll(hostPeerIds);
     peerIds.remove(nodeId);
@@ -95,11 +99,12 @@ final class RestartRule {
       return;
     }
     reports.put(peerId, report);
+    unansweredRoundCounts.put(peerId, 0);
     if (earlierPeerIds.contains(peerId)) {
       confirmedPeerIds.add(peerId);
     }
     Membership membership = findNewestMembership(storage);
-    if (!hasEnoughReports(membership, reports.keySet())) {
+    if (!isDiskTrusted && !hasEnoughReports(membership, reports.keySet())) {
       return;
     }
     if (voteFloor != null || isConfirmed(membership)) {
@@ -111,8 +116,43 @@ final class RestartRule {
     }
   }
 
-  /** Sets the floor from the reports so far. Only an operator may do so before there are enough. */
-  void setFloorFromReports(GroupStorage storage) {
+  /** Makes no peer count as unresponsive, since none is being asked. */
+  void resetUnansweredRounds() {
+    unansweredRoundCounts.replaceAll((_, _) -> 0);
+  }
+
+  /** Returns the peers that reported, but have stopped answering. */
+  List<Integer> listUnresponsiveReporters() {
+    return unansweredRoundCounts.entrySet().stream()
+        .filter(entry -> entry.getValue() > MAX_UNANSWERED_ROUND_COUNT)
+        .map(Map.Entry::getKey)
+        .toList();
+  }
+
+  /** Returns whether only unresponsive peers could be elected, given the vote floor. */
+  boolean isFloorUnreachable(GroupStorage storage) {
+    LogPosition floor = voteFloor;
+    List<Integer> unresponsiveIds = listUnresponsiveReporters();
+    return floor != null
+        && !unresponsiveIds.isEmpty()
+        && storage.getLog().getLastPosition().compareTo(floor) < 0
+        && findNewestMembership(storage).voters().stream()
+            .filter(voter -> reports.containsKey(voter) && !unresponsiveIds.contains(voter))
+            .map(reports::get)
+            .allMatch(report -> report.position().compareTo(floor) < 0);
+  }
+
+  /** Takes the floor from the responsive peers alone, which only an operator may decide. */
+  void trustDisk(GroupStorage storage) {
+    for (Integer peerId : listUnresponsiveReporters()) {
+      reports.remove(peerId);
+      unansweredRoundCounts.remove(peerId);
+    }
+    isDiskTrusted = true;
+    setFloorFromReports(storage);
+  }
+
+  private void setFloorFromReports(GroupStorage storage) {
     // A learner may hold entries that its leader never synced, which no candidate could reach.
     voteFloor =
         findNewestMembership(storage).voters().stream()

@@ -5,6 +5,7 @@ import io.freshpipe.core.runtime.WalDevice;
 import io.freshpipe.protocol.ByteReader;
 import io.freshpipe.protocol.ByteWriter;
 import io.freshpipe.protocol.MalformedDataException;
+import io.freshpipe.protocol.message.NodeAddress;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -30,6 +31,13 @@ public final class SharedWal {
   private static final int ENTRY = 3;
   private static final int REMOVAL = 4;
   private static final int COMMIT = 5;
+
+  /**
+   * No election has this term. A vote in it, between a pair's {@code GROUP} record and its real
+   * vote, holds {@link LogSnapshot#removedVoterId}. Earlier releases keep only the real vote.
+   */
+  private static final long REMOVED_VOTER_TERM = 0;
+
   private static final int TARGET_BATCH_BYTES = 4 << 20;
   private static final long MIN_REWRITE_DISTANCE_BYTES = 64L << 20;
   private static final long MAX_REWRITE_DISTANCE_BYTES = 1L << 30;
@@ -186,9 +194,13 @@ public final class SharedWal {
   }
 
   void writeVote(GroupStorage storage) {
-    beginRecord(VOTE, storage.getGroupId());
-    batch.writeVarLong(storage.getTerm());
-    batch.writeVarLong(storage.getVotedFor());
+    writeVote(storage.getGroupId(), storage.getTerm(), storage.getVotedFor());
+  }
+
+  private void writeVote(int groupId, long term, int votedFor) {
+    beginRecord(VOTE, groupId);
+    batch.writeVarLong(term);
+    batch.writeVarLong(votedFor);
   }
 
   void writeCommit(GroupStorage storage) {
@@ -205,7 +217,11 @@ public final class SharedWal {
   void rewriteGroup(GroupStorage storage) {
     flushIfFull();
     beginRecord(GROUP, storage.getGroupId());
-    storage.getLog().getSnapshot().writeTo(batch);
+    LogSnapshot snapshot = storage.getLog().getSnapshot();
+    snapshot.writeTo(batch);
+    if (snapshot.removedVoterId() != NodeAddress.NO_NODE) {
+      writeVote(storage.getGroupId(), REMOVED_VOTER_TERM, snapshot.removedVoterId());
+    }
     writeVote(storage);
     for (LogEntry entry : storage.getLog().getEntriesAfter(0)) {
       beginRecord(ENTRY, storage.getGroupId());
@@ -248,7 +264,12 @@ public final class SharedWal {
       case VOTE -> {
         long term = reader.readVarLong();
         int votedFor = reader.readVarInt();
-        if (pin != null) {
+        if (pin != null
+            && term == REMOVED_VOTER_TERM
+            && pin.storage.getLog().getSnapshot().membership().isPair()) {
+          RaftLog log = pin.storage.getLog();
+          log.replaceContents(log.getSnapshot().withRemovedVoter(votedFor), List.of());
+        } else if (pin != null) {
           pin.storage.recoverVote(term, votedFor);
         }
       }

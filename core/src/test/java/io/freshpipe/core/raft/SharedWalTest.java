@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.freshpipe.core.runtime.ManualClock;
 import io.freshpipe.core.runtime.WalDevice;
+import io.freshpipe.protocol.ByteReader;
+import io.freshpipe.protocol.ByteWriter;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.List;
@@ -46,6 +48,28 @@ class SharedWalTest {
         pendingCallbacks.removeFirst().run();
       }
     }
+  }
+
+  @Test
+  void removedVoterOutlastsCompactionRestartAndTransfer() throws IOException {
+    GroupStorage group = wal.createGroup(7, FOUNDING);
+    group.setVote(2, 1);
+    group.appendEntry(PairOverrideTest.createMembershipEntry(2, List.of(1, 2), List.of()));
+    group.compactThrough(2, new byte[0]);
+    wal.flush();
+
+    GroupStorage recovered = recoverGroups().getFirst();
+    ByteWriter message = new ByteWriter();
+    RaftMessageCodec.writeMessage(
+        new RaftMessage.InstallSnapshot(2, recovered.getLog().getSnapshot(), 0), message);
+    var received =
+        (RaftMessage.InstallSnapshot)
+            RaftMessageCodec.readMessage(new ByteReader(message.toByteArray()));
+
+    assertThat(recovered.getTerm()).isEqualTo(2);
+    assertThat(recovered.getVotedFor()).isEqualTo(1);
+    assertThat(recovered.getLog().getRemovedVoterId()).isEqualTo(3);
+    assertThat(new RaftLog(received.base()).getRemovedVoterId()).isEqualTo(3);
   }
 
   @Test

@@ -1,5 +1,6 @@
 package io.freshpipe.core.simulation;
 
+import io.freshpipe.core.control.AdminCommand;
 import io.freshpipe.core.control.ClusterMetadata;
 import io.freshpipe.core.simulation.ScenarioContext.Roles;
 import java.util.ArrayList;
@@ -117,6 +118,47 @@ final class PairScenarios {
       process.runOnLoop(() -> process.getNode().trustDisk(_ -> true));
     }
     requireCommits(context);
+  }
+
+  /**
+   * A network partition separates the voters of pairs, and only one side learns that their removed
+   * voter is drained. An operator runs recover on every node.
+   */
+  static void recoverOnBothSides(ScenarioContext context) {
+    List<Integer> majorityIds = context.cluster.getNewestMetadata().metadataPlacement().target();
+    List<Integer> minorityIds = new ArrayList<>(List.of(1, 2, 3, 4, 5));
+    minorityIds.removeAll(majorityIds);
+    Collections.shuffle(minorityIds, context.random);
+    int removedId = minorityIds.getFirst();
+    context.getMachine(removedId).killProcess();
+    context.runBetween(1000, 3000);
+    for (int majorityId : majorityIds) {
+      minorityIds.forEach(minorityId -> context.cutLinks(majorityId, minorityId));
+    }
+    context.cluster.sendAdminCommand(
+        context.getMachine(majorityIds.getFirst()), new AdminCommand.Drain(removedId), _ -> {});
+    context.getMachine(removedId).startProcess();
+    context.runBetween(2500, 3500);
+    for (SimulatedMachine machine : context.cluster.getMachines()) {
+      SimulatedProcess process = machine.getProcess();
+      process.runOnLoop(() -> process.getNode().trustDisk(_ -> true));
+      context.runBetween(0, 200);
+    }
+    context.runBetween(1000, 1500);
+  }
+
+  /** A node restarts while another's disk is full. The two healthy ones must remain voters. */
+  static void restartBesideStalledDisk(ScenarioContext context) {
+    List<Integer> nodeIds = new ArrayList<>(List.of(1, 2, 3));
+    Collections.shuffle(nodeIds, context.random);
+    SimulatedProcess stalledProcess = context.cluster.findProcess(nodeIds.get(0));
+    stalledProcess.setWalStalled(true);
+    context.runBetween(0, 1500);
+    context.getMachine(nodeIds.get(1)).killProcess();
+    context.runBetween(1500, 2500);
+    context.getMachine(nodeIds.get(1)).startProcess();
+    requireCommits(context);
+    stalledProcess.setWalStalled(false);
   }
 
   private static int countVoters(ScenarioContext context, int nodeId) {

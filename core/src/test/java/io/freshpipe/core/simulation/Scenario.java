@@ -36,6 +36,8 @@ enum Scenario {
   UNCOMMITTED_REMOVAL(3, 1, PairScenarios::reportUncommittedRemoval),
   HIDDEN_PROMOTION(3, 1, PairScenarios::hidePromotionFromOtherVoter),
   LOST_PAIR_VOTER(3, 2, PairScenarios::loseVoterOfPair),
+  RECOVERY_ON_BOTH_SIDES(5, 5, PairScenarios::recoverOnBothSides),
+  RESTART_BESIDE_STALLED_DISK(3, 2, PairScenarios::restartBesideStalledDisk),
   DEPOSED_LEADER(3, 3, WatermarkScenarios::hearDeposedLeader),
   DELAYED_REPLIES(3, 1, WatermarkScenarios::delayRepliesToDeposedLeader),
   RETURNING_LEADER(3, 1, WatermarkScenarios::reelectLeaderWithOldEntries),

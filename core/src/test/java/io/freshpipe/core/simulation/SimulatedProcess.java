@@ -28,9 +28,11 @@ final class SimulatedProcess implements PeerTransport, RemoteFiles {
   private final FileStore files;
   private final Node node;
   private final ArrayDeque<Runnable> deferredActions = new ArrayDeque<>();
+  private final ArrayDeque<Runnable> stalledSyncs = new ArrayDeque<>();
   private PeerTraffic traffic = new PeerTraffic();
   private boolean isAlive = true;
   private boolean isPaused;
+  private boolean isWalStalled;
   private boolean isCpuBusy;
   private final Set<WorkClass> stalledClasses = EnumSet.noneOf(WorkClass.class);
   private long timerDueNanos = Long.MAX_VALUE;
@@ -114,6 +116,18 @@ final class SimulatedProcess implements PeerTransport, RemoteFiles {
       stalledClasses.remove(workClass);
     }
     scheduleWorker(0);
+  }
+
+  /** Keeps WAL syncs from ending, as a full disk does, while the process still answers peers. */
+  void setWalStalled(boolean stalled) {
+    isWalStalled = stalled;
+    finishSyncs();
+  }
+
+  private void finishSyncs() {
+    while (!isWalStalled && !stalledSyncs.isEmpty()) {
+      runOnLoop(stalledSyncs.removeFirst());
+    }
   }
 
   void resume() {
@@ -256,7 +270,12 @@ final class SimulatedProcess implements PeerTransport, RemoteFiles {
 
   private void scheduleSync(Runnable onSynced) {
     lastSyncNanos = Math.max(lastSyncNanos, timeline.getNowNanos() + machine.drawDiskNanos());
-    timeline.schedule(lastSyncNanos - timeline.getNowNanos(), () -> runOnLoop(onSynced));
+    timeline.schedule(
+        lastSyncNanos - timeline.getNowNanos(),
+        () -> {
+          stalledSyncs.addLast(onSynced);
+          finishSyncs();
+        });
   }
 
   private void scheduleWorker(long delayNanos) {
