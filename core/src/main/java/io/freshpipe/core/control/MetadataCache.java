@@ -2,6 +2,7 @@ package io.freshpipe.core.control;
 
 import io.freshpipe.core.runtime.FileStore;
 import io.freshpipe.core.runtime.TaskExecutor;
+import io.freshpipe.core.runtime.UnreadableFileException;
 import io.freshpipe.core.runtime.WorkClass;
 import io.freshpipe.core.transport.PeerIdentity;
 import io.freshpipe.protocol.ByteReader;
@@ -9,7 +10,6 @@ import io.freshpipe.protocol.ByteWriter;
 import io.freshpipe.protocol.MalformedDataException;
 import io.freshpipe.protocol.message.MetadataVersions;
 import java.io.IOException;
-import java.nio.file.FileSystemException;
 import java.util.concurrent.TimeUnit;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
@@ -70,11 +70,11 @@ final class MetadataCache {
       ClusterMetadata metadata = readFile(files);
       storedVersion = metadata.version();
       return metadata;
-    } catch (FileSystemException e) {
-      throw createAccessFailure(e);
-    } catch (IOException | MalformedDataException e) {
+    } catch (UnreadableFileException | MalformedDataException e) {
       LOG.warn("Cannot read {}; the metadata will come from peers: {}", FILE_NAME, e.toString());
       return null;
+    } catch (IOException inaccessible) {
+      throw createAccessFailure(inaccessible);
     }
   }
 
@@ -129,7 +129,12 @@ final class MetadataCache {
             "size " + reader.getSizeBytes() + " exceeds " + MAX_FILE_BYTES + " bytes");
       }
       byte[] contents = new byte[(int) reader.getSizeBytes()];
-      reader.readFully(0, contents, 0, contents.length);
+      try {
+        reader.readFully(0, contents, 0, contents.length);
+      } catch (IOException e) {
+        // Permissions and descriptors matter only to the opening.
+        throw new UnreadableFileException(e);
+      }
       ByteReader input = new ByteReader(contents);
       long expectedChecksum = input.readLong();
       byte[] encoded = input.readBytes();

@@ -60,6 +60,18 @@ class ForeignDataSimulationTest {
   }
 
   @Test
+  void restoreEpochSurvivesTheLossOfEveryCacheAndMarker() throws IOException {
+    markRestored(machines);
+    startMachines();
+    machines.forEach(SimulatedMachine::killProcess);
+    machines.forEach(machine -> machine.getDisk().getFiles().deletePath("control"));
+    startMachines();
+
+    assertThat(MetadataVersions.findRestoreTime(getNode(1).getMetadata().version()))
+        .contains(RESTORE_TIME);
+  }
+
+  @Test
   void nodeWithDamagedCacheRefusesAnotherEpoch() throws IOException {
     markRestored(machines.subList(0, 2));
     machines.getLast().getDisk().getFiles().corruptByte("control/metadata", 40);

@@ -18,10 +18,10 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** All nodes start from a cold backup, without the {@code restore} command. */
 class UnmarkedRestoreTest {
@@ -35,20 +35,35 @@ class UnmarkedRestoreTest {
           features: {total: {stream: payments, function: count, window: 1h}}
       """;
 
-  private final DirectedCluster test = new DirectedCluster(3, 1);
+  private static final int PARTITION_COUNT = 9;
+
+  private final DirectedCluster test = new DirectedCluster(9, PARTITION_COUNT);
   private final Session session = new Session();
   private List<SimulatedDisk> backup;
   private List<Runnable> observerRollbacks;
   private SimulatedClient client;
+  private List<Integer> metadataIds;
+  // Its partition shares no node with the metadata group.
+  private String key;
 
   @BeforeEach
   void readEventsThatTheBackupLacks() {
     test.applyPipeline(1, PIPELINE);
     test.waitUntilReady("totals", 1);
+    ClusterMetadata metadata = test.cluster.getNewestMetadata();
+    metadataIds = metadata.metadataPlacement().hosts();
+    int partition =
+        IntStream.range(0, PARTITION_COUNT)
+            .filter(
+                each ->
+                    metadata.getPlacement(each).hosts().stream().noneMatch(metadataIds::contains))
+            .findFirst()
+            .orElseThrow();
+    key = DirectedCluster.findKey(partition, PARTITION_COUNT);
     backup = copyDisks();
     observerRollbacks =
-        Stream.of(0, ClusterMetadata.METADATA_GROUP)
-            .map(test.cluster.getObserver()::prepareRollback)
+        IntStream.range(ClusterMetadata.METADATA_GROUP, PARTITION_COUNT)
+            .mapToObj(test.cluster.getObserver()::prepareRollback)
             .toList();
     restartWithDisks(copyDisks());
     client = test.connectClient();
@@ -72,7 +87,7 @@ class UnmarkedRestoreTest {
   @Test
   void clientWithTheDiscardedRoutingTableIsRefusedOnce() {
     // The client's refresh and its read then arrive together.
-    test.cutLinks(List.of(client.getId()), List.of(1, 2, 3));
+    test.cutLinks(List.of(client.getId()), test.listNodesExcept(List.of()));
     restoreBackup();
     writeEvents("other", 10);
     test.restoreLinks();
@@ -103,10 +118,28 @@ class UnmarkedRestoreTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "only a metadata leader adds the version gap that reveals an unmarked restore",
+      withExceptions = UndetectedRestoreError.class)
+  void sessionIsRefusedWithoutAMetadataLeader() {
+    test.cutLinks(metadataIds, metadataIds);
+    restoreBackup();
+    writeEvents("other", 10);
+
+    if (readKey(test.connectClient(), session).status() != ReadStatus.REFUSED) {
+      throw new UndetectedRestoreError();
+    }
+  }
+
+  @Test
   void sessionSurvivesARestartOfAllNodes() {
     restartWithDisks(copyDisks());
 
     assertThat(readKey(test.connectClient(), session).status()).isEqualTo(ReadStatus.FRESH);
+  }
+
+  private static final class UndetectedRestoreError extends AssertionError {
+    private static final long serialVersionUID = 1;
   }
 
   private void assertRefusedOnce(SimulatedClient reader, Session readSession) {
@@ -133,7 +166,7 @@ class UnmarkedRestoreTest {
     test.timeline.runFor(5 * Timeline.SECOND);
   }
 
-  private void writeEvents(String card, int eventCount) {
+  private void writeEvents(String idPrefix, int eventCount) {
     assertThat(
             test.writeEvents(
                 test.connectClient(),
@@ -143,11 +176,11 @@ class UnmarkedRestoreTest {
                         index ->
                             Map.of(
                                 "event_id",
-                                card + index,
+                                idPrefix + index,
                                 "event_time",
                                 test.timeline.getWallMillis(),
                                 "card",
-                                card))
+                                key))
                     .toList()))
         .allMatch(WriteResult::isAcknowledged);
   }
@@ -161,7 +194,7 @@ class UnmarkedRestoreTest {
             reader
                 .getCore()
                 .read(
-                    List.of(new KeyRead("totals", "observed")),
+                    List.of(new KeyRead("totals", key)),
                     options,
                     context -> results.addAll(context.results())));
     test.waitUntil(() -> !results.isEmpty());
