@@ -37,6 +37,9 @@ final class Endpoint {
   private static final long MAX_RECONNECT_DELAY_NANOS = 250 * MILLISECOND;
   private static final int TARGET_FRAME_BYTES = 1 << 20;
   private static final long NO_CONNECTION = 0;
+  // The range of the upload time that timeouts allow: from 64 kB/s down to 1 kB/s.
+  private static final long MIN_UPLOAD_NANOS_PER_BYTE = SECOND / 64_000;
+  private static final long MAX_UPLOAD_NANOS_PER_BYTE = SECOND / 1000;
 
   private final ConnectionPool pool;
   private final Scheduler scheduler;
@@ -53,8 +56,11 @@ final class Endpoint {
   private @Nullable String failure;
   private long reconnectDelay;
   private long reconnectAt;
+  private long lastSilentAt;
+  private long pendingBytes;
+  private long uploadNanosPerByte = MIN_UPLOAD_NANOS_PER_BYTE;
 
-  private record PendingRequest(long sentAt, Consumer<Response> handler) {}
+  private record PendingRequest(long sentAt, int byteCount, Consumer<Response> handler) {}
 
   Endpoint(ConnectionPool pool, Scheduler scheduler, String address) {
     this.pool = pool;
@@ -89,8 +95,11 @@ final class Endpoint {
       unansweredSince = now;
     }
     long requestId = nextRequestId++;
-    pendingRequests.put(requestId, new PendingRequest(now, handler));
+    int startSize = openFrame.getSize();
     WireCodec.writeRequest(requestFactory.apply(requestId), openFrame);
+    int byteCount = openFrame.getSize() - startSize;
+    pendingBytes += byteCount;
+    pendingRequests.put(requestId, new PendingRequest(now, byteCount, handler));
     if (openFrame.getSize() >= TARGET_FRAME_BYTES) {
       sealFrame();
     }
@@ -156,6 +165,7 @@ final class Endpoint {
     for (Response response : responses) {
       PendingRequest request = pendingRequests.remove(response.requestId());
       if (request != null) {
+        pendingBytes -= request.byteCount();
         request.handler().accept(response);
       }
     }
@@ -174,13 +184,27 @@ final class Endpoint {
   /** Tells a slow request from a dead connection by a ping, and closes an idle connection. */
   void checkLiveness(long now) {
     long unansweredNanos = now - unansweredSince;
+    if (!pendingRequests.isEmpty() && unansweredNanos > PING_DELAY_NANOS) {
+      lastSilentAt = now;
+    } else if (now - lastSilentAt > MAX_REQUEST_AGE_NANOS) {
+      uploadNanosPerByte = MIN_UPLOAD_NANOS_PER_BYTE;
+    }
+    // A node answers only whole frames, and a ping waits behind them.
+    long uploadNanos =
+        isConnected ? Math.min(pendingBytes, TARGET_FRAME_BYTES) * uploadNanosPerByte : 0;
     if (pendingRequests.isEmpty()) {
       if (unansweredNanos > MAX_IDLE_TIME_NANOS) {
         closeConnection();
       }
-    } else if (unansweredNanos > RESPONSE_TIMEOUT_NANOS && (isPinging || !isConnected)) {
+    } else if (unansweredNanos > RESPONSE_TIMEOUT_NANOS + uploadNanos
+        && (isPinging || !isConnected)) {
+      if (uploadNanos > PING_DELAY_NANOS) {
+        // Otherwise the resent frames would time out in the same way.
+        uploadNanosPerByte = Math.min(MAX_UPLOAD_NANOS_PER_BYTE, 2 * uploadNanosPerByte);
+      }
       disconnect("no response for " + unansweredNanos / MILLISECOND + " ms");
-    } else if (now - pendingRequests.values().iterator().next().sentAt() > MAX_REQUEST_AGE_NANOS) {
+    } else if (now - pendingRequests.values().iterator().next().sentAt()
+        > MAX_REQUEST_AGE_NANOS + pendingBytes * uploadNanosPerByte) {
       disconnect("a request had no response for " + MAX_REQUEST_AGE_NANOS / SECOND + " s");
     } else if (unansweredNanos > PING_DELAY_NANOS) {
       sendPing();
@@ -214,6 +238,7 @@ final class Endpoint {
     openFrame.truncate(0);
     List<PendingRequest> requests = List.copyOf(pendingRequests.values());
     pendingRequests.clear();
+    pendingBytes = 0;
     Response response =
         new Response.Failure(0, ErrorCode.UNAVAILABLE, NodeAddress.NO_NODE, 0, reason);
     requests.forEach(request -> request.handler().accept(response));

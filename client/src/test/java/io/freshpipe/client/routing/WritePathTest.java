@@ -291,6 +291,12 @@ class WritePathTest {
   }
 
   @Test
+  void largeFrameThatUploadsSlowlyIsAcknowledged() {
+    cluster.getNode(1).delay = 20_000 * MILLISECOND;
+    assertThat(write(100_000, encode("a", "note", "x".repeat(200_000))).isAcknowledged()).isTrue();
+  }
+
+  @Test
   void closeEndsPendingWrites() {
     List<WriteResult> results = new ArrayList<>();
     cluster.core.write(List.of(encode("a")), WriteOptions.DEFAULT, results::addAll);
