@@ -24,20 +24,19 @@ final class CellParser {
   private static final Pattern POINT_EVIDENCE =
       Pattern.compile("(?m)(^|;)-?\\d++\\.(\\d{1,2}|\\d{4,})(;|$)");
   private static final Pattern COMMA_EVIDENCE = Pattern.compile("\\d,\\d");
-  private static final Set<String> NULL_MARKERS = Set.of("NULL", "null", "\\N", "N/A", "#N/A");
+  private static final Set<String> NULL_MARKERS =
+      Set.of("NULL", "null", "\\N", "N/A", "#N/A", "NA", "<NA>", "nan", "NaN", "None");
   private static final int MAX_NUMBER_LENGTH = 400;
   private static final int MAX_PLAIN_DIGITS = 18;
   private static final String LOST_DIGITS =
       "which is scientific notation: a spreadsheet has probably rounded the original digits away; export the column as text";
 
   private final InputOptions options;
-  private final boolean isPointConventional;
   private final Consumer<String> warningSink;
   private final Set<String> warnedColumns = ConcurrentHashMap.newKeySet();
 
-  CellParser(SourceFile file, boolean isPointConventional) {
+  CellParser(SourceFile file) {
     this.options = file.options();
-    this.isPointConventional = isPointConventional;
     this.warningSink = file.warningSink();
   }
 
@@ -51,7 +50,36 @@ final class CellParser {
         || (POINT_EVIDENCE.matcher(sample).find() && !COMMA_EVIDENCE.matcher(sample).find());
   }
 
-  @Nullable Object parseCell(InputProperty property, String cell) {
+  /** Applies the options and checks for strings to a string of a format that has types. */
+  @Nullable Object parseTypedString(InputProperty property, String value) {
+    if (property.type() == FieldType.STRING) {
+      return parseCell(property, value, /* isPointConventional= */ true);
+    }
+    return options.nullValues.contains(stripSpaces(value)) ? null : value;
+  }
+
+  /** Returns whether {@code cell} is a number only if the decimal mark is a comma. */
+  boolean requiresDecimalComma(String cell) {
+    return (cell.indexOf(',') >= 0 || cell.indexOf('.') != cell.lastIndexOf('.'))
+        && isNumber(cell, COMMA_NUMBER)
+        && !isNumber(cell, POINT_NUMBER);
+  }
+
+  /** Returns whether the point in {@code cell} can be a decimal mark or a group separator. */
+  boolean hasAmbiguousPoint(String cell) {
+    int pointIndex = cell.indexOf('.');
+    return pointIndex > 0
+        && pointIndex + 3 < cell.length()
+        && isNumber(cell, COMMA_NUMBER)
+        && isNumber(cell, POINT_NUMBER);
+  }
+
+  private boolean isNumber(String cell, Pattern pattern) {
+    String text = removeUnit(stripSpaces(cell));
+    return text.length() <= MAX_NUMBER_LENGTH && pattern.matcher(text).matches();
+  }
+
+  @Nullable Object parseCell(InputProperty property, String cell, boolean isPointConventional) {
     String text = stripSpaces(cell);
     if (options.nullValues.contains(text)) {
       return null;
@@ -67,7 +95,10 @@ final class CellParser {
       return text;
     }
     return switch (property.type()) {
-      case LONG, DOUBLE -> isPlainInteger(text) ? Long.valueOf(text) : parseLiteral(property, text);
+      case LONG, DOUBLE ->
+          isPlainInteger(text)
+              ? Long.valueOf(text)
+              : parseLiteral(property, text, isPointConventional);
       case BOOLEAN -> parseBoolean(property, text);
       case STRING -> text;
     };
@@ -100,15 +131,16 @@ final class CellParser {
     return text.isEmpty() && !cell.isEmpty() ? null : text;
   }
 
-  private NumberLiteral parseLiteral(InputProperty property, String text) {
-    BigDecimal number = parseNumber(property, text);
+  private NumberLiteral parseLiteral(
+      InputProperty property, String text, boolean isPointConventional) {
+    BigDecimal number = parseNumber(property, text, isPointConventional);
     if (property.type() == FieldType.LONG && number.scale() < 0) {
       checkDigits(property, text);
     }
     return new NumberLiteral(number.toString());
   }
 
-  private BigDecimal parseNumber(InputProperty property, String cell) {
+  private BigDecimal parseNumber(InputProperty property, String cell, boolean isPointConventional) {
     String text = removeUnit(cell);
     BigDecimal withPoint =
         options.decimalMark == InputOptions.DecimalMark.COMMA

@@ -6,9 +6,7 @@ import io.freshpipe.client.InvalidInputException;
 import java.io.IOException;
 import java.io.Reader;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.function.DoubleSupplier;
 import org.jspecify.annotations.Nullable;
@@ -25,7 +23,7 @@ import tools.jackson.dataformat.csv.CsvSchema;
 
 /**
  * Reads delimited text. The header is the first line that names two or more of the stream's
- * properties.
+ * properties. A later header replaces it.
  */
 final class CsvSource implements RowSource {
   private record Header(int line, int length, char delimiter, List<String> headings) {}
@@ -44,65 +42,57 @@ final class CsvSource implements RowSource {
           .build();
 
   private final DoubleSupplier progress;
-  private final InputOptions options;
+  private final SourceFile file;
   private final Header header;
-  private final RowMapper rowMapper;
-  private final List<InputProperty> properties;
-  private final @Nullable Object[] cellIndexes;
-  private final int namedCellCount;
-  private final CellParser cellParser;
+  private final DecimalMarkDetector decimalMarks;
   private final JsonParser parser;
+  private CsvColumns columns;
   private long rowLine;
 
   /** Creates a source. {@code prefix} is a copy of the first characters of {@code reader}. */
   CsvSource(Reader reader, String prefix, DoubleSupplier progress, SourceFile file)
       throws IOException {
     this.progress = progress;
-    this.options = file.options();
+    this.file = file;
     this.header = findHeader(prefix, file.mapping());
-    this.rowMapper = new RowMapper(file, true);
-    this.properties = file.mapping().getProperties();
-    this.cellIndexes = rowMapper.bindColumns(indexHeadings(header.headings(), file.mapping()));
-    this.namedCellCount = countCells(header.headings());
+    this.columns = new CsvColumns(file, header.line(), header.delimiter(), header.headings());
     // Padding in the header shows that the file pads its cells, so the spaces are not data.
     boolean isPadded =
         header.headings().stream()
             .skip(1)
             .filter(heading -> !heading.isBlank())
             .allMatch(heading -> !heading.equals(heading.strip()));
-    this.cellParser =
-        new CellParser(file, CellParser.isPointConventional(header.delimiter(), prefix));
+    this.decimalMarks =
+        new DecimalMarkDetector(file, CellParser.isPointConventional(header.delimiter(), prefix));
     if (reader.skip(header.length()) != header.length()) {
       throw new IOException("the file changed while it was read");
     }
     ObjectReader csv =
         createReader(header.delimiter()).with(CsvReadFeature.EMPTY_UNQUOTED_STRING_AS_NULL);
-    this.parser =
-        (isPadded && options.stringMode != InputOptions.StringMode.VERBATIM
-                ? csv.with(CsvReadFeature.TRIM_SPACES)
-                : csv)
-            .createParser(reader);
+    if (isPadded && file.options().stringMode != InputOptions.StringMode.VERBATIM) {
+      csv = csv.with(CsvReadFeature.TRIM_SPACES);
+    }
+    this.parser = csv.createParser(reader);
+    sampleRows(csv, prefix);
   }
 
   @Override
   public @Nullable Row readRow() throws IOException {
     try {
       while (parser.nextToken() != null) {
-        List<@Nullable String> cells = new ArrayList<>(namedCellCount);
-        long characterCount = 0;
         rowLine = (long) header.line() + parser.currentLocation().getLineNr();
-        while (parser.nextToken().isScalarValue()) {
-          if (cells.size() == MAX_CELL_COUNT) {
-            throw new IOException(
-                "line " + rowLine + " has more than " + MAX_CELL_COUNT + " cells");
-          }
-          String cell = parser.hasToken(JsonToken.VALUE_NULL) ? null : parser.getString();
-          cells.add(cell);
-          characterCount += cell == null ? 1 : cell.length() + 1;
+        List<@Nullable String> cells = readCells(parser);
+        if (cells.size() > MAX_CELL_COUNT) {
+          throw new IOException("line " + rowLine + " has more than " + MAX_CELL_COUNT + " cells");
         }
-        if (countCells(cells) > 0 && !isRepeatedHeader(cells)) {
-          return new Row(rowLine, characterCount, () -> convertCells(cells));
+        if (CsvColumns.countCells(cells) == 0) {
+          continue;
         }
+        CsvColumns nextColumns = bindHeader(file, columns, cells);
+        if (nextColumns == null) {
+          return createRow(cells);
+        }
+        columns = nextColumns;
       }
       return null;
     } catch (JacksonIOException e) {
@@ -128,51 +118,65 @@ final class CsvSource implements RowSource {
     parser.close();
   }
 
-  private @Nullable Object[] convertCells(List<@Nullable String> cells) {
-    if (cells.size() < namedCellCount || countCells(cells) > header.headings().size()) {
-      throw new InvalidInputException(
-          "the row has %d cells, but the header on line %d has %d; add empty cells, or quote a value that contains the delimiter"
-              .formatted(cells.size(), header.line(), header.headings().size()));
+  private Row createRow(List<@Nullable String> cells) throws IOException {
+    decimalMarks.checkRow(columns, cells, rowLine);
+    long characterCount = 0;
+    for (String cell : cells) {
+      characterCount += cell == null ? 1 : cell.length() + 1;
     }
-    @Nullable Object[] values = new Object[properties.size()];
-    for (int index = 0; index < values.length; index++) {
-      String cell = cellIndexes[index] instanceof Integer cellIndex ? cells.get(cellIndex) : null;
-      if (cell != null) {
-        RowSources.checkDecoded(cell, options);
-        values[index] = cellParser.parseCell(properties.get(index), cell);
+    CsvColumns rowColumns = columns;
+    boolean isPointConventional = decimalMarks.isPointConventional();
+    return new Row(
+        rowLine, characterCount, () -> rowColumns.convertCells(cells, isPointConventional));
+  }
+
+  /** Returns the columns that {@code cells} names, or null if it is not a header. */
+  private @Nullable CsvColumns bindHeader(
+      SourceFile source, CsvColumns current, List<@Nullable String> cells) throws IOException {
+    try {
+      List<String> headings = current.parseHeader(cells);
+      if (headings == null) {
+        return null;
       }
+      return headings.equals(current.getHeadings())
+          ? current
+          : new CsvColumns(source, rowLine, header.delimiter(), headings);
+    } catch (IOException | InvalidInputException e) {
+      throw new IOException(
+          "line %d is another header, and the rest of the file was not read: %s"
+              .formatted(rowLine, e.getMessage()),
+          e);
     }
-    return rowMapper.completeRow(values);
   }
 
-  private boolean isRepeatedHeader(List<@Nullable String> cells) {
-    boolean isEqual = cells.size() == header.headings().size();
-    for (int index = 0; isEqual && index < cells.size(); index++) {
-      isEqual =
-          header.headings().get(index).equals(Objects.requireNonNullElse(cells.get(index), ""));
-    }
-    return isEqual;
-  }
-
-  private static Map<String, Object> indexHeadings(List<String> headings, InputMapping mapping)
-      throws IOException {
-    Map<String, Object> indexesByName = new LinkedHashMap<>();
-    for (int index = 0; index < headings.size(); index++) {
-      String name = headings.get(index).strip();
-      if (!name.isEmpty() && indexesByName.put(name, index) != null && mapping.isKnownName(name)) {
-        throw new IOException("two columns are named '" + name + "'; remove or rename one");
+  /** Looks for a decimal comma in the rows of {@code prefix}, before any row is converted. */
+  private void sampleRows(ObjectReader csv, String prefix) {
+    SourceFile silentFile = new SourceFile(file.path(), file.mapping(), file.options(), _ -> {});
+    boolean isWholeFile = prefix.length() < RowSources.MAX_ROW_LENGTH;
+    CsvColumns current = columns;
+    try (JsonParser sample = csv.createParser(prefix.substring(header.length()))) {
+      boolean hasRow = sample.nextToken() != null;
+      while (hasRow && decimalMarks.isPointConventional()) {
+        List<@Nullable String> cells = readCells(sample);
+        hasRow = cells.size() <= MAX_CELL_COUNT && sample.nextToken() != null;
+        current = Objects.requireNonNullElse(bindHeader(silentFile, current, cells), current);
+        // The prefix can end within a number, and 1,25 is no evidence if 1,250 follows.
+        if (hasRow || isWholeFile) {
+          decimalMarks.sampleRow(current, cells);
+        }
       }
+    } catch (JacksonException | IOException _) {
+      // The prefix ends within a quoted cell, or readRow reports the error at its line.
     }
-    return indexesByName;
   }
 
-  /** Returns the number of cells up to the last one that is not blank. */
-  private static int countCells(List<? extends @Nullable String> cells) {
-    int count = cells.size();
-    while (count > 0 && Objects.toString(cells.get(count - 1), "").isBlank()) {
-      count--;
+  /** Reads the cells of the row that has started, but at most one more than the limit. */
+  private static List<@Nullable String> readCells(JsonParser parser) {
+    List<@Nullable String> cells = new ArrayList<>();
+    while (cells.size() <= MAX_CELL_COUNT && parser.nextToken().isScalarValue()) {
+      cells.add(parser.hasToken(JsonToken.VALUE_NULL) ? null : parser.getString());
     }
-    return count;
+    return cells;
   }
 
   private static Header findHeader(String prefix, InputMapping mapping) throws IOException {
@@ -183,7 +187,7 @@ final class CsvSource implements RowSource {
       length = Math.min(prefix.length(), length + (prefix.startsWith("\r\n", length) ? 2 : 1));
       for (char delimiter : DELIMITERS) {
         List<String> headings = splitLine(lines.get(index), delimiter);
-        if (headings.stream().filter(mapping::isKnownName).count() >= 2) {
+        if (CsvColumns.isHeader(headings, mapping)) {
           return new Header(index + 1, length, delimiter, headings);
         }
       }

@@ -10,7 +10,7 @@ import picocli.CommandLine.Option;
 
 /** The options that settle what an input file leaves ambiguous. */
 final class InputOptions {
-  /** The treatment of CSV strings that look altered by a spreadsheet. */
+  /** The treatment of strings that look altered by an export. */
   enum StringMode {
     CHECK,
     TRIM,
@@ -45,14 +45,14 @@ final class InputOptions {
   @Option(
       names = "--null-value",
       paramLabel = "TEXT",
-      description = "CSV cell text that means null, like an empty cell. Repeatable.")
+      description = "Text that means null, like an empty CSV cell. Repeatable.")
   List<String> nullValues = new ArrayList<>();
 
   @Option(
       names = "--strings",
       paramLabel = "check|trim|verbatim",
       description =
-          "check (default) rejects CSV ids and keys with surrounding spaces or in scientific notation; trim removes the spaces from all strings; verbatim takes them as they are.")
+          "check (default) rejects ids and keys with surrounding spaces or in scientific notation; trim removes the spaces from all strings; verbatim takes them as they are.")
   StringMode stringMode = StringMode.CHECK;
 
   @Option(

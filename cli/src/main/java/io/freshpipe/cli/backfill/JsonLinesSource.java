@@ -111,6 +111,6 @@ final class JsonLinesSource implements RowSource {
         warningSink.accept("property '" + name + "' is not a field of the stream, and is ignored");
       }
     }
-    return rowMapper.completeRow(match.values());
+    return rowMapper.completeTypedRow(match.values());
   }
 }

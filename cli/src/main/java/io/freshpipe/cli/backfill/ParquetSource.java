@@ -17,6 +17,7 @@ import java.math.BigDecimal;
 import java.nio.ByteBuffer;
 import java.nio.charset.CharacterCodingException;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
 import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -56,21 +57,26 @@ final class ParquetSource implements RowSource {
   ParquetSource(SourceFile source) throws IOException {
     this.rowMapper = new RowMapper(source, false);
     this.propertyCount = source.mapping().getProperties().size();
-    this.file = ParquetFileReader.open(InputFile.of(source.path()));
+    this.file = openReader(source);
     try {
       checkCompression(file);
+      List<RowGroup> groups = file.getFileMetaData().rowGroups();
+      ParquetChecks.checkSingleFile(source.path(), groups);
       @Nullable Object[] columns =
           rowMapper.bindColumns(indexColumns(file.getFileSchema().getRootNode(), List.of()));
       for (InputProperty property : source.mapping().getProperties()) {
         Object column = columns[property.index()];
         if (column != null) {
-          bindings.add(bindColumn(property, column));
+          bindings.add(bindColumn(property, column, source.path(), groups));
         }
       }
       this.rows = file.buildRowReader().projection(createProjection(bindings)).build();
-    } catch (IOException | RuntimeException e) {
+    } catch (IOException | InvalidInputException e) {
       file.close();
       throw e;
+    } catch (RuntimeException e) {
+      file.close();
+      throw createDecodingError(0, e);
     }
   }
 
@@ -80,6 +86,7 @@ final class ParquetSource implements RowSource {
     long characterCount = 0;
     try {
       if (!rows.hasNext()) {
+        checkRowCount();
         return null;
       }
       rows.next();
@@ -92,8 +99,7 @@ final class ParquetSource implements RowSource {
                 : value instanceof byte[] bytes ? bytes.length : 0;
       }
     } catch (RuntimeException e) {
-      throw new IOException(
-          "the Parquet data after row " + rowCount + " cannot be decoded: " + e.getMessage(), e);
+      throw createDecodingError(rowCount, e);
     }
     return new Row(++rowCount, characterCount, () -> convertValues(values));
   }
@@ -107,6 +113,31 @@ final class ParquetSource implements RowSource {
   public void close() throws IOException {
     rows.close();
     file.close();
+  }
+
+  private static ParquetFileReader openReader(SourceFile source) throws IOException {
+    try {
+      return ParquetFileReader.open(InputFile.of(source.path()));
+    } catch (RuntimeException e) {
+      throw new IOException("the Parquet footer cannot be decoded: " + e.getMessage(), e);
+    }
+  }
+
+  private static IOException createDecodingError(long rowCount, RuntimeException cause) {
+    return new IOException(
+        "the Parquet data after row " + rowCount + " cannot be decoded: " + cause.getMessage(),
+        cause);
+  }
+
+  private void checkRowCount() throws IOException {
+    long groupRowCount =
+        file.getFileMetaData().rowGroups().stream().mapToLong(RowGroup::numRows).sum();
+    long expectedCount = Math.max(groupRowCount, file.getFileMetaData().numRows());
+    if (rowCount != expectedCount) {
+      throw new IOException(
+          "the Parquet footer declares %d rows, but %d were read"
+              .formatted(expectedCount, rowCount));
+    }
   }
 
   private static void checkCompression(ParquetFileReader file) throws IOException {
@@ -136,13 +167,15 @@ final class ParquetSource implements RowSource {
     return columnsByName;
   }
 
-  private static Binding bindColumn(InputProperty property, Object match) throws IOException {
+  private static Binding bindColumn(
+      InputProperty property, Object match, Path path, List<RowGroup> groups) throws IOException {
     if (!(match instanceof Column column)
         || !(column.node() instanceof SchemaNode.PrimitiveNode primitive)
         || primitive.maxRepetitionLevel() > 0) {
       throw new IOException(
           "field '" + property.name() + "' is a scalar, but its column is nested or repeated");
     }
+    ParquetChecks.checkColumn(path, primitive, groups);
     return new Binding(
         property,
         column,
@@ -155,9 +188,10 @@ final class ParquetSource implements RowSource {
     if (columns.stream().flatMap(Column::streamPath).anyMatch(name -> name.contains("."))) {
       return ColumnProjection.all();
     }
+    // A name with no dot would select the first leaf with that name, at any depth.
     return ColumnProjection.columns(
         columns.stream()
-            .map(column -> String.join(".", column.streamPath().toList()))
+            .map(column -> String.join(".", column.streamPath().toList()) + ".")
             .toArray(String[]::new));
   }
 
@@ -186,7 +220,7 @@ final class ParquetSource implements RowSource {
             case null, default -> values[index];
           };
     }
-    return rowMapper.completeRow(values);
+    return rowMapper.completeTypedRow(values);
   }
 
   /** Impala and older writers store strings as binary with no annotation. */

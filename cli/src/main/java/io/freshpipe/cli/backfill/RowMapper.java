@@ -6,6 +6,7 @@ import io.freshpipe.client.InputProperty.Role;
 import io.freshpipe.client.InvalidInputException;
 import io.freshpipe.protocol.catalog.FieldType;
 import java.io.IOException;
+import java.math.BigDecimal;
 import java.time.LocalDateTime;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -19,12 +20,15 @@ import org.jspecify.annotations.Nullable;
  * directories, and the import's options. Thread-safe once the columns are bound.
  */
 final class RowMapper {
-  private static final Pattern FLOAT_FORMATTED_INTEGER = Pattern.compile("-?(0|[1-9]\\d*+)\\.0");
+  private static final Pattern FLOAT_FORMATTED_INTEGER =
+      Pattern.compile("-?((0|[1-9]\\d{0,400}+)[.,]0{1,400}+|[1-9]\\.\\d{1,20}+E\\d{1,2})");
+  private static final Pattern GROUPED_THOUSANDS = Pattern.compile("-?[1-9]\\d{0,2}[.,]000");
 
   private final SourceFile file;
   private final InputMapping mapping;
   private final boolean isTextFile;
   private final TimeParser timeParser;
+  private final CellParser cellParser;
   private final @Nullable EventIdDeriver idDeriver;
   private final @Nullable Object[] partitionValues;
 
@@ -33,6 +37,7 @@ final class RowMapper {
     this.mapping = file.mapping();
     this.isTextFile = isTextFile;
     timeParser = new TimeParser(file.options());
+    cellParser = new CellParser(file);
     List<String> idFields = file.options().eventIdFields;
     idDeriver = idFields.isEmpty() ? null : new EventIdDeriver(mapping, idFields);
     partitionValues = mapping.matchNames(Datasets.readPartitionValues(file.path())).values();
@@ -67,14 +72,32 @@ final class RowMapper {
     return columns;
   }
 
+  CellParser getCellParser() {
+    return cellParser;
+  }
+
+  /** Like {@link #completeRow}, for a format whose strings have not passed the cell parser. */
+  @Nullable Object[] completeTypedRow(@Nullable Object[] values) {
+    for (InputProperty property : mapping.getProperties()) {
+      if (values[property.index()] instanceof String text) {
+        values[property.index()] = cellParser.parseTypedString(property, text);
+      }
+    }
+    return completeRow(values);
+  }
+
   /** Completes a row's {@code values}, by property index, in place and returns them. */
   @Nullable Object[] completeRow(@Nullable Object[] values) {
     for (InputProperty property : mapping.getProperties()) {
       Object value = values[property.index()];
+      boolean isText = isTextFile || value == null;
       if (value == null && partitionValues[property.index()] instanceof String text) {
-        value = parsePartitionValue(property, text);
+        value =
+            text.isEmpty()
+                ? null
+                : cellParser.parseCell(property, text, /* isPointConventional= */ true);
       }
-      values[property.index()] = value == null ? null : applyOptions(property, value);
+      values[property.index()] = value == null ? null : applyOptions(property, value, isText);
     }
     if (idDeriver != null && values[mapping.getEventId().index()] == null) {
       values[mapping.getEventId().index()] = idDeriver.deriveId(values);
@@ -82,7 +105,7 @@ final class RowMapper {
     return values;
   }
 
-  private Object applyOptions(InputProperty property, Object value) {
+  private Object applyOptions(InputProperty property, Object value, boolean isText) {
     if (property.isStoredAsTime() && value instanceof String text) {
       return timeParser.parseTime(property.name(), text);
     }
@@ -90,26 +113,34 @@ final class RowMapper {
       return timeParser.convertLocalTime(property.name(), time, time.toString());
     }
     boolean isIdentifier = property.role() == Role.KEY || property.role() == Role.EVENT_ID;
-    return isIdentifier && property.type() == FieldType.STRING
+    return isIdentifier
+            && property.type() == FieldType.STRING
+            && (isText || !(value instanceof String))
         ? resolveFloatIdentifier(property, value)
         : value;
   }
 
   /** Dataframes turn an integer column that has nulls into floats, which would be other keys. */
   private Object resolveFloatIdentifier(InputProperty property, Object value) {
-    if (value instanceof String && !isTextFile) {
-      return value;
-    }
     String text =
         value instanceof Double number && number == Math.rint(number) && Math.abs(number) < 0x1p53
             ? number.longValue() + ".0"
             : value.toString();
-    if (!text.endsWith(".0") || !FLOAT_FORMATTED_INTEGER.matcher(text).matches()) {
+    if ((text.indexOf('.') < 0 && text.indexOf(',') < 0)
+        || !FLOAT_FORMATTED_INTEGER.matcher(text).matches()) {
       return value;
     }
-    String integer = text.substring(0, text.length() - 2);
+    BigDecimal decimal = new BigDecimal(text.replace(',', '.')).stripTrailingZeros();
+    if (decimal.scale() > 0) {
+      return value;
+    }
+    String integer = decimal.toPlainString();
     if (file.options().hasIntegerKeys) {
-      if (Math.abs(Double.parseDouble(text)) >= 0x1p53) {
+      if (value instanceof String && GROUPED_THOUSANDS.matcher(text).matches()) {
+        throw new InvalidInputException(
+            property.name(), text, "in which the mark may group thousands; write only the digits");
+      }
+      if (Math.abs(decimal.doubleValue()) >= (value instanceof Float ? 0x1p24 : 0x1p53)) {
         throw new InvalidInputException(
             property.name(),
             text,
@@ -118,7 +149,7 @@ final class RowMapper {
       return integer;
     }
     if (file.options().stringMode == InputOptions.StringMode.VERBATIM) {
-      return text;
+      return text.endsWith(".0") ? text : value;
     }
     throw new InvalidInputException(
         property.name(),
@@ -126,13 +157,6 @@ final class RowMapper {
         "which may be an integer exported as a float; pass --integer-keys to read it as "
             + integer
             + ", or --strings verbatim to keep it");
-  }
-
-  private static @Nullable Object parsePartitionValue(InputProperty property, String text) {
-    if (text.isEmpty()) {
-      return null;
-    }
-    return property.type() == FieldType.BOOLEAN ? CellParser.parseBoolean(property, text) : text;
   }
 
   private static void listIgnoredColumns(

@@ -9,13 +9,16 @@ import java.io.FilterInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.InputStreamReader;
+import java.io.OutputStream;
 import java.nio.charset.CodingErrorAction;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Objects;
 import java.util.function.DoubleSupplier;
-import java.util.zip.GZIPInputStream;
+import org.apache.commons.compress.compressors.gzip.GzipCompressorInputStream;
 
-/** Opens input files. It reads each text file once, so a pipe works too. */
+/** Opens input files. A text file can also be a pipe. */
 final class RowSources {
   /** The longest row, in characters. */
   static final int MAX_ROW_LENGTH = 1 << 20;
@@ -42,7 +45,10 @@ final class RowSources {
         return new ParquetSource(file);
       }
       if (startsWith(input, "\u001f\u008b")) {
-        input = new BufferedInputStream(new GZIPInputStream(input, BUFFER_SIZE));
+        if (Files.isRegularFile(file.path())) {
+          verifyGzip(file.path());
+        }
+        input = new BufferedInputStream(openGzip(input), BUFFER_SIZE);
       }
       if (startsWith(input, "PK\u0003\u0004")) {
         throw new IOException(
@@ -67,6 +73,27 @@ final class RowSources {
           "the row has bytes that are not valid "
               + options.encoding
               + "; pass the file's --encoding, such as windows-1252");
+    }
+  }
+
+  /** Unlike the JDK's stream, this one fails on trailing bytes that are not a complete member. */
+  private static InputStream openGzip(InputStream input) throws IOException {
+    return GzipCompressorInputStream.builder()
+        .setInputStream(input)
+        .setDecompressConcatenated(true)
+        .get();
+  }
+
+  /** A checksum follows its data, and an imported row cannot be corrected, so this runs first. */
+  private static void verifyGzip(Path path) throws IOException {
+    try (InputStream compressed = new BufferedInputStream(Files.newInputStream(path), BUFFER_SIZE);
+        InputStream input = openGzip(compressed)) {
+      input.transferTo(OutputStream.nullOutputStream());
+    } catch (IOException e) {
+      throw new IOException(
+          "the gzip data is invalid, so no row was read: "
+              + Objects.requireNonNullElse(e.getMessage(), "unexpected end of file"),
+          e);
     }
   }
 

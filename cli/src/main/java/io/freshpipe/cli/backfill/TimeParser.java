@@ -15,6 +15,7 @@ import java.time.format.ResolverStyle;
 import java.time.temporal.ChronoField;
 import java.time.temporal.TemporalAccessor;
 import java.time.temporal.TemporalQueries;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
@@ -67,15 +68,38 @@ final class TimeParser {
       throw new InvalidInputException(
           field, text, "but --time-format has a 12-hour field (h) with no AM/PM (a); use H");
     }
+    if (timeOfDay == null
+        && Arrays.stream(ChronoField.values())
+            .anyMatch(unit -> unit.isTimeBased() && parsed.isSupported(unit))) {
+      throw new InvalidInputException(
+          field,
+          text,
+          "but --time-format gives no complete time of day; hours are HH, minutes mm, seconds ss, and their fraction SSS");
+    }
     LocalDateTime time =
         LocalDate.from(parsed).atTime(timeOfDay == null ? LocalTime.MIDNIGHT : timeOfDay);
     if (parsed.query(TemporalQueries.offset()) != null) {
       return Instant.from(time.atOffset(ZoneOffset.from(parsed))).toEpochMilli();
     }
     ZoneId zone = parsed.query(TemporalQueries.zoneId());
-    return zone == null
-        ? convertLocalTime(field, time, text)
-        : convertZonedTime(field, time, zone, text);
+    if (zone == null) {
+      return convertLocalTime(field, time, text);
+    }
+    if (ZoneNames.containsZoneId(text, zone)) {
+      return convertZonedTime(field, time, zone, text);
+    }
+    List<ZoneOffset> offsets = ZoneNames.findOffsets(text, time, defaultZone);
+    if (offsets.size() != 1) {
+      throw new InvalidInputException(
+          field,
+          text,
+          offsets.isEmpty()
+              ? "whose zone name is not in use at that time; write it with its UTC offset"
+              : "whose zone name can mean any of "
+                  + offsets
+                  + "; pass the --time-zone that has this name, or write its UTC offset");
+    }
+    return time.toInstant(offsets.getFirst()).toEpochMilli();
   }
 
   private long convertZonedTime(String field, LocalDateTime time, ZoneId zone, String text) {
@@ -94,6 +118,11 @@ final class TimeParser {
   }
 
   private static DateTimeFormatter compileFormat(String pattern) {
+    // This would parse whenever the minute equals the month, and lose the minute.
+    if (pattern.matches(".*[Hh]:M.*")) {
+      throw new IllegalArgumentException(
+          "--time-format '" + pattern + "' has a month (M) after its hour; minutes are mm");
+    }
     try {
       return new DateTimeFormatterBuilder()
           .parseCaseInsensitive()

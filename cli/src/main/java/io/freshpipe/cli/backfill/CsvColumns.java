@@ -1,0 +1,150 @@
+package io.freshpipe.cli.backfill;
+
+import io.freshpipe.client.InputMapping;
+import io.freshpipe.client.InputProperty;
+import io.freshpipe.client.InvalidInputException;
+import java.io.IOException;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** Maps the cells of the rows below one CSV header to the stream's properties. Thread-safe. */
+final class CsvColumns {
+  /** A date alone, such as 07/01/27, has this many digits. */
+  private static final int MIN_TIME_DIGITS = 6;
+
+  private final InputMapping mapping;
+  private final InputOptions options;
+  private final long headerLine;
+  private final String delimiter;
+  private final List<String> headings;
+  private final int namedCellCount;
+  private final RowMapper rowMapper;
+  private final @Nullable Object[] cellIndexes;
+
+  CsvColumns(SourceFile file, long headerLine, char delimiter, List<String> headings)
+      throws IOException {
+    this.mapping = file.mapping();
+    this.options = file.options();
+    this.headerLine = headerLine;
+    this.delimiter = String.valueOf(delimiter);
+    this.headings = headings.stream().map(String::strip).toList();
+    this.namedCellCount = countCells(headings);
+    this.rowMapper = new RowMapper(file, true);
+    this.cellIndexes = rowMapper.bindColumns(indexHeadings(this.headings, mapping));
+  }
+
+  List<String> getHeadings() {
+    return headings;
+  }
+
+  /** Returns the cell of {@code property}, or null if the row has none. */
+  @Nullable String findCell(List<? extends @Nullable String> cells, InputProperty property) {
+    return cellIndexes[property.index()] instanceof Integer index && index < cells.size()
+        ? cells.get(index)
+        : null;
+  }
+
+  /** Returns the headings if {@code cells} is another header, as in concatenated files, or null. */
+  @Nullable List<String> parseHeader(List<@Nullable String> cells) {
+    if (hasTimeCell(cells)) {
+      return null;
+    }
+    List<String> names =
+        cells.stream()
+            .map(cell -> Objects.toString(cell, "").replace("\uFEFF", "").replace("\"", "").strip())
+            .toList();
+    return isHeader(names, mapping) ? names : null;
+  }
+
+  static boolean isHeader(List<String> names, InputMapping mapping) {
+    return names.stream().filter(mapping::isKnownName).count() >= 2;
+  }
+
+  @Nullable Object[] convertCells(List<@Nullable String> cells, boolean isPointConventional) {
+    if (cells.size() < namedCellCount || cells.size() > headings.size()) {
+      throw new InvalidInputException(
+          "the row has %d cells, but the header on line %d has %d; add empty cells to the shorter one, or quote a value that contains the delimiter"
+              .formatted(cells.size(), headerLine, headings.size()));
+    }
+    checkQuotedLines(cells);
+    @Nullable Object[] values = new Object[cellIndexes.length];
+    for (InputProperty property : mapping.getProperties()) {
+      String cell = findCell(cells, property);
+      if (cell != null) {
+        RowSources.checkDecoded(cell, options);
+        values[property.index()] =
+            rowMapper.getCellParser().parseCell(property, cell, isPointConventional);
+      }
+    }
+    return rowMapper.completeRow(values);
+  }
+
+  /** Returns the number of cells up to the last one that is not blank. */
+  static int countCells(List<? extends @Nullable String> cells) {
+    int count = cells.size();
+    while (count > 0 && Objects.toString(cells.get(count - 1), "").isBlank()) {
+      count--;
+    }
+    return count;
+  }
+
+  /** In a file written without quoting, two literal quotes make one cell of the rows between. */
+  private void checkQuotedLines(List<@Nullable String> cells) {
+    if (options.stringMode == InputOptions.StringMode.VERBATIM || !hasLineBreak(cells)) {
+      return;
+    }
+    long rowCount =
+        cells.stream()
+            .map(cell -> Objects.toString(cell, ""))
+            .collect(Collectors.joining(delimiter))
+            .lines()
+            .map(line -> List.of(line.split(Pattern.quote(delimiter), -1)))
+            .filter(line -> line.size() >= namedCellCount)
+            .filter(line -> !hasTimeColumn() || hasTimeCell(line))
+            .count();
+    if (rowCount > 1) {
+      throw new InvalidInputException(
+          "a quoted cell spans %d lines that are rows by themselves; escape the stray quotes, or pass --strings verbatim to read the lines as one row"
+              .formatted(rowCount));
+    }
+  }
+
+  private static boolean hasLineBreak(List<@Nullable String> cells) {
+    for (String cell : cells) {
+      if (cell != null && (cell.indexOf('\n') >= 0 || cell.indexOf('\r') >= 0)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private boolean hasTimeColumn() {
+    return cellIndexes[mapping.getEventTime().index()] != null;
+  }
+
+  private boolean hasTimeCell(List<? extends @Nullable String> cells) {
+    String cell = Objects.toString(findCell(cells, mapping.getEventTime()), "");
+    int digitCount = 0;
+    for (int index = 0; index < cell.length() && digitCount < MIN_TIME_DIGITS; index++) {
+      digitCount += Character.isDigit(cell.charAt(index)) ? 1 : 0;
+    }
+    return digitCount == MIN_TIME_DIGITS;
+  }
+
+  private static Map<String, Object> indexHeadings(List<String> headings, InputMapping mapping)
+      throws IOException {
+    Map<String, Object> indexesByName = new LinkedHashMap<>();
+    for (int index = 0; index < headings.size(); index++) {
+      String name = headings.get(index);
+      if (!name.isEmpty() && indexesByName.put(name, index) != null && mapping.isKnownName(name)) {
+        throw new IOException("two columns are named '" + name + "'; remove or rename one");
+      }
+    }
+    return indexesByName;
+  }
+}

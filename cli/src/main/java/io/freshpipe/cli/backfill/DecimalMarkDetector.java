@@ -1,0 +1,66 @@
+package io.freshpipe.cli.backfill;
+
+import io.freshpipe.client.InputProperty;
+import io.freshpipe.protocol.catalog.FieldType;
+import java.io.IOException;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides whether the point in a double such as 1.250 is a decimal mark. That convention ends at
+ * the file's first number with a decimal comma.
+ */
+final class DecimalMarkDetector {
+  private final CellParser cellParser;
+  private final List<InputProperty> numberProperties;
+  private boolean isPointConventional;
+  private long firstAmbiguousLine;
+
+  DecimalMarkDetector(SourceFile file, boolean isPointConventional) {
+    this.cellParser = new CellParser(file);
+    this.isPointConventional = isPointConventional;
+    this.numberProperties =
+        file.options().decimalMark != null
+            ? List.of()
+            : file.mapping().getProperties().stream()
+                .filter(
+                    property ->
+                        property.type() == FieldType.DOUBLE
+                            || (property.type() == FieldType.LONG && !property.isStoredAsTime()))
+                .toList();
+  }
+
+  boolean isPointConventional() {
+    return isPointConventional;
+  }
+
+  /** Looks for a decimal comma in a row. */
+  void sampleRow(CsvColumns columns, List<@Nullable String> cells) {
+    for (InputProperty property : numberProperties) {
+      String cell = columns.findCell(cells, property);
+      if (isPointConventional && cell != null && cellParser.requiresDecimalComma(cell)) {
+        isPointConventional = false;
+      }
+    }
+  }
+
+  /** Samples the next row to import, and throws if it contradicts an earlier row's reading. */
+  void checkRow(CsvColumns columns, List<@Nullable String> cells, long line) throws IOException {
+    sampleRow(columns, cells);
+    if (!isPointConventional && firstAmbiguousLine != 0) {
+      throw new IOException(
+          "line %d has a decimal comma, but numbers such as 1.250 were read with a decimal point from line %d on, so the rest of the file was not read; pass --decimal-mark"
+              .formatted(line, firstAmbiguousLine));
+    }
+    if (isPointConventional && firstAmbiguousLine == 0) {
+      for (InputProperty property : numberProperties) {
+        String cell = columns.findCell(cells, property);
+        if (property.type() == FieldType.DOUBLE
+            && cell != null
+            && cellParser.hasAmbiguousPoint(cell)) {
+          firstAmbiguousLine = line;
+        }
+      }
+    }
+  }
+}

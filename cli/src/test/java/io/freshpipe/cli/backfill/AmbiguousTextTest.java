@@ -1,0 +1,240 @@
+package io.freshpipe.cli.backfill;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.time.OffsetDateTime;
+import java.time.ZoneId;
+import java.util.Arrays;
+import java.util.List;
+import java.util.zip.GZIPOutputStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Text files that must be read as they are meant, or be rejected with the cause. */
+final class AmbiguousTextTest {
+  private static final String HEADER = "event_id,event_time,card_id,amount,note\n";
+  private static final String TAB_HEADER = HEADER.replace(',', '\t');
+
+  private final InputOptions options = new InputOptions();
+  @TempDir private Path directory;
+
+  @ParameterizedTest
+  @CsvSource({
+    "z, EST, , -05:00",
+    "z, edt, , -04:00",
+    "z, MST, , -07:00",
+    "z, CET, , +01:00",
+    "z, CEST, , +02:00",
+    "z, UTC, , Z",
+    "z, GMT, , Z",
+    "z, Z, , Z",
+    "z, +05:30, , +05:30",
+    "z, GMT+02:00, , +02:00",
+    "z, JST, , +09:00",
+    "z, IST, Asia/Kolkata, +05:30",
+    "z, BST, Europe/London, +01:00",
+    "z, CST, Asia/Shanghai, +08:00",
+    "z, PST, America/Los_Angeles, -08:00",
+    "z, PDT, , -07:00",
+    "z, EST, Europe/Berlin, -05:00",
+    "zzzz, Eastern Standard Time, , -05:00",
+    "VV, Europe/Berlin, , +02:00"
+  })
+  void zoneNameHasItsOwnOffset(String pattern, String name, ZoneId zone, String expectedOffset)
+      throws IOException {
+    options.timeFormat = "yyyy-MM-dd HH:mm " + pattern;
+    options.timeZone = zone;
+    long expectedTime =
+        OffsetDateTime.parse("2026-07-01T12:00" + expectedOffset).toInstant().toEpochMilli();
+
+    assertThat(readTime("2026-07-01 12:00 " + name)).isEqualTo(Long.toString(expectedTime));
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "HH:mm z, 12:00 IST, --time-zone",
+    "HH:mm z, 12:00 CST, --time-zone",
+    "HH:mm z, 12:00 EDT, not in use",
+    "HH:mm:SS, 12:30:45, seconds ss",
+    "mm:ss, 12:30, hours are HH"
+  })
+  void ambiguousTimeIsRejected(String pattern, String time, String expectedError)
+      throws IOException {
+    options.timeFormat = "yyyy-MM-dd " + pattern;
+
+    assertThat(readTime("2027-01-07 " + time)).contains(expectedError);
+  }
+
+  @Test
+  void monthInPlaceOfMinutesIsRefused() {
+    options.timeFormat = "yyyy-MM-dd HH:MM";
+
+    assertThatThrownBy(() -> readTime("2027-01-07 12:01")).hasMessageContaining("minutes are mm");
+  }
+
+  @Test
+  void gzipMemberMustBeFollowedByACompleteMember() throws IOException {
+    String row = "e,5,c,1,\n";
+    byte[] member = compressText(row);
+    assertThat(readGzipWithSuffix(member)).hasSize(2);
+
+    for (byte[] suffix : List.of(row.getBytes(StandardCharsets.UTF_8), Arrays.copyOf(member, 8))) {
+      assertThatThrownBy(() -> readGzipWithSuffix(suffix))
+          .hasMessageContaining("gzip data is invalid");
+    }
+  }
+
+  @Test
+  void gzipChecksumIsVerifiedBeforeTheFirstRow() throws IOException {
+    byte[] member = compressText("e,5,c,1,\n".repeat(200_000));
+    member[member.length - 8] ^= 1;
+
+    assertThatThrownBy(() -> readGzipWithSuffix(member)).hasMessageContaining("no row was read");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "event_id,event_time,note,amount,card_id",
+        "\uFEFF\"Event ID\",EventTime,Note,x,CardId"
+      })
+  void laterHeaderReplacesTheFirst(String header) throws IOException {
+    String text = HEADER + "a,TIME,c1,1,n\n" + header + "\nb,TIME,n,1,c2\nc,TIME,amount,1,note\n";
+
+    assertThat(readText(text, "card_id")).containsExactly("c1", "c2", "note");
+  }
+
+  @Test
+  void laterHeaderWithoutARequiredColumnEndsTheFile() {
+    assertThatThrownBy(() -> readText(HEADER + "id,event_time,note,amount,card_id\n", "note"))
+        .hasMessageContainingAll("line 2 is another header", "'event_id'");
+    assertThatThrownBy(() -> readText(HEADER + "event_id,created,note,amount,card_id\n", "note"))
+        .hasMessageContainingAll("line 2 is another header", "'event_time'");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"\t", "|", ","})
+  void pointIsAmbiguousBesideADecimalComma(String delimiter) throws IOException {
+    String text = (TAB_HEADER + "a\tTIME\tc\t1.250\t\"1,5\"\n").replace("\t", delimiter);
+    assertThat(readText(text, "amount")).containsExactly("1.25");
+
+    List<String> amounts =
+        readText(text + "b\tTIME\tc\t\"12,50\"\t".replace("\t", delimiter), "amount");
+    assertThat(amounts.getFirst()).contains("--decimal-mark");
+    assertThat(amounts.getLast()).isEqualTo("12.5");
+  }
+
+  @Test
+  void decimalCommaAfterTheSampleEndsTheConvention() throws IOException {
+    String ambiguousRow = "a\tTIME\tc\t1.250\t\n";
+    String rows =
+        ("b\tTIME\tc\t1\t" + "x".repeat(1000) + "\n").repeat(1100) + "c\tTIME\tc\t12,50\t\n";
+
+    assertThat(readText(TAB_HEADER + rows + ambiguousRow, "amount").getLast())
+        .contains("--decimal-mark");
+    assertThatThrownBy(() -> readText(TAB_HEADER + ambiguousRow + rows, "amount"))
+        .hasMessageContainingAll("line 1103 has a decimal comma", "from line 2");
+  }
+
+  @Test
+  void strayQuotesDoNotHideRows() throws IOException {
+    String text =
+        TAB_HEADER + "a\tTIME\tc\t1\t\"Big\nb\tTIME\tc\t1\tx\nc\tTIME\tc\t1\tPizza 12\"\n";
+
+    assertThat(readText(text, "amount")).singleElement().asString().contains("spans 3 lines");
+    assertThat(readText(HEADER + "a,TIME,c,1,\"x\n1, 2, 3, 4, 5\"\n", "amount"))
+        .containsExactly("1.0");
+  }
+
+  @Test
+  void extraCellIsRejectedEvenIfTheLastIsEmpty() throws IOException {
+    assertThat(readText(HEADER + "a,TIME,c,1,250,\n", "amount").getFirst()).contains("has 6 cells");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "1.2345678E7, 12345678",
+    "1.0E7, 10000000",
+    "'4713,0', 4713",
+    "4714.00, 4714",
+    "0.0, 0"
+  })
+  void everyFloatSpellingOfAKeyRequiresTheOption(String key, String expectedKey)
+      throws IOException {
+    assertThat(readKey(key)).contains("--integer-keys");
+    options.hasIntegerKeys = true;
+    assertThat(readKey(key)).isEqualTo(expectedKey);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "4.000, group thousands",
+    "9.792E15, rounded",
+    "NA, --null-value",
+    "nan, --null-value",
+    "None, --null-value"
+  })
+  void ambiguousKeyIsRejected(String key, String expectedError) throws IOException {
+    options.hasIntegerKeys = true;
+
+    assertThat(readKey(key)).contains(expectedError);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"NULL, --null-value, null", "'4715  ', --strings trim, 4715"})
+  void optionsApplyToDirectoriesAndJson(String key, String expectedError, String expectedKey)
+      throws IOException {
+    Path partition = Files.createDirectory(directory.resolve("card_id=" + key));
+    List<Path> files =
+        List.of(
+            Files.writeString(partition.resolve("rows"), "event_id,event_time\na,5\n"),
+            Files.writeString(directory.resolve("rows"), "{\"card_id\": \"" + key + "\"}"));
+    options.nullValues = List.of("NULL");
+    options.stringMode = InputOptions.StringMode.TRIM;
+
+    for (Path file : files) {
+      assertThat(ImportFixture.readColumn(file, new InputOptions(), "card_id").getFirst())
+          .contains(expectedError);
+      assertThat(ImportFixture.readColumn(file, options, "card_id")).containsExactly(expectedKey);
+    }
+  }
+
+  private String readKey(String key) throws IOException {
+    return readText(HEADER + "a,TIME,\"" + key + "\",1,\n", "card_id").getFirst();
+  }
+
+  private String readTime(String time) throws IOException {
+    return readText(HEADER + "a," + time + ",c,1,\n", "event_time").getFirst();
+  }
+
+  private List<String> readText(String text, String name) throws IOException {
+    Path file =
+        Files.writeString(directory.resolve("input"), text.replace("TIME", "1799323200000"));
+    return ImportFixture.readColumn(file, options, name);
+  }
+
+  private List<String> readGzipWithSuffix(byte[] suffix) throws IOException {
+    Path file = Files.write(directory.resolve("input"), compressText(HEADER + "a,5,c,1,\n"));
+    return ImportFixture.readColumn(
+        Files.write(file, suffix, StandardOpenOption.APPEND), options, "amount");
+  }
+
+  private static byte[] compressText(String text) throws IOException {
+    ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+    try (OutputStream output = new GZIPOutputStream(bytes)) {
+      output.write(text.getBytes(StandardCharsets.UTF_8));
+    }
+    return bytes.toByteArray();
+  }
+}

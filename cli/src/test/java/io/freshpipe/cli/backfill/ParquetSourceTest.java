@@ -1,0 +1,126 @@
+package io.freshpipe.cli.backfill;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.HexFormat;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Parquet files that must be read completely, or be refused with the cause. */
+@Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+final class ParquetSourceTest {
+  private final InputOptions options = new InputOptions();
+  @TempDir private Path directory;
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+      {amount: 1} AS fee, 5 AS amount | 1.0
+      {amount: 1} AS other, 5 AS amount | null
+      {x: {amount: 2}, amount: 1} AS fee, [7] AS tags, 5 AS amount | 1.0
+      {amount: 1} AS fee, 5 AS amount, 1 AS "card.id" | 1.0
+      5 AS amount, {amount: 1} AS fee | 1.0
+      [{amount: 1}] AS items, 5 AS amount | null
+      """)
+  void structMemberDoesNotHideAColumn(String columns, String expectedFee) throws Exception {
+    Path file = writeFile("input", columns, 1);
+
+    assertThat(readAmounts(file)).containsExactly("5.0");
+    assertThat(ImportFixture.readColumn(file, options, "fee.amount")).containsExactly(expectedFee);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 3, 50})
+  void concatenatedFilesAreRefused(int secondRowCount) throws Exception {
+    Path file = writeFile("first", "5 AS amount", 3);
+    Files.write(
+        file,
+        Files.readAllBytes(writeFile("second", "6 AS amount", secondRowCount)),
+        StandardOpenOption.APPEND);
+
+    assertThatThrownBy(() -> readAmounts(file)).hasMessageContaining("concatenation");
+  }
+
+  @Test
+  void directoryKeyIsText() throws Exception {
+    Files.createDirectory(directory.resolve("card_id=4712.0"));
+    Path file = writeFile("card_id=4712.0/input", "5 AS amount", 1);
+    options.hasIntegerKeys = true;
+
+    assertThat(ImportFixture.readColumn(file, options, "card_id")).containsExactly("4712");
+  }
+
+  /**
+   * The patterns match Thrift fields: the file's row count, a page's encodings, and a chunk's size.
+   */
+  @ParameterizedTest
+  @CsvSource({
+    "16 06 19 1c, 16 08 19 1c, declares 4 rows",
+    "15 00 15 06 15 06 00, 15 00 15 08 15 06 00, BIT_PACKED",
+    "(15 00 16 06 16 .. 16) .., $1 80 80 80 80 10, smaller row groups"
+  })
+  void unsupportedFooterIsRefused(String pattern, String replacement, String expectedError)
+      throws Exception {
+    Path file = writeFile("input", "5 AS amount", 3);
+    byte[] original = Files.readAllBytes(file);
+    HexFormat hex = HexFormat.ofDelimiter(" ");
+    byte[] changed = hex.parseHex(hex.formatHex(original).replaceAll(pattern, replacement));
+    ByteBuffer buffer = ByteBuffer.wrap(changed).order(ByteOrder.LITTLE_ENDIAN);
+    int lengthOffset = changed.length - 8;
+    buffer.putInt(lengthOffset, buffer.getInt(lengthOffset) + changed.length - original.length);
+    Files.write(file, changed);
+
+    assertThatThrownBy(() -> readAmounts(file)).hasMessageContaining(expectedError);
+  }
+
+  @Test
+  void damagedFileGivesEveryRowOrAFileError() throws Exception {
+    byte[] original = Files.readAllBytes(writeFile("input", "5 AS amount", 3));
+    int errorCount = 0;
+    for (int index = 4; index < original.length; index++) {
+      byte[] damaged = original.clone();
+      damaged[index] ^= 2;
+      try {
+        assertThat(readAmounts(Files.write(directory.resolve("damaged" + index), damaged)))
+            .as("byte %d", index)
+            .hasSize(3);
+      } catch (IOException e) {
+        errorCount++;
+      }
+    }
+    assertThat(errorCount).isPositive();
+  }
+
+  private List<String> readAmounts(Path file) throws IOException {
+    return ImportFixture.readColumn(file, options, "amount");
+  }
+
+  private Path writeFile(String name, String columns, int rowCount) throws SQLException {
+    Path file = directory.resolve(name);
+    try (Connection connection = DriverManager.getConnection("jdbc:duckdb:");
+        Statement statement = connection.createStatement()) {
+      statement.execute(
+          "COPY (SELECT range AS event_id, 5 AS event_time, %s FROM range(%d)) TO '%s' (FORMAT parquet, COMPRESSION uncompressed)"
+              .formatted(columns, rowCount, file));
+    }
+    return file;
+  }
+}
