@@ -13,6 +13,8 @@ launch_freshpipe() {
   else
     read -ra extra_options <<<"${FRESHPIPE_JAVA_OPTIONS:-}"
     java_options=(--enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow)
+    # By default, the JVM prints its warnings on standard output, where they would corrupt --json.
+    java_options+=(-Xlog:disable -Xlog:all=warning:stderr)
     case "${1:-} ${2:-}" in
       "bench seed" | "bench format") java_options+=(-XX:+UseParallelGC -XX:MaxRAMPercentage=70 -XX:ErgoHeapSizeLimit=24g -XX:+UseTransparentHugePages) ;;
       # A pause of the load generator would be measured as latency.

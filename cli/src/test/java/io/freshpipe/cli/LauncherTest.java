@@ -4,10 +4,25 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class LauncherTest {
+  @Test
+  void jvmWarningsStayOutOfStandardOutput() throws IOException {
+    ProcessBuilder launcher =
+        new ProcessBuilder(
+            "bash", "-c", "source ../scripts/launch.sh && launch_freshpipe . backfill");
+    launcher.environment().put("JAVA_HOME", System.getProperty("java.home"));
+    launcher.environment().put("FRESHPIPE_JAVA_OPTIONS", "-Xmx512m -version");
+
+    Process process = launcher.start();
+
+    assertThat(process.getInputStream()).isEmpty();
+    assertThat(process.getErrorStream()).asString(StandardCharsets.UTF_8).contains("MaxNewSize");
+  }
+
   @ParameterizedTest
   @CsvSource({"-Xmx1000m, 1000", "-XX:MaxRAM=2000m, 600"})
   void nodeOptionsAllowASmallHeap(String option, long expectedHeapMib) throws IOException {

@@ -77,7 +77,7 @@ public final class GetCommand implements Runnable {
     }
   }
 
-  private String formatResult(JsonNode result) {
+  String formatResult(JsonNode result) {
     List<List<String>> rows = new ArrayList<>();
     List<String> incompleteFeatures =
         result.path("incomplete_features").valueStream().map(JsonNode::asString).toList();
@@ -88,7 +88,7 @@ public final class GetCommand implements Runnable {
                 rows.add(
                     List.of(
                         "  " + name,
-                        value
+                        TextFormats.escapeControlCharacters(value.toString())
                             + (incompleteFeatures.contains(name)
                                 ? " (incomplete: an event could not be evaluated)"
                                 : ""))));

@@ -59,7 +59,7 @@ public final class ProgressLine implements AutoCloseable {
    */
   public synchronized void printLine(String text) {
     close();
-    output.println(text.replaceAll("\\p{Cc}", "?"));
+    output.println(text.replaceAll("[\\p{Cc}\\p{Cf}]", "?"));
     output.flush();
   }
 

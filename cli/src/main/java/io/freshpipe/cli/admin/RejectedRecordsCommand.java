@@ -1,6 +1,8 @@
 package io.freshpipe.cli.admin;
 
+import java.nio.charset.StandardCharsets;
 import java.time.Instant;
+import java.util.Base64;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -63,6 +65,12 @@ public final class RejectedRecordsCommand implements Runnable {
                   maskControlCharacters(record.path("client_id")),
                   maskControlCharacters(record.path("reason")),
                   maskControlCharacters(record.path("value"))));
+      String value = record.path("value").asString();
+      // Masking or the locale's encoding can alter any other character, and this is the only copy.
+      if (shouldClear && !value.matches("\\p{Print}*")) {
+        String encoded = Base64.getEncoder().encodeToString(value.getBytes(StandardCharsets.UTF_8));
+        text.append("  base64: %s\n".formatted(record.path("value_base64").asString(encoded)));
+      }
     }
     return text
         + "Rejected records of stream "

@@ -4,13 +4,31 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import tools.jackson.databind.JsonNode;
 
 /** Formats quantities and tables for a terminal. An unknown quantity is a dash. */
 public final class TextFormats {
   static final String UNKNOWN = "-";
 
+  private static final Pattern CONTROL_CHARACTER =
+      Pattern.compile("[\\p{Cc}\\p{Cf}\\p{Zl}\\p{Zp}]");
+
   private TextFormats() {}
+
+  /** Replaces the characters that control a terminal or its text direction with JSON escapes. */
+  static String escapeControlCharacters(String text) {
+    return CONTROL_CHARACTER
+        .matcher(text)
+        .replaceAll(
+            match ->
+                match
+                    .group()
+                    .chars()
+                    .mapToObj("\\\\u%04X"::formatted)
+                    .collect(Collectors.joining()));
+  }
 
   public static String formatCount(long count) {
     return String.format(Locale.ROOT, "%,d", count);

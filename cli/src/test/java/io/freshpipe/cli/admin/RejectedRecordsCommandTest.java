@@ -44,15 +44,38 @@ final class RejectedRecordsCommandTest {
         .isEqualTo(JsonMapper.shared().readTree(PAGE));
   }
 
+  @Test
+  void textHasTheBytesOfEachValueThatItCannotShow() throws IOException {
+    String page =
+        """
+        {"records": [{"value": "\\uFFFD", "value_base64": "/w=="}, {"value": "a\\u0000"}, {"value": "plain"}]}
+        """;
+    ByteArrayOutputStream output = new ByteArrayOutputStream();
+
+    assertThat(clearRecords(output, page.getBytes(StandardCharsets.UTF_8), "--json=false"))
+        .isZero();
+    assertThat(
+            output
+                .toString(StandardCharsets.US_ASCII)
+                .lines()
+                .filter(line -> line.contains("base64")))
+        .containsExactly("  base64: /w==", "  base64: YQA=");
+  }
+
   private int clearRecords(OutputStream output) throws IOException {
+    return clearRecords(output, PAGE, "--json");
+  }
+
+  private int clearRecords(OutputStream output, byte[] page, String formatOption)
+      throws IOException {
     HttpServer server =
         HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
     server.createContext(
         "/v1/streams/payments/rejected",
         exchange -> {
           requestMethods.add(exchange.getRequestMethod());
-          exchange.sendResponseHeaders(200, PAGE.length);
-          exchange.getResponseBody().write(PAGE);
+          exchange.sendResponseHeaders(200, page.length);
+          exchange.getResponseBody().write(page);
           exchange.close();
         });
     server.start();
@@ -61,7 +84,7 @@ final class RejectedRecordsCommandTest {
       return Main.createCommandLine()
           .setOut(new PrintWriter(output, true, StandardCharsets.US_ASCII))
           .setErr(new PrintWriter(new StringWriter()))
-          .execute("rejected", "payments", "--json", "--clear", "--url", url);
+          .execute("rejected", "payments", formatOption, "--clear", "--url", url);
     } finally {
       server.stop(0);
     }
