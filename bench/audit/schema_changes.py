@@ -64,7 +64,7 @@ class SchemaChecker:
                 if is_covered or all(result["offset"] >= r["offsets"]["profile"] for r in write["response"]["results"]):
                     unread_keys.discard(result["key"])
                     self.check_answer(write, result)
-        # The retention horizon lags, so a feature may include expired events. All keys must have the same minimum time.
+        # All keys must have the same minimum time.
         for version, times in self.included_times.items():
             self.require(max(self.excluded_times[version], default=0) < min(times), "WRONG_RETENTION", version, min(times))
         self.require(not unread_keys, "UNREADABLE", PROFILE_VIEW, sorted(unread_keys))
@@ -85,7 +85,7 @@ class SchemaChecker:
             is_retained = event_time > change["received_epoch"] - RETENTION_MS + self.clock_error_ms
             is_expired = event_time < change["sent_epoch"] - RETENTION_MS - self.clock_error_ms
             self.counts["values that had expired when their feature was applied"] += is_sent and is_expired
-            self.require(not (is_sent and is_retained) if value is None else value == write["serial"] and is_sent,
+            self.require(not (is_sent and is_retained) if value is None else value == write["serial"] and is_sent and not is_expired,
                          "WRONG_RETENTION", value, change, write, result)
             if is_sent:
                 (self.excluded_times if value is None else self.included_times)[version].add(event_time)

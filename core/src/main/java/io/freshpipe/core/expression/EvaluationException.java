@@ -4,7 +4,7 @@ package io.freshpipe.core.expression;
 public final class EvaluationException extends ArithmeticException {
   private static final long serialVersionUID = 1;
 
-  EvaluationException(String message) {
+  public EvaluationException(String message) {
     super(message);
   }
 

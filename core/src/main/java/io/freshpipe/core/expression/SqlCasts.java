@@ -37,7 +37,7 @@ public final class SqlCasts {
   }
 
   public static boolean parseBoolean(byte[] array, int start, int length) {
-    String text = normalizeText(array, start, length);
+    String text = SqlStrings.decodeUtf8(array, start, length).toLowerCase(Locale.ROOT);
     return switch (text) {
       case "true", "t", "yes", "y", "1" -> true;
       case "false", "f", "no", "n", "0" -> false;

@@ -18,7 +18,8 @@ public final class SqlNumbers {
     if (divisor == 0) {
       throw new EvaluationException("division by zero in %");
     }
-    return dividend % divisor;
+    // As in DuckDB, this fails if the quotient overflows.
+    return dividend - Math.divideExact(dividend, divisor) * divisor;
   }
 
   /** Returns the IEEE 754 power, which unlike Java's is 1 for some NaN and infinite exponents. */

@@ -14,6 +14,9 @@ public final class SqlStrings {
 
   private static final int MAX_RESULT_BYTES = 1 << 20;
 
+  /** Backtracking allocates nothing, but can take this many steps for each byte of the text. */
+  private static final int MAX_BACKTRACKING_PATTERN_BYTES = 64;
+
   private SqlStrings() {}
 
   public static byte[] encodeUtf8(String text) {
@@ -67,7 +70,7 @@ public final class SqlStrings {
             == 0;
   }
 
-  /** Matches a LIKE pattern. Only the latest {@code %} is retried, so time is at most quadratic. */
+  /** Matches a LIKE pattern. In a short one, only the latest {@code %} is retried. */
   public static boolean matchesPattern(
       byte[] text,
       int start,
@@ -76,6 +79,12 @@ public final class SqlStrings {
       int patternStart,
       int patternLength,
       long escape) {
+    if (patternLength > MAX_BACKTRACKING_PATTERN_BYTES) {
+      return LongPatternMatcher.matchesPattern(
+          decodeUtf8(text, start, length),
+          decodeUtf8(pattern, patternStart, patternLength),
+          escape);
+    }
     int end = start + length;
     int patternEnd = patternStart + patternLength;
     int position = start;
@@ -95,7 +104,7 @@ public final class SqlStrings {
           continue;
         }
         if (symbol == escape && patternPosition == patternEnd) {
-          throw new EvaluationException("the LIKE pattern ends with its escape character");
+          throw createTrailingEscapeError();
         }
         if (text[position++] == (symbol == escape ? pattern[patternPosition++] : symbol)) {
           continue;
@@ -112,6 +121,10 @@ public final class SqlStrings {
       patternPosition++;
     }
     return patternPosition == patternEnd;
+  }
+
+  static EvaluationException createTrailingEscapeError() {
+    return new EvaluationException("the LIKE pattern ends with its escape character");
   }
 
   public static long countCodePoints(byte[] array, int start, int length) {
@@ -190,10 +203,10 @@ public final class SqlStrings {
       int setLength,
       boolean leading,
       boolean trailing) {
-    String characters = decodeUtf8(set, setStart, setLength);
+    int[] characters = decodeUtf8(set, setStart, setLength).codePoints().sorted().toArray();
     return trimMatching(
         decodeUtf8(array, start, length),
-        codePoint -> characters.indexOf(codePoint) >= 0,
+        codePoint -> Arrays.binarySearch(characters, codePoint) >= 0,
         leading,
         trailing);
   }

@@ -1,6 +1,7 @@
 package io.freshpipe.core.feature;
 
 import io.freshpipe.core.expression.CompiledExpression;
+import io.freshpipe.core.expression.EvaluationException;
 import io.freshpipe.core.expression.Value;
 import io.freshpipe.protocol.ByteReader;
 import io.freshpipe.protocol.ByteWriter;
@@ -147,10 +148,6 @@ public final class AnswerComposer implements FieldValues {
 
   private void evaluateDerived(int derivedIndex, int slot) {
     for (int inputSlot : derivedInputSlots[derivedIndex]) {
-      if (values[inputSlot].isError()) {
-        values[slot].setError(values[inputSlot].getError());
-        return;
-      }
       if (incompleteSlots.get(inputSlot)) {
         incompleteSlots.set(slot);
       }
@@ -163,9 +160,16 @@ public final class AnswerComposer implements FieldValues {
     return evaluatedAt;
   }
 
+  /**
+   * An expression calls this before it reads an input, so only an input that it reaches fails it.
+   */
   @Override
   public boolean isNull(int fieldIndex) {
-    return values[answerSlots[fieldIndex]].isNull();
+    Value value = values[answerSlots[fieldIndex]];
+    if (value.isError()) {
+      throw new EvaluationException(value.getError());
+    }
+    return value.isNull();
   }
 
   @Override

@@ -2,6 +2,7 @@ package io.freshpipe.core.pipeline;
 
 import io.freshpipe.core.expression.CompiledExpression;
 import io.freshpipe.core.expression.ExpressionCompiler;
+import io.freshpipe.core.expression.NullAnalysis;
 import io.freshpipe.core.expression.Scope;
 import io.freshpipe.core.expression.ViewScopes;
 import io.freshpipe.protocol.catalog.Catalog;
@@ -12,19 +13,30 @@ import io.freshpipe.protocol.catalog.ViewDefinition.Feature;
 import java.time.Instant;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Finds the features that would be computed from less history after a promotion. */
 final class HistoryCheck {
+  /** What a feature takes from each event. */
+  private record Selection(int streamId, @Nullable String value, @Nullable String where) {
+    Selection(Feature feature) {
+      this(feature.streamId(), feature.value(), feature.where());
+    }
+  }
+
   private final Catalog catalog;
   private final long timeMillis;
   private final Set<String> changes = new LinkedHashSet<>();
+  private final Map<Map.Entry<Selection, Long>, Boolean> usesOlderEvents = new HashMap<>();
 
   HistoryCheck(Catalog catalog, long timeMillis) {
     this.catalog = catalog;
@@ -39,7 +51,7 @@ final class HistoryCheck {
               List<Feature> current = promotedInputs.get(name);
               if (current != null && !previous.isEmpty()) {
                 compareStreams(name, previous, current);
-                current.forEach(feature -> compareStartTimes(name, previous, feature));
+                current.forEach(feature -> compareStartTimes(name, previous, current, feature));
               }
             });
     return changes;
@@ -55,7 +67,8 @@ final class HistoryCheck {
     }
   }
 
-  private void compareStartTimes(String name, List<Feature> previousInputs, Feature feature) {
+  private void compareStartTimes(
+      String name, List<Feature> previousInputs, List<Feature> current, Feature feature) {
     List<Feature> previous =
         previousInputs.stream().filter(other -> other.streamId() == feature.streamId()).toList();
     if (previous.isEmpty()) {
@@ -73,18 +86,48 @@ final class HistoryCheck {
     }
     long windowStartTime =
         isUnbounded(feature) ? 0 : timeMillis - feature.windowMillis() - feature.resolutionMillis();
-    long requiredTime =
-        previous.stream()
-            .flatMap(this::streamFields)
-            .mapToLong(Field::addedTime)
-            .reduce(Math.max(0, windowStartTime), Math::max);
+    List<Feature> replaced = listReplacedInputs(previous, current, feature);
     streamFields(feature)
-        .filter(field -> field.addedTime() > requiredTime)
+        .filter(field -> field.addedTime() > Math.max(0, windowStartTime))
+        .filter(
+            field ->
+                replaced.stream().anyMatch(other -> canUseEventsBefore(other, field.addedTime())))
         .forEach(
             field ->
                 changes.add(
                     "its %s reads field %s, which events from before %s lack"
                         .formatted(name, field.name(), Instant.ofEpochMilli(field.addedTime()))));
+  }
+
+  /**
+   * Returns the {@code previous} inputs whose history {@code feature}, of {@code current}, needs.
+   */
+  private static List<Feature> listReplacedInputs(
+      List<Feature> previous, List<Feature> current, Feature feature) {
+    Set<Selection> kept = current.stream().map(Selection::new).collect(Collectors.toSet());
+    List<Feature> removed =
+        previous.stream().filter(other -> !kept.contains(new Selection(other))).toList();
+    boolean isAdded =
+        previous.stream().map(Selection::new).noneMatch(new Selection(feature)::equals);
+    return removed.isEmpty() && isAdded ? previous : removed;
+  }
+
+  /**
+   * Returns false if {@code feature} skips every event that lacks the fields added since {@code
+   * time}.
+   */
+  private boolean canUseEventsBefore(Feature feature, long time) {
+    return usesOlderEvents.computeIfAbsent(
+        Map.entry(new Selection(feature), time),
+        _ -> {
+          StreamSchema stream = getStream(feature);
+          NullAnalysis analysis =
+              new NullAnalysis(
+                  ViewScopes.createStreamScope(stream),
+                  index -> stream.fields().get(index).addedTime() >= time);
+          return (feature.value() == null || !analysis.isAlwaysNull(feature.value()))
+              && (feature.where() == null || !analysis.isNeverTrue(feature.where()));
+        });
   }
 
   /** Returns, for each name in an answer, the stored features that its value depends on. */

@@ -14,19 +14,31 @@ import java.util.Objects;
 final class MinEventTimes {
   private MinEventTimes() {}
 
-  /** Returns {@code view} with the times for an apply to {@code catalog}. */
-  static ViewDefinition assignTimes(ViewDefinition view, Catalog catalog) {
+  /**
+   * Returns {@code view} with the times for an apply at {@code timeMillis}, which has so far turned
+   * {@code original} into {@code catalog}.
+   */
+  static ViewDefinition assignTimes(
+      ViewDefinition view, Catalog original, Catalog catalog, long timeMillis) {
     return view.withFeatures(
         view.features().stream()
-            .map(feature -> feature.withMinEventTime(computeTime(feature, catalog)))
+            .map(
+                feature ->
+                    feature.withMinEventTime(computeTime(feature, original, catalog, timeMillis)))
             .toList(),
         view.derived());
   }
 
-  private static long computeTime(Feature feature, Catalog catalog) {
+  private static long computeTime(
+      Feature feature, Catalog original, Catalog catalog, long timeMillis) {
     StreamSchema stream = Objects.requireNonNull(catalog.findStream(feature.streamId()));
     Feature identity = feature.toIdentity();
     int retainedField = ViewScopes.findRetainedField(feature, stream);
+    // Nothing would evict an expired event from a feature with no window. A new stream has none.
+    boolean couldKeepExpiredEvents =
+        feature.windowMillis() == ViewDefinition.UNBOUNDED_WINDOW
+            && original.findStream(stream.id()) != null;
+    long expiryTime = couldKeepExpiredEvents ? timeMillis - stream.retentionMillis() : 0;
     // Retention has kept what an existing feature needs, so an equivalent one inherits its time.
     return catalog.views().stream()
         .flatMap(view -> view.definition().features().stream())
@@ -39,6 +51,6 @@ final class MinEventTimes {
                     : ViewScopes.findRetainedField(other, stream) == retainedField)
         .mapToLong(Feature::minEventTime)
         .min()
-        .orElse(stream.retentionHorizon());
+        .orElse(Math.max(stream.retentionHorizon(), expiryTime));
   }
 }

@@ -173,7 +173,8 @@ public final class PipelineCompiler {
   private ViewEntry startReplay(ViewDefinition view, boolean active) {
     viewIds.add(nextViewId++);
     Catalog catalog = buildCatalog();
-    ViewDefinition definition = MinEventTimes.assignTimes(view, catalog);
+    ViewDefinition definition =
+        MinEventTimes.assignTimes(view, original, catalog, options.timeMillis());
     GroupPlanner planner = new GroupPlanner(definition, catalog, options.rebuild());
     ViewDefinition group = planner.createGroup();
     ViewState state = group.features().isEmpty() ? ViewState.READY : ViewState.REPLAYING;

@@ -59,11 +59,12 @@ final class VersionRulesTest {
       sum              | avg                  | it changes total from long to double
       sum              | last_n, n: 2         | it changes total from long to a list of long
       payments         | refunds              | it reads total from stream refunds
-      value: amount}   | value: event_time}   | its amount lacks the values from before 1970-01-03T00:00:00Z
+      value: amount}   | value: event_time}   | its amount lacks the values from before 1970-01-13T00:00:00Z
       """)
   void breakingPromotionRequiresForce(String original, String replacement, String expectedReason) {
     raiseHorizon(5000);
     raiseHorizon(Duration.ofDays(2).toMillis());
+    timeMillis += Duration.ofDays(2).toMillis();
     applyVersion(2, (TOTAL + ", " + LAST_AMOUNT).replace(original, replacement));
 
     AdminResult refusal = runCommand(new AdminCommand.Promote("cards", 2));
@@ -102,6 +103,60 @@ final class VersionRulesTest {
                     .formatted(expectedFeature));
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+      "coalesce(fee, amount)"          | fee                              | CONFLICT
+      "least(fee, amount)"             | "coalesce(fee, 0)"               | CONFLICT
+      "if(fee > 0, fee, amount)"       | fee                              | CONFLICT
+      amount, where: fee IS NULL       | amount, where: fee = 0           | CONFLICT
+      amount, where: fee > 0 OR id > '' | fee                             | CONFLICT
+      amount + fee                     | fee                              | OK
+      fee::INT                         | fee                              | OK
+      CASE WHEN fee > 0 THEN 1 END     | fee                              | OK
+      amount, where: fee IS NOT NULL AND amount > 0 | fee                 | OK
+      "coalesce(fee, amount)"          | "coalesce(fee, amount)", resolution: 1s | OK
+      """)
+  void historyDependsOnWhetherTheActiveFeatureNeedsTheNewerField(
+      String active, String promoted, Status expected) {
+    addFeeField();
+    applyVersion(2, TOTAL.replace("amount", active));
+    assertThat(runCommand(new AdminCommand.Promote("cards", 2, true)).status())
+        .isEqualTo(Status.OK);
+    applyVersion(3, TOTAL.replace("amount", promoted));
+
+    assertThat(runCommand(new AdminCommand.Promote("cards", 3)).status()).isEqualTo(expected);
+  }
+
+  @Test
+  void derivedFeatureThatLosesItsOlderInputRequiresForce() {
+    addFeeField();
+    String features =
+        "old_"
+            + TOTAL
+            + ", new_"
+            + TOTAL.replace("amount", "fee")
+            + "}, derived: {total: new_total";
+    applyVersion(2, features + " + old_total");
+    runCommand(new AdminCommand.Promote("cards", 2, true));
+    applyVersion(3, features + " - old_total");
+    applyVersion(4, features);
+
+    assertThat(runCommand(new AdminCommand.Promote("cards", 3)).status()).isEqualTo(Status.OK);
+    assertThat(runCommand(new AdminCommand.Promote("cards", 4)).message())
+        .contains("its total reads field fee");
+  }
+
+  @Test
+  void newWindowStartsAtTheHorizon() {
+    raiseHorizon(5000);
+    applyVersion(2, TOTAL.replace("1h", "30d"));
+
+    assertThat(findVersion(2).features()).extracting(Feature::minEventTime).containsExactly(5000L);
+  }
+
   @Test
   void moveToAnOlderFieldRequiresNoForce() {
     addFeeField();
@@ -136,8 +191,10 @@ final class VersionRulesTest {
   }
 
   @Test
-  void newFeatureStartsAtTheHorizonUnlessItsValuesAreRetained() {
+  void newFeatureStartsAtTheRetentionUnlessItsValuesAreRetained() {
     raiseHorizon(5000);
+    long firstTime = timeMillis - Duration.ofDays(30).toMillis();
+    timeMillis += 7;
     applyVersion(
         2,
         "same: {stream: payments, function: last, value: (AMOUNT)}, "
@@ -146,7 +203,7 @@ final class VersionRulesTest {
 
     assertThat(findVersion(2).features())
         .extracting(Feature::minEventTime)
-        .containsExactly(0L, 5000L, 5000L);
+        .containsExactly(firstTime, firstTime + 7, firstTime + 7);
     assertThat(findVersion(2).features())
         .extracting(Feature::windowMillis)
         .containsOnly(ViewDefinition.UNBOUNDED_WINDOW);

@@ -139,6 +139,22 @@ class FeatureSemanticsTest {
   }
 
   @Test
+  void guardProtectsADerivedFeatureFromAFailedInput() {
+    List<Derived> derived =
+        List.of(
+            new Derived("remainder", "5 % sum_60000"),
+            new Derived("guarded", "sum_60000 > 0 AND remainder = 0"),
+            new Derived("selected", "coalesce(sum_60000, remainder)"),
+            new Derived("tested", "remainder IS NULL"),
+            new Derived("converted", "TRY_CAST(remainder AS DOUBLE)"));
+    try (TestView view =
+        new TestView(compileView(List.of(createFeature(SUM, "amount", MINUTE)), derived))) {
+      FeatureError error = new FeatureError("division by zero in %");
+      assertThat(view.readFeatures("k", NOW)).containsExactly(0L, error, false, 0L, error, error);
+    }
+  }
+
+  @Test
   void failedEventIsLeftOutAndCountedOnce() {
     try (TestView view =
         new TestView(

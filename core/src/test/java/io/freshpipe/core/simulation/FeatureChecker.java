@@ -13,9 +13,9 @@ import java.util.TreeSet;
 /**
  * Checks that feature values are a function of the log.
  *
- * <p>A new feature may omit events that had left the retention when it was defined. So for each
- * feature of a version, there must be one such cutoff time that explains all of its answers, from
- * every replica, before and after every restart.
+ * <p>A new feature may omit events that had left the retention when it was defined, and a
+ * windowless one must. So for each feature of a version, there must be one such cutoff time that
+ * explains all of its answers, from every replica, before and after every restart.
  */
 final class FeatureChecker {
   /** The error of cluster time, which is estimated from delayed frames while one clock is wrong. */
@@ -92,6 +92,12 @@ final class FeatureChecker {
         views.getDefinedSinceMillis(version, feature)
             - SimulatedPipeline.getRetentionMillis(feature.stream())
             + CLOCK_TOLERANCE_MILLIS;
+    long minCutoff =
+        feature.windowMillis() == 0
+            ? views.getFirstRequestedMillis(feature)
+                - SimulatedPipeline.getRetentionMillis(feature.stream())
+                - CLOCK_TOLERANCE_MILLIS
+            : Long.MIN_VALUE;
     NavigableSet<Long> cutoffs = new TreeSet<>(Set.of(maxCutoff));
     inputsByKey
         .values()
@@ -100,7 +106,7 @@ final class FeatureChecker {
     int index = 0;
     String mismatch = null;
     int maxMatchCount = -1;
-    for (long cutoff : cutoffs) {
+    for (long cutoff : cutoffs.tailSet(minCutoff)) {
       int matchCount = 0;
       for (; matchCount < answers.size(); matchCount++) {
         Answer answer = answers.get(index);

@@ -74,7 +74,10 @@ final class Operator {
     cluster
         .getObserver()
         .getViews()
-        .addVersion(new ViewHistory.Version(entity, ++versionCount), features);
+        .addVersion(
+            new ViewHistory.Version(entity, ++versionCount),
+            features,
+            cluster.getTimeline().getWallMillis());
     return new AdminCommand.Apply(
         SimulatedPipeline.createFile(entity, versionCount, features, requestedFieldCount),
         random.nextBoolean() ? 0 : random.nextInt(200, 2000),

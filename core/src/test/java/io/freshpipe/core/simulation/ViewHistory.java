@@ -11,11 +11,27 @@ import java.util.Map;
 final class ViewHistory {
   private final Map<Version, List<FeatureModel>> featuresByVersion = new HashMap<>();
   private final Map<Version, Map<FeatureModel, Long>> definedSinceByVersion = new HashMap<>();
+  private final Map<Version, Long> requestedMillisByVersion = new HashMap<>();
 
   record Version(String view, int number) {}
 
-  void addVersion(Version version, List<FeatureModel> features) {
+  void addVersion(Version version, List<FeatureModel> features, long wallMillis) {
     featuresByVersion.put(version, features);
+    requestedMillisByVersion.put(version, wallMillis);
+  }
+
+  /**
+   * Returns a wall time before which no version kept the values of the windowless {@code feature}.
+   */
+  long getFirstRequestedMillis(FeatureModel feature) {
+    return definedSinceByVersion.entrySet().stream()
+        .filter(
+            entry ->
+                entry.getValue().keySet().stream()
+                    .anyMatch(other -> other.formatDefinition().equals(feature.formatDefinition())))
+        .mapToLong(entry -> requestedMillisByVersion.getOrDefault(entry.getKey(), 0L))
+        .min()
+        .orElseThrow();
   }
 
   List<FeatureModel> getFeatures(Version version) {

@@ -1,0 +1,92 @@
+package io.freshpipe.core.expression;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.List;
+import java.util.Random;
+import java.util.function.BooleanSupplier;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Operands that random expressions do not reach. */
+final class EdgeCaseEvaluationTest {
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "(-9223372036854775807 - 1) % -1",
+        "CAST(' true' AS BOOLEAN)",
+        "CAST('0 ' AS BOOLEAN)"
+      })
+  void expressionFailsAsInDuckDb(String sql) throws SQLException {
+    try (Connection connection = DriverManager.getConnection("jdbc:duckdb:");
+        Statement statement = connection.createStatement()) {
+      assertThatThrownBy(() -> statement.execute("SELECT " + sql))
+          .message()
+          .containsAnyOf("Overflow", "Conversion");
+    }
+    assertThat(
+            ExpressionFixture.evaluate(
+                ExpressionCompiler.compile(sql, ExpressionFixture.SCOPE), List.of()))
+        .isInstanceOf(ExpressionFixture.Failure.class);
+  }
+
+  @Test
+  void bothLikeAlgorithmsAgree() {
+    Random random = new Random(1);
+    for (int i = 0; i < 100_000; i++) {
+      String text = generateText(random, "aaabb\uD83D\uDE00_", i % 2 == 0 ? 6 : 300);
+      String pattern =
+          (i % 3 == 0 ? "%" : "")
+              + generateText(random, "aaabb\uD83D\uDE00__%!", 10)
+              + (i % 5 < 2 ? "%" : "");
+
+      assertThat(describeResult(() -> LongPatternMatcher.matchesPattern(text, pattern, '!')))
+          .as("%s LIKE %s", text, pattern)
+          .isEqualTo(describeResult(() -> matchesPattern(text, pattern)));
+    }
+  }
+
+  /** Backtracking would need over 10^11 steps for each pattern, so the timeout detects a hang. */
+  @ParameterizedTest
+  @ValueSource(strings = {"        ", " _______"})
+  @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void longPatternDoesNotBacktrack(String unit) {
+    String text = " ".repeat(800_000);
+    String pattern = "%" + unit.repeat(40_000) + "x%";
+
+    assertThat(matchesPattern(text, pattern)).isFalse();
+    assertThat(matchesPattern(text + "xy", pattern)).isTrue();
+  }
+
+  private static boolean matchesPattern(String text, String pattern) {
+    byte[] textBytes = SqlStrings.encodeUtf8(text);
+    byte[] patternBytes = SqlStrings.encodeUtf8(pattern);
+    return SqlStrings.matchesPattern(
+        textBytes, 0, textBytes.length, patternBytes, 0, patternBytes.length, '!');
+  }
+
+  private static String describeResult(BooleanSupplier evaluation) {
+    try {
+      return String.valueOf(evaluation.getAsBoolean());
+    } catch (EvaluationException e) {
+      return e.getMessage();
+    }
+  }
+
+  private static String generateText(Random random, String alphabet, int maxLength) {
+    int[] choices = alphabet.codePoints().toArray();
+    int[] codePoints =
+        random
+            .ints(random.nextInt(maxLength), 0, choices.length)
+            .map(index -> choices[index])
+            .toArray();
+    return new String(codePoints, 0, codePoints.length);
+  }
+}
