@@ -61,6 +61,8 @@ class LargeCatalogTest {
     test.waitUntilReady("cards", 2);
     SimulatedMachine machine = test.cluster.getMachines().getFirst();
     machine.killProcess();
+    // This slows each background slice too.
+    machine.setExtraDiskNanos(40 * Timeline.MILLISECOND);
     machine.startProcess();
 
     test.waitUntil(() -> machine.getProcess() != null && getNode().findUnreadyReason() == null);

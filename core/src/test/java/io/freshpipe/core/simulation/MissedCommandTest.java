@@ -57,8 +57,18 @@ class MissedCommandTest {
     startCluster(indexNodeCount);
     applyVersion(2);
     int nodeId = getMetadata().getPlacement(partition).getReadHosts().getLast();
-    cutFromMetadataGroup(nodeId);
-    delayLinks(nodeId);
+    // Peers that can only send name the new version first, so the node's requests for it are lost.
+    test.listNodesExcept(replicaIds)
+        .forEach(peerId -> test.cluster.getNetwork().cutLink(new Link(nodeId, peerId)));
+    test.timeline.runFor(5 * SECOND);
+    // A poll counts only within 100 ms of a proof. Requests shorten the ticks, and so the command.
+    for (int each = 0; each < PARTITION_COUNT; each++) {
+      for (int hostId : getMetadata().getPlacement(each).hosts()) {
+        test.sendRequest(hostId, new Request.Inspect(1, each));
+      }
+    }
+    test.timeline.runFor(100 * MILLISECOND);
+    delayLinks(nodeId, indexNodeCount == 0 ? 15 : 100);
     requireSuccess(new AdminCommand.Promote("cards", 2));
     assertThat(getCatalog(nodeId).findView("cards", 2).active()).isFalse();
 
@@ -150,7 +160,7 @@ class MissedCommandTest {
     if (isDuplicate) {
       assertThat(test.sendRequest(leaderId, write)).isInstanceOf(Response.Written.class);
     }
-    delayLinks(leaderId);
+    delayLinks(leaderId, 100);
     requireSuccess(new AdminCommand.DropStream("logins"));
     assertThat(getCatalog(leaderId).findStream("logins")).isNotNull();
 
@@ -201,11 +211,11 @@ class MissedCommandTest {
     test.timeline.runFor(5 * SECOND);
   }
 
-  /** A request's round trip then ends 100 ms before the metadata that its frames name arrives. */
-  private void delayLinks(int nodeId) {
+  /** A request's round trip then ends before the metadata that its frames name arrives. */
+  private void delayLinks(int nodeId, long inboundMillis) {
     for (int replicaId : replicaIds) {
       Link link = new Link(replicaId, nodeId);
-      test.cluster.getNetwork().delayLink(link, 100 * MILLISECOND, SECOND);
+      test.cluster.getNetwork().delayLink(link, inboundMillis * MILLISECOND, SECOND);
       test.cluster.getNetwork().delayLink(link.reverse(), 20 * MILLISECOND, SECOND);
     }
   }
