@@ -1,0 +1,36 @@
+# Large catalogs stalled nodes and commands
+
+Found by an independent tester (a model).
+
+| symptom | cause | fix | test |
+| --- | --- | --- | --- |
+| One node's restart stalled the others for up to 19 s. | A peer encoded up to 64 whole catalogs on its event loop, for a request that was repeated every 200 ms. | An update has at most one catalog, and requests back off. | `MetadataUpdateTest`, `FetchBackoffTest` |
+| A `promote` timed out after a large `apply`. | Each group compiled in one slice, on the workers that commands need. | One expression in each slice. | `LargeCatalogTest` |
+| 1,000 new views never became `READY`, and live requests failed. | Housekeeping, statuses and reports visited 60,000 replicas several times a second. | 32 replays run at a time. Ticks skip groups without work, and the remaining passes take turns. | `LargeCatalogTest` |
+
+## 1,000 views
+
+Three nodes shared three cores, with 60 partitions and light traffic. Each row is one run, and adds to the previous one. The first
+four were profiled for a part of the time.
+
+| change | `READY` after 100 s | failed live requests |
+| --- | --- | --- |
+| None | 0 | 83 |
+| 32 replays at a time, and housekeeping in turns | 301 | 2 |
+| No reports or checks for queued versions | 531 | 0 |
+| Ticks visit only deferred groups; a new replay searches for no base | 723; 981 without the profiler | 1; 2 |
+| No replica or program for a queued version; shared `READY` deltas | 756 | 0 |
+| 96 replays at a time (rejected) | 1,000 | 3 |
+
+With 96, the first second had a stall of 1.6 s. Live traffic comes first, so the limit is 32. Once the log is sealed, about five
+views finish a second, within the least allowance that admission gives. The tester's limit of 100 s is therefore not met.
+
+## Cost
+
+A 33rd replay waits for an earlier one, even if that has a low rate cap. `replay pause` frees its turn.
+
+## Takeovers under a rate cap
+
+These changes shifted the timing of `SharedReplayTest`, which then folded 7,405 events instead of 6,000. A capped node runs its
+folds in order, so the waiting ones looked stalled, and peers spent the cap on them again. A peer with any fold at the cap's rate is
+no longer slow. Judging each fold by that rate was tried first, and changed nothing.
