@@ -112,14 +112,23 @@ public final class BackgroundScheduler implements TaskExecutor {
 
   /** Takes a permit for backfill work that runs on the event loop, if one is free. */
   public boolean tryTakePermit(long costNanos, long byteCount) {
-    long nowNanos = clock.getMonotonicNanos();
-    // Waiting writes ask again only once a tick, so a tick's permits are given in advance.
-    if (backfillPermits.computeWaitNanos(allowance, nowNanos) > MAX_BACKFILL_DEBT_NANOS) {
+    if (!hasBackfillPermit()) {
       return false;
     }
-    backfillPermits.chargeUsage(costNanos, byteCount, nowNanos);
-    getQueue(WorkClass.REPLAY).addUsage(costNanos, byteCount);
+    chargeBackfill(costNanos, byteCount);
     return true;
+  }
+
+  /** Returns whether backfill work may start. It then pays with {@link #chargeBackfill}. */
+  public boolean hasBackfillPermit() {
+    // Waiting writes ask again only once a tick, so a tick's permits are given in advance.
+    return backfillPermits.computeWaitNanos(allowance, clock.getMonotonicNanos())
+        <= MAX_BACKFILL_DEBT_NANOS;
+  }
+
+  public void chargeBackfill(long costNanos, long byteCount) {
+    backfillPermits.chargeFullUsage(costNanos, byteCount, clock.getMonotonicNanos());
+    getQueue(WorkClass.REPLAY).addUsage(costNanos, byteCount);
   }
 
   /** Sets or, with null, removes the throttle of a {@link WorkClass#REPLAY} job. */

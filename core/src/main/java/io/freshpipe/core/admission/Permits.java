@@ -19,6 +19,12 @@ final class Permits {
     return Math.max(time.computeWaitNanos(nowNanos), bytes.computeWaitNanos(nowNanos));
   }
 
+  /** Charges without a limit on the debt of time, for work that no thread priority restrains. */
+  void chargeFullUsage(long elapsedNanos, long byteCount, long nowNanos) {
+    time.charge((double) elapsedNanos);
+    bytes.chargeCapped((double) byteCount, MAX_DEBT_BYTES, nowNanos);
+  }
+
   void chargeUsage(long elapsedNanos, long byteCount, long nowNanos) {
     time.chargeCapped((double) elapsedNanos, MAX_DEBT_NANOS, nowNanos);
     bytes.chargeCapped((double) byteCount, MAX_DEBT_BYTES, nowNanos);

@@ -1,6 +1,7 @@
 package io.freshpipe.core.node;
 
 import io.freshpipe.core.control.NodeReport;
+import io.freshpipe.core.feature.ViewProgram;
 import io.freshpipe.core.freshness.StageGate;
 import io.freshpipe.core.freshness.Watermark;
 import io.freshpipe.core.history.PartitionHistory;
@@ -15,9 +16,12 @@ import io.freshpipe.core.serving.Index;
 import io.freshpipe.core.serving.IndexBatch;
 import io.freshpipe.core.view.PartitionStages;
 import io.freshpipe.core.view.ViewManager;
+import io.freshpipe.protocol.catalog.FeatureGroup;
+import io.freshpipe.protocol.catalog.ViewState;
 import io.freshpipe.protocol.message.Request;
 import io.freshpipe.protocol.message.Response;
 import io.freshpipe.protocol.message.Stage;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -143,6 +147,24 @@ final class Replica implements PartitionLog.Downstream {
   @Override
   public boolean isServing() {
     return getIndexWatermark().hasProof() && views.isServing(partition);
+  }
+
+  @Override
+  public @Nullable List<ViewProgram> findActivePrograms() {
+    List<ViewProgram> programs = new ArrayList<>();
+    for (FeatureGroup group : context.getCatalog().groups()) {
+      int groupId = group.definition().id();
+      if (group.active()
+          && group.state() != ViewState.FAILED
+          && views.getPrograms().findFailure(groupId) == null) {
+        ViewProgram program = views.getPrograms().findProgram(groupId);
+        if (program == null) {
+          return null;
+        }
+        programs.add(program);
+      }
+    }
+    return programs;
   }
 
   @Override

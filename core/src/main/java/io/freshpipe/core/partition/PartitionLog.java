@@ -1,5 +1,6 @@
 package io.freshpipe.core.partition;
 
+import io.freshpipe.core.feature.ViewProgram;
 import io.freshpipe.core.freshness.IndexedWatermark;
 import io.freshpipe.core.freshness.StageGate;
 import io.freshpipe.core.freshness.Watermark;
@@ -72,6 +73,9 @@ public final class PartitionLog implements RaftListener {
 
     boolean isServing();
 
+    /** Returns the programs of the active groups, or null while one is being compiled. */
+    @Nullable List<ViewProgram> findActivePrograms();
+
     /** Returns whether tasks on this node are rebuilding rows that reads wait for. */
     boolean isRecoveryRunning();
 
@@ -96,10 +100,11 @@ public final class PartitionLog implements RaftListener {
     mark = SnapshotStateCodec.decodeMark(group.getSnapshot());
     archiver = new LogArchiver(this, host, mark);
     writes = new WriteQueue(this, host);
-    recentIds = new RecentIdsMaintainer(this, host.getLimits(), host.getScheduler());
+    recentIds = new RecentIdsMaintainer(this, host);
     lastOffset = mark.getOffset();
     lastSourceTime = mark.getSourceTime();
     collectBatches(lastOffset, group.getLastIndex()).forEach(this::trackLastBatch);
+    recentIds.addUncountedRange(Long.MIN_VALUE, lastSourceTime);
     List<RecordBatch> committedBatches =
         collectBatches(mark.getOffset(), group.getDurableCommitIndex());
     long committedOffset =
@@ -221,6 +226,7 @@ public final class PartitionLog implements RaftListener {
     lastBatchSourceTime = batch.sourceTime();
     RecentIds idTable = wasSealed ? recentIds.getTable() : null;
     if (idTable != null) {
+      writes.lowerEvictionLimits(batch.sourceTime());
       idTable.setEvictionLimit(writes.computeEvictionLimit());
     }
     if (!batch.backfill()) {
@@ -305,6 +311,7 @@ public final class PartitionLog implements RaftListener {
     mark = getSnapshotWatermark();
     lastBatchIndex = 0;
     lastOffset = mark.getOffset();
+    recentIds.addUncountedRange(lastSourceTime, mark.getSourceTime());
     lastSourceTime = Math.max(lastSourceTime, mark.getSourceTime());
     archiver.restartFrom(mark);
     gate.dropPendingCommit();
@@ -375,9 +382,12 @@ public final class PartitionLog implements RaftListener {
   RecentIds.EvictionLimit getEvictionLimit() {
     // The table rounds source times up, so an idle log needs a limit beyond the last one.
     long sealedTime = getSealedMark().getSourceTime();
-    long expiredTime = logTime - RecentIds.RESEND_WINDOW_MILLIS;
-    boolean isIdle = lastOffset == getSealedMark().getOffset() && expiredTime > sealedTime;
-    return new RecentIds.EvictionLimit(isIdle ? expiredTime : sealedTime, logTime);
+    boolean isIdle = lastOffset == getSealedMark().getOffset();
+    return new RecentIds.EvictionLimit(isIdle ? sealedTime + 1000 : sealedTime, logTime);
+  }
+
+  @Nullable List<ViewProgram> findActivePrograms() {
+    return downstream.findActivePrograms();
   }
 
   void requestTicks() {

@@ -48,6 +48,15 @@ final class RecentIdPacer {
     allowedCount -= idCount;
   }
 
+  /** Counts ids that the node has loaded, and whose records were stored {@code ageMillis} ago. */
+  void addLoadedIds(long idCount, long ageMillis, long nowNanos) {
+    advanceTime(nowNanos);
+    long ageSeconds = Math.max(0, ageMillis) / 1000;
+    if (ageSeconds < WINDOW_SECONDS) {
+      countsBySecond[Math.floorMod(currentSecond - ageSeconds, WINDOW_SECONDS)] += idCount;
+    }
+  }
+
   /** Returns the number of ids that were added in the last complete second. */
   long getRate(long nowNanos) {
     advanceTime(nowNanos);

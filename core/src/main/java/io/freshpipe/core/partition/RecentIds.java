@@ -9,6 +9,9 @@ import io.freshpipe.protocol.ByteWriter;
 import io.freshpipe.protocol.record.RecordCursor;
 import io.freshpipe.protocol.record.RecordTimes;
 import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,8 +20,9 @@ import org.jspecify.annotations.Nullable;
  * <p>A record stays until it is sealed and, if live, until its source time is older than the resend
  * window. The horizon rises before a record becomes evictable, so an absent record's event time is
  * at or below it, or else is in {@link FutureEventTimes}. An identity is a 76-bit hash of stream,
- * entity, key and event id. The table is sharded so that no rebuild pauses the event loop for long.
- * See journal/live-path.md.
+ * entity, key and event id. A backfill record's hash also covers its event time, since any number
+ * of them can share an id, and would otherwise share one probe sequence. The table is sharded so
+ * that no rebuild pauses the event loop for long. See journal/live-path.md.
  */
 final class RecentIds {
   /** The promised 2 minutes, and a margin for rounding and for clock error between leaders. */
@@ -62,7 +66,12 @@ final class RecentIds {
   private int bufferedCount;
   private long hashHigh;
   private long hashLow;
+  // The hash of the selected identity's live slots, or of its backfill slots of one event time.
+  private long slotHashHigh;
+  private long slotHashLow;
   private int fieldsHash;
+  private long maxBackfillTime = Long.MIN_VALUE;
+  private @Nullable LiveCounts liveCounts;
   private long newestSeconds;
   private long horizonMillis = Long.MIN_VALUE;
   private EvictionLimit evictionLimit = new EvictionLimit(0, 0);
@@ -74,7 +83,13 @@ final class RecentIds {
   private long prefetchChecksum;
 
   /** Records with a source time before {@code sealedBeforeMillis} are in history. */
-  record EvictionLimit(long sealedBeforeMillis, long logTimeMillis) {}
+  record EvictionLimit(long sealedBeforeMillis, long logTimeMillis) {
+    EvictionLimit lowerTo(long sourceTime) {
+      return new EvictionLimit(Math.min(sealedBeforeMillis, sourceTime), logTimeMillis);
+    }
+  }
+
+  private record LiveCounts(long afterTime, long throughTime, Map<Long, Long> countsBySecond) {}
 
   /** The hashes and event times of consecutive records. */
   static final class Identities {
@@ -93,6 +108,18 @@ final class RecentIds {
 
   RecentIds() {
     Arrays.fill(shards, NO_SLOTS);
+  }
+
+  /** Counts the live records that are added from now on, within a range of source times. */
+  void startCounting(long afterTime, long throughTime) {
+    liveCounts = new LiveCounts(afterTime, throughTime, new HashMap<>());
+  }
+
+  /** Returns the counts by source time in seconds. */
+  Map<Long, Long> finishCounting() {
+    Map<Long, Long> countsBySecond = Objects.requireNonNull(liveCounts).countsBySecond();
+    liveCounts = null;
+    return countsBySecond;
   }
 
   /** Hashes the next {@code recordCount} records of {@code cursor}. */
@@ -168,13 +195,33 @@ final class RecentIds {
    * Returns the closest copy of the selected record, which arrives at {@code nowMillis}, or null.
    */
   @Nullable StoredCopy findCopy(long eventTime, boolean isLive, long nowMillis) {
-    int shardIndex = getShardIndex(hashLow);
+    selectSlotHash(eventTime, /* isLive= */ true);
+    StoredCopy copy = probeSlots(eventTime, isLive, nowMillis);
+    long truncatedTime = RecordTimes.computeTruncatedCopyTime(eventTime, !isLive);
+    if (eventTime <= maxBackfillTime) {
+      selectSlotHash(eventTime, /* isLive= */ false);
+      copy = StoredCopy.selectClosest(copy, probeSlots(eventTime, isLive, nowMillis));
+    }
+    if (truncatedTime != eventTime && truncatedTime <= maxBackfillTime) {
+      selectSlotHash(truncatedTime, /* isLive= */ false);
+      copy = StoredCopy.selectClosest(copy, probeSlots(eventTime, isLive, nowMillis));
+    }
+    return copy;
+  }
+
+  private void selectSlotHash(long eventTime, boolean isLive) {
+    slotHashHigh = isLive ? hashHigh : HASHER.hashLongLongToLong(hashHigh, eventTime) | 1;
+    slotHashLow = isLive ? hashLow : HASHER.hashLongLongToLong(hashLow, slotHashHigh);
+  }
+
+  private @Nullable StoredCopy probeSlots(long eventTime, boolean isLive, long nowMillis) {
+    int shardIndex = getShardIndex(slotHashLow);
     long[] slots = shards[shardIndex];
     if (slots.length == 0) {
       return null;
     }
     StoredCopy copy = null;
-    for (int slot = getHomeSlot(hashHigh, slots);
+    for (int slot = getHomeSlot(slotHashHigh, slots);
         slots[slot] != 0;
         slot = getNextSlot(slot, slots)) {
       if (matchesIdentity(slots, slot)
@@ -191,29 +238,37 @@ final class RecentIds {
   void addRecord(long eventTime, boolean isLive, long sourceTime) {
     if (sourceTime < evictionLimit.sealedBeforeMillis()) {
       // The limit was an idle log's, and this record is not sealed.
-      evictionLimit = new EvictionLimit(sourceTime, evictionLimit.logTimeMillis());
+      evictionLimit = evictionLimit.lowerTo(sourceTime);
     }
-    int shardIndex = getShardIndex(hashLow);
+    if (liveCounts != null
+        && isLive
+        && sourceTime > liveCounts.afterTime()
+        && sourceTime <= liveCounts.throughTime()) {
+      liveCounts.countsBySecond().merge(sourceTime / 1000, 1L, Long::sum);
+    }
+    selectSlotHash(eventTime, isLive);
+    int shardIndex = getShardIndex(slotHashLow);
     if (usedSlotCounts[shardIndex] + 1 > shards[shardIndex].length * (FULL_LOAD / SLOT_LONGS)) {
       rebuildShard(shardIndex, Integer.MAX_VALUE);
     }
     long seconds = sourceTime / 1000;
     newestSeconds = Math.max(newestSeconds, seconds);
     long[] slots = shards[shardIndex];
-    int slot = getHomeSlot(hashHigh, slots);
+    int slot = getHomeSlot(slotHashHigh, slots);
     // Reusing an expired slot shortens the search, and postpones the next rebuild.
     while (slots[slot] != 0 && !isEvictable(slots[slot + 1])) {
       slot = getNextSlot(slot, slots);
     }
     usedSlotCounts[shardIndex] += slots[slot] == 0 ? 1 : 0;
-    slots[slot] = hashHigh;
+    slots[slot] = slotHashHigh;
     slots[slot + 1] =
         (eventTime << Integer.SIZE)
-            | (hashLow & HASH_MASK)
+            | (slotHashLow & HASH_MASK)
             | (isLive ? LIVE_FLAG : 0)
             | (seconds & SECONDS_MASK);
     fieldsHashes[shardIndex][slot / SLOT_LONGS] = fieldsHash;
     if (!isLive) {
+      maxBackfillTime = Math.max(maxBackfillTime, eventTime);
       raiseHorizon(eventTime);
     } else if (eventTime / 1000 > seconds) {
       futureTimes.addRecord(eventTime, sourceTime);
@@ -254,12 +309,19 @@ final class RecentIds {
 
   /** Removes the selected record, whose entry has left the log. */
   void discardRecord(long eventTime) {
-    int shardIndex = getShardIndex(hashLow);
+    if (!tryDiscardSlot(eventTime, /* isLive= */ true)) {
+      tryDiscardSlot(eventTime, /* isLive= */ false);
+    }
+  }
+
+  private boolean tryDiscardSlot(long eventTime, boolean isLive) {
+    selectSlotHash(eventTime, isLive);
+    int shardIndex = getShardIndex(slotHashLow);
     long[] slots = shards[shardIndex];
     if (slots.length == 0) {
-      return;
+      return false;
     }
-    for (int slot = getHomeSlot(hashHigh, slots);
+    for (int slot = getHomeSlot(slotHashHigh, slots);
         slots[slot] != 0;
         slot = getNextSlot(slot, slots)) {
       if (matchesIdentity(slots, slot) && hasEventTime(slots[slot + 1], eventTime)) {
@@ -268,9 +330,10 @@ final class RecentIds {
         for (slot = getNextSlot(slot, slots); slots[slot] != 0; slot = getNextSlot(slot, slots)) {
           reinsertSlot(slots, fieldsHashes[shardIndex], slot, shardIndex);
         }
-        return;
+        return true;
       }
     }
+    return false;
   }
 
   /** Returns whether a copy of a live record with this event time could be in history only. */
@@ -368,7 +431,7 @@ final class RecentIds {
   }
 
   private boolean matchesIdentity(long[] slots, int slot) {
-    return slots[slot] == hashHigh && ((slots[slot + 1] ^ hashLow) & HASH_MASK) == 0;
+    return slots[slot] == slotHashHigh && ((slots[slot + 1] ^ slotHashLow) & HASH_MASK) == 0;
   }
 
   /**

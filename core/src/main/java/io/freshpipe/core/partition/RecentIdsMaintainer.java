@@ -20,6 +20,7 @@ final class RecentIdsMaintainer {
   private static final long URGENT_SWEEP_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
   private final PartitionLog log;
+  private final PartitionHost host;
   private final ResourceLimits limits;
   private final TaskExecutor executor;
   private final RecordCursor cursor = new RecordCursor();
@@ -27,11 +28,21 @@ final class RecentIdsMaintainer {
   // The table that a worker is filling.
   private @Nullable RecentIds loadingTable;
   private long sweepDeadlineNanos;
+  // The source times of the records that the node's RecentIdPacer has not counted.
+  private long uncountedAfterTime = Long.MAX_VALUE;
+  private long uncountedThroughTime = Long.MIN_VALUE;
 
-  RecentIdsMaintainer(PartitionLog log, ResourceLimits limits, TaskExecutor executor) {
-    this.executor = executor;
+  RecentIdsMaintainer(PartitionLog log, PartitionHost host) {
     this.log = log;
-    this.limits = limits;
+    this.host = host;
+    executor = host.getScheduler();
+    limits = host.getLimits();
+  }
+
+  /** Makes the next load count the live ids of records that this process has not appended. */
+  void addUncountedRange(long afterTime, long throughTime) {
+    uncountedAfterTime = Math.min(uncountedAfterTime, afterTime);
+    uncountedThroughTime = Math.max(uncountedThroughTime, throughTime);
   }
 
   /** Returns the table, or null until it is loaded. */
@@ -107,6 +118,7 @@ final class RecentIdsMaintainer {
       return;
     }
     RecentIds ids = new RecentIds();
+    ids.startCounting(uncountedAfterTime, uncountedThroughTime);
     loadingTable = ids;
     long minSourceTime = computeRecentMinTime();
     history.scanRecentRecords(
@@ -163,6 +175,7 @@ final class RecentIdsMaintainer {
           .forEach(batch -> addIds(batch, cursor, ids));
       table = ids;
       loadingTable = null;
+      countLoadedIds(ids);
       return;
     }
     long lastOffset = batches.getLast().getLastOffset();
@@ -176,6 +189,18 @@ final class RecentIdsMaintainer {
           }
         },
         failure -> abandonLoad(ids, failure));
+  }
+
+  private void countLoadedIds(RecentIds ids) {
+    ids.flushBuffer();
+    long nowMillis = Math.max(log.getLastSourceTime(), host.getTrustedTimeMillis());
+    ids.finishCounting()
+        .forEach(
+            (second, idCount) ->
+                limits
+                    .getIdPacer()
+                    .addLoadedIds(idCount, nowMillis - second * 1000, host.getNowNanos()));
+    uncountedAfterTime = Long.MAX_VALUE;
   }
 
   /** A leader takes no write until its table is loaded. */

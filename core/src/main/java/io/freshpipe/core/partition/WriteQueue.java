@@ -1,5 +1,7 @@
 package io.freshpipe.core.partition;
 
+import io.freshpipe.core.feature.RecordCostMeter;
+import io.freshpipe.core.feature.ViewProgram;
 import io.freshpipe.core.history.StoredCopy;
 import io.freshpipe.protocol.ByteWriter;
 import io.freshpipe.protocol.MalformedDataException;
@@ -39,9 +41,13 @@ final class WriteQueue {
   private static final long MAX_WAIT_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   /**
-   * One replica's CPU time to store, fold and seal a record (journal/http-and-backfill-input.md).
+   * One replica's CPU time to store and seal a record (journal/http-and-backfill-input.md). The
+   * cost of its features is measured.
    */
   private static final long BACKFILL_RECORD_COST_NANOS = 2000;
+
+  /** A replica's event loop cannot interrupt an entry, so this limits the delay that one adds. */
+  private static final long MAX_BACKFILL_WRITE_COST_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
 
   /** A deferral costs its keys a round trip, which is longer than a lookup in cached pages. */
   private static final long DEFERRAL_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
@@ -131,8 +137,8 @@ final class WriteQueue {
   private static final class Lookup {
     final PendingWrite write;
     final BitSet candidates;
-    final RecentIds.EvictionLimit evictionLimit;
     final long startNanos;
+    RecentIds.EvictionLimit evictionLimit;
 
     Lookup(
         PendingWrite write,
@@ -392,6 +398,13 @@ final class WriteQueue {
     return lookups.isEmpty() ? log.getEvictionLimit() : lookups.iterator().next().evictionLimit;
   }
 
+  /** Keeps the ids from {@code sourceTime} on for the pending lookups, which do not cover them. */
+  void lowerEvictionLimits(long sourceTime) {
+    for (Lookup lookup : lookups) {
+      lookup.evictionLimit = lookup.evictionLimit.lowerTo(sourceTime);
+    }
+  }
+
   /** Returns whether the write may go on; otherwise fails it. */
   private boolean checkWritable(PendingWrite write) {
     String exceededLimit = findExceededMemoryLimit();
@@ -468,8 +481,8 @@ final class WriteQueue {
     }
     PendingWrite write = lookup.write;
     String exceededLimit = findExceededBackfillLimit();
-    if (exceededLimit == null && tryTakePermit(write)) {
-      appendWrite(write);
+    if (exceededLimit == null && host.getScheduler().hasBackfillPermit()) {
+      measureAndAppend(write);
     } else if (host.getNowNanos() - write.arrivalNanos > MAX_WAIT_NANOS) {
       fail(
           write,
@@ -482,13 +495,37 @@ final class WriteQueue {
     return true;
   }
 
-  private boolean tryTakePermit(PendingWrite write) {
+  /** Charges a backfill write's cost and appends it, unless it is too costly for one step. */
+  private void measureAndAppend(PendingWrite write) {
+    List<ViewProgram> programs = log.findActivePrograms();
+    if (programs == null) {
+      fail(write, ErrorCode.THROTTLED, "the leader is still compiling an active view");
+      return;
+    }
+    RecordCostMeter.Cost cost =
+        new RecordCostMeter(
+                programs,
+                host.getRuntime().clock()::getThreadCpuNanos,
+                host.getClusterClock().getTimeMillis())
+            .measureCost(write.request.records(), MAX_BACKFILL_WRITE_COST_NANOS);
+    host.getScheduler().chargeBackfill(cost.nanos(), 0);
+    if (!cost.isComplete()) {
+      // The client halves the batch.
+      fail(
+          write,
+          ErrorCode.OVERLOADED,
+          "the features of "
+              + write.recordCount
+              + " backfill records need too much CPU time for one batch");
+      return;
+    }
     // A node follows in proportion to what it leads, and takes no permit as a follower.
     long replicaCount = log.getGroup().getMembership().voters().size();
-    return host.getScheduler()
-        .tryTakePermit(
-            replicaCount * write.recordCount * BACKFILL_RECORD_COST_NANOS,
+    host.getScheduler()
+        .chargeBackfill(
+            replicaCount * (cost.nanos() + write.recordCount * BACKFILL_RECORD_COST_NANOS),
             replicaCount * write.getByteCount());
+    appendWrite(write);
   }
 
   /** Returns false if the recent ids cover all of the write's records that are not deferred. */

@@ -2,6 +2,7 @@ package io.freshpipe.core.node;
 
 import io.freshpipe.core.freshness.Watermark;
 import io.freshpipe.core.indexnode.IndexCopy;
+import io.freshpipe.core.partition.ResourceLimits;
 import io.freshpipe.core.raft.LeaderEligibility;
 import io.freshpipe.core.raft.RaftGroup;
 import io.freshpipe.core.rowstore.RowMemory;
@@ -76,6 +77,10 @@ public final class NodeInspector {
 
   public static RowStoreManager getRowStores(Node node) {
     return node.getContext().getRowStores();
+  }
+
+  public static ResourceLimits getLimits(Node node) {
+    return node.getContext().getLimits();
   }
 
   /** Charges the inactive groups for {@code nanos} of event loop time, as costly expressions do. */

@@ -10,6 +10,8 @@ import io.freshpipe.client.ReadStatus;
 import io.freshpipe.client.WriteOptions;
 import io.freshpipe.client.WriteResult;
 import io.freshpipe.client.WriteStatus;
+import io.freshpipe.core.node.NodeInspector;
+import io.freshpipe.core.partition.IdPacerFaults;
 import io.freshpipe.core.partition.LogTuning;
 import java.time.Duration;
 import java.util.List;
@@ -78,11 +80,9 @@ class OverloadTest {
     assertThat(writeBatch(0, startMillis).status()).isEqualTo(WriteStatus.DUPLICATE);
   }
 
-  /**
-   * The pacing starts with a full burst allowance, while the ids of the window are loaded again.
-   */
+  /** Each restart loads the ids of the window, and a fault grants another burst allowance. */
   @Test
-  void fullIdTableRefusesWritesKeepsReadsFreshAndEmptiesByItself() {
+  void fullIdTableRefusesWritesKeepsReadsFreshAndEmptiesByItself() throws Exception {
     long eventTime = timeline.getWallMillis();
     int batchCount = 0;
     WriteResult result = writeBatch(batchCount, eventTime);
@@ -91,6 +91,9 @@ class OverloadTest {
         test.cluster.getMachines().forEach(SimulatedMachine::killProcess);
         test.cluster.getMachines().forEach(SimulatedMachine::startProcess);
         timeline.runFor(3 * SECOND);
+        for (SimulatedMachine machine : test.cluster.getMachines()) {
+          IdPacerFaults.clearCounts(NodeInspector.getLimits(machine.getProcess().getNode()));
+        }
       }
       result = writeBatch(batchCount, eventTime);
     }

@@ -1,0 +1,47 @@
+package io.freshpipe.core.partition;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Backfill rows with one key and one event id, which differ only in their times. */
+class RepeatedBackfillIdTest {
+  private static final long NOW = 1_799_323_200_000L;
+  private static final int ROW_COUNT = 10_000;
+
+  private final RecentIds ids = new RecentIds();
+
+  @BeforeEach
+  void addRows() {
+    byte[] text = {'m'};
+    ids.selectIdentity(1, 1, text, 0, 1, text, 0, 1, 0);
+    for (int i = 0; i < ROW_COUNT; i++) {
+      ids.addRecord(NOW - i, false, NOW);
+    }
+  }
+
+  /** Rows with one hash would have one shard and one probe sequence, which takes quadratic time. */
+  @Test
+  void rowsAreSpreadOverAllShards() {
+    long totalBytes = ids.getMemoryBytes();
+    ids.setEvictionLimit(new RecentIds.EvictionLimit(NOW + 1000, NOW + 1000));
+
+    for (int shard = 0; shard < 32; shard++) {
+      long previousBytes = ids.getMemoryBytes();
+      ids.sweepNextShard();
+      assertThat(previousBytes - ids.getMemoryBytes()).isBetween(totalBytes / 64, totalBytes / 16);
+    }
+  }
+
+  @Test
+  void discardingOneRowKeepsTheOthers() {
+    for (int i = 0; i < ROW_COUNT; i += 2) {
+      ids.discardRecord(NOW - i);
+    }
+
+    for (int i = 0; i < ROW_COUNT; i++) {
+      assertThat(ids.findCopy(NOW - i, false, NOW) != null).isEqualTo(i % 2 == 1);
+    }
+  }
+}

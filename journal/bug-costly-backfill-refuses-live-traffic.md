@@ -1,0 +1,20 @@
+# A backfill with a costly view got live traffic refused
+
+**Found by** an independent tester (a model).
+
+**How it showed.** With an active view of 200 `ILIKE` conditions, an import of 400,000 rows blocked all event loops for seconds. Reads
+and writes of another view were refused.
+
+**Cause.** A permit charged 2 µs a record, whatever the views were. A batch was limited only in bytes, and a replica cannot interrupt
+an entry. The permits also cancelled any debt above 20 ms.
+
+**Fix.** Before it appends a backfill batch, the leader projects it through the active groups, folds the updates into a scratch row, and
+reads its thread's CPU clock after each KiB (`RecordCostMeter`). Above 10 ms it answers `OVERLOADED`, on which released clients halve
+the batch too. Otherwise it charges the measured time for each replica, and once for the measuring. No debt of time is cancelled.
+
+**Rejected.** A moving mean of earlier batches knows nothing of the first batch of each partition, or of a file whose values grow. Measuring
+on a worker would be wasted whenever the write then times out without a permit.
+
+**Cost.** The leader evaluates each backfill record twice. One record still cannot be interrupted, as with a live one.
+
+**Test.** `BackfillCostTest`. The simulator's slow-CPU fault also makes batches split.
