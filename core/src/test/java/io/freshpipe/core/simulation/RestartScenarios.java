@@ -6,6 +6,7 @@ import io.freshpipe.core.control.ClusterMetadata;
 import io.freshpipe.core.runtime.MemoryFileStore;
 import io.freshpipe.core.simulation.ScenarioContext.Roles;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 
 /**
@@ -35,16 +36,30 @@ final class RestartScenarios {
 
   /** A voter forgets the new term, and then hears only the previous term's leader. */
   static void forgetTerm(ScenarioContext context) {
+    forgetTerm(context, _ -> context.runBetween(20, 40));
+  }
+
+  private static void forgetTerm(ScenarioContext context, Consumer<Roles> waitAfterRestart) {
     Roles roles = context.waitForRoles();
     SimulatedDisk backup = context.getMachine(roles.second()).getDisk().copy();
     context.cutFromNodes(roles.leader());
     context.runUntil(600, () -> context.isLeader(roles.first()));
     context.runBetween(20, 150);
     context.restartWithDisk(roles.second(), backup);
-    context.runBetween(20, 40);
+    waitAfterRestart.accept(roles);
     context.cutLinks(roles.first(), roles.second());
     context.restoreLinks(roles.leader(), roles.second());
     context.runBetween(500, 1000);
+  }
+
+  /** The same, with the new leader cut off as soon as the voter has its reports. */
+  static void forgetTermAfterReports(ScenarioContext context) {
+    forgetTerm(
+        context,
+        roles -> {
+          context.restoreLinks(roles.leader(), roles.second());
+          context.runUntil(500, () -> context.isParticipating(roles.second()));
+        });
   }
 
   /** Both followers take their vote floor from an entry that the leader then loses. */

@@ -21,6 +21,7 @@ enum Scenario {
   ROW_MEMORY_FULL(3, 2, AvailabilityScenarios::fillRowMemory),
   LOST_COPY(3, 1, RestartScenarios::loseCopyOfLaggingGroup),
   FORGOTTEN_TERM(3, 1, RestartScenarios::forgetTerm),
+  FORGOTTEN_TERM_AFTER_REPORTS(3, 1, RestartScenarios::forgetTermAfterReports),
   UNSYNCED_REPORT(3, 1, RestartScenarios::reportUnsyncedEntry),
   OLD_MEMBERSHIP(4, 1, RestartScenarios::restoreOldMembership),
   LAST_COPY_IN_LOG(3, 1, RestartScenarios::leaveLastCopyInLog),
