@@ -160,10 +160,14 @@ public final class ControlPlane {
    * Marks the files of a stopped node as restored from a backup at {@code restoreTime}, blocking.
    *
    * @throws IllegalArgumentException unless that minute is later than the files' last restore, or
-   *     if the backup was copied over later data
+   *     if the backup was copied over later data or is from release 0.1.0
    */
   public static void markRestored(FileStore files, Instant restoreTime) throws IOException {
     ClusterMetadata metadata = MetadataCache.readFile(files);
+    if (MetadataCache.hasFirstFormat(files)) {
+      throw new IllegalArgumentException(
+          "the data is from release 0.1.0, which cannot report a restore. To run that release, skip this command, restart all clients and discard their session tokens. To run this one, start this node alone, stop it, and repeat the command");
+    }
     if (VersionMarker.readVersion(files) > metadata.version()) {
       throw new IllegalArgumentException(
           "data_dir has files from after the backup; empty it, and copy the backup into it again");

@@ -32,6 +32,7 @@ final class Controller {
 
   private final long term;
   private final long startNanos;
+  private final ControlChannel channel;
   private final ControlRelay relay;
   private final StatusService statuses;
   private final MetadataStore store;
@@ -52,6 +53,7 @@ final class Controller {
   private long proposalDeadlineNanos;
   private long scanDeadlineNanos;
   private long measurementDeadlineNanos;
+  private long hintDeadlineNanos;
   private long lastTickNanos;
 
   Controller(
@@ -66,6 +68,7 @@ final class Controller {
       long replacementDelayNanos,
       long nowNanos) {
     this.term = term;
+    this.channel = channel;
     this.relay = relay;
     this.store = store;
     this.skipper = skipper;
@@ -150,6 +153,22 @@ final class Controller {
       proposalDeadlineNanos = nowNanos + PROPOSAL_TIMEOUT_NANOS;
     }
     announceRound(metadata, nowNanos);
+    sendHintsToDownNodes(metadata, nowNanos);
+  }
+
+  /**
+   * A node that returns with an empty disk knows only its seeds, which may all have been removed.
+   */
+  private void sendHintsToDownNodes(ClusterMetadata metadata, long nowNanos) {
+    if (nowNanos >= hintDeadlineNanos) {
+      hintDeadlineNanos = nowNanos + ControlPlane.computeSilenceTimeoutNanos(metadata);
+      channel.broadcastMessage(
+          metadata.nodes().stream()
+              .filter(node -> node.state() == NodeState.DOWN)
+              .map(NodeEntry::id)
+              .toList(),
+          new ControlMessage.LeaderHint(channel.getNodeId(), List.of()));
+    }
   }
 
   private @Nullable MetadataDelta createDelta(

@@ -123,6 +123,22 @@ final class MetadataCache {
   }
 
   static ClusterMetadata readFile(FileStore files) throws IOException {
+    byte[] encoded = readEncoding(files);
+    try {
+      return MetadataCodec.decodeMetadata(encoded);
+    } catch (MalformedDataException e) {
+      // The checksum is right, so this is no damage. The node's other files may be as new.
+      throw new IllegalStateException(
+          FILE_NAME + " is from a later release (" + e.getMessage() + "); upgrade the node", e);
+    }
+  }
+
+  /** Returns whether release 0.1.0 wrote the file, blocking. */
+  static boolean hasFirstFormat(FileStore files) throws IOException {
+    return readEncoding(files)[0] == MetadataVersion1Reader.FORMAT_VERSION;
+  }
+
+  private static byte[] readEncoding(FileStore files) throws IOException {
     try (FileStore.Reader reader = files.openFile(FILE_NAME)) {
       if (reader.getSizeBytes() > MAX_FILE_BYTES) {
         throw new MalformedDataException(
@@ -142,13 +158,7 @@ final class MetadataCache {
       if (encoded.length == 0 || computeChecksum(encoded) != expectedChecksum) {
         throw new MalformedDataException("checksum mismatch");
       }
-      try {
-        return MetadataCodec.decodeMetadata(encoded);
-      } catch (MalformedDataException e) {
-        // The checksum is right, so this is no damage. The node's other files may be as new.
-        throw new IllegalStateException(
-            FILE_NAME + " is from a later release (" + e.getMessage() + "); upgrade the node", e);
-      }
+      return encoded;
     }
   }
 
