@@ -16,6 +16,10 @@ import org.slf4j.LoggerFactory;
 final class GracefulShutdown {
   private static final Logger LOGGER = LoggerFactory.getLogger(GracefulShutdown.class);
   private static final Duration PEER_WARM_UP_TIMEOUT = Duration.ofSeconds(60);
+
+  /** Covers an election, and the 10 s after which its winner removes an unresponsive voter. */
+  private static final Duration VOTER_REMOVAL_TIMEOUT = Duration.ofSeconds(12);
+
   private static final Duration HANDOVER_TIMEOUT = Duration.ofSeconds(2);
   private static final Duration POLL_INTERVAL = Duration.ofMillis(20);
   private static final Duration RESPONSE_DRAIN_TIME = Duration.ofMillis(100);
@@ -49,6 +53,9 @@ final class GracefulShutdown {
         "Stopping; under load, this waits up to {} s for peers that have just started",
         PEER_WARM_UP_TIMEOUT.toSeconds());
     waitWhile(node::isNeededByWarmingPeer, PEER_WARM_UP_TIMEOUT);
+    if (waitWhile(node.createVoterRemovalCheck()::isRemovalPending, VOTER_REMOVAL_TIMEOUT)) {
+      LOGGER.warn("An unresponsive node is still a voter; the next start will wait for its report");
+    }
     LOGGER.info("Handing over leaderships before the exit");
     loop.execute(node::beginShutdown);
     boolean hasLeaderships = waitWhile(node::hasLeaderships, HANDOVER_TIMEOUT);

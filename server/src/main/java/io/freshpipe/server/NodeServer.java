@@ -16,6 +16,7 @@ import io.freshpipe.server.config.SecurityFiles;
 import io.freshpipe.server.disk.DataDirectory;
 import io.freshpipe.server.disk.DiskFileStore;
 import io.freshpipe.server.disk.DiskWal;
+import io.freshpipe.server.disk.WalDamageMarker;
 import io.freshpipe.server.http.EventLoopGateway;
 import io.freshpipe.server.http.HttpServer;
 import io.freshpipe.server.http.NodeGateway;
@@ -177,7 +178,10 @@ public final class NodeServer {
             node.onClientRequest(request, reply);
           }
         });
-    NodeGateway gateway = new EventLoopGateway(config.getNodeId(), node, loop);
+    WalDamageMarker damageMarker = new WalDamageMarker(directory.getWalDirectory());
+    new WalRepairMonitor(damageMarker, node, loop, fileLoops).startPolling();
+    NodeGateway gateway =
+        new EventLoopGateway(config.getNodeId(), node, loop, damageMarker::describeDamage);
     HttpServer httpServer =
         new HttpServer(
             getListenAddress(endpoint.getHttpPort()),

@@ -79,14 +79,7 @@ final class FaultIntegrationTest {
     writeCards("failed-write");
     waitUntil(() -> cluster.findProcess(2).isEmpty());
 
-    try (Stream<Path> files = Files.list(getDataDirectory(2).resolve("wal"))) {
-      Path oldestFile =
-          files.filter(file -> file.toString().endsWith(".wal")).sorted().findFirst().orElseThrow();
-      try (RandomAccessFile file = new RandomAccessFile(oldestFile.toFile(), "rw")) {
-        file.seek(1000);
-        file.write(new byte[8192]);
-      }
-    }
+    damageWal(2);
     cluster.startAllNodes();
     cluster.killNode(1);
     assertCardsCountOnce("failed-write");
@@ -106,6 +99,51 @@ final class FaultIntegrationTest {
 
     cluster.waitUntilReady(3);
     assertCardsCountOnce("trust-disk");
+  }
+
+  @Test
+  void trustDiskIsRefusedUntilADamagedWalIsRepaired() throws Exception {
+    writeCards("damaged-wal");
+    cluster.pauseNode(1);
+    cluster.killNode(3);
+    cluster.killNode(1);
+    damageWal(3);
+    cluster.startNode(3);
+
+    ClusterFixture.Answer answer =
+        fixture.callRoute(3, "POST", "/v1/partitions/blocked/recover", "");
+
+    assertThat(answer.status()).isEqualTo(409);
+    assertThat(answer.json().toString()).contains("discarded a damaged part of its WAL");
+    cluster.startAllNodes();
+    waitUntil(() -> Files.notExists(getDataDirectory(3).resolve("wal/damaged")));
+    assertCardsCountOnce("damaged-wal");
+  }
+
+  @Test
+  void cleanRestartJustAfterAPeerFailsNeedsNoOperator() throws Exception {
+    cluster.pauseNode(1);
+    try {
+      ProcessHandle process = cluster.findProcess(2).orElseThrow();
+      process.destroy();
+      waitUntil(() -> cluster.findProcess(2).isEmpty());
+      cluster.startNode(2);
+
+      cluster.waitUntilReady(2);
+    } finally {
+      cluster.resumeNode(1);
+    }
+  }
+
+  private static void damageWal(int nodeId) throws IOException {
+    try (Stream<Path> files = Files.list(getDataDirectory(nodeId).resolve("wal"))) {
+      Path oldestFile =
+          files.filter(file -> file.toString().endsWith(".wal")).sorted().findFirst().orElseThrow();
+      try (RandomAccessFile file = new RandomAccessFile(oldestFile.toFile(), "rw")) {
+        file.seek(1000);
+        file.write(new byte[8192]);
+      }
+    }
   }
 
   /** Sends one payment for each card until all are acknowledged. */

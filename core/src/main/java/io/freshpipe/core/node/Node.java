@@ -334,6 +334,22 @@ public final class Node {
         && context.getHeartbeats().hasWarmingPeer(nowNanos);
   }
 
+  /** Any thread may call this. */
+  public VoterRemovalCheck createVoterRemovalCheck() {
+    return new VoterRemovalCheck(context, replicaSet);
+  }
+
+  /** Returns whether every group has all that the node may have acknowledged before its start. */
+  public boolean areLogsRecovered() {
+    return findUnreadyReason() == null
+        && replicaSet.getGroups().stream().allMatch(RaftGroup::isLogRecovered);
+  }
+
+  /** Runs {@code action} once everything in the WAL is durable. */
+  public void runWhenDurable(Runnable action) {
+    context.getWal().runWhenDurable(action);
+  }
+
   /** Starts handing over the node's leaderships. */
   public void beginShutdown() {
     context.beginShutdown();

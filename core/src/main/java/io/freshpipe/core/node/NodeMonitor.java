@@ -90,12 +90,14 @@ final class NodeMonitor {
               > FreshnessBudget.NANOS) {
         reason = "the watermark is older than the budget";
       }
-      if (reason != null) {
+      boolean isServingVoter =
+          replica.isServing() && replica.getGroup().getMembership().isVoter(context.getNodeId());
+      if (reason != null && (isServingVoter || !isMoving(replica.getGroup(), metadata))) {
         return "partition " + replica.getGroup().getGroupId() + ": " + reason;
       }
     }
     for (RaftGroup group : replicaSet.getGroups()) {
-      if (group.isAwaitingPromotion()) {
+      if (group.isAwaitingPromotion() && !isMoving(group, metadata)) {
         return "group " + group.getGroupId() + ": the replica is not yet a voter";
       }
     }
@@ -104,6 +106,14 @@ final class NodeMonitor {
       return "the node is compiling derived features";
     }
     return indexes.findUnreadyReason();
+  }
+
+  /**
+   * Returns whether a replica may be arriving on a running node, or leaving it. The group's other
+   * replicas serve meanwhile, and one drain gives every node such a replica.
+   */
+  private boolean isMoving(RaftGroup group, ClusterMetadata metadata) {
+    return hasBeenReady && metadata.getPlacement(group.getGroupId()).isMoving();
   }
 
   private Stream<ViewEntry> streamCompilingVersions() {

@@ -91,12 +91,17 @@ final class FollowerState {
     } else {
       attachment.detach();
     }
+    boolean hasUnsentRejection =
+        rejectedAfterIndex != RaftMessage.NOT_REJECTED && probeId == append.probeId();
     probeId = append.probeId();
     leaderDurableIndex = append.durableIndex();
     isReplyDue |= append.requestsReply();
     if (!log.matches(append.previousIndex(), append.previousTerm())) {
-      rejectedAfterIndex =
+      long afterIndex =
           append.previousIndex() > log.getLastIndex() ? log.getLastIndex() : commitIndex;
+      // The appends after a conflicting one start beyond the log, and must not hide the conflict.
+      rejectedAfterIndex =
+          hasUnsentRejection ? Math.min(rejectedAfterIndex, afterIndex) : afterIndex;
       isReplyDue = true;
       return;
     }

@@ -32,6 +32,13 @@ public record Membership(List<Integer> voters, List<Integer> learners, long epoc
     return Stream.concat(voters.stream(), learners.stream()).toList();
   }
 
+  /** Returns the members that the {@link RestartRule} of {@code nodeId} waits for. */
+  public List<Integer> listRestartReporters(int nodeId) {
+    boolean needsLearners = isPair() && isVoter(nodeId);
+    return (needsLearners ? getMembers() : voters)
+        .stream().filter(member -> member != nodeId).toList();
+  }
+
   void writeTo(ByteWriter writer) {
     writer.writeList(voters, nodeId -> writer.writeVarLong(nodeId));
     writer.writeList(learners, nodeId -> writer.writeVarLong(nodeId));

@@ -160,6 +160,16 @@ public final class RaftGroup {
     return log.getMembership();
   }
 
+  /** Returns the membership that the restart rule applies to. */
+  public Membership getReportedMembership() {
+    return storage.getReportedMembership();
+  }
+
+  /** Returns whether the log has reached the restart rule's vote floor. */
+  public boolean isLogRecovered() {
+    return recovery.isComplete();
+  }
+
   /** Sets the voters, preferred leader first, toward which a leader moves the group. */
   public void setTarget(List<Integer> voters, long epoch) {
     if (planner.updateTarget(voters, epoch) && leadership != null) {

@@ -215,9 +215,7 @@ final class RestartRule {
   }
 
   private Stream<Integer> streamRequiredPeers(Membership membership) {
-    boolean needsLearners = membership.isPair() && membership.isVoter(nodeId);
-    return (needsLearners ? membership.getMembers() : membership.voters())
-        .stream().filter(voter -> voter != nodeId);
+    return membership.listRestartReporters(nodeId).stream();
   }
 
   private boolean hasEnoughReports(Membership membership, Set<Integer> reporterIds) {

@@ -51,6 +51,7 @@ final class PeerLink {
   private long sentFrameCount;
   private long adoptedIncarnation = NO_INCARNATION;
   private long adoptedNanos;
+  private long receivedEchoNanos;
   private long receivedSequence;
   private long echoIncarnation = NO_INCARNATION;
   private long echoNanos;
@@ -137,6 +138,10 @@ final class PeerLink {
     isAnswerRequested = true;
   }
 
+  long getReceivedEchoNanos() {
+    return receivedEchoNanos;
+  }
+
   long getAdoptedIncarnation() {
     return adoptedIncarnation;
   }
@@ -173,6 +178,7 @@ final class PeerLink {
       return Receipt.CHALLENGED;
     }
     receivedSequence = header.sequence();
+    receivedEchoNanos = header.echoNanos();
     if (isAdopted) {
       return Receipt.ACCEPTED;
     }

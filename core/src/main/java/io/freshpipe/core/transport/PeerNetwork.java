@@ -95,6 +95,11 @@ public final class PeerNetwork {
     scheduleFrame(link);
   }
 
+  /** Returns the latest reading of this node's clock that a peer has echoed, or 0. */
+  public long getReceivedEchoNanos(int peerId) {
+    return getLink(peerId).getReceivedEchoNanos();
+  }
+
   public ClusterClock getClusterClock() {
     return clusterClock;
   }

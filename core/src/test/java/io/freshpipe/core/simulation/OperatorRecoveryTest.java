@@ -90,6 +90,22 @@ class OperatorRecoveryTest {
   }
 
   @Test
+  void receiversOfADrainStayReady() {
+    startCluster(4, 8);
+    test.timeline.runFor(SECOND);
+
+    test.cluster.sendAdminCommand(getMachine(1), new AdminCommand.Drain(4), _ -> {});
+
+    test.waitUntil(
+        () -> {
+          for (int nodeId : List.of(1, 2, 3)) {
+            assertThat(getMachine(nodeId).getProcess().getNode().findUnreadyReason()).isNull();
+          }
+          return test.cluster.getNewestMetadata().findNode(4).state() == NodeState.REMOVED;
+        });
+  }
+
+  @Test
   void replicaStopsIfItsGroupWasRecoveredWithoutItsCommits() {
     startCluster(3, 1);
     int returningId = getGroup(1, 0).getLeaderId();

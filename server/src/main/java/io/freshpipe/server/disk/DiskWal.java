@@ -60,7 +60,8 @@ public final class DiskWal implements WalDevice, Closeable {
     if (pipeline != null) {
       throw new IllegalStateException("recoverBatches was already called");
     }
-    WalRecovery.Result recovered = new WalRecovery(directory, format, consumer).recoverBatches();
+    WalRecovery.Result recovered =
+        new WalRecovery(directory, format, consumer, PageCache::evictFile).recoverBatches();
     appendPosition = recovered.endPosition();
     WalFileSupplier supplier = new WalFileSupplier(directory, format, recovered);
     WalWriter writer = new WalWriter(directory, format, supplier, appendPosition);

@@ -12,6 +12,7 @@ import java.security.SecureRandom;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HexFormat;
+import java.util.List;
 import java.util.Locale;
 import java.util.NavigableSet;
 import java.util.TreeSet;
@@ -51,6 +52,15 @@ final class WalDirectory {
 
   Path getFile(long fileNumber) {
     return directory.resolve(String.format(Locale.ROOT, "%012d%s", fileNumber, NUMBERED_SUFFIX));
+  }
+
+  /** Returns the files with a number above {@code fileNumber}. */
+  List<Path> listFilesAfter(long fileNumber) {
+    return fileNumbers.tailSet(fileNumber, false).stream().map(this::getFile).toList();
+  }
+
+  WalDamageMarker getDamageMarker() {
+    return new WalDamageMarker(directory);
   }
 
   /** Returns the first file to recover. Only the marker can show that this file is missing. */

@@ -8,8 +8,10 @@ import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -20,6 +22,7 @@ final class WalRecovery {
   private final WalDirectory directory;
   private final WalFormat format;
   private final BatchConsumer consumer;
+  private final Consumer<Path> cacheEvictor;
   private final Map<Long, Long> saltsByFileNumber = new HashMap<>();
   private final ByteWriter partialBatch = new ByteWriter();
 
@@ -39,10 +42,15 @@ final class WalRecovery {
    */
   record Result(long firstFileNumber, long endPosition, OptionalLong salt) {}
 
-  WalRecovery(WalDirectory directory, WalFormat format, BatchConsumer consumer) {
+  WalRecovery(
+      WalDirectory directory,
+      WalFormat format,
+      BatchConsumer consumer,
+      Consumer<Path> cacheEvictor) {
     this.directory = directory;
     this.format = format;
     this.consumer = consumer;
+    this.cacheEvictor = cacheEvictor;
   }
 
   Result recoverBatches() throws IOException {
@@ -61,6 +69,14 @@ final class WalRecovery {
         firstFileNumber,
         format.getOffset(endPosition),
         endFileNumber);
+
+    if (isDamaged()) {
+      LOGGER.warn(
+          "The WAL is damaged at offset {} of file {}; discarding the rest, which peers must restore",
+          format.getOffset(position),
+          format.getFileNumber(position));
+      directory.getDamageMarker().createFile();
+    }
 
     // Intact fragments after the end would return once new batches led up to them.
     directory.discardFilesFrom(salt == null ? endFileNumber : endFileNumber + 1);
@@ -81,9 +97,9 @@ final class WalRecovery {
     // A killed process may have left batches only in the page cache.
     FileOperations.syncPath(file);
     // After a failed fsync, the cache can hold clean pages that never reached the disk.
-    PageCache.evictFile(file);
+    cacheEvictor.accept(file);
     ByteBuffer contents = ByteBuffer.wrap(Files.readAllBytes(file));
-    PageCache.evictFile(file);
+    cacheEvictor.accept(file);
     FileHeader header = format.decodeFileHeader(contents);
     if (header == null || header.fileNumber() != fileNumber) {
       LOGGER.warn("{} has a damaged header; discarding the WAL from there on", file);
@@ -98,6 +114,35 @@ final class WalRecovery {
       }
       acceptFragment(descriptor, contents.array(), offset + WalFormat.FRAGMENT_HEADER_BYTES);
     }
+  }
+
+  /**
+   * Returns whether the WAL may have continued after {@code position}, where reading stopped. An
+   * interrupted write leaves whole files, and normally no intact fragment after the torn one.
+   */
+  private boolean isDamaged() throws IOException {
+    long fileNumber = format.getFileNumber(position);
+    Path file = directory.getFile(fileNumber);
+    List<Path> laterFiles = directory.listFilesAfter(fileNumber);
+    if (!saltsByFileNumber.containsKey(fileNumber)) {
+      return !Files.notExists(file) || !laterFiles.isEmpty();
+    }
+    return Files.size(file) < format.fileBytes()
+        || hasFragmentFrom(file, format.getOffset(position))
+        || (!laterFiles.isEmpty()
+            && hasFragmentFrom(laterFiles.getFirst(), WalFormat.FILE_HEADER_BYTES));
+  }
+
+  private boolean hasFragmentFrom(Path file, int startOffset) throws IOException {
+    ByteBuffer contents = ByteBuffer.wrap(Files.readAllBytes(file));
+    cacheEvictor.accept(file);
+    FileHeader header = format.decodeFileHeader(contents);
+    for (int offset = startOffset; header != null && offset < contents.limit(); offset++) {
+      if (WalFormat.decodeFragment(contents, offset, header.salt()) >= 0) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private void acceptFragment(int descriptor, byte[] contents, int start) {

@@ -14,6 +14,7 @@ import io.freshpipe.core.node.NodeMetrics;
 import io.freshpipe.core.rejected.RejectedCommand;
 import io.freshpipe.core.rejected.RejectedResult;
 import io.freshpipe.protocol.message.PartitionedWatermark;
+import io.netty.handler.codec.http.HttpResponseStatus;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -22,6 +23,7 @@ import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Calls a node on the event loop that owns it. */
@@ -34,11 +36,14 @@ public final class EventLoopGateway implements NodeGateway {
   private final int nodeId;
   private final Node node;
   private final Executor eventLoop;
+  private final Supplier<Optional<String>> diskDamage;
 
-  public EventLoopGateway(int nodeId, Node node, Executor eventLoop) {
+  public EventLoopGateway(
+      int nodeId, Node node, Executor eventLoop, Supplier<Optional<String>> diskDamage) {
     this.nodeId = nodeId;
     this.node = node;
     this.eventLoop = eventLoop;
+    this.diskDamage = diskDamage;
   }
 
   @Override
@@ -80,6 +85,11 @@ public final class EventLoopGateway implements NodeGateway {
 
   @Override
   public CompletableFuture<List<Integer>> trustDisk(IntPredicate isGroupSelected) {
+    Optional<String> damage = diskDamage.get();
+    if (damage.isPresent()) {
+      return CompletableFuture.failedFuture(
+          new ApiException(HttpResponseStatus.CONFLICT, damage.get()));
+    }
     return callNode(LOCAL_TIMEOUT_SECONDS, reply -> reply.accept(node.trustDisk(isGroupSelected)));
   }
 

@@ -17,9 +17,12 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
+import org.assertj.core.api.ThrowingConsumer;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class DiskWalTest {
   private static final int FILE_BYTES = 8192;
@@ -184,6 +187,52 @@ class DiskWalTest {
           .hasMessageContaining("files of 8192 bytes");
     }
     assertThat(recoverBatches()).isEqualTo(batches);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "2, 25, true", // The last file's header.
+    "1, 8000, true", // The last fragment of an earlier file.
+    "2, 100, true", // A fragment before the last.
+    "2, 3000, false" // The last fragment, which a crash can tear.
+  })
+  void marksDamageBeforeTheEndAcrossRestarts(long fileNumber, int offset, boolean isMarked)
+      throws IOException {
+    WalDamageMarker marker = new WalDamageMarker(directory);
+    writeBatches(5);
+    recoverBatches();
+    assertThat(marker.describeDamage()).isEmpty();
+
+    flipByte(fileNumber, offset);
+    recoverBatches();
+    recoverBatches();
+
+    assertThat(marker.describeDamage().isPresent()).isEqualTo(isMarked);
+  }
+
+  @Test
+  void ignoresPagesThatAFailedSyncLeftOnlyInThePageCache() throws IOException {
+    List<StoredBatch> durableBatches = writeBatches(1);
+    byte[] durableContents = Files.readAllBytes(getFile(1));
+    writeBatches(1);
+    // The second batch stands for clean pages that the disk never stored: an eviction loses it.
+    ThrowingConsumer<Path> cacheEvictor =
+        file -> {
+          if (file.equals(getFile(1))) {
+            Files.write(file, durableContents);
+          }
+        };
+    WalFormat format = new WalFormat(FILE_BYTES);
+    List<StoredBatch> batches = new ArrayList<>();
+
+    new WalRecovery(
+            new WalDirectory(directory, format),
+            format,
+            (fileNumber, batch) -> batches.add(new StoredBatch(fileNumber, ByteBuffer.wrap(batch))),
+            cacheEvictor)
+        .recoverBatches();
+
+    assertThat(batches).isEqualTo(durableBatches);
   }
 
   private DiskWal openWal() throws IOException {

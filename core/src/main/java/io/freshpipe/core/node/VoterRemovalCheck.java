@@ -1,0 +1,50 @@
+package io.freshpipe.core.node;
+
+import io.freshpipe.core.raft.Membership;
+import io.freshpipe.core.raft.RaftGroup;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Tells a stopping node whether its groups are about to remove an unresponsive member. If it exited
+ * before that, its next start would wait for that member's report.
+ */
+public final class VoterRemovalCheck {
+  private static final long ANSWER_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
+  private final NodeContext context;
+  private final ReplicaSet replicaSet;
+  private final long startNanos;
+
+  VoterRemovalCheck(NodeContext context, ReplicaSet replicaSet) {
+    this.context = context;
+    this.replicaSet = replicaSet;
+    startNanos = context.getNowNanos();
+  }
+
+  /** Also asks the peers for a frame, so the event loop must call it every few milliseconds. */
+  public boolean isRemovalPending() {
+    // Two followers may exchange no other frames.
+    replicaSet.findPeerIds().forEach(context.getNetwork()::requestFrame);
+    return replicaSet.getGroups().stream().anyMatch(this::isRemovalPending);
+  }
+
+  private boolean isRemovalPending(RaftGroup group) {
+    Membership membership = group.getReportedMembership();
+    List<Integer> reporterIds = membership.listRestartReporters(context.getNodeId());
+    if (!membership.isVoter(context.getNodeId())
+        || group.getBlockedReason() != null
+        || reporterIds.stream().allMatch(this::isResponsive)) {
+      return false;
+    }
+    return context.getNowNanos() - startNanos < ANSWER_TIMEOUT_NANOS
+        || membership.voters().stream().filter(this::isResponsive).count()
+            >= membership.getQuorumSize();
+  }
+
+  private boolean isResponsive(int nodeId) {
+    return nodeId == context.getNodeId()
+        || context.getNetwork().getReceivedEchoNanos(nodeId)
+            > Math.max(startNanos, context.getNowNanos() - ANSWER_TIMEOUT_NANOS);
+  }
+}
