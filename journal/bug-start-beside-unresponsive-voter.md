@@ -25,7 +25,8 @@ the second. A marker on B's disk is copied with it, and a shorter removal timeou
 
 The argument does not cover every group. If A led throughout, its log has every commit of its term. But A cannot rule out a later term: B
 and C need only 0.3 s to elect a leader after A last heard from B, and a restart takes longer. Excluding that needs B's promise not to form a
-quorum with C, which is what the removal is.
+quorum with C, which is what the removal is. A promise that expires would cover quick restarts, as in the reported case. But it leaves the
+crashes before the promise and the restarts after it, and a suspended clock on A could then lose events, so it is not built.
 
 ## A first start: no safe fix within a group
 
