@@ -14,7 +14,7 @@ public final class FeatureLevels {
   /** The level of the first release that has levels, and of the data of earlier releases. */
   static final int FIRST = 1;
 
-  /** The level of all that docs/upgrades.md lists as needing level 2. */
+  /** The level of the additions that a release of level 1 could not run beside. */
   public static final int SECOND = 2;
 
   /** The levels that this release can run at. */

@@ -6,6 +6,7 @@ import io.freshpipe.core.pipeline.PipelineCompiler;
 import io.freshpipe.protocol.catalog.Catalog;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class RetentionHorizonsTest {
   private static final long START_MILLIS = 1_800_000_000_000L;
@@ -55,6 +56,22 @@ class RetentionHorizonsTest {
     assertThat(raiseHorizon(START_MILLIS, 2000)).isEqualTo(wrongHorizon);
     assertThat(raiseHorizon(START_MILLIS + 2000, 4000))
         .isEqualTo(START_MILLIS - 35 * HOUR_MILLIS + 1000);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a feature keeps the horizon of its apply, even if most clocks were ahead",
+      withExceptions = AssertionError.class)
+  void featureAppliedUnderAWrongHorizonTakesEventsOnceClocksAreCorrected() {
+    raiseHorizon(START_MILLIS + 1000 * HOUR_MILLIS, 0);
+    String yaml =
+        "views: {recent: {version: 1, entity: card, features: {total: {stream: payments, function: count, window: 1h}}}}";
+    catalog = PipelineCompiler.apply(catalog, yaml, 0).catalog();
+    raiseHorizon(START_MILLIS, 2000);
+    raiseHorizon(START_MILLIS, 4000);
+
+    assertThat(catalog.findView("recent", 1).definition().features().getFirst().minEventTime())
+        .isLessThan(START_MILLIS);
   }
 
   private long raiseHorizon(long timeMillis, long monotonicMillis) {

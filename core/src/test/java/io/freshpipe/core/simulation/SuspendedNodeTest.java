@@ -100,6 +100,23 @@ class SuspendedNodeTest {
     }
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "a client cannot see that a node at another address shares its machine",
+      withExceptions = InvariantViolation.class)
+  void clientInAContainerOnTheNodesMachineGetsNoFreshAnswer() {
+    SimulatedClient client = nodes.connectClient();
+    nodes.cutLinks(List.of(client.getId()), listOtherNodes());
+    assertThat(readKey(client).status()).isEqualTo(ReadStatus.FRESH);
+    suspendNode(client.getClock());
+
+    ReadResult result = readKey(client);
+
+    if (result.status() == ReadStatus.FRESH) {
+      throw new InvariantViolation("never falsely fresh", result.toString());
+    }
+  }
+
   private SimulatedClient connectLocalClient(boolean prefersNode) {
     SimulatedClient client = new SimulatedClient(nodes.cluster, 200, prefersNode ? nodeId : 0);
     client.setLocalNodeId(prefersNode ? 0 : nodeId);

@@ -15,6 +15,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Cluster time while the running nodes have no majority of correct clocks. */
 class WrongClocksTest {
@@ -62,6 +63,26 @@ class WrongClocksTest {
     getMachine(1).startProcess();
 
     assertReadyWithTrueTime(1);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "two starting nodes cannot tell which of their clocks is right",
+      withExceptions = InvariantViolation.class)
+  void pairWithDifferentClocksRestartsTogetherBesideADeadNode() {
+    nodes = new DirectedCluster(3, 2);
+    getMachine(2).setWallErrorMillis(1500);
+    getMachine(3).killProcess();
+    nodes.timeline.runFor(15 * SECOND);
+    List.of(1, 2).forEach(id -> getMachine(id).killProcess());
+    List.of(1, 2).forEach(id -> getMachine(id).startProcess());
+    nodes.timeline.runFor(10 * SECOND);
+
+    String reason = getNode(1).findUnreadyReason();
+
+    if (reason != null && reason.contains("wall clocks")) {
+      throw new InvariantViolation("progress", reason);
+    }
   }
 
   @Test

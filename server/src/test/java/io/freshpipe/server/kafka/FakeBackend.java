@@ -87,6 +87,7 @@ final class FakeBackend implements KafkaBackend {
   private final IdentityHashMap<EncodedEvent, String> idsByEvent = new IdentityHashMap<>();
   private final Set<String> storedIds = new LinkedHashSet<>();
   private volatile ClusterMetadata metadata;
+  long clockErrorMillis;
   private final EventEncoder encoder =
       new EventEncoder(() -> metadata.toRoutingTable(), System::currentTimeMillis);
 
@@ -253,7 +254,7 @@ final class FakeBackend implements KafkaBackend {
 
   @Override
   public long getClusterTimeMillis() {
-    return System.currentTimeMillis();
+    return System.currentTimeMillis() - clockErrorMillis;
   }
 
   @Override

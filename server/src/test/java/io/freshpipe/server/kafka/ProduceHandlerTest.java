@@ -28,6 +28,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ProduceHandlerTest {
   private static final int CHECKSUM_OFFSET = 17;
@@ -158,6 +159,32 @@ class ProduceHandlerTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value =
+          "a producer that gives a failed batch's sequence to a later batch leaves no gap to detect",
+      withExceptions = FalseWatermarkError.class)
+  void watermarkDoesNotPassAnEventWhoseSequenceWasReused() {
+    long now = System.currentTimeMillis();
+    String event = "{\"event_id\":%1$d,\"event_time\":%1$d,\"card_id\":\"c\"}";
+    long retriedTime = now - 5000;
+    writeRecord("switch", now, "key", event.formatted(now));
+    List<Long> earlierReports = List.copyOf(backend.reportedWatermarks);
+    writeRecord("switch", now, "key", event.formatted(retriedTime));
+
+    if (earlierReports.stream().anyMatch(watermark -> watermark >= retriedTime)) {
+      throw new FalseWatermarkError();
+    }
+  }
+
+  @Test
+  void takesHeartbeatsOnANodeWithASlowClock() {
+    backend.clockErrorMillis = -600_000;
+    long now = backend.getClusterTimeMillis();
+    writeRecord("switch", now, "freshpipe-watermark", null);
+    assertThat(backend.reportedWatermarks).containsExactly(now - 1);
+  }
+
+  @Test
   void storesANonIdempotentSourcesEventsWithoutAdvancingItsWatermark() {
     MemoryRecords heartbeat =
         MemoryRecords.withRecords(
@@ -269,6 +296,10 @@ class ProduceHandlerTest {
 
   private ProduceHandler createHandler() {
     return new ProduceHandler(backend, LIMITS, Runnable::run, "test");
+  }
+
+  private static final class FalseWatermarkError extends AssertionError {
+    private static final long serialVersionUID = 1;
   }
 
   private void writeRecord(String clientId, long timestamp, String key, String value) {
