@@ -14,14 +14,15 @@ the dropped stream's id, whose entries expire at once.
 
 ## Fix
 
-Before it acts on an invalid record or an unknown topic, `ProduceHandler` confirms that its node has every command that has
+Before it acts on an invalid record, or an unknown topic or property, `ProduceHandler` confirms that its node has every command that has
 succeeded, and decodes again if the version has changed. Without a confirmation, the batch gets `REQUEST_TIMED_OUT`, which producers
 retry. A refresh of the client alone is not enough: its catalog has no `on_invalid`, so the node must reach the same version. The
 metadata leader also confirms no rejected record of a dropped stream, which covers listeners of earlier releases.
 
 ## Cost
 
-Such a write can wait for one routing refresh. That takes 200 ms without a metadata leader.
+Such a write asks its node for the lease of `RoutingService`. Without one, it waits for a routing refresh, which takes 200 ms
+while there is no metadata leader.
 
 ## Tests
 

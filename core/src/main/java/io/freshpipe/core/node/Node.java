@@ -244,6 +244,11 @@ public final class Node {
         commitPoller.getDeadlineNanos(), pacer.getNextDeadlineNanos(context.hasUnflushedWork()));
   }
 
+  /** Returns whether the node is certain to have every command that has succeeded. */
+  public boolean hasCurrentCatalog() {
+    return routing.holdsLease();
+  }
+
   public void handleAdmin(AdminCommand command, Consumer<AdminResult> reply) {
     control.handleAdmin(command, reply);
   }

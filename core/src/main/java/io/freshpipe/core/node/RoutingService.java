@@ -106,7 +106,7 @@ final class RoutingService {
   }
 
   /** A leader's heartbeat can wait out a pause in a socket buffer, but a proof cannot. */
-  private boolean holdsLease() {
+  boolean holdsLease() {
     return isConfirmed()
         && (replicaSet.getReplicas().isEmpty() || hasProofAfter(getLeaseStartNanos()));
   }

@@ -136,6 +136,11 @@ public final class EventLoopGateway implements NodeGateway {
   }
 
   @Override
+  public CompletableFuture<Boolean> hasCurrentCatalog() {
+    return callNode(LOCAL_TIMEOUT_SECONDS, reply -> reply.accept(node.hasCurrentCatalog()));
+  }
+
+  @Override
   public boolean isStreamDropped(int streamId) {
     ClusterMetadata metadata = node.getMetadata();
     return metadata != null && metadata.catalog().isStreamDropped(streamId);

@@ -48,4 +48,7 @@ public interface NodeGateway {
 
   /** Asks the node's catalog, which can be newer than its client's. */
   boolean isStreamDropped(int streamId);
+
+  /** Returns whether the node is certain to have every command that has succeeded. */
+  CompletableFuture<Boolean> hasCurrentCatalog();
 }

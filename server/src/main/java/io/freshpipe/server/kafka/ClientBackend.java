@@ -125,6 +125,22 @@ public record ClientBackend(
   @Override
   public CompletableFuture<OptionalLong> confirmCatalog() {
     CompletableFuture<OptionalLong> result = new CompletableFuture<>();
+    CompletableFuture<?> _ =
+        node.hasCurrentCatalog()
+            .thenAccept(
+                isCurrent -> {
+                  ClusterMetadata current = metadata.get();
+                  if (isCurrent && current != null && getCatalogVersion() >= current.version()) {
+                    result.complete(OptionalLong.of(current.version()));
+                  } else {
+                    completeAfterRefresh(result);
+                  }
+                });
+    return result.completeOnTimeout(
+        OptionalLong.empty(), WRITE_OPTIONS.timeout().toMillis(), TimeUnit.MILLISECONDS);
+  }
+
+  private void completeAfterRefresh(CompletableFuture<OptionalLong> result) {
     // Even an isolated node serves a client's first table, so only a later one is a confirmation.
     CompletableFuture<RoutingTable> refresh =
         ClusterRouting.findCachedTable(client) == null
@@ -132,8 +148,6 @@ public record ClientBackend(
             : client.refreshRouting();
     CompletableFuture<?> _ =
         refresh.thenAccept(table -> completeAtVersion(result, table.metadataVersion()));
-    return result.completeOnTimeout(
-        OptionalLong.empty(), WRITE_OPTIONS.timeout().toMillis(), TimeUnit.MILLISECONDS);
   }
 
   /**

@@ -109,9 +109,14 @@ final class ProduceBatch {
     return getError() != Errors.NONE;
   }
 
-  /** Returns whether the catalog lacks the batch's stream, or makes one of its records invalid. */
-  boolean isRefusedByCatalog() {
-    return !invalidRecords.isEmpty() || getError() == Errors.UNKNOWN_TOPIC_OR_PARTITION;
+  /**
+   * Returns whether the catalog lacks the batch's stream or one of its properties, or makes a
+   * record invalid. A newer catalog could then fail or accept the whole batch.
+   */
+  boolean dependsOnCatalog() {
+    return !invalidRecords.isEmpty()
+        || getError() == Errors.UNKNOWN_TOPIC_OR_PARTITION
+        || events.stream().anyMatch(EncodedEvent::isProvisional);
   }
 
   /** Reverts {@link #failWithRecordErrors}. */

@@ -110,7 +110,7 @@ final class ProduceHandler {
 
     CompletableFuture<Outcome> start() {
       runningAttempt = this;
-      return isFirst && batches.stream().anyMatch(ProduceBatch::isRefusedByCatalog)
+      return isFirst && batches.stream().anyMatch(ProduceBatch::dependsOnCatalog)
           ? confirmCatalog(version -> version > catalogVersion ? decodeAgain() : loadPositions())
           : loadPositions();
     }

@@ -117,6 +117,11 @@ final class FakeGateway implements NodeGateway {
   public void recordBlockedProducer(BlockedProducer producer) {}
 
   @Override
+  public CompletableFuture<Boolean> hasCurrentCatalog() {
+    return CompletableFuture.completedFuture(true);
+  }
+
+  @Override
   public boolean isStreamDropped(int streamId) {
     return false;
   }

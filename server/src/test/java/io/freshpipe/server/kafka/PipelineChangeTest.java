@@ -7,6 +7,7 @@ import static io.freshpipe.server.kafka.TestRequests.createSequencedBatch;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.freshpipe.core.control.BlockedProducer;
+import io.freshpipe.core.pipeline.PipelineCompiler;
 import io.freshpipe.protocol.catalog.Catalog;
 import io.freshpipe.protocol.catalog.FieldType;
 import io.freshpipe.protocol.catalog.StreamSchema;
@@ -74,6 +75,20 @@ class PipelineChangeTest {
     assertThat(writeBatch(createSequencedBatch(position + 2)))
         .isEqualTo(Errors.NOT_ENOUGH_REPLICAS);
     assertThat(writeBatch(createSequencedBatch(position + 1))).isEqualTo(Errors.NONE);
+  }
+
+  @Test
+  void appliesNoEventOfABatchThatANewFieldAndPolicyReject() {
+    backend.missedCatalog =
+        PipelineCompiler.apply(
+                backend.getMetadata().catalog(),
+                "streams: {payments: {fields: {fee: long}, on_invalid: reject_batch}}",
+                0)
+            .catalog();
+
+    assertThat(writeBatch(createBatch("none", createEvent("a"), createEvent("b", "\"fee\":true"))))
+        .isEqualTo(Errors.INVALID_RECORD);
+    assertThat(backend.getStoredIds()).isEmpty();
   }
 
   @Test
