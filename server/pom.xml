@@ -14,6 +14,11 @@
       <artifactId>freshpipe-core</artifactId>
     </dependency>
     <dependency>
+      <groupId>org.apache.commons</groupId>
+      <artifactId>commons-compress</artifactId>
+      <version>1.28.0</version>
+    </dependency>
+    <dependency>
       <groupId>io.freshpipe</groupId>
       <artifactId>freshpipe-client</artifactId>
     </dependency>

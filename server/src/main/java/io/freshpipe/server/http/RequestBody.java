@@ -10,7 +10,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.util.Arrays;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.zip.GZIPInputStream;
+import org.apache.commons.compress.compressors.gzip.GzipCompressorInputStream;
 
 /**
  * One request's body, counted against the body limit and the node's total of buffered bytes. One
@@ -76,7 +76,12 @@ final class RequestBody {
     InputStream compressed = new ByteArrayInputStream(bytes, 0, length);
     bytes = new byte[0];
     length = 0;
-    try (InputStream input = new GZIPInputStream(compressed, SMALL_BODY_BYTES)) {
+    // The JDK's stream would silently end at bytes between two members.
+    try (InputStream input =
+        GzipCompressorInputStream.builder()
+            .setInputStream(compressed)
+            .setDecompressConcatenated(true)
+            .get()) {
       byte[] chunk = new byte[SMALL_BODY_BYTES];
       for (int count = input.read(chunk); count >= 0; count = input.read(chunk)) {
         reserveBytes(count);

@@ -14,6 +14,7 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.Arrays;
@@ -148,6 +149,10 @@ final class HttpListenerTest {
       assertThat(connection.readReply().status()).isEqualTo(413);
       connection.sendRequest(
           "POST /echo", Arrays.copyOf(valid, valid.length - 4), "Content-Encoding: gzip");
+      assertThat(connection.readReply().getError()).contains("not a complete gzip stream");
+      byte[] separated =
+          ByteBuffer.allocate(2 * valid.length + 1).put(valid).put((byte) '\n').put(valid).array();
+      connection.sendRequest("POST /echo", separated, "Content-Encoding: gzip");
       assertThat(connection.readReply().getError()).contains("not a complete gzip stream");
     }
     assertThat(sendRequest("POST /echo", "x", "Content-Encoding: br").status()).isEqualTo(415);
