@@ -30,5 +30,4 @@ The first version never finished. Node reports omitted every group that had no u
 
 ## Open
 
-- The delay is in the metadata leader's memory, so a new leader starts it again.
 - Only the leader's log and the nodes' replay CPU time show a regrouping.

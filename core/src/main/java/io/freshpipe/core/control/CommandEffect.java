@@ -52,12 +52,22 @@ record CommandEffect(
     this(result, catalog, nodes, 0);
   }
 
-  /** A failure becomes the command's result. Once that is committed, its resends end. */
   static CommandEffect evaluateCommand(
       AdminCommand command, ClusterMetadata metadata, long timeMillis) {
+    return evaluateCommand(command, metadata, timeMillis, Set.of());
+  }
+
+  /** A failure becomes the command's result. Once that is committed, its resends end. */
+  static CommandEffect evaluateCommand(
+      AdminCommand command,
+      ClusterMetadata metadata,
+      long timeMillis,
+      Set<Integer> oversizedGroupIds) {
     try {
       return Objects.requireNonNull(
-          new CompilationTask<>(() -> computeEffect(command, metadata, timeMillis)).runSlice());
+          new CompilationTask<>(
+                  () -> computeEffect(command, metadata, timeMillis, oversizedGroupIds))
+              .runSlice());
     } catch (MalformedDataException e) {
       LOGGER.error("evaluating the command {} failed", command.getClass().getSimpleName(), e);
       return changeNothing(Status.BAD_REQUEST, e.getMessage() + "; nothing is changed");
@@ -65,9 +75,12 @@ record CommandEffect(
   }
 
   private static CommandEffect computeEffect(
-      AdminCommand command, ClusterMetadata metadata, long timeMillis) {
+      AdminCommand command,
+      ClusterMetadata metadata,
+      long timeMillis,
+      Set<Integer> oversizedGroupIds) {
     return switch (command) {
-      case Apply apply -> applyPipeline(apply, metadata, timeMillis);
+      case Apply apply -> applyPipeline(apply, metadata, timeMillis, oversizedGroupIds);
       case ViewCommand viewCommand -> changeView(viewCommand, metadata.catalog(), timeMillis);
       case DropView drop -> dropView(drop.view(), metadata.catalog());
       case DropStream drop -> dropStream(drop.stream(), metadata.catalog());
@@ -96,7 +109,7 @@ record CommandEffect(
   }
 
   private static CommandEffect applyPipeline(
-      Apply apply, ClusterMetadata metadata, long timeMillis) {
+      Apply apply, ClusterMetadata metadata, long timeMillis, Set<Integer> oversizedGroupIds) {
     Catalog catalog = metadata.catalog();
     ApplyResult applied;
     try {
@@ -104,7 +117,7 @@ record CommandEffect(
           PipelineCompiler.apply(
               catalog,
               apply.yaml(),
-              new ApplyOptions(apply.maxRate(), apply.rebuild(), timeMillis));
+              new ApplyOptions(apply.maxRate(), apply.rebuild(), timeMillis, oversizedGroupIds));
     } catch (PipelineException e) {
       return changeNothing(Status.BAD_REQUEST, String.valueOf(e.getMessage()));
     }

@@ -12,7 +12,9 @@ import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -215,10 +217,14 @@ final class CommandQueue {
     }
     if (!isCompiling && timeMillis != 0) {
       isCompiling = true;
+      Set<Integer> oversizedGroupIds =
+          tracker.getReports().values().stream()
+              .flatMap(report -> report.getReport().health().oversizedGroupIds().stream())
+              .collect(Collectors.toSet());
       executor.<CommandEffect>submitTask(
           WorkClass.RECOVERY,
           ClusterMetadata.METADATA_GROUP,
-          () -> CommandEffect.evaluateCommand(command, metadata, timeMillis),
+          () -> CommandEffect.evaluateCommand(command, metadata, timeMillis, oversizedGroupIds),
           effect -> {
             isCompiling = false;
             pending.compiledCatalog = metadata.catalog();

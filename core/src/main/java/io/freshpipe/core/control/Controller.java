@@ -194,7 +194,7 @@ final class Controller {
     if (delta == null && !commands.isApplyInProgress(metadata.catalog())) {
       Catalog catalog = horizons.raiseHorizons(metadata.catalog(), timeMillis, nowNanos);
       if (catalog == null) {
-        catalog = regrouper.advanceRegrouping(metadata, nowNanos);
+        catalog = regrouper.advanceRegrouping(metadata, timeMillis, nowNanos);
       }
       if (catalog != null) {
         delta =

@@ -10,11 +10,14 @@ import org.jspecify.annotations.Nullable;
  * @param startingReason why the node has not yet been ready since its start, or null
  * @param rejectedRecordCounts by stream name; empty outside the metadata group
  * @param clockProblem why wrong clocks make the node refuse reads, or null
+ * @param oversizedGroupIds the groups in which a read has met an oversized row
  */
 public record NodeHealth(
     @Nullable String startingReason,
     List<BlockedProducer> blockedProducers,
     Map<String, Integer> rejectedRecordCounts,
-    @Nullable String clockProblem) {
-  public static final NodeHealth HEALTHY = new NodeHealth(null, List.of(), Map.of(), null);
+    @Nullable String clockProblem,
+    List<Integer> oversizedGroupIds) {
+  public static final NodeHealth HEALTHY =
+      new NodeHealth(null, List.of(), Map.of(), null, List.of());
 }

@@ -2,11 +2,13 @@ package io.freshpipe.core.control;
 
 import io.freshpipe.core.pipeline.RegroupingPlanner;
 import io.freshpipe.protocol.catalog.Catalog;
+import io.freshpipe.protocol.catalog.FeatureGroup;
 import io.freshpipe.protocol.catalog.Regrouping;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -22,9 +24,11 @@ final class Regrouper {
   private final NodeTracker tracker;
   private final ReadinessTracker readiness;
   private final LongSupplier roundStarter;
-  private final Map<Integer, Long> plannedNanosByGroupId = new HashMap<>();
+  private final Map<Integer, Long> plannedMillisByGroupId = new HashMap<>();
   private List<RegroupingPlanner.Plan> plans = List.of();
   private long plannedVersion;
+  // The catalog with the planned times, which the next leader needs, or null if they are stored.
+  private @Nullable Catalog timedCatalog;
   // The first round whose reports were made after the new group became READY, or 0.
   private long builtRound;
 
@@ -34,13 +38,16 @@ final class Regrouper {
     this.roundStarter = roundStarter;
   }
 
-  /** Returns the catalog after the next step, or null if none is due. */
-  @Nullable Catalog advanceRegrouping(ClusterMetadata metadata, long nowNanos) {
+  /**
+   * Returns the catalog after the next step, or null if none is due. {@code timeMillis} is 0 while
+   * the cluster time is not trusted.
+   */
+  @Nullable Catalog advanceRegrouping(ClusterMetadata metadata, long timeMillis, long nowNanos) {
     Catalog catalog = metadata.catalog();
     Regrouping regrouping = catalog.regrouping();
     if (regrouping == null) {
       builtRound = 0;
-      return startRegrouping(metadata, nowNanos);
+      return timeMillis == 0 ? null : startRegrouping(metadata, timeMillis);
     }
     int groupId = regrouping.group().id();
     if (!regrouping.built()) {
@@ -55,22 +62,43 @@ final class Regrouper {
     return catalog.withViews(catalog.views().stream().map(regrouping::relocateFeatures).toList());
   }
 
-  private @Nullable Catalog startRegrouping(ClusterMetadata metadata, long nowNanos) {
+  private @Nullable Catalog startRegrouping(ClusterMetadata metadata, long timeMillis) {
+    Catalog catalog = metadata.catalog();
     if (plannedVersion != metadata.version()) {
       plannedVersion = metadata.version();
-      plans = RegroupingPlanner.listPlans(metadata.catalog());
-      plannedNanosByGroupId
+      plans = RegroupingPlanner.listPlans(catalog);
+      plannedMillisByGroupId
           .keySet()
           .retainAll(plans.stream().map(RegroupingPlanner.Plan::groupId).toList());
+      for (RegroupingPlanner.Plan plan : plans) {
+        Long storedMillis =
+            Objects.requireNonNull(catalog.findGroup(plan.groupId())).unusedSinceMillis();
+        plannedMillisByGroupId.putIfAbsent(
+            plan.groupId(), Objects.requireNonNullElse(storedMillis, timeMillis));
+      }
+      List<FeatureGroup> groups =
+          catalog.groups().stream()
+              .map(
+                  group ->
+                      group.withUnusedSinceMillis(
+                          plannedMillisByGroupId.get(group.definition().id())))
+              .toList();
+      timedCatalog =
+          metadata.featureLevel() >= FeatureLevels.SECOND && !groups.equals(catalog.groups())
+              ? catalog.withGroups(groups)
+              : null;
+    }
+    if (timedCatalog != null) {
+      return timedCatalog;
     }
     for (RegroupingPlanner.Plan plan : plans) {
-      long plannedNanos = plannedNanosByGroupId.computeIfAbsent(plan.groupId(), _ -> nowNanos);
-      if (Duration.ofNanos(nowNanos - plannedNanos).compareTo(plan.delay()) >= 0) {
+      long plannedMillis = Objects.requireNonNull(plannedMillisByGroupId.get(plan.groupId()));
+      if (Duration.ofMillis(timeMillis - plannedMillis).compareTo(plan.delay()) >= 0) {
         LOGGER.info(
             "view {}: replaying {} features into a new group, to free unused ones",
             plan.regrouping().group().name(),
             plan.regrouping().sources().size());
-        return metadata.catalog().withRegrouping(plan.regrouping());
+        return catalog.withRegrouping(plan.regrouping());
       }
     }
     return null;

@@ -135,7 +135,9 @@ final class RecentValues extends RowSection {
 
   @Override
   long removeExpired(SectionScratch scratch) {
-    start = findFirstIndex(minEventTime);
+    int firstIndex = findFirstIndex(minEventTime);
+    Arrays.fill(strings, start, firstIndex, NO_BYTES);
+    start = firstIndex;
     long byteCount = 2L * (end - start);
     for (int i = start; isString && i < end; i++) {
       byteCount += strings[i].length;

@@ -166,8 +166,11 @@ public final class RowState {
   void enforceSizeLimit(SectionScratch scratch) {
     long byteCount = estimateHeapBytes();
     if (byteCount + countEncodedBytes() > maxBytes) {
+      peakBytes = Math.max(peakBytes, byteCount);
+      // Some sections of a cached row keep their expired entries until this call.
+      removeExpired(scratch);
       decodeSectionsWithinLimit(scratch);
-      byteCount = Math.max(byteCount, estimateHeapBytes());
+      byteCount = estimateHeapBytes();
     }
     peakBytes = Math.max(peakBytes, byteCount);
     if (byteCount > maxBytes) {

@@ -170,16 +170,21 @@ final class ViewPlanner {
     Window window = Window.of(feature);
     boolean canFail = stream.canFail(input.whereIndex()) || stream.canFail(input.valueIndex());
     if (canFail && stream.failureSectionIndex == ExtensionPlan.NO_SECTION) {
+      // The first input has the longest window.
       Input[] inputs = stream.inputs.toArray(Input[]::new);
-      stream.failureSectionIndex = addExtensionSection(stream, () -> new FailureTimes(inputs));
+      stream.failureSectionIndex =
+          addExtensionSection(stream, inputs[0].maxAge(), () -> new FailureTimes(inputs));
     }
+    long maxAge = window.computeMaxAge();
     int cappedSectionIndex =
         switch (feature.function()) {
-          case FIRST -> addExtensionSection(stream, () -> new CappedValues(input, window, 1, true));
-          case LAST -> addExtensionSection(stream, () -> new CappedValues(input, window, 1, false));
+          case FIRST ->
+              addExtensionSection(stream, maxAge, () -> new CappedValues(input, window, 1, true));
+          case LAST ->
+              addExtensionSection(stream, maxAge, () -> new CappedValues(input, window, 1, false));
           case LAST_N ->
               addExtensionSection(
-                  stream, () -> new CappedValues(input, window, feature.limit(), false));
+                  stream, maxAge, () -> new CappedValues(input, window, feature.limit(), false));
           default -> ExtensionPlan.NO_SECTION;
         };
     return new ExtensionPlan(
@@ -189,9 +194,9 @@ final class ViewPlanner {
         canFail ? stream.failureSectionIndex : ExtensionPlan.NO_SECTION);
   }
 
-  private int addExtensionSection(StreamPlanner stream, Supplier<RowSection> factory) {
+  private int addExtensionSection(StreamPlanner stream, long maxAge, Supplier<RowSection> factory) {
     stream.extensionSectionIndexes.set(sections.size());
-    sections.add(new SectionPlan(Long.MAX_VALUE, factory));
+    sections.add(new SectionPlan(maxAge, factory));
     return sections.size() - 1;
   }
 

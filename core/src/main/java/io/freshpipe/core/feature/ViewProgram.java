@@ -15,7 +15,10 @@ import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** A compiled feature group. Thread-safe, and immutable apart from its pool of scratch space. */
+/**
+ * A compiled feature group. Thread-safe, and immutable apart from its pool of scratch space and
+ * {@link #hasOversizedRow}.
+ */
 public final class ViewProgram {
   /** A section of each row, which the updates of one stream feed up to an age. */
   record SectionPlan(long maxAge, Supplier<RowSection> factory) {}
@@ -37,6 +40,7 @@ public final class ViewProgram {
   // Holds as many workspaces as threads have used the program at once.
   // It has no lock, since the event loop must not wait for a descheduled worker.
   private final Deque<RowWorkspace> idleWorkspaces = new ConcurrentLinkedDeque<>();
+  private volatile boolean hasOversizedRow;
 
   ViewProgram(ViewDefinition definition, ViewPlanner planner) {
     this.definition = definition;
@@ -159,6 +163,15 @@ public final class ViewProgram {
             .mapToLong(record::getStringLength)
             .sum()
         > maxBytes;
+  }
+
+  /** Returns whether this process has refused a read because a row of the group was oversized. */
+  public boolean hasOversizedRow() {
+    return hasOversizedRow;
+  }
+
+  public void recordOversizedRow() {
+    hasOversizedRow = true;
   }
 
   public Projector createProjector() {

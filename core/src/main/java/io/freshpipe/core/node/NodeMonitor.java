@@ -8,6 +8,7 @@ import io.freshpipe.core.control.NodeInfo;
 import io.freshpipe.core.control.NodeReport;
 import io.freshpipe.core.control.NodeRole;
 import io.freshpipe.core.control.ReplayQueue;
+import io.freshpipe.core.feature.ViewProgram;
 import io.freshpipe.core.freshness.FreshnessBudget;
 import io.freshpipe.core.freshness.SourceWatermarks;
 import io.freshpipe.core.indexnode.IndexService;
@@ -222,7 +223,21 @@ final class NodeMonitor {
       }
     }
     return new NodeHealth(
-        startingReason, producers.listBlockedProducers(), rejectedCounts, findClockProblem());
+        startingReason,
+        producers.listBlockedProducers(),
+        rejectedCounts,
+        findClockProblem(),
+        listOversizedGroupIds());
+  }
+
+  private List<Integer> listOversizedGroupIds() {
+    return views.getPrograms().getViewIds().stream()
+        .filter(
+            groupId -> {
+              ViewProgram program = views.getPrograms().findProgram(groupId);
+              return program != null && program.hasOversizedRow();
+            })
+        .toList();
   }
 
   private @Nullable String findClockProblem() {

@@ -1,5 +1,7 @@
 package io.freshpipe.core.pipeline;
 
+import java.util.Set;
+
 /**
  * The parameters of {@link PipelineCompiler#apply}.
  *
@@ -7,5 +9,11 @@ package io.freshpipe.core.pipeline;
  *     second; 0 leaves a new replay uncapped and a running one unchanged
  * @param rebuild whether new versions replay all of their features, instead of reusing stored ones
  * @param timeMillis the cluster time, which new fields of existing streams record
+ * @param oversizedGroupIds the groups that are known to have an oversized row
  */
-public record ApplyOptions(long maxReplayRate, boolean rebuild, long timeMillis) {}
+public record ApplyOptions(
+    long maxReplayRate, boolean rebuild, long timeMillis, Set<Integer> oversizedGroupIds) {
+  public ApplyOptions(long maxReplayRate, boolean rebuild, long timeMillis) {
+    this(maxReplayRate, rebuild, timeMillis, Set.of());
+  }
+}

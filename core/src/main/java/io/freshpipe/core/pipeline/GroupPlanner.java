@@ -28,15 +28,17 @@ final class GroupPlanner {
 
   private final ViewDefinition view;
   private final Catalog catalog;
+  private final Set<Integer> oversizedGroupIds;
   private final Set<Feature> unassignedKeys;
   private final Map<Feature, FeatureLocation> reusedLocations = new HashMap<>();
 
-  GroupPlanner(ViewDefinition view, Catalog catalog, boolean rebuild) {
+  GroupPlanner(ViewDefinition view, Catalog catalog, ApplyOptions options) {
+    oversizedGroupIds = options.oversizedGroupIds();
     this.view = view;
     this.catalog = catalog;
     unassignedKeys =
         view.features().stream().map(GroupPlanner::createKey).collect(Collectors.toSet());
-    if (!rebuild) {
+    if (!options.rebuild()) {
       selectGroups();
     }
   }
@@ -109,13 +111,18 @@ final class GroupPlanner {
 
   /**
    * A group is maintained whole until it is regrouped. So the version must need at least half of
-   * its features, and all of its streams, which could otherwise be dropped.
+   * its features, and all of its streams, which could otherwise be dropped. If it has an oversized
+   * row, the version must need all features, since an omitted one could be the cause.
    */
   private boolean isReusable(ViewDefinition group) {
     Regrouping regrouping = catalog.regrouping();
     return group.name().equals(view.name())
         && (regrouping == null || regrouping.group().id() != group.id())
         && 2 * listNeededKeys(group).size() >= group.features().size()
+        && (!oversizedGroupIds.contains(group.id())
+            || group.features().stream()
+                .map(GroupPlanner::createKey)
+                .allMatch(unassignedKeys::contains))
         && collectStreamIds(view).containsAll(collectStreamIds(group));
   }
 

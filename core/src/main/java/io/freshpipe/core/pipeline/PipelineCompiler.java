@@ -175,7 +175,7 @@ public final class PipelineCompiler {
     Catalog catalog = buildCatalog();
     ViewDefinition definition =
         MinEventTimes.assignTimes(view, original, catalog, options.timeMillis());
-    GroupPlanner planner = new GroupPlanner(definition, catalog, options.rebuild());
+    GroupPlanner planner = new GroupPlanner(definition, catalog, options);
     ViewDefinition group = planner.createGroup();
     ViewState state = group.features().isEmpty() ? ViewState.READY : ViewState.REPLAYING;
     groups.add(new FeatureGroup(group, state, active, options.maxReplayRate()));

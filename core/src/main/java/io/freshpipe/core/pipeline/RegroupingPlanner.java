@@ -9,10 +9,8 @@ import io.freshpipe.protocol.catalog.ViewEntry;
 import io.freshpipe.protocol.catalog.ViewEntry.FeatureLocation;
 import io.freshpipe.protocol.catalog.ViewState;
 import java.time.Duration;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.stream.IntStream;
@@ -24,7 +22,6 @@ public final class RegroupingPlanner {
 
   private final Catalog catalog;
   private final Set<FeatureLocation> usedLocations = new HashSet<>();
-  private final Map<Integer, Set<Integer>> viewIdsByGroupId = new HashMap<>();
 
   /**
    * The replacement of the group {@code groupId}.
@@ -38,9 +35,6 @@ public final class RegroupingPlanner {
     this.catalog = catalog;
     for (ViewEntry view : catalog.views()) {
       usedLocations.addAll(view.locations());
-      for (int groupId : view.listGroupIds()) {
-        viewIdsByGroupId.computeIfAbsent(groupId, _ -> new HashSet<>()).add(view.definition().id());
-      }
     }
   }
 
@@ -56,16 +50,11 @@ public final class RegroupingPlanner {
         .toList();
   }
 
-  /** The same versions' other groups are merged in, unless that would lengthen the replay. */
+  /** No other group is merged in, since two rows within the size limit can exceed it together. */
   private Plan createPlan(FeatureGroup group) {
     ViewDefinition definition = group.definition();
     long rangeMillis = computeRangeMillis(group);
-    List<FeatureLocation> sources =
-        catalog.groups().stream()
-            .filter(other -> getViewIds(other).equals(getViewIds(group)))
-            .filter(other -> computeRangeMillis(other) <= rangeMillis)
-            .flatMap(other -> listUsedLocations(other).stream())
-            .toList();
+    List<FeatureLocation> sources = listUsedLocations(group);
     ViewDefinition replacement =
         new ViewDefinition(
             catalog.nextViewId(),
@@ -99,10 +88,6 @@ public final class RegroupingPlanner {
         .mapToLong(location -> GroupPlanner.computeRangeMillis(getFeature(location), catalog))
         .max()
         .orElseThrow();
-  }
-
-  private Set<Integer> getViewIds(FeatureGroup group) {
-    return Objects.requireNonNull(viewIdsByGroupId.get(group.definition().id()));
   }
 
   private Feature getFeature(FeatureLocation location) {

@@ -62,6 +62,8 @@ public interface RowStore {
     boolean isReadable = !row.isOversized(evaluatedAt);
     if (isReadable) {
       workspace.writeAnswer(row, evaluatedAt, isFeatureUsed, usesRevisedOrder, output);
+    } else {
+      getProgram().recordOversizedRow();
     }
     getProgram().releaseWorkspace(workspace);
     return isReadable;

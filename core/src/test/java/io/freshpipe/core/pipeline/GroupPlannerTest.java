@@ -101,7 +101,7 @@ final class GroupPlannerTest {
   }
 
   @Test
-  void regroupingMergesOnlyGroupsThatNeedNoMoreHistory() {
+  void regroupingMergesNoOtherGroup() {
     applyVersion(formatCount(720));
     applyVersion(formatCount(720), formatCount(24), formatCount(48));
     applyVersion(formatCount(720), formatCount(24), formatCount(1));
@@ -110,9 +110,8 @@ final class GroupPlannerTest {
         .singleElement()
         .satisfies(
             plan -> {
-              assertThat(plan.regrouping().sources())
-                  .containsExactly(new FeatureLocation(2, 0), new FeatureLocation(3, 0));
-              assertThat(plan.delay()).hasMinutes(8);
+              assertThat(plan.regrouping().sources()).containsExactly(new FeatureLocation(2, 0));
+              assertThat(plan.delay()).hasMinutes(4);
             });
   }
 

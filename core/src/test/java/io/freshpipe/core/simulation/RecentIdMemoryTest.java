@@ -44,14 +44,14 @@ class RecentIdMemoryTest {
     startCluster(1 << 30, MILLISECOND);
     SimulatedClient firstClient = fixture.connectClient();
     SimulatedClient secondClient = fixture.connectClient();
-    fixture.timeline.runFor((5000 - fixture.timeline.getWallMillis() % 1000) * MILLISECOND);
+    fixture.timeline.runFor((5100 - fixture.timeline.getWallMillis() % 1000) * MILLISECOND);
     SimulatedProcess leader =
         fixture.cluster.findProcess(
             NodeInspector.findGroup(fixture.cluster.findProcess(1).getNode(), 0).getLeaderId());
     double workers = leader.getNode().collectMetrics().allowedWorkers();
     startBackfill(firstClient, createEvents(firstClient, 1));
     startBackfill(secondClient, createEvents(secondClient, 1));
-    fixture.timeline.runFor(500 * MILLISECOND);
+    fixture.timeline.runFor(400 * MILLISECOND);
 
     // Both writes end their lookups while there is no permit.
     assertThat(leader.getNode().getScheduler().hasBackfillPermit()).isTrue();

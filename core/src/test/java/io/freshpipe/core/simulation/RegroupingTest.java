@@ -28,6 +28,7 @@ final class RegroupingTest {
   private DirectedCluster test;
   private SimulatedClient client;
   private long eventCount;
+  private String window = "5m";
 
   @AfterEach
   void stopCluster() {
@@ -42,11 +43,11 @@ final class RegroupingTest {
     checkReadsUntil(() -> getCatalog().regrouping() == null);
     checkReadsFor(SECOND);
 
-    assertThat(getCatalog().findView("card", 2).listGroupIds()).containsExactly(3);
-    assertThat(getCatalog().findGroup(3).definition().features()).hasSize(3);
+    assertThat(getCatalog().findView("card", 2).listGroupIds()).containsExactly(2, 3);
+    assertThat(getCatalog().findGroup(3).definition().features()).hasSize(2);
     assertThat(getMachine().getProcess().getNode().collectMetrics().report().views())
         .extracting(NodeReport.View::viewId)
-        .containsExactly(3);
+        .containsExactly(2, 3);
   }
 
   @Test
@@ -60,7 +61,9 @@ final class RegroupingTest {
     getMachine().startProcess();
     test.waitUntil(() -> getCatalog().regrouping() == null);
     checkReadsFor(SECOND);
-    assertThat(getCatalog().groups()).hasSize(1);
+    assertThat(getCatalog().groups())
+        .extracting(group -> group.definition().id())
+        .containsExactly(2, 3);
   }
 
   @Test
@@ -75,7 +78,29 @@ final class RegroupingTest {
     assertThat(getCatalog().groups()).hasSize(2);
   }
 
+  @Test
+  void restartsDoNotExtendTheDelay() {
+    // The delay is 1 h / 360, times two used features.
+    window = "1h";
+    dropFeature(0);
+    long startNanos = test.timeline.getNowNanos();
+
+    for (int round = 0; round < 2; round++) {
+      test.timeline.runFor(6 * SECOND);
+      test.cluster.getMachines().forEach(SimulatedMachine::killProcess);
+      test.cluster.getMachines().forEach(SimulatedMachine::startProcess);
+    }
+    test.waitUntil(() -> getCatalog().regrouping() != null);
+
+    assertThat(test.timeline.getNowNanos() - startNanos).isBetween(19 * SECOND, 22 * SECOND);
+  }
+
   private void startRegrouping(int indexNodeCount) {
+    dropFeature(indexNodeCount);
+    test.waitUntil(() -> getCatalog().regrouping() != null);
+  }
+
+  private void dropFeature(int indexNodeCount) {
     test =
         new DirectedCluster(
             new SimulatedCluster.Shape(
@@ -99,7 +124,6 @@ final class RegroupingTest {
     test.runCommand(1, new AdminCommand.Promote("card", 2, true));
     test.runCommand(1, new AdminCommand.Drop("card", 1));
     assertThat(getCatalog().findView("card", 2).listGroupIds()).containsExactly(1, 2);
-    test.waitUntil(() -> getCatalog().regrouping() != null);
   }
 
   private void applyVersion(int version, String... functions) {
@@ -110,8 +134,9 @@ final class RegroupingTest {
                 version,
                 Stream.of(functions)
                     .map(
-                        "amount_%1$s: {stream: payments, function: %1$s, value: amount, window: 5m}"
-                            ::formatted)
+                        function ->
+                            "amount_%1$s: {stream: payments, function: %1$s, value: amount, window: %2$s}"
+                                .formatted(function, window))
                     .collect(Collectors.joining(", "))));
     test.waitUntilReady("card", version);
   }

@@ -73,6 +73,11 @@ public record Catalog(
         regrouping);
   }
 
+  public Catalog withGroups(List<FeatureGroup> newGroups) {
+    return new Catalog(
+        streams, views, nextViewId, nextStreamId, newGroups, droppedVersions, regrouping);
+  }
+
   public Catalog withRegrouping(Regrouping newRegrouping) {
     int nextId = Math.max(nextViewId, newRegrouping.group().id() + 1);
     return new Catalog(

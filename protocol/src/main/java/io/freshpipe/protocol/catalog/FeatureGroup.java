@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Features that are replayed and stored together, in one row for each key. View versions refer to
@@ -16,11 +17,25 @@ import java.util.TreeMap;
  * @param state the most advanced state of the versions that refer to the group
  * @param active whether an active version refers to the group
  * @param maxReplayRate see {@link ViewEntry#maxReplayRate}
+ * @param unusedSinceMillis the cluster time at which the delay of its regrouping began, or null
  */
 public record FeatureGroup(
-    ViewDefinition definition, ViewState state, boolean active, long maxReplayRate) {
+    ViewDefinition definition,
+    ViewState state,
+    boolean active,
+    long maxReplayRate,
+    @Nullable Long unusedSinceMillis) {
   private static final List<ViewState> STATE_PRECEDENCE =
       List.of(ViewState.READY, ViewState.REPLAYING, ViewState.PAUSED, ViewState.FAILED);
+
+  public FeatureGroup(
+      ViewDefinition definition, ViewState state, boolean active, long maxReplayRate) {
+    this(definition, state, active, maxReplayRate, null);
+  }
+
+  public FeatureGroup withUnusedSinceMillis(@Nullable Long timeMillis) {
+    return new FeatureGroup(definition, state, active, maxReplayRate, timeMillis);
+  }
 
   /**
    * Returns the groups that {@code views} refer to, by ascending id. A group that is not in {@code
@@ -37,11 +52,15 @@ public record FeatureGroup(
       }
     }
     knownGroups.forEach(group -> definitions.put(group.definition().id(), group.definition()));
+    Map<Integer, @Nullable Long> unusedTimes = new HashMap<>();
+    knownGroups.forEach(
+        group -> unusedTimes.put(group.definition().id(), group.unusedSinceMillis()));
     return viewsByGroupId.entrySet().stream()
         .map(
             entry ->
                 createGroup(
-                    Objects.requireNonNull(definitions.get(entry.getKey())), entry.getValue()))
+                        Objects.requireNonNull(definitions.get(entry.getKey())), entry.getValue())
+                    .withUnusedSinceMillis(unusedTimes.get(entry.getKey())))
         .toList();
   }
 

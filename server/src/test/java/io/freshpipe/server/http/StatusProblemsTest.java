@@ -42,7 +42,8 @@ class StatusProblemsTest {
     assertThat(describeState(NodeState.UP, null)).isEqualTo("UNKNOWN");
     assertThat(describeState(NodeState.DOWN, null)).isEqualTo("DOWN");
     assertThat(
-            describeState(NodeState.UP, new NodeHealth("catching up", List.of(), Map.of(), null)))
+            describeState(
+                NodeState.UP, new NodeHealth("catching up", List.of(), Map.of(), null, List.of())))
         .isEqualTo("STARTING");
     assertThat(describeState(NodeState.UP, NodeHealth.HEALTHY)).isEqualTo("UP");
   }
