@@ -118,6 +118,14 @@ class SourceTrackerTest {
   }
 
   @Test
+  void eventBelowAnEarlierInstancesWatermarkIsLate() {
+    tracker.inheritWatermark(new PartitionedWatermark<>(5000L, Map.of(0, 1000L)));
+
+    assertThat(tracker.addEvents(createEvent(1, 1000)).get(0)).isTrue();
+    assertThat(tracker.addEvents(createEvent(2, 1001)).get(0)).isFalse();
+  }
+
+  @Test
   void rejectedResendReleasesNoUnknownEvent() {
     recordWrite(createEvent(1, 500), WriteStatus.REJECTED);
     recordWrite(createEvent(2, 1000), WriteStatus.UNKNOWN);
