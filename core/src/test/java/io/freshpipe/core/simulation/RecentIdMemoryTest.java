@@ -44,7 +44,7 @@ class RecentIdMemoryTest {
     startCluster(1 << 30, MILLISECOND);
     SimulatedClient firstClient = fixture.connectClient();
     SimulatedClient secondClient = fixture.connectClient();
-    fixture.timeline.runFor((5100 - fixture.timeline.getWallMillis() % 1000) * MILLISECOND);
+    fixture.timeline.runFor((5200 - fixture.timeline.getWallMillis() % 1000) * MILLISECOND);
     SimulatedProcess leader =
         fixture.cluster.findProcess(
             NodeInspector.findGroup(fixture.cluster.findProcess(1).getNode(), 0).getLeaderId());
@@ -65,7 +65,7 @@ class RecentIdMemoryTest {
             Stream.concat(createEvents(secondClient, 1000).stream(), copies.stream()).toList());
     fixture.timeline.runFor(50 * MILLISECOND);
     // The first is appended in the second of the sealed records, and its cost delays the other.
-    leader.getClock().setSliceCpuNanos((long) (100 * MILLISECOND * workers));
+    leader.getClock().setSliceCpuNanos((long) (150 * MILLISECOND * workers));
     fixture.waitUntil(() -> fixture.cluster.getObserver().getRecords(0).size() > 2);
     leader.getClock().setSliceCpuNanos(0);
     fixture.waitUntil(() -> !results.isEmpty());
