@@ -89,7 +89,7 @@ public final class PartitionLog implements RaftListener {
   private record Commit(long commitIndex, long readableIndex, long proofNanos, long sampledNanos) {}
 
   /** A base that waits until the history after {@code replicatedOffset} is on this replica. */
-  private record OfferedSnapshot(long offset, long replicatedOffset) {}
+  private record OfferedSnapshot(long index, long offset, long replicatedOffset) {}
 
   public PartitionLog(PartitionHost host, GroupStorage storage, Downstream downstream) {
     this.host = host;
@@ -302,7 +302,7 @@ public final class PartitionLog implements RaftListener {
   @Override
   public boolean prepareSnapshotInstall(LogSnapshot base, long replicatedOffset) {
     long offset = SnapshotStateCodec.decodeMark(base).getOffset();
-    offeredSnapshot = new OfferedSnapshot(offset, Math.min(offset, replicatedOffset));
+    offeredSnapshot = new OfferedSnapshot(base.index(), offset, Math.min(offset, replicatedOffset));
     return history.isLoaded() && history.covers(offeredSnapshot.replicatedOffset(), offset);
   }
 
@@ -417,8 +417,7 @@ public final class PartitionLog implements RaftListener {
   /** Tells history what it must hold, and what it may drop. */
   void updateHistoryContext() {
     long sealedOffset = getSealedMark().getOffset();
-    if (offeredSnapshot != null
-        && (offeredSnapshot.offset() <= mark.getOffset() || group.isLeader())) {
+    if (offeredSnapshot != null && (offeredSnapshot.index() <= mark.index() || group.isLeader())) {
       offeredSnapshot = null;
     }
     List<Integer> peerIds = group.getHostPeerIds();
