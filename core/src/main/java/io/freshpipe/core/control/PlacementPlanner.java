@@ -167,9 +167,11 @@ final class PlacementPlanner implements SlicedTask<Map<Integer, List<Integer>>> 
 
     private void repairGroup(Group group) {
       int slot = -1;
+      // A draining node may be the receiver of a move that cannot end, so one move is no obstacle.
+      boolean hasTwoMoves = group.hosts.size() > Placement.REPLICA_COUNT + 1;
       for (int i = 0; i < Placement.REPLICA_COUNT; i++) {
         Node node = group.target.get(i);
-        boolean isDue = node.isEvicted && (!node.isRunning || !group.isMoving());
+        boolean isDue = node.isEvicted && (!node.isRunning || !hasTwoMoves);
         if (isDue && (slot < 0 || !node.isRunning)) {
           slot = i;
         }
@@ -288,8 +290,10 @@ final class PlacementPlanner implements SlicedTask<Map<Integer, List<Integer>>> 
       }
       Group group = move.group();
       // A group with two running voters must not wait for other groups to copy their old history.
+      // One that is already moving must not wait for the moves that include its own.
       boolean isAtLimit =
           group.target.get(move.slot()).isRunning
+              && !group.isMoving()
               && (move.receiver().moveCount >= maxMovesPerNode
                   || group.hosts.stream()
                       .anyMatch(node -> node.isRunning && node.moveCount >= maxMovesPerNode));

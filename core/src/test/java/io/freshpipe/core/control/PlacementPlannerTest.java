@@ -122,6 +122,22 @@ class PlacementPlannerTest {
         });
   }
 
+  @Test
+  void drainOfAReceiverRedirectsItsUnfinishedMoves() {
+    PlacementSimulation cluster = new PlacementSimulation(createMetadata(3, 20, 3, 1));
+    cluster.setNode(createNode(4, 5, 1), NodeState.UP);
+    cluster.setNode(cluster.metadata.findNode(1).info(), NodeState.DRAINING);
+    var unfinishedMoves = cluster.startMoves();
+    assertThat(unfinishedMoves).hasSize(PlacementSimulation.MAX_MOVES_PER_NODE);
+
+    cluster.setNode(createNode(5, 5, 1), NodeState.UP);
+    cluster.setNode(createNode(4, 5, 1), NodeState.DRAINING);
+
+    assertThat(cluster.startMoves())
+        .containsOnlyKeys(unfinishedMoves.keySet())
+        .allSatisfy((_, placement) -> assertThat(placement.target()).containsOnly(2, 3, 5));
+  }
+
   private static void assertBalanced(
       PlacementSimulation cluster, int minReplicaCount, int maxReplicaCount) {
     assertThat(cluster.summarizeReplicaCounts().getMin()).isGreaterThanOrEqualTo(minReplicaCount);
