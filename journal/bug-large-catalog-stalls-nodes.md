@@ -19,7 +19,7 @@ four were profiled for a part of the time.
 | 32 replays at a time, and housekeeping in turns | 301 | 2 |
 | No reports or checks for queued versions | 531 | 0 |
 | Ticks visit only deferred groups; a new replay searches for no base | 723; 981 without the profiler | 1; 2 |
-| No replica or program for a queued version; shared `READY` deltas | 756 | 0 |
+| No replica or program for a queued version; shared `READY` deltas | 756; 602 in a later run | 0; 0 |
 | 96 replays at a time (rejected) | 1,000 | 3 |
 
 With 96, the first second had a stall of 1.6 s. Live traffic comes first, so the limit is 32. Once the log is sealed, about five
