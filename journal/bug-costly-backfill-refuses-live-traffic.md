@@ -15,6 +15,8 @@ the batch too. Otherwise it charges the measured time for each replica, and once
 **Rejected.** A moving mean of earlier batches knows nothing of the first batch of each partition, or of a file whose values grow. Measuring
 on a worker would be wasted whenever the write then times out without a permit.
 
-**Cost.** The leader evaluates each backfill record twice. One record still cannot be interrupted, as with a live one.
+**Cost.** The leader evaluates each backfill record twice. One record still cannot be interrupted, as with a live one. With three nodes
+on three CPUs, the costly view imported about 250 rows a second when idle, and 55 beside live traffic. With a cheap view, 600,000 rows took
+7.9, 9.7 and 8.0 s, against 9.1, 9.5 and 9.9 s before, in alternating runs. `kestrel.yaml` was not measured.
 
 **Test.** `BackfillCostTest`. The simulator's slow-CPU fault also makes batches split.
