@@ -135,6 +135,7 @@ final class ReadinessTracker {
     // A version without a group only compiles, which takes no replica that does not serve.
     boolean isReplayed = metadata.catalog().findGroup(viewId) != null;
     int servingCount = 0;
+    int runningCount = 0;
     boolean isMoving =
         metadata.hasIndexNodes()
             ? !placement.indexCopies().leaving().isEmpty()
@@ -147,6 +148,7 @@ final class ReadinessTracker {
         }
         continue;
       }
+      runningCount++;
       NodeReport.Replica replica = report.findReplica(partition);
       boolean isReplicaServing = replica != null && replica.serving();
       if (report.isViewServed(viewId, partition)) {
@@ -156,6 +158,9 @@ final class ReadinessTracker {
         return false;
       }
     }
-    return !isReplayed || servingCount >= MIN_SERVING_REPLICA_COUNT;
+    // One failure leaves two of three replicas, but only one of two index copies.
+    int requiredCount =
+        metadata.hasIndexNodes() && runningCount == 1 ? 1 : MIN_SERVING_REPLICA_COUNT;
+    return !isReplayed || servingCount >= requiredCount;
   }
 }

@@ -2,7 +2,9 @@ package io.freshpipe.core.indexnode;
 
 import io.freshpipe.core.control.NodeReport;
 import io.freshpipe.core.partition.PartitionLog;
+import io.freshpipe.core.rowstore.BaseDirectory;
 import io.freshpipe.core.rowstore.LiveRows;
+import io.freshpipe.core.runtime.FileStore;
 import io.freshpipe.core.view.ViewManager;
 import java.util.HashMap;
 import java.util.Map;
@@ -18,13 +20,15 @@ final class BaseExporter {
   private static final long REQUEST_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   private final ViewManager views;
+  private final FileStore files;
   private final Map<Integer, Map<Integer, Export>> exportsByPartition = new HashMap<>();
 
   /** The repeated requests for one program's base, which must be at {@code minOffset} or later. */
   private record Export(long minOffset, long pinnedIndex, long requestedNanos) {}
 
-  BaseExporter(ViewManager views) {
+  BaseExporter(ViewManager views, FileStore files) {
     this.views = views;
+    this.files = files;
   }
 
   /**
@@ -42,8 +46,17 @@ final class BaseExporter {
       return BaseOffer.NONE;
     }
     LiveRows rows = views.findExportableRows(request.viewId(), request.partition());
+    long offset = rows == null ? BaseOffer.NOT_READY : prepareBase(request, rows, log, nowNanos);
+    String diskProblem = findDiskProblem(rows);
+    if (diskProblem != null && (offset == BaseOffer.NOT_READY || request.hasLoadFailed())) {
+      return new BaseOffer(
+          BaseOffer.NOT_READY,
+          report.replayedRecordCount(),
+          report.totalRecordCount(),
+          diskProblem);
+    }
     return new BaseOffer(
-        rows == null ? BaseOffer.NOT_READY : prepareBase(request, rows, log, nowNanos),
+        offset,
         report.replayedRecordCount(),
         report.totalRecordCount(),
         rows == null ? views.findThrottleReason(request.viewId(), admissionThrottleReason) : null);
@@ -63,6 +76,18 @@ final class BaseExporter {
       exports.values().removeIf(each -> nowNanos - each.requestedNanos() > REQUEST_TIMEOUT_NANOS);
     }
     exportsByPartition.values().removeIf(Map::isEmpty);
+  }
+
+  /** Returns why this node cannot write a new base, or null. */
+  private @Nullable String findDiskProblem(@Nullable LiveRows rows) {
+    boolean hasSpace =
+        rows == null
+            ? BaseDirectory.hasSpaceForReplay(files)
+            : rows.getBase().getDirectory().hasFreeSpace();
+    if (!hasSpace) {
+      return BaseDirectory.NO_SPACE_REASON;
+    }
+    return rows != null && rows.hasFailed() ? BaseOffer.FILE_ERROR_REASON : null;
   }
 
   /** Returns the offset of a base that the log continues, or {@link BaseOffer#NOT_READY}. */

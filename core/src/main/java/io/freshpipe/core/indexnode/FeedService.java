@@ -33,7 +33,7 @@ public final class FeedService {
   public FeedService(ServingHost host, ViewManager views) {
     this.host = host;
     programs = views.getPrograms();
-    exporter = new BaseExporter(views);
+    exporter = new BaseExporter(views, host.getRuntime().files());
     inactiveBudget = new InactiveGroupBudget(host.getRuntime().clock());
   }
 

@@ -7,7 +7,7 @@ import java.util.concurrent.TimeUnit;
 /**
  * Chooses the replica that feeds one index copy. It prefers the leader, which learns of commits
  * first, and which then builds one base for both copies. It moves to the next replica when the
- * proof instant stops advancing.
+ * proof instant stops advancing, or when the feeder's disk prevents a base that the copy needs.
  */
 final class FeederSelector {
   private static final long MIN_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(150);
@@ -22,6 +22,8 @@ final class FeederSelector {
   private long stalledNanos;
   private long connectedNanos;
   private long returnDelayNanos = MIN_RETURN_DELAY_NANOS;
+  private boolean isBaseBlocked;
+  private boolean isReturnPostponed;
 
   FeederSelector(List<Integer> replicaIds) {
     this.replicaIds = replicaIds;
@@ -48,6 +50,18 @@ final class FeederSelector {
     timeoutCount = 0;
   }
 
+  /** Records that the feeder cannot write a base. */
+  void recordBlockedBase() {
+    isBaseBlocked = true;
+    isReturnPostponed |= feederId == leaderId;
+  }
+
+  /** Records that the copy needs no base, so that any replica can feed it. */
+  void recordLoadsFinished() {
+    isBaseBlocked = false;
+    isReturnPostponed = false;
+  }
+
   /**
    * Returns whether the copy must subscribe to another replica.
    *
@@ -63,10 +77,16 @@ final class FeederSelector {
           feederId == leaderId && connectedNanos < MIN_RETURN_DELAY_NANOS
               ? Math.min(MAX_RETURN_DELAY_NANOS, 4 * returnDelayNanos)
               : MIN_RETURN_DELAY_NANOS;
-      switchFeeder(replicaIds.get((replicaIds.indexOf(feederId) + 1) % replicaIds.size()));
+      switchFeeder(findNextReplicaId());
+      return true;
+    }
+    // The delay limits the rate of subscriptions while no replica can write a base.
+    if (isBaseBlocked && connectedNanos > MIN_RETURN_DELAY_NANOS) {
+      switchFeeder(findNextReplicaId());
       return true;
     }
     if (feederId != leaderId
+        && !isReturnPostponed
         && timeoutCount == 0
         && connectedNanos > returnDelayNanos
         && replicaIds.contains(leaderId)) {
@@ -82,8 +102,13 @@ final class FeederSelector {
     return Math.min(MAX_TIMEOUT_NANOS, MIN_TIMEOUT_NANOS << roundCount);
   }
 
+  private int findNextReplicaId() {
+    return replicaIds.get((replicaIds.indexOf(feederId) + 1) % replicaIds.size());
+  }
+
   private void switchFeeder(int nodeId) {
     feederId = nodeId;
+    isBaseBlocked = false;
     stalledNanos = 0;
     connectedNanos = 0;
   }

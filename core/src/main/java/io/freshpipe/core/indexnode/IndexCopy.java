@@ -112,7 +112,9 @@ public final class IndexCopy implements ReadSource {
     }
     for (FeatureGroup entry : host.getCatalog().groups()) {
       if (isRequired(entry) && index.findRows(entry.definition().id()) == null) {
-        return "the index copy is loading its views";
+        ViewLoad view = views.get(entry.definition().id());
+        String problem = view == null ? null : view.findFeederDiskProblem();
+        return "the index copy is loading its views" + (problem == null ? "" : "; " + problem);
       }
     }
     return null;
@@ -218,6 +220,9 @@ public final class IndexCopy implements ReadSource {
       inactiveLoadDeadlineNanos = nowNanos + FreshnessBudget.NANOS;
     }
     commitBatches(nowNanos);
+    if (views.values().stream().allMatch(ViewLoad::isAttached)) {
+      feeder.recordLoadsFinished();
+    }
     // A copy that is behind on its own commits closes the window, which is not the feeder's fault.
     if (feeder.selectFeeder(index.isQueueEmpty() && index.hasQueueSpace() ? listenedNanos : 0)
         || !isSubscribed
@@ -244,6 +249,9 @@ public final class IndexCopy implements ReadSource {
         ViewLoad view = views.get(status.viewId());
         if (view != null) {
           view.onOffer(senderId, status.offer(), programs.findProgram(status.viewId()));
+          if (view.findFeederDiskProblem() != null) {
+            feeder.recordBlockedBase();
+          }
         }
       }
       case FeedMessage.Delivery delivery -> {

@@ -38,6 +38,7 @@ final class ViewLoad implements LiveRows.Owner {
   private final Runnable onLost;
   private State state = new Requesting();
   private BaseOffer offer = BaseOffer.NONE;
+  private int offeringNodeId;
   private long foldedCount;
   private long requestDeadlineNanos;
   private boolean hasLoadFailed;
@@ -115,6 +116,13 @@ final class ViewLoad implements LiveRows.Owner {
     return directory.hasFreeSpace() ? offer.throttleReason() : BaseDirectory.NO_SPACE_REASON;
   }
 
+  /** Returns why the disk of the replica that answered last prevents a base, or null. */
+  @Nullable String findFeederDiskProblem() {
+    return state instanceof Requesting && offer.isBlockedByDisk()
+        ? "node " + offeringNodeId + " cannot supply a base: " + offer.throttleReason()
+        : null;
+  }
+
   NodeReport.ViewPartition createReport() {
     return new NodeReport.ViewPartition(
         directory.partition(),
@@ -146,6 +154,7 @@ final class ViewLoad implements LiveRows.Owner {
       return;
     }
     offer = newOffer;
+    offeringNodeId = feederId;
     foldedCount = newOffer.foldedCount();
     WorkClass workClass = findWorkClass();
     if (newOffer.offset() == BaseOffer.NOT_READY || program == null || workClass == null) {

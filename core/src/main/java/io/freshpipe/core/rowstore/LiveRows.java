@@ -130,6 +130,11 @@ public final class LiveRows implements RowStore, AutoCloseable {
     isMergeRequested = merge == null;
   }
 
+  /** Returns whether a file operation has failed since the last merge that succeeded. */
+  public boolean hasFailed() {
+    return hasFailed;
+  }
+
   /** Stops the tasks and frees the memory. The files stay. */
   @Override
   public void close() {
