@@ -111,7 +111,9 @@ public final class InputMapping {
     void matchPath(String path, @Nullable Object value, boolean isNested) {
       String name = normalizeName(path);
       if (value instanceof Map<?, ?> members && normalizedParentPaths.contains(name)) {
-        members.forEach((key, member) -> matchPath(path + "." + key, member, true));
+        // Each member copies the path, whose separators have no length limit.
+        String parentPath = path.length() > 2 * name.length() ? name : path;
+        members.forEach((key, member) -> matchPath(parentPath + "." + key, member, true));
         return;
       }
       List<InputProperty> candidates = findCandidates(name, isNested);

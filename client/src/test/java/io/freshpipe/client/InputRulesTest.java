@@ -52,6 +52,15 @@ class InputRulesTest {
   }
 
   @Test
+  void membersDoNotCopyTheSeparatorsOfALongParentName() {
+    InputMapping.Match match =
+        createMapping("merchant.id")
+            .matchNames(Map.of("merchant" + "_".repeat(45_000), Map.of("id", "m", "other", 1)));
+    assertThat(match.values()).startsWith("m");
+    assertThat(match.unknownNames()).containsExactly("merchant.other");
+  }
+
+  @Test
   void matchesNestedMapOnlyForDottedField() {
     InputMapping.Match match =
         createMapping("merchant.id", "merchant_name", "card_id")

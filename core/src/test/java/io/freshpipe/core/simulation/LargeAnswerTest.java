@@ -10,13 +10,16 @@ import io.freshpipe.protocol.message.ErrorCode;
 import io.freshpipe.protocol.message.Request;
 import io.freshpipe.protocol.message.Response;
 import java.lang.management.ManagementFactory;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.TimeoutException;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Reads of a small row whose features repeat one large value. */
 class LargeAnswerTest {
@@ -71,6 +74,31 @@ class LargeAnswerTest {
 
     assertThat(fixture.cluster.getNewestMetadata().catalog().groups()).hasSize(1);
     assertThat(readVersion(2).features().getValue("first39")).isEqualTo(NOTE);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "each oversized answer is written up to the limit, on the event loop",
+      withExceptions = TimeoutException.class)
+  void oversizedReadsOfOneFrameDoNotStallTheEventLoop() throws TimeoutException {
+    applyVersion(1, "features: {%s}".formatted(repeatEntry(FIRST_NOTE, 70)));
+    assertThat(readVersion(1).error()).contains("exceed the limit of");
+    SimulatedProcess process = fixture.cluster.findProcess(1);
+    List<Response> responses = new ArrayList<>();
+    for (int id = 0; id < 20; id++) {
+      process
+          .getNode()
+          .onClientRequest(
+              new Request.Read(id, 0, "notes", 1, new byte[] {'c'}, 0, false, 1000),
+              responses::add);
+    }
+
+    if (responses.stream()
+            .filter(response -> ((Response.Failure) response).code() == ErrorCode.INVALID_REQUEST)
+            .count()
+        == 20) {
+      throw new TimeoutException("one step of the event loop wrote 20 oversized answers");
+    }
   }
 
   private void assertRefusedBeforeItIsBuilt() {

@@ -42,7 +42,7 @@ final class ClientConnection extends FrameHandler {
   private static final long HANDSHAKE_TIMEOUT_SECONDS = 10;
 
   private final NodeLoop loop;
-  // The bytes of large frames that all connections together may have unsent. It may be negative.
+  // The bytes that all connections together may have unsent. It may be negative.
   private final AtomicLong freeUnsentBytes;
   private final String clusterId;
   private final NodeSecurity security;
@@ -58,6 +58,7 @@ final class ClientConnection extends FrameHandler {
   private int authenticatorVersion;
   private boolean flushScheduled;
   private int outstandingCount;
+  private int unsentFrameCount;
   // A read overtakes other connections' queued requests, but not these.
   private int queuedFrameCount;
   private boolean hasExceededUnsentLimit;
@@ -204,7 +205,6 @@ final class ClientConnection extends FrameHandler {
     WireCodec.writeResponse(limitUnsentAnswers(response), responses, protocolVersion);
     if (responses.getSize() >= TARGET_FRAME_BYTES) {
       sendResponses();
-      responses = new ByteWriter();
     } else if (!flushScheduled) {
       flushScheduled = true;
       loop.scheduleFlush(flushAction);
@@ -218,13 +218,15 @@ final class ClientConnection extends FrameHandler {
 
   /** Refuses answers, the large ones first, before they could close a connection that is in use. */
   private Response limitUnsentAnswers(Response response) {
-    if (isLargeAnswer(response) && freeUnsentBytes.get() <= 0) {
+    if (freeUnsentBytes.get() <= 0
+        && response instanceof Response.Context
+        && (isLargeAnswer(response) || unsentFrameCount > 0)) {
       return new Response.Failure(
           response.requestId(),
           ErrorCode.OVERLOADED,
           NodeAddress.NO_NODE,
           0,
-          "other large answers hold the node's memory for unsent responses");
+          "other answers hold the node's memory for unsent responses");
     }
     long unsentBytes = channel.bytesBeforeWritable();
     if (!(response instanceof Response.Context answer)
@@ -252,20 +254,26 @@ final class ClientConnection extends FrameHandler {
 
   private void sendCountedFrame(ByteWriter payload) {
     int byteCount = payload.getSize();
-    if (byteCount < TARGET_FRAME_BYTES) {
-      sendFrame(payload);
-      return;
-    }
+    unsentFrameCount++;
     freeUnsentBytes.addAndGet(-byteCount);
     channel
         .writeAndFlush(allocateFrame(byteCount).writeBytes(payload.getArray(), 0, byteCount))
         .addListener(
             write -> {
+              unsentFrameCount--;
               freeUnsentBytes.addAndGet(byteCount);
               if (!write.isSuccess()) {
                 closeConnection();
               }
             });
+    // Routing tables and the refusals themselves cannot be refused.
+    if (unsentFrameCount > 0 && freeUnsentBytes.get() < -MAX_UNSENT_BYTES) {
+      LOGGER.warn(
+          "Closing the connection with {}: unread responses exceed the node's memory for them",
+          channel.remoteAddress());
+      hasExceededUnsentLimit = true;
+      closeConnection();
+    }
   }
 
   private void sendResponses() {
@@ -279,6 +287,7 @@ final class ClientConnection extends FrameHandler {
     } else {
       sendCountedFrame(responses);
     }
+    responses = responses.getSize() > SMALL_ANSWER_BYTES ? new ByteWriter() : responses;
     responses.truncate(0);
   }
 }

@@ -12,12 +12,16 @@ import io.freshpipe.protocol.message.Response;
 import io.freshpipe.protocol.message.Stage;
 import io.freshpipe.protocol.message.WireCodec;
 import io.freshpipe.server.security.NodeSecurity;
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.buffer.ByteBufAllocatorMetric;
+import io.netty.buffer.ByteBufAllocatorMetricProvider;
 import java.io.DataInputStream;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.Socket;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -78,6 +82,24 @@ class LargeFrameTest {
     }
 
     assertThat(unsentBytes).isBetween(limitBytes, limitBytes + WireCodec.MAX_FRAME_BYTES);
+  }
+
+  @Test
+  void smallerUnreadAnswersCountTowardTheSharedLimit() throws IOException {
+    int[] answerSizes = new int[2000];
+    Arrays.fill(answerSizes, 16_000);
+    ByteBufAllocatorMetric allocator =
+        ((ByteBufAllocatorMetricProvider) ByteBufAllocator.DEFAULT).metric();
+    long startBytes = allocator.usedDirectMemory();
+    for (int i = 0; i < 40; i++) {
+      readFrame(sendReads(answerSizes));
+    }
+
+    assertThat(readFrame(sendReads(10_000)).length)
+        .as("a reading client's answer")
+        .isGreaterThan(10_000);
+    long limitBytes = new HeapBudget(Runtime.getRuntime().maxMemory()).getNetworkBufferBytes();
+    assertThat(allocator.usedDirectMemory() - startBytes).isLessThan(3 * limitBytes);
   }
 
   private Socket sendReads(int... answerSizes) throws IOException {
