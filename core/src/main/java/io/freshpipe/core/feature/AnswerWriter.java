@@ -53,7 +53,7 @@ final class AnswerWriter {
           extension.cappedSectionIndex() == ExtensionPlan.NO_SECTION
               ? List.of()
               : ((CappedValues) row.openSection(extension.cappedSectionIndex()))
-                  .selectEntries(time);
+                  .selectCandidates(time);
       switch (program.features.get(i)) {
         case FeaturePlan.Bucketed plan -> writeBucketed(i, plan, capped, output);
         case FeaturePlan.Recent plan ->
@@ -89,7 +89,9 @@ final class AnswerWriter {
     } else if (!capped.isEmpty()
         && (count == 0
             || !isOlderThanCapped(
-                ((Selection) accumulator).getFirstRank(total), capped.subList(0, 1)))) {
+                ((Selection) accumulator).getFirstRank(total),
+                RecentValues.NO_RANK,
+                capped.subList(0, 1)))) {
       ValueCodec.readTagged(new ByteReader(capped.getFirst().taggedValue()), value);
     } else if (plan.function() == FeatureFunction.SUM
         && accumulator instanceof LongSum sum
@@ -120,11 +122,17 @@ final class AnswerWriter {
     }
     int recentIndex = 0;
     int cappedIndex = 0;
+    int liveIndex = 0;
     while (recentIndex + cappedIndex < count && !AnswerComposer.isTooLarge(output)) {
+      while (liveIndex < recentCount
+          && (liveIndex < recentIndex || Updates.isBackfill(recent.getRank(liveIndex)))) {
+        liveIndex++;
+      }
       if (cappedIndex == capped.size()
           || (recentIndex < recentCount
               && !isOlderThanCapped(
                   recent.getRank(recentIndex),
+                  liveIndex == recentCount ? RecentValues.NO_RANK : recent.getRank(liveIndex),
                   capped.subList(cappedIndex, Math.min(capped.size(), count - recentIndex))))) {
         recent.loadValue(recentIndex++, value);
       } else {
@@ -138,12 +146,16 @@ final class AnswerWriter {
    * Returns whether the value with {@code rank} is older than the first of {@code capped}. A
    * backfill row has no cap, though its clock may be as fast as theirs. So it is also older if its
    * event time does not exceed that of one of them, which it must not displace from the answer.
+   *
+   * @param liveRank the highest live rank below {@code rank}. Capped values up to it are older than
+   *     that live value, and so older than the row
    */
-  private boolean isOlderThanCapped(long rank, List<CappedValues.Entry> capped) {
+  private boolean isOlderThanCapped(long rank, long liveRank, List<CappedValues.Entry> capped) {
     return rank < capped.getFirst().rank()
         || (usesRevisedOrder
             && Updates.isBackfill(rank)
             && capped.stream()
+                .takeWhile(entry -> entry.rank() > liveRank)
                 .anyMatch(entry -> entry.eventTime() >= Updates.extractEventTime(rank)));
   }
 

@@ -14,6 +14,9 @@ import java.util.PriorityQueue;
  * <p>Source times never decrease, so capped values arrive in their order, and precede any other
  * value of the same rank. They leave the window by event time, so a value is removed only when
  * {@code limit} preferred ones stay in the window at least as long.
+ *
+ * <p>A value is superseded once a newer live value has been displaced from the main section.
+ * Without that mark, a backfill row that displaced the newer value could rank below this one.
  */
 final class CappedValues extends RowSection {
   private static final int ENTRY_HEAP_BYTES = 56;
@@ -21,10 +24,15 @@ final class CappedValues extends RowSection {
   /**
    * One value.
    *
-   * @param rank the {@link Updates#computeRank} of the order time
+   * @param rank the {@link Updates#computeRank} of the order time, which is even if the value is
+   *     superseded
    */
   @SuppressWarnings("ArrayRecordComponent") // Never compared or hashed.
-  record Entry(long rank, long eventTime, byte[] taggedValue) {}
+  record Entry(long rank, long eventTime, byte[] taggedValue) {
+    boolean isSuperseded() {
+      return (rank & 1) == 0;
+    }
+  }
 
   private final Input input;
   private final Window window;
@@ -33,6 +41,8 @@ final class CappedValues extends RowSection {
   // In log order.
   private List<Entry> entries = new ArrayList<>(0);
   private int prunedCount;
+  // The number of leading entries that are known to be superseded.
+  private int supersededCount;
   private long valueBytes;
   private long evictionTime;
 
@@ -53,10 +63,46 @@ final class CappedValues extends RowSection {
         .stream().filter(entry -> entry.eventTime() >= minEventTime).toList();
   }
 
+  /** Returns the {@link #selectEntries entries} before the first superseded one. */
+  List<Entry> selectCandidates(long evaluatedAt) {
+    if (entries.isEmpty()) {
+      return List.of();
+    }
+    long minEventTime = window.computeMinEventTime(evaluatedAt);
+    // Once the order time has left the window, the superseding value may have left it too.
+    return selectEntries(evaluatedAt).stream()
+        .takeWhile(
+            entry -> !entry.isSuperseded() || Updates.extractEventTime(entry.rank()) < minEventTime)
+        .toList();
+  }
+
+  /** Marks the values up to {@code liveRank} as superseded. Without a window, it removes them. */
+  void supersedeEntries(long liveRank) {
+    if (window.isUnbounded()) {
+      while (!entries.isEmpty() && entries.getFirst().rank() <= liveRank) {
+        valueBytes -= entries.removeFirst().taggedValue().length;
+      }
+      return;
+    }
+    for (; supersededCount < entries.size(); supersededCount++) {
+      Entry entry = entries.get(supersededCount);
+      if (entry.rank() > liveRank) {
+        return;
+      }
+      entries.set(
+          supersededCount, new Entry(entry.rank() & ~1L, entry.eventTime(), entry.taggedValue()));
+    }
+  }
+
+  boolean isEmpty() {
+    return entries.isEmpty();
+  }
+
   @Override
   void reset(long newEvictionTime) {
     entries.clear();
     prunedCount = 0;
+    supersededCount = 0;
     valueBytes = 0;
     evictionTime = newEvictionTime;
   }
@@ -104,6 +150,7 @@ final class CappedValues extends RowSection {
       }
     }
     entries = new ArrayList<>(prefersOldest ? keptEntries : keptEntries.reversed());
+    supersededCount = 0;
     prunedCount = entries.size();
     valueBytes = entries.stream().mapToLong(entry -> entry.taggedValue().length).sum();
     return valueBytes;

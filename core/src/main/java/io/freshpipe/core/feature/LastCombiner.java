@@ -11,7 +11,8 @@ final class LastCombiner implements SectionCombiner {
   private static final int RANK = 1;
   private static final int VALUE = 2;
   private static final int STRING_CAPACITY = 3;
-  private static final int STRIDE = 4;
+  private static final int LIVE_RANK = 4;
+  private static final int STRIDE = 5;
   // The states.
   private static final long EMPTY = 0;
   private static final long HAS_VALUE = 1;
@@ -43,6 +44,11 @@ final class LastCombiner implements SectionCombiner {
         newestRank = ranks[i];
       }
     }
+    long liveRank = cells[base + STATE] == EMPTY ? RecentValues.NO_RANK : cells[base + LIVE_RANK];
+    cells[base + LIVE_RANK] =
+        newest >= 0 && !Updates.isBackfill(newestRank)
+            ? newestRank
+            : findMaxLiveRank(updates, start, end, liveRank);
     if (newest < 0) {
       return;
     }
@@ -63,9 +69,12 @@ final class LastCombiner implements SectionCombiner {
     if (base >= cells.length || cells[base + STATE] == EMPTY) {
       return false;
     }
-    ((RecentValues) section.get())
-        .addValue(
-            cells[base + RANK], cells[base + STATE] == HAS_NULL, cells[base + VALUE], strings);
+    RecentValues recent = (RecentValues) section.get();
+    recent.addValue(
+        cells[base + RANK], cells[base + STATE] == HAS_NULL, cells[base + VALUE], strings);
+    if (cells[base + LIVE_RANK] < cells[base + RANK]) {
+      recent.recordDisplacedRank(cells[base + LIVE_RANK]);
+    }
     cells[base + STATE] = EMPTY;
     return true;
   }
@@ -73,6 +82,17 @@ final class LastCombiner implements SectionCombiner {
   @Override
   public long getHeapBytes() {
     return (long) cells.length * Long.BYTES + stringBytes;
+  }
+
+  private long findMaxLiveRank(Updates updates, int start, int end, long minRank) {
+    long maxRank = minRank;
+    for (int i = start; i < end; i++) {
+      long rank = updates.ranks[i];
+      if (rank > maxRank && !Updates.isBackfill(rank) && updates.isOrderedByRank(input, i, true)) {
+        maxRank = rank;
+      }
+    }
+    return maxRank;
   }
 
   private void storeString(int base, byte[] source, long value) {

@@ -100,21 +100,23 @@ public final class PartialRows {
   /** Moves some of a key's aggregates to its row, and returns their number: 0 if none is left. */
   public int moveToRow(int keyId, RowState row) {
     int movedCount = 0;
-    for (int i = 0; i < combiners.length; i++) {
-      int index = i;
-      SectionCombiner combiner = combiners[i];
-      while (combiner != null
-          && movedCount < MAX_MOVED_COUNT
-          && combiner.movePartial(keyId, () -> row.openSection(index), scratch)) {
-        movedCount++;
-      }
-    }
+    // Capped values come first, since the combined values may supersede them.
     for (; movedCount < MAX_MOVED_COUNT && extensionPositions.pollNode(keyId); movedCount++) {
       ByteReader reader = new ByteReader(extendedUpdates.getArray());
       reader.skipBytes((int) extensionPositions.page.cells[extensionPositions.base]);
       Updates update = new Updates(program.streams[reader.readVarInt()], 1);
       update.readUpdate(0, reader);
       row.addExtensions(update, 0, 1, scratch);
+    }
+    for (int i = 0; i < combiners.length; i++) {
+      int index = i;
+      SectionCombiner combiner = combiners[i];
+      while (combiner != null
+          && movedCount < MAX_MOVED_COUNT
+          && combiner.movePartial(keyId, () -> row.openSection(index), scratch)) {
+        row.supersedeCappedValues(index);
+        movedCount++;
+      }
     }
     if (movedCount > 0) {
       row.enforceSizeLimit(scratch);

@@ -13,6 +13,8 @@ import org.jspecify.annotations.Nullable;
  * capped order time are in {@link CappedValues} instead.
  */
 final class RecentValues extends RowSection {
+  static final long NO_RANK = Long.MIN_VALUE;
+
   private static final int STRING_OVERHEAD_BYTES = 24;
   private static final byte[] NO_BYTES = new byte[0];
 
@@ -29,6 +31,7 @@ final class RecentValues extends RowSection {
   private long minEventTime;
   // Whether the only entry of a last is a kept null.
   private boolean isNull;
+  private long displacedLiveRank = NO_RANK;
 
   RecentValues(Input input, Window window, int limit) {
     this.input = input;
@@ -42,6 +45,7 @@ final class RecentValues extends RowSection {
     start = 0;
     end = 0;
     isNull = false;
+    displacedLiveRank = NO_RANK;
     setEvictionTime(evictionTime);
   }
 
@@ -95,6 +99,7 @@ final class RecentValues extends RowSection {
       return;
     }
     if (end - start == limit) {
+      recordDisplacedRank(Math.min(rank, ranks[start]));
       if (rank < ranks[start]) {
         return;
       }
@@ -109,6 +114,18 @@ final class RecentValues extends RowSection {
     } else {
       values[index] = value;
     }
+  }
+
+  /** Records that {@code limit} values are newer than one with {@code rank}. */
+  void recordDisplacedRank(long rank) {
+    if (!Updates.isBackfill(rank)) {
+      displacedLiveRank = Math.max(displacedLiveRank, rank);
+    }
+  }
+
+  /** Returns the highest live rank displaced since the section was decoded, or {@link #NO_RANK}. */
+  long getDisplacedLiveRank() {
+    return displacedLiveRank;
   }
 
   /** Returns the number of values in the window at {@code evaluatedAt}. */

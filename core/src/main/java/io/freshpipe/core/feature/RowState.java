@@ -1,5 +1,6 @@
 package io.freshpipe.core.feature;
 
+import io.freshpipe.core.feature.FeaturePlan.ExtensionPlan;
 import io.freshpipe.protocol.ByteReader;
 import io.freshpipe.protocol.ByteWriter;
 import java.util.Arrays;
@@ -39,6 +40,7 @@ public final class RowState {
   private final RowSection[] sections;
   private final int featureCount;
   private final long[] maxAges;
+  private final int[] cappedIndexes;
   private final byte[] states;
   private final int[] encodedStarts;
   private final int[] encodedLengths;
@@ -57,6 +59,7 @@ public final class RowState {
     sections =
         program.sections.stream().map(plan -> plan.factory().get()).toArray(RowSection[]::new);
     maxAges = program.sections.stream().mapToLong(ViewProgram.SectionPlan::maxAge).toArray();
+    cappedIndexes = program.cappedSectionIndexes;
     featureCount = program.features.size();
     states = new byte[sections.length];
     encodedStarts = new int[sections.length];
@@ -243,8 +246,35 @@ public final class RowState {
       if (minAge > maxAges[index]) {
         return;
       }
-      openSection(index).addUpdates(updates, start, end, scratch);
+      RowSection section = openSection(index);
+      if (hasCappedValues(index)) {
+        // A longer run would skip its displaced values without recording them.
+        for (int i = start; i < end; i++) {
+          section.addUpdates(updates, i, i + 1, scratch);
+        }
+        supersedeCappedValues(index);
+      } else {
+        section.addUpdates(updates, start, end, scratch);
+      }
     }
+  }
+
+  /** Must follow additions to section {@code index}. See {@link CappedValues}. */
+  void supersedeCappedValues(int index) {
+    if (hasCappedValues(index)) {
+      ((CappedValues) openSection(cappedIndexes[index]))
+          .supersedeEntries(((RecentValues) openSection(index)).getDisplacedLiveRank());
+    }
+  }
+
+  private boolean hasCappedValues(int mainIndex) {
+    int index = cappedIndexes[mainIndex];
+    if (index == ExtensionPlan.NO_SECTION || index >= sectionLimit) {
+      return false;
+    }
+    return states[index] == ENCODED
+        ? encodedLengths[index] > 0
+        : !((CappedValues) sections[index]).isEmpty();
   }
 
   /** Removes expired entries of decoded sections, and returns the cost of a load, in bytes. */

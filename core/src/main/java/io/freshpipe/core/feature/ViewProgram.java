@@ -36,6 +36,9 @@ public final class ViewProgram {
   final List<FeaturePlan.ExtensionPlan> extensions;
   final List<FieldType> resultTypes;
 
+  /** For each section, the index of its {@link CappedValues} if it is a {@link RecentValues}. */
+  final int[] cappedSectionIndexes;
+
   private final ViewDefinition definition;
   // Holds as many workspaces as threads have used the program at once.
   // It has no lock, since the event loop must not wait for a descheduled worker.
@@ -50,6 +53,13 @@ public final class ViewProgram {
     features = List.of(planner.features);
     extensions = List.copyOf(planner.extensions);
     resultTypes = List.of(planner.resultTypes);
+    cappedSectionIndexes = new int[sections.size()];
+    Arrays.fill(cappedSectionIndexes, FeaturePlan.ExtensionPlan.NO_SECTION);
+    for (int i = 0; i < features.size(); i++) {
+      if (features.get(i) instanceof FeaturePlan.Recent plan) {
+        cappedSectionIndexes[plan.sectionIndex()] = extensions.get(i).cappedSectionIndex();
+      }
+    }
   }
 
   /** Compiles a validated definition against the streams of {@code catalog}. */

@@ -16,11 +16,16 @@ final class RetainedRecords {
   private static final long NO_OFFSET = 0;
   // In fieldIndexes, selects a key's newest record whatever its values.
   private static final int ANY_RECORD = -1;
+  // The kinds of record. The newest uncapped or capped one can be the value of a last, depending on
+  // the backfill rows in other segments. The newest uncapped live one can supersede a capped one.
+  private static final int UNCAPPED = 0;
+  private static final int CAPPED = 1;
+  private static final int UNCAPPED_LIVE = 2;
+  private static final int KIND_COUNT = 3;
 
   private final long cutoffTime;
   private final int[] fieldIndexes;
-  // Two elements for each field: for ordinary records, and for those with a capped order time.
-  // Either can be the value of a last, depending on the backfill rows in other segments.
+  // One element for each field and kind of record.
   private final long[] newestOffsets;
   private final long[] newestTimes;
   private final boolean[] newestIsBackfill;
@@ -36,7 +41,7 @@ final class RetainedRecords {
                 rule.retainedFields().stream(),
                 rule.keepsNewestRecord() ? IntStream.of(ANY_RECORD) : IntStream.empty())
             .toArray();
-    newestOffsets = new long[2 * fieldIndexes.length];
+    newestOffsets = new long[KIND_COUNT * fieldIndexes.length];
     newestTimes = new long[newestOffsets.length];
     newestIsBackfill = new boolean[newestOffsets.length];
   }
@@ -79,8 +84,15 @@ final class RetainedRecords {
         time
             == RecordTimes.computeOrderTime(
                 Long.MAX_VALUE, record.getSourceTimeMillis(), record.isBackfill());
-    for (int i = isCapped ? 1 : 0; i < newestOffsets.length; i += 2) {
-      int fieldIndex = fieldIndexes[i / 2];
+    updateNewest(record, time, isCapped ? CAPPED : UNCAPPED);
+    if (!isCapped && !record.isBackfill()) {
+      updateNewest(record, time, UNCAPPED_LIVE);
+    }
+  }
+
+  private void updateNewest(SortedRecords record, long time, int kind) {
+    for (int i = kind; i < newestOffsets.length; i += KIND_COUNT) {
+      int fieldIndex = fieldIndexes[i / KIND_COUNT];
       boolean isNewer =
           newestOffsets[i] == NO_OFFSET
               || time > newestTimes[i]

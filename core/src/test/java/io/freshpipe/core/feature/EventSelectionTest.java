@@ -18,7 +18,9 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -72,15 +74,70 @@ final class EventSelectionTest {
     for (int round = 0; round < 200; round++) {
       try (TestView view =
           new TestView(new Feature("recent", 1, LAST_N, "event_time", null, MINUTE, 1000, limit))) {
+        Set<Long> uncappedTimes = new HashSet<>();
         for (int i = 0; i < 5; i++) {
-          view.applyEvents(NOW, createEvent(NOW + random.nextInt(1000), NOW + 100L * i, "live"));
+          TestEvent event = createEvent(NOW + random.nextInt(1000), NOW + 100L * i, "live");
+          view.applyEvents(NOW, event);
+          if (event.eventTime() < event.sourceTime() + 100) {
+            uncappedTimes.add(event.eventTime());
+          }
         }
         long rowTime = NOW + random.nextInt(1000);
-        List<Long> newerTimes = readTimes(view).stream().filter(time -> time >= rowTime).toList();
+        // The row is newer than a correctly dated event before it, and than all that precede that.
+        List<Long> newerTimes =
+            readTimes(view).stream()
+                .takeWhile(time -> time >= rowTime || !uncappedTimes.contains(time))
+                .filter(time -> time >= rowTime)
+                .toList();
 
         view.applyEvents(NOW, createRow(rowTime));
 
         assertThat(readTimes(view)).containsAll(newerTimes);
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void backfillRowRestoresNoSupersededValue(boolean isRowFirst) throws IOException {
+    List<Feature> features =
+        List.of(
+            LAST_STATUS,
+            new Feature("last", 1, LAST, "merchant", null, MINUTE, 1000, 0),
+            new Feature("recent", 1, LAST_N, "merchant", null, MINUTE, 1000, 3));
+    List<TestEvent> events = new ArrayList<>();
+    events.add(createEvent(NOW + 3000, NOW, "old"));
+    events.add(createEvent(NOW + 400, NOW + 400, "new"));
+    events.add(isRowFirst ? 1 : 2, createRow(NOW + 410, NOW + 400, "row"));
+
+    assertAnswer(features, events, NOW + 4000, "row", "row", List.of("row", "new", "old"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 4})
+  void backfillRowsKeepTheOrderOfLiveEvents(int limit) throws IOException {
+    Feature feature = new Feature("recent", 1, LAST_N, "merchant", null, MINUTE, 1000, limit);
+    SplittableRandom random = new SplittableRandom(limit);
+    for (int round = 0; round < 60; round++) {
+      List<TestEvent> events = new ArrayList<>();
+      for (int i = 0; i < 7; i++) {
+        long sourceTime = NOW + 100L * i;
+        long eventTime =
+            sourceTime + 100L * (random.nextBoolean() ? -random.nextInt(3) : random.nextInt(9));
+        events.add(
+            random.nextInt(3) == 0
+                ? createRow(eventTime, sourceTime, "row")
+                : createEvent(eventTime, sourceTime, "v" + i));
+      }
+      List<TestEvent> liveEvents = events.stream().filter(event -> !event.backfill()).toList();
+      List<?> expected = (List<?>) evaluateBySorting(feature, liveEvents, NOW + 2000);
+      try (TestView view = new TestView(feature)) {
+        events.forEach(event -> view.applyEvents(NOW, event));
+        List<?> values = (List<?>) view.readFeatures("a", NOW + 2000).getFirst();
+        List<?> liveValues = values.stream().filter(value -> !value.equals("row")).toList();
+
+        assertThat(liveValues).isEqualTo(expected.subList(0, liveValues.size()));
+        assertAnswer(List.of(feature), events, NOW + 2000, values);
       }
     }
   }
@@ -207,7 +264,11 @@ final class EventSelectionTest {
   }
 
   private static TestEvent createRow(long eventTime) {
-    return new TestEvent(1, "a", eventTime, true, Arrays.asList(null, "row"), NOW);
+    return createRow(eventTime, NOW, "row");
+  }
+
+  private static TestEvent createRow(long eventTime, long sourceTime, String merchant) {
+    return new TestEvent(1, "a", eventTime, true, Arrays.asList(null, merchant), sourceTime);
   }
 
   private static List<Long> readTimes(TestView view) {

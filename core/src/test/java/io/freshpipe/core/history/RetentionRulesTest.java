@@ -84,6 +84,21 @@ class RetentionRulesTest {
   }
 
   @Test
+  void keepsTheLiveRecordThatSupersedesAFutureDatedOne() throws IOException {
+    log.appendBatch(
+        START_MILLIS - 1000, false, List.of(TestEvent.create("a", "1", START_MILLIS, "open")));
+    log.appendBatch(
+        START_MILLIS, false, List.of(TestEvent.create("a", "2", START_MILLIS - 300, "blocked")));
+    log.appendBatch(
+        START_MILLIS, true, List.of(TestEvent.create("a", "3", START_MILLIS - 200, "closed")));
+    replica.sealBatches(log.batches);
+
+    assertThat(
+            purgeRecords(createCatalog("function: last, value: status", START_MILLIS + DAY_MILLIS)))
+        .contains(2L, 3L);
+  }
+
+  @Test
   void deletesADroppedStreamButNotOneThatIsNewerThanTheCatalog() throws IOException {
     sealEvents(
         TestEvent.create("a", "1", START_MILLIS, "open"),
