@@ -11,7 +11,8 @@ public final class FutureEventFilter {
 
   private long runStartMillis = Long.MAX_VALUE;
 
-  static boolean isFuture(long eventTime, long nowMillis) {
+  /** Returns whether {@code eventTime} is further ahead than a correct clock can be. */
+  public static boolean isFuture(long eventTime, long nowMillis) {
     return eventTime > nowMillis + RecordTimes.MAX_ORDER_LEAD_MILLIS;
   }
 

@@ -43,6 +43,7 @@ final class ProducerSource {
    * producer id has no such order, and advances nothing.
    */
   void addStoredBatch(ProduceBatch batch) {
+    discardFutureWatermark(batch);
     backend
         .getMetrics()
         .countLateEvents(
@@ -55,6 +56,16 @@ final class ProducerSource {
     }
     watermark = Math.max(watermark, computeWatermark(batch));
     reportWatermark();
+  }
+
+  /** A watermark from the future would otherwise suppress all reports until its time has come. */
+  private void discardFutureWatermark(ProduceBatch batch) {
+    long nowMillis = backend.getClusterTimeMillis();
+    if (batch.getWatermark() != NO_WATERMARK
+        && FutureEventFilter.isFuture(watermark, nowMillis)
+        && !FutureEventFilter.isFuture(batch.getWatermark(), nowMillis)) {
+      watermark = NO_WATERMARK;
+    }
   }
 
   private long computeWatermark(ProduceBatch batch) {
@@ -83,7 +94,7 @@ final class ProducerSource {
   }
 
   private void reportWatermark() {
-    if (isReporting || watermark == reportedWatermark) {
+    if (isReporting || watermark == NO_WATERMARK || watermark == reportedWatermark) {
       return;
     }
     isReporting = true;

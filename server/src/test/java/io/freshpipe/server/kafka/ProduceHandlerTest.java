@@ -177,6 +177,16 @@ class ProduceHandlerTest {
   }
 
   @Test
+  void reportsCorrectTimesAfterAHeartbeatFromTheFuture() {
+    long now = backend.getClusterTimeMillis();
+    writeRecord("switch", now + 240_000, "freshpipe-watermark", null);
+    writeRecord("switch", now, "deleted-key", null);
+    writeRecord("switch", now, "freshpipe-watermark", null);
+    writeRecord("switch", now - 10, "freshpipe-watermark", null);
+    assertThat(backend.reportedWatermarks).containsExactly(now + 239_999, now - 1);
+  }
+
+  @Test
   void takesHeartbeatsOnANodeWithASlowClock() {
     backend.clockErrorMillis = -600_000;
     long now = backend.getClusterTimeMillis();
