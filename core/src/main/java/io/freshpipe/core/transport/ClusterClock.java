@@ -37,6 +37,8 @@ public final class ClusterClock {
   private long upperOffsetMillis;
   private long ownErrorMillis;
   private boolean isTrusted;
+  // Whether the monotonic clock has lost time since a majority or a peer last set the offset.
+  private boolean hasLostTime;
 
   /** Limits on the offset of a peer's clock, as known at {@code receivedNanos}. */
   private record Sample(double lowerMillis, double upperMillis, long receivedNanos) {
@@ -129,7 +131,7 @@ public final class ClusterClock {
   /** Returns the peers to request a sample from now. */
   List<Integer> takeDueVoterIds() {
     long nowNanos = clock.getMonotonicNanos();
-    if (isTrusted && nowNanos < refreshDeadlineNanos) {
+    if (isTrusted && !hasLostTime && nowNanos < refreshDeadlineNanos) {
       return List.of();
     }
     refreshDeadlineNanos = nowNanos + SAMPLE_REFRESH_NANOS;
@@ -147,6 +149,17 @@ public final class ClusterClock {
     }
   }
 
+  /**
+   * Records that the last frame of {@code peerId} showed a loss of time on the monotonic clock. The
+   * offset and the other peers' samples are then too low by that time.
+   */
+  void recordTimeLoss(int peerId) {
+    samples.keySet().removeIf(id -> id != peerId);
+    hasLostTime = true;
+    refreshDeadlineNanos = 0;
+    updateMedian();
+  }
+
   /** Writes the body of a {@link PeerChannel#CLUSTER_TIME} message. */
   void writeTime(ByteWriter writer) {
     writer.writeSignedVarLong(offsetMillis);
@@ -154,8 +167,8 @@ public final class ClusterClock {
   }
 
   /**
-   * Reads a peer's trusted time, and returns the action that adopts it if this node has none. It is
-   * never a vote, or one clock would count several times.
+   * Reads a peer's trusted time, and returns the action that adopts it if this node has none, or
+   * has lost time. It is never a vote, or one clock would count several times.
    */
   public Consumer<FrameStamp> decodeTime(ByteReader reader) {
     long peerOffsetMillis = reader.readSignedVarLong();
@@ -163,7 +176,10 @@ public final class ClusterClock {
     return stamp -> {
       long senderMillis = TimeUnit.NANOSECONDS.toMillis(stamp.senderNanos());
       Sample sample = Sample.fromFrame(stamp, senderMillis + peerOffsetMillis);
-      if (!isTrusted && sample.upperMillis() - sample.lowerMillis() < AGREEMENT_MILLIS) {
+      // A peer that is no voter may be on this machine, and have lost the same time.
+      boolean needsTime = !isTrusted || (hasLostTime && voterIds.contains(stamp.senderId()));
+      if (needsTime && sample.upperMillis() - sample.lowerMillis() < AGREEMENT_MILLIS) {
+        hasLostTime = false;
         offsetMillis = sample.clampOffset(getOwnOffsetMillis());
         upperOffsetMillis = sample.getUpperOffset() + peerUpperOffsetMillis - peerOffsetMillis;
         isTrusted = true;
@@ -188,10 +204,11 @@ public final class ClusterClock {
       if (isTrusted || hasAgreement) {
         offsetMillis = range.clampOffset(isTrusted ? offsetMillis : ownOffsetMillis);
         upperOffsetMillis =
-            hasAgreement
+            hasAgreement || hasLostTime
                 ? upperRange.maxMillis()
                 : upperRange.clampOffset(Math.max(upperOffsetMillis, offsetMillis));
         isTrusted = true;
+        hasLostTime &= !hasAgreement;
       }
     }
     ownErrorMillis = ownOffsetMillis - offsetMillis;

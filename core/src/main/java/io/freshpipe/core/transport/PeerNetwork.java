@@ -231,10 +231,13 @@ public final class PeerNetwork {
     }
     FrameStamp stamp = new FrameStamp(peerId, header.senderNanos(), header.echoNanos(), nowNanos);
     clusterClock.addSample(stamp, header.wallMillis());
+    if (suspensionDetector.recordFrame(stamp)) {
+      clusterClock.recordTimeLoss(peerId);
+      requestFrame(peerId);
+    }
     if (header.needsAnswer() && sharesClusterTime && clusterClock.isTrusted()) {
       clusterClock.writeTime(beginMessage(peerId, PeerChannel.CLUSTER_TIME));
     }
-    suspensionDetector.recordFrame(stamp);
     receiver.onPeerMetadataVersion(stamp, header.metadataVersion());
     messages.forEach(message -> message.accept(stamp));
   }

@@ -57,7 +57,8 @@ public final class SuspensionDetector {
     getPeer(peerId).verifiedFromNanos = Long.MAX_VALUE;
   }
 
-  void recordFrame(FrameStamp stamp) {
+  /** Returns whether the frame shows that the local clock has lost time. */
+  boolean recordFrame(FrameStamp stamp) {
     PeerClock peer = getPeer(stamp.senderId());
     long nowNanos = stamp.receivedNanos();
     long limitNanos =
@@ -80,6 +81,7 @@ public final class SuspensionDetector {
     while (!peer.listeners.isEmpty() && peer.listeners.element().addedNanos() <= peer.echoNanos) {
       peer.listeners.remove().action().run();
     }
+    return hasLoss;
   }
 
   private PeerClock getPeer(int peerId) {

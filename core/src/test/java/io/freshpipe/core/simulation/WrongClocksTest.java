@@ -66,6 +66,28 @@ class WrongClocksTest {
   }
 
   @Test
+  void resumedNodeBesideADeadNodeTakesThePeersTime() {
+    resumeNodeBesideDeadNode(2);
+
+    List.of(1, 3).forEach(this::assertReadyWithTrueTime);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "below feature level 2, peers do not share their cluster time",
+      withExceptions = InvariantViolation.class)
+  void resumedNodeBesideADeadNodeHasTheTrueTimeAtLevelOne() {
+    resumeNodeBesideDeadNode(1);
+
+    long lagMillis =
+        nodes.timeline.getWallMillis() - NodeInspector.getClusterTimeMillis(getNode(3));
+
+    if (lagMillis > 1000) {
+      throw new InvariantViolation("true time", "cluster time is " + lagMillis + " ms behind");
+    }
+  }
+
+  @Test
   @ExpectedToFail(
       value = "two starting nodes cannot tell which of their clocks is right",
       withExceptions = InvariantViolation.class)
@@ -107,6 +129,20 @@ class WrongClocksTest {
     nodes.timeline.runFor(20 * SECOND);
     assertThat(nodes.readKey(client, new KeyRead("card", "c")).status())
         .isEqualTo(ReadStatus.FRESH);
+  }
+
+  /** Stops both clocks of node 3 for 8 s, during which node 2 fails. */
+  private void resumeNodeBesideDeadNode(int featureLevel) {
+    nodes = new DirectedCluster(SimulatedCluster.Shape.SINGLE_PARTITION, featureLevel);
+    SimulatedProcess process = nodes.cluster.findProcess(3);
+    long startNanos = nodes.timeline.getNowNanos();
+    process.pause();
+    getMachine(2).killProcess();
+    nodes.timeline.runFor(8 * SECOND);
+    process.getClock().omitTimeSince(startNanos);
+    getMachine(3).setWallErrorMillis(-8000);
+    process.resume();
+    nodes.timeline.runFor(2 * SECOND);
   }
 
   private void setAllClockErrors(long errorMillis) {
