@@ -18,6 +18,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The value of a {@code last} when the clock of a producer or of the leader is wrong. */
 class EventOrderTest {
@@ -102,6 +103,22 @@ class EventOrderTest {
         List.of(createEvent("newer", nowMillis), createEvent("older", nowMillis - 10)));
 
     assertThat(readStatus()).isEqualTo("newer");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a live event that duplicates a whole-second row keeps the row's lower event time",
+      withExceptions = InvariantViolation.class)
+  void liveEventAfterItsTruncatedRowIsOrderedByItsOwnTime() {
+    startCluster(2);
+    long secondStart = nodes.timeline.getWallMillis() / 1000 * 1000 - 2000;
+    writeEvent("older", secondStart + 100);
+    importRow("newer", secondStart);
+    writeEvent("newer", secondStart + 900);
+
+    if (readStatus().equals("older")) {
+      throw new InvariantViolation("event order", "last has the older event's value");
+    }
   }
 
   private void startCluster(int featureLevel) {
