@@ -129,6 +129,15 @@ final class ReplicaSelector {
    * Returns whether this client may be suspended together with the node, while other nodes go on.
    */
   boolean maySuspendWith(int nodeId) {
+    for (int colocatedId : context.routing().getTable().findColocatedNodes(nodeId)) {
+      if (isOnOwnMachine(colocatedId)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private boolean isOnOwnMachine(int nodeId) {
     return nodeId == preferredNodeId
         || (context.pool().hasSeveralHosts() && context.pool().getEndpoint(nodeId).isLocal());
   }

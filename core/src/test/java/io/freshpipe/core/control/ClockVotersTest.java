@@ -34,7 +34,7 @@ class ClockVotersTest {
         .hasSize(14);
   }
 
-  private static ClusterMetadata createMetadata(int nodeCount, IntFunction<String> machineById) {
+  static ClusterMetadata createMetadata(int nodeCount, IntFunction<String> machineById) {
     List<NodeInfo> nodes =
         IntStream.rangeClosed(1, nodeCount)
             .mapToObj(

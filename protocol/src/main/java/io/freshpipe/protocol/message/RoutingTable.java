@@ -10,6 +10,8 @@ import java.util.List;
  * @param replicas the node ids of each partition's replicas, with the preferred leader first
  * @param indexNodes the node ids of each partition's index copies; none if its replicas serve reads
  * @param versionGaps the versions that the cluster has skipped, in ascending order
+ * @param colocatedNodes the node ids of each machine with several nodes; none if the cluster has
+ *     one machine
  */
 public record RoutingTable(
     long metadataVersion,
@@ -17,7 +19,8 @@ public record RoutingTable(
     List<List<Integer>> replicas,
     List<List<Integer>> indexNodes,
     Catalog catalog,
-    List<VersionGap> versionGaps) {
+    List<VersionGap> versionGaps,
+    List<List<Integer>> colocatedNodes) {
   /** Creates the table of a cluster that has skipped no version. */
   public RoutingTable(
       long metadataVersion,
@@ -25,7 +28,7 @@ public record RoutingTable(
       List<List<Integer>> replicas,
       List<List<Integer>> indexNodes,
       Catalog catalog) {
-    this(metadataVersion, nodes, replicas, indexNodes, catalog, List.of());
+    this(metadataVersion, nodes, replicas, indexNodes, catalog, List.of(), List.of());
   }
 
   /** Creates the table of a cluster without index nodes. */
@@ -39,7 +42,24 @@ public record RoutingTable(
   }
 
   RoutingTable withVersionGaps(List<VersionGap> gaps) {
-    return new RoutingTable(metadataVersion, nodes, replicas, indexNodes, catalog, gaps);
+    return new RoutingTable(
+        metadataVersion, nodes, replicas, indexNodes, catalog, gaps, colocatedNodes);
+  }
+
+  /** Returns a copy with other {@link #colocatedNodes}. */
+  public RoutingTable withColocatedNodes(List<List<Integer>> nodeIds) {
+    return new RoutingTable(
+        metadataVersion, nodes, replicas, indexNodes, catalog, versionGaps, nodeIds);
+  }
+
+  /** Returns {@code nodeId} and the nodes that are known to share its machine. */
+  public List<Integer> findColocatedNodes(int nodeId) {
+    for (List<Integer> nodeIds : colocatedNodes) {
+      if (nodeIds.contains(nodeId)) {
+        return nodeIds;
+      }
+    }
+    return List.of(nodeId);
   }
 
   /** Returns the nodes that answer a partition's reads. */
