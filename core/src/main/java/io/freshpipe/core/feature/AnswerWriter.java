@@ -53,12 +53,18 @@ final class AnswerWriter {
           extension.cappedSectionIndex() == ExtensionPlan.NO_SECTION
               ? List.of()
               : ((CappedValues) row.openSection(extension.cappedSectionIndex()))
-                  .selectCandidates(time);
+                  .selectEntries(time);
       switch (program.features.get(i)) {
         case FeaturePlan.Bucketed plan -> writeBucketed(i, plan, capped, output);
         case FeaturePlan.Recent plan ->
             writeRecent(
-                i, (RecentValues) row.openSection(plan.sectionIndex()), plan, capped, output);
+                i,
+                (RecentValues) row.openSection(plan.sectionIndex()),
+                plan,
+                capped,
+                ((CappedValues) row.openSection(extension.cappedSectionIndex()))
+                    .getDisplacedLiveRank(time),
+                output);
         case FeaturePlan.Distinct plan -> {
           DistinctCounter counter = (DistinctCounter) row.openSection(plan.sectionIndex());
           value.setLong(counter.countFrom(plan.window().computeFirstBucket(time)));
@@ -110,6 +116,7 @@ final class AnswerWriter {
       RecentValues recent,
       FeaturePlan.Recent plan,
       List<CappedValues.Entry> capped,
+      long displacedLiveRank,
       ByteWriter output) {
     int recentCount = recent.countValues(evaluatedAt);
     int count = Math.min(plan.limit(), recentCount + capped.size());
@@ -132,7 +139,7 @@ final class AnswerWriter {
           || (recentIndex < recentCount
               && !isOlderThanCapped(
                   recent.getRank(recentIndex),
-                  liveIndex == recentCount ? RecentValues.NO_RANK : recent.getRank(liveIndex),
+                  liveIndex == recentCount ? displacedLiveRank : recent.getRank(liveIndex),
                   capped.subList(cappedIndex, Math.min(capped.size(), count - recentIndex))))) {
         recent.loadValue(recentIndex++, value);
       } else {

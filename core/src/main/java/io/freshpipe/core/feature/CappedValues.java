@@ -4,6 +4,7 @@ import io.freshpipe.core.expression.Value;
 import io.freshpipe.protocol.ByteReader;
 import io.freshpipe.protocol.ByteWriter;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.PriorityQueue;
 
@@ -15,8 +16,9 @@ import java.util.PriorityQueue;
  * value of the same rank. They leave the window by event time, so a value is removed only when
  * {@code limit} preferred ones stay in the window at least as long.
  *
- * <p>A value is superseded once a newer live value has been displaced from the main section.
- * Without that mark, a backfill row that displaced the newer value could rank below this one.
+ * <p>The section also keeps the rank of the newest live value that was displaced from the main
+ * section. Otherwise the backfill row that displaced it could rank below an older capped value. In
+ * the encoding, that rank is a suffix of the first value, which an earlier release ignores.
  */
 final class CappedValues extends RowSection {
   private static final int ENTRY_HEAP_BYTES = 56;
@@ -24,15 +26,10 @@ final class CappedValues extends RowSection {
   /**
    * One value.
    *
-   * @param rank the {@link Updates#computeRank} of the order time, which is even if the value is
-   *     superseded
+   * @param rank the {@link Updates#computeRank} of the order time
    */
   @SuppressWarnings("ArrayRecordComponent") // Never compared or hashed.
-  record Entry(long rank, long eventTime, byte[] taggedValue) {
-    boolean isSuperseded() {
-      return (rank & 1) == 0;
-    }
-  }
+  record Entry(long rank, long eventTime, byte[] taggedValue) {}
 
   private final Input input;
   private final Window window;
@@ -41,10 +38,9 @@ final class CappedValues extends RowSection {
   // In log order.
   private List<Entry> entries = new ArrayList<>(0);
   private int prunedCount;
-  // The number of leading entries that are known to be superseded.
-  private int supersededCount;
   private long valueBytes;
   private long evictionTime;
+  private long displacedLiveRank = RecentValues.NO_RANK;
 
   CappedValues(Input input, Window window, int limit, boolean prefersOldest) {
     this.input = input;
@@ -63,35 +59,20 @@ final class CappedValues extends RowSection {
         .stream().filter(entry -> entry.eventTime() >= minEventTime).toList();
   }
 
-  /** Returns the {@link #selectEntries entries} before the first superseded one. */
-  List<Entry> selectCandidates(long evaluatedAt) {
-    if (entries.isEmpty()) {
-      return List.of();
-    }
-    long minEventTime = window.computeMinEventTime(evaluatedAt);
-    // Once the order time has left the window, the superseding value may have left it too.
-    return selectEntries(evaluatedAt).stream()
-        .takeWhile(
-            entry -> !entry.isSuperseded() || Updates.extractEventTime(entry.rank()) < minEventTime)
-        .toList();
+  /** Returns the displaced live rank if it is in the window, or {@link RecentValues#NO_RANK}. */
+  long getDisplacedLiveRank(long evaluatedAt) {
+    return entries.isEmpty()
+            || Updates.extractEventTime(displacedLiveRank) < window.computeMinEventTime(evaluatedAt)
+        ? RecentValues.NO_RANK
+        : displacedLiveRank;
   }
 
-  /** Marks the values up to {@code liveRank} as superseded. Without a window, it removes them. */
-  void supersedeEntries(long liveRank) {
-    if (window.isUnbounded()) {
-      while (!entries.isEmpty() && entries.getFirst().rank() <= liveRank) {
-        valueBytes -= entries.removeFirst().taggedValue().length;
-      }
-      return;
+  /** Without a window, no answer can have the values up to {@code rank}, so they are removed. */
+  void recordDisplacedLiveRank(long rank) {
+    while (window.isUnbounded() && hasEntryUpTo(rank)) {
+      valueBytes -= entries.removeFirst().taggedValue().length;
     }
-    for (; supersededCount < entries.size(); supersededCount++) {
-      Entry entry = entries.get(supersededCount);
-      if (entry.rank() > liveRank) {
-        return;
-      }
-      entries.set(
-          supersededCount, new Entry(entry.rank() & ~1L, entry.eventTime(), entry.taggedValue()));
-    }
+    displacedLiveRank = Math.max(displacedLiveRank, rank);
   }
 
   boolean isEmpty() {
@@ -102,7 +83,7 @@ final class CappedValues extends RowSection {
   void reset(long newEvictionTime) {
     entries.clear();
     prunedCount = 0;
-    supersededCount = 0;
+    displacedLiveRank = RecentValues.NO_RANK;
     valueBytes = 0;
     evictionTime = newEvictionTime;
   }
@@ -150,7 +131,6 @@ final class CappedValues extends RowSection {
       }
     }
     entries = new ArrayList<>(prefersOldest ? keptEntries : keptEntries.reversed());
-    supersededCount = 0;
     prunedCount = entries.size();
     valueBytes = entries.stream().mapToLong(entry -> entry.taggedValue().length).sum();
     return valueBytes;
@@ -158,10 +138,14 @@ final class CappedValues extends RowSection {
 
   @Override
   void writeTo(ByteWriter output, SectionScratch scratch) {
-    for (Entry entry : entries) {
+    for (int i = 0; i < entries.size(); i++) {
+      Entry entry = entries.get(i);
       output.writeVarLong(entry.rank());
       output.writeVarLong(entry.eventTime() - Updates.extractEventTime(entry.rank()));
-      output.writeBytes(entry.taggedValue());
+      output.writeBytes(
+          i == 0 && hasEntryUpTo(displacedLiveRank)
+              ? appendDisplacedRank(entry.taggedValue())
+              : entry.taggedValue());
     }
   }
 
@@ -169,9 +153,9 @@ final class CappedValues extends RowSection {
   void readFrom(ByteReader source) {
     while (source.hasRemaining()) {
       long rank = source.readVarLong();
-      addEntry(
-          new Entry(
-              rank, Updates.extractEventTime(rank) + source.readVarLong(), source.readBytes()));
+      long eventTime = Updates.extractEventTime(rank) + source.readVarLong();
+      byte[] bytes = source.readBytes();
+      addEntry(new Entry(rank, eventTime, entries.isEmpty() ? takeDisplacedRank(bytes) : bytes));
     }
     prunedCount = entries.size();
   }
@@ -179,6 +163,29 @@ final class CappedValues extends RowSection {
   @Override
   long estimateHeapBytes() {
     return (long) ENTRY_HEAP_BYTES * entries.size() + valueBytes;
+  }
+
+  private boolean hasEntryUpTo(long rank) {
+    return !entries.isEmpty() && entries.getFirst().rank() <= rank;
+  }
+
+  private byte[] appendDisplacedRank(byte[] taggedValue) {
+    ByteWriter writer = new ByteWriter();
+    writer.writeRaw(taggedValue, 0, taggedValue.length);
+    writer.writeVarLong(displacedLiveRank);
+    return writer.toByteArray();
+  }
+
+  /** Loads the suffix of {@link #appendDisplacedRank}, if any, and returns the value before it. */
+  private byte[] takeDisplacedRank(byte[] bytes) {
+    ByteReader reader = new ByteReader(bytes);
+    ValueCodec.readTagged(reader, new Value());
+    if (!reader.hasRemaining()) {
+      return bytes;
+    }
+    byte[] taggedValue = Arrays.copyOf(bytes, reader.getPosition());
+    displacedLiveRank = reader.readVarLong();
+    return taggedValue;
   }
 
   private void addEntry(Entry entry) {

@@ -263,7 +263,7 @@ public final class RowState {
   void supersedeCappedValues(int index) {
     if (hasCappedValues(index)) {
       ((CappedValues) openSection(cappedIndexes[index]))
-          .supersedeEntries(((RecentValues) openSection(index)).getDisplacedLiveRank());
+          .recordDisplacedLiveRank(((RecentValues) openSection(index)).getDisplacedLiveRank());
     }
   }
 

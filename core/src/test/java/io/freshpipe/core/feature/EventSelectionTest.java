@@ -113,6 +113,19 @@ final class EventSelectionTest {
     assertAnswer(features, events, NOW + 4000, "row", "row", List.of("row", "new", "old"));
   }
 
+  @Test
+  void liveEventSupersedesACappedValueOnlyWhileItIsInTheWindow() throws IOException {
+    List<Feature> features = List.of(new Feature("last", 1, LAST, "merchant", null, 1000, 1, 0));
+    List<TestEvent> events =
+        List.of(
+            createEvent(NOW + 3000, NOW, "old"),
+            createEvent(NOW + 400, NOW + 400, "new"),
+            createRow(NOW + 410, NOW + 400, "row"));
+
+    assertAnswer(features, events, NOW + 1399, "row");
+    assertAnswer(features, events, NOW + 1400, "old");
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {1, 2, 4})
   void backfillRowsKeepTheOrderOfLiveEvents(int limit) throws IOException {

@@ -112,8 +112,7 @@ final class FeatureChecker {
         Answer answer = answers.get(index);
         long minTime = Math.max(cutoff, feature.computeWindowStart(answer.evaluatedAt()));
         Object expected =
-            feature.computeValue(
-                inputsByKey.get(answer.key()), answer.offset(), minTime, answer.evaluatedAt());
+            feature.computeValue(inputsByKey.get(answer.key()), answer.offset(), minTime);
         boolean isIncomplete =
             feature.isIncomplete(inputsByKey.get(answer.key()), answer.offset(), minTime);
         if (!answer.values().containsKey(feature.name())

@@ -76,7 +76,7 @@ record FeatureModel(
    * Aggregates the inputs from {@code minTime} up to {@code offset}. They are in {@link
    * TrueRecord#ORDER}.
    */
-  Object computeValue(List<Input> inputs, long offset, long minTime, long evaluatedAt) {
+  Object computeValue(List<Input> inputs, long offset, long minTime) {
     List<Input> selected = new ArrayList<>();
     for (Input input : inputs) {
       if (input.offset() <= offset
@@ -96,8 +96,8 @@ record FeatureModel(
       case "max" -> values.stream().max(FeatureModel::compareValues).orElse(null);
       case "first" -> values.isEmpty() ? null : selectFirst(selected).value();
       case "last", LAST_KEEPING_NULLS ->
-          values.isEmpty() ? null : selectNewest(selected, 1, evaluatedAt).getFirst();
-      case "last_n" -> selectNewest(selected, LIST_LENGTH, evaluatedAt);
+          values.isEmpty() ? null : selectNewest(selected, 1).getFirst();
+      case "last_n" -> selectNewest(selected, LIST_LENGTH);
       default -> throw new IllegalArgumentException("unknown function " + function);
     };
   }
@@ -146,28 +146,8 @@ record FeatureModel(
         .orElse(inputs.getFirst());
   }
 
-  /**
-   * Returns the inputs, newest first, before a future-dated one whose order time is in the window
-   * and below a live event that {@code count} uncapped inputs have displaced.
-   */
-  private List<Input> selectCandidates(List<Input> inputs, int count, long evaluatedAt) {
-    List<Input> candidates = new ArrayList<>();
-    int uncappedCount = 0;
-    boolean hasDisplacedLive = false;
-    for (Input input : inputs.reversed()) {
-      if (!input.record().isFutureDated()) {
-        hasDisplacedLive |= ++uncappedCount > count && !input.record().backfill();
-      } else if (hasDisplacedLive
-          && input.record().getOrderTime() >= computeWindowStart(evaluatedAt)) {
-        break;
-      }
-      candidates.add(input);
-    }
-    return candidates;
-  }
-
-  private List<Object> selectNewest(List<Input> inputs, int count, long evaluatedAt) {
-    List<Input> remaining = selectCandidates(inputs, count, evaluatedAt);
+  private static List<Object> selectNewest(List<Input> inputs, int count) {
+    List<Input> remaining = new ArrayList<>(inputs.reversed());
     List<Object> values = new ArrayList<>();
     while (values.size() < count && !remaining.isEmpty()) {
       Input newest = remaining.getFirst();
