@@ -43,11 +43,12 @@ export async function fetchText(path) {
 
 export const fetchJson = async (path) => JSON.parse(await fetchText(path));
 
-/** Returns the answer whatever its status. An integer above 2^53 keeps its digits. */
+/** Returns the answer whatever its status. An integer above 2^53 keeps its digits, or is marked if the browser cannot keep them. */
 export async function readContext(read) {
   const body = JSON.stringify({ reads: [read], on_stale: "mark" });
   const response = await sendRequest("v1/context", { method: "POST", body });
-  return JSON.parse(await response.text(), (_, value, context) =>
-    Number.isInteger(value) && !Number.isSafeInteger(value) && context ? JSON.rawJSON(context.source) : value,
-  );
+  return JSON.parse(await response.text(), (_, value, context) => {
+    if (!Number.isInteger(value) || Number.isSafeInteger(value)) return value;
+    return JSON.rawJSON?.(context.source) ?? `${value} (rounded by this browser)`;
+  });
 }

@@ -3,6 +3,7 @@ import { createBadge, createElement, createNote, createTable, getElement, update
 import { BUDGET_MS, formatDuration } from "./format.js";
 
 const AGE_INTERVAL_MS = 250;
+const PLACEHOLDER = getElement("lookup-result").textContent.trim();
 let currentLookup = null;
 
 export function renderViewChoices(views) {
@@ -10,14 +11,27 @@ export function renderViewChoices(views) {
   const names = [...new Set(views.map((view) => view.name))];
   if (names.join() === [...select.options].map((option) => option.value).join()) return;
   select.replaceChildren(...names.map((name) => new Option(name, name, false, name === select.value)));
+  if (currentLookup && currentLookup.read.view !== select.value) clearLookup();
+}
+
+function clearLookup() {
+  currentLookup = null;
+  updateChildren(getElement("lookup-result"), createNote(PLACEHOLDER));
 }
 
 /** The displayed values are as old as their bound plus the time since the request. */
 function createAgeBadge(result, sentTime) {
-  const ageMs = result.staleness_bound_ms + performance.now() - sentTime;
-  if (result.status !== "FRESH") return createBadge(result.status, "caution");
-  if (ageMs + AGE_INTERVAL_MS <= BUDGET_MS) return createBadge("FRESH", "good");
-  return createBadge(`up to ${formatDuration(1000 * Math.ceil((ageMs + AGE_INTERVAL_MS) / 1000))} old`, "");
+  if (result.staleness_bound_ms == null) return createBadge(result.status, "caution");
+  const ageMs = result.staleness_bound_ms + performance.now() - sentTime + AGE_INTERVAL_MS;
+  const age = `up to ${formatDuration(1000 * Math.ceil(ageMs / 1000))} old`;
+  if (result.status !== "FRESH") return createBadge(`${result.status}, ${age}`, "caution");
+  return ageMs <= BUDGET_MS ? createBadge("FRESH", "good") : createBadge(age, "");
+}
+
+/** Isolates each element of a list, since adjacent right-to-left strings would be displayed in reverse order. */
+function createValue(value) {
+  if (!Array.isArray(value)) return createElement("bdi", { dir: "ltr" }, JSON.stringify(value));
+  return createElement("span", {}, "[", ...value.flatMap((element) => [",", createValue(element)]).slice(1), "]");
 }
 
 function describeLookup({ read, sentTime, sentDate, answer }) {
@@ -28,7 +42,7 @@ function describeLookup({ read, sentTime, sentDate, answer }) {
   const bound = formatDuration(result.staleness_bound_ms);
   const rows = Object.entries(result.features).map(([name, value]) => [
     result.incomplete_features?.includes(name) ? `${name} (incomplete)` : name,
-    result.feature_errors?.[name] ?? JSON.stringify(value),
+    result.feature_errors?.[name] ?? createValue(value),
   ]);
   return [
     createElement("p", { ariaLive: "off" }, createAgeBadge(result, sentTime), key),
@@ -51,4 +65,5 @@ getElement("lookup-form").addEventListener("submit", async (event) => {
   lookup.answer = await readContext(read).catch((error) => ({ error: error.message }));
   renderLookup();
 });
+getElement("lookup-view").addEventListener("change", clearLookup);
 setInterval(renderLookup, AGE_INTERVAL_MS);

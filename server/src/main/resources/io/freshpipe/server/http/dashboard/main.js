@@ -4,11 +4,12 @@ import { createElement, getElement, updateChildren } from "./dom.js";
 import { BUDGET_MS, formatCount, formatDuration, selectTone } from "./format.js";
 import { renderViewChoices } from "./lookup.js";
 import { getAge, renderHeatMap, renderStages, sortOldestFirst } from "./partitions.js";
-import { getSourceAge, renderNodes, renderSources, renderViews } from "./tables.js";
+import { getSourceAge, isSourceStale, renderNodes, renderSources, renderViews } from "./tables.js";
 
 const POLL_INTERVAL_MS = 1000;
 const OUTDATED_AFTER_MS = 3000;
 const SEVERITY_TONES = { critical: "bad", warning: "caution" };
+let pendingStages = null;
 
 function createTile(label, value, detail, tone = "") {
   const description = createElement("dd", {}, createElement("strong", { className: tone }, value), detail);
@@ -28,6 +29,14 @@ function showOutdated(reason) {
   showVerdict("No current status", [{ severity: "critical", message: `The figures below are outdated. ${reason}` }]);
 }
 
+/** Returns partition with the age of its oldest stale source, if that is greater than its own. */
+function applySourceAge(partition, sources) {
+  return sources.reduce((result, source) => {
+    if (!isSourceStale(source, partition.id) || getSourceAge(source) <= getAge(result)) return result;
+    return { ...result, watermark_age_ms: source.age_ms, slowest_stage: null, blocked_reason: partition.blocked_reason ?? `source ${source.stream}/${source.source} is behind` };
+  }, partition);
+}
+
 function renderSummary(status, sources, metrics) {
   const getGauge = (name) => Number(metrics.match(new RegExp(`^freshpipe_${name} (\\S+)`, "m"))?.[1]);
   const partitions = sortOldestFirst(status.partitions);
@@ -38,7 +47,7 @@ function renderSummary(status, sources, metrics) {
   const oldest = Math.max(worst, source);
   const oldestNode = partitions[0].slowest_node ? `node ${partitions[0].slowest_node}, ` : "";
   const oldestDetail = limitingSource ? `source ${limitingSource.stream}/${limitingSource.source}` : `${oldestNode}median ${formatDuration(median)}`;
-  const staleCount = partitions.filter((partition) => getAge(partition) > BUDGET_MS).length;
+  const staleCount = partitions.filter((partition) => getAge(applySourceAge(partition, sources)) > BUDGET_MS).length;
   const replays = status.views.filter((view) => view.state === "REPLAYING");
   const replayRate = replays.reduce((sum, view) => sum + (view.events_per_second ?? 0), 0);
   const countNodes = (...states) => status.nodes.filter((node) => states.includes(node.state)).length;
@@ -68,12 +77,13 @@ async function refreshPage() {
     const [status, { sources }, metrics] = await Promise.all([fetchJson("v1/status"), fetchJson("v1/sources"), fetchText("metrics")]);
     if (status.partitions.length === 0) throw new Error(`This node has no metadata: ${status.warning}`);
     renderSummary(status, sources, metrics);
-    renderHeatMap(status.partitions);
+    renderHeatMap(status.partitions.map((partition) => applySourceAge(partition, sources)));
     renderViews(status.views);
     renderViewChoices(status.views);
     renderNodes(status.nodes);
     renderSources(sources);
-    await renderStages();
+    // The stages wait for other nodes, whose silence does not outdate this node's status.
+    pendingStages ??= renderStages().finally(() => (pendingStages = null));
   } catch (error) {
     showOutdated(error.message);
   } finally {

@@ -4,10 +4,15 @@ import { BUDGET_MS, formatBytes, formatCount, formatDuration, selectTone } from 
 const STATE_TONES = { READY: "good", UP: "good", REPLAYING: "worst", PAUSED: "caution", DRAINING: "caution", FAILED: "bad", DOWN: "bad", UNKNOWN: "bad", STARTING: "caution" };
 const createState = (state) => createBadge(state, STATE_TONES[state] ?? "");
 
+function createViewNote(view, note) {
+  const failures = view.failed_event_count ? createBadge(`${formatCount(view.failed_event_count)} failed events`, "caution") : "";
+  return createElement("span", {}, failures, " ", note);
+}
+
 function createViewRow(view) {
   const name = createElement("span", {}, view.name, createElement("small", {}, `v${view.version}${view.active ? " · active" : ""}`));
   if (view.state === "READY" || view.state === "FAILED") {
-    return [name, createState(view.state), "", formatCount(view.replayed_event_count), "", "", view.error ?? ""];
+    return [name, createState(view.state), "", formatCount(view.replayed_event_count), "", "", createViewNote(view, view.error ?? "")];
   }
   const fraction = view.total_event_count ? Math.min(1, view.replayed_event_count / view.total_event_count) : 0;
   return [
@@ -17,7 +22,7 @@ function createViewRow(view) {
     `${formatCount(view.replayed_event_count)} (${Math.floor(100 * fraction)}%)`,
     formatCount(view.events_per_second),
     formatDuration(view.remaining_ms),
-    createElement("span", { className: "muted" }, view.hold_reason ?? ""),
+    createViewNote(view, createElement("span", { className: "muted" }, view.hold_reason ?? "")),
   ];
 }
 
@@ -43,6 +48,9 @@ export function renderNodes(nodes) {
 }
 
 export const getSourceAge = (source) => source.age_ms ?? Infinity;
+
+export const isSourceStale = (source, partitionId) =>
+  source.lagging_partitions.length ? source.lagging_partitions.includes(partitionId) : getSourceAge(source) > BUDGET_MS;
 
 export function renderSources(sources) {
   getElement("source-section").hidden = getElement("source-legend").hidden = sources.length === 0;

@@ -1,0 +1,186 @@
+package io.freshpipe.cli.api;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.openqa.selenium.By;
+import org.openqa.selenium.Dimension;
+import org.openqa.selenium.Keys;
+import org.openqa.selenium.chrome.ChromeDriver;
+
+/** How the dashboard displays a node's responses, which each test edits inside the browser. */
+class DashboardDisplayIntegrationTest {
+  @TempDir static Path directory;
+  private static ChromeDriver browser;
+  private static ClusterFixture fixture;
+
+  @BeforeAll
+  static void startProcesses() throws Exception {
+    browser = Browser.startChromium(directory.resolve("profile"));
+    fixture = new ClusterFixture(directory);
+    fixture.startCluster();
+  }
+
+  @AfterAll
+  static void stopProcesses() throws Exception {
+    if (fixture != null) {
+      fixture.close();
+    }
+    if (browser != null) {
+      browser.quit();
+    }
+  }
+
+  @BeforeEach
+  void openDashboard() throws Exception {
+    browser.manage().window().setSize(new Dimension(1440, 1100));
+    browser.get(fixture.getCluster().getNode(1).httpUrl());
+    waitForText("views", "cards");
+  }
+
+  @Test
+  void partitionsOfALaggingSourceAreOverBudget() {
+    editResponses(
+        "v1/sources",
+        "body.sources = [{stream: 'payments', source: 'east', age_ms: 8000, lagging_partitions: []}]");
+
+    waitForText("summary", "Partitions within budget\n0\n");
+    assertThat(browser.findElements(By.cssSelector("#heat-map :not(.level-4, .level-5)")))
+        .isEmpty();
+  }
+
+  @Test
+  void viewNamesItsFailedEvents() {
+    editResponses("v1/status", "body.views[0].failed_event_count = 300546");
+
+    waitForText("views", "300,546 failed events");
+  }
+
+  @Test
+  void unansweredStageRequestDoesNotStopTheStatus() {
+    editResponses(
+        "v1/watermarks", "window.isStageRequestPending = true; await new Promise(() => {})");
+    editResponses(
+        "v1/status",
+        "if (window.isStageRequestPending) body.problems = [{severity: 'critical', message: 'No quorum'}]");
+
+    waitForText("problems", "No quorum");
+  }
+
+  @Test
+  void narrowWindowHidesNoProblem() {
+    browser.manage().window().setSize(new Dimension(390, 700));
+    editResponses(
+        "v1/status",
+        "body.problems = Array(6).fill({severity: 'critical', message: 'No quorum. '.repeat(20)})");
+
+    waitForText("verdict", "6 problems");
+    assertThat(
+            browser.executeScript(
+                "const list = document.getElementById('problems'); return list.scrollHeight - list.clientHeight"))
+        .isEqualTo(0L);
+  }
+
+  @Test
+  void selectingAnotherViewClearsTheLookup() {
+    editResponses("v1/status", "body.views.push({...body.views[0], name: 'other'})");
+    waitForText("lookup-view", "other");
+    lookUpKey("{features: {total: 1}}");
+
+    browser.findElement(By.cssSelector("#lookup-view [value=other]")).click();
+
+    waitForText("lookup-result", "Reads one key's features");
+  }
+
+  @Test
+  void staleBadgeAges() {
+    lookUpKey("{status: 'STALE', staleness_bound_ms: 20000, features: {total: 1}}");
+
+    browser.executeScript("const now = performance.now() + 3_600_000; performance.now = () => now");
+
+    waitForText("lookup-result", "STALE, up to 61 min old");
+  }
+
+  @Test
+  void rightToLeftStringsKeepTheirOrder() {
+    lookUpKey("{features: {names: ['\\u05d0', '\\u05d1']}}");
+
+    List<?> positions =
+        (List<?>)
+            browser.executeScript(
+                """
+                const walker = document.createTreeWalker(document.getElementById("lookup-result"), NodeFilter.SHOW_TEXT);
+                const positions = [];
+                while (walker.nextNode()) {
+                  for (const { index } of walker.currentNode.data.matchAll(/\\p{Script=Hebrew}/gu)) {
+                    const range = new Range();
+                    range.setStart(walker.currentNode, index);
+                    range.setEnd(walker.currentNode, index + 1);
+                    positions.push(Math.round(range.getBoundingClientRect().left));
+                  }
+                }
+                return positions;
+                """);
+    assertThat(positions).hasSize(2).isSorted();
+  }
+
+  @Test
+  void longListLeavesTheFeatureNamesTheirWidth() {
+    lookUpKey("{features: {recent_merchants: Array(20).fill('m'.repeat(30))}}");
+
+    assertThat(browser.findElement(By.cssSelector("#lookup-result td")).getSize().width)
+        .isGreaterThan(120);
+  }
+
+  @Test
+  void browserWithoutRawJsonMarksARoundedInteger() {
+    browser.executeScript("delete JSON.rawJSON");
+
+    lookUpKey("{features: {total: 2 ** 60}}");
+
+    waitForText("lookup-result", "rounded");
+  }
+
+  /**
+   * Runs {@code script} on the parsed {@code body} of each later response for {@code pathPrefix}.
+   */
+  private static void editResponses(String pathPrefix, String script) {
+    browser.executeScript(
+        """
+        const send = fetch;
+        window.fetch = async (path, options) => {
+          const response = await send(path, options);
+          if (!path.startsWith("%s")) return response;
+          const body = await response.json();
+          %s;
+          return Response.json(body);
+        };
+        """
+            .formatted(pathPrefix, script));
+  }
+
+  private static void lookUpKey(String resultProperties) {
+    editResponses(
+        "v1/context",
+        "body.results = [{status: 'FRESH', staleness_bound_ms: 1, ...%s}]"
+            .formatted(resultProperties));
+    browser.findElement(By.id("lookup-key")).sendKeys("c-1", Keys.ENTER);
+    waitForText("lookup-result", "Read at");
+  }
+
+  private static void waitForText(String elementId, String expectedText) {
+    await()
+        .atMost(Duration.ofSeconds(30))
+        .untilAsserted(
+            () ->
+                assertThat(browser.findElement(By.id(elementId)).getText()).contains(expectedText));
+  }
+}
