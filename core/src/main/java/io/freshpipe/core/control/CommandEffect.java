@@ -81,8 +81,8 @@ record CommandEffect(
       Set<Integer> oversizedGroupIds) {
     return switch (command) {
       case Apply apply -> applyPipeline(apply, metadata, timeMillis, oversizedGroupIds);
-      case ViewCommand viewCommand -> changeView(viewCommand, metadata.catalog(), timeMillis);
-      case DropView drop -> dropView(drop.view(), metadata.catalog());
+      case ViewCommand viewCommand -> changeView(viewCommand, metadata, timeMillis);
+      case DropView drop -> dropView(drop.view(), metadata);
       case DropStream drop -> dropStream(drop.stream(), metadata.catalog());
       case AdminCommand.FinalizeUpgrade _ -> FeatureLevels.raiseLevel(metadata);
       case Drain drain -> drainNode(drain.nodeId(), metadata);
@@ -148,7 +148,9 @@ record CommandEffect(
         List.of());
   }
 
-  private static CommandEffect changeView(ViewCommand command, Catalog catalog, long timeMillis) {
+  private static CommandEffect changeView(
+      ViewCommand command, ClusterMetadata metadata, long timeMillis) {
+    Catalog catalog = metadata.catalog();
     String subject = "view " + command.view() + " version " + command.version();
     ViewEntry view =
         command.version() == Catalog.ACTIVE_VERSION
@@ -168,9 +170,9 @@ record CommandEffect(
       case Resume _ ->
           changeCatalog(
               subject + " is replaying", changeViewState(catalog, view, ViewState.REPLAYING, null));
-      case Cancel _ -> changeCatalog(subject + " is cancelled", removeView(catalog, view));
+      case Cancel _ -> changeCatalog(subject + " is cancelled", removeView(metadata, view));
       case Promote promote -> promoteView(subject, view, promote.force(), catalog, timeMillis);
-      case Drop _ -> changeCatalog(subject + " is dropped", removeView(catalog, view));
+      case Drop _ -> changeCatalog(subject + " is dropped", removeView(metadata, view));
     };
   }
 
@@ -191,13 +193,14 @@ record CommandEffect(
     return changeCatalog(subject + " is active", activateView(catalog, view));
   }
 
-  private static CommandEffect dropView(String name, Catalog catalog) {
+  private static CommandEffect dropView(String name, ClusterMetadata metadata) {
+    Catalog catalog = metadata.catalog();
     List<ViewEntry> versions =
         catalog.views().stream().filter(view -> view.definition().name().equals(name)).toList();
     return versions.isEmpty()
         ? changeNothing(Status.BAD_REQUEST, "view " + name + " does not exist")
         : changeCatalog(
-            "all versions of view " + name + " are dropped", removeVersions(catalog, versions));
+            "all versions of view " + name + " are dropped", removeVersions(metadata, versions));
   }
 
   private static CommandEffect dropStream(String name, Catalog catalog) {
@@ -229,12 +232,19 @@ record CommandEffect(
   }
 
   /** Removes versions, and reserves their numbers for their definitions. */
-  private static Catalog removeVersions(Catalog catalog, List<ViewEntry> removedViews) {
+  private static Catalog removeVersions(ClusterMetadata metadata, List<ViewEntry> removedViews) {
+    Catalog catalog = metadata.catalog();
     Set<DroppedVersion> droppedVersions = new LinkedHashSet<>(catalog.droppedVersions());
     for (ViewEntry removed : removedViews) {
       ViewDefinition view = removed.definition();
       droppedVersions.add(
           new DroppedVersion(view.name(), view.version(), DefinitionHashes.computeHash(view)));
+      // A release of level 1 requires a definition to match every reservation of its number.
+      if (metadata.featureLevel() >= FeatureLevels.SECOND) {
+        droppedVersions.add(
+            new DroppedVersion(
+                view.name(), view.version(), DefinitionHashes.computeSchemaHash(view, catalog)));
+      }
     }
     return catalog
         .withViews(catalog.views().stream().filter(view -> !removedViews.contains(view)).toList())
@@ -262,8 +272,8 @@ record CommandEffect(
   }
 
   /** Removes a version. If it was active, the newest remaining one takes over, READY ones first. */
-  private static Catalog removeView(Catalog catalog, ViewEntry removed) {
-    Catalog remaining = removeVersions(catalog, List.of(removed));
+  private static Catalog removeView(ClusterMetadata metadata, ViewEntry removed) {
+    Catalog remaining = removeVersions(metadata, List.of(removed));
     return remaining.views().stream()
         .filter(view -> removed.active() && haveSameName(view, removed))
         .max(

@@ -85,7 +85,10 @@ final class CommandQueue {
       if (metadata.findOutcome(commandId) != null) {
         continue;
       }
-      String lag = findPromotionLag(command.request.command(), metadata.catalog());
+      String lag =
+          command.request.command() instanceof AdminCommand.FinalizeUpgrade
+              ? describeSilentNodes(metadata, command.receivedNanos, nowNanos)
+              : findPromotionLag(command.request.command(), metadata.catalog());
       if (lag == null) {
         CommandEffect effect = evaluateCommand(command, metadata, timeMillis);
         return effect == null ? null : effect.toDelta(commandId, metadata.version() + 1);
@@ -96,6 +99,23 @@ final class CommandQueue {
       }
     }
     return null;
+  }
+
+  /**
+   * Names the nodes that are still {@code UP}, but silent since {@code sinceNanos}, or returns
+   * null.
+   */
+  private @Nullable String describeSilentNodes(
+      ClusterMetadata metadata, long sinceNanos, long nowNanos) {
+    List<Integer> silentIds =
+        metadata.nodes().stream()
+            .filter(node -> node.state() == NodeState.UP)
+            .map(NodeEntry::id)
+            .filter(nodeId -> tracker.getSilenceNanos(nodeId, nowNanos) >= nowNanos - sinceNanos)
+            .toList();
+    return silentIds.isEmpty()
+        ? null
+        : "nodes " + silentIds + " do not answer; start them, or drain them";
   }
 
   /** Returns why a promotion must wait for its version's groups to catch up, or null. */

@@ -35,14 +35,6 @@ public final class FeatureLevels {
     List<NodeEntry> members = listMembers(metadata.nodes());
     int level =
         members.stream().mapToInt(node -> node.info().featureLevels().max()).max().orElseThrow();
-    if (level <= metadata.featureLevel()) {
-      return createEffect(
-          AdminResult.Status.OK,
-          "the feature level is already "
-              + metadata.featureLevel()
-              + ", the highest that the nodes support",
-          0);
-    }
     // A node that is down may be in the middle of a rollback.
     List<Integer> blockingIds =
         members.stream()
@@ -51,6 +43,14 @@ public final class FeatureLevels {
                     node.state() == NodeState.DOWN || !node.info().featureLevels().contains(level))
             .map(NodeEntry::id)
             .toList();
+    if (blockingIds.isEmpty() && level <= metadata.featureLevel()) {
+      return createEffect(
+          AdminResult.Status.OK,
+          "the feature level is already "
+              + metadata.featureLevel()
+              + ", the highest that the nodes support",
+          0);
+    }
     return blockingIds.isEmpty()
         ? createEffect(
             AdminResult.Status.OK,

@@ -263,7 +263,15 @@ public final class Node {
 
   /** Returns null if every replica serves fresh reads and knows a leader, or else the reason. */
   public @Nullable String findUnreadyReason() {
-    return control.findUnreadyReason(monitor.findUnreadyReason());
+    String reason = monitor.findUnreadyReason();
+    // Without partitions, no watermark shows that the node is cut off.
+    if (reason == null
+        && replicaSet.getReplicas().isEmpty()
+        && indexes.getCopies().isEmpty()
+        && !control.hasLeaderContact()) {
+      reason = "the node holds no partition, and has no contact with a metadata leader";
+    }
+    return control.findUnreadyReason(reason);
   }
 
   /**

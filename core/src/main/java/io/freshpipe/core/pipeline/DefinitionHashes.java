@@ -2,10 +2,13 @@ package io.freshpipe.core.pipeline;
 
 import com.dynatrace.hash4j.hashing.HashStream64;
 import com.dynatrace.hash4j.hashing.Hashing;
+import io.freshpipe.protocol.catalog.Catalog;
+import io.freshpipe.protocol.catalog.StreamSchema;
 import io.freshpipe.protocol.catalog.ViewDefinition;
 import io.freshpipe.protocol.catalog.ViewDefinition.Derived;
 import io.freshpipe.protocol.catalog.ViewDefinition.Feature;
 import java.util.Objects;
+import java.util.function.ObjIntConsumer;
 
 /** Hashes what a pipeline file says about a view version. The catalog stores these hashes. */
 public final class DefinitionHashes {
@@ -13,15 +16,38 @@ public final class DefinitionHashes {
 
   /** Returns a hash that does not depend on the order of the features. */
   public static long computeHash(ViewDefinition view) {
+    return computeHash(view, HashStream64::putInt);
+  }
+
+  /**
+   * Returns a hash that identifies each stream by its name and field types instead of its id, so
+   * that it is the same after the stream is dropped and defined again.
+   */
+  public static long computeSchemaHash(ViewDefinition view, Catalog catalog) {
+    return computeHash(
+        view,
+        (hash, streamId) -> {
+          StreamSchema stream = Objects.requireNonNull(catalog.findStream(streamId));
+          hash.putString(stream.name())
+              .putLong(
+                  stream.fields().stream()
+                      .mapToLong(
+                          field ->
+                              startHash(field.name()).putString(field.type().name()).getAsLong())
+                      .sum());
+        });
+  }
+
+  private static long computeHash(ViewDefinition view, ObjIntConsumer<HashStream64> streamHasher) {
     return startHash(view.entity()).getAsLong()
-        + view.features().stream().mapToLong(DefinitionHashes::hashFeature).sum()
+        + view.features().stream().mapToLong(feature -> hashFeature(feature, streamHasher)).sum()
         + view.derived().stream().mapToLong(DefinitionHashes::hashDerived).sum();
   }
 
-  private static long hashFeature(Feature feature) {
-    return startHash(feature.name())
-        .putInt(feature.streamId())
-        .putString(feature.function().name())
+  private static long hashFeature(Feature feature, ObjIntConsumer<HashStream64> streamHasher) {
+    HashStream64 hash = startHash(feature.name());
+    streamHasher.accept(hash, feature.streamId());
+    return hash.putString(feature.function().name())
         .putString(Objects.requireNonNullElse(feature.value(), ""))
         .putString(Objects.requireNonNullElse(feature.where(), ""))
         .putLong(feature.windowMillis())

@@ -226,15 +226,20 @@ public final class PipelineCompiler {
   }
 
   private void requireUnreserved(YamlValue value, ViewDefinition view) {
-    for (DroppedVersion dropped : original.droppedVersions()) {
-      if (dropped.name().equals(view.name())
-          && dropped.version() == view.version()
-          && dropped.definitionHash() != DefinitionHashes.computeHash(view)) {
-        throw createVersionError(
-            value,
-            view,
-            "was dropped with another definition, and a version number keeps its meaning");
-      }
+    List<Long> reservedHashes =
+        original.droppedVersions().stream()
+            .filter(
+                dropped ->
+                    dropped.name().equals(view.name()) && dropped.version() == view.version())
+            .map(DroppedVersion::definitionHash)
+            .toList();
+    if (!reservedHashes.isEmpty()
+        && !reservedHashes.contains(DefinitionHashes.computeHash(view))
+        && !reservedHashes.contains(DefinitionHashes.computeSchemaHash(view, buildCatalog()))) {
+      throw createVersionError(
+          value,
+          view,
+          "was dropped with another definition, and a version number keeps its meaning");
     }
   }
 

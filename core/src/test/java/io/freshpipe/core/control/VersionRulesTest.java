@@ -149,6 +149,22 @@ final class VersionRulesTest {
         .contains("its total reads field fee");
   }
 
+  @ParameterizedTest
+  @CsvSource({"long, 1h, OK", "long, 2h, BAD_REQUEST", "double, 1h, BAD_REQUEST"})
+  void droppedVersionNumberKeepsItsDefinitionOnARecreatedStream(
+      String amountType, String window, Status expected) {
+    runCommand(new AdminCommand.DropView("cards"));
+    assertThat(runCommand(new AdminCommand.DropStream("payments")).status()).isEqualTo(Status.OK);
+    runCommand(
+        new AdminCommand.Apply(
+            "streams: {payments: %s}".formatted(STREAM.replace("long", amountType)), 0));
+
+    AdminResult result = applyVersion(1, TOTAL.replace("1h", window) + ", " + LAST_AMOUNT);
+
+    assertThat(result.status()).isEqualTo(expected);
+    assertThat(result.message()).contains(expected == Status.OK ? "applied" : "another definition");
+  }
+
   @Test
   void newWindowStartsAtTheHorizon() {
     raiseHorizon(5000);

@@ -364,10 +364,13 @@ final class NodeMetricsEncoder {
         "history_records",
         "Records in this node's history segments.",
         sumPartitions(NodeMetrics.Partition::historyRecordCount));
+    long missingOffsetCount = sumPartitions(NodeMetrics.Partition::missingOffsetCount);
     addGauge(
         "history_missing_offsets",
-        "Log offsets whose history is still to be copied from peers.",
-        sumPartitions(NodeMetrics.Partition::missingOffsetCount));
+        "Log offsets whose history is still to be copied from peers; NaN while a starting node knows of none.",
+        missingOffsetCount == 0 && report.health().startingReason() != null
+            ? Double.NaN
+            : (double) missingOffsetCount);
     addGauge(
         "clock_error_seconds",
         "How far this node's wall clock is ahead of cluster time.",
