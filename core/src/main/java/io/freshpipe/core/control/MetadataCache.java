@@ -115,7 +115,7 @@ final class MetadataCache {
     ByteWriter output = new ByteWriter();
     output.writeLong(computeChecksum(encoded));
     output.writeBytes(encoded);
-    try (FileStore.Writer writer = files.createFile(FILE_NAME)) {
+    try (FileStore.Writer writer = files.createReplacementFile(FILE_NAME)) {
       writer.write(output.getArray(), 0, output.getSize());
       writer.publish();
     }

@@ -17,6 +17,9 @@ final class SectionLookup implements Closeable {
   private static final int PROBES_PER_STEP = 4096;
   private static final int MAX_FILTER_PAGES_PER_READ = 64;
 
+  /** The columns of a wider section take too much heap to keep between slices. */
+  private static final int MAX_RETAINED_FIELD_COUNT = 32;
+
   private final Segment segment;
   private final SectionSummary section;
   private final List<EventProbe> probes;
@@ -154,6 +157,7 @@ final class SectionLookup implements Closeable {
 
   /** Compares probes with the stored records, which makes the answer exact. */
   private void matchNextBlock() throws IOException {
+    boolean isWide = section.fieldCount() > MAX_RETAINED_FIELD_COUNT;
     if (records == null) {
       records =
           new SegmentScanner(
@@ -164,7 +168,8 @@ final class SectionLookup implements Closeable {
               true,
               true,
               Long.MIN_VALUE);
-      records.selectBlocks(loadIndex(), probesByBlock.keySet());
+      records.selectBlocks(
+          loadIndex(), isWide ? List.of(probesByBlock.firstKey()) : probesByBlock.keySet());
     }
     Map<Long, List<EventProbe>> probesByIdHash = new HashMap<>();
     for (EventProbe probe : probesByBlock.pollFirstEntry().getValue()) {
@@ -181,7 +186,7 @@ final class SectionLookup implements Closeable {
         probe.compareRecord(records, section, hasher);
       }
     }
-    if (probesByBlock.isEmpty()) {
+    if (isWide || probesByBlock.isEmpty()) {
       // Each partition may have a lookup that waits for its next slice.
       records = null;
     }

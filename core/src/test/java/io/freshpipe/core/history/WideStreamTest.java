@@ -3,7 +3,10 @@ package io.freshpipe.core.history;
 import static io.freshpipe.core.history.TestLog.START_MILLIS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.freshpipe.protocol.record.RecordCursor;
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -64,6 +67,41 @@ class WideStreamTest {
                   .sum())
           .isLessThan(1 << 20);
     }
+  }
+
+  @Test
+  void pendingLookupsKeepNoColumns() throws IOException {
+    Segment segment =
+        sealSegment(SegmentFormat.MAX_BLOCK_RECORDS, index -> (long) index).getSegment();
+    LookupCache cache = new HistoryResources(replica.executor).getCache();
+    byte[] records =
+        TestEvent.encodeAll(List.of(log.events.getFirst(), log.events.getLast())).toByteArray();
+    List<SectionLookup> lookups = new ArrayList<>();
+    long startBytes = measureUsedHeap();
+
+    while (lookups.size() < 50) {
+      RecordCursor cursor = new RecordCursor();
+      cursor.reset(records, 0, records.length);
+      List<EventProbe> probes = new ArrayList<>();
+      while (cursor.next()) {
+        probes.add(new EventProbe(cursor, probes.size(), false));
+      }
+      lookups.add(
+          new SectionLookup(segment, segment.getSummary().sections().getFirst(), probes, cache));
+      while (!probes.getFirst().isResolved()) {
+        assertThat(lookups.getLast().runStep()).isFalse();
+      }
+    }
+
+    assertThat(measureUsedHeap() - startBytes).isLessThan(200 << 20);
+    for (SectionLookup lookup : lookups) {
+      lookup.close();
+    }
+  }
+
+  private static long measureUsedHeap() {
+    System.gc();
+    return Runtime.getRuntime().totalMemory() - Runtime.getRuntime().freeMemory();
   }
 
   /** Seals events that have one value each, in consecutive fields. */

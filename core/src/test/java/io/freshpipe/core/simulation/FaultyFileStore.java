@@ -37,6 +37,12 @@ final class FaultyFileStore implements FileStore {
   }
 
   @Override
+  public Writer createReplacementFile(String name) throws IOException {
+    injectError(name);
+    return wrapWriter(name, files.createReplacementFile(name));
+  }
+
+  @Override
   public void deletePath(String name) throws IOException {
     injectError(name);
     files.deletePath(name);
