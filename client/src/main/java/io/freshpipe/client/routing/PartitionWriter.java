@@ -188,8 +188,8 @@ final class PartitionWriter {
     }
   }
 
-  /** Sends the batch, which it first forms if there is none, and returns its size. */
-  int sendBatch(int nodeId) {
+  /** Returns the batch, which it first forms if there is none, or null if that has no record. */
+  private @Nullable Batch prepareBatch() {
     RoutingTable table = context.routing().getTable();
     if (batch != null
         && getRestoreEpoch(batch.metadataVersion) != getRestoreEpoch(table.metadataVersion())) {
@@ -198,9 +198,16 @@ final class PartitionWriter {
     if (batch == null) {
       batch = formBatch(table);
     }
-    Batch sentBatch = batch;
-    if (sentBatch.records.isEmpty()) {
+    if (batch.records.isEmpty()) {
       startNextBatch();
+    }
+    return batch;
+  }
+
+  /** Sends the batch, and returns its size. */
+  int sendBatch(int nodeId) {
+    Batch sentBatch = prepareBatch();
+    if (sentBatch == null) {
       return 0;
     }
     sentBatch.pendingNodes.add(nodeId);
@@ -219,15 +226,20 @@ final class PartitionWriter {
 
   /**
    * Sends the batch through {@code followerId} if there is no connection to its leader. A leader
-   * that is only slow gets no second copy.
+   * that is only slow gets no second copy. There may be no batch yet, if the attempts that wait for
+   * the connection fill the leader's queue.
    */
-  private void forwardIfUnreachable(Batch sentBatch, int followerId) {
-    long now = context.scheduler().getNow();
+  private void forwardIfUnreachable(int followerId) {
+    long waitedNanos = context.scheduler().getNow() - waitingSince;
     int targetId = leaderId;
     if (followerId == targetId
-        || sentBatch.isBeingForwarded
-        || (!wasLastBatchForwarded && now - sentBatch.formedAt < FORWARDING_DELAY_NANOS)
+        || (batch != null && batch.isBeingForwarded)
+        || (!wasLastBatchForwarded && waitedNanos < FORWARDING_DELAY_NANOS)
         || context.pool().getEndpoint(targetId, profile.isBackfill()).isConnected()) {
+      return;
+    }
+    Batch sentBatch = prepareBatch();
+    if (sentBatch == null) {
       return;
     }
     sentBatch.isBeingForwarded = true;
@@ -332,8 +344,6 @@ final class PartitionWriter {
   }
 
   private void onResponse(Batch sentBatch, int nodeId, Response response) {
-    sentBatch.pendingNodes.remove(nodeId);
-    router.getNodeQueue(nodeId).releaseBytes(sentBatch.bytes.length);
     if (!sentBatch.equals(batch)) {
       return;
     }
@@ -522,9 +532,7 @@ final class PartitionWriter {
         }
       }
       queueFor(status.leaderId());
-      if (batch != null) {
-        forwardIfUnreachable(batch, nodeId);
-      }
+      forwardIfUnreachable(nodeId);
     }
   }
 }
