@@ -65,7 +65,7 @@ class Client:
             ssl_context = ssl.create_default_context(cafile=os.fspath(ca_file))
         self._nodes = [NodeConnection(url, auth_token, ssl_context) for url in url_list]
         self._session_token = session_token
-        self._lock = threading.Lock()
+        self._locks_by_process_id: dict[int, threading.Lock] = {}
 
     def __enter__(self) -> "Client":  # noqa: PYI034 (typing.Self needs Python 3.11)
         return self
@@ -79,7 +79,7 @@ class Client:
         return self._session_token
 
     def close(self) -> None:
-        with self._lock:
+        with self._get_lock():
             for node in self._nodes:
                 node.close()
 
@@ -94,7 +94,7 @@ class Client:
         errors: dict[NodeConnection, NodeError] = {}
         backoff_s = _MIN_BACKOFF_S
         has_ambiguous_attempt = False
-        with self._lock:
+        with self._get_lock():
             deadline = time.monotonic() + timeout_ms / 1000
             while pending and (remaining_s := deadline - time.monotonic()) > 0:
                 is_sent = True
@@ -158,7 +158,7 @@ class Client:
                 )
             )
 
-        with self._lock:
+        with self._get_lock():
             answers = self._collect_answers(request, reads, timeout_ms / 1000, classify_answer)
             # Earlier answers have aged meanwhile, so all are classified again.
             best = min(answers, key=lambda answer: _rank_answer(answer, classify_answer(answer)))
@@ -169,6 +169,10 @@ class Client:
             if context.status is not ReadStatus.FRESH:
                 self._nodes = self._nodes[_MAX_READ_ATTEMPTS:] + self._nodes[:_MAX_READ_ATTEMPTS]
             return context
+
+    def _get_lock(self) -> threading.Lock:
+        """Returns this process's lock. No thread would release one that was held at a fork."""
+        return self._locks_by_process_id.setdefault(os.getpid(), threading.Lock())
 
     def _collect_answers(
         self,

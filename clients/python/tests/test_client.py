@@ -4,6 +4,7 @@ import socket
 import ssl
 import unittest
 import warnings
+from concurrent.futures import ThreadPoolExecutor
 from datetime import datetime, timezone
 from unittest import mock
 
@@ -205,6 +206,13 @@ class ClientTest(unittest.TestCase):
                 for _ in range(2):
                     client.read_context(READS, timeout_ms=20_000)
         self.assertEqual(connect.call_count, 2)
+
+    def test_forked_process_does_not_wait_for_a_call_of_its_parent(self) -> None:
+        client = self.create_client(StubNode(Reply(create_answer(5))))
+        with ThreadPoolExecutor() as executor, client._get_lock():
+            with mock.patch("os.getpid", return_value=-1):
+                context = executor.submit(client.read_context, READS, timeout_ms=20_000).result(30)
+            self.assertEqual(len(context.results), 1)
 
     def test_reports_unknown_at_the_timeout(self) -> None:
         client = self.create_client(StubNode(create_write_reply("UNKNOWN")))
