@@ -22,9 +22,11 @@ public final class ReplayQueue {
   public static List<ViewEntry> listAdmittedVersions(Catalog catalog) {
     List<ViewEntry> versions = new ArrayList<>();
     int replayCount = 0;
+    // A version without its own group only compiles, so it waits only for others of its kind.
+    int compilationCount = 0;
     for (ViewEntry view : catalog.views()) {
       if (view.state() == ViewState.REPLAYING
-          ? ++replayCount <= MAX_RUNNING_COUNT
+          ? (view.hasOwnGroup() ? ++replayCount : ++compilationCount) <= MAX_RUNNING_COUNT
           : view.state() != ViewState.READY) {
         versions.add(view);
       }

@@ -5,8 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.freshpipe.core.control.AdminCommand;
 import io.freshpipe.core.control.AdminResult;
+import io.freshpipe.core.control.ReplayQueue;
 import io.freshpipe.core.feature.ProgramCompiler;
 import io.freshpipe.core.node.Node;
+import io.freshpipe.core.pipeline.PipelineCompiler;
 import io.freshpipe.protocol.catalog.Catalog;
 import io.freshpipe.protocol.catalog.ViewEntry;
 import io.freshpipe.protocol.catalog.ViewState;
@@ -84,6 +86,21 @@ class LargeCatalogTest {
               .hasSizeLessThanOrEqualTo(32);
           return getCatalog().views().stream().filter(LargeCatalogTest::isReady).count() == 101;
         });
+  }
+
+  @Test
+  void versionThatReplaysNothingWaitsForNoReplay() {
+    String views = repeatEntry("view_#: {version: 1, " + FEATURES + "}", 40);
+    Catalog catalog = PipelineCompiler.apply(getCatalog(), "views: {" + views + "}", 0).catalog();
+    catalog =
+        PipelineCompiler.apply(catalog, DERIVED_VERSION, test.timeline.getWallMillis()).catalog();
+    ViewEntry version = catalog.findView("cards", 2).withState(ViewState.REPLAYING, null);
+    List<ViewEntry> versions = new ArrayList<>(catalog.views());
+    versions.set(versions.size() - 1, version);
+
+    assertThat(ReplayQueue.listAdmittedVersions(catalog.withViews(versions)))
+        .hasSize(33)
+        .contains(version);
   }
 
   @Test
