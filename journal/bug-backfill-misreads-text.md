@@ -20,3 +20,5 @@ lacks are rejected, since they look exactly like shifted rows. A first decimal c
 rows are stored by then unless `--dry-run` came first.
 
 **Test.** `AmbiguousTextTest`.
+
+The fix of zone names first took the id `CET` for a name under the pattern `VV` too, which lost summer time. An independent tester (a model) found that.

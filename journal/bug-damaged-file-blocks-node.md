@@ -10,3 +10,5 @@
 | Metadata of zeros | A length of 0 passed its checksum. | It counts as damage. | `UnreadableMetadataCacheTest` |
 
 A review also noted that one failed read of the free space halted the node. It now keeps the previous sample; that has no test.
+
+At first only random reads classified an inode's errors, so a damaged inode of the metadata stopped the start. An independent tester (a model) found that.

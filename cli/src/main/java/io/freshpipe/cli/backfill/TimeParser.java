@@ -24,10 +24,12 @@ import org.jspecify.annotations.Nullable;
 final class TimeParser {
   private final @Nullable ZoneId defaultZone;
   private final @Nullable DateTimeFormatter customFormat;
+  private final boolean readsZoneIds;
 
   TimeParser(InputOptions options) {
     this.defaultZone = options.timeZone;
     this.customFormat = options.timeFormat == null ? null : compileFormat(options.timeFormat);
+    this.readsZoneIds = options.timeFormat != null && options.timeFormat.contains("VV");
   }
 
   long parseTime(String field, String text) {
@@ -85,7 +87,7 @@ final class TimeParser {
     if (zone == null) {
       return convertLocalTime(field, time, text);
     }
-    if (ZoneNames.containsZoneId(text, zone)) {
+    if (readsZoneIds || ZoneNames.containsZoneId(text, zone)) {
       return convertZonedTime(field, time, zone, text);
     }
     List<ZoneOffset> offsets = ZoneNames.findOffsets(text, time, defaultZone);

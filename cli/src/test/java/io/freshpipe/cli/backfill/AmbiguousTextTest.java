@@ -49,6 +49,7 @@ final class AmbiguousTextTest {
     "z, PDT, , -07:00",
     "z, EST, Europe/Berlin, -05:00",
     "zzzz, Eastern Standard Time, , -05:00",
+    "VV, CET, , +02:00",
     "VV, Europe/Berlin, , +02:00"
   })
   void zoneNameHasItsOwnOffset(String pattern, String name, ZoneId zone, String expectedOffset)

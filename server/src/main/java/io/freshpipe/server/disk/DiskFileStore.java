@@ -117,7 +117,11 @@ public final class DiskFileStore implements FileStore {
 
   @Override
   public Reader openFile(String name) throws IOException {
-    return new DiskReader(resolveName(name));
+    try {
+      return new DiskReader(resolveName(name));
+    } catch (FileSystemException e) {
+      throw classifyOpenFailure(e);
+    }
   }
 
   @Override
@@ -125,10 +129,14 @@ public final class DiskFileStore implements FileStore {
     try {
       return new RandomReader(openBulkReader(name));
     } catch (FileSystemException e) {
-      throw DAMAGED_INODE_REASON.matcher(String.valueOf(e.getReason())).lookingAt()
-          ? new UnreadableFileException(e)
-          : e;
+      throw classifyOpenFailure(e);
     }
+  }
+
+  private static IOException classifyOpenFailure(FileSystemException failure) {
+    return DAMAGED_INODE_REASON.matcher(String.valueOf(failure.getReason())).lookingAt()
+        ? new UnreadableFileException(failure)
+        : failure;
   }
 
   /**

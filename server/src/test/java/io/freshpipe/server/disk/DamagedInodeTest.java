@@ -25,6 +25,8 @@ class DamagedInodeTest {
           .containsExactly(new FileInfo("damaged", 0), new FileInfo("intact", 3));
       assertThatThrownBy(() -> files.openFileForRandomReads("damaged"))
           .isInstanceOf(UnreadableFileException.class);
+      assertThatThrownBy(() -> files.openFile("damaged"))
+          .isInstanceOf(UnreadableFileException.class);
       files.deletePath("damaged");
       assertThat(files.listFiles("")).containsExactly(new FileInfo("intact", 3));
     }
