@@ -8,6 +8,7 @@ import io.freshpipe.client.ReadResult;
 import io.freshpipe.client.ReadStatus;
 import io.freshpipe.core.node.Node;
 import io.freshpipe.core.node.NodeInspector;
+import io.freshpipe.core.partition.LogTuning;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.AutoClose;
@@ -37,6 +38,27 @@ class WrongClocksTest {
     getMachine(3).startProcess();
 
     List.of(1, 2, 3, 4, 5).forEach(this::assertReadyWithTrueTime);
+  }
+
+  @Test
+  void replicaNodesStartWithoutAsManyIndexNodes() {
+    restartOnlyReplicaNodes(3);
+
+    List.of(1, 2, 3).forEach(this::assertReadyWithTrueTime);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a minority of the machines cannot tell whether all of its clocks are wrong",
+      withExceptions = InvariantViolation.class)
+  void replicaNodesStartWithoutMoreIndexNodes() {
+    restartOnlyReplicaNodes(4);
+
+    String reason = getNode(1).findUnreadyReason();
+
+    if (reason != null && reason.contains("wall clocks")) {
+      throw new InvariantViolation("progress", reason);
+    }
   }
 
   @Test
@@ -143,6 +165,23 @@ class WrongClocksTest {
     getMachine(3).setWallErrorMillis(-8000);
     process.resume();
     nodes.timeline.runFor(2 * SECOND);
+  }
+
+  private void restartOnlyReplicaNodes(int indexNodeCount) {
+    nodes =
+        new DirectedCluster(
+            new SimulatedCluster.Shape(
+                3,
+                indexNodeCount,
+                4,
+                Timeline.MILLISECOND,
+                1L << 30,
+                1L << 30,
+                60_000,
+                LogTuning.DEFAULT));
+    nodes.cluster.getMachines().forEach(SimulatedMachine::killProcess);
+    List.of(1, 2, 3).forEach(id -> getMachine(id).startProcess());
+    nodes.timeline.runFor(20 * SECOND);
   }
 
   private void setAllClockErrors(long errorMillis) {
