@@ -79,6 +79,10 @@ public final class NodeInspector {
     return node.getContext().getRowStores();
   }
 
+  public static long getPendingWalBytes(Node node) {
+    return node.getContext().getWal().getPendingBytes();
+  }
+
   public static ResourceLimits getLimits(Node node) {
     return node.getContext().getLimits();
   }
