@@ -83,6 +83,11 @@ final class Endpoint {
     return isConnected;
   }
 
+  /** Returns how long requests have waited with no response, or 0 if none waits. */
+  long getUnansweredNanos() {
+    return pendingRequests.isEmpty() ? 0 : scheduler.getNow() - unansweredSince;
+  }
+
   /** Returns whether the last connection stayed on this machine. */
   boolean isLocal() {
     return isLocal;

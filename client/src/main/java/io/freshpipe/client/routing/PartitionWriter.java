@@ -41,6 +41,8 @@ final class PartitionWriter {
   private static final long MAX_BACKOFF_NANOS = 200 * MILLISECOND;
   // Longer than an election takes to begin, so that a failed leader causes no forwarding.
   private static final long FORWARDING_DELAY_NANOS = 500 * MILLISECOND;
+  // Lets a new connection over a repaired link open before a follower gets a copy.
+  private static final long RECONNECT_WAIT_NANOS = 5 * MILLISECOND;
   private static final String NO_RESPONSE = "no response from the leader";
 
   private final CoreContext context;
@@ -51,6 +53,7 @@ final class PartitionWriter {
   private final Set<Integer> probedNodes = new HashSet<>();
   private final Scheduler.Timer probeTimer;
   private final Scheduler.Timer backoffTimer;
+  private final Scheduler.Timer forwardingTimer;
   private final BatchSizer sizer;
   private final DrainRate drainRate = new DrainRate();
   private final DeferredKeys deferredKeys = new DeferredKeys();
@@ -64,7 +67,8 @@ final class PartitionWriter {
   private int leaderId;
   private long backoff;
   private boolean isActive;
-  private boolean wasLastBatchForwarded;
+  // The follower through which the last batch was acknowledged.
+  private int forwarderId = NodeAddress.NO_NODE;
   // Halved while the leader refuses batches as invalid, until the invalid record is alone.
   private int maxBatchRecords = Integer.MAX_VALUE;
   private @Nullable Batch batch;
@@ -78,7 +82,7 @@ final class PartitionWriter {
     final long metadataVersion;
     final boolean dropsFields;
     final List<StreamFingerprint> streams;
-    boolean isBeingForwarded;
+    final Set<Integer> pendingForwarders = new HashSet<>();
     final Set<Integer> pendingNodes = new HashSet<>();
     int abandonedPrefixLength;
     int attemptCount;
@@ -121,6 +125,7 @@ final class PartitionWriter {
     leaderId = context.routing().getReplicas(partition).get(0);
     probeTimer = context.scheduler().createTimer(this::probeReplicas);
     backoffTimer = context.scheduler().createTimer(this::endBackoff);
+    forwardingTimer = context.scheduler().createTimer(this::reuseForwarder);
     releaseTimer = context.scheduler().createTimer(this::releaseHeldRecords);
   }
 
@@ -218,7 +223,9 @@ final class PartitionWriter {
         response -> {
           sentBatch.pendingNodes.remove(nodeId);
           router.getNodeQueue(nodeId).releaseBytes(sentBatch.bytes.length);
-          wasLastBatchForwarded &= !(response instanceof Response.Written);
+          if (response instanceof Response.Written) {
+            forwarderId = NodeAddress.NO_NODE;
+          }
           onResponse(sentBatch, nodeId, response);
         });
     return sentBatch.bytes.length;
@@ -231,10 +238,13 @@ final class PartitionWriter {
    */
   private void forwardIfUnreachable(int followerId) {
     long waitedNanos = context.scheduler().getNow() - waitingSince;
+    Set<Integer> pendingForwarders = batch == null ? Set.of() : batch.pendingForwarders;
+    // A follower may not reach the leader either, so the next one gets a copy after another delay.
+    int delayCount = pendingForwarders.size() + (forwarderId == NodeAddress.NO_NODE ? 1 : 0);
     int targetId = leaderId;
     if (followerId == targetId
-        || (batch != null && batch.isBeingForwarded)
-        || (!wasLastBatchForwarded && waitedNanos < FORWARDING_DELAY_NANOS)
+        || pendingForwarders.contains(followerId)
+        || waitedNanos < delayCount * FORWARDING_DELAY_NANOS
         || context.pool().getEndpoint(targetId, profile.isBackfill()).isConnected()) {
       return;
     }
@@ -242,16 +252,24 @@ final class PartitionWriter {
     if (sentBatch == null) {
       return;
     }
-    sentBatch.isBeingForwarded = true;
+    sentBatch.pendingForwarders.add(followerId);
     sendAttempt(
         sentBatch,
         followerId,
         targetId,
         response -> {
-          sentBatch.isBeingForwarded = false;
-          wasLastBatchForwarded |= response instanceof Response.Written && sentBatch.equals(batch);
+          sentBatch.pendingForwarders.remove(followerId);
+          if (response instanceof Response.Written && sentBatch.equals(batch)) {
+            forwarderId = followerId;
+          }
           onResponse(sentBatch, targetId, response);
         });
+  }
+
+  private void reuseForwarder() {
+    if (isActive && context.routing().getReplicas(partition).contains(forwarderId)) {
+      forwardIfUnreachable(forwarderId);
+    }
   }
 
   private void sendAttempt(Batch sentBatch, int nodeId, int targetId, Consumer<Response> handler) {
@@ -325,6 +343,11 @@ final class PartitionWriter {
     backoffTimer.cancel();
     if (batch == null || !batch.pendingNodes.contains(nodeId)) {
       router.getNodeQueue(nodeId).addWriter(this);
+    }
+    if (forwarderId != NodeAddress.NO_NODE) {
+      Endpoint leader = context.pool().getEndpoint(nodeId, profile.isBackfill());
+      forwardingTimer.scheduleAfter(
+          Math.max(0, RECONNECT_WAIT_NANOS - leader.getUnansweredNanos()));
     }
     scheduleProbe(2);
   }

@@ -36,6 +36,22 @@ class WriteForwardingTest {
   }
 
   @Test
+  void laterBatchesGoAtOnceThroughTheFollowerThatAnswered() {
+    cluster.forwardsWrites = true;
+    cluster.killNode(1);
+    // New connections now hang, as over a link that drops all packets.
+    cluster.getNode(1).isKilled = false;
+    cluster.getNode(1).isPaused = true;
+    cluster.getNode(2).dropsAcknowledgments = true;
+    cluster.getNode(3).delay = 2 * Scheduler.MILLISECOND;
+    cluster.runFor(100);
+
+    assertThat(writeEvent(1200, "a").isAcknowledged()).isTrue();
+    assertThat(writeEvent(10, "b").isAcknowledged()).isTrue();
+    assertThat(writeEvent(10, "c").isAcknowledged()).isTrue();
+  }
+
+  @Test
   void forwardedWriteIsSentOnceAndAnsweredUnderItsOwnId() {
     assertThat(forwardWrite(1))
         .isInstanceOf(Response.Written.class)
