@@ -21,8 +21,8 @@ metadata leader also confirms no rejected record of a dropped stream, which cove
 
 ## Cost
 
-Such a write asks its node for the lease of `RoutingService`. Without one, it waits for a routing refresh, which takes 200 ms
-while there is no metadata leader.
+Such a write asks its node for the lease of `RoutingService`. Without one, it waits for a round trip with a majority of one
+partition. See bug-kafka-slow-without-metadata-leader.md.
 
 ## Tests
 

@@ -228,6 +228,7 @@ public final class Node {
   public long runDutyCycle() {
     long nowNanos = context.getNowNanos();
     commitPoller.startDuePoll(nowNanos);
+    routing.completeConfirmations(nowNanos);
     boolean hasTickSteps = ticker.runSlice(nowNanos);
     if (pacer.canStartFlush(nowNanos) && context.hasUnflushedWork()) {
       pacer.startFlush(nowNanos);
@@ -244,9 +245,9 @@ public final class Node {
         commitPoller.getDeadlineNanos(), pacer.getNextDeadlineNanos(context.hasUnflushedWork()));
   }
 
-  /** Returns whether the node is certain to have every command that has succeeded. */
-  public boolean hasCurrentCatalog() {
-    return routing.holdsLease();
+  /** Replies whether the node is certain to have every command that succeeded before this call. */
+  public void confirmCatalog(Consumer<Boolean> reply) {
+    routing.confirmCatalog(reply);
   }
 
   public void handleAdmin(AdminCommand command, Consumer<AdminResult> reply) {

@@ -6,6 +6,7 @@ import io.freshpipe.protocol.message.ErrorCode;
 import io.freshpipe.protocol.message.Request.GetRouting;
 import io.freshpipe.protocol.message.Response;
 import java.util.ArrayDeque;
+import java.util.Comparator;
 import java.util.Queue;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -30,6 +31,9 @@ final class RoutingService {
   private final ControlPlane control;
   private final ReplicaSet replicaSet;
   private final Queue<DelayedRequest> delayedRequests = new ArrayDeque<>();
+  private final Queue<Confirmation> confirmations = new ArrayDeque<>();
+
+  private record Confirmation(Consumer<Boolean> reply, long arrivalNanos) {}
 
   private record DelayedRequest(GetRouting request, Consumer<Response> reply, long arrivalNanos) {}
 
@@ -52,6 +56,39 @@ final class RoutingService {
               request,
               ErrorCode.OVERLOADED,
               MAX_DELAYED_COUNT + " routing requests already wait for a metadata leader"));
+    }
+  }
+
+  /**
+   * Replies whether the node is certain to have every command that succeeded before this call.
+   * Without a lease, that takes one round trip. It has no delay, since the caller asks no other
+   * node.
+   */
+  void confirmCatalog(Consumer<Boolean> reply) {
+    if (holdsLease()) {
+      reply.accept(true);
+    } else if (!hasProofAfter(getLeaseStartNanos())) {
+      reply.accept(false);
+    } else {
+      confirmations.add(new Confirmation(reply, context.getNowNanos()));
+      replicaSet.getReplicas().stream()
+          .max(Comparator.comparingLong(replica -> replica.getGroup().getProofNanos()))
+          .ifPresent(replica -> replica.getGroup().requestProof());
+    }
+  }
+
+  /** Runs in every duty cycle, since a Kafka connection writes nothing while it waits. */
+  void completeConfirmations(long nowNanos) {
+    while (!confirmations.isEmpty()) {
+      long arrivalNanos = confirmations.element().arrivalNanos();
+      boolean hasProof = hasProofAfter(arrivalNanos);
+      if (!hasProof && nowNanos - arrivalNanos < PROOF_TIMEOUT_NANOS) {
+        return;
+      }
+      confirmations
+          .remove()
+          .reply()
+          .accept(hasProof && !context.hasNewerMetadataSince(arrivalNanos));
     }
   }
 
@@ -106,7 +143,7 @@ final class RoutingService {
   }
 
   /** A leader's heartbeat can wait out a pause in a socket buffer, but a proof cannot. */
-  boolean holdsLease() {
+  private boolean holdsLease() {
     return isConfirmed()
         && (replicaSet.getReplicas().isEmpty() || hasProofAfter(getLeaseStartNanos()));
   }

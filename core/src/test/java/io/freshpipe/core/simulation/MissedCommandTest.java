@@ -169,6 +169,47 @@ class MissedCommandTest {
             Response.Failure.class, failure -> assertThat(failure.message()).contains("dropped"));
   }
 
+  @Test
+  void nodeWithoutAMetadataLeaderConfirmsItsCatalogInOneRoundTrip() {
+    startCluster(0);
+    isolateNodes(replicaIds);
+    test.timeline.runFor(5 * SECOND);
+
+    for (int nodeId : replicaIds) {
+      long startNanos = test.timeline.getNowNanos();
+      for (int i = 0; i < 20; i++) {
+        assertThat(confirmCatalog(nodeId)).isTrue();
+      }
+      assertThat(test.timeline.getNowNanos() - startNanos).isLessThan(200 * MILLISECOND);
+    }
+  }
+
+  @Test
+  void outdatedNodeDoesNotConfirmItsCatalog() {
+    startCluster(0);
+    applyVersion(2);
+    int nodeId = replicaIds.getLast();
+    cutFromMetadataGroup(nodeId);
+    delayLinks(nodeId, 200);
+    requireSuccess(new AdminCommand.Promote("cards", 2));
+    assertThat(getCatalog(nodeId).findView("cards", 2).active()).isFalse();
+
+    boolean isConfirmed = confirmCatalog(nodeId);
+
+    assertThat(isConfirmed && !getCatalog(nodeId).findView("cards", 2).active()).isFalse();
+  }
+
+  private boolean confirmCatalog(int nodeId) {
+    List<Boolean> replies = new ArrayList<>();
+    SimulatedProcess process = test.cluster.findProcess(nodeId);
+    process.runOnLoop(() -> process.getNode().confirmCatalog(replies::add));
+    // No simulated time passes within a step, so only a second call sends a later clock reading.
+    test.timeline.runFor(MILLISECOND / 100);
+    process.runOnLoop(() -> process.getNode().confirmCatalog(_ -> {}));
+    test.waitUntil(() -> !replies.isEmpty());
+    return replies.getFirst();
+  }
+
   private void startCluster(int indexNodeCount) {
     test =
         new DirectedCluster(

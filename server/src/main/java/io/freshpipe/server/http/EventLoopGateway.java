@@ -137,7 +137,7 @@ public final class EventLoopGateway implements NodeGateway {
 
   @Override
   public CompletableFuture<Boolean> hasCurrentCatalog() {
-    return callNode(LOCAL_TIMEOUT_SECONDS, reply -> reply.accept(node.hasCurrentCatalog()));
+    return callNode(LOCAL_TIMEOUT_SECONDS, node::confirmCatalog);
   }
 
   @Override
