@@ -19,6 +19,8 @@ import io.freshpipe.protocol.message.ErrorCode;
 import io.freshpipe.protocol.message.MetadataVersions;
 import io.freshpipe.protocol.message.Request;
 import io.freshpipe.protocol.message.Response;
+import io.freshpipe.protocol.message.RoutingTable;
+import io.freshpipe.protocol.message.ViewFingerprint;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -55,6 +57,7 @@ final class PendingRead {
   private final Runnable changeListener;
   private final int entityId;
   private final byte[] key;
+  private final int partitionCount;
   private final int partition;
   private final Session session;
   private final Session.KeyFloor floor;
@@ -99,8 +102,8 @@ final class PendingRead {
     this.previousRead = previousRead;
     this.changeListener = changeListener;
     key = storedKey.getBytes(StandardCharsets.UTF_8);
-    partition =
-        Partitioner.computePartition(entityId, key, context.routing().getTable().replicas().size());
+    partitionCount = context.routing().getTable().replicas().size();
+    partition = Partitioner.computePartition(entityId, key, partitionCount);
     equalReads = context.deliveredAnswers().beginRead(read);
     // The floor is registered first, so that no concurrent delivery falls between the two calls.
     floor = session.beginRead(partition, storedKey);
@@ -337,6 +340,13 @@ final class PendingRead {
           nodeId, "view id " + response.viewId() + " does not match the client's catalog");
       return;
     }
+    if (!matchesFingerprint(response, view)) {
+      errorsByNode.put(
+          nodeId,
+          "its view definition or partition count differs from the client's;"
+              + " create a new client after a cluster is rebuilt");
+      return;
+    }
     // A declared source delays every replica alike.
     boolean isLimitedByReplica = response.limitingSource() == null;
     if (isLimitedByReplica) {
@@ -357,6 +367,13 @@ final class PendingRead {
         || (answer.isFresherThan(bestAnswer) && response.offset() >= getMinOffset())) {
       bestAnswer = answer;
     }
+  }
+
+  private boolean matchesFingerprint(Response.Context response, ViewEntry view) {
+    RoutingTable table = context.routing().getTable();
+    return response.viewFingerprint() == ViewFingerprint.NONE
+        || response.viewFingerprint()
+            == ViewFingerprint.computeHash(view.definition(), table.catalog(), partitionCount);
   }
 
   private boolean hasCurrentEpoch(Response.Context response) {

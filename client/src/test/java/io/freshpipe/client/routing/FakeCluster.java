@@ -11,6 +11,7 @@ import io.freshpipe.protocol.message.Request;
 import io.freshpipe.protocol.message.Response;
 import io.freshpipe.protocol.message.RoutingTable;
 import io.freshpipe.protocol.message.Stage;
+import io.freshpipe.protocol.message.ViewFingerprint;
 import io.freshpipe.protocol.message.WireCodec;
 import io.freshpipe.protocol.record.RecordCursor;
 import io.freshpipe.protocol.record.ValueTag;
@@ -217,7 +218,11 @@ final class FakeCluster implements ClientTransport {
               now - node.lostClockTime,
               Stage.INDEX,
               null,
-              Arrays.copyOf(new byte[] {ValueTag.LONG, 6}, answerBytes));
+              Arrays.copyOf(new byte[] {ValueTag.LONG, 6}, answerBytes),
+              ViewFingerprint.computeHash(
+                  table.catalog().views().get(0).definition(),
+                  table.catalog(),
+                  table.replicas().size()));
     } else if (request instanceof Request.Write write) {
       if (write.targetNodeId() != NodeAddress.NO_NODE) {
         if (!forwardsWrites) {

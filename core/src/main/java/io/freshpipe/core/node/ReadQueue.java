@@ -16,6 +16,7 @@ import io.freshpipe.protocol.message.ErrorCode;
 import io.freshpipe.protocol.message.Request.Read;
 import io.freshpipe.protocol.message.Response;
 import io.freshpipe.protocol.message.Stage;
+import io.freshpipe.protocol.message.ViewFingerprint;
 import io.freshpipe.protocol.message.WireCodec;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -394,7 +395,8 @@ final class ReadQueue implements ReadHandler {
         nowNanos,
         findSlowestStage(nowNanos),
         oldestSource != null && isSourceLimiting ? oldestSource.name() : null,
-        features.toByteArray());
+        features.toByteArray(),
+        ViewFingerprint.computeHash(view, context.getCatalog(), context.getPartitionCount()));
   }
 
   private void fail(PendingRead read, ErrorCode code, String message) {

@@ -66,6 +66,7 @@ public sealed interface Response {
    * @param slowestStage the stage that adds most to the bound
    * @param limitingSource the declared source that sets the bound, as {@code stream/source}
    * @param features a value with a {@code ValueTag} for each feature and derived feature
+   * @param viewFingerprint see {@link ViewFingerprint}
    */
   record Context(
       long requestId,
@@ -78,8 +79,37 @@ public sealed interface Response {
       long clockNanos,
       Stage slowestStage,
       @Nullable String limitingSource,
-      byte[] features)
+      byte[] features,
+      long viewFingerprint)
       implements Response {
+    /** Creates an answer without a fingerprint. */
+    public Context(
+        long requestId,
+        long metadataVersion,
+        int viewId,
+        long offset,
+        long evaluatedAt,
+        long boundNanos,
+        long incarnation,
+        long clockNanos,
+        Stage slowestStage,
+        @Nullable String limitingSource,
+        byte[] features) {
+      this(
+          requestId,
+          metadataVersion,
+          viewId,
+          offset,
+          evaluatedAt,
+          boundNanos,
+          incarnation,
+          clockNanos,
+          slowestStage,
+          limitingSource,
+          features,
+          ViewFingerprint.NONE);
+    }
+
     /**
      * Returns whether the limiting source has no watermark, so that it ages from the Unix epoch.
      */

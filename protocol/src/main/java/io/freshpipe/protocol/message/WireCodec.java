@@ -46,6 +46,7 @@ public final class WireCodec {
   private static final int SEQUENCE_POSITION = 71;
 
   // The tags of optional fields. Each message type numbers its own, from 1.
+  private static final int CONTEXT_FINGERPRINT_TAG = 1;
   private static final int WRITTEN_DUPLICATE_DETAILS_TAG = 1;
   private static final int WRITTEN_DEFERRED_TAG = 2;
   private static final int FAILURE_SPECIFIC_CODE_TAG = 1;
@@ -230,7 +231,10 @@ public final class WireCodec {
   }
 
   private static void writeOptionalFields(Response response, ByteWriter writer) {
-    if (response instanceof Response.Written written) {
+    if (response instanceof Response.Context context
+        && context.viewFingerprint() != ViewFingerprint.NONE) {
+      writer.writeField(CONTEXT_FINGERPRINT_TAG, () -> writer.writeLong(context.viewFingerprint()));
+    } else if (response instanceof Response.Written written) {
       if (!written.duplicateDetails().isEmpty()) {
         writer.writeField(
             WRITTEN_DUPLICATE_DETAILS_TAG,
@@ -473,7 +477,8 @@ public final class WireCodec {
         reader.readLong(),
         reader.readCode(STAGES),
         readOptionalString(reader),
-        reader.readBytes());
+        reader.readBytes(),
+        reader.seekField(CONTEXT_FINGERPRINT_TAG) ? reader.readLong() : ViewFingerprint.NONE);
   }
 
   private static Response readFailure(long requestId, ByteReader reader) {
