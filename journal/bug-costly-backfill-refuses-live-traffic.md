@@ -20,3 +20,7 @@ on three CPUs, the costly view imported about 250 rows a second when idle, and 5
 7.9, 9.7 and 8.0 s, against 9.1, 9.5 and 9.9 s before, in alternating runs. `kestrel.yaml` was not measured.
 
 **Test.** `BackfillCostTest`. The simulator's slow-CPU fault also makes batches split.
+
+**Still open.** An independent tester (a model) imported rows of 250 KB into the same view. Up to 14 reads in 30 s were refused, and writes took up to
+4.2 s. One record cannot be interrupted, and is admitted whatever it costs. No fix is built; such a record would have to be evaluated off the event
+loop. `BackfillCostTest.recordThatCostsSecondsDoesNotReachTheEventLoops` is the expected failure.

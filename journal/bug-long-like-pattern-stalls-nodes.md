@@ -11,3 +11,7 @@ takes linear time. A segment with `_` is tested at 64 positions in each operatio
 **Cost.** A long pattern allocates arrays of code points for each event.
 
 **Test.** `EdgeCaseEvaluationTest`.
+
+**Still open.** An independent tester (a model) put one `_` into the 85,000-character pattern, and stalled all nodes for about 5 s through an
+inactive version with 15 such features. The guard of inactive groups assumes a linear cost. No fix is built; the next step is to search for a
+segment's literal pieces in linear time. `WildcardPatternCostTest` is the expected failure.
