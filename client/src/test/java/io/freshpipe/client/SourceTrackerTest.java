@@ -109,6 +109,16 @@ class SourceTrackerTest {
   }
 
   @Test
+  void resentFutureDatedEventAdvancesNothing() {
+    recordWrite(createEvent(1, 1000), WriteStatus.ACCEPTED);
+    recordWrite(createEvent(2, 200_000), WriteStatus.UNKNOWN);
+    nowMillis += 1000;
+    recordWrite(createEvent(2, 200_000), WriteStatus.ACCEPTED);
+
+    assertThat(tracker.publishWatermark().getValue(0)).isEqualTo(989);
+  }
+
+  @Test
   void watermarkReturnsFromTheFutureWithACorrectedClock() {
     tracker.advanceTo(200_000);
     assertThat(tracker.publishWatermark().getValue(0)).isEqualTo(200_000);

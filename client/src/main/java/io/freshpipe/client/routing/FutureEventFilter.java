@@ -10,6 +10,7 @@ public final class FutureEventFilter {
   private static final long MIN_RUN_MILLIS = 1000;
 
   private long runStartMillis = Long.MAX_VALUE;
+  private long firstEventTime;
 
   /** Returns whether {@code eventTime} is further ahead than a correct clock can be. */
   public static boolean isFuture(long eventTime, long nowMillis) {
@@ -22,7 +23,11 @@ public final class FutureEventFilter {
       runStartMillis = Long.MAX_VALUE;
       return true;
     }
-    runStartMillis = Math.min(runStartMillis, nowMillis);
-    return nowMillis - runStartMillis >= MIN_RUN_MILLIS;
+    if (nowMillis < runStartMillis) {
+      runStartMillis = nowMillis;
+      firstEventTime = eventTime;
+    }
+    // A resend of the first event does not show that the source's clock is fast.
+    return eventTime != firstEventTime && nowMillis - runStartMillis >= MIN_RUN_MILLIS;
   }
 }
