@@ -23,8 +23,7 @@ The rank is a suffix of the first capped value. The previous release ignores it,
 **Cost.** Not measured: one test for each section and update run, single-update folds while a feature has capped values, 8 bytes for each key in a replay of a `last`,
 and at most one more retained record for each key, field and segment.
 
-**Limit.** A row into which the previous release folded all three events lacks the rank. It answers 1 from feature level 2 on, until a newer event or a replay.
-`CappedValuesTest` has this as an expected failure.
+Rows that the previous release folded lack the rank, so the rule [starts at finalization](bug-rebuild-differs-after-finalization.md).
 
 **Tests.** `EventSelectionTest` and `RetentionRulesTest`; `scripts/mutate order` removes each rule. `backfillRowDisplacesNoLiveEventWithAHigherEventTime`
 had required event 1 to stay in a list that event 2 left. It now exempts only values behind a correctly dated event that is older than the row, and

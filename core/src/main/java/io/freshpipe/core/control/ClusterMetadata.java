@@ -27,6 +27,8 @@ import org.jspecify.annotations.Nullable;
  * @param recentCommands the newest admin commands, oldest first
  * @param featureLevel which formats nodes may use; see {@link FeatureLevels}
  * @param versionGaps the newest ranges of skipped versions, oldest first
+ * @param secondLevelTimeMillis the cluster time at which the feature level reached 2, or 0 if it
+ *     was never raised to that
  */
 public record ClusterMetadata(
     long version,
@@ -38,7 +40,8 @@ public record ClusterMetadata(
     Map<Integer, Long> replayedEventCounts,
     List<CommandOutcome> recentCommands,
     int featureLevel,
-    List<VersionGap> versionGaps) {
+    List<VersionGap> versionGaps,
+    long secondLevelTimeMillis) {
   /** The id of the Raft group that replicates the metadata. Partitions have ids from 0. */
   public static final int METADATA_GROUP = -1;
 
@@ -73,7 +76,8 @@ public record ClusterMetadata(
         replayedEventCounts,
         recentCommands,
         featureLevel,
-        List.of());
+        List.of(),
+        0);
   }
 
   /** Creates metadata with the highest feature level that all of {@code nodes} support. */
@@ -153,7 +157,8 @@ public record ClusterMetadata(
         replayedEventCounts,
         recentCommands,
         featureLevel,
-        versionGaps);
+        versionGaps,
+        secondLevelTimeMillis);
   }
 
   static List<NodeEntry> selectReplicaNodes(List<NodeEntry> nodes) {

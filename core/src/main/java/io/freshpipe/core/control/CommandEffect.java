@@ -89,7 +89,7 @@ record CommandEffect(
     };
   }
 
-  MetadataDelta toDelta(long commandId, long version) {
+  MetadataDelta toDelta(long commandId, long version, long timeMillis) {
     return new MetadataDelta(
         version,
         nodes,
@@ -97,7 +97,9 @@ record CommandEffect(
         catalog,
         Map.of(),
         new CommandOutcome(commandId, version, result),
-        featureLevel);
+        featureLevel,
+        0,
+        featureLevel == 0 ? 0 : timeMillis);
   }
 
   /** Returns a catalog in which {@code view} has another state. */

@@ -89,13 +89,20 @@ final class CommandQueue {
           command.request.command() instanceof AdminCommand.FinalizeUpgrade
               ? describeSilentNodes(metadata, command.receivedNanos, nowNanos)
               : findPromotionLag(command.request.command(), metadata.catalog());
+      if (lag == null
+          && timeMillis == 0
+          && command.request.command() instanceof AdminCommand.FinalizeUpgrade) {
+        lag = "the metadata leader does not know the cluster time yet; check the wall clocks";
+      }
       if (lag == null) {
         CommandEffect effect = evaluateCommand(command, metadata, timeMillis);
-        return effect == null ? null : effect.toDelta(commandId, metadata.version() + 1);
+        return effect == null
+            ? null
+            : effect.toDelta(commandId, metadata.version() + 1, timeMillis);
       }
       if (nowNanos - command.receivedNanos > CATCH_UP_TIMEOUT_NANOS) {
         return CommandEffect.changeNothing(Status.CONFLICT, lag)
-            .toDelta(commandId, metadata.version() + 1);
+            .toDelta(commandId, metadata.version() + 1, timeMillis);
       }
     }
     return null;

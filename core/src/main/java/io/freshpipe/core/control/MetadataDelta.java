@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  * @param featureLevel the new feature level, or 0 if it is unchanged
  * @param skippedVersionCount how far the resulting version is above {@code version}; see {@link
  *     VersionGap}
+ * @param featureLevelTimeMillis the cluster time of a new {@code featureLevel}, or 0
  */
 record MetadataDelta(
     long version,
@@ -29,7 +30,8 @@ record MetadataDelta(
     Map<Integer, Long> replayedEventCounts,
     @Nullable CommandOutcome outcome,
     int featureLevel,
-    long skippedVersionCount) {
+    long skippedVersionCount,
+    long featureLevelTimeMillis) {
   static final int MAX_RECENT_COMMAND_COUNT = 64;
   private static final int MAX_VERSION_GAP_COUNT = 256;
 
@@ -41,7 +43,7 @@ record MetadataDelta(
       Map<Integer, Long> replayedEventCounts,
       @Nullable CommandOutcome outcome,
       int featureLevel) {
-    this(version, nodes, placements, catalog, replayedEventCounts, outcome, featureLevel, 0);
+    this(version, nodes, placements, catalog, replayedEventCounts, outcome, featureLevel, 0, 0);
   }
 
   MetadataDelta(
@@ -85,7 +87,10 @@ record MetadataDelta(
         newCounts,
         newCommands,
         Math.max(featureLevel, base.featureLevel()),
-        skippedVersionCount == 0 ? base.versionGaps() : addVersionGap(base));
+        skippedVersionCount == 0 ? base.versionGaps() : addVersionGap(base),
+        base.featureLevel() < FeatureLevels.SECOND
+            ? featureLevelTimeMillis
+            : base.secondLevelTimeMillis());
   }
 
   private List<VersionGap> addVersionGap(ClusterMetadata base) {

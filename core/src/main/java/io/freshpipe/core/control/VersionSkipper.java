@@ -30,6 +30,7 @@ record VersionSkipper(long startNanos, boolean isFounding) {
         Map.of(),
         null,
         0,
-        VersionGap.toSequence(timeMillis) - nextSequence);
+        VersionGap.toSequence(timeMillis) - nextSequence,
+        0);
   }
 }

@@ -18,7 +18,7 @@ final class AnswerWriter {
   private final Value value = new Value();
   private final BitSet incompleteFeatures = new BitSet();
   private long evaluatedAt;
-  private boolean usesRevisedOrder;
+  private long revisedOrderStartMillis;
 
   AnswerWriter(ViewProgram program) {
     this.program = program;
@@ -30,10 +30,10 @@ final class AnswerWriter {
       RowState row,
       long time,
       IntPredicate isFeatureUsed,
-      boolean usesRevisedOrder,
+      long revisedOrderStartMillis,
       ByteWriter output) {
     evaluatedAt = time;
-    this.usesRevisedOrder = usesRevisedOrder;
+    this.revisedOrderStartMillis = revisedOrderStartMillis;
     incompleteFeatures.clear();
     for (int i = 0; i < totals.length; i++) {
       TotalPlan plan = program.totals.get(i);
@@ -159,10 +159,10 @@ final class AnswerWriter {
    */
   private boolean isOlderThanCapped(long rank, long liveRank, List<CappedValues.Entry> capped) {
     return rank < capped.getFirst().rank()
-        || (usesRevisedOrder
-            && Updates.isBackfill(rank)
+        || (Updates.isBackfill(rank)
             && capped.stream()
                 .takeWhile(entry -> entry.rank() > liveRank)
+                .filter(entry -> Updates.extractEventTime(entry.rank()) >= revisedOrderStartMillis)
                 .anyMatch(entry -> entry.eventTime() >= Updates.extractEventTime(rank)));
   }
 

@@ -82,9 +82,9 @@ public final class RowWorkspace {
       RowState source,
       long evaluatedAt,
       IntPredicate isFeatureUsed,
-      boolean usesRevisedOrder,
+      long revisedOrderStartMillis,
       ByteWriter output) {
-    answerWriter.writeAnswer(source, evaluatedAt, isFeatureUsed, usesRevisedOrder, output);
+    answerWriter.writeAnswer(source, evaluatedAt, isFeatureUsed, revisedOrderStartMillis, output);
   }
 
   /** Returns the heap that large rows and their encodings have taken, or 0 if none was large. */

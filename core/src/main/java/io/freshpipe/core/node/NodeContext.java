@@ -285,6 +285,16 @@ final class NodeContext implements RaftHost, ServingHost {
     return getFeatureLevel() >= FeatureLevels.SECOND;
   }
 
+  /**
+   * Returns the lowest order time that {@link #usesRevisedOrder} applies to. An earlier release may
+   * have discarded the records and ranks that the revised order needs for older events.
+   */
+  long getRevisedOrderStartMillis() {
+    return metadata != null && usesRevisedOrder()
+        ? metadata.secondLevelTimeMillis()
+        : Long.MAX_VALUE;
+  }
+
   @Nullable ClusterMetadata getMetadata() {
     return metadata;
   }

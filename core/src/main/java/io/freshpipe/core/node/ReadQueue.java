@@ -333,7 +333,7 @@ final class ReadQueue implements ReadHandler {
               key,
               evaluatedAt,
               composer.getUsedFeatures(i),
-              context.usesRevisedOrder(),
+              context.getRevisedOrderStartMillis(),
               groupFeatures)) {
         fail(
             read,

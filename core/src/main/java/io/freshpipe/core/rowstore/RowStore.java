@@ -40,7 +40,7 @@ public interface RowStore {
    * @param evaluatedAt at least {@link #getEvictionTime}
    */
   default boolean writeFeatures(byte[] key, long evaluatedAt, ByteWriter output) {
-    return writeFeatures(key, evaluatedAt, _ -> true, true, output);
+    return writeFeatures(key, evaluatedAt, _ -> true, 0, output);
   }
 
   /**
@@ -51,7 +51,7 @@ public interface RowStore {
       byte[] key,
       long evaluatedAt,
       IntPredicate isFeatureUsed,
-      boolean usesRevisedOrder,
+      long revisedOrderStartMillis,
       ByteWriter output) {
     if (evaluatedAt < getEvictionTime()) {
       throw new IllegalArgumentException(
@@ -61,7 +61,7 @@ public interface RowStore {
     RowState row = openRow(key, workspace);
     boolean isReadable = !row.isOversized(evaluatedAt);
     if (isReadable) {
-      workspace.writeAnswer(row, evaluatedAt, isFeatureUsed, usesRevisedOrder, output);
+      workspace.writeAnswer(row, evaluatedAt, isFeatureUsed, revisedOrderStartMillis, output);
     } else {
       getProgram().recordOversizedRow();
     }

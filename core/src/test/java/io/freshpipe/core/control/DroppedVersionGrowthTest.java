@@ -45,7 +45,7 @@ class DroppedVersionGrowthTest {
                         metadata.version() + 1, List.of(), Map.of(), catalog, Map.of(), null)
                     .applyTo(metadata),
                 1)
-            .toDelta(1, metadata.version() + 2);
+            .toDelta(1, metadata.version() + 2, 0);
     return ControlMessageCodec.encodeEnvelope(
             new ControlMessage.Envelope(
                 TestNodes.CLUSTER_ID, 0, new ControlMessage.Deltas(List.of(delta))))

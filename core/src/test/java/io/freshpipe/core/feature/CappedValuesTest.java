@@ -11,7 +11,6 @@ import io.freshpipe.protocol.catalog.ViewDefinition.Feature;
 import io.freshpipe.protocol.record.ValueTag;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A stored row with a capped value, false, and a backfill row, true, with a lower event time. */
 final class CappedValuesTest {
@@ -29,20 +28,6 @@ final class CappedValuesTest {
         .recordDisplacedLiveRank(Updates.computeRank(NOW + 400, false));
 
     assertThat(readTag(decodeRow(workspace.encodeRow(row).toByteArray()))).isEqualTo(ValueTag.TRUE);
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "an earlier release stored nothing of the live event that the backfill row displaced",
-      withExceptions = SupersededValueError.class)
-  void rowOfAnEarlierReleaseRestoresNoSupersededValue() {
-    if (readTag(decodeRow(encodeRowWithoutRank())) == ValueTag.FALSE) {
-      throw new SupersededValueError();
-    }
-  }
-
-  private static final class SupersededValueError extends AssertionError {
-    private static final long serialVersionUID = 1;
   }
 
   private static byte[] encodeRowWithoutRank() {
@@ -65,7 +50,7 @@ final class CappedValuesTest {
 
   private int readTag(RowState row) {
     ByteWriter output = new ByteWriter();
-    workspace.writeAnswer(row, NOW + 4000, _ -> true, true, output);
+    workspace.writeAnswer(row, NOW + 4000, _ -> true, 0, output);
     return output.getArray()[0];
   }
 }

@@ -114,6 +114,32 @@ final class EventSelectionTest {
   }
 
   @Test
+  void combinedReplayRestoresNoSupersededValue() throws IOException {
+    List<TestEvent> events = new ArrayList<>();
+    // A replay combines records only if they are in many segments.
+    IntStream.range(0, 200).forEach(_ -> events.add(createRow(NOW - 1, NOW, "oldest")));
+    events.add(createEvent(NOW + 3000, NOW, "old"));
+    events.add(createEvent(NOW + 400, NOW + 400, "new"));
+    events.add(createRow(NOW + 410, NOW + 400, "row"));
+    SegmentReplay replay = new SegmentReplay();
+    for (int i = 0; i < events.size(); i++) {
+      TestEvent event = events.get(i);
+      replay.sealSegment(
+          List.of(
+              RecordBatch.create(
+                  i + 1, 1, event.sourceTime(), event.backfill(), event.encodeRecord())));
+    }
+    try (TestView view =
+        new TestView(
+            LAST_STATUS, new Feature("last", 1, LAST, "merchant", null, MINUTE, 1000, 0))) {
+      assertThat(replay.findCombinedOffset(view.rows, events.size(), NOW)).isEqualTo(events.size());
+      replay.runBuild(view.rows, events.size(), NOW);
+
+      assertThat(view.readFeatures("a", NOW + 4000)).containsExactly("row", "row");
+    }
+  }
+
+  @Test
   void liveEventSupersedesACappedValueOnlyWhileItIsInTheWindow() throws IOException {
     List<Feature> features = List.of(new Feature("last", 1, LAST, "merchant", null, 1000, 1, 0));
     List<TestEvent> events =

@@ -46,7 +46,29 @@ class EventOrderTest {
 
     nodes.runCommand(1, new AdminCommand.FinalizeUpgrade());
 
-    assertThat(readStatus()).isEqualTo("newer");
+    assertThat(readStatus()).as("the order of events before finalization").isEqualTo("older");
+    nowMillis = nodes.timeline.getWallMillis();
+    writeEvent("newest", nowMillis + 1000);
+    nodes.timeline.runFor(2 * SECOND);
+    importRow("imported", nowMillis + 800);
+    assertThat(readStatus()).isEqualTo("newest");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "events from before feature level 2 keep the previous release's order",
+      withExceptions = InvariantViolation.class)
+  void olderBackfillRowLosesToFutureDatedEventFromBeforeFinalization() {
+    startCluster(1);
+    long nowMillis = nodes.timeline.getWallMillis();
+    writeEvent("newer", nowMillis + 1000);
+    nodes.timeline.runFor(2 * SECOND);
+    nodes.runCommand(1, new AdminCommand.FinalizeUpgrade());
+    importRow("older", nowMillis + 800);
+
+    if (readStatus().equals("older")) {
+      throw new InvariantViolation("event order", "last has the older row's value");
+    }
   }
 
   @ParameterizedTest

@@ -1,0 +1,15 @@
+# A rebuild differed from its stored version after finalization
+
+**Found by** an independent tester (a model), as a regression of [the fix for fast clocks](bug-fast-clock-misorders-events.md). A future-dated live event and an
+older backfill row expired under c74e9a4. After `finalize-upgrade`, the stored version's windowless `last` had the live value, and its rebuild had the row's, on 100 of 100 keys.
+
+**Cause.** The revised order applied to existing events. The base still held the capped value, but c74e9a4's retention had kept only the row.
+
+**Fix.** The metadata stores the time at which the feature level reached 2, and the revised order applies only to capped events from then on. All nodes run
+the new code by then, so every replica keeps what that order needs. Finalizing changes no stored answer.
+
+**Cost.** This undoes the correction of existing rows: an event from before finalization can still lose to an older backfill row, as in c74e9a4. Its record may
+be gone, so no order that prefers it gives equal answers on all replicas. `finalize-upgrade` is refused while the metadata leader has no cluster time.
+
+**Tests.** `EventOrderTest`, which has the cost as an expected failure. Its test of finalization had required the stored answer to change. It now requires that
+answer to stay, and later events to have the revised order.
