@@ -58,8 +58,9 @@ class DurableApplyTest {
     // Until the freed space lets them store the drop, two restarted nodes would serve the view.
     assertThat(results).isEmpty();
     cluster.nodes.values().forEach(node -> node.files.setCapacityBytes(1L << 30));
-    cluster.waitUntil(() -> !results.isEmpty());
-    assertThat(results.getFirst().status()).isEqualTo(Status.OK);
+    // MetadataCache retries a failed write after 5 s.
+    cluster.runFor(5000);
+    assertThat(results).extracting(AdminResult::status).containsExactly(Status.OK);
   }
 
   private void assertSucceedsWithinOneSecond(AdminCommand command) {

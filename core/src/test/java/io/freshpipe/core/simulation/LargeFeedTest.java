@@ -52,9 +52,7 @@ class LargeFeedTest {
       assertFeature(
           client, new KeyRead("notes_" + index, 1, "hot"), "note", NOTE + (EVENT_COUNT - 1));
     }
-    assertThat(directed.cluster.getMachines())
-        .map(machine -> machine.getProcess().takeTraffic().getMaxSentFrameBytes())
-        .allMatch(frameBytes -> frameBytes < 16 << 20);
+    assertFramesAreBounded();
   }
 
   @Test
@@ -68,6 +66,13 @@ class LargeFeedTest {
       assertFeature(
           client, new KeyRead("notes_0", 1, "c-" + index), "note_19", NOTE + index + "-19");
     }
+    assertFramesAreBounded();
+  }
+
+  private void assertFramesAreBounded() {
+    assertThat(directed.cluster.getMachines())
+        .map(machine -> machine.getProcess().takeTraffic().getMaxSentFrameBytes())
+        .allMatch(frameBytes -> frameBytes < 16 << 20);
   }
 
   private static String joinEntries(int count, IntFunction<String> entryFactory) {

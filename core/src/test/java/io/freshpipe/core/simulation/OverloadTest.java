@@ -99,11 +99,7 @@ class OverloadTest {
     }
 
     assertThat(result.status()).isEqualTo(WriteStatus.UNKNOWN);
-    // Either the leader's table or the followers' fill first. The report below names the limit.
-    assertThat(result.error())
-        .containsAnyOf(
-            "recent event ids have reached their memory limit",
-            "the followers have reached a memory limit");
+    assertThat(result.error()).contains("recent event ids have reached their memory limit");
     assertThat(test.cluster.getMachines())
         .anySatisfy(
             machine ->
