@@ -165,7 +165,11 @@ final class SequenceGuard {
         Math.min(first.position(), second.position()) == 0
             ? Math.max(first.position(), second.position())
             : ProducerSequence.selectLaterPosition(first.position(), second.position());
-    return new SequenceQuorum.Result(position, first.hasQuorum() && second.hasQuorum());
+    // librdkafka fails records while their topic is absent, and then skips their numbers. So the
+    // position counts as lost until the recreated stream has a batch.
+    boolean isStreamRecreated = first.position() > 0 && second.position() == 0;
+    return new SequenceQuorum.Result(
+        position, first.hasQuorum() && second.hasQuorum() && !isStreamRecreated);
   }
 
   private void adoptPosition(Range range, SequenceQuorum.Result result) {

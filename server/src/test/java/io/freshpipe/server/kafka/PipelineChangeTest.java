@@ -14,6 +14,7 @@ import io.freshpipe.protocol.catalog.StreamSchema;
 import io.freshpipe.protocol.message.ProducerSequence;
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.Stream;
 import org.apache.kafka.common.message.ProduceResponseData;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.internal.MemoryRecords;
@@ -21,6 +22,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Open producers outlive changes of the pipeline, including those that their node has missed. */
 class PipelineChangeTest {
@@ -75,6 +77,29 @@ class PipelineChangeTest {
     assertThat(writeBatch(createSequencedBatch(position + 2)))
         .isEqualTo(Errors.NOT_ENOUGH_REPLICAS);
     assertThat(writeBatch(createSequencedBatch(position + 1))).isEqualTo(Errors.NONE);
+  }
+
+  @Test
+  void resumesOnceAtTheLowestResentBatchInARecreatedStream() {
+    assertThat(writeBatch(createSequencedBatch(0))).isEqualTo(Errors.NONE);
+    backend.setCatalog(createCatalog(2, FieldType.LONG, false));
+
+    assertThat(Stream.of(5, 6, 5, 6).map(sequence -> writeBatch(createSequencedBatch(sequence))))
+        .containsExactly(
+            Errors.NOT_ENOUGH_REPLICAS, Errors.NOT_ENOUGH_REPLICAS, Errors.NONE, Errors.NONE);
+    assertThat(Stream.of(9, 9).map(sequence -> writeBatch(createSequencedBatch(sequence))))
+        .containsOnly(Errors.NOT_ENOUGH_REPLICAS);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A gap before a producer's first stored batch looks like a lost batch",
+      withExceptions = AssertionError.class)
+  void resumesAProducerThatStoredNothingBeforeTheDrop() {
+    backend.setCatalog(createCatalog(2, FieldType.LONG, false));
+
+    assertThat(Stream.of(5, 5, 5).map(sequence -> writeBatch(createSequencedBatch(sequence))))
+        .contains(Errors.NONE);
   }
 
   @Test
