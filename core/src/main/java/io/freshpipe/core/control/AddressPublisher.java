@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Gives the transport the addresses of peers. If this node and all its seeds have moved, the cached
  * addresses are withheld: the data may be a copy, and the original cluster may still run at them.
+ * As the metadata leader, the node erases them, so that no later process of the copy uses them.
  */
 final class AddressPublisher {
   private final NodeAddress self;
@@ -22,6 +23,7 @@ final class AddressPublisher {
   private final Map<Integer, NodeAddress> pendingAddresses = new TreeMap<>();
   private final Set<Integer> withheldIds = new HashSet<>();
   private long leaderlessNanos;
+  private boolean hasRunningNodeWithoutAddress;
 
   AddressPublisher(NodeAddress self, PeerTransport transport, @Nullable ClusterMetadata cached) {
     this.self = self;
@@ -38,6 +40,11 @@ final class AddressPublisher {
 
   /** Publishes only the changed addresses, since the transport may know newer ones. */
   void applyMetadata(ClusterMetadata metadata) {
+    hasRunningNodeWithoutAddress =
+        metadata.nodes().stream()
+            .anyMatch(
+                node ->
+                    node.state() == NodeState.UP && node.info().address().peerAddress().isEmpty());
     for (NodeAddress address : metadata.getAddresses()) {
       if (!address.equals(committedAddresses.put(address.id(), address))) {
         pendingAddresses.remove(address.id());
@@ -82,11 +89,31 @@ final class AddressPublisher {
     if (hasMoved(metadata)) {
       return "has moved, and no metadata leader has registered its new address";
     }
-    return !withheldIds.isEmpty()
-            && metadata.nodes().stream()
-                .anyMatch(node -> node.state() != NodeState.DOWN && withheldIds.contains(node.id()))
+    return hasRunningNodeWithoutAddress
+            || (!withheldIds.isEmpty()
+                && metadata.nodes().stream()
+                    .anyMatch(
+                        node -> node.state() != NodeState.DOWN && withheldIds.contains(node.id())))
         ? "has moved, and waits for the new addresses of its peers"
         : null;
+  }
+
+  /**
+   * Returns {@code node} with an empty peer address if that is withheld, and this node's move is
+   * not registered yet. The delta that registers the move thus erases the original's addresses.
+   */
+  NodeInfo eraseWithheldAddress(NodeInfo node, ClusterMetadata metadata) {
+    if (!withheldIds.contains(node.id()) || !hasMoved(metadata)) {
+      return node;
+    }
+    NodeAddress address = node.address();
+    return new NodeInfo(
+        new NodeAddress(
+            node.id(), "", address.clientAddress(), address.httpUrl(), address.kafkaAddress()),
+        node.machine(),
+        node.zone(),
+        node.role(),
+        node.featureLevels());
   }
 
   private boolean hasMoved(ClusterMetadata metadata) {

@@ -363,6 +363,7 @@ public final class ControlPlane {
               skipper,
               progress,
               downtimes,
+              addresses,
               executor,
               replacementDelayNanos,
               nowNanos);

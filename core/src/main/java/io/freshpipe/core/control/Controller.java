@@ -64,6 +64,7 @@ final class Controller {
       VersionSkipper skipper,
       ReplayProgress progress,
       DowntimeTracker downtimes,
+      AddressPublisher addresses,
       TaskExecutor executor,
       long replacementDelayNanos,
       long nowNanos) {
@@ -86,7 +87,7 @@ final class Controller {
     regrouper = new Regrouper(tracker, readiness, () -> ++round);
     statuses = new StatusService(channel, executor, tracker, progress);
 
-    topology = new TopologyManager(tracker, executor, replacementDelayNanos);
+    topology = new TopologyManager(tracker, addresses, executor, replacementDelayNanos);
     progress.clearSamples();
   }
 

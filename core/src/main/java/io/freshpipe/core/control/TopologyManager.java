@@ -27,6 +27,7 @@ final class TopologyManager {
   private static final long MAX_INDEX_REPLACEMENT_DELAY_NANOS = TimeUnit.MINUTES.toNanos(1);
 
   private final NodeTracker tracker;
+  private final AddressPublisher addresses;
   private final TaskExecutor executor;
   private final long replacementDelayNanos;
   private final PartitionWeigher weigher = new PartitionWeigher();
@@ -39,8 +40,13 @@ final class TopologyManager {
   private boolean isPlanning;
   private boolean hasHadAllReports;
 
-  TopologyManager(NodeTracker tracker, TaskExecutor executor, long replacementDelayNanos) {
+  TopologyManager(
+      NodeTracker tracker,
+      AddressPublisher addresses,
+      TaskExecutor executor,
+      long replacementDelayNanos) {
     this.tracker = tracker;
+    this.addresses = addresses;
     this.executor = executor;
     this.replacementDelayNanos = replacementDelayNanos;
   }
@@ -200,7 +206,10 @@ final class TopologyManager {
             case REMOVED -> NodeState.REMOVED;
           };
       registrations.remove(node.id(), node.info());
-      NodeEntry updated = new NodeEntry(registrations.getOrDefault(node.id(), node.info()), state);
+      NodeInfo info =
+          registrations.getOrDefault(
+              node.id(), addresses.eraseWithheldAddress(node.info(), metadata));
+      NodeEntry updated = new NodeEntry(info, state);
       if (!updated.equals(node)) {
         changedNodes.add(updated);
       }

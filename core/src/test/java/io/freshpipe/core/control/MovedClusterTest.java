@@ -28,6 +28,27 @@ class MovedClusterTest {
   }
 
   @Test
+  void restartedPartialCopyNeverUsesTheAddressesOfTheOriginal() {
+    List<TestNode> voters =
+        cluster.nodes.values().stream().filter(node -> node.group != null).toList();
+    stopNodes();
+    voters.forEach(this::startAtNewAddress);
+    cluster.runFor(10_000);
+    List<TestNode> restarted = stopNodes().stream().map(this::startAtNewAddress).toList();
+    cluster.runFor(10_000);
+
+    for (TestNode node : restarted) {
+      assertThat(node.control.findAddressProblem()).isNull();
+      assertThat(node.addresses.values())
+          .extracting(NodeAddress::peerAddress)
+          .doesNotContainAnyElementsOf(
+              cluster.initialMetadata.getAddresses().stream()
+                  .map(NodeAddress::peerAddress)
+                  .toList());
+    }
+  }
+
+  @Test
   void nodesLearnEachOthersAddressesWithoutALeader() {
     List<TestNode> moved =
         stopNodes().stream()

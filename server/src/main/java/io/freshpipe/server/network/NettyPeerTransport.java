@@ -179,13 +179,18 @@ public final class NettyPeerTransport implements PeerTransport {
       if (refusal == null) {
         refusal = session.findDuplicateRefusal(hello.identity());
       }
+      if (refusal == null && !hello.fileTransfer()) {
+        refusal = session.probeLastProcess(hello.identity());
+      }
       if (refusal != null) {
         session.reportFailure(
             "refused the process at " + hello.sender().peerAddress() + ": " + refusal);
         sendLastFrame(directory.createRefusal(hello, refusal).encodeReply());
         return;
       }
-      directory.updateAddress(hello.sender());
+      if (!hello.fileTransfer() || !session.isNewProcess(hello.identity())) {
+        directory.updateAddress(hello.sender());
+      }
       timeout.cancel(false);
       // The dialer sends nothing before the reply, so no bytes are buffered here.
       channel.pipeline().remove(this);

@@ -23,7 +23,7 @@ final class PeerConnection extends FrameHandler {
   private static final long MAX_UNSENT_BYTES = 32 << 20;
   private static final int KEEPALIVE_TICKS = 2;
   private static final int SILENCE_TIMEOUT_TICKS = 7;
-  private static final int HANDSHAKE_TIMEOUT_TICKS = 20;
+  static final int HANDSHAKE_TIMEOUT_TICKS = 20;
   private static final int IDLE_TIMEOUT_TICKS = 300;
   private static final int MAX_ROUND_TRIP_MILLIS = 3000;
 

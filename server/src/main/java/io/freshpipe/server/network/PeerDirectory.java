@@ -74,7 +74,7 @@ public final class PeerDirectory {
     String hostAndPort =
         (prefersSeed && seedAddresses.containsKey(nodeId) ? seedAddresses : peerAddresses)
             .get(nodeId);
-    if (hostAndPort == null) {
+    if (hostAndPort == null || hostAndPort.isEmpty()) {
       throw new IOException("the address of node " + nodeId + " is not known");
     }
     InetSocketAddress address = Sockets.resolveAddress(hostAndPort);

@@ -8,7 +8,9 @@ import java.net.ConnectException;
 import java.net.InetSocketAddress;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -32,6 +34,9 @@ final class PeerSession {
   private final List<Channel> dialAttempts = new ArrayList<>();
   private final List<byte[]> queuedFrames = new ArrayList<>();
   private final ArrayDeque<String> recentFailures = new ArrayDeque<>();
+  // For each new incarnation, the ticks left for the last connected process to answer a dial.
+  private final Map<Long, Integer> probeTicksByIncarnation = new HashMap<>();
+  private @Nullable PeerIdentity lastIdentity;
   private @Nullable PeerConnection dialed;
   private @Nullable PeerConnection accepted;
   private int queuedBytes;
@@ -83,6 +88,10 @@ final class PeerSession {
     if (accepted != null) {
       accepted.onTick();
     }
+    probeTicksByIncarnation.replaceAll((_, ticks) -> Math.max(0, ticks - 1));
+    if (probeTicksByIncarnation.values().stream().anyMatch(ticks -> ticks > 0)) {
+      maybeDial();
+    }
     if (!queuedFrames.isEmpty()) {
       maybeDial();
       if (++queuedTicks >= MAX_QUEUED_TICKS) {
@@ -118,7 +127,41 @@ final class PeerSession {
         : null;
   }
 
+  /** Returns whether the last connection was with another process than {@code identity}. */
+  boolean isNewProcess(@Nullable PeerIdentity identity) {
+    return identity != null
+        && lastIdentity != null
+        && identity.incarnation() != lastIdentity.incarnation();
+  }
+
+  /**
+   * Dials the peer's known address before a new process may replace the last one, whose silence on
+   * an idle link proves nothing. The process that answers is connected. Returns why to refuse
+   * {@code identity} meanwhile, or null if it is not new, or the dial was refused or has timed out.
+   */
+  @Nullable String probeLastProcess(@Nullable PeerIdentity identity) {
+    if (identity == null || !isNewProcess(identity)) {
+      return null;
+    }
+    Integer remainingTicks =
+        probeTicksByIncarnation.putIfAbsent(
+            identity.incarnation(), PeerConnection.HANDSHAKE_TIMEOUT_TICKS);
+    if (remainingTicks == null) {
+      streamOtherConnections(identity).forEach(PeerConnection::closeConnection);
+      ticksUntilDial = 0;
+      // maybeDial inverts this, so the stored address is first.
+      prefersSeed = true;
+      maybeDial();
+    } else if (remainingTicks == 0) {
+      return null;
+    }
+    return "node %d is checking whether the previous process with node_id %d still runs"
+        .formatted(transport.getDirectory().getNodeId(), peerId);
+  }
+
   void onEstablished(@Nullable PeerIdentity identity) {
+    lastIdentity = identity;
+    probeTicksByIncarnation.clear();
     streamOtherConnections(identity).forEach(PeerConnection::closeConnection);
     isRefused = false;
     if (!recentFailures.isEmpty()) {
@@ -191,6 +234,7 @@ final class PeerSession {
 
   private void dialAddress(InetSocketAddress address) {
     long startNanos = System.nanoTime();
+    boolean isStoredAddress = !prefersSeed;
     ChannelFuture attempt = transport.connectAddress(address);
     dialAttempts.add(attempt.channel());
     ChannelFuture _ =
@@ -211,6 +255,9 @@ final class PeerSession {
                 isRefused =
                     attempt.cause() instanceof ConnectException
                         && !(attempt.cause() instanceof ConnectTimeoutException);
+                if (isRefused && isStoredAddress) {
+                  probeTicksByIncarnation.replaceAll((_, _) -> 0);
+                }
                 reportFailure("cannot connect to " + address);
               }
             });

@@ -8,7 +8,9 @@ import io.freshpipe.core.transport.PeerAdmission;
 import io.freshpipe.core.transport.PeerIdentity;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Set;
+import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentHashMap;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -74,6 +76,27 @@ class PeerAdmissionTest {
       assertThatIOException()
           .isThrownBy(() -> copy.remoteFiles.listFiles(1, "a"))
           .withMessageContaining("another running process with node_id 2");
+    }
+  }
+
+  @Test
+  void secondProcessIsAdmittedOnAnIdleLinkOnlyAfterTheFirstStops() throws Exception {
+    try (TestNode copy = startNode(3, 31)) {
+      copy.addPeer(1, first.peerPort);
+      Callable<Boolean> sendFromCopy =
+          () -> {
+            copy.sendFrame(1, new byte[] {2});
+            return !first.receivedFrames.isEmpty();
+          };
+      try (TestNode original = startNode(3, 30)) {
+        first.addPeer(3, original.peerPort);
+        first.sendFrame(3, new byte[] {1});
+        assertThat(original.receivedFrames.take()).containsExactly(1);
+
+        // Traffic counts as recent for 2 s, and a probe times out after 2 s more.
+        await().during(Duration.ofSeconds(5)).until(() -> !sendFromCopy.call());
+      }
+      await().until(sendFromCopy);
     }
   }
 
