@@ -24,6 +24,7 @@ final class CsvColumns {
   private final List<String> headings;
   private final int namedCellCount;
   private final RowMapper rowMapper;
+  private final TimeParser timeParser;
   private final @Nullable Object[] cellIndexes;
 
   CsvColumns(SourceFile file, long headerLine, char delimiter, List<String> headings)
@@ -35,6 +36,7 @@ final class CsvColumns {
     this.headings = headings.stream().map(String::strip).toList();
     this.namedCellCount = countCells(headings);
     this.rowMapper = new RowMapper(file, true);
+    this.timeParser = new TimeParser(options);
     this.cellIndexes = rowMapper.bindColumns(indexHeadings(this.headings, mapping));
   }
 
@@ -105,7 +107,7 @@ final class CsvColumns {
             .lines()
             .map(line -> List.of(line.split(Pattern.quote(delimiter), -1)))
             .filter(line -> line.size() >= namedCellCount)
-            .filter(line -> !hasTimeColumn() || hasTimeCell(line))
+            .filter(this::canBeRow)
             .count();
     if (rowCount > 1) {
       throw new InvalidInputException(
@@ -123,8 +125,9 @@ final class CsvColumns {
     return false;
   }
 
-  private boolean hasTimeColumn() {
-    return cellIndexes[mapping.getEventTime().index()] != null;
+  private boolean canBeRow(List<String> cells) {
+    String time = findCell(cells, mapping.getEventTime());
+    return time == null || timeParser.hasTimeSyntax(time);
   }
 
   private boolean hasTimeCell(List<? extends @Nullable String> cells) {

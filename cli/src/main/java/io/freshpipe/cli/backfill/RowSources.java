@@ -81,7 +81,19 @@ final class RowSources {
     return GzipCompressorInputStream.builder()
         .setInputStream(input)
         .setDecompressConcatenated(true)
+        .setOnMemberEnd(_ -> skipZeroPadding(input))
         .get();
+  }
+
+  /** Skips the zeros with which block-oriented writers fill the end of a file, as gzip does. */
+  private static void skipZeroPadding(InputStream input) throws IOException {
+    if (startsWith(input, "\0")) {
+      for (int value = input.read(); value >= 0; value = input.read()) {
+        if (value != 0) {
+          throw new IOException("data follows the zero padding after a gzip member");
+        }
+      }
+    }
   }
 
   /** A checksum follows its data, and an imported row cannot be corrected, so this runs first. */

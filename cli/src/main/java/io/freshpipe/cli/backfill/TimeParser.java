@@ -2,6 +2,7 @@ package io.freshpipe.cli.backfill;
 
 import io.freshpipe.client.InputTimes;
 import io.freshpipe.client.InvalidInputException;
+import java.text.ParsePosition;
 import java.time.DateTimeException;
 import java.time.Instant;
 import java.time.LocalDate;
@@ -18,10 +19,16 @@ import java.time.temporal.TemporalQueries;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Extends {@link InputTimes} with {@code --time-zone} and {@code --time-format}. */
 final class TimeParser {
+  /** The start of a date, or of an epoch time in any unit, which may be in scientific notation. */
+  private static final Pattern TIME_PREFIX =
+      Pattern.compile(
+          "\\W*+((\\d{4}|\\d\\d?)[-/.](\\d\\d?|\\p{L}{3})[-/.]\\d|\\d{10}|\\d[.,]\\d++[eE]\\+?\\d)");
+
   private final @Nullable ZoneId defaultZone;
   private final @Nullable DateTimeFormatter customFormat;
   private final boolean readsZoneIds;
@@ -51,6 +58,18 @@ final class TimeParser {
     } catch (DateTimeException | ArithmeticException e) {
       throw new InvalidInputException(
           field, text, "which is not a valid time (" + e.getMessage() + ")");
+    }
+  }
+
+  /** Returns whether {@code text} has the syntax of a time, even if it is invalid or ambiguous. */
+  boolean hasTimeSyntax(String text) {
+    try {
+      return TIME_PREFIX.matcher(text).lookingAt()
+          || (customFormat != null
+              && customFormat.parseUnresolved(text.strip(), new ParsePosition(0)) != null);
+    } catch (DateTimeException e) {
+      // The format matched up to an offset that is out of range.
+      return true;
     }
   }
 

@@ -96,6 +96,19 @@ final class AmbiguousTextTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {1, 512, 100_000})
+  void zeroPaddingIsAcceptedOnlyAtTheEndOfAGzipFile(int zeroCount) throws IOException {
+    byte[] member = compressText("e,5,c,1,\n");
+    ByteArrayOutputStream suffix = new ByteArrayOutputStream();
+    suffix.write(Arrays.copyOf(member, member.length + zeroCount));
+    assertThat(readGzipWithSuffix(suffix.toByteArray())).hasSize(2);
+
+    suffix.write(member);
+    assertThatThrownBy(() -> readGzipWithSuffix(suffix.toByteArray()))
+        .hasMessageContainingAll("no row was read", "zero padding");
+  }
+
   @Test
   void gzipChecksumIsVerifiedBeforeTheFirstRow() throws IOException {
     byte[] member = compressText("e,5,c,1,\n".repeat(200_000));
@@ -156,6 +169,30 @@ final class AmbiguousTextTest {
     assertThat(readText(text, "amount")).singleElement().asString().contains("spans 3 lines");
     assertThat(readText(HEADER + "a,TIME,c,1,\"x\n1, 2, 3, 4, 5\"\n", "amount"))
         .containsExactly("1.0");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {" Bengaluru 560001", "560001", " CA 94103-1234", " Tel 9876543210"})
+  void multilineAddressIsOneCell(String addressPart) throws IOException {
+    String row = "a,TIME,c,1,\"Flat 2\nMG Road," + addressPart + ", x, y, z\"\n";
+
+    assertThat(readText(HEADER + row, "amount")).containsExactly("1.0");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "2027-02-30T12:00:00Z,",
+    "2027-01-07 12:00,",
+    "07/01/27,",
+    "1799323200,",
+    "1.79932E+12,",
+    "Jan 7 2027 12:00 IST, MMM d yyyy HH:mm z"
+  })
+  void strayQuotesDoNotHideARowWithAnInvalidTime(String time, String format) throws IOException {
+    options.timeFormat = format;
+    String rows = "a,TIME,c,1,\"Big\nb," + time + ",c,1,Pizza 12\"\n";
+
+    assertThat(readText(HEADER + rows, "amount").getFirst()).contains("spans 2 lines");
   }
 
   @Test

@@ -1,0 +1,13 @@
+# `backfill` refused a multi-line address, and a padded gzip file
+
+**Found by** an independent tester (a model), as regressions of [the checks of text files](bug-backfill-misreads-text.md).
+
+**Cause.** The check for stray quotes took any text with six digits, such as `Bengaluru 560001`, for a hidden row's time.
+The gzip reader took trailing zeros for other data.
+
+**Fix.** The text must start like a date or an epoch time, or match `--time-format`. Parsing it instead would accept `560001`,
+and would let stray quotes hide a row whose time is invalid. Zeros after a gzip member are skipped if nothing follows them.
+
+A gzip extra field that has no subfields is still refused. Accepting it would need a second parser of gzip headers.
+
+**Test.** `AmbiguousTextTest`.
