@@ -54,7 +54,7 @@ record CommandEffect(
 
   static CommandEffect evaluateCommand(
       AdminCommand command, ClusterMetadata metadata, long timeMillis) {
-    return evaluateCommand(command, metadata, timeMillis, Set.of());
+    return evaluateCommand(command, metadata, timeMillis, Set.of(), Set.of());
   }
 
   /** A failure becomes the command's result. Once that is committed, its resends end. */
@@ -62,11 +62,14 @@ record CommandEffect(
       AdminCommand command,
       ClusterMetadata metadata,
       long timeMillis,
-      Set<Integer> oversizedGroupIds) {
+      Set<Integer> oversizedGroupIds,
+      Set<Integer> fullHistoryViewIds) {
     try {
       return Objects.requireNonNull(
           new CompilationTask<>(
-                  () -> computeEffect(command, metadata, timeMillis, oversizedGroupIds))
+                  () ->
+                      computeEffect(
+                          command, metadata, timeMillis, oversizedGroupIds, fullHistoryViewIds))
               .runSlice());
     } catch (MalformedDataException e) {
       LOGGER.error("evaluating the command {} failed", command.getClass().getSimpleName(), e);
@@ -78,10 +81,12 @@ record CommandEffect(
       AdminCommand command,
       ClusterMetadata metadata,
       long timeMillis,
-      Set<Integer> oversizedGroupIds) {
+      Set<Integer> oversizedGroupIds,
+      Set<Integer> fullHistoryViewIds) {
     return switch (command) {
       case Apply apply -> applyPipeline(apply, metadata, timeMillis, oversizedGroupIds);
-      case ViewCommand viewCommand -> changeView(viewCommand, metadata, timeMillis);
+      case ViewCommand viewCommand ->
+          changeView(viewCommand, metadata, timeMillis, fullHistoryViewIds);
       case DropView drop -> dropView(drop.view(), metadata);
       case DropStream drop -> dropStream(drop.stream(), metadata.catalog());
       case AdminCommand.FinalizeUpgrade _ -> FeatureLevels.raiseLevel(metadata);
@@ -151,7 +156,10 @@ record CommandEffect(
   }
 
   private static CommandEffect changeView(
-      ViewCommand command, ClusterMetadata metadata, long timeMillis) {
+      ViewCommand command,
+      ClusterMetadata metadata,
+      long timeMillis,
+      Set<Integer> fullHistoryViewIds) {
     Catalog catalog = metadata.catalog();
     String subject = "view " + command.view() + " version " + command.version();
     ViewEntry view =
@@ -173,18 +181,30 @@ record CommandEffect(
           changeCatalog(
               subject + " is replaying", changeViewState(catalog, view, ViewState.REPLAYING, null));
       case Cancel _ -> changeCatalog(subject + " is cancelled", removeView(metadata, view));
-      case Promote promote -> promoteView(subject, view, promote.force(), catalog, timeMillis);
+      case Promote promote ->
+          promoteView(
+              subject,
+              view,
+              promote.force(),
+              catalog,
+              timeMillis,
+              fullHistoryViewIds.contains(view.definition().id()));
       case Drop _ -> changeCatalog(subject + " is dropped", removeView(metadata, view));
     };
   }
 
   private static CommandEffect promoteView(
-      String subject, ViewEntry view, boolean isForced, Catalog catalog, long timeMillis) {
+      String subject,
+      ViewEntry view,
+      boolean isForced,
+      Catalog catalog,
+      long timeMillis,
+      boolean hasFullHistory) {
     ViewEntry active = catalog.findView(view.definition().name(), Catalog.ACTIVE_VERSION);
     if (!isForced && active != null && active.state() == ViewState.READY) {
       List<String> changes =
           PromotionCheck.findBreakingChanges(
-              active.definition(), view.definition(), catalog, timeMillis);
+              active.definition(), view.definition(), catalog, timeMillis, hasFullHistory);
       if (!changes.isEmpty()) {
         return changeNothing(
             Status.CONFLICT,

@@ -15,6 +15,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -150,6 +151,30 @@ final class CommandQueue {
     return null;
   }
 
+  /** A majority of each partition must report a version, since it has every committed event. */
+  private Set<Integer> collectFullHistoryViewIds(ClusterMetadata metadata) {
+    return metadata.catalog().views().stream()
+        .map(view -> view.definition().id())
+        .filter(
+            viewId ->
+                IntStream.range(0, metadata.getPartitionCount())
+                    .allMatch(partition -> hasFullHistory(viewId, partition, metadata)))
+        .collect(Collectors.toSet());
+  }
+
+  private boolean hasFullHistory(int viewId, int partition, ClusterMetadata metadata) {
+    List<Integer> hostIds = metadata.getPlacement(partition).hosts();
+    int reportCount = 0;
+    for (int nodeId : hostIds) {
+      IndexedReport report = tracker.getReports().get(nodeId);
+      NodeReport.Replica replica = report == null ? null : report.findReplica(partition);
+      if (replica != null && replica.serving() && replica.fullHistoryViewIds().contains(viewId)) {
+        reportCount++;
+      }
+    }
+    return reportCount > hostIds.size() / 2;
+  }
+
   private boolean finishCommand(PendingCommand command, ClusterMetadata metadata, long nowNanos) {
     CommandOutcome outcome = metadata.findOutcome(command.request.requestId());
     if (outcome == null) {
@@ -248,10 +273,13 @@ final class CommandQueue {
           tracker.getReports().values().stream()
               .flatMap(report -> report.getReport().health().oversizedGroupIds().stream())
               .collect(Collectors.toSet());
+      Set<Integer> fullHistoryViewIds = collectFullHistoryViewIds(metadata);
       executor.<CommandEffect>submitTask(
           WorkClass.RECOVERY,
           ClusterMetadata.METADATA_GROUP,
-          () -> CommandEffect.evaluateCommand(command, metadata, timeMillis, oversizedGroupIds),
+          () ->
+              CommandEffect.evaluateCommand(
+                  command, metadata, timeMillis, oversizedGroupIds, fullHistoryViewIds),
           effect -> {
             isCompiling = false;
             pending.compiledCatalog = metadata.catalog();

@@ -24,6 +24,8 @@ public record NodeReport(
    * @param offset that of its index watermark
    * @param failedEventCounts by group id, the events for which an expression has failed here
    * @param laggingGroupIds the inactive {@code READY} groups that are not level with the index
+   * @param fullHistoryViewIds inactive versions whose windowless features are known to start before
+   *     every event of this replica
    */
   public record Replica(
       int partition,
@@ -38,7 +40,8 @@ public record NodeReport(
       long historyBytes,
       long offset,
       Map<Integer, Long> failedEventCounts,
-      List<Integer> laggingGroupIds) {
+      List<Integer> laggingGroupIds,
+      List<Integer> fullHistoryViewIds) {
     /** Describes an index copy, which has no history. */
     public Replica(
         int partition,
@@ -63,6 +66,7 @@ public record NodeReport(
           0,
           0,
           Map.of(),
+          List.of(),
           List.of());
     }
   }

@@ -147,6 +147,11 @@ public final class PartitionHistory {
     return segments.refreshCoverage().covers(new OffsetRange(afterOffset, throughOffset));
   }
 
+  /** Returns whether a segment has held an event of the stream from before {@code timeMillis}. */
+  public boolean hasEventBefore(int streamId, long timeMillis) {
+    return segments.getOldestEventTimes().hasEventBefore(streamId, timeMillis);
+  }
+
   /** Pins the segments that the preceding call of {@link #covers} checked. */
   public HistorySnapshot pinSnapshot() {
     return segments.pinSnapshot();

@@ -23,6 +23,7 @@ final class SegmentSet {
   private final Deque<Segment> superseded = new ArrayDeque<>();
   // Each open snapshot, with the superseded segments that wait for it to be closed.
   private final Map<HistorySnapshot, List<Segment>> retainedBySnapshot = new LinkedHashMap<>();
+  private final OldestEventTimes oldestEventTimes = new OldestEventTimes();
   private Coverage coverage = Coverage.EMPTY;
   private long nextSequence = 1;
   private long diskBytes;
@@ -35,6 +36,10 @@ final class SegmentSet {
 
   SegmentDirectory getDirectory() {
     return directory;
+  }
+
+  OldestEventTimes getOldestEventTimes() {
+    return oldestEventTimes;
   }
 
   long allocateSequence() {
@@ -142,9 +147,18 @@ final class SegmentSet {
     nextSequence = Math.max(nextSequence, segment.getName().sequence() + 1);
     diskBytes += segment.getSizeBytes();
     segments.add(segment);
+    trackEventTimes(segment);
+  }
+
+  private void trackEventTimes(Segment segment) {
+    for (SectionSummary section : segment.getSummary().sections()) {
+      oldestEventTimes.addTime(SegmentFormat.getStreamId(section.sectionId()), section.minTime());
+    }
   }
 
   private void rebuildCoverage() {
+    // A segment that has become readable has a new summary.
+    segments.forEach(this::trackEventTimes);
     coverage = Coverage.EMPTY.reassignOffsets(OffsetRange.ALL, segments);
     Set<Segment> unused = new LinkedHashSet<>(segments);
     coverage.findRanges(OffsetRange.ALL).forEach(range -> unused.remove(range.getSegment()));

@@ -145,7 +145,8 @@ public final class IndexCopy implements ReadSource {
             .map(group -> group.definition().id())
             .filter(
                 groupId -> !createViewReport(Objects.requireNonNull(views.get(groupId))).serving())
-            .toList());
+            .toList(),
+        List.of());
   }
 
   NodeReport.ViewPartition createViewReport(ViewLoad view) {

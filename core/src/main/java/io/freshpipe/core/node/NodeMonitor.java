@@ -13,6 +13,7 @@ import io.freshpipe.core.freshness.FreshnessBudget;
 import io.freshpipe.core.freshness.SourceWatermarks;
 import io.freshpipe.core.indexnode.IndexService;
 import io.freshpipe.core.partition.ResourceLimits;
+import io.freshpipe.core.pipeline.PromotionCheck;
 import io.freshpipe.core.raft.RaftGroup;
 import io.freshpipe.core.rejected.RejectedStore;
 import io.freshpipe.core.rowstore.RowMemory;
@@ -199,9 +200,11 @@ final class NodeMonitor {
   private NodeReport createReport(IntPredicate isGroupSelected) {
     long nowNanos = context.getNowNanos();
     RowMemory rowMemory = context.getRowStores().getMemory();
+    var startTimes = PromotionCheck.collectStartTimes(context.getCatalog());
     return new NodeReport(
         Stream.concat(
-                replicaSet.getReplicas().stream().map(replica -> replica.createReport(nowNanos)),
+                replicaSet.getReplicas().stream()
+                    .map(replica -> replica.createReport(nowNanos, startTimes)),
                 indexes.getCopies().stream().map(copy -> copy.createReport(nowNanos)))
             .toList(),
         VersionReports.combineReports(

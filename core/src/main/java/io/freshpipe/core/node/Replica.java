@@ -23,6 +23,7 @@ import io.freshpipe.protocol.message.Response;
 import io.freshpipe.protocol.message.Stage;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -335,7 +336,8 @@ final class Replica implements PartitionLog.Downstream {
     return stages.describeWatermarks(nowNanos);
   }
 
-  NodeReport.Replica createReport(long nowNanos) {
+  NodeReport.Replica createReport(
+      long nowNanos, Map<Integer, Map<Integer, Long>> startTimesByViewId) {
     RaftGroup group = getGroup();
     group.applyHeartbeats(nowNanos);
     // A read would apply the pending work first. Doing so for all replicas here would stall the
@@ -356,7 +358,16 @@ final class Replica implements PartitionLog.Downstream {
         log.getHistory().getDiskBytes(),
         watermark.offset(),
         getLiveGroups().collectFailedEventCounts(),
-        views.listLaggingGroupIds(partition));
+        views.listLaggingGroupIds(partition),
+        startTimesByViewId.entrySet().stream()
+            .filter(view -> !canExcludeEvents(view.getValue()))
+            .map(Map.Entry::getKey)
+            .toList());
+  }
+
+  private boolean canExcludeEvents(Map<Integer, Long> startTimesByStreamId) {
+    return startTimesByStreamId.entrySet().stream()
+        .anyMatch(start -> log.canHaveEventBefore(start.getKey(), start.getValue()));
   }
 
   NodeMetrics.Partition collectMetrics() {

@@ -5,6 +5,7 @@ import io.freshpipe.core.freshness.IndexedWatermark;
 import io.freshpipe.core.freshness.StageGate;
 import io.freshpipe.core.freshness.Watermark;
 import io.freshpipe.core.history.HistoryContext;
+import io.freshpipe.core.history.OldestEventTimes;
 import io.freshpipe.core.history.PartitionHistory;
 import io.freshpipe.core.history.RecoveredLog;
 import io.freshpipe.core.raft.GroupStorage;
@@ -41,6 +42,7 @@ public final class PartitionLog implements RaftListener {
   private final WriteQueue writes;
   private final StageGate<Commit> gate = new StageGate<>();
   private final RecentIdsMaintainer recentIds;
+  private final OldestEventTimes oldestEventTimes = new OldestEventTimes();
 
   private @Nullable OfferedSnapshot offeredSnapshot;
   private IndexedWatermark mark;
@@ -144,6 +146,13 @@ public final class PartitionLog implements RaftListener {
 
   public IndexedWatermark getSealedMark() {
     return archiver.getSealedMark();
+  }
+
+  /** Returns false only if no offset is missing, and none has such an event of the stream. */
+  public boolean canHaveEventBefore(int streamId, long timeMillis) {
+    return !history.covers(0, getSealedMark().getOffset())
+        || history.hasEventBefore(streamId, timeMillis)
+        || oldestEventTimes.hasEventBefore(streamId, timeMillis);
   }
 
   public void submitWrite(Request.Write request, Consumer<Response> reply) {
@@ -450,6 +459,7 @@ public final class PartitionLog implements RaftListener {
   }
 
   private void trackLastBatch(RecordBatch batch) {
+    oldestEventTimes.addBatch(batch);
     lastOffset = batch.getLastOffset();
     lastSourceTime = Math.max(lastSourceTime, batch.sourceTime());
   }

@@ -35,12 +35,14 @@ final class HistoryCheck {
 
   private final Catalog catalog;
   private final long timeMillis;
+  private final boolean hasFullHistory;
   private final Set<String> changes = new LinkedHashSet<>();
   private final Map<Map.Entry<Selection, Long>, Boolean> usesOlderEvents = new HashMap<>();
 
-  HistoryCheck(Catalog catalog, long timeMillis) {
+  HistoryCheck(Catalog catalog, long timeMillis, boolean hasFullHistory) {
     this.catalog = catalog;
     this.timeMillis = timeMillis;
+    this.hasFullHistory = hasFullHistory;
   }
 
   Collection<String> findLostHistory(ViewDefinition active, ViewDefinition promoted) {
@@ -79,7 +81,8 @@ final class HistoryCheck {
         isUnbounded(feature) ? !unbounded.isEmpty() : unbounded.equals(previous);
     if (replacesUnbounded
         && unbounded.stream().allMatch(other -> feature.minEventTime() > other.minEventTime())
-        && canExcludeEvents(feature)) {
+        && !hasFullHistory
+        && canExcludeEvents(getStream(feature), feature.minEventTime())) {
       changes.add(
           "its %s lacks the values from before %s"
               .formatted(name, Instant.ofEpochMilli(feature.minEventTime())));
@@ -168,9 +171,8 @@ final class HistoryCheck {
   }
 
   /** A young stream has accepted no event as old as its horizon. */
-  private boolean canExcludeEvents(Feature feature) {
-    StreamSchema stream = getStream(feature);
-    return feature.minEventTime() > stream.firstHorizon() + stream.computeHorizonMarginMillis();
+  static boolean canExcludeEvents(StreamSchema stream, long minEventTime) {
+    return minEventTime > stream.firstHorizon() + stream.computeHorizonMarginMillis();
   }
 
   private StreamSchema getStream(Feature feature) {

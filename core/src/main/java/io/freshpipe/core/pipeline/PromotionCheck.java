@@ -6,8 +6,10 @@ import io.freshpipe.core.expression.ViewScopes;
 import io.freshpipe.protocol.catalog.Catalog;
 import io.freshpipe.protocol.catalog.FeatureFunction;
 import io.freshpipe.protocol.catalog.FieldType;
+import io.freshpipe.protocol.catalog.StreamSchema;
 import io.freshpipe.protocol.catalog.ViewDefinition;
 import io.freshpipe.protocol.catalog.ViewDefinition.Feature;
+import io.freshpipe.protocol.catalog.ViewEntry;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -18,9 +20,17 @@ import java.util.Map;
 public final class PromotionCheck {
   private PromotionCheck() {}
 
-  /** Describes each feature of {@code active} that is removed, retyped or has less history. */
+  /**
+   * Describes each feature of {@code active} that is removed, retyped or has less history.
+   *
+   * @param hasFullHistory whether no event precedes a windowless feature of {@code promoted}
+   */
   public static List<String> findBreakingChanges(
-      ViewDefinition active, ViewDefinition promoted, Catalog catalog, long timeMillis) {
+      ViewDefinition active,
+      ViewDefinition promoted,
+      Catalog catalog,
+      long timeMillis,
+      boolean hasFullHistory) {
     List<String> changes = new ArrayList<>();
     Map<String, String> promotedTypes = describeTypes(promoted, catalog);
     describeTypes(active, catalog)
@@ -33,8 +43,38 @@ public final class PromotionCheck {
                 changes.add("it changes " + name + " from " + type + " to " + promotedType);
               }
             });
-    changes.addAll(new HistoryCheck(catalog, timeMillis).findLostHistory(active, promoted));
+    changes.addAll(
+        new HistoryCheck(catalog, timeMillis, hasFullHistory).findLostHistory(active, promoted));
     return changes;
+  }
+
+  /**
+   * Returns the latest start of a windowless feature, by view id and stream id. It covers the
+   * inactive versions whose streams are too young to have deleted an event, since only there can
+   * the stored events prove that none is excluded.
+   */
+  public static Map<Integer, Map<Integer, Long>> collectStartTimes(Catalog catalog) {
+    Map<Integer, Map<Integer, Long>> timesByViewId = new LinkedHashMap<>();
+    for (ViewEntry view : catalog.views()) {
+      if (view.active()) {
+        continue;
+      }
+      Map<Integer, Long> times = new LinkedHashMap<>();
+      for (Feature feature : view.definition().features()) {
+        if (feature.windowMillis() == ViewDefinition.UNBOUNDED_WINDOW) {
+          times.merge(feature.streamId(), feature.minEventTime(), Math::max);
+        }
+      }
+      if (!times.isEmpty() && times.keySet().stream().allMatch(id -> isStreamYoung(catalog, id))) {
+        timesByViewId.put(view.definition().id(), times);
+      }
+    }
+    return timesByViewId;
+  }
+
+  private static boolean isStreamYoung(Catalog catalog, int streamId) {
+    StreamSchema stream = catalog.findStream(streamId);
+    return stream != null && !HistoryCheck.canExcludeEvents(stream, stream.retentionHorizon());
   }
 
   private static Map<String, String> describeTypes(ViewDefinition view, Catalog catalog) {

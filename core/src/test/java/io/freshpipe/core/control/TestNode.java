@@ -268,6 +268,7 @@ final class TestNode implements ControlHost, RaftHost, NodeClock, PeerTransport,
         isCopying ? 0 : HISTORY_BYTES,
         0,
         Map.of(),
+        List.of(),
         List.of());
   }
 

@@ -22,6 +22,7 @@ final class TestReports {
         historyBytes,
         offset,
         Map.of(),
+        List.of(),
         List.of());
   }
 

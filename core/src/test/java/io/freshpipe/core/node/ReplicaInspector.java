@@ -2,6 +2,7 @@ package io.freshpipe.core.node;
 
 import io.freshpipe.core.control.NodeReport;
 import io.freshpipe.core.freshness.Watermark;
+import java.util.Map;
 
 /** Shows tests a replica's state without running its stages. */
 public final class ReplicaInspector {
@@ -16,6 +17,6 @@ public final class ReplicaInspector {
   public static NodeReport.Replica createReport(Node node, int partition) {
     return node.getReplicaSet()
         .findReplica(partition)
-        .createReport(node.getContext().getNowNanos());
+        .createReport(node.getContext().getNowNanos(), Map.of());
   }
 }

@@ -1,0 +1,64 @@
+package io.freshpipe.core.simulation;
+
+import static io.freshpipe.core.simulation.Timeline.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.freshpipe.client.WriteResult;
+import io.freshpipe.core.control.AdminCommand;
+import io.freshpipe.core.control.AdminResult.Status;
+import io.freshpipe.core.partition.LogTuning;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** On a young stream, a new windowless {@code last} lacks history only if an event has expired. */
+class YoungStreamPromotionTest {
+  private static final long RETENTION_MILLIS = 86_400_000;
+  private static final String PIPELINE =
+      """
+      streams:
+        payments: {retention: 1d, fields: {card: string, note: string}, keys: {card: card}}
+        refunds: {retention: 1d, fields: {card: string, note: string}, keys: {card: card}}
+      views:
+        cards:
+          version: %d
+          entity: card
+          features:
+            text: {stream: payments, function: last, value: %s}
+      """;
+
+  @ParameterizedTest
+  @CsvSource({
+    "payments, 3600, false, OK",
+    "refunds, 5, false, OK",
+    "payments, 5, false, CONFLICT",
+    "payments, 3600, true, OK",
+    "payments, 5, true, CONFLICT"
+  })
+  void promotionRequiresForceOnlyIfAnEventHasExpired(
+      String stream, long remainingSeconds, boolean isReloaded, Status expected) {
+    try (DirectedCluster test = new DirectedCluster(3, 2)) {
+      test.applyPipeline(1, PIPELINE.formatted(1, "note"));
+      test.waitUntilReady("cards", 1);
+      long eventTime = test.timeline.getWallMillis() - RETENTION_MILLIS + remainingSeconds * 1000;
+      Map<String, ?> event =
+          Map.of("event_id", "a", "event_time", eventTime, "card", "c", "note", "n");
+      assertThat(test.writeEvents(test.connectClient(), stream, List.of(event)))
+          .allMatch(WriteResult::isAcknowledged);
+      test.timeline.runFor(10 * SECOND);
+      if (isReloaded) {
+        // The event is then only in a segment.
+        test.timeline.runFor(2 * LogTuning.DEFAULT.sealAgeNanos());
+        test.cluster.getMachines().forEach(SimulatedMachine::killProcess);
+        test.cluster.getMachines().forEach(SimulatedMachine::startProcess);
+        test.timeline.runFor(10 * SECOND);
+      }
+      test.applyPipeline(1, PIPELINE.formatted(2, "card"));
+      test.waitUntilReady("cards", 2);
+
+      assertThat(test.runCommand(1, new AdminCommand.Promote("cards", 2)).status())
+          .isEqualTo(expected);
+    }
+  }
+}
