@@ -1,0 +1,35 @@
+package io.freshpipe.core.control;
+
+import static io.freshpipe.core.control.TestNodes.createMetadata;
+import static io.freshpipe.core.control.TestNodes.createNode;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** Partition 0 has two unfinished moves, from nodes 1 and 2 to nodes 4 and 5. */
+class ConcurrentDrainsTest {
+  private final PlacementSimulation cluster = new PlacementSimulation(createMetadata(3, 1, 3, 1));
+
+  ConcurrentDrainsTest() {
+    for (int nodeId = 1; nodeId <= 2; nodeId++) {
+      cluster.setNode(createNode(nodeId + 3, 6, 1), NodeState.UP);
+      cluster.setNode(cluster.metadata.findNode(nodeId).info(), NodeState.DRAINING);
+      cluster.startMoves();
+    }
+    assertThat(cluster.metadata.getPlacement(0).target()).containsOnly(3, 4, 5);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The planner redirects no move of a group that has two",
+      withExceptions = AssertionError.class)
+  void drainOfAReceiverRedirectsOneOfTwoMoves() {
+    cluster.setNode(createNode(6, 6, 1), NodeState.UP);
+    cluster.setNode(cluster.metadata.findNode(4).info(), NodeState.DRAINING);
+
+    cluster.startMoves();
+
+    assertThat(cluster.metadata.getPlacement(0).target()).containsOnly(3, 5, 6);
+  }
+}

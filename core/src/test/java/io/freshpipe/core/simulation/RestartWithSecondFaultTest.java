@@ -1,0 +1,102 @@
+package io.freshpipe.core.simulation;
+
+import static io.freshpipe.core.simulation.Timeline.MILLISECOND;
+import static io.freshpipe.core.simulation.Timeline.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.freshpipe.core.freshness.Watermark;
+import io.freshpipe.core.node.NodeInspector;
+import io.freshpipe.core.node.VoterRemovalCheck;
+import io.freshpipe.core.raft.RaftGroup;
+import java.util.SplittableRandom;
+import java.util.concurrent.TimeoutException;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** A node restarts, and a second fault affects the removal of a voter. */
+class RestartWithSecondFaultTest {
+  private final SimulatedCluster cluster =
+      new SimulatedCluster(new SplittableRandom(1), SimulatedCluster.Shape.SINGLE_PARTITION);
+  private final Timeline timeline = cluster.getTimeline();
+
+  @BeforeEach
+  void startCluster() {
+    timeline.runFor(3 * SECOND);
+  }
+
+  @AfterEach
+  void closeCluster() {
+    cluster.close();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "500 ms without a quorum end the wait",
+      withExceptions = TimeoutException.class)
+  void shutdownWaitOutlastsAPauseOfTheHealthyPeer() throws TimeoutException {
+    VoterRemovalCheck check = startShutdown(2, 3);
+
+    cluster.findProcess(1).pause();
+    boolean hasEnded = waitForRemoval(check, 700 * MILLISECOND);
+    cluster.findProcess(1).resume();
+    if (!hasEnded) {
+      waitForRemoval(check, 12 * SECOND - 4700 * MILLISECOND);
+    }
+    getMachine(2).killProcess();
+    getMachine(2).startProcess();
+
+    waitForProof(2);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The probe entry fits in the preallocated WAL, so a pair forms with the full node",
+      withExceptions = TimeoutException.class)
+  void partitionResumesBesideAFullDiskWithPreallocatedWal() throws TimeoutException {
+    getMachine(3).getDisk().getFiles().setCapacityBytes(0);
+    getMachine(2).killProcess();
+    timeline.runFor(3 * SECOND);
+    // The preallocated WAL files are exhausted.
+    cluster.findProcess(3).setWalStalled(true);
+
+    getMachine(2).startProcess();
+
+    RaftGroup group = getGroup(1);
+    long lastIndex = group.getLastIndex();
+    if (!timeline.runUntil(
+        () -> group.getReportedMembership().isVoter(2) && group.getCommitIndex() >= lastIndex,
+        30 * SECOND)) {
+      throw new TimeoutException("node 2 is not a voter of " + group.getReportedMembership());
+    }
+    waitForProof(2);
+  }
+
+  /** Pauses {@code failedId}, and runs the first 4 s of the wait of {@code stoppingId}. */
+  private VoterRemovalCheck startShutdown(int stoppingId, int failedId) {
+    cluster.findProcess(failedId).pause();
+    VoterRemovalCheck check = cluster.findProcess(stoppingId).getNode().createVoterRemovalCheck();
+    assertThat(waitForRemoval(check, 4 * SECOND)).isFalse();
+    return check;
+  }
+
+  private boolean waitForRemoval(VoterRemovalCheck check, long timeoutNanos) {
+    return timeline.runUntil(() -> !check.isRemovalPending(), timeoutNanos, 20 * MILLISECOND);
+  }
+
+  private void waitForProof(int nodeId) throws TimeoutException {
+    RaftGroup group = getGroup(nodeId);
+    if (!timeline.runUntil(() -> group.getProofNanos() != Watermark.NO_PROOF, 30 * SECOND)) {
+      throw new TimeoutException(group.getBlockedReason());
+    }
+  }
+
+  private SimulatedMachine getMachine(int nodeId) {
+    return cluster.getMachines().get(nodeId - 1);
+  }
+
+  private RaftGroup getGroup(int nodeId) {
+    return NodeInspector.findGroup(cluster.findProcess(nodeId).getNode(), 0);
+  }
+}

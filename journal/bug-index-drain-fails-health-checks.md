@@ -1,0 +1,11 @@
+# A drain of an index node failed the health checks of all index nodes
+
+**Found by** an independent tester (a model), on separate processes.
+
+**Symptom.** During a drain of one of three index nodes, `/readyz` failed on all three for 1.2 s with 300,000 rows. Reads stayed `FRESH`.
+
+**Cause.** `IndexService.findUnreadyReason` counted arriving copies. [The earlier fix](bug-drain-fails-health-checks.md) covered only replicas.
+
+**Next step.** Once a node has been ready, ignore a loading copy of a partition whose copies are moving.
+
+**Test.** `IndexDrainReadinessTest`, an expected failure.
