@@ -103,7 +103,7 @@ class LargeAnswerTest {
 
   private void assertRefusedBeforeItIsBuilt() {
     ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
-    assertThat(readVersion(1).error()).contains("exceed the limit of");
+    // It measures the first read, since later ones reuse its buffer.
     long startBytes = threads.getCurrentThreadAllocatedBytes();
 
     Response response =
@@ -113,6 +113,7 @@ class LargeAnswerTest {
     assertThat(threads.getCurrentThreadAllocatedBytes() - startBytes)
         .isLessThan((long) COPY_COUNT * NOTE.length());
     assertThat(((Response.Failure) response).code()).isEqualTo(ErrorCode.INVALID_REQUEST);
+    assertThat(readVersion(1).error()).contains("exceed the limit of");
   }
 
   private ReadResult readVersion(int version) {
