@@ -1,0 +1,57 @@
+package io.freshpipe.core.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.freshpipe.core.control.ClusterStatus;
+import io.freshpipe.core.rejected.RejectedCommand;
+import io.freshpipe.core.rejected.RejectedRecord;
+import io.freshpipe.core.rejected.RejectedResult;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.TimeoutException;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** A node stores invalid records while the metadata group has a quorum. */
+class RejectedStoreCutLinkTest {
+  private final DirectedCluster test = new DirectedCluster(3, 3);
+
+  @AfterEach
+  void closeCluster() {
+    test.close();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "No peer forwards a command to the metadata leader",
+      withExceptions = TimeoutException.class)
+  void recordIsStoredWhileTheLinkToTheMetadataLeaderIsCut() throws TimeoutException {
+    test.applyPipeline(
+        1, "streams: {payments: {retention: 1d, fields: {card: string}, keys: {card: card}}}");
+    List<ClusterStatus> statuses = new ArrayList<>();
+    SimulatedProcess process = test.cluster.findProcess(1);
+    process.runOnLoop(() -> process.getNode().getClusterStatus(false, statuses::add));
+    test.waitUntil(() -> !statuses.isEmpty());
+    List<Integer> leaderIds = List.of(statuses.getFirst().metadataLeaderId());
+    int nodeId = test.listNodesExcept(leaderIds).getFirst();
+    assertThat(storeRecord(nodeId, 1)).isInstanceOf(RejectedResult.Added.class);
+    test.cutLinks(List.of(nodeId), leaderIds);
+    test.timeline.runFor(8 * Timeline.SECOND);
+
+    if (storeRecord(nodeId, 2) instanceof RejectedResult.Unavailable unavailable) {
+      throw new TimeoutException(unavailable.reason());
+    }
+  }
+
+  private RejectedResult storeRecord(int nodeId, int recordId) {
+    RejectedRecord record = new RejectedRecord(recordId, "", "", new byte[1]);
+    RejectedCommand command =
+        new RejectedCommand.AddBatches(List.of(new RejectedCommand.Batch(1, List.of(record))));
+    List<RejectedResult> results = new ArrayList<>();
+    SimulatedProcess process = test.cluster.findProcess(nodeId);
+    process.runOnLoop(() -> process.getNode().handleRejectedCommand(command, results::add));
+    test.waitUntil(() -> !results.isEmpty());
+    return results.getFirst();
+  }
+}
