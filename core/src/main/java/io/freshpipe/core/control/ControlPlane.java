@@ -302,9 +302,26 @@ public final class ControlPlane {
       firstMetadataRule.recordVersion(peerId, metadataVersion);
     }
     if (metadataVersion > store.getVersion()
+        && canFetchMetadata(peerId)
         && fetches.tryStartFetch(peerId, runtime.clock().getMonotonicNanos())) {
       channel.sendMessage(peerId, new Fetch());
     }
+  }
+
+  /**
+   * An index node that missed an unmarked restore has discarded versions, which the next version
+   * gap must cover. So it supplies no member of the metadata group, and no starting replica node.
+   */
+  private boolean canFetchMetadata(int peerId) {
+    ClusterMetadata metadata = store.getMetadata();
+    if (metadata == null
+        || metadata.featureLevel() < FeatureLevels.SECOND
+        || self.role() == NodeRole.INDEX
+        || (isSynchronized && host.getMetadataGroup() == null)) {
+      return true;
+    }
+    NodeEntry peer = metadata.findNode(peerId);
+    return peer == null || peer.info().role() != NodeRole.INDEX;
   }
 
   /**

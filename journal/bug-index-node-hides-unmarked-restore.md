@@ -1,0 +1,19 @@
+# An index node hid an unmarked restore
+
+**Found by** an independent tester (a model), on separate processes.
+
+**Symptom.** The replica nodes started from a backup without `restore`, and the index nodes kept their disks. A session moved
+backward as `FRESH`.
+
+**Cause.** Before the election, the restored nodes fetched the index nodes' discarded metadata. The version gap then started above
+the session's sequence.
+
+**Fix.** At feature level 2, an index node supplies no metadata to a member of the metadata group, or to a replica node that has
+not yet synchronized with a leader. The gap then covers its version, and it is refused until its `data_dir` is emptied.
+
+**Cost.** `recover` no longer gains metadata that only an index node has.
+
+**Open.** A replica node that keeps its disk still supplies discarded metadata, as does an index node that joined after the backup.
+Refusing those would also cut off a node with an old disk, and `recover`, from committed metadata.
+
+**Test.** `PartialRestoreTest`; `scripts/mutate metadata-of-index-nodes`.
