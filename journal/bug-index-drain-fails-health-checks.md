@@ -6,6 +6,8 @@
 
 **Cause.** `IndexService.findUnreadyReason` counted arriving copies. [The earlier fix](bug-drain-fails-health-checks.md) covered only replicas.
 
-**Next step.** Once a node has been ready, ignore a loading copy of a partition whose copies are moving.
+**Fix.** Once a node has been ready, it ignores a loading copy of a partition whose copies are moving. A loaded copy that is stale still counts.
 
-**Test.** `IndexDrainReadinessTest`, an expected failure.
+**Cost.** A staying copy that reloads its views during such a move is ignored too.
+
+**Test.** `IndexDrainReadinessTest`.

@@ -1,6 +1,7 @@
 package io.freshpipe.server;
 
 import io.freshpipe.core.node.Node;
+import io.freshpipe.core.node.VoterRemovalCheck;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
@@ -17,8 +18,8 @@ final class GracefulShutdown {
   private static final Logger LOGGER = LoggerFactory.getLogger(GracefulShutdown.class);
   private static final Duration PEER_WARM_UP_TIMEOUT = Duration.ofSeconds(60);
 
-  /** Covers an election, and the 10 s after which its winner removes an unresponsive voter. */
-  private static final Duration VOTER_REMOVAL_TIMEOUT = Duration.ofSeconds(12);
+  /** Limits the sum of the waits for peers, so that the exit precedes a SIGKILL after 75 s. */
+  private static final Duration TOTAL_WAIT_TIMEOUT = Duration.ofSeconds(72);
 
   private static final Duration HANDOVER_TIMEOUT = Duration.ofSeconds(2);
   private static final Duration POLL_INTERVAL = Duration.ofMillis(20);
@@ -47,13 +48,17 @@ final class GracefulShutdown {
 
   /** Returns when the process may exit. */
   void prepareExit() {
+    long deadlineNanos = System.nanoTime() + TOTAL_WAIT_TIMEOUT.toNanos();
     isStopping = true;
     setWarmingUp(false);
     LOGGER.info(
         "Stopping; under load, this waits up to {} s for peers that have just started",
         PEER_WARM_UP_TIMEOUT.toSeconds());
     waitWhile(node::isNeededByWarmingPeer, PEER_WARM_UP_TIMEOUT);
-    if (waitWhile(node.createVoterRemovalCheck()::isRemovalPending, VOTER_REMOVAL_TIMEOUT)) {
+    Duration removalTimeout =
+        Duration.ofNanos(
+            Math.min(VoterRemovalCheck.TIMEOUT.toNanos(), deadlineNanos - System.nanoTime()));
+    if (waitWhile(node.createVoterRemovalCheck()::isRemovalPending, removalTimeout)) {
       LOGGER.warn("An unresponsive node is still a voter; the next start will wait for its report");
     }
     LOGGER.info("Handing over leaderships before the exit");

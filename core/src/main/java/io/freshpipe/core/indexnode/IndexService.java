@@ -23,6 +23,7 @@ import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.IntPredicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -81,10 +82,17 @@ public final class IndexService {
     return false;
   }
 
-  /** Returns null if every copy serves fresh reads, or else the reason. */
-  public @Nullable String findUnreadyReason() {
+  /**
+   * Returns null if every copy serves fresh reads, or else the reason.
+   *
+   * @param mayBeLoading selects the partitions whose copies count only once they are loaded
+   */
+  public @Nullable String findUnreadyReason(IntPredicate mayBeLoading) {
     for (IndexCopy copy : copies.values()) {
       String reason = copy.getBlockedReason();
+      if (reason != null && mayBeLoading.test(copy.partition())) {
+        continue;
+      }
       if (reason == null
           && copy.index().getMark().watermark().computeBoundNanos(host.getNowNanos())
               > FreshnessBudget.NANOS) {

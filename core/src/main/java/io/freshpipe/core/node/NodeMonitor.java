@@ -107,7 +107,9 @@ final class NodeMonitor {
         && streamCompilingVersions().anyMatch(view -> view.state() == ViewState.READY)) {
       return "the node is compiling derived features";
     }
-    return indexes.findUnreadyReason();
+    return indexes.findUnreadyReason(
+        partition ->
+            hasBeenReady && !metadata.getPlacement(partition).indexCopies().leaving().isEmpty());
   }
 
   /**

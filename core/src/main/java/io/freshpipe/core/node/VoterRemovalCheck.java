@@ -2,6 +2,7 @@ package io.freshpipe.core.node;
 
 import io.freshpipe.core.raft.Membership;
 import io.freshpipe.core.raft.RaftGroup;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 
@@ -10,6 +11,9 @@ import java.util.concurrent.TimeUnit;
  * before that, its next start would wait for that member's report.
  */
 public final class VoterRemovalCheck {
+  /** Covers two elections, since each new leader waits 10 s to remove an unresponsive voter. */
+  public static final Duration TIMEOUT = Duration.ofSeconds(24);
+
   private static final long ANSWER_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
   private final NodeContext context;
@@ -38,8 +42,17 @@ public final class VoterRemovalCheck {
       return false;
     }
     return context.getNowNanos() - startNanos < ANSWER_TIMEOUT_NANOS
-        || membership.voters().stream().filter(this::isResponsive).count()
+        || membership.voters().stream().filter(this::canJoinQuorum).count()
             >= membership.getQuorumSize();
+  }
+
+  /**
+   * A peer that has answered during this check may only be paused, unless its process has ended.
+   */
+  private boolean canJoinQuorum(int nodeId) {
+    return isResponsive(nodeId)
+        || (context.getNetwork().getReceivedEchoNanos(nodeId) > startNanos
+            && !context.isRefusingConnections(nodeId));
   }
 
   private boolean isResponsive(int nodeId) {

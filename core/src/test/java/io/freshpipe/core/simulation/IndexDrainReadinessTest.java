@@ -10,7 +10,6 @@ import io.freshpipe.core.partition.LogTuning;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class IndexDrainReadinessTest {
   private final DirectedCluster test =
@@ -31,9 +30,6 @@ class IndexDrainReadinessTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Arriving copies count for readiness",
-      withExceptions = AssertionError.class)
   void receiversOfADrainStayReady() {
     test.cluster.sendAdminCommand(
         test.cluster.getMachines().getFirst(), new AdminCommand.Drain(6), _ -> {});

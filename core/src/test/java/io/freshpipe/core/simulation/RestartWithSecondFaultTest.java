@@ -13,6 +13,8 @@ import java.util.concurrent.TimeoutException;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A node restarts, and a second fault affects the removal of a voter. */
@@ -31,18 +33,45 @@ class RestartWithSecondFaultTest {
     cluster.close();
   }
 
+  @ParameterizedTest
+  @CsvSource({"1, 2, 3", "1, 3, 2", "2, 1, 3", "2, 3, 1", "3, 1, 2", "3, 2, 1"})
+  void shutdownWaitOutlastsAPauseOfTheHealthyPeer(int healthyId, int stoppingId, int failedId)
+      throws TimeoutException {
+    long deadlineNanos = timeline.getNowNanos() + VoterRemovalCheck.TIMEOUT.toNanos();
+    VoterRemovalCheck check = startShutdown(stoppingId, failedId);
+
+    cluster.findProcess(healthyId).pause();
+    assertThat(waitForRemoval(check, 700 * MILLISECOND)).isFalse();
+    cluster.findProcess(healthyId).resume();
+    assertThat(waitForRemoval(check, deadlineNanos - timeline.getNowNanos())).isTrue();
+    getMachine(stoppingId).killProcess();
+    getMachine(stoppingId).startProcess();
+
+    waitForProof(stoppingId);
+  }
+
   @Test
-  @ExpectedToFail(
-      value = "500 ms without a quorum end the wait",
-      withExceptions = TimeoutException.class)
-  void shutdownWaitOutlastsAPauseOfTheHealthyPeer() throws TimeoutException {
+  void shutdownWaitEndsWhenTheHealthyPeerExits() {
     VoterRemovalCheck check = startShutdown(2, 3);
 
+    getMachine(1).killProcess();
+
+    assertThat(waitForRemoval(check, SECOND)).isTrue();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The wait ends if no quorum answers in its first 500 ms",
+      withExceptions = TimeoutException.class)
+  void shutdownWaitOutlastsAPauseAtItsStart() throws TimeoutException {
+    cluster.findProcess(3).pause();
     cluster.findProcess(1).pause();
+    VoterRemovalCheck check = cluster.findProcess(2).getNode().createVoterRemovalCheck();
+
     boolean hasEnded = waitForRemoval(check, 700 * MILLISECOND);
     cluster.findProcess(1).resume();
     if (!hasEnded) {
-      waitForRemoval(check, 12 * SECOND - 4700 * MILLISECOND);
+      waitForRemoval(check, VoterRemovalCheck.TIMEOUT.toNanos() - 700 * MILLISECOND);
     }
     getMachine(2).killProcess();
     getMachine(2).startProcess();
