@@ -143,9 +143,41 @@ class EventOrderTest {
     }
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "a backfill row is compared with only as many capped values as the feature keeps",
+      withExceptions = InconsistentOrderError.class)
+  void lastEqualsNewestOfLastNWithARowBetweenFutureDatedEvents() {
+    startCluster(
+        2,
+        PIPELINE.replace(
+            "features: {",
+            "features: {all: {stream: accounts, function: last_n, n: 5, window: 1h, value: status},"));
+    long nowMillis = nodes.timeline.getWallMillis();
+    writeEvent("first", nowMillis + 4000);
+    writeEvent("second", nowMillis + 2000);
+    nodes.timeline.runFor(4 * SECOND);
+    importRow("imported", nowMillis + 3000);
+
+    var values = nodes.readKey(client, new KeyRead("account", "c")).features().getValues();
+    List<?> statuses = (List<?>) values.get("all");
+    assertThat(statuses).hasSize(3);
+    if (!statuses.getFirst().equals(values.get("status"))) {
+      throw new InconsistentOrderError();
+    }
+  }
+
+  private static final class InconsistentOrderError extends AssertionError {
+    private static final long serialVersionUID = 1;
+  }
+
   private void startCluster(int featureLevel) {
+    startCluster(featureLevel, PIPELINE);
+  }
+
+  private void startCluster(int featureLevel, String pipeline) {
     nodes = new DirectedCluster(SimulatedCluster.Shape.SINGLE_PARTITION, featureLevel);
-    nodes.applyPipeline(1, PIPELINE);
+    nodes.applyPipeline(1, pipeline);
     nodes.waitUntilReady("account", 1);
     client = nodes.connectClient();
   }
