@@ -10,6 +10,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class SourceTrackerTest {
   private static final WriteResult ACCEPTED =
@@ -125,6 +126,17 @@ class SourceTrackerTest {
 
     tracker.advanceTo(nowMillis);
     assertThat(tracker.publishWatermark().getValue(0)).isEqualTo(nowMillis);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a time more than 100 ms ahead discards no watermark from the future",
+      withExceptions = AssertionError.class)
+  void watermarkReturnsFromTheFutureWithAFastClock() {
+    tracker.advanceTo(200_000);
+    tracker.advanceTo(nowMillis + 300);
+
+    assertThat(tracker.publishWatermark().getValue(0)).isEqualTo(nowMillis + 300);
   }
 
   @Test

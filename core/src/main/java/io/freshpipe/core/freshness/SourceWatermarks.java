@@ -24,6 +24,9 @@ import org.jspecify.annotations.Nullable;
  * source that is on time repeats its claim well within the budget.
  */
 public final class SourceWatermarks {
+  /** A report at most this far ahead counts for the age despite a watermark further ahead. */
+  public static final long MAX_CLAMPED_LEAD_MILLIS = 1000;
+
   private static final int MAX_RECEIPTS = 128;
 
   private final Map<SeriesId, List<Receipt>> receiptsBySource = new LinkedHashMap<>();

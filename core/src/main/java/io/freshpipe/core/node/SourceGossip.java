@@ -26,7 +26,6 @@ import java.util.function.Consumer;
  */
 final class SourceGossip {
   private static final long MAX_LEAD_MILLIS = TimeUnit.MINUTES.toMillis(5);
-  private static final long MAX_CLAMPED_LEAD_MILLIS = 1000;
   private static final long ISOLATION_NANOS = TimeUnit.SECONDS.toNanos(1);
   private static final long REPEAT_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
@@ -115,7 +114,7 @@ final class SourceGossip {
 
   private Claim createClaim(SourceId id, PartitionedWatermark<Long> watermark, long nowMillis) {
     // An earlier report from the far future must not supersede those of a slightly fast clock.
-    long limit = nowMillis + MAX_CLAMPED_LEAD_MILLIS;
+    long limit = nowMillis + SourceWatermarks.MAX_CLAMPED_LEAD_MILLIS;
     long maxTime =
         watermark.commonValue() <= limit && getHighestWatermark(id).commonValue() > limit
             ? nowMillis

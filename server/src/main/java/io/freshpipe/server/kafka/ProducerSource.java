@@ -61,9 +61,12 @@ final class ProducerSource {
   /** A watermark from the future would otherwise suppress all reports until its time has come. */
   private void discardFutureWatermark(ProduceBatch batch) {
     long nowMillis = backend.getClusterTimeMillis();
-    if (batch.getWatermark() != NO_WATERMARK
-        && FutureEventFilter.isFuture(watermark, nowMillis)
-        && !FutureEventFilter.isFuture(batch.getWatermark(), nowMillis)) {
+    long clampLimit = nowMillis + SourceWatermarks.MAX_CLAMPED_LEAD_MILLIS;
+    boolean isClampedReport = watermark > clampLimit && batch.getWatermark() <= clampLimit;
+    boolean isCorrectedTime =
+        FutureEventFilter.isFuture(watermark, nowMillis)
+            && !FutureEventFilter.isFuture(batch.getWatermark(), nowMillis);
+    if (batch.getWatermark() != NO_WATERMARK && (isCorrectedTime || isClampedReport)) {
       watermark = NO_WATERMARK;
     }
   }

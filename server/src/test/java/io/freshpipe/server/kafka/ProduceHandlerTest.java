@@ -187,6 +187,33 @@ class ProduceHandlerTest {
   }
 
   @Test
+  void reportsTimesOfAFastClockAfterAHeartbeatFromTheFuture() {
+    long fastTime = backend.getClusterTimeMillis() + 1000;
+    writeRecord("switch", fastTime + 240_000, "freshpipe-watermark", null);
+    long laterFastTime = backend.getClusterTimeMillis() + 1000;
+    writeRecord("switch", laterFastTime, "freshpipe-watermark", null);
+    assertThat(backend.reportedWatermarks).containsExactly(fastTime + 239_999, laterFastTime - 1);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a time more than 1 s ahead discards no watermark from the future",
+      withExceptions = StalledWatermarkError.class)
+  void reportsTimesOverOneSecondAheadAfterAHeartbeatFromTheFuture() {
+    long now = backend.getClusterTimeMillis();
+    writeRecord("switch", now + 240_000, "freshpipe-watermark", null);
+    writeRecord("switch", now + 120_000, "freshpipe-watermark", null);
+
+    if (backend.reportedWatermarks.equals(List.of(now + 239_999))) {
+      throw new StalledWatermarkError();
+    }
+  }
+
+  private static final class StalledWatermarkError extends AssertionError {
+    private static final long serialVersionUID = 1;
+  }
+
+  @Test
   void takesHeartbeatsOnANodeWithASlowClock() {
     backend.clockErrorMillis = -600_000;
     long now = backend.getClusterTimeMillis();
