@@ -99,17 +99,16 @@ final class AddressPublisher {
   }
 
   /**
-   * Returns {@code node} with an empty peer address if that is withheld, and this node's move is
-   * not registered yet. The delta that registers the move thus erases the original's addresses.
+   * Returns {@code node} with empty peer, client and Kafka addresses if they are withheld, and this
+   * node's move is not registered yet. The delta that registers the move thus erases the original's
+   * addresses.
    */
   NodeInfo eraseWithheldAddress(NodeInfo node, ClusterMetadata metadata) {
     if (!withheldIds.contains(node.id()) || !hasMoved(metadata)) {
       return node;
     }
-    NodeAddress address = node.address();
     return new NodeInfo(
-        new NodeAddress(
-            node.id(), "", address.clientAddress(), address.httpUrl(), address.kafkaAddress()),
+        new NodeAddress(node.id(), "", "", node.address().httpUrl(), ""),
         node.machine(),
         node.zone(),
         node.role(),

@@ -49,6 +49,26 @@ class MovedClusterTest {
   }
 
   @Test
+  void partialCopyGivesClientsNoAddressOfTheOriginal() {
+    List<TestNode> voters =
+        cluster.nodes.values().stream().filter(node -> node.group != null).toList();
+    stopNodes();
+    voters.forEach(this::startAtNewAddress);
+    cluster.runFor(10_000);
+
+    List<NodeAddress> addresses = cluster.getMetadata().toRoutingTable().nodes();
+    assertThat(addresses).hasSize(5);
+    for (NodeAddress original : cluster.initialMetadata.getAddresses()) {
+      assertThat(addresses)
+          .extracting(NodeAddress::clientAddress)
+          .doesNotContain(original.clientAddress());
+      assertThat(addresses)
+          .extracting(NodeAddress::kafkaAddress)
+          .doesNotContain(original.kafkaAddress());
+    }
+  }
+
+  @Test
   void nodesLearnEachOthersAddressesWithoutALeader() {
     List<TestNode> moved =
         stopNodes().stream()

@@ -43,6 +43,7 @@ final class PartitionRoutes {
     return ApiResponse.createText(
         HttpResponseStatus.OK,
         table.nodes().stream()
+            .filter(node -> !node.clientAddress().isEmpty())
             .map(node -> node.clientAddress() + "\n")
             .collect(Collectors.joining()));
   }

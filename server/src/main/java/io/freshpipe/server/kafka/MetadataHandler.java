@@ -56,6 +56,7 @@ final class MetadataHandler {
                 Comparator.comparing((NodeEntry node) -> node.state() != NodeState.UP)
                     .thenComparingLong(node -> computeRank(producerName, node.id())))
             .map(node -> node.info().address())
+            .filter(address -> !address.kafkaAddress().isEmpty())
             .toList();
     List<String> topics = listTopics(request, version, metadata.catalog());
     List<String> unknownTopics =
@@ -101,6 +102,7 @@ final class MetadataHandler {
         new MetadataResponseData().setClusterId(metadata.clusterId()).setControllerId(brokerId);
     metadata.nodes().stream()
         .filter(node -> node.state() == NodeState.UP || node.id() == leaderId)
+        .filter(node -> !node.info().address().kafkaAddress().isEmpty())
         .sorted(Comparator.comparing(node -> node.id() != leaderId))
         .forEachOrdered(
             node -> {

@@ -42,6 +42,9 @@ import java.util.stream.IntStream;
 
 /** A cluster that stores events in a list, with the client's real validation. */
 final class FakeBackend implements KafkaBackend {
+  /** The port of a node whose Kafka address is erased. */
+  static final int NO_PORT = -1;
+
   private static final Catalog CATALOG =
       new Catalog(
           List.of(
@@ -98,7 +101,8 @@ final class FakeBackend implements KafkaBackend {
             .mapToObj(
                 i ->
                     new NodeInfo(
-                        new NodeAddress(i + 1, "", "", "", "127.0.0.1:" + ports[i]),
+                        new NodeAddress(
+                            i + 1, "", "", "", ports[i] == NO_PORT ? "" : "127.0.0.1:" + ports[i]),
                         "machine" + i,
                         "zone"))
             .toList();

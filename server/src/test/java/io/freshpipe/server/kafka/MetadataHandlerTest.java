@@ -28,6 +28,12 @@ class MetadataHandlerTest {
   }
 
   @Test
+  void isolatedNodeNamesNoNodeWithAnErasedAddress() {
+    backend.unreachableNodeIds.addAll(List.of(2, 3));
+    assertThat(collectNamedLeaderIds(FakeBackend.NO_PORT)).containsExactly(2);
+  }
+
+  @Test
   void deniesATopicOnlyIfAMetadataLeaderConfirmsItsAbsence() {
     assertThat(getTopicError("refunds")).isEqualTo(Errors.UNKNOWN_TOPIC_OR_PARTITION);
     backend.hasMetadataLeader = false;
@@ -50,7 +56,11 @@ class MetadataHandlerTest {
   }
 
   private Set<Integer> collectNamedLeaderIds() {
-    backend.setPorts(7002, 7012, 7022);
+    return collectNamedLeaderIds(7022);
+  }
+
+  private Set<Integer> collectNamedLeaderIds(int thirdPort) {
+    backend.setPorts(7002, 7012, thirdPort);
     MetadataHandler handler = new MetadataHandler(backend);
     MetadataRequestData request = new MetadataRequestData().setTopics(null);
     return IntStream.range(0, 100)
