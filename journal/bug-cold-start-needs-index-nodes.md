@@ -1,15 +1,15 @@
-# After a full stop, writes waited for index nodes
+# After a full stop, writes wait for index nodes (open)
 
 **Found by** an independent tester (a model), as a regression of [the fix for wrong clocks](bug-minority-of-clocks-sets-time.md). Three replica nodes
 started without their three index nodes, and acknowledged no write in 30 s.
 
 **Cause.** The first trusted time needed a strict majority of all six machines.
 
-**Fix.** If most clocks are right, any half includes a right one. So with an even number of voters, one machine whose nodes are all index nodes and down does not count.
+**Failed attempt.** If most clocks are right, any half includes a right one. So e6c2a58 left out one stopped index machine of an even number of voters, and
+the tester's script passed. But exactly half of the clocks could then set a wrong time: the simulator's `HALF_OF_CLOCKS_WRONG` gave a wrong feature value
+with seed 2120. The attempt is undone, since a wrong answer is worse than the wait.
 
-**Cost.** While such a machine is down, exactly half of the clocks can set a wrong time. The start also waits until the metadata marks it as down.
+Running nodes receive the same frames whether their own clocks or the absent ones are wrong. The next step is to give only replica nodes a vote, which
+changes the assumption to "most of their clocks are right".
 
-**Still open.** With fewer than half of the machines, writes wait. Their clocks could all be wrong while most clocks are right, and the running nodes
-would receive the same frames. Excluding all index nodes that are down would store that wrong time in the logs, which is worse.
-
-**Tests.** `WrongClocksTest`, which has the open part as an expected failure.
+**Expected failure.** `WrongClocksTest.replicaNodesStartWithoutAsManyIndexNodes`.

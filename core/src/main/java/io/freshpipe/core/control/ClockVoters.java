@@ -40,32 +40,6 @@ public final class ClockVoters {
                 .values());
     List<List<NodeEntry>> groups =
         machines.size() >= MIN_MACHINE_COUNT ? machines : members.stream().map(List::of).toList();
-    return selectAmongGroups(omitTiedIndexGroup(groups, ownId), ownId);
-  }
-
-  /**
-   * Omits one of an even number of groups if it has only index nodes that are down, so that writes
-   * can start with half of the groups. Half still include a correct clock if most are correct.
-   */
-  private static List<List<NodeEntry>> omitTiedIndexGroup(List<List<NodeEntry>> groups, int ownId) {
-    List<List<NodeEntry>> votingGroups = new ArrayList<>(groups);
-    if (groups.size() % 2 == 0) {
-      groups.stream()
-          .filter(
-              group ->
-                  group.stream()
-                      .allMatch(
-                          node ->
-                              node.id() != ownId
-                                  && node.state() == NodeState.DOWN
-                                  && node.info().role() == NodeRole.INDEX))
-          .findFirst()
-          .ifPresent(votingGroups::remove);
-    }
-    return votingGroups;
-  }
-
-  private static List<Integer> selectAmongGroups(List<List<NodeEntry>> groups, int ownId) {
     int ownIndex =
         IntStream.range(0, groups.size())
             .filter(index -> groups.get(index).stream().anyMatch(node -> node.id() == ownId))

@@ -41,18 +41,11 @@ class WrongClocksTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "half of the machines cannot tell whether all of their clocks are wrong",
+      withExceptions = InvariantViolation.class)
   void replicaNodesStartWithoutAsManyIndexNodes() {
     restartOnlyReplicaNodes(3);
-
-    List.of(1, 2, 3).forEach(this::assertReadyWithTrueTime);
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "a minority of the machines cannot tell whether all of its clocks are wrong",
-      withExceptions = InvariantViolation.class)
-  void replicaNodesStartWithoutMoreIndexNodes() {
-    restartOnlyReplicaNodes(4);
 
     String reason = getNode(1).findUnreadyReason();
 
