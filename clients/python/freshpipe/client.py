@@ -225,7 +225,8 @@ class Client:
             path += "?" + urlencode({"session_token": self._session_token})
         timeout_s = min(remaining_s, _WRITE_ATTEMPT_TIMEOUT_S)
         node = self._nodes[0]
-        future = node.start_post(path, f"[{','.join(events)}]".encode(), len(events), timeout_s)
+        body = f"[{','.join(events)}]".encode()
+        future = node.start_post(path, body, len(events), timeout_s, is_write=True)
         try:
             # Hedging a slow write would add to an overload, so only an unresponsive node is left.
             while not wait([future], _LIVENESS_TIMEOUT_S).done and len(self._nodes) > 1:

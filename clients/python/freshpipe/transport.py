@@ -5,6 +5,7 @@ import ipaddress
 import json
 import os
 import re
+import selectors
 import ssl
 import threading
 from concurrent.futures import Future
@@ -63,7 +64,7 @@ class NodeConnection:
         self._process_id = os.getpid()
 
     def start_post(
-        self, path: str, body: bytes, result_count: int, timeout_s: float
+        self, path: str, body: bytes, result_count: int, timeout_s: float, *, is_write: bool = False
     ) -> Future[Reply]:
         """Posts on a thread, so that the caller can try another node meanwhile.
 
@@ -79,7 +80,7 @@ class NodeConnection:
                 with self._connection_lock:
                     if not future.set_running_or_notify_cancel():
                         return
-                    reply = self._post_json(path, body, result_count, timeout_s)
+                    reply = self._post_json(path, body, result_count, timeout_s, is_write)
             except Exception as error:  # noqa: BLE001 (the future passes it to the caller)
                 future.set_exception(error)
             else:
@@ -105,15 +106,26 @@ class NodeConnection:
             self._connection.close()
             self._connection_lock.release()
 
-    def _post_json(self, path: str, body: bytes, result_count: int, timeout_s: float) -> Reply:
+    def _discard_closed_connection(self) -> None:
+        """An idle connection is readable only if the node has closed it."""
+        if self._connection.sock is not None:
+            with selectors.DefaultSelector() as selector:
+                selector.register(self._connection.sock, selectors.EVENT_READ)
+                if selector.select(timeout=0):
+                    self._connection.close()
+
+    def _post_json(
+        self, path: str, body: bytes, result_count: int, timeout_s: float, is_write: bool
+    ) -> Reply:
+        self._discard_closed_connection()
         is_reused = self._connection.sock is not None
         try:
             status_code, content = self._send_request(path, body, timeout_s)
         except (OSError, http.client.HTTPException) as error:
             self._connection.close()
-            if is_reused and isinstance(error, _CLOSED_CONNECTION_ERRORS):
-                # The node closed the connection while it was idle. Every request is idempotent.
-                return self._post_json(path, body, result_count, timeout_s)
+            # A write may be applied already, which the caller must know before it resends.
+            if is_reused and not is_write and isinstance(error, _CLOSED_CONNECTION_ERRORS):
+                return self._post_json(path, body, result_count, timeout_s, is_write)
             raise NodeError(f"{self._url}: {error}") from error
         reply = _parse_object(content)
         message = str(reply.get("error", "the reply is not a freshpipe result"))

@@ -197,6 +197,21 @@ class ClientTest(unittest.TestCase):
             self.assertEqual([result.status.name for result in results], ["ACCEPTED", "UNKNOWN"])
             self.assertEqual(len(node.requests), 2)
 
+    def test_rejected_resend_after_a_reused_connection_failed_stays_unknown(self) -> None:
+        node = StubNode(create_write_reply("ACCEPTED"), NO_RESPONSE, create_write_reply("REJECTED"))
+        client = self.create_client(node)
+        client.write_events("payments", [{}])
+        self.assertEqual(client.write_events("payments", [{}])[0].status, WriteStatus.UNKNOWN)
+        self.assertEqual(len(node.requests), 3)
+
+    def test_rejects_an_event_after_an_idle_connection_was_closed(self) -> None:
+        rejection = Reply(create_write_reply("REJECTED").body, closes_connection=True)
+        client = self.create_client(StubNode(rejection))
+        client.write_events("payments", [{}])
+        # This blocks until the end of the stream has arrived.
+        self.assertEqual(client._nodes[0]._connection.sock.recv(1, socket.MSG_PEEK), b"")
+        self.assertEqual(client.write_events("payments", [{}])[0].status, WriteStatus.REJECTED)
+
     def test_forked_process_opens_its_own_connection(self) -> None:
         with mock.patch("socket.create_connection", wraps=socket.create_connection) as connect:
             client = self.create_client(StubNode(Reply(create_answer(5))))
