@@ -16,9 +16,11 @@ Requiring evidence of a point in every file with tabs would have refused files t
 sample for a comma between digits would have taken an address for evidence.
 
 **Cost.** A gzip file is decompressed twice, and a truncated one imports nothing. Rows that end in a delimiter which their header
-lacks are rejected, since they look exactly like shifted rows. A first decimal comma after the sample is reported, but earlier
-rows are stored by then unless `--dry-run` came first.
+lacks are rejected, since they look exactly like shifted rows. A CSV file is parsed twice if its stream has a `double`: sampling only its first MiB
+left wrong rows stored before the error. A pipe cannot be read twice, so that remains for pipes.
 
 **Test.** `AmbiguousTextTest`.
 
 The fix of zone names first took the id `CET` for a name under the pattern `VV` too, which lost summer time. An independent tester (a model) found that.
+The tester also saw `--event-id-from` give a row in a directory `amount=-0.0` another id than c74e9a4, since the cell parser drops the sign of a zero.
+A directory's double no longer passes through it.

@@ -73,7 +73,19 @@ final class CsvSource implements RowSource {
       csv = csv.with(CsvReadFeature.TRIM_SPACES);
     }
     this.parser = csv.createParser(reader);
-    sampleRows(csv, prefix);
+    try (JsonParser sample = csv.createParser(prefix.substring(header.length()))) {
+      sampleRows(sample, /* isWholeFile= */ prefix.length() < RowSources.MAX_ROW_LENGTH);
+    }
+  }
+
+  /** Returns whether the rest of the file could change the reading of the first rows. */
+  boolean needsSample() {
+    return decimalMarks.needsSample();
+  }
+
+  /** Looks for a decimal comma in all rows of {@code copy}, a second source of the same file. */
+  void sampleFile(CsvSource copy) {
+    sampleRows(copy.parser, /* isWholeFile= */ true);
   }
 
   @Override
@@ -149,12 +161,11 @@ final class CsvSource implements RowSource {
     }
   }
 
-  /** Looks for a decimal comma in the rows of {@code prefix}, before any row is converted. */
-  private void sampleRows(ObjectReader csv, String prefix) {
-    SourceFile silentFile = new SourceFile(file.path(), file.mapping(), file.options(), _ -> {});
-    boolean isWholeFile = prefix.length() < RowSources.MAX_ROW_LENGTH;
+  /** Looks for a decimal comma in the rows of {@code sample}, before any row is converted. */
+  private void sampleRows(JsonParser sample, boolean isWholeFile) {
+    SourceFile silentFile = file.withoutWarnings();
     CsvColumns current = columns;
-    try (JsonParser sample = csv.createParser(prefix.substring(header.length()))) {
+    try {
       boolean hasRow = sample.nextToken() != null;
       while (hasRow && decimalMarks.isPointConventional()) {
         List<@Nullable String> cells = readCells(sample);

@@ -34,6 +34,12 @@ final class DecimalMarkDetector {
     return isPointConventional;
   }
 
+  /** Returns whether a decimal comma in a later row could change the reading of a double. */
+  boolean needsSample() {
+    return isPointConventional
+        && numberProperties.stream().anyMatch(property -> property.type() == FieldType.DOUBLE);
+  }
+
   /** Looks for a decimal comma in a row. */
   void sampleRow(CsvColumns columns, List<@Nullable String> cells) {
     for (InputProperty property : numberProperties) {

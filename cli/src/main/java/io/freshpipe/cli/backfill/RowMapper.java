@@ -92,10 +92,7 @@ final class RowMapper {
       Object value = values[property.index()];
       boolean isText = isTextFile || value == null;
       if (value == null && partitionValues[property.index()] instanceof String text) {
-        value =
-            text.isEmpty()
-                ? null
-                : cellParser.parseCell(property, text, /* isPointConventional= */ true);
+        value = text.isEmpty() ? null : parsePartitionValue(property, text);
       }
       values[property.index()] = value == null ? null : applyOptions(property, value, isText);
     }
@@ -103,6 +100,13 @@ final class RowMapper {
       values[mapping.getEventId().index()] = idDeriver.deriveId(values);
     }
     return values;
+  }
+
+  /** A double stays text, since a derived event id depends on the sign of a zero. */
+  private @Nullable Object parsePartitionValue(InputProperty property, String text) {
+    return property.type() == FieldType.DOUBLE
+        ? cellParser.parseTypedString(property, text)
+        : cellParser.parseCell(property, text, /* isPointConventional= */ true);
   }
 
   private Object applyOptions(InputProperty property, Object value, boolean isText) {

@@ -36,6 +36,20 @@ final class RowSources {
 
   /** Opens {@code file} in the format that its content shows. */
   static RowSource openFile(SourceFile file) throws IOException {
+    RowSource source = openSource(file);
+    // An imported row cannot be corrected, so the decimal mark is settled before the first one.
+    if (source instanceof CsvSource csv && csv.needsSample() && Files.isRegularFile(file.path())) {
+      try (RowSource copy = openSource(file.withoutWarnings())) {
+        csv.sampleFile((CsvSource) copy);
+      } catch (IOException | RuntimeException e) {
+        source.close();
+        throw e;
+      }
+    }
+    return source;
+  }
+
+  private static RowSource openSource(SourceFile file) throws IOException {
     long size = Files.size(file.path());
     CountingStream counter = new CountingStream(new FileInputStream(file.path().toFile()));
     try {

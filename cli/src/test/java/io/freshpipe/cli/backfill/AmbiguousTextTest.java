@@ -157,7 +157,10 @@ final class AmbiguousTextTest {
 
     assertThat(readText(TAB_HEADER + rows + ambiguousRow, "amount").getLast())
         .contains("--decimal-mark");
-    assertThatThrownBy(() -> readText(TAB_HEADER + ambiguousRow + rows, "amount"))
+    List<String> amounts = readText(TAB_HEADER + ambiguousRow + rows, "amount");
+    assertThat(amounts.getFirst()).contains("--decimal-mark");
+    assertThat(amounts.getLast()).isEqualTo("12.5");
+    assertThatThrownBy(() -> readInputThroughPipe("amount"))
         .hasMessageContainingAll("line 1103 has a decimal comma", "from line 2");
   }
 
@@ -245,6 +248,26 @@ final class AmbiguousTextTest {
       assertThat(ImportFixture.readColumn(file, new InputOptions(), "card_id").getFirst())
           .contains(expectedError);
       assertThat(ImportFixture.readColumn(file, options, "card_id")).containsExactly(expectedKey);
+    }
+  }
+
+  @Test
+  void directoryValueKeepsTheSignOfZero() throws IOException {
+    Path file = Files.createDirectory(directory.resolve("amount=-0.0")).resolve("input");
+    Files.writeString(file, "event_id,event_time,card_id\na,1799323200000,c\n");
+
+    assertThat(ImportFixture.readColumn(file, options, "amount")).containsExactly("-0.0");
+  }
+
+  private List<String> readInputThroughPipe(String name) throws IOException, InterruptedException {
+    Path pipe = directory.resolve("pipe");
+    assertThat(new ProcessBuilder("mkfifo", pipe.toString()).start().waitFor()).isZero();
+    Process writer =
+        new ProcessBuilder("cp", directory.resolve("input").toString(), pipe.toString()).start();
+    try {
+      return ImportFixture.readColumn(pipe, options, name);
+    } finally {
+      writer.destroy();
     }
   }
 
