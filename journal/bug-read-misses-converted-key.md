@@ -11,4 +11,6 @@ Rejecting the write would have broken producers that follow the input rules.
 
 **Cost.** If a view's streams have both a `long` and a `string` field for the entity, the two store such a key differently, and its read is refused.
 
-Tests: `StoredKeysTest` and `GetCommandKeyTest`.
+`/v1/locate` had the first mistake too, and named another partition.
+
+Tests: `StoredKeysTest`, `GetCommandKeyTest` and `HttpApiIntegrationTest`.

@@ -5,6 +5,7 @@ import io.freshpipe.protocol.catalog.FieldType;
 import io.freshpipe.protocol.catalog.StreamSchema;
 import io.freshpipe.protocol.catalog.ViewDefinition;
 import java.util.EnumSet;
+import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -15,21 +16,30 @@ public final class StoredKeys {
 
   /** Returns the key under which the view's streams store {@code key}, or null if they differ. */
   public static @Nullable String findStoredKey(Catalog catalog, ViewDefinition view, String key) {
-    String longKey = convertToLongKey(key);
-    if (longKey.equals(key)) {
+    if (convertToLongKey(key).equals(key)) {
       return key;
     }
+    return findStoredKey(
+        view.features().stream()
+            .map(feature -> Objects.requireNonNull(catalog.findStream(feature.streamId())))
+            .toList(),
+        view.entityId(),
+        key);
+  }
+
+  /** Returns the key under which {@code streams} store {@code key}, or null if they differ. */
+  public static @Nullable String findStoredKey(
+      List<StreamSchema> streams, int entityId, String key) {
     Set<FieldType> types = EnumSet.noneOf(FieldType.class);
-    for (ViewDefinition.Feature feature : view.features()) {
-      StreamSchema stream = Objects.requireNonNull(catalog.findStream(feature.streamId()));
+    for (StreamSchema stream : streams) {
       stream.keys().stream()
-          .filter(binding -> binding.entityId() == view.entityId())
+          .filter(binding -> binding.entityId() == entityId)
           .forEach(binding -> types.add(stream.fields().get(binding.fieldIndex()).type()));
     }
     if (!types.contains(FieldType.LONG)) {
       return key;
     }
-    return types.contains(FieldType.STRING) ? null : longKey;
+    return types.contains(FieldType.STRING) ? null : convertToLongKey(key);
   }
 
   /** Returns {@code key} itself if a long field keeps or rejects it. */

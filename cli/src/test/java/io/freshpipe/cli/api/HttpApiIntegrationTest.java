@@ -9,6 +9,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -234,6 +235,26 @@ final class HttpApiIntegrationTest extends SharedClusterTest {
                 .json()
                 .path("results"))
         .isEmpty();
+  }
+
+  @Test
+  void locateConvertsALongKeyAsAWriteDoes() throws Exception {
+    fixture.runSuccessfully(
+        "apply",
+        fixture.writeFile(
+            "logins.yaml",
+            "streams: {logins: {retention: 1d, fields: {id: long}, keys: {account: id}}}"));
+    List<Integer> partitions = new ArrayList<>();
+    for (String key : List.of("7", "07", "007", "0007", "7.0")) {
+      partitions.add(
+          fixture
+              .callRoute(1, "GET", "/v1/locate?entity=account&key=" + key, "")
+              .json()
+              .required("partition")
+              .asInt());
+    }
+
+    assertThat(partitions).containsOnly(partitions.getFirst());
   }
 
   private static int locateCard(String cardId) throws Exception {

@@ -2,6 +2,7 @@ package io.freshpipe.server.http;
 
 import io.freshpipe.client.FreshpipeClient;
 import io.freshpipe.client.ReplicaInspection;
+import io.freshpipe.client.StoredKeys;
 import io.freshpipe.protocol.Partitioner;
 import io.freshpipe.protocol.message.NodeAddress;
 import io.freshpipe.protocol.message.Response;
@@ -12,6 +13,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
@@ -50,7 +52,7 @@ final class PartitionRoutes {
 
   private CompletableFuture<ApiResponse> locateKey(ApiRequest request) {
     String entity = request.getString("entity");
-    byte[] key = request.getString("key").getBytes(StandardCharsets.UTF_8);
+    String key = request.getString("key");
     return ClusterRouting.getTable(client, table -> listEntityIds(table).containsKey(entity))
         .thenCompose(
             table -> {
@@ -63,7 +65,12 @@ final class PartitionRoutes {
                         + "'; the entities are "
                         + entityIds.keySet());
               }
-              int partition = Partitioner.computePartition(entityId, key, table.replicas().size());
+              String storedKey = StoredKeys.findStoredKey(table.catalog().streams(), entityId, key);
+              // If the streams differ, a string field stores the key as it is.
+              byte[] keyBytes =
+                  Objects.requireNonNullElse(storedKey, key).getBytes(StandardCharsets.UTF_8);
+              int partition =
+                  Partitioner.computePartition(entityId, keyBytes, table.replicas().size());
               return client
                   .inspectPartition(partition)
                   .thenApply(
