@@ -44,6 +44,11 @@ final class OpenApiChecker {
       assertThat(schema.asBoolean()).as(location).isTrue();
       return;
     }
+    if (schema.has("anyOf")) {
+      assertThat(schema.path("anyOf").valueStream())
+          .anySatisfy(alternative -> checkValue(location, alternative, value));
+      return;
+    }
     JsonNode type = schema.path("type");
     assertThat(
             type.isArray()

@@ -31,7 +31,9 @@ paths:
           content: {application/json: {schema: {$ref: "#/components/schemas/WriteAnswer"}}}
         "503":
           description: An event is UNKNOWN, so resend it. A node at one of its limits answers with only an `error`.
-          content: {application/json: {schema: {$ref: "#/components/schemas/WriteAnswer"}}}
+          content:
+            application/json:
+              schema: {anyOf: [{$ref: "#/components/schemas/WriteAnswer"}, {$ref: "#/components/schemas/Error"}]}
         default: {$ref: "#/components/responses/Error"}
 
   /v1/streams/{stream}/sources/{source}/watermark:
@@ -175,7 +177,9 @@ paths:
           content: {application/json: {schema: {$ref: "#/components/schemas/ContextAnswer"}}}
         "503":
           description: At least one result is REFUSED. A node at one of its limits answers with only an `error`.
-          content: {application/json: {schema: {$ref: "#/components/schemas/ContextAnswer"}}}
+          content:
+            application/json:
+              schema: {anyOf: [{$ref: "#/components/schemas/ContextAnswer"}, {$ref: "#/components/schemas/Error"}]}
         default: {$ref: "#/components/responses/Error"}
 
   /v1/status:
@@ -440,7 +444,7 @@ components:
       description: The request failed. After a 4xx status, nothing was applied.
       content:
         application/json:
-          schema: {type: object, required: [error], properties: {error: {type: string}}}
+          schema: {$ref: "#/components/schemas/Error"}
     CommandResult:
       description: The command took effect.
       content:
@@ -457,13 +461,15 @@ components:
                 items: {type: object, properties: {name: {type: string}, version: {type: integer}}}
 
   schemas:
+    Error: {type: object, required: [error], properties: {error: {type: string}}}
+
     Event:
       description: The other properties are the stream's fields. A stream can rename these two.
       type: object
       additionalProperties: true
       properties:
-        event_id: {type: string}
-        event_time: {type: [string, integer], description: RFC 3339 or epoch milliseconds.}
+        event_id: {type: [string, integer]}
+        event_time: {type: [string, integer], description: "Epoch milliseconds, or a time with a zone, as in RFC 3339."}
 
     WriteAnswer:
       type: object
