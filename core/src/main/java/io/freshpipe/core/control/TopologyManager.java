@@ -67,7 +67,7 @@ final class TopologyManager {
           && partition >= 0
           && partition < metadata.getPartitionCount()
           && metadata.getPlacement(partition).isMoving()) {
-        settledEpochs.merge(partition, replica.settledEpoch(), Math::max);
+        settledEpochs.put(partition, replica.settledEpoch());
       }
     }
   }
@@ -85,6 +85,8 @@ final class TopologyManager {
             placements.put(groupId, metadata.getPlacement(groupId).finishMove());
           }
         });
+    // If this delta does not commit, another needs a new report.
+    settledEpochs.clear();
     if (nodes.isEmpty() && !cancelReplacements(metadata, placements) && !isPlanning) {
       applyOrStartPlan(metadata, placements, nowNanos);
     }

@@ -18,7 +18,7 @@ final class LeaderPlanner {
   private final LongSupplier emptyEntryAppender;
   private Reconfiguration target = Reconfiguration.NONE;
   private long stepDeadlineNanos;
-  private long settledEpoch;
+
   // The entry that was appended when the pending change to a pair became due, or 0.
   private long probeIndex;
 
@@ -48,24 +48,24 @@ final class LeaderPlanner {
     return !target.equals(previousTarget);
   }
 
-  long getSettledEpoch() {
-    return settledEpoch;
+  /** Returns the target's epoch while its voters are committed and hold all data, or else 0. */
+  long computeSettledEpoch(Leadership leader, long commitIndex) {
+    return isMembershipCommitted(leader, commitIndex)
+            && target.isReachedBy(log.getMembership())
+            && !listener.getEligibility().isBelow(LeaderEligibility.COMPLETE)
+            && Reconfiguration.areFollowersComplete(leader, log, host.getNowNanos())
+        ? target.epoch()
+        : 0;
   }
 
   void onTick(Leadership leader, long commitIndex, long nowNanos) {
     transfer.cancelIfExpired(nowNanos);
     if (transfer.isActive()
         || nowNanos < stepDeadlineNanos
-        || commitIndex < Math.max(leader.getFirstIndex(), log.getMembershipIndex())) {
+        || !isMembershipCommitted(leader, commitIndex)) {
       return;
     }
     stepDeadlineNanos = nowNanos + STEP_INTERVAL_NANOS;
-    if (settledEpoch != target.epoch()
-        && target.isReachedBy(log.getMembership())
-        && !listener.getEligibility().isBelow(LeaderEligibility.COMPLETE)
-        && Reconfiguration.areFollowersComplete(leader, log, nowNanos)) {
-      settledEpoch = target.epoch();
-    }
     for (FollowerProgress follower : leader.getFollowers()) {
       if (follower.matchIndex >= log.getMembershipIndex()) {
         follower.membershipStoredNanos = nowNanos;
@@ -88,6 +88,10 @@ final class LeaderPlanner {
         transfer.start(selected.successor(), selected.reason(), nowNanos);
       }
     }
+  }
+
+  private boolean isMembershipCommitted(Leadership leader, long commitIndex) {
+    return commitIndex >= Math.max(leader.getFirstIndex(), log.getMembershipIndex());
   }
 
   /** A pair with a stalled disk could commit nothing, not even the return of its third voter. */

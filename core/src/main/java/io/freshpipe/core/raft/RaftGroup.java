@@ -192,11 +192,14 @@ public final class RaftGroup {
   }
 
   /**
-   * Returns the latest epoch whose voters this replica, as leader, saw committed and holding all
-   * data; or 0.
+   * Returns the epoch of a move while this replica leads, and the target voters are committed and
+   * hold all data; or else 0.
    */
   public long getSettledEpoch() {
-    return planner.getSettledEpoch();
+    boolean isMoving = hostPeerIds.size() >= planner.getTarget().voters().size();
+    return leadership != null && isMoving
+        ? planner.computeSettledEpoch(leadership, commitIndex)
+        : 0;
   }
 
   /** Returns whether the group has too few voters, and this replica is to become one. */
