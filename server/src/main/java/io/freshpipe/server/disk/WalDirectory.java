@@ -59,13 +59,18 @@ final class WalDirectory {
     return fileNumbers.tailSet(fileNumber, false).stream().map(this::getFile).toList();
   }
 
+  /** Returns the file that names the first WAL file, and holds the {@link WalEndMarker}. */
+  Path getStartFile() {
+    return directory.resolve("start");
+  }
+
   WalDamageMarker getDamageMarker() {
     return new WalDamageMarker(directory);
   }
 
   /** Returns the first file to recover. Only the marker can show that this file is missing. */
   long readFirstFileNumber() throws IOException {
-    Path marker = directory.resolve("start");
+    Path marker = getStartFile();
     FileHeader header =
         Files.exists(marker)
             ? format.decodeFileHeader(ByteBuffer.wrap(Files.readAllBytes(marker)))
@@ -84,8 +89,7 @@ final class WalDirectory {
   void releaseFilesBefore(long fileNumber) throws IOException {
     // One sector is overwritten in place, which is atomic and needs no free space.
     try (FileChannel marker =
-        FileChannel.open(
-            directory.resolve("start"), StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
+        FileChannel.open(getStartFile(), StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
       FileOperations.writeFully(marker, format.encodeFileHeader(new FileHeader(fileNumber, 0)), 0);
       marker.force(false);
     }

@@ -130,7 +130,7 @@ record WalFormat(int fileBytes) {
     return intact ? descriptor : -1;
   }
 
-  private static int computeChecksum(ByteBuffer buffer, int offset, int length) {
+  static int computeChecksum(ByteBuffer buffer, int offset, int length) {
     CRC32C checksum = new CRC32C();
     checksum.update(buffer.slice(offset + Integer.BYTES, length - Integer.BYTES));
     return (int) checksum.getValue();

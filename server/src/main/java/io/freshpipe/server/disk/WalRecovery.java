@@ -70,7 +70,7 @@ final class WalRecovery {
         format.getOffset(endPosition),
         endFileNumber);
 
-    if (isDamaged()) {
+    if (isDamaged() || endPosition < WalEndMarker.readPosition(directory.getStartFile())) {
       LOGGER.warn(
           "The WAL is damaged at offset {} of file {}; discarding the rest, which peers must restore",
           format.getOffset(position),

@@ -16,6 +16,7 @@ final class WalWriter implements Closeable {
   private final WalDirectory directory;
   private final WalFormat format;
   private final WalFileSupplier supplier;
+  private final WalEndMarker endMarker;
 
   /** The bytes that are not yet written, which belong at {@code bufferOffset} of the open file. */
   private final ByteBuffer buffer;
@@ -26,12 +27,15 @@ final class WalWriter implements Closeable {
 
   private record OpenFile(long number, long salt, Path path, FileChannel channel) {}
 
-  WalWriter(WalDirectory directory, WalFormat format, WalFileSupplier supplier, long position) {
+  WalWriter(WalDirectory directory, WalFormat format, WalFileSupplier supplier, long position)
+      throws IOException {
     this.directory = directory;
     this.format = format;
     this.supplier = supplier;
     this.position = position;
     this.buffer = ByteBuffer.allocateDirect(format.fileBytes());
+    endMarker = new WalEndMarker(directory.getStartFile());
+    endMarker.writePosition(position);
   }
 
   /** Buffers a batch. It blocks while the next file is not prepared. */
@@ -48,6 +52,18 @@ final class WalWriter implements Closeable {
 
   /** Makes all buffered batches durable. */
   void syncBatches() throws IOException {
+    syncFile();
+    endMarker.writePosition(position);
+  }
+
+  @Override
+  public void close() throws IOException {
+    try (endMarker) {
+      closeFile();
+    }
+  }
+
+  private void syncFile() throws IOException {
     if (openFile == null || buffer.position() == 0) {
       return;
     }
@@ -60,8 +76,7 @@ final class WalWriter implements Closeable {
     bufferOffset = endOffset;
   }
 
-  @Override
-  public void close() throws IOException {
+  private void closeFile() throws IOException {
     if (openFile != null) {
       openFile.channel().close();
       PageCache.evictFile(openFile.path());
@@ -72,8 +87,8 @@ final class WalWriter implements Closeable {
   private OpenFile openCurrentFile() throws IOException {
     long fileNumber = format.getFileNumber(position);
     if (openFile == null || openFile.number() != fileNumber) {
-      syncBatches();
-      close();
+      syncFile();
+      closeFile();
       long salt = supplier.takeFile(fileNumber).orElseThrow(ClosedChannelException::new);
       Path path = directory.getFile(fileNumber);
       openFile =

@@ -194,7 +194,8 @@ class DiskWalTest {
     "2, 25, true", // The last file's header.
     "1, 8000, true", // The last fragment of an earlier file.
     "2, 100, true", // A fragment before the last.
-    "2, 3000, false" // The last fragment, which a crash can tear.
+    "2, 3000, true", // The last fragment.
+    "2, 8000, false" // Unused space.
   })
   void marksDamageBeforeTheEndAcrossRestarts(long fileNumber, int offset, boolean isMarked)
       throws IOException {
@@ -208,6 +209,34 @@ class DiskWalTest {
     recoverBatches();
 
     assertThat(marker.describeDamage().isPresent()).isEqualTo(isMarked);
+  }
+
+  @Test
+  void marksZerosFromASyncedFragmentToTheEnd() throws IOException {
+    writeBatches(1);
+    byte[] earlierContents = Files.readAllBytes(getFile(1));
+    writeBatches(2);
+    Files.write(getFile(1), earlierContents);
+    WalDamageMarker marker = new WalDamageMarker(directory);
+
+    assertThat(recoverBatches()).hasSize(1);
+    assertThat(marker.describeDamage()).isPresent();
+
+    marker.deleteFile();
+    recoverBatches();
+    assertThat(marker.describeDamage()).isEmpty();
+  }
+
+  @Test
+  void doesNotMarkAWriteThatWasTornBeforeItsSync() throws IOException {
+    writeBatches(1);
+    byte[] startContents = Files.readAllBytes(directory.resolve("start"));
+    writeBatches(1);
+    Files.write(directory.resolve("start"), startContents);
+    flipByte(1, 3000);
+
+    assertThat(recoverBatches()).hasSize(1);
+    assertThat(new WalDamageMarker(directory).describeDamage()).isEmpty();
   }
 
   @Test
