@@ -56,6 +56,7 @@ final class Binder {
   private final Terms terms = new Terms();
   private final ScalarFunctions functions = new ScalarFunctions(terms);
   private final BitSet inputIndexes = new BitSet();
+  private int computedPatternCount;
 
   Binder(SqlSyntax syntax, Scope scope) {
     this.syntax = syntax;
@@ -64,6 +65,10 @@ final class Binder {
 
   int[] getInputIndexes() {
     return inputIndexes.stream().toArray();
+  }
+
+  int getComputedPatternCount() {
+    return computedPatternCount;
   }
 
   Term bindExpression(Expression expression) {
@@ -228,6 +233,9 @@ final class Binder {
       Term text = coerceTerm("LIKE", bindOperand(operand), STRING);
       boolean ignoresCase = like.getLikeKeyWord() == LikeExpression.KeyWord.ILIKE;
       operands.add(ignoresCase ? functions.createFunctionCall("lower", List.of(text)) : text);
+    }
+    if (!(like.getRightExpression() instanceof StringValue)) {
+      computedPatternCount++;
     }
     long escape = SqlStrings.NO_ESCAPE;
     if (like.getEscape() != null) {

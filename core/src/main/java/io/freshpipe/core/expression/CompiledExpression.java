@@ -17,13 +17,25 @@ public final class CompiledExpression {
   private final FieldType type;
   private final int[] inputIndexes;
   private final int plainInputIndex;
+  private final int computedPatternCount;
   private final Evaluator evaluator;
 
-  CompiledExpression(FieldType type, int[] inputIndexes, int plainInputIndex, Evaluator evaluator) {
+  CompiledExpression(
+      FieldType type,
+      int[] inputIndexes,
+      int plainInputIndex,
+      int computedPatternCount,
+      Evaluator evaluator) {
     this.type = type;
     this.inputIndexes = inputIndexes;
     this.plainInputIndex = plainInputIndex;
+    this.computedPatternCount = computedPatternCount;
     this.evaluator = evaluator;
+  }
+
+  /** Returns the number of LIKE patterns that are not literals, whose cost can be quadratic. */
+  public int getComputedPatternCount() {
+    return computedPatternCount;
   }
 
   public FieldType getType() {

@@ -51,6 +51,7 @@ public final class ExpressionCompiler {
           translation.analysis().type(),
           translation.binder().getInputIndexes(),
           translation.analysis().plainInputIndex(),
+          translation.binder().getComputedPatternCount(),
           (CompiledExpression.Evaluator) evaluator);
     } catch (CompileException | ReflectiveOperationException e) {
       throw new IllegalStateException(

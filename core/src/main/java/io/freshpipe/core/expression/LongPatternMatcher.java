@@ -2,6 +2,7 @@ package io.freshpipe.core.expression;
 
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.stream.IntStream;
 
 /**
  * Matches a LIKE pattern without backtracking. Each segment between two {@code %} takes its first
@@ -74,10 +75,21 @@ final class LongPatternMatcher {
     }
     // Blocks keep the cost proportional to the distance to the match, however many segments follow.
     int step = Math.max(Long.SIZE, segment.length);
-    long[] sortedSegment = sortWithIndexes(segment, 0, segment.length);
+    long pieceCount =
+        IntStream.range(0, segment.length)
+            .filter(
+                index ->
+                    segment[index] != ANY_CHARACTER
+                        && (index == 0 || segment[index - 1] == ANY_CHARACTER))
+            .count();
     for (int position = start; position + segment.length <= text.length; position += step) {
       int end = Math.min(text.length, position + step + segment.length - 1);
-      int offset = findWithWildcards(sortWithIndexes(text, position, end), sortedSegment);
+      int offset =
+          pieceCount <= segment.length / Long.SIZE
+              ? findPieces(Arrays.copyOfRange(text, position, end), segment)
+              : findWithWildcards(
+                  sortWithIndexes(text, position, end),
+                  sortWithIndexes(segment, 0, segment.length));
       if (offset >= 0) {
         return position + offset;
       }
@@ -85,12 +97,49 @@ final class LongPatternMatcher {
     return -1;
   }
 
-  /** Searches with the Knuth-Morris-Pratt algorithm, in linear time. */
-  private static int findLiteral(int[] text, int start, int[] segment) {
+  /** Reads {@code text} once for each literal piece between the wildcards of {@code segment}. */
+  private static int findPieces(int[] text, int[] segment) {
+    boolean[] hasMismatch = new boolean[text.length - segment.length + 1];
+    int start = 0;
+    for (int end = 0; end <= segment.length; end++) {
+      if (end == segment.length || segment[end] == ANY_CHARACTER) {
+        if (end > start) {
+          markMismatches(text, start, Arrays.copyOfRange(segment, start, end), hasMismatch);
+        }
+        start = end + 1;
+      }
+    }
+    return IntStream.range(0, hasMismatch.length)
+        .filter(index -> !hasMismatch[index])
+        .findFirst()
+        .orElse(-1);
+  }
+
+  /** Sets element {@code i} of {@code hasMismatch} unless {@code piece} is at {@code start + i}. */
+  private static void markMismatches(int[] text, int start, int[] piece, boolean[] hasMismatch) {
+    int[] borders = computeBorders(piece);
+    int length = 0;
+    for (int index = 1 - piece.length; index < hasMismatch.length; index++) {
+      length = extendMatch(piece, borders, length, text[start + index + piece.length - 1]);
+      if (length == piece.length) {
+        length = borders[length - 1];
+      } else if (index >= 0) {
+        hasMismatch[index] = true;
+      }
+    }
+  }
+
+  private static int[] computeBorders(int[] segment) {
     int[] borders = new int[segment.length];
     for (int index = 1; index < segment.length; index++) {
       borders[index] = extendMatch(segment, borders, borders[index - 1], segment[index]);
     }
+    return borders;
+  }
+
+  /** Searches with the Knuth-Morris-Pratt algorithm, in linear time. */
+  private static int findLiteral(int[] text, int start, int[] segment) {
+    int[] borders = computeBorders(segment);
     int length = 0;
     for (int index = start; index < text.length; index++) {
       length = extendMatch(segment, borders, length, text[index]);

@@ -123,6 +123,16 @@ public final class SqlStrings {
     return patternPosition == patternEnd;
   }
 
+  /**
+   * Returns the worst case of the quadratic cost of {@link #matchesPattern}, in bytes of a linear
+   * scan, if text and pattern have {@code byteCount} bytes together.
+   */
+  public static long estimateRereadBytes(long byteCount) {
+    // A pattern of a quarter of the bytes has half as many start positions, of which one step tests
+    // 64.
+    return (byteCount / 4) * (byteCount / 2) / Long.SIZE;
+  }
+
   static EvaluationException createTrailingEscapeError() {
     return new EvaluationException("the LIKE pattern ends with its escape character");
   }

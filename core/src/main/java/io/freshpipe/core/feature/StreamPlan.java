@@ -4,6 +4,7 @@ import io.freshpipe.core.expression.CompiledExpression;
 import io.freshpipe.protocol.catalog.FieldType;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
 
@@ -40,6 +41,9 @@ final class StreamPlan {
   /** The field index for each use of a field by an operand that is more than that field. */
   final int[] evaluatedFields;
 
+  /** For each computed LIKE pattern, the field indexes of its operand. */
+  final int[][] patternFields;
+
   StreamPlan(
       int streamId,
       int index,
@@ -56,6 +60,15 @@ final class StreamPlan {
             .filter(operand -> operand.fieldIndex() < 0)
             .flatMapToInt(operand -> Arrays.stream(operand.expression().getInputIndexes()))
             .toArray();
+    patternFields =
+        operands.stream()
+            .map(Operand::expression)
+            .flatMap(
+                expression ->
+                    Collections.nCopies(
+                        expression.getComputedPatternCount(), expression.getInputIndexes())
+                        .stream())
+            .toArray(int[][]::new);
     this.inputs = inputs.toArray(Input[]::new);
     this.sectionIndexes = sectionIndexes.stream().toArray();
     this.extensionSectionIndexes = extensionSectionIndexes.stream().toArray();

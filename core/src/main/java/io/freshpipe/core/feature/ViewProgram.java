@@ -1,5 +1,6 @@
 package io.freshpipe.core.feature;
 
+import io.freshpipe.core.expression.SqlStrings;
 import io.freshpipe.protocol.catalog.Catalog;
 import io.freshpipe.protocol.catalog.FeatureFunction;
 import io.freshpipe.protocol.catalog.FieldType;
@@ -161,18 +162,28 @@ public final class ViewProgram {
         * Arrays.stream(streams).mapToLong(StreamPlan::estimateUpdateBytes).sum();
   }
 
-  /** Returns whether the expressions together read more than {@code maxBytes} of a record. */
+  /** Returns whether the expressions together may read more than {@code maxBytes} of a record. */
   public boolean exceedsEvaluatedBytes(RecordCursor record, long maxBytes) {
     StreamPlan stream = findStream(record.getStreamId());
+    long recordBytes = record.getRecordLength();
     if (stream == null
-        || (long) record.getRecordLength() * stream.evaluatedFields.length <= maxBytes) {
+        || recordBytes * stream.evaluatedFields.length
+                + SqlStrings.estimateRereadBytes(recordBytes) * stream.patternFields.length
+            <= maxBytes) {
       return false;
     }
-    return Arrays.stream(stream.evaluatedFields)
-            .filter(field -> !record.isNull(field) && record.getTag(field) == ValueTag.STRING)
-            .mapToLong(record::getStringLength)
-            .sum()
+    return sumStringBytes(record, stream.evaluatedFields)
+            + Arrays.stream(stream.patternFields)
+                .mapToLong(fields -> SqlStrings.estimateRereadBytes(sumStringBytes(record, fields)))
+                .sum()
         > maxBytes;
+  }
+
+  private static long sumStringBytes(RecordCursor record, int[] fields) {
+    return Arrays.stream(fields)
+        .filter(field -> !record.isNull(field) && record.getTag(field) == ValueTag.STRING)
+        .mapToLong(record::getStringLength)
+        .sum();
   }
 
   /** Returns whether this process has refused a read because a row of the group was oversized. */

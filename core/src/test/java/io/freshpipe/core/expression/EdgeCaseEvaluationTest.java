@@ -53,6 +53,19 @@ final class EdgeCaseEvaluationTest {
     }
   }
 
+  @Test
+  void longPiecesBetweenWildcardsAgreeWithARegularExpression() {
+    Random random = new Random(1);
+    for (int i = 0; i < 5000; i++) {
+      String text = generateText(random, "a".repeat(50) + "b", 900);
+      String segment = generateText(random, "a".repeat(150) + "b_", 250);
+
+      assertThat(matchesPattern(text, "%" + segment + "%b%"))
+          .as("%s LIKE %s", text, segment)
+          .isEqualTo(text.matches(".*" + segment.replace('_', '.') + ".*b.*"));
+    }
+  }
+
   /** Backtracking would need over 10^11 steps for each pattern, so the timeout detects a hang. */
   @ParameterizedTest
   @ValueSource(strings = {"        ", " _______"})

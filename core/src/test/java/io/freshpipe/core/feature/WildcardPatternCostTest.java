@@ -7,13 +7,9 @@ import io.freshpipe.protocol.catalog.FeatureFunction;
 import io.freshpipe.protocol.record.RecordCursor;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class WildcardPatternCostTest {
   @Test
-  @ExpectedToFail(
-      value = "the guard assumes a linear cost, but a pattern with _ has a quadratic one",
-      withExceptions = AssertionError.class)
   void inactiveGroupKeepsAQuadraticMatchOffTheEventLoop() {
     ViewProgram program =
         TestView.compileView(
