@@ -88,7 +88,7 @@ public final class AnswerComposer implements FieldValues {
     return featureIndex -> usedSlots.get(firstSlots[groupIndex] + featureIndex);
   }
 
-  /** Returns whether {@code features} do not fit in a frame. Their writer then stops early. */
+  /** Returns whether {@code features} do not fit in a frame. */
   public static boolean isTooLarge(ByteWriter features) {
     return features.getSize() > WireCodec.MAX_FEATURE_BYTES;
   }
@@ -98,11 +98,12 @@ public final class AnswerComposer implements FieldValues {
    * {@link ValueTag#INCOMPLETE_FEATURES}.
    *
    * @param groupFeatures what {@link AnswerWriter} wrote for each of {@link #getGroupIds}, in order
+   * @param maxBytes the size of {@code output} above which it is left incomplete
    */
-  public void writeAnswer(ByteWriter groupFeatures, long time, ByteWriter output) {
+  public void writeAnswer(ByteWriter groupFeatures, long time, int maxBytes, ByteWriter output) {
     evaluatedAt = time;
     readGroups(groupFeatures);
-    for (int i = 0; i < answerSlots.length && !isTooLarge(output); i++) {
+    for (int i = 0; i < answerSlots.length && output.getSize() <= maxBytes; i++) {
       int slot = answerSlots[i];
       int derivedIndex = slot - encodedStarts.length;
       if (derivedIndex < 0) {

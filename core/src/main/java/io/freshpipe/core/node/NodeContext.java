@@ -73,6 +73,7 @@ final class NodeContext implements RaftHost, ServingHost {
   private final RowStoreManager rowStores;
   private final Map<TransferReason, Long> transferCounts = new EnumMap<>(TransferReason.class);
   private final ByteWriter scratchBuffer = new ByteWriter();
+  private final LargeAnswerBudget largeAnswerBudget;
   private final AnswerComposers composers = new AnswerComposers();
   private final List<RaftGroup> unflushedGroups = new ArrayList<>();
   private final Queue<BooleanSupplier> backfillAppends = new ArrayDeque<>();
@@ -86,6 +87,7 @@ final class NodeContext implements RaftHost, ServingHost {
     this.nodeId = settings.self().id();
     this.runtime = IoMeter.meterRuntime(runtime);
     wal = new SharedWal(runtime.wal(), runtime.clock());
+    largeAnswerBudget = new LargeAnswerBudget(runtime.clock().getMonotonicNanos());
     catchUpBudget = new CatchUpBudget(runtime.clock().getMonotonicNanos());
     faults = new NetworkFaults(runtime.clock());
     network = new PeerNetwork(nodeId, runtime, faults::isPeerBlocked);
@@ -337,6 +339,10 @@ final class NodeContext implements RaftHost, ServingHost {
   @Override
   public UpdateBatchPool getUpdatePool() {
     return updatePool;
+  }
+
+  LargeAnswerBudget getLargeAnswerBudget() {
+    return largeAnswerBudget;
   }
 
   /** Returns an empty buffer that is valid until the next call. */

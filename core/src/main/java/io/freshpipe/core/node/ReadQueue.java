@@ -20,6 +20,7 @@ import io.freshpipe.protocol.message.ViewFingerprint;
 import io.freshpipe.protocol.message.WireCodec;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
@@ -44,6 +45,9 @@ final class ReadQueue implements ReadHandler {
   private final NodeContext context;
   private final ReadSource stages;
   private final Set<PendingRead> waitingReads = new LinkedHashSet<>();
+
+  // The unanswered reads that have exceeded the size of a small answer.
+  private final Set<PendingRead> largeReads = new HashSet<>();
 
   /** A read whose answer needs a proof instant after {@code minProofNanos}. */
   private record PendingRead(
@@ -112,6 +116,7 @@ final class ReadQueue implements ReadHandler {
     return offset -> {
       for (PendingRead read : reads) {
         if (read.request().latest() && !hasUnprovenSourceClaim(read) && waitingReads.remove(read)) {
+          largeReads.remove(read);
           PendingRead released =
               new PendingRead(
                   read.request().toSessionRead(offset),
@@ -325,6 +330,11 @@ final class ReadQueue implements ReadHandler {
     if (read.clockCheck().awaitPeers(watermark, nowNanos, new RowListener(this, read))) {
       return false;
     }
+    boolean hasPermit = context.getLargeAnswerBudget().hasPermit(nowNanos);
+    if (!hasPermit && largeReads.contains(read)) {
+      return deferLargeRead(read, nowNanos);
+    }
+    int maxBytes = hasPermit ? WireCodec.MAX_FEATURE_BYTES : LargeAnswerBudget.SMALL_ANSWER_BYTES;
     ByteWriter groupFeatures = context.takeScratchBuffer();
     for (int i = 0; i < groups.size(); i++) {
       if (!groups
@@ -332,7 +342,7 @@ final class ReadQueue implements ReadHandler {
           .writeFeatures(
               key,
               evaluatedAt,
-              composer.getUsedFeatures(i),
+              composer.getUsedFeatures(i).and(_ -> groupFeatures.getSize() <= maxBytes),
               context.getRevisedOrderStartMillis(),
               groupFeatures)) {
         fail(
@@ -343,28 +353,50 @@ final class ReadQueue implements ReadHandler {
         return true;
       }
     }
-    if (failIfTooLarge(read, groupFeatures)) {
-      return true;
+    ByteWriter features = groupFeatures;
+    if (features.getSize() <= maxBytes) {
+      features =
+          new ByteWriter(groupFeatures.getSize() + (1 + Double.BYTES) * view.derived().size());
+      composer.writeAnswer(groupFeatures, evaluatedAt, maxBytes, features);
     }
-    ByteWriter features =
-        new ByteWriter(groupFeatures.getSize() + (1 + Double.BYTES) * view.derived().size());
-    composer.writeAnswer(groupFeatures, evaluatedAt, features);
-    if (!failIfTooLarge(read, features)) {
-      read.reply().accept(createAnswer(read, view, watermark, evaluatedAt, features, nowNanos));
+    int writtenBytes = Math.max(features.getSize(), groupFeatures.getSize());
+    if (writtenBytes > LargeAnswerBudget.SMALL_ANSWER_BYTES) {
+      if (!hasPermit) {
+        return deferLargeRead(read, nowNanos);
+      }
+      context.getLargeAnswerBudget().chargeAnswer(writtenBytes);
+    }
+    if (AnswerComposer.isTooLarge(features)) {
+      fail(
+          read,
+          ErrorCode.INVALID_REQUEST,
+          "the key's features in view %s exceed the limit of %d bytes; use fewer or shorter values"
+              .formatted(read.request().view(), WireCodec.MAX_FEATURE_BYTES));
+    } else {
+      sendResponse(read, createAnswer(read, view, watermark, evaluatedAt, features, nowNanos));
     }
     return true;
   }
 
-  private boolean failIfTooLarge(PendingRead read, ByteWriter features) {
-    if (!AnswerComposer.isTooLarge(features)) {
+  /** Lets a read wait for the {@link LargeAnswerBudget}, and returns whether it has timed out. */
+  private boolean deferLargeRead(PendingRead read, long nowNanos) {
+    if (nowNanos < read.deadlineNanos()) {
+      largeReads.add(read);
       return false;
     }
     fail(
         read,
-        ErrorCode.INVALID_REQUEST,
-        "the key's features in view %s exceed the limit of %d bytes; use fewer or shorter values"
-            .formatted(read.request().view(), WireCodec.MAX_FEATURE_BYTES));
+        ErrorCode.OVERLOADED,
+        "the key's features in view %s exceed %d bytes, and the node is at its limit for the rate of such answers"
+            .formatted(read.request().view(), LargeAnswerBudget.SMALL_ANSWER_BYTES));
     return true;
+  }
+
+  private void sendResponse(PendingRead read, Response response) {
+    if (!largeReads.isEmpty()) {
+      largeReads.remove(read);
+    }
+    read.reply().accept(response);
   }
 
   private Response createAnswer(
@@ -400,13 +432,13 @@ final class ReadQueue implements ReadHandler {
   }
 
   private void fail(PendingRead read, ErrorCode code, String message) {
-    read.reply()
-        .accept(
-            new Response.Failure(
-                read.request().requestId(),
-                code,
-                stages.getLeaderId(),
-                context.getMetadataVersion(),
-                message));
+    sendResponse(
+        read,
+        new Response.Failure(
+            read.request().requestId(),
+            code,
+            stages.getLeaderId(),
+            context.getMetadataVersion(),
+            message));
   }
 }

@@ -109,7 +109,7 @@ final class TestView implements AutoCloseable {
     ByteWriter groupFeatures = new ByteWriter();
     rows.writeFeatures(key.getBytes(StandardCharsets.UTF_8), evaluatedAt, groupFeatures);
     if (groupFeatures.getSize() > 0) {
-      composer.writeAnswer(groupFeatures, evaluatedAt, output);
+      composer.writeAnswer(groupFeatures, evaluatedAt, Integer.MAX_VALUE, output);
     }
     ByteReader input = new ByteReader(output.toByteArray());
     List<Object> values = new ArrayList<>();

@@ -13,13 +13,11 @@ import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.TimeoutException;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Reads of a small row whose features repeat one large value. */
 class LargeAnswerTest {
@@ -77,10 +75,7 @@ class LargeAnswerTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "each oversized answer is written up to the limit, on the event loop",
-      withExceptions = TimeoutException.class)
-  void oversizedReadsOfOneFrameDoNotStallTheEventLoop() throws TimeoutException {
+  void oversizedReadsOfOneFrameDoNotStallTheEventLoop() {
     applyVersion(1, "features: {%s}".formatted(repeatEntry(FIRST_NOTE, 70)));
     assertThat(readVersion(1).error()).contains("exceed the limit of");
     SimulatedProcess process = fixture.cluster.findProcess(1);
@@ -93,12 +88,16 @@ class LargeAnswerTest {
               responses::add);
     }
 
-    if (responses.stream()
-            .filter(response -> ((Response.Failure) response).code() == ErrorCode.INVALID_REQUEST)
-            .count()
-        == 20) {
-      throw new TimeoutException("one step of the event loop wrote 20 oversized answers");
-    }
+    assertThat(responses).hasSizeLessThan(5);
+    process
+        .getNode()
+        .onClientRequest(
+            new Request.Read(20, 0, "notes", 1, new byte[] {'d'}, 0, false, 1000), responses::add);
+    assertThat(responses.removeLast()).isInstanceOf(Response.Context.class);
+    fixture.waitUntil(() -> responses.size() == 20);
+    assertThat(responses)
+        .extracting(response -> ((Response.Failure) response).code())
+        .containsOnly(ErrorCode.INVALID_REQUEST, ErrorCode.OVERLOADED);
   }
 
   private void assertRefusedBeforeItIsBuilt() {
