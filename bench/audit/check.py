@@ -261,10 +261,17 @@ class Checker:
         features = answer.result["features"]
         for stream in get_streams(key.entity):
             events = {event.serial: event for event in key.events if event.bit & answer.mask and event.stream == stream}
+            live_events = [event for event in events.values() if event.origin != "backfill"]
 
             def is_before(left: Event, right: Event) -> bool:
                 (left_min, left_max), (right_min, _) = self.get_order_range(left), self.get_order_range(right)
                 if left_min < left.event_time or right_min < right.event_time:
+                    # A backfill row follows the newest live event with a lower event time.
+                    if left.origin == "backfill":
+                        return all(is_before(live, right) for live in live_events if live.event_time < left.event_time)
+                    if right.origin == "backfill":
+                        return any(live is left or is_before(left, live)
+                                   for live in live_events if live.event_time < right.event_time)
                     return left_max < right_min
                 left_rank, right_rank = ((e.event_time, e.origin != "backfill") for e in (left, right))
                 if left_rank != right_rank:
@@ -288,9 +295,10 @@ class Checker:
         if event.source_time is not None:
             order_time = min(event.event_time, event.source_time + MAX_ORDER_LEAD_MS)
             return order_time, order_time
-        lead_ms = math.inf if event.origin == "backfill" else self.epoch_offset_ms + MAX_ORDER_LEAD_MS
+        # The stored source time is up to 100 ms before the acceptance.
+        lead_ms = math.inf if event.origin == "backfill" else self.epoch_offset_ms
         return (min(event.event_time, event.sent + lead_ms - self.clock_error_ms),
-                min(event.event_time, event.acknowledged + lead_ms + self.clock_error_ms))
+                min(event.event_time, event.acknowledged + lead_ms + MAX_ORDER_LEAD_MS + self.clock_error_ms))
 
     def check_membership(self, key: Key, answer: Answer) -> None:
         offset, covered = answer.result["offset"], answer.sent - answer.result["staleness_bound_ms"]

@@ -94,10 +94,7 @@ final class AnswerWriter {
       value.setLong(count);
     } else if (!capped.isEmpty()
         && (count == 0
-            || !isOlderThanCapped(
-                ((Selection) accumulator).getFirstRank(total),
-                RecentValues.NO_RANK,
-                capped.subList(0, 1)))) {
+            || !isOlderThanAllCapped(((Selection) accumulator).getFirstRank(total), capped))) {
       ValueCodec.readTagged(new ByteReader(capped.getFirst().taggedValue()), value);
     } else if (plan.function() == FeatureFunction.SUM
         && accumulator instanceof LongSum sum
@@ -139,8 +136,10 @@ final class AnswerWriter {
           || (recentIndex < recentCount
               && !isOlderThanCapped(
                   recent.getRank(recentIndex),
-                  liveIndex == recentCount ? displacedLiveRank : recent.getRank(liveIndex),
-                  capped.subList(cappedIndex, Math.min(capped.size(), count - recentIndex))))) {
+                  liveIndex == recentCount
+                      ? displacedLiveRank
+                      : Math.max(displacedLiveRank, recent.getRank(liveIndex)),
+                  capped.get(cappedIndex)))) {
         recent.loadValue(recentIndex++, value);
       } else {
         ValueCodec.readTagged(new ByteReader(capped.get(cappedIndex++).taggedValue()), value);
@@ -149,21 +148,23 @@ final class AnswerWriter {
     }
   }
 
+  private boolean isOlderThanAllCapped(long rank, List<CappedValues.Entry> capped) {
+    return capped.stream().allMatch(entry -> isOlderThanCapped(rank, RecentValues.NO_RANK, entry));
+  }
+
   /**
-   * Returns whether the value with {@code rank} is older than the first of {@code capped}. A
-   * backfill row has no cap, though its clock may be as fast as theirs. So it is also older if its
-   * event time does not exceed that of one of them, which it must not displace from the answer.
+   * Returns whether the value with {@code rank} is older than {@code entry}, given that it is older
+   * than all later capped values. A backfill row follows the newest live event with a lower event
+   * time, and so all live events before that one.
    *
-   * @param liveRank the highest live rank below {@code rank}. Capped values up to it are older than
-   *     that live value, and so older than the row
+   * @param liveRank the highest uncapped live rank below {@code rank}
    */
-  private boolean isOlderThanCapped(long rank, long liveRank, List<CappedValues.Entry> capped) {
-    return rank < capped.getFirst().rank()
+  private boolean isOlderThanCapped(long rank, long liveRank, CappedValues.Entry entry) {
+    return rank < entry.rank()
         || (Updates.isBackfill(rank)
-            && capped.stream()
-                .takeWhile(entry -> entry.rank() > liveRank)
-                .filter(entry -> Updates.extractEventTime(entry.rank()) >= revisedOrderStartMillis)
-                .anyMatch(entry -> entry.eventTime() >= Updates.extractEventTime(rank)));
+            && entry.rank() > liveRank
+            && Updates.extractEventTime(entry.rank()) >= revisedOrderStartMillis
+            && entry.eventTime() >= Updates.extractEventTime(rank));
   }
 
   private void writeFeature(int index, ByteWriter output) {

@@ -64,6 +64,11 @@ final class LastCombiner implements SectionCombiner {
   }
 
   @Override
+  public void addCorrection(int keyId, Updates updates, int index, SectionScratch scratch) {
+    addRun(keyId, updates, index, index + 1, scratch);
+  }
+
+  @Override
   public boolean movePartial(int keyId, Supplier<RowSection> section, SectionScratch scratch) {
     int base = keyId * STRIDE;
     if (base >= cells.length || cells[base + STATE] == EMPTY) {

@@ -4,7 +4,9 @@ import io.freshpipe.core.expression.Value;
 import io.freshpipe.protocol.ByteReader;
 import io.freshpipe.protocol.ByteWriter;
 import io.freshpipe.protocol.catalog.FieldType;
+import io.freshpipe.protocol.record.RecordTimes;
 import java.util.Arrays;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -77,6 +79,41 @@ final class RecentValues extends RowSection {
             updates.stringArrays[input.valueIndex()]);
       }
     }
+  }
+
+  /**
+   * Removes the newest row of the correction's second that has the replaced value. The correction
+   * has a higher order time, so no displaced value belongs in its place.
+   */
+  @Override
+  void addCorrection(Updates updates, int index, SectionScratch scratch) {
+    UpdateExtension extension = Objects.requireNonNull(updates.extensions[index]);
+    Long fingerprint = Objects.requireNonNull(extension.replacedFingerprints).get(input.index());
+    if (limit > 1 && fingerprint != null && updates.hasValueOrNull(input, index)) {
+      long rowTime =
+          RecordTimes.computeTruncatedCopyTime(
+              Updates.extractEventTime(updates.ranks[index]), false);
+      removeValue(Updates.computeRank(rowTime, true), fingerprint);
+    }
+    addUpdates(updates, index, index + 1, scratch);
+  }
+
+  private void removeValue(long rank, long fingerprint) {
+    for (int i = end - 1; i >= start && ranks[i] >= rank; i--) {
+      if (ranks[i] == rank && computeFingerprint(i) == fingerprint) {
+        end--;
+        System.arraycopy(ranks, i + 1, ranks, i, end - i);
+        System.arraycopy(values, i + 1, values, i, end - i);
+        System.arraycopy(strings, i + 1, strings, i, end - i);
+        strings[end] = NO_BYTES;
+        return;
+      }
+    }
+  }
+
+  private long computeFingerprint(int index) {
+    long value = isString ? Updates.packString(0, strings[index].length) : values[index];
+    return Fingerprints.computeFingerprint(input.type(), value, strings[index]);
   }
 
   /** Skips the indexes from {@code start} to {@code end - 1} with at most {@code rank}. */

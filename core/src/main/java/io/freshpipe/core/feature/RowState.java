@@ -151,7 +151,10 @@ public final class RowState {
       addUpdates(updates, middle, end, scratch);
       return;
     }
-    addToSections(updates, start, end, scratch);
+    for (int first = start, next; first < end; first = next) {
+      next = Math.max(first + 1, updates.findCorrection(first, end));
+      addToSections(updates, first, next, scratch);
+    }
     growthAllowanceBytes -= maxGrowthBytes;
     if (growthAllowanceBytes < 0) {
       enforceSizeLimit(scratch);
@@ -236,18 +239,24 @@ public final class RowState {
     }
   }
 
-  /** Sections that all updates are too old for stay encoded. */
+  /**
+   * Folds one correction, or other updates. Sections that all updates are too old for stay encoded.
+   */
   private void addToSections(Updates updates, int start, int end, SectionScratch scratch) {
     if (updates.hasExtension(start, end)) {
       addExtensions(updates, start, end, scratch);
     }
+    boolean isCorrection = updates.findCorrection(start, start + 1) == start;
     long minAge = Window.computeAge(updates.computeMaxEventTime(start, end), evictionTime);
     for (int index : updates.stream.sectionIndexes) {
       if (minAge > maxAges[index]) {
         return;
       }
       RowSection section = openSection(index);
-      if (hasCappedValues(index)) {
+      if (isCorrection) {
+        section.addCorrection(updates, start, scratch);
+        supersedeCappedValues(index);
+      } else if (hasCappedValues(index)) {
         // A longer run would skip its displaced values without recording them.
         for (int i = start; i < end; i++) {
           section.addUpdates(updates, i, i + 1, scratch);

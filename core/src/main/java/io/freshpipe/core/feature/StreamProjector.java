@@ -9,7 +9,9 @@ import io.freshpipe.protocol.record.RecordTimes;
 import io.freshpipe.protocol.record.ValueTag;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** Evaluates a view's operands and inputs on events of one stream, into {@link #updates}. */
@@ -39,6 +41,7 @@ final class StreamProjector {
   private final long maxMinOrderTime;
   private final boolean hasKeptNulls;
   private @Nullable RecordBlock block;
+  private @Nullable StreamProjector replacedRowProjector;
   private long evictionTime;
   private int projectedEnd;
   private int remainingStringBytes;
@@ -72,6 +75,9 @@ final class StreamProjector {
     long age = Window.computeAge(eventTime, evictionTime);
     updates.clearExtensions();
     setTimes(0, eventTime, event.getSourceTimeMillis(), backfill);
+    if (event.isCorrection()) {
+      projectReplacedRow(0, event);
+    }
     for (int i = 0; i < stream.operands.length; i++) {
       states[i + 1][0] = age <= stream.operands[i].maxAge() ? evaluateOperand(i, event, 0) : NULL;
     }
@@ -96,6 +102,9 @@ final class StreamProjector {
     if (newBlock.hasSourceTimes()) {
       for (int i = 0; i < count; i++) {
         setTimes(i, times[i], newBlock.getSourceTime(i), (positions[i] & 1) != 0);
+        if (newBlock.isCorrection(i)) {
+          projectReplacedRow(i, newBlock.selectRecord(i));
+        }
       }
     } else {
       long[] ranks = updates.ranks;
@@ -163,6 +172,22 @@ final class StreamProjector {
     }
   }
 
+  /** The row's values differ from those of {@code correction} if they depend on the event time. */
+  private void projectReplacedRow(int update, FieldValues correction) {
+    if (replacedRowProjector == null) {
+      replacedRowProjector = new StreamProjector(stream, 1);
+    }
+    replacedRowProjector.projectEvent(new TruncatedEvent(correction), true, evictionTime);
+    Updates row = replacedRowProjector.updates;
+    Map<Integer, Long> fingerprints = new TreeMap<>();
+    for (Input input : stream.inputs) {
+      if (input.valueIndex() != Input.NONE && row.presence[input.index()][0] != 0) {
+        fingerprints.put(input.index(), row.computeFingerprint(input, 0));
+      }
+    }
+    updates.openExtension(update).replacedFingerprints = fingerprints;
+  }
+
   private boolean isInTimeRange(Input input, long eventTime) {
     return Window.computeAge(eventTime, evictionTime) <= input.maxAge()
         && eventTime >= input.minEventTime();
@@ -210,12 +235,14 @@ final class StreamProjector {
 
   private void completeExtension(int update, long eventTime, long orderTime) {
     boolean hasFailed = false;
+    // A correction that fails leaves its row in place.
+    boolean canFail = updates.findCorrection(update, update + 1) != update;
     for (Input input : stream.inputs) {
       byte where = states[input.whereIndex() + 1][update];
       byte value = states[input.valueIndex() + 1][update];
       if (!isInTimeRange(input, eventTime) || orderTime < input.minOrderTime()) {
         updates.presence[input.index()][update] = 0;
-      } else if (where == ERROR || (where == NONZERO_VALUE && value == ERROR)) {
+      } else if (canFail && (where == ERROR || (where == NONZERO_VALUE && value == ERROR))) {
         updates.openExtension(update).failedInputs.set(input.index());
         hasFailed = true;
       } else if (where == NONZERO_VALUE && value == NULL && input.keepsNulls()) {

@@ -3,11 +3,15 @@ package io.freshpipe.core.feature;
 import io.freshpipe.protocol.ByteReader;
 import io.freshpipe.protocol.ByteWriter;
 import java.util.BitSet;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /** The attributes that few updates have: a capped order time, failed inputs and kept nulls. */
 final class UpdateExtension {
   private static final int CAPPED_FLAG = 1;
   private static final int DROPPED_VALUE_FLAG = 2;
+  private static final int CORRECTION_FLAG = 4;
 
   /** Whether the order time is the cap that the source time sets. */
   boolean isOrderTimeCapped;
@@ -24,14 +28,30 @@ final class UpdateExtension {
   /** The age up to which a feature needs a value that was too large to keep, or 0. */
   long droppedValueMaxAge;
 
+  /**
+   * Null unless the update is a correction. By input index, the {@link Fingerprints} of the values
+   * of the backfill row that it replaces.
+   */
+  @Nullable Map<Integer, Long> replacedFingerprints;
+
   void writeTo(ByteWriter output) {
     output.writeByte(
-        (isOrderTimeCapped ? CAPPED_FLAG : 0) | (droppedValueMaxAge > 0 ? DROPPED_VALUE_FLAG : 0));
+        (isOrderTimeCapped ? CAPPED_FLAG : 0)
+            | (droppedValueMaxAge > 0 ? DROPPED_VALUE_FLAG : 0)
+            | (replacedFingerprints != null ? CORRECTION_FLAG : 0));
     output.writeVarLong(skewMillis);
     output.writeBytes(failedInputs.toByteArray());
     output.writeBytes(nullInputs.toByteArray());
     if (droppedValueMaxAge > 0) {
       output.writeVarLong(droppedValueMaxAge);
+    }
+    if (replacedFingerprints != null) {
+      output.writeVarLong(replacedFingerprints.size());
+      replacedFingerprints.forEach(
+          (inputIndex, fingerprint) -> {
+            output.writeVarLong(inputIndex);
+            output.writeLong(fingerprint);
+          });
     }
   }
 
@@ -43,6 +63,12 @@ final class UpdateExtension {
     extension.failedInputs.or(BitSet.valueOf(input.readBytes()));
     extension.nullInputs.or(BitSet.valueOf(input.readBytes()));
     extension.droppedValueMaxAge = (flags & DROPPED_VALUE_FLAG) == 0 ? 0 : input.readVarLong();
+    if ((flags & CORRECTION_FLAG) != 0) {
+      extension.replacedFingerprints = new TreeMap<>();
+      for (int count = input.readVarInt(); count > 0; count--) {
+        extension.replacedFingerprints.put(input.readVarInt(), input.readLong());
+      }
+    }
     return extension;
   }
 }

@@ -186,6 +186,17 @@ final class Updates {
     return false;
   }
 
+  /** Returns the first correction from {@code start} on, or {@code end}. */
+  int findCorrection(int start, int end) {
+    for (int i = start; mayHaveExtensions && i < end; i++) {
+      UpdateExtension extension = extensions[i];
+      if (extension != null && extension.replacedFingerprints != null) {
+        return i;
+      }
+    }
+    return end;
+  }
+
   /** Returns the extension of update {@code index}, and adds one if it has none. */
   UpdateExtension openExtension(int index) {
     UpdateExtension extension =

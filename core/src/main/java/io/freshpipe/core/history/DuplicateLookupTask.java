@@ -108,7 +108,9 @@ final class DuplicateLookupTask implements SlicedTask<Map<Integer, StoredCopy>> 
       StoredCopy copy = probe.getCopy();
       if (copy != null) {
         copies.put(probe.getRecordIndex(), copy);
-      } else if (probe.getMinTime() <= maxMissingEventTime) {
+      }
+      // The missing history may have the correction of a truncated row.
+      if ((copy == null || copy.isTruncatedRow()) && probe.getMinTime() <= maxMissingEventTime) {
         throw new IOException(
             "history is being fetched, and may lack an event with time " + probe.getEventTime());
       }

@@ -62,7 +62,7 @@ final class EventProbe {
 
   /** Returns whether no further copy can change the result. */
   boolean isResolved() {
-    return copy != null && !copy.isConflict();
+    return copy != null && !copy.isConflict() && !copy.isTruncatedRow();
   }
 
   boolean overlapsTimes(long lowestTime, long highestTime) {
@@ -109,7 +109,8 @@ final class EventProbe {
       boolean isConflict =
           time >= section.purgedBeforeTime() && hasher.hashStoredFields(record) != fieldsHash;
       copy =
-          StoredCopy.selectClosest(copy, new StoredCopy(isConflict, record.getSourceTimeMillis()));
+          StoredCopy.selectClosest(
+              copy, new StoredCopy(isConflict, record.getSourceTimeMillis(), time < eventTime));
     }
   }
 }

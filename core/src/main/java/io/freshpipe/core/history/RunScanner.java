@@ -92,6 +92,11 @@ public final class RunScanner implements RecordBlock, Closeable {
   }
 
   @Override
+  public boolean isCorrection(int recordIndex) {
+    return records.isCorrection(recordIndex);
+  }
+
+  @Override
   public long getMinEventTime() {
     return records.getBlockSummary().minTime();
   }

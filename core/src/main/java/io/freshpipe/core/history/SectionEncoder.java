@@ -59,6 +59,7 @@ final class SectionEncoder {
     if (!record.isBackfill()) {
       maxLiveTime = Math.max(maxLiveTime, time);
       long sourceTime = record.getSourceTimeMillis();
+      hasFutureDatedRecords |= record.isCorrection();
       hasFutureDatedRecords |=
           sourceTime != RecordTimes.UNKNOWN_SOURCE_TIME
               && time >= sourceTime + RecordTimes.MAX_ORDER_LEAD_MILLIS;

@@ -12,7 +12,8 @@ import java.util.List;
  * @param purgedBeforeTime retention has been applied to the records before this event time
  * @param retainedFieldsHash identifies the fields whose newest values retention kept
  * @param version the format version of the file
- * @param hasFutureDatedRecords whether any record's source time determines its order time
+ * @param hasFutureDatedRecords whether any record's source time determines its order time, or marks
+ *     a correction
  */
 record SectionSummary(
     long sectionId,

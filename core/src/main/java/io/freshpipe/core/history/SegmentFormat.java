@@ -1,6 +1,7 @@
 package io.freshpipe.core.history;
 
 import io.freshpipe.protocol.MalformedDataException;
+import io.freshpipe.protocol.record.FieldValues;
 import io.freshpipe.protocol.record.ValueTag;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
@@ -64,6 +65,11 @@ final class SegmentFormat {
 
   static int getEntityId(long sectionId) {
     return (int) sectionId;
+  }
+
+  /** Returns the value of {@link #SOURCE_TIME_COLUMN}, which is negated for a correction. */
+  static long encodeSourceTime(FieldValues record) {
+    return record.isCorrection() ? -record.getSourceTimeMillis() : record.getSourceTimeMillis();
   }
 
   /** Sets the last 4 bytes of a page to the checksum of the others. */

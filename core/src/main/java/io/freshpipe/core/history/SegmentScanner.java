@@ -170,7 +170,16 @@ public final class SegmentScanner implements SortedRecords, Closeable {
 
   @Override
   public long getSourceTimeMillis() {
-    return sourceTimes[row];
+    return getSourceTime(row);
+  }
+
+  @Override
+  public boolean isCorrection() {
+    return isCorrection(row);
+  }
+
+  boolean isCorrection(int recordIndex) {
+    return sourceTimes[recordIndex] < 0;
   }
 
   @Override
@@ -239,12 +248,12 @@ public final class SegmentScanner implements SortedRecords, Closeable {
   }
 
   long getSourceTime(int recordIndex) {
-    return sourceTimes[recordIndex];
+    return Math.abs(sourceTimes[recordIndex]);
   }
 
   long getOrderTime(int recordIndex) {
     return RecordTimes.computeOrderTime(
-        times[recordIndex], sourceTimes[recordIndex], (positions[recordIndex] & 1) != 0);
+        times[recordIndex], getSourceTime(recordIndex), (positions[recordIndex] & 1) != 0);
   }
 
   /** Moves to a record of the current block, whether or not it is in the range. */

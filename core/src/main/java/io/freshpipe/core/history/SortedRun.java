@@ -52,7 +52,7 @@ final class SortedRun implements SortedRecords {
     }
     attributes[3 * recordCount] = storeRecord(record);
     attributes[3 * recordCount + 1] = offset << 1 | (isBackfill ? 1 : 0);
-    attributes[3 * recordCount + 2] = record.getSourceTimeMillis();
+    attributes[3 * recordCount + 2] = SegmentFormat.encodeSourceTime(record);
     keys.writeRaw(record.getArray(), record.getKeyStart(), record.getKeyLength());
     keyStarts[++recordCount] = keys.getSize();
   }
@@ -201,7 +201,12 @@ final class SortedRun implements SortedRecords {
 
   @Override
   public long getSourceTimeMillis() {
-    return sourceTime;
+    return Math.abs(sourceTime);
+  }
+
+  @Override
+  public boolean isCorrection() {
+    return sourceTime < 0;
   }
 
   @Override

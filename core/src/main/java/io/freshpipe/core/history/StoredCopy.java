@@ -7,11 +7,18 @@ import org.jspecify.annotations.Nullable;
  *
  * @param isConflict whether their fields differ
  * @param maxSourceTime an upper bound of its source time, or 0 if it was stored without one
+ * @param isTruncatedRow whether it is a backfill row at the start of a live record's second, and no
+ *     other kind of copy was found
  */
-public record StoredCopy(boolean isConflict, long maxSourceTime) {
+public record StoredCopy(boolean isConflict, long maxSourceTime, boolean isTruncatedRow) {
   /** Returns a copy with equal fields if there is one, and otherwise any. */
   public static @Nullable StoredCopy selectClosest(
       @Nullable StoredCopy left, @Nullable StoredCopy right) {
-    return right == null || (left != null && !left.isConflict) ? left : right;
+    if (left == null || right == null) {
+      return left == null ? right : left;
+    }
+    StoredCopy closest = left.isConflict ? right : left;
+    return new StoredCopy(
+        closest.isConflict, closest.maxSourceTime, left.isTruncatedRow && right.isTruncatedRow);
   }
 }

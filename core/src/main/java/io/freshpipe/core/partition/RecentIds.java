@@ -227,9 +227,11 @@ final class RecentIds {
       if (matchesIdentity(slots, slot)
           && matchesTime(slots[slot + 1], eventTime, isLive, nowMillis)) {
         boolean isConflict = fieldsHashes[shardIndex][slot / SLOT_LONGS] != fieldsHash;
+        boolean isTruncatedRow =
+            !isLive(slots[slot + 1]) && !hasEventTime(slots[slot + 1], eventTime);
         copy =
             StoredCopy.selectClosest(
-                copy, new StoredCopy(isConflict, getTimeMillis(slots[slot + 1])));
+                copy, new StoredCopy(isConflict, getTimeMillis(slots[slot + 1]), isTruncatedRow));
       }
     }
     return copy;

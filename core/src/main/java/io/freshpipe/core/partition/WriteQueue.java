@@ -34,7 +34,7 @@ import org.jspecify.annotations.Nullable;
  * write has about one record, and each entry costs every replica time and heap until it is sealed.
  */
 final class WriteQueue {
-  private static final int MAX_ENTRY_RECORDS = 256;
+  static final int MAX_ENTRY_RECORDS = 256;
   private static final int MAX_WAITING_WRITES = 1024;
   private static final long MAX_UNCOMMITTED_BYTES = 8 << 20;
   private static final long MAX_BACKFILL_UNCOMMITTED_BYTES = 256 << 10;
@@ -590,6 +590,10 @@ final class WriteQueue {
     } else if (checkWritable(write)) {
       OpenEntry entry =
           new OpenEntry(write.request.backfill(), write.getByteCount(), List.of(write));
+      // A live record in the second of any backfill row has a lookup, so it takes this path.
+      if (!write.request.backfill() && host.usesRevisedOrder()) {
+        TimeCorrections.appendCorrections(write, entry.sourceTime, log);
+      }
       addRecords(write, entry);
       entry.close();
     }

@@ -18,9 +18,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -74,21 +72,13 @@ final class EventSelectionTest {
     for (int round = 0; round < 200; round++) {
       try (TestView view =
           new TestView(new Feature("recent", 1, LAST_N, "event_time", null, MINUTE, 1000, limit))) {
-        Set<Long> uncappedTimes = new HashSet<>();
         for (int i = 0; i < 5; i++) {
-          TestEvent event = createEvent(NOW + random.nextInt(1000), NOW + 100L * i, "live");
-          view.applyEvents(NOW, event);
-          if (event.eventTime() < event.sourceTime() + 100) {
-            uncappedTimes.add(event.eventTime());
-          }
+          view.applyEvents(NOW, createEvent(NOW + random.nextInt(1000), NOW + 100L * i, "live"));
         }
         long rowTime = NOW + random.nextInt(1000);
-        // The row is newer than a correctly dated event before it, and than all that precede that.
+        // The row is newer than an event with a lower event time, and than all that precede that.
         List<Long> newerTimes =
-            readTimes(view).stream()
-                .takeWhile(time -> time >= rowTime || !uncappedTimes.contains(time))
-                .filter(time -> time >= rowTime)
-                .toList();
+            readTimes(view).stream().takeWhile(time -> time >= rowTime).toList();
 
         view.applyEvents(NOW, createRow(rowTime));
 
@@ -178,6 +168,37 @@ final class EventSelectionTest {
         assertThat(liveValues).isEqualTo(expected.subList(0, liveValues.size()));
         assertAnswer(List.of(feature), events, NOW + 2000, values);
       }
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4})
+  void allFunctionsAndLimitsUseOneOrderOfRowsAndLiveEvents(long seed) throws IOException {
+    List<Feature> features =
+        List.of(
+            LAST_STATUS,
+            new Feature("first", 1, FIRST, "merchant", null, 2000, 500, 0),
+            new Feature("last", 1, LAST, "merchant", null, 2000, 500, 0),
+            new Feature("two", 1, LAST_N, "merchant", null, 2000, 500, 2),
+            new Feature("all", 1, LAST_N, "merchant", null, 2000, 500, 10));
+    SplittableRandom random = new SplittableRandom(seed);
+    for (int round = 0; round < 100; round++) {
+      List<TestEvent> events = new ArrayList<>();
+      for (int i = 0; i < 7; i++) {
+        long sourceTime = NOW + 100L * i;
+        long eventTime = sourceTime + 100L * random.nextInt(-2, 15);
+        events.add(
+            random.nextInt(3) == 0
+                ? createRow(eventTime, sourceTime, "row" + i)
+                : createEvent(eventTime, sourceTime, "v" + i));
+      }
+      long evaluatedAt = NOW + random.nextInt(1000, 3500);
+
+      assertAnswer(
+          features,
+          events,
+          evaluatedAt,
+          features.stream().map(each -> evaluateBySorting(each, events, evaluatedAt)).toArray());
     }
   }
 
@@ -275,18 +296,18 @@ final class EventSelectionTest {
     }
   }
 
-  private static Object evaluateBySorting(Feature feature, List<TestEvent> events, long time) {
+  static Object evaluateBySorting(Feature feature, List<TestEvent> events, long time) {
     long resolution = feature.resolutionMillis();
     long windowStart =
         feature.windowMillis() == 0
             ? 0
             : (time - feature.windowMillis() + 1) / resolution * resolution;
-    List<Object> values =
+    List<TestEvent> selected =
         events.stream()
             .filter(event -> event.eventTime() >= Math.max(windowStart, feature.minEventTime()))
-            .sorted(
-                Comparator.comparingLong(
-                    event -> Math.min(event.eventTime(), event.sourceTime() + 100)))
+            .toList();
+    List<Object> values =
+        sortEvents(selected).stream()
             .map(event -> event.fields().get(1))
             .filter(value -> value != null || feature.keepsNulls())
             .toList();
@@ -296,6 +317,23 @@ final class EventSelectionTest {
     return values.isEmpty()
         ? null
         : values.get(feature.function() == FIRST ? 0 : values.size() - 1);
+  }
+
+  /** Returns the events in the manual's order, oldest first. */
+  private static List<TestEvent> sortEvents(List<TestEvent> events) {
+    List<TestEvent> sorted = new ArrayList<>(events);
+    sorted.removeIf(TestEvent::backfill);
+    sorted.sort(
+        Comparator.comparingLong(event -> Math.min(event.eventTime(), event.sourceTime() + 100)));
+    for (TestEvent row : events.stream().filter(TestEvent::backfill).toList()) {
+      int index = 0;
+      for (int i = 0; i < sorted.size(); i++) {
+        TestEvent other = sorted.get(i);
+        index = other.eventTime() < row.eventTime() + (other.backfill() ? 1 : 0) ? i + 1 : index;
+      }
+      sorted.add(index, row);
+    }
+    return sorted;
   }
 
   private static TestEvent createEvent(long eventTime, long sourceTime, String merchant) {
@@ -316,7 +354,7 @@ final class EventSelectionTest {
   }
 
   /** Checks the answer after live updates, and after a replay from a segment. */
-  private static void assertAnswer(
+  static void assertAnswer(
       List<Feature> features, List<TestEvent> events, long evaluatedAt, Object... expected)
       throws IOException {
     try (TestView live = new TestView(features, List.of());
@@ -325,14 +363,7 @@ final class EventSelectionTest {
       SegmentReplay replay = new SegmentReplay();
       replay.sealSegment(
           IntStream.range(0, events.size())
-              .mapToObj(
-                  i ->
-                      RecordBatch.create(
-                          i + 1,
-                          1,
-                          events.get(i).sourceTime(),
-                          events.get(i).backfill(),
-                          events.get(i).encodeRecord()))
+              .mapToObj(i -> events.get(i).createBatch(i + 1))
               .toList());
       replay.foldOffsets(replayed.program, replayed.rows, 0, events.size(), NOW);
 

@@ -2,6 +2,7 @@ package io.freshpipe.core.feature;
 
 import io.freshpipe.protocol.ByteWriter;
 import io.freshpipe.protocol.record.FieldValues;
+import io.freshpipe.protocol.record.RecordBatch;
 import io.freshpipe.protocol.record.RecordWriter;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
@@ -14,8 +15,19 @@ record TestEvent(
     long eventTime,
     boolean backfill,
     List<Object> fields,
-    long sourceTime)
+    long sourceTime,
+    boolean isCorrection)
     implements FieldValues {
+  TestEvent(
+      int streamId,
+      String key,
+      long eventTime,
+      boolean backfill,
+      List<Object> fields,
+      long sourceTime) {
+    this(streamId, key, eventTime, backfill, fields, sourceTime, false);
+  }
+
   TestEvent(int streamId, String key, long eventTime, boolean backfill, List<Object> fields) {
     this(streamId, key, eventTime, backfill, fields, eventTime);
   }
@@ -27,6 +39,12 @@ record TestEvent(
 
   static TestEvent createBackfilled(String key, long eventTime, Object... fields) {
     return new TestEvent(1, key, eventTime, true, Arrays.asList(fields));
+  }
+
+  RecordBatch createBatch(long offset) {
+    return isCorrection
+        ? RecordBatch.createCorrections(offset, 1, sourceTime, encodeRecord())
+        : RecordBatch.create(offset, 1, sourceTime, backfill, encodeRecord());
   }
 
   /** Returns the event's record for entity 1. */

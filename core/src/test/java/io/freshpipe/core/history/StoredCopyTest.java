@@ -2,6 +2,7 @@ package io.freshpipe.core.history;
 
 import static io.freshpipe.core.history.TestLog.START_MILLIS;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.freshpipe.protocol.record.RecordCursor;
 import java.io.IOException;
@@ -29,9 +30,9 @@ class StoredCopyTest {
     }
 
     assertThat(replica.findCopy(TestEvent.create("a", "live", SECOND_START, "blocked", 5L), true))
-        .isEqualTo(new StoredCopy(false, 0));
+        .isEqualTo(new StoredCopy(false, 0, false));
     assertThat(replica.findCopy(TestEvent.create("a", "live", SECOND_START, "blocked", 6L), true))
-        .isEqualTo(new StoredCopy(true, 0));
+        .isEqualTo(new StoredCopy(true, 0, false));
     assertThat(replica.findCopy(TestEvent.create("a", "live", SECOND_START), false)).isNull();
     assertThat(replica.findCopy(TestEvent.create("a", "imported", SECOND_START), true)).isNull();
     for (long difference : new long[] {-1000, 1, 1000}) {
@@ -75,7 +76,7 @@ class StoredCopyTest {
 
     for (long amount = 1; amount <= 2; amount++) {
       assertThat(replica.findCopy(TestEvent.create("a", "1", SECOND_START, amount, null), true))
-          .isEqualTo(new StoredCopy(false, START_MILLIS + amount));
+          .isEqualTo(new StoredCopy(false, START_MILLIS + amount, false));
     }
     assertThat(
             replica.findCopy(TestEvent.create("a", "1", SECOND_START, 1L, 0L), true).isConflict())
@@ -104,6 +105,19 @@ class StoredCopyTest {
     replica.awaitResult(result);
 
     assertThat(hashes.stream().sorted().toList()).isEqualTo(expected.stream().sorted().toList());
+  }
+
+  @Test
+  void truncatedRowIsNoResultWhileItsCorrectionMayBeMissing() {
+    TestReplica replica = new TestReplica();
+    TestEvent live = TestEvent.create("a", "1", SECOND_START + 900);
+    replica.sealBatches(
+        log.appendBatch(START_MILLIS, true, List.of(TestEvent.create("a", "1", SECOND_START))));
+    assertThat(replica.findCopy(live, false).isTruncatedRow()).isTrue();
+
+    replica.runTicks(1, 2, START_MILLIS);
+
+    assertThatThrownBy(() -> replica.findCopy(live, false)).hasCauseInstanceOf(IOException.class);
   }
 
   @Test

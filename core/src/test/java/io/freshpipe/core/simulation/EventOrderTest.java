@@ -128,9 +128,6 @@ class EventOrderTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a live event that duplicates a whole-second row keeps the row's lower event time",
-      withExceptions = InvariantViolation.class)
   void liveEventAfterItsTruncatedRowIsOrderedByItsOwnTime() {
     startCluster(2);
     long secondStart = nodes.timeline.getWallMillis() / 1000 * 1000 - 2000;
@@ -144,9 +141,6 @@ class EventOrderTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a backfill row is compared with only as many capped values as the feature keeps",
-      withExceptions = InconsistentOrderError.class)
   void lastEqualsNewestOfLastNWithARowBetweenFutureDatedEvents() {
     startCluster(
         2,

@@ -1,7 +1,6 @@
 package io.freshpipe.core.simulation;
 
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 
@@ -85,7 +84,7 @@ record FeatureModel(
         selected.add(input);
       }
     }
-    List<Object> values = selected.stream().map(Input::value).toList();
+    List<Object> values = sortInputs(selected).stream().map(Input::value).toList();
     return switch (function) {
       case "count" -> (long) values.size();
       case "count_distinct" -> values.stream().distinct().count();
@@ -94,10 +93,9 @@ record FeatureModel(
       case "stddev" -> values.size() < 2 ? null : computeStandardDeviation(values);
       case "min" -> values.stream().min(FeatureModel::compareValues).orElse(null);
       case "max" -> values.stream().max(FeatureModel::compareValues).orElse(null);
-      case "first" -> values.isEmpty() ? null : selectFirst(selected).value();
-      case "last", LAST_KEEPING_NULLS ->
-          values.isEmpty() ? null : selectNewest(selected, 1).getFirst();
-      case "last_n" -> selectNewest(selected, LIST_LENGTH);
+      case "first" -> values.isEmpty() ? null : values.getFirst();
+      case "last", LAST_KEEPING_NULLS -> values.isEmpty() ? null : values.getLast();
+      case "last_n" -> values.reversed().stream().limit(LIST_LENGTH).toList();
       default -> throw new IllegalArgumentException("unknown function " + function);
     };
   }
@@ -137,38 +135,21 @@ record FeatureModel(
     };
   }
 
-  private static Input selectFirst(List<Input> inputs) {
-    return inputs.stream()
-        .min(
-            Comparator.comparingLong((Input input) -> input.record().eventTime())
-                .thenComparing(input -> !input.record().backfill()))
-        .filter(input -> isOlderBackfillRow(input, inputs.getFirst()))
-        .orElse(inputs.getFirst());
-  }
-
-  private static List<Object> selectNewest(List<Input> inputs, int count) {
-    List<Input> remaining = new ArrayList<>(inputs.reversed());
-    List<Object> values = new ArrayList<>();
-    while (values.size() < count && !remaining.isEmpty()) {
-      Input newest = remaining.getFirst();
-      List<Input> futureDated =
-          remaining.stream()
-              .takeWhile(input -> input.record().backfill() || input.record().isFutureDated())
-              .filter(input -> input.record().isFutureDated())
-              .limit(newest.record().backfill() ? count - values.size() : 0)
-              .toList();
-      Input next =
-          futureDated.stream().anyMatch(input -> isOlderBackfillRow(newest, input))
-              ? futureDated.getFirst()
-              : newest;
-      remaining.remove(next);
-      values.add(next.value());
+  /** Moves each backfill row behind the last live event with a lower event time. */
+  private static List<Input> sortInputs(List<Input> inputs) {
+    List<Input> sorted = new ArrayList<>();
+    for (Input input : inputs) {
+      int index = sorted.size();
+      while (index > 0 && isOlderBackfillRow(input.record(), sorted.get(index - 1).record())) {
+        index--;
+      }
+      sorted.add(index, input);
     }
-    return values;
+    return sorted;
   }
 
-  private static boolean isOlderBackfillRow(Input input, Input other) {
-    return input.record().backfill() && input.record().eventTime() <= other.record().eventTime();
+  private static boolean isOlderBackfillRow(TrueRecord record, TrueRecord other) {
+    return record.backfill() && !other.backfill() && record.eventTime() <= other.eventTime();
   }
 
   private static long computeSum(List<Object> values) {

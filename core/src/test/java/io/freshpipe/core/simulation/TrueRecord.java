@@ -54,10 +54,6 @@ record TrueRecord(
     return backfill ? eventTime : Math.min(eventTime, sourceTime + 100);
   }
 
-  boolean isFutureDated() {
-    return !backfill && eventTime >= sourceTime + 100;
-  }
-
   Object getValue(int fieldIndex) {
     return fieldIndex < values.size() ? values.get(fieldIndex) : null;
   }

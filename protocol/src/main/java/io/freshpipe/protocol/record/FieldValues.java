@@ -18,6 +18,15 @@ public interface FieldValues {
     return getTimeMillis();
   }
 
+  /**
+   * Returns whether this is the live copy of a backfill row that has the same fields, and the start
+   * of this record's second as its event time. It replaces that row in {@code last} and {@code
+   * last_n}, and other functions ignore it.
+   */
+  default boolean isCorrection() {
+    return false;
+  }
+
   boolean isNull(int fieldIndex);
 
   long getLong(int fieldIndex);

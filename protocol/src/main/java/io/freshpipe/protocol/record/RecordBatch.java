@@ -9,6 +9,7 @@ import io.freshpipe.protocol.MalformedDataException;
  * at 1. The payload is immutable, so any thread may read it.
  *
  * @param sourceTime the cluster time at which the leader appended the batch; it never decreases
+ * @param isCorrection see {@link FieldValues#isCorrection}
  * @param keepsSourceTime false for a batch from 0.1.0 or earlier. Another replica may have sealed
  *     it without its source time, so its records have none on any replica
  * @param recordsStart the position in {@code payload} at which the records begin
@@ -19,20 +20,33 @@ public record RecordBatch(
     int recordCount,
     long sourceTime,
     boolean backfill,
+    boolean isCorrection,
     boolean keepsSourceTime,
     byte[] payload,
     int recordsStart) {
   private static final int BACKFILL_FLAG = 1;
   private static final int SOURCE_TIME_FLAG = 2;
+  private static final int CORRECTION_FLAG = 4;
 
   /** Encodes a batch from concatenated records. */
   public static RecordBatch create(
       long firstOffset, int recordCount, long sourceTime, boolean backfill, ByteWriter records) {
+    return encodeBatch(firstOffset, recordCount, sourceTime, backfill ? BACKFILL_FLAG : 0, records);
+  }
+
+  /** Encodes a batch of corrections, which needs feature level 2. */
+  public static RecordBatch createCorrections(
+      long firstOffset, int recordCount, long sourceTime, ByteWriter records) {
+    return encodeBatch(firstOffset, recordCount, sourceTime, CORRECTION_FLAG, records);
+  }
+
+  private static RecordBatch encodeBatch(
+      long firstOffset, int recordCount, long sourceTime, int flags, ByteWriter records) {
     ByteWriter writer = new ByteWriter(records.getSize() + 32);
     writer.writeVarLong(firstOffset);
     writer.writeVarLong(recordCount);
     writer.writeVarLong(sourceTime);
-    writer.writeByte(SOURCE_TIME_FLAG | (backfill ? BACKFILL_FLAG : 0));
+    writer.writeByte(SOURCE_TIME_FLAG | flags);
     writer.writeRaw(records.getArray(), 0, records.getSize());
     return decode(writer.toByteArray());
   }
@@ -43,7 +57,7 @@ public record RecordBatch(
     int recordCount = reader.readVarInt();
     long sourceTime = reader.readVarLong();
     int flags = reader.readByte();
-    if ((flags & ~(BACKFILL_FLAG | SOURCE_TIME_FLAG)) != 0) {
+    if ((flags & ~(BACKFILL_FLAG | SOURCE_TIME_FLAG | CORRECTION_FLAG)) != 0) {
       throw new MalformedDataException(
           "the batch at offset " + firstOffset + " has the unknown flags " + flags);
     }
@@ -52,6 +66,7 @@ public record RecordBatch(
         recordCount,
         sourceTime,
         (flags & BACKFILL_FLAG) != 0,
+        (flags & CORRECTION_FLAG) != 0,
         (flags & SOURCE_TIME_FLAG) != 0,
         payload,
         reader.getPosition());

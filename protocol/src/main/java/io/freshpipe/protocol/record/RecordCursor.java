@@ -35,6 +35,7 @@ public final class RecordCursor implements FieldValues {
   private long eventTime;
   private long sourceTime;
   private boolean backfill;
+  private boolean isCorrection;
   private int decodedFieldCount;
   private byte[] tags = new byte[16];
   // A long, the bits of a double, or a string's start and length in the high and low 32 bits.
@@ -44,6 +45,7 @@ public final class RecordCursor implements FieldValues {
   public void reset(byte[] array, int start, int length) {
     records.reset(array, start, length);
     sourceTime = RecordTimes.UNKNOWN_SOURCE_TIME;
+    isCorrection = false;
   }
 
   /** Positions the cursor before the record at {@code start} of a batch's payload. */
@@ -51,6 +53,7 @@ public final class RecordCursor implements FieldValues {
     records.reset(batch.payload(), start, length);
     sourceTime = batch.keepsSourceTime() ? batch.sourceTime() : RecordTimes.UNKNOWN_SOURCE_TIME;
     backfill = batch.backfill();
+    isCorrection = batch.isCorrection();
   }
 
   /** Advances to the next record, and returns false if there is none. */
@@ -142,6 +145,11 @@ public final class RecordCursor implements FieldValues {
   @Override
   public long getOrderTimeMillis() {
     return RecordTimes.computeOrderTime(eventTime, sourceTime, backfill);
+  }
+
+  @Override
+  public boolean isCorrection() {
+    return isCorrection;
   }
 
   @Override

@@ -1,0 +1,172 @@
+package io.freshpipe.core.simulation;
+
+import static io.freshpipe.core.simulation.Timeline.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.freshpipe.client.KeyRead;
+import io.freshpipe.client.WriteOptions;
+import io.freshpipe.client.WriteResult;
+import io.freshpipe.client.WriteStatus;
+import io.freshpipe.core.control.AdminCommand;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** Live events that arrive after their backfill rows, whose times are whole seconds. */
+class TimeCorrectionTest {
+  private static final String PIPELINE =
+      """
+      streams: {accounts: {retention: 1h, fields: {step: long, card: string}, keys: {card: card}}}
+      views:
+        account:
+          version: %d
+          entity: card
+          features:
+            newest: {stream: accounts, function: last, value: step}
+            steps: {stream: accounts, function: last_n, n: 1000, window: 1h, value: step}
+            oldest: {stream: accounts, function: first, window: 1h, value: step}
+            total: {stream: accounts, function: count, window: 1h}
+      """;
+
+  @AutoClose private DirectedCluster nodes;
+  private SimulatedClient client;
+  private long secondStart;
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 140})
+  void resendsRestartsAndRebuildsKeepOneCopyAtTheLiveTime(int delaySeconds) {
+    startCluster(2);
+    writeSteps(List.of(100L));
+    importSteps(List.of(900L));
+    nodes.timeline.runFor(delaySeconds * SECOND);
+
+    List<WriteResult> results = writeSteps(List.of(500L, 900L, 900L));
+
+    assertThat(results)
+        .extracting(WriteResult::status)
+        .containsExactly(WriteStatus.ACCEPTED, WriteStatus.DUPLICATE, WriteStatus.DUPLICATE);
+    assertThat(results.getFirst().offsets()).containsEntry("card", 4L);
+    assertSteps(List.of(900L, 500L, 100L));
+
+    nodes.timeline.runFor(delaySeconds * SECOND);
+    nodes.cluster.getMachines().forEach(SimulatedMachine::killProcess);
+    nodes.cluster.getMachines().forEach(SimulatedMachine::startProcess);
+    nodes.timeline.runFor(5 * SECOND);
+    writeSteps(List.of(900L));
+    assertSteps(List.of(900L, 500L, 100L));
+
+    nodes.runCommand(1, new AdminCommand.Apply(PIPELINE.formatted(2), 0, true, false));
+    nodes.waitUntilReady("account", 2);
+    assertThat(
+            nodes
+                .readKey(nodes.connectClient(), new KeyRead("account", 2, "c"))
+                .features()
+                .getValues())
+        .isEqualTo(readValues());
+  }
+
+  @Test
+  void correctionsOfOneWriteCanExceedALogEntry() {
+    startCluster(2);
+    List<Long> steps = IntStream.range(1, 600).mapToObj(step -> (long) step).toList();
+    importSteps(steps.reversed());
+
+    writeSteps(steps);
+
+    assertSteps(steps.reversed());
+  }
+
+  @Test
+  void logHasNoCorrectionBeforeFinalization() {
+    startCluster(1);
+    importSteps(List.of(900L));
+
+    assertThat(writeSteps(List.of(900L)).getFirst().offsets()).containsEntry("card", 1L);
+  }
+
+  @Test
+  void conflictingEventLeavesTheRow() {
+    startCluster(2);
+    importSteps(List.of(900L));
+    Map<String, Object> event =
+        Map.of("event_id", "e-900", "event_time", secondStart + 900, "card", "c", "step", 1L);
+
+    assertThat(nodes.writeEvents(client, "accounts", List.of(event)))
+        .allMatch(WriteResult::conflict);
+
+    assertSteps(List.of(900L));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value =
+          "first keeps one value for each bucket, so it has lost the one that the row displaced",
+      withExceptions = InvariantViolation.class)
+  void firstFollowsTheLiveTime() {
+    startCluster(2);
+    writeSteps(List.of(100L));
+    importSteps(List.of(900L));
+    writeSteps(List.of(900L));
+
+    if (readValues().get("oldest").equals(900L)) {
+      throw new InvariantViolation("event order", "first has the newer event's value");
+    }
+  }
+
+  private void startCluster(int featureLevel) {
+    nodes = new DirectedCluster(SimulatedCluster.Shape.SINGLE_PARTITION, featureLevel);
+    nodes.applyPipeline(1, PIPELINE.formatted(1));
+    nodes.waitUntilReady("account", 1);
+    client = nodes.connectClient();
+    secondStart = nodes.timeline.getWallMillis() / 1000 * 1000 - 2000;
+  }
+
+  /** A step is an event's value, and its millisecond. */
+  private List<WriteResult> writeSteps(List<Long> steps) {
+    List<WriteResult> results =
+        nodes.writeEvents(
+            client,
+            "accounts",
+            steps.stream().map(step -> createEvent(step, secondStart + step)).toList());
+    assertThat(results).allMatch(WriteResult::isAcknowledged);
+    return results;
+  }
+
+  private void importSteps(List<Long> steps) {
+    List<WriteResult> results = new ArrayList<>();
+    var rows =
+        steps.stream()
+            .map(
+                step ->
+                    client
+                        .getCore()
+                        .getEncoder()
+                        .encode("accounts", createEvent(step, secondStart)))
+            .toList();
+    client.runOnLoop(
+        () -> client.getCore().writeBackfill(rows, WriteOptions.DEFAULT, results::addAll));
+    nodes.waitUntil(() -> !results.isEmpty());
+    assertThat(results).allMatch(WriteResult::isAcknowledged);
+  }
+
+  private void assertSteps(List<Long> expected) {
+    assertThat(readValues())
+        .containsEntry("newest", expected.getFirst())
+        .containsEntry("steps", expected)
+        .containsEntry("total", (long) expected.size());
+  }
+
+  private Map<String, Object> readValues() {
+    return nodes.readKey(client, new KeyRead("account", "c")).features().getValues();
+  }
+
+  private static Map<String, Object> createEvent(long step, long eventTime) {
+    return Map.of("event_id", "e-" + step, "event_time", eventTime, "card", "c", "step", step);
+  }
+}
