@@ -36,9 +36,7 @@ A lease from the metadata leader was rejected, since reads would stop without on
 - After a change of the metadata, a node's bounds and acknowledgments wait until it has the change.
 - A write of only duplicates takes one round trip.
 
-One case remains, by reading. A replica misses a command, and a second one returns with an older disk. The third reports to it,
-and fails before any node has answered a fetch. Those two then use the former catalog until they reach any other node. Holding
-all proofs until a version that was once named arrives would close that, but one lost node could then stop a healthy majority.
+[A replica that returns with an older disk](bug-older-disk-loses-command.md) needed a further rule.
 
 ## Tests
 

@@ -511,7 +511,11 @@ public final class Node {
           RaftMessage message = RaftMessageCodec.readMessage(reader);
           yield stamp -> {
             RaftGroup group = replicaSet.findGroup((int) groupId);
-            if (group != null) {
+            // An old disk may have lost a command too, so the metadata must precede a report.
+            boolean isReportEarly =
+                message instanceof RaftMessage.Report
+                    && context.hasNewerMetadataSince(stamp.receivedNanos());
+            if (group != null && !isReportEarly) {
               group.onMessage(message, stamp);
             }
           };

@@ -13,6 +13,10 @@ import java.util.Collection;
 public final class NodeInspector {
   private NodeInspector() {}
 
+  public static boolean hasSeenNewerMetadata(Node node) {
+    return node.getContext().hasNewerMetadataSince(0);
+  }
+
   public static long getClusterTimeMillis(Node node) {
     return node.getContext().getClusterClock().getTimeMillis();
   }

@@ -199,6 +199,39 @@ class MissedCommandTest {
     assertThat(isConfirmed && !getCatalog(nodeId).findView("cards", 2).active()).isFalse();
   }
 
+  @Test
+  void replicaWithAnOlderDiskFormsNoMajorityWithoutTheCommand() {
+    startCluster(0);
+    applyVersion(2);
+    int outdatedId = replicaIds.get(2);
+    SimulatedMachine restored = test.cluster.getMachines().get(replicaIds.get(1) - 1);
+    SimulatedMachine failing = test.cluster.getMachines().get(replicaIds.get(0) - 1);
+    SimulatedDisk olderDisk = restored.getDisk().copy();
+    isolateNodes(List.of(outdatedId));
+    requireSuccess(new AdminCommand.Promote("cards", 2));
+    restored.killProcess();
+    restored.replaceDisk(olderDisk);
+    test.restoreLinks();
+    test.cutLinks(List.of(outdatedId), test.listNodesExcept(List.of(restored.getId())));
+    test.cutLinks(
+        List.of(restored.getId()),
+        test.listNodesExcept(List.of(outdatedId, failing.getId(), adminNodeId)));
+    // The first request for metadata is lost, and the reports arrive before the second is due.
+    Link reportLink = new Link(failing.getId(), restored.getId());
+    test.cluster.getNetwork().cutLink(reportLink);
+    restored.startProcess();
+    test.waitUntil(() -> NodeInspector.hasSeenNewerMetadata(restored.getProcess().getNode()));
+    test.cutLinks(List.of(restored.getId()), List.of(adminNodeId));
+    test.cluster.getNetwork().restoreLink(reportLink);
+    test.timeline.runFor(180 * MILLISECOND);
+    failing.killProcess();
+    test.timeline.runFor(5 * SECOND);
+    assertThat(getCatalog(outdatedId).findView("cards", 2).active()).isFalse();
+
+    assertThat(test.sendRequest(outdatedId, createLatestRead(Catalog.ACTIVE_VERSION)))
+        .isInstanceOf(Response.Failure.class);
+  }
+
   private boolean confirmCatalog(int nodeId) {
     List<Boolean> replies = new ArrayList<>();
     SimulatedProcess process = test.cluster.findProcess(nodeId);
