@@ -8,19 +8,22 @@ final class LargeAnswerBudget {
   /** An answer up to this size never waits for the budget. */
   static final int SMALL_ANSWER_BYTES = 64 << 10;
 
-  private static final int BYTES_PER_SECOND = 128 << 20;
+  private static final double LOOP_SHARE = 0.25;
+
+  /** The cost of framing, encrypting and sending, which happen after the measurement. */
+  private static final long SEND_NANOS_PER_BYTE = 2;
 
   private final PermitBucket bucket = new PermitBucket(TimeUnit.MILLISECONDS.toNanos(250));
 
   LargeAnswerBudget(long nowNanos) {
-    bucket.setRate(BYTES_PER_SECOND, nowNanos);
+    bucket.setRate(LOOP_SHARE * TimeUnit.SECONDS.toNanos(1), nowNanos);
   }
 
   boolean hasPermit(long nowNanos) {
     return bucket.computeWaitNanos(nowNanos) == 0;
   }
 
-  void chargeAnswer(int byteCount) {
-    bucket.charge(byteCount);
+  void chargeAnswer(long elapsedNanos, int byteCount) {
+    bucket.charge((double) (elapsedNanos + SEND_NANOS_PER_BYTE * byteCount));
   }
 }

@@ -335,6 +335,7 @@ final class ReadQueue implements ReadHandler {
       return deferLargeRead(read, nowNanos);
     }
     int maxBytes = hasPermit ? WireCodec.MAX_FEATURE_BYTES : LargeAnswerBudget.SMALL_ANSWER_BYTES;
+    long startNanos = context.getNowNanos();
     ByteWriter groupFeatures = context.takeScratchBuffer();
     for (int i = 0; i < groups.size(); i++) {
       if (!groups
@@ -364,7 +365,7 @@ final class ReadQueue implements ReadHandler {
       if (!hasPermit) {
         return deferLargeRead(read, nowNanos);
       }
-      context.getLargeAnswerBudget().chargeAnswer(writtenBytes);
+      context.getLargeAnswerBudget().chargeAnswer(context.getNowNanos() - startNanos, writtenBytes);
     }
     if (AnswerComposer.isTooLarge(features)) {
       fail(
