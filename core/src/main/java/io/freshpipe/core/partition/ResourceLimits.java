@@ -3,6 +3,7 @@ package io.freshpipe.core.partition;
 import io.freshpipe.core.raft.SharedWal;
 import io.freshpipe.core.rowstore.RowMemory;
 import io.freshpipe.core.runtime.FileStore;
+import io.freshpipe.core.runtime.HeapBudget;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,11 +20,11 @@ public final class ResourceLimits {
   private static final long FIXED_HEAP_BYTES = 128 << 20;
 
   private static final long MAX_TAIL_BYTES = 512 << 20;
-  private static final long MAX_WAL_BACKLOG_BYTES = 64 << 20;
   private static final long MAX_BACKFILL_WAL_BACKLOG_BYTES = 2 << 20;
   private static final long BACKFILL_DISK_RESERVE_BYTES = 2L << 30;
 
   private final long tailLimitBytes;
+  private final long walBacklogLimitBytes;
   private final long recentIdLimitBytes;
   private final RecentIdPacer idPacer;
   private final RowMemory rowMemory;
@@ -42,6 +43,7 @@ public final class ResourceLimits {
     long sharedHeapBytes = Math.max(heapBytes / 4, heapBytes - FIXED_HEAP_BYTES);
     this.tailLimitBytes = Math.min(MAX_TAIL_BYTES, sharedHeapBytes / 5);
     this.recentIdLimitBytes = sharedHeapBytes * 2 / 5;
+    walBacklogLimitBytes = new HeapBudget(heapBytes).getWalBacklogBytes();
     idPacer =
         new RecentIdPacer(
             (long) (recentIdLimitBytes * LIVE_STOP_FRACTION / RecentIds.BYTES_PER_ID));
@@ -135,7 +137,7 @@ public final class ResourceLimits {
     if (tailBytes > tailLimitBytes * fraction) {
       return "unsealed log entries have reached their memory limit; the disk is slow or full";
     }
-    if (wal.getPendingBytes() > MAX_WAL_BACKLOG_BYTES * fraction) {
+    if (wal.getPendingBytes() > walBacklogLimitBytes * fraction) {
       return "the write-ahead log is behind; the disk is slow or full";
     }
     if (recentIdBytes > recentIdLimitBytes * fraction) {

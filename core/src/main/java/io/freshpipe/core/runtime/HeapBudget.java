@@ -33,6 +33,19 @@ public record HeapBudget(long heapBytes) {
     return heapBytes / 3;
   }
 
+  /**
+   * Returns the direct memory for clients' incomplete frames. The JVM limits direct memory to the
+   * size of the heap.
+   */
+  public long getIncompleteFrameBytes() {
+    return heapBytes / 4;
+  }
+
+  /** Returns the limit on WAL batches that are not yet durable. */
+  public long getWalBacklogBytes() {
+    return Math.min(heapBytes / 8, 64 << 20);
+  }
+
   /** Returns the share of one listener's received requests, and that of its unsent responses. */
   public long getNetworkBufferBytes() {
     return Math.clamp(heapBytes / 8, 32 << 20, 128 << 20);

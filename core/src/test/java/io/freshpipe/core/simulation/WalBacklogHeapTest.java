@@ -4,16 +4,12 @@ import io.freshpipe.core.node.NodeInspector;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class WalBacklogHeapTest {
   private static final long HEAP_BYTES = 128 << 20;
   private static final String NOTE = "n".repeat(50_000);
 
   @Test
-  @ExpectedToFail(
-      value = "The WAL's backlog is limited to 64 MiB, whatever the size of the heap",
-      withExceptions = InvariantViolation.class)
   void backlogOfAStalledWalStaysWithinAQuarterOfTheHeap() {
     try (DirectedCluster fixture = new DirectedCluster(3, 12, HEAP_BYTES)) {
       fixture.applyPipeline(
