@@ -178,8 +178,8 @@ public final class Session {
    */
   public synchronized void observeTable(RoutingTable table) {
     observeVersion(table.metadataVersion());
-    if (matchesEpoch(table.metadataVersion())
-        && VersionGap.isSkipped(table.versionGaps(), metadataSequence)) {
+    if (VersionGap.isSkipped(table.versionGaps(), metadataSequence)) {
+      restoreEpoch = MetadataVersions.getRestoreEpoch(table.metadataVersion());
       discardOffsets();
     }
     recordVersion(table.metadataVersion());

@@ -3,9 +3,13 @@ package io.freshpipe.client.routing;
 import static io.freshpipe.client.routing.Scheduler.MILLISECOND;
 import static io.freshpipe.client.routing.Scheduler.SECOND;
 
+import io.freshpipe.protocol.message.ErrorCode;
+import io.freshpipe.protocol.message.MetadataVersions;
+import io.freshpipe.protocol.message.NodeAddress;
 import io.freshpipe.protocol.message.Request;
 import io.freshpipe.protocol.message.Response;
 import io.freshpipe.protocol.message.RoutingTable;
+import io.freshpipe.protocol.message.VersionGap;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -42,6 +46,7 @@ final class RoutingCache {
   private final ConnectionPool pool;
   private final RandomGenerator random;
   private final List<String> bootstrapAddresses;
+  private final ClusterCopyDetector copyDetector;
   private final Scheduler.Timer startTimer;
   private final Map<Runnable, Predicate<RoutingTable>> nextWaiters = new LinkedHashMap<>();
   private final Map<Runnable, Predicate<RoutingTable>> currentWaiters = new LinkedHashMap<>();
@@ -62,6 +67,7 @@ final class RoutingCache {
     this.pool = pool;
     this.random = random;
     this.bootstrapAddresses = bootstrapAddresses;
+    copyDetector = new ClusterCopyDetector(pool, bootstrapAddresses);
     startTimer = scheduler.createTimer(this::startRefresh);
     startTimer.scheduleAfter(0);
   }
@@ -105,7 +111,11 @@ final class RoutingCache {
 
   /** Refreshes from the node if its metadata is newer than the table. */
   void observeVersion(int nodeId, long metadataVersion) {
-    if (metadataVersion > getTable().metadataVersion()) {
+    long knownVersion = getTable().metadataVersion();
+    // A sequence that follows a version gap is comparable across restore epochs.
+    if (metadataVersion > knownVersion
+        || MetadataVersions.getSequence(metadataVersion)
+            > Math.max(VersionGap.MIN_TIME_SEQUENCE, MetadataVersions.getSequence(knownVersion))) {
       hintSource = pool.getEndpoint(nodeId);
       scheduleRefresh();
     }
@@ -174,12 +184,32 @@ final class RoutingCache {
           clockOffsetSamples.stream().sorted().toList().get(clockOffsetSamples.size() / 2);
     }
     RoutingTable newTable = routing.table();
-    if (newTable != null
-        && !newTable.replicas().isEmpty()
-        && (table == null || newTable.metadataVersion() > table.metadataVersion())) {
+    if (newTable != null && isNewer(newTable)) {
       pool.updateNodes(newTable.nodes());
       table = newTable;
     }
+  }
+
+  private boolean isNewer(RoutingTable newTable) {
+    return !newTable.replicas().isEmpty()
+        && (table == null || RestoreOrder.isLater(newTable, table));
+  }
+
+  /** Replaces a response with a failure if its table may be that of a copy of the cluster. */
+  private Response refuseCopy(Endpoint source, Response response) {
+    RoutingTable offered = response instanceof Response.Routing routing ? routing.table() : null;
+    if (offered == null
+        || !isNewer(offered)
+        || copyDetector.verifyTable(table, offered, source.getAddress())) {
+      return response;
+    }
+    return new Response.Failure(
+        response.requestId(),
+        ErrorCode.UNAVAILABLE,
+        NodeAddress.NO_NODE,
+        0,
+        source.getAddress()
+            + " may belong to a copy of the cluster at the client's other addresses");
   }
 
   /** One refresh. It queries one source after another until one answers. */
@@ -201,7 +231,7 @@ final class RoutingCache {
         long knownVersion = table == null ? -1 : table.metadataVersion();
         source.send(
             id -> new Request.GetRouting(id, knownVersion),
-            response -> onResponse(source, sentAt, response));
+            response -> onResponse(source, sentAt, refuseCopy(source, response)));
       }
       queryTimer.scheduleAfter(NEXT_SOURCE_DELAY_NANOS);
     }

@@ -89,7 +89,8 @@ final class WriteOperation {
       String orderError = findOrderError();
       if (orderError != null) {
         fail(orderError, false);
-      } else if (oldestAcknowledgedEpoch < getRestoreEpoch(table.metadataVersion())) {
+      } else if (oldestAcknowledgedEpoch != Integer.MAX_VALUE
+          && oldestAcknowledgedEpoch != getRestoreEpoch(table.metadataVersion())) {
         fail(RESTORED_ERROR, false);
       } else if (metadataVersion != table.metadataVersion()) {
         metadataVersion = table.metadataVersion();
@@ -373,7 +374,7 @@ final class WriteOperation {
   private List<WriteResult> collectResults() {
     int epoch = getRestoreEpoch(routing.getTable().metadataVersion());
     for (PendingRecord record : records) {
-      if (record.isAcknowledged && getRestoreEpoch(record.metadataVersion) < epoch) {
+      if (record.isAcknowledged && getRestoreEpoch(record.metadataVersion) != epoch) {
         record.error = RESTORED_ERROR;
       }
     }

@@ -74,6 +74,8 @@ final class FakeCluster implements ClientTransport {
     // leader.
     Long answerVersion;
     Long candidateTerm;
+    // If set, the node offers this table instead of the cluster's.
+    RoutingTable offeredTable;
     long offset = 100;
     Runnable beforeRead = () -> {};
     int routingRequestCount;
@@ -89,6 +91,12 @@ final class FakeCluster implements ClientTransport {
   }
 
   FakeCluster(int preferredNodeId) {
+    this(preferredNodeId, node -> {});
+  }
+
+  /** {@code nodeSetup} runs on each node before the client starts. */
+  FakeCluster(int preferredNodeId, Consumer<Node> nodeSetup) {
+    nodes.forEach(nodeSetup);
     RoutingConfig config =
         new RoutingConfig(
             List.of("host-1:1", "host-2:1"),
@@ -197,10 +205,11 @@ final class FakeCluster implements ClientTransport {
     long id = request.requestId();
     if (request instanceof Request.GetRouting routing) {
       node.routingRequestCount++;
+      RoutingTable offered = Objects.requireNonNullElse(node.offeredTable, table);
       return new Response.Routing(
           id,
           getClusterTime(),
-          routing.knownMetadataVersion() < table.metadataVersion() ? table : null,
+          routing.knownMetadataVersion() < offered.metadataVersion() ? offered : null,
           hasMetadataLeader);
     } else if (request instanceof Request.Read read) {
       node.reads.add(read);

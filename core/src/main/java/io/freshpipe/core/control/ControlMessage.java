@@ -54,12 +54,15 @@ sealed interface ControlMessage {
    *
    * @param replayedEventCounts by view id, so that a later leader never shows a lower count
    * @param totalEventCounts by view id, once every partition has reported; they divide a rate cap
+   * @param areGapsComplete whether the sender's metadata skips all versions that a restore
+   *     discarded
    */
   record Heartbeat(
       long term,
       long round,
       Map<Integer, Long> replayedEventCounts,
-      Map<Integer, Long> totalEventCounts)
+      Map<Integer, Long> totalEventCounts,
+      boolean areGapsComplete)
       implements ControlMessage {}
 
   /**

@@ -80,6 +80,7 @@ public final class ControlPlane {
   private Map<Integer, Long> replayTotals = Map.of();
   private long publishedVersion;
   private boolean isSynchronized;
+  private boolean areGapsComplete;
 
   public ControlPlane(
       NodeInfo self,
@@ -124,7 +125,8 @@ public final class ControlPlane {
     skipper = new VersionSkipper(runtime.clock().getMonotonicNanos(), store.getVersion() == 1);
     peerGate = new PeerGate(self, storedEpoch);
     addresses = new AddressPublisher(self.address(), runtime.transport(), cached);
-    firstMetadataRule = new FirstMetadataRule(self.id());
+    firstMetadataRule =
+        new FirstMetadataRule(self.id(), seedIds, runtime.transport()::isSeedAddress);
     publishedVersion = store.getVersion();
     channel =
         new ControlChannel(
@@ -239,6 +241,15 @@ public final class ControlPlane {
    */
   public boolean isSynchronized() {
     return isSynchronized;
+  }
+
+  /**
+   * Returns whether a metadata leader has confirmed, since this node started, that the node's
+   * version gaps cover any restore. Until then a version that the node lacks may be a discarded
+   * one.
+   */
+  public boolean areGapsComplete() {
+    return areGapsComplete;
   }
 
   /** Returns whether the heartbeats of a metadata leader are arriving. */
@@ -399,7 +410,10 @@ public final class ControlPlane {
           onLeaderRequest(senderId, envelope.senderVersion(), request, nowNanos);
       case Heartbeat heartbeat -> {
         firstMetadataRule.recordLeaderContact(senderId);
-        isSynchronized |= store.getVersion() >= envelope.senderVersion();
+        if (store.getVersion() >= envelope.senderVersion()) {
+          isSynchronized = true;
+          areGapsComplete |= heartbeat.areGapsComplete();
+        }
         heartbeat.replayedEventCounts().forEach(progress::raiseCount);
         replayTotals = heartbeat.totalEventCounts();
         reporter.onHeartbeat(senderId, heartbeat, store.getMetadata(), nowNanos);
@@ -446,12 +460,13 @@ public final class ControlPlane {
     if (store.getMetadata() != null) {
       store.installSnapshot(snapshot.metadata());
     } else {
-      firstMetadataRule.recordOffer(senderId, snapshot);
+      firstMetadataRule.recordOffer(senderId, snapshot, runtime.clock().getMonotonicNanos());
     }
   }
 
   private void adoptFirstMetadata() {
-    ClusterMetadata offer = firstMetadataRule.takeConfirmedOffer();
+    ClusterMetadata offer =
+        firstMetadataRule.takeConfirmedOffer(runtime.clock().getMonotonicNanos());
     if (offer != null) {
       store.installSnapshot(offer);
       publishMetadata();

@@ -55,6 +55,7 @@ final class Controller {
   private long measurementDeadlineNanos;
   private long hintDeadlineNanos;
   private long lastTickNanos;
+  private boolean areGapsComplete;
 
   Controller(
       long term,
@@ -126,6 +127,7 @@ final class Controller {
       tracker.skipPeriod(nowNanos - lastTickNanos, nowNanos);
     }
     lastTickNanos = nowNanos;
+    areGapsComplete = skipper.areGapsComplete(metadata, timeMillis, nowNanos);
     ControlMessage update = store.createUpdate(pushedVersion);
     if (update != null) {
       pushedVersion = metadata.version();
@@ -216,6 +218,7 @@ final class Controller {
   }
 
   private Heartbeat createHeartbeat() {
-    return new Heartbeat(term, round, progress.copyCounts(), progress.collectCompleteTotals());
+    return new Heartbeat(
+        term, round, progress.copyCounts(), progress.collectCompleteTotals(), areGapsComplete);
   }
 }

@@ -3,22 +3,28 @@ package io.freshpipe.core.control;
 import static io.freshpipe.protocol.message.MetadataVersions.getRestoreEpoch;
 import static io.freshpipe.protocol.message.MetadataVersions.getSequence;
 
+import io.freshpipe.protocol.message.NodeAddress;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Decides whose metadata a node with none adopts. The first peer to answer may have missed a
  * restore, or may have been formatted again with other settings, so its word alone is not enough.
+ * It may also belong to a copy of the cluster, so metadata that lacks most of the node's seed
+ * addresses is adopted only if no other is offered.
  */
 final class FirstMetadataRule {
   private static final long FOUNDING_SEQUENCE = 1;
 
   private final int nodeId;
+  private final Set<Integer> seedIds;
+  private final Predicate<NodeAddress> isSeedAddress;
   // 0 for a peer that has no metadata either.
   private final Map<Integer, Long> versionsByPeer = new HashMap<>();
 
@@ -26,11 +32,17 @@ final class FirstMetadataRule {
 
   private final Map<Integer, List<Integer>> voterIdsByPeer = new HashMap<>();
   private final Set<Integer> peerIdsWithLeader = new HashSet<>();
+  // The peers whose offers list at most half of the seed addresses.
+  private final Set<Integer> foreignPeerIds = new HashSet<>();
 
+  private long seedDeadlineNanos = Long.MAX_VALUE;
   private boolean isOverridden;
 
-  FirstMetadataRule(int nodeId) {
+  FirstMetadataRule(int nodeId, List<Integer> seedIds, Predicate<NodeAddress> isSeedAddress) {
     this.nodeId = nodeId;
+    this.seedIds = new HashSet<>(seedIds);
+    this.seedIds.remove(nodeId);
+    this.isSeedAddress = isSeedAddress;
   }
 
   void recordVersion(int peerId, long version) {
@@ -51,20 +63,30 @@ final class FirstMetadataRule {
     return !offersByPeer.isEmpty();
   }
 
-  void recordOffer(int senderId, ControlMessage.Snapshot snapshot) {
+  void recordOffer(int senderId, ControlMessage.Snapshot snapshot, long nowNanos) {
     ClusterMetadata offer = snapshot.metadata();
     voterIdsByPeer.put(
         senderId,
         snapshot.voterIds().isEmpty() ? offer.metadataPlacement().hosts() : snapshot.voterIds());
     recordVersion(senderId, offer.version());
     offersByPeer.put(senderId, offer);
+    if (listsMostSeeds(offer)) {
+      foreignPeerIds.remove(senderId);
+    } else {
+      foreignPeerIds.add(senderId);
+      seedDeadlineNanos =
+          Math.min(seedDeadlineNanos, nowNanos + ControlPlane.computeSilenceTimeoutNanos(offer));
+    }
   }
 
   /** Returns the metadata to adopt, and forgets all offers; or returns null. */
-  @Nullable ClusterMetadata takeConfirmedOffer() {
+  @Nullable ClusterMetadata takeConfirmedOffer(long nowNanos) {
+    boolean acceptsForeignOffers =
+        nowNanos >= seedDeadlineNanos && foreignPeerIds.containsAll(offersByPeer.keySet());
     for (Map.Entry<Integer, ClusterMetadata> entry : offersByPeer.entrySet()) {
       ClusterMetadata offer = entry.getValue();
-      if (isConfirmed(entry.getKey(), offer)) {
+      if ((acceptsForeignOffers || !foreignPeerIds.contains(entry.getKey()))
+          && isConfirmed(entry.getKey(), offer)) {
         offersByPeer.clear();
         return offer;
       }
@@ -72,9 +94,22 @@ final class FirstMetadataRule {
     return null;
   }
 
+  private boolean listsMostSeeds(ClusterMetadata offer) {
+    long listedCount =
+        offer.nodes().stream()
+            .filter(
+                node -> seedIds.contains(node.id()) && isSeedAddress.test(node.info().address()))
+            .count();
+    return 2 * listedCount > seedIds.size();
+  }
+
   private boolean isConfirmed(int senderId, ClusterMetadata offer) {
-    if (versionsByPeer.values().stream()
-        .anyMatch(version -> getRestoreEpoch(version) > getRestoreEpoch(offer.version()))) {
+    // A cluster that runs at the seed addresses has not been replaced by a copy with a later epoch.
+    boolean overridesCopies =
+        peerIdsWithLeader.contains(senderId) && !foreignPeerIds.contains(senderId);
+    if (versionsByPeer.entrySet().stream()
+        .filter(peer -> !(overridesCopies && foreignPeerIds.contains(peer.getKey())))
+        .anyMatch(peer -> getRestoreEpoch(peer.getValue()) > getRestoreEpoch(offer.version()))) {
       return false;
     }
     return isOverridden

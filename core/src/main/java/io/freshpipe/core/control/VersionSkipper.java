@@ -13,6 +13,13 @@ import org.jspecify.annotations.Nullable;
  * @param isFounding whether the process started on newly formatted storage, which is no backup
  */
 record VersionSkipper(long startNanos, boolean isFounding) {
+  /** Returns whether the gaps of {@code metadata} cover all versions that a restore discarded. */
+  boolean areGapsComplete(ClusterMetadata metadata, long timeMillis, long nowNanos) {
+    return metadata.featureLevel() >= FeatureLevels.SECOND
+        && timeMillis != 0
+        && createDelta(metadata, timeMillis, nowNanos) == null;
+  }
+
   /** Returns the delta that skips to {@code timeMillis}, which is 0 if unknown; or null. */
   @Nullable MetadataDelta createDelta(ClusterMetadata metadata, long timeMillis, long nowNanos) {
     long nextSequence = MetadataVersions.getSequence(metadata.version()) + 1;

@@ -1,6 +1,7 @@
 package io.freshpipe.core.node;
 
 import io.freshpipe.core.control.ClusterMetadata;
+import io.freshpipe.core.control.ControlPlane;
 import io.freshpipe.protocol.catalog.Catalog;
 import io.freshpipe.protocol.catalog.StreamSchema;
 import io.freshpipe.protocol.message.ErrorCode;
@@ -19,7 +20,8 @@ final class ForeignRequests {
   private ForeignRequests() {}
 
   /** Returns null if the node may serve {@code request}. */
-  static @Nullable Response findRefusal(NodeContext context, Request request) {
+  static @Nullable Response findRefusal(
+      NodeContext context, ControlPlane control, Request request) {
     return switch (request) {
       case Request.Write write when isFromOtherEpoch(context, write.metadataVersion()) ->
           context.createFailure(
@@ -31,6 +33,15 @@ final class ForeignRequests {
       case Request.Read read when isDiscarded(context, read.sessionSequence()) ->
           context.createFailure(
               read, ErrorCode.UNAVAILABLE, "the session is from before a restore of the cluster");
+      case Request.Read read
+          when read.sessionSequence() > MetadataVersions.getSequence(context.getMetadataVersion())
+              && !control.areGapsComplete() ->
+          context.createFailure(
+              read,
+              ErrorCode.BEHIND,
+              "the session has seen metadata that node "
+                  + context.getNodeId()
+                  + " lacks, so it may be from before a restore of the cluster");
       case Request.Write write when isDiscarded(context, write.metadataVersion()) ->
           context.createFailure(
               write,

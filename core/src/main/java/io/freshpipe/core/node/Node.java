@@ -172,7 +172,7 @@ public final class Node {
         || (request instanceof Request.Write write && !write.backfill())) {
       admission.recordLiveRequest();
     }
-    Response refusal = ForeignRequests.findRefusal(context, request);
+    Response refusal = ForeignRequests.findRefusal(context, control, request);
     if (refusal != null) {
       reply.accept(refusal);
       return;

@@ -5,6 +5,7 @@ import io.freshpipe.core.control.ControlPlane;
 import io.freshpipe.protocol.message.ErrorCode;
 import io.freshpipe.protocol.message.Request.GetRouting;
 import io.freshpipe.protocol.message.Response;
+import io.freshpipe.protocol.message.VersionGap;
 import java.util.ArrayDeque;
 import java.util.Comparator;
 import java.util.Queue;
@@ -130,10 +131,13 @@ final class RoutingService {
     if (context.hasNewerMetadataSince(sinceNanos)) {
       return createRefusal(request, "is fetching newer metadata");
     }
+    boolean isTableOutdated =
+        metadata.version() > request.knownMetadataVersion()
+            || VersionGap.isSkipped(metadata.versionGaps(), request.knownMetadataVersion());
     return new Response.Routing(
         request.requestId(),
         context.getClusterClock().getTimeMillis(),
-        metadata.version() > request.knownMetadataVersion() ? metadata.toRoutingTable() : null,
+        isTableOutdated ? metadata.toRoutingTable() : null,
         isConfirmed());
   }
 

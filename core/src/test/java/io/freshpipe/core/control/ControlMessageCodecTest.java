@@ -66,7 +66,7 @@ class ControlMessageCodecTest {
             new ControlMessage.StatusRequest(-3, true),
             new ControlMessage.RelayRequest(List.of(1, 2), new ControlMessage.VersionAck(5)),
             new ControlMessage.Relayed(3, 4, new ControlMessage.LeaderHint(2, List.of())),
-            new ControlMessage.Heartbeat(1, 2, Map.of(3, 4L), Map.of(3, 5L)),
+            new ControlMessage.Heartbeat(1, 2, Map.of(3, 4L), Map.of(3, 5L), true),
             new ControlMessage.LeaderHint(2, List.of()),
             new ControlMessage.AdminReply(1, effect.result()),
             new ControlMessage.StatusReply(1, status, null),

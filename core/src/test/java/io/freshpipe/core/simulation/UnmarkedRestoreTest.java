@@ -10,10 +10,13 @@ import io.freshpipe.client.ReadStatus;
 import io.freshpipe.client.Session;
 import io.freshpipe.client.WriteResult;
 import io.freshpipe.core.control.ClusterMetadata;
+import io.freshpipe.core.control.ControlPlane;
 import io.freshpipe.core.transport.PeerIdentity;
 import io.freshpipe.protocol.message.Request;
 import io.freshpipe.protocol.message.Response;
+import java.io.IOException;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -21,7 +24,8 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** All nodes start from a cold backup, without the {@code restore} command. */
 class UnmarkedRestoreTest {
@@ -118,17 +122,46 @@ class UnmarkedRestoreTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "only a metadata leader adds the version gap that reveals an unmarked restore",
-      withExceptions = UndetectedRestoreError.class)
   void sessionIsRefusedWithoutAMetadataLeader() {
     test.cutLinks(metadataIds, metadataIds);
     restoreBackup();
     writeEvents("other", 10);
 
-    if (readKey(test.connectClient(), session).status() != ReadStatus.REFUSED) {
-      throw new UndetectedRestoreError();
+    assertThat(readKey(test.connectClient(), session).status()).isEqualTo(ReadStatus.REFUSED);
+
+    test.restoreLinks();
+    assertRefusedOnce(test.connectClient(), session);
+  }
+
+  @Test
+  void sessionSurvivesARestartWithoutAMetadataLeader() {
+    test.cutLinks(metadataIds, metadataIds);
+    restartWithDisks(copyDisks());
+
+    assertThat(readKey(test.connectClient(), session).status()).isEqualTo(ReadStatus.FRESH);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void restoreThatLowersTheEpochRefusesSessionsOnce(boolean isMarked) throws IOException {
+    Instant restoreTime = Instant.parse("2030-01-02T03:04:00Z");
+    List<SimulatedDisk> secondBackup = backup.stream().map(SimulatedDisk::copy).toList();
+    markBackup(restoreTime);
+    restoreBackup();
+    assertRefusedOnce(client, session);
+    writeEvents("discarded", 5);
+    assertThat(readKey(client, session).offset()).isEqualTo(5);
+    Session continuedSession = Session.fromToken(session.toToken());
+
+    backup = secondBackup;
+    if (isMarked) {
+      markBackup(restoreTime.minusSeconds(60));
     }
+    restoreBackup();
+    writeEvents("other", 10);
+
+    assertRefusedOnce(test.connectClient(), continuedSession);
+    assertRefusedOnce(client, session);
   }
 
   @Test
@@ -138,10 +171,6 @@ class UnmarkedRestoreTest {
     assertThat(readKey(test.connectClient(), session).status()).isEqualTo(ReadStatus.FRESH);
   }
 
-  private static final class UndetectedRestoreError extends AssertionError {
-    private static final long serialVersionUID = 1;
-  }
-
   private void assertRefusedOnce(SimulatedClient reader, Session readSession) {
     assertThat(readKey(reader, readSession).cause()).isEqualTo(ReadCause.CLUSTER_RESTORED);
     assertThat(readKey(reader, readSession).status()).isEqualTo(ReadStatus.FRESH);
@@ -149,6 +178,12 @@ class UnmarkedRestoreTest {
 
   private List<SimulatedDisk> copyDisks() {
     return test.cluster.getMachines().stream().map(machine -> machine.getDisk().copy()).toList();
+  }
+
+  private void markBackup(Instant restoreTime) throws IOException {
+    for (SimulatedDisk disk : backup) {
+      ControlPlane.markRestored(disk.getFiles(), restoreTime);
+    }
   }
 
   private void restoreBackup() {
