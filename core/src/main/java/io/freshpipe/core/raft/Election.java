@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -14,6 +15,12 @@ import org.slf4j.LoggerFactory;
 /** A replica's part in elections: its own campaigns, with pre-vote, and its votes for others. */
 final class Election {
   private static final Logger LOGGER = LoggerFactory.getLogger(Election.class);
+
+  /** A write can wait for two commits, so with a longer round trip it would take about 1 s. */
+  private static final long SLOW_LEADER_NANOS = TimeUnit.MILLISECONDS.toNanos(400);
+
+  private static final long SLOW_LEADER_PRE_VOTE_INTERVAL_NANOS =
+      TimeUnit.MILLISECONDS.toNanos(100);
 
   private final RaftHost host;
   private final GroupStorage storage;
@@ -24,6 +31,8 @@ final class Election {
   private final int nodeId;
   private @Nullable Campaign campaign;
   private @Nullable Membership forcedMembership;
+  private boolean isLeaderSlow;
+  private long nextSlowLeaderPreVoteNanos;
 
   /** The replica's roles, which an election reads and changes. */
   interface Roles {
@@ -59,12 +68,17 @@ final class Election {
     timer.startElectionTimeout(host.getNowNanos());
   }
 
-  void onLeaderContact(long contactNanos) {
-    timer.startElectionTimeout(contactNanos);
+  void onLeaderContact(FrameStamp stamp) {
+    timer.startElectionTimeout(stamp.receivedNanos());
+    isLeaderSlow = stamp.computeRoundTripNanos() > SLOW_LEADER_NANOS;
+    if (!isLeaderSlow) {
+      cancelCampaign();
+    }
   }
 
   void onLeaderFound() {
     timer.resetBackoff();
+    isLeaderSlow = false;
     forcedMembership = null;
   }
 
@@ -87,13 +101,24 @@ final class Election {
     }
   }
 
-  /** Starts a pre-vote if the timer has expired. The replica must not be the leader. */
+  /**
+   * Starts a pre-vote if the timer has expired, or the leader is slow. The replica must not be the
+   * leader.
+   */
   void onTick(long nowNanos) {
     if (timer.isExpired(nowNanos, roles::getStaggerCount) && recovery.isParticipating()) {
       roles.clearRole();
       if (canCampaign()) {
+        timer.startCampaignTimeout();
         startPreVote();
       }
+    } else if (isLeaderSlow
+        && nowNanos >= nextSlowLeaderPreVoteNanos
+        && roles.hasLiveLeader(nowNanos)
+        && canCampaign()) {
+      // The replica goes on following until a quorum agrees.
+      nextSlowLeaderPreVoteNanos = nowNanos + SLOW_LEADER_PRE_VOTE_INTERVAL_NANOS;
+      startPreVote();
     }
   }
 
@@ -105,7 +130,7 @@ final class Election {
 
   void onVoteRequest(VoteRequest request, FrameStamp stamp) {
     int candidateId = stamp.senderId();
-    if (roles.hasLiveLeader(stamp.receivedNanos()) && !request.transfer()) {
+    if (roles.hasLiveLeader(stamp.receivedNanos()) && !request.transfer() && !isLeaderSlow) {
       return;
     }
     if (!request.preVote() && request.term() > storage.getTerm()) {
@@ -138,7 +163,8 @@ final class Election {
     }
   }
 
-  void onVoteReply(VoteReply reply, int voterId) {
+  void onVoteReply(VoteReply reply, FrameStamp stamp) {
+    int voterId = stamp.senderId();
     if (!reply.granted()) {
       if (reply.term() > storage.getTerm()) {
         roles.enterTerm(reply.term(), NodeAddress.NO_NODE);
@@ -149,6 +175,11 @@ final class Election {
         || campaign.term() != reply.term()
         || campaign.preVote() != reply.preVote()
         || !getMembership().isVoter(voterId)) {
+      return;
+    }
+    if (roles.hasLiveLeader(stamp.receivedNanos())
+        && stamp.computeRoundTripNanos() > SLOW_LEADER_NANOS / RoundTripMonitor.SLOW_RATIO) {
+      // If this link is slow too, an election only adds to the delay.
       return;
     }
     campaign.grants().add(voterId);
@@ -184,7 +215,6 @@ final class Election {
   private void startPreVote() {
     long term = storage.getTerm() + 1;
     campaign = new Campaign(term, true, new TreeSet<>(List.of(nodeId)));
-    timer.startCampaignTimeout();
     sendToVoters(new VoteRequest(term, log.getLastPosition(), true, false));
   }
 

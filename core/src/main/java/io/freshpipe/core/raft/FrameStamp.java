@@ -7,4 +7,9 @@ package io.freshpipe.core.raft;
  * @param echoNanos the latest reading of this node's clock that the sender had then received
  * @param receivedNanos this node's clock on receipt
  */
-public record FrameStamp(int senderId, long senderNanos, long echoNanos, long receivedNanos) {}
+public record FrameStamp(int senderId, long senderNanos, long echoNanos, long receivedNanos) {
+  /** Returns the age of the echo at the frame's receipt. */
+  long computeRoundTripNanos() {
+    return receivedNanos - echoNanos;
+  }
+}

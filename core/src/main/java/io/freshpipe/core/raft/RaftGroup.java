@@ -351,7 +351,7 @@ public final class RaftGroup {
         applyHeartbeats(stamp.receivedNanos());
         election.onVoteRequest(request, stamp);
       }
-      case VoteReply reply -> election.onVoteReply(reply, peerId);
+      case VoteReply reply -> election.onVoteReply(reply, stamp);
       case TimeoutNow timeout -> election.onTimeoutNow(timeout.term());
       case ReportRequest request -> {
         // The peer's replica may have been deleted and created again within one incarnation.
@@ -379,7 +379,7 @@ public final class RaftGroup {
       FrameStamp stamp = followership.getAttachment().pollStamp(nowNanos);
       if (stamp != null) {
         followership.recordContact(stamp.receivedNanos());
-        election.onLeaderContact(stamp.receivedNanos());
+        election.onLeaderContact(stamp);
         proofs.addClaim(stamp.echoNanos(), followership.getClaimedIndex());
         advanceReadableIndex(readableIndex);
       }
@@ -556,7 +556,7 @@ public final class RaftGroup {
           new FollowerState(host.getHeartbeats().getLink(stamp.senderId()), storage, listener);
     }
     followership.recordContact(stamp.receivedNanos());
-    election.onLeaderContact(stamp.receivedNanos());
+    election.onLeaderContact(stamp);
     scheduleFlush();
     return followership;
   }

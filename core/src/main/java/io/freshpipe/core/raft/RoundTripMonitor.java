@@ -9,7 +9,7 @@ import java.util.concurrent.TimeUnit;
 final class RoundTripMonitor {
   static final long WINDOW_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
   private static final long SLOW_MILLIS = 40;
-  private static final long SLOW_RATIO = 3;
+  static final long SLOW_RATIO = 3;
 
   /**
    * In an overloaded cluster, each node's loop is the slowest in turn, and a transfer gains
@@ -45,7 +45,7 @@ final class RoundTripMonitor {
   }
 
   void addSample(FrameStamp stamp) {
-    long roundTripNanos = stamp.receivedNanos() - stamp.echoNanos();
+    long roundTripNanos = stamp.computeRoundTripNanos();
     if (stamp.receivedNanos() < windowEndNanos) {
       windowMinNanos = Math.min(windowMinNanos, roundTripNanos);
     } else {

@@ -2,22 +2,47 @@ package io.freshpipe.core.simulation;
 
 import static io.freshpipe.core.simulation.Timeline.MILLISECOND;
 import static io.freshpipe.core.simulation.Timeline.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import io.freshpipe.client.WriteResult;
+import io.freshpipe.core.node.NodeInspector;
+import io.freshpipe.core.raft.RaftGroup;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeoutException;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class SlowLinkWriteLatencyTest {
   private static final int WRITES_PER_SECOND = 50;
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void leaderStaysIfNoQuorumHasFasterLinks(boolean areAllLinksSlow) {
+    try (DirectedCluster test = new DirectedCluster(3, 1)) {
+      test.timeline.runFor(5 * SECOND);
+      RaftGroup group = NodeInspector.findGroup(test.cluster.findProcess(1).getNode(), 0);
+      long term = group.getTerm();
+      for (int fromId = 1; fromId <= 3; fromId++) {
+        for (int toId : test.listNodesExcept(List.of(fromId))) {
+          if (areAllLinksSlow || fromId == 3 || toId == 3) {
+            test.cluster
+                .getNetwork()
+                .delayLink(new SimulatedNetwork.Link(fromId, toId), 220 * MILLISECOND, 8 * SECOND);
+          }
+        }
+      }
+
+      test.timeline.runFor(7 * SECOND);
+
+      assertThat(group.isLeader()).isTrue();
+      assertThat(group.getTerm()).isEqualTo(term);
+    }
+  }
+
   @Test
-  @ExpectedToFail(
-      value = "A write waits for its partition's previous batch, so it takes two slow round trips",
-      withExceptions = TimeoutException.class)
   void writesTakeUnderASecondWhileTheLeadersLinksBecomeSlow() throws TimeoutException {
     try (DirectedCluster test = new DirectedCluster(3, 1)) {
       test.applyPipeline(
