@@ -13,6 +13,6 @@ stored the membership for 10 s is removed. Both change only when a legal step is
 **Rejected.** Removing every voter that reports `STALLED`. An emptied replica reports it too while it copies history, and its removal would
 make the next failure need an operator.
 
-**Cost.** A removal takes one more planning step, of 50 ms. A disk that fills after the pair has formed still stops it, as a second failure.
+**Cost.** A removal takes one more planning step, of 50 ms. A disk that fills after the pair has formed needed [another fix](bug-preallocated-wal-hides-full-disk.md).
 
 **Tests.** `RESTART_BESIDE_STALLED_DISK` and `OperatorRecoveryTest.drainOfANodeWithAFullDiskEnds`. The simulator lacked a WAL that stalls.

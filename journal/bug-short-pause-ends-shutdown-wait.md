@@ -1,6 +1,6 @@
 # A short pause ended a shutdown's wait for a removal
 
-**Found by** an independent tester (a model), on separate processes. It is open for a pause at the start of the wait.
+**Found by** an independent tester (a model), on separate processes.
 
 **Symptom.** Node 3 is unresponsive, and node 2 [waits for its removal](bug-start-beside-unresponsive-voter.md) after SIGTERM. Node 1 pauses
 for 0.7 s. Node 2 exited at once without a warning, and after its start every partition waited for node 3's report.
@@ -13,8 +13,11 @@ one change of leader. With the wait for peers that warm up, it is at most 72 s, 
 
 **Cost.** A shutdown takes up to 24 s if the quorum is lost during the wait, and no connection is refused.
 
-**Open.** The wait still ends if no quorum answers in its first 500 ms, which keeps a shutdown without a quorum prompt. The next step is to
-give that up, and count every peer that refuses no connection. By reading, repeated changes of leader, or one after a warm-up wait of
+**A pause at the start.** The wait still ended if no quorum answered in its first 500 ms. Until a quorum has answered, every peer that refuses
+no connection now counts. So a node that is cut off takes 24 s to stop. `UnresponsiveVoterTest` required a prompt exit beside two paused peers,
+which is this very bug. It now requires that beside two that have exited. `GracefulShutdownTest` checks the 72 s.
+
+**Limit.** By reading, repeated changes of leader, or one after a warm-up wait of
 over 48 s, can still exceed the limit. That needs a removal timeout that continues across leaders.
 
-**Test.** `RestartWithSecondFaultTest`, in which `shutdownWaitOutlastsAPauseAtItsStart` is an expected failure.
+**Test.** `RestartWithSecondFaultTest`.

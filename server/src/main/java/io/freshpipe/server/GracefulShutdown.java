@@ -4,6 +4,8 @@ import io.freshpipe.core.node.Node;
 import io.freshpipe.core.node.VoterRemovalCheck;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ScheduledExecutorService;
@@ -48,7 +50,7 @@ final class GracefulShutdown {
 
   /** Returns when the process may exit. */
   void prepareExit() {
-    long deadlineNanos = System.nanoTime() + TOTAL_WAIT_TIMEOUT.toNanos();
+    long startNanos = System.nanoTime();
     isStopping = true;
     setWarmingUp(false);
     LOGGER.info(
@@ -56,8 +58,7 @@ final class GracefulShutdown {
         PEER_WARM_UP_TIMEOUT.toSeconds());
     waitWhile(node::isNeededByWarmingPeer, PEER_WARM_UP_TIMEOUT);
     Duration removalTimeout =
-        Duration.ofNanos(
-            Math.min(VoterRemovalCheck.TIMEOUT.toNanos(), deadlineNanos - System.nanoTime()));
+        computeRemovalTimeout(Duration.ofNanos(System.nanoTime() - startNanos));
     if (waitWhile(node.createVoterRemovalCheck()::isRemovalPending, removalTimeout)) {
       LOGGER.warn("An unresponsive node is still a voter; the next start will wait for its report");
     }
@@ -66,6 +67,12 @@ final class GracefulShutdown {
     boolean hasLeaderships = waitWhile(node::hasLeaderships, HANDOVER_TIMEOUT);
     LockSupport.parkNanos(RESPONSE_DRAIN_TIME.toNanos());
     LOGGER.info(hasLeaderships ? "Exiting with leaderships that no peer took over" : "Exiting");
+  }
+
+  /** Returns the timeout for a failed peer's removal, after a wait of {@code warmUpWait}. */
+  static Duration computeRemovalTimeout(Duration warmUpWait) {
+    return Collections.min(
+        List.of(VoterRemovalCheck.TIMEOUT, TOTAL_WAIT_TIMEOUT.minus(warmUpWait)));
   }
 
   /**

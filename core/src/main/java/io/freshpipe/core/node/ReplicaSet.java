@@ -106,7 +106,12 @@ final class ReplicaSet {
               new RaftListener() {
                 @Override
                 public @Nullable TransferReason findImpairment() {
-                  return context.findImpairment();
+                  return acceptsWrites() ? context.findImpairment() : TransferReason.SLOW_WAL;
+                }
+
+                @Override
+                public boolean acceptsWrites() {
+                  return !context.getWal().isLowOnSpace();
                 }
               }));
     } else {

@@ -41,23 +41,29 @@ public final class VoterRemovalCheck {
         || reporterIds.stream().allMatch(this::isResponsive)) {
       return false;
     }
+    // Until a quorum has answered, it is unknown which of the peers has failed.
+    List<Integer> answeringIds =
+        membership.voters().stream()
+            .filter(nodeId -> hasAnsweredSince(nodeId, startNanos))
+            .toList();
+    List<Integer> candidateIds =
+        answeringIds.size() < membership.getQuorumSize() ? membership.voters() : answeringIds;
     return context.getNowNanos() - startNanos < ANSWER_TIMEOUT_NANOS
-        || membership.voters().stream().filter(this::canJoinQuorum).count()
-            >= membership.getQuorumSize();
+        || candidateIds.stream().filter(this::canJoinQuorum).count() >= membership.getQuorumSize();
   }
 
-  /**
-   * A peer that has answered during this check may only be paused, unless its process has ended.
-   */
+  /** An unresponsive peer may only be paused, unless its process has ended. */
   private boolean canJoinQuorum(int nodeId) {
-    return isResponsive(nodeId)
-        || (context.getNetwork().getReceivedEchoNanos(nodeId) > startNanos
-            && !context.isRefusingConnections(nodeId));
+    return isResponsive(nodeId) || !context.isRefusingConnections(nodeId);
   }
 
   private boolean isResponsive(int nodeId) {
+    return hasAnsweredSince(
+        nodeId, Math.max(startNanos, context.getNowNanos() - ANSWER_TIMEOUT_NANOS));
+  }
+
+  private boolean hasAnsweredSince(int nodeId, long sinceNanos) {
     return nodeId == context.getNodeId()
-        || context.getNetwork().getReceivedEchoNanos(nodeId)
-            > Math.max(startNanos, context.getNowNanos() - ANSWER_TIMEOUT_NANOS);
+        || context.getNetwork().getReceivedEchoNanos(nodeId) > sinceNanos;
   }
 }

@@ -413,6 +413,9 @@ public final class PartitionLog implements RaftListener {
 
   /** Returns why the replica admits no more writes, or null. */
   public @Nullable String findExceededLimit() {
+    if (host.getRaftHost().getWal().isLowOnSpace()) {
+      return "the write-ahead log cannot allocate a file; the disk is slow or full";
+    }
     return getTailBytes() > getTailLimitBytes() * ResourceLimits.LIVE_STOP_FRACTION
         ? "the partition's unsealed entries have reached their memory limit; the disk is slow or full"
         : host.getLimits().findExceededLiveLimit();

@@ -11,7 +11,8 @@ final class FollowerProgress {
   final int nodeId;
   final HeartbeatLink.Attachment attachment;
   private final HeartbeatLink link;
-  private final long createdNanos;
+  // When the leader began to wait for this incarnation, or last had a reply from an earlier one.
+  private final long waitStartNanos;
   boolean isVoter;
   long nextIndex;
   long matchIndex;
@@ -58,9 +59,9 @@ final class FollowerProgress {
   @Nullable FrameStamp unconfirmedStamp;
   long confirmedFollowerNanos;
 
-  FollowerProgress(HeartbeatLink link, long nextIndex, int probeId, long nowNanos) {
-    createdNanos = nowNanos;
-    membershipStoredNanos = nowNanos;
+  FollowerProgress(HeartbeatLink link, long nextIndex, int probeId, long waitStartNanos) {
+    this.waitStartNanos = waitStartNanos;
+    membershipStoredNanos = waitStartNanos;
     this.link = link;
     nodeId = link.peerId;
     attachment = link.new Attachment();
@@ -68,6 +69,12 @@ final class FollowerProgress {
     this.windowStartIndex = nextIndex - 1;
     this.offeredIndex = nextIndex - 1;
     this.probeId = probeId;
+  }
+
+  /** Only a reply restarts the removal timeout, so that a node in a crash loop is removed too. */
+  FollowerProgress createForRestart(long newNextIndex) {
+    return new FollowerProgress(
+        link, newNextIndex, probeId + 1, Math.max(waitStartNanos, repliedNanos));
   }
 
   void recordReply(AppendReply newReply, FrameStamp stamp) {
@@ -107,12 +114,16 @@ final class FollowerProgress {
     isProbing = true;
   }
 
+  boolean acceptsWrites() {
+    return reply != null && reply.acceptsWrites();
+  }
+
   boolean hasFasterLink() {
     return link.isPeerFaster();
   }
 
   long getUnresponsiveNanos(long nowNanos) {
-    return nowNanos - Math.max(createdNanos, repliedNanos);
+    return nowNanos - Math.max(waitStartNanos, repliedNanos);
   }
 
   boolean isResponsive(long nowNanos) {

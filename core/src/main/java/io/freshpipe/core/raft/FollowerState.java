@@ -18,6 +18,8 @@ final class FollowerState {
   private long leaderDurableIndex;
   private int probeId;
   private long claimedIndex;
+  // The leader's last index when an entry was last refused for lack of WAL space.
+  private long refusedThroughIndex;
   private @Nullable AppendReply lastReply;
   private boolean hasRepliedSinceTick;
   private boolean isReplyDue;
@@ -110,7 +112,8 @@ final class FollowerState {
     for (LogEntry entry : append.entries()) {
       if (!log.matches(entry.index(), entry.term())) {
         // The next heartbeat is rejected, which makes the leader resend what is skipped here.
-        if (entry.kind() == LogEntry.Kind.DATA && !listener.canAcceptEntries()) {
+        if (entry.kind() == LogEntry.Kind.DATA
+            && !(listener.canAcceptEntries() && admitToWal(entry, append))) {
           return;
         }
         if (entry.index() <= log.getLastIndex()) {
@@ -160,6 +163,20 @@ final class FollowerState {
     isReplyDue = false;
     isProofDue = false;
     return reply;
+  }
+
+  /**
+   * Keeps a full disk's last WAL space for membership changes, and for the entries that precede
+   * them and cannot commit without this replica. Such an entry is still uncommitted when the leader
+   * resends it.
+   */
+  private boolean admitToWal(LogEntry entry, Append append) {
+    if (!storage.isWalLowOnSpace()
+        || (entry.index() > append.commitIndex() && entry.index() <= refusedThroughIndex)) {
+      return true;
+    }
+    refusedThroughIndex = append.lastIndex();
+    return false;
   }
 
   private void discardConflict(long index, long commitIndex) {

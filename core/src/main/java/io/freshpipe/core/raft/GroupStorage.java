@@ -135,6 +135,10 @@ public final class GroupStorage {
     wal.removeGroup(groupId);
   }
 
+  boolean isWalLowOnSpace() {
+    return wal.isLowOnSpace();
+  }
+
   boolean isDeleted() {
     return isDeleted;
   }

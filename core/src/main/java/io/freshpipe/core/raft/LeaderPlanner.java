@@ -94,11 +94,15 @@ final class LeaderPlanner {
     return commitIndex >= Math.max(leader.getFirstIndex(), log.getMembershipIndex());
   }
 
-  /** A pair with a stalled disk could commit nothing, not even the return of its third voter. */
+  /**
+   * A pair with a stalled or full disk could commit nothing, not even the return of its third
+   * voter.
+   */
   private boolean isProbeStoredBy(Membership pair, Leadership leader) {
     return leader.getDurableIndex() >= probeIndex
+        && listener.acceptsWrites()
         && leader.getFollowers().stream()
-            .allMatch(
-                follower -> !pair.isVoter(follower.nodeId) || follower.matchIndex >= probeIndex);
+            .filter(follower -> pair.isVoter(follower.nodeId))
+            .allMatch(follower -> follower.matchIndex >= probeIndex && follower.acceptsWrites());
   }
 }

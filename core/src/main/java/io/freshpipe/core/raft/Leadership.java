@@ -102,11 +102,7 @@ final class Leadership {
     followers.replaceAll(
         follower ->
             follower.nodeId == nodeId
-                ? new FollowerProgress(
-                    host.getHeartbeats().getLink(nodeId),
-                    log.getLastIndex() + 1,
-                    follower.probeId + 1,
-                    host.getNowNanos())
+                ? follower.createForRestart(log.getLastIndex() + 1)
                 : follower);
     markVoters();
   }

@@ -32,7 +32,7 @@ public interface RaftListener {
     return true;
   }
 
-  /** Returns false while memory is too short for a leader to admit more writes. */
+  /** Returns false while memory or WAL space is too short for a leader to admit more writes. */
   default boolean acceptsWrites() {
     return true;
   }

@@ -177,6 +177,10 @@ public final class SharedWal {
     return submittedBytes - durableBytes + batch.getSize();
   }
 
+  public boolean isLowOnSpace() {
+    return device.isLowOnSpace();
+  }
+
   public int getPendingBatchCount() {
     return pendingBatchNanos.size();
   }

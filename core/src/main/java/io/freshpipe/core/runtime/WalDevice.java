@@ -24,6 +24,11 @@ public interface WalDevice {
   /** Allows the files below {@code fileNumber} to be recycled. They are never recovered again. */
   void releaseFilesBefore(long fileNumber);
 
+  /** Returns whether the device cannot grow, and will stall once its allocated space is used. */
+  default boolean isLowOnSpace() {
+    return false;
+  }
+
   /** Receives a recovered batch. */
   interface BatchConsumer {
     void accept(long fileNumber, byte[] batch);

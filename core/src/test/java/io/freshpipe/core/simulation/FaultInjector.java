@@ -294,6 +294,7 @@ final class FaultInjector {
               ? backups.getOrDefault(machine.getId(), new SimulatedDisk()).copy()
               : new SimulatedDisk());
       machine.getDisk().getFiles().setCapacityBytes(Long.MAX_VALUE);
+      machine.getDisk().removeWalLimit();
     }
   }
 
@@ -347,6 +348,8 @@ final class FaultInjector {
     MemoryFileStore files = machine.getDisk().getFiles();
     files.setCapacityBytes(files.getUsedBytes());
     timeline.schedule(durationNanos, () -> files.setCapacityBytes(Long.MAX_VALUE));
+    machine.getDisk().limitWal(8 << 20);
+    timeline.schedule(durationNanos, machine.getDisk()::removeWalLimit);
   }
 
   private void fillRowMemory(SimulatedProcess process, long durationNanos) {

@@ -15,7 +15,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A node restarts, and a second fault affects the removal of a voter. */
 class RestartWithSecondFaultTest {
@@ -60,9 +59,6 @@ class RestartWithSecondFaultTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "The wait ends if no quorum answers in its first 500 ms",
-      withExceptions = TimeoutException.class)
   void shutdownWaitOutlastsAPauseAtItsStart() throws TimeoutException {
     cluster.findProcess(3).pause();
     cluster.findProcess(1).pause();
@@ -80,11 +76,9 @@ class RestartWithSecondFaultTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "The probe entry fits in the preallocated WAL, so a pair forms with the full node",
-      withExceptions = TimeoutException.class)
   void partitionResumesBesideAFullDiskWithPreallocatedWal() throws TimeoutException {
     getMachine(3).getDisk().getFiles().setCapacityBytes(0);
+    getMachine(3).getDisk().limitWal(8 << 20);
     getMachine(2).killProcess();
     timeline.runFor(3 * SECOND);
     // The preallocated WAL files are exhausted.
@@ -100,6 +94,22 @@ class RestartWithSecondFaultTest {
       throw new TimeoutException("node 2 is not a voter of " + group.getReportedMembership());
     }
     waitForProof(2);
+  }
+
+  @Test
+  void voterInACrashLoopIsRemoved() {
+    // Each process ends before its first reply to an append, and the next starts within 1 s.
+    for (int startCount = 0; startCount < 20; startCount++) {
+      getMachine(3).killProcess();
+      timeline.runFor(700 * MILLISECOND);
+      getMachine(3).startProcess();
+      RaftGroup group = getGroup(3);
+      assertThat(
+              timeline.runUntil(() -> group.getBlockedReason() == null, SECOND, MILLISECOND / 100))
+          .isTrue();
+    }
+
+    assertThat(getGroup(1).getReportedMembership().voters()).containsOnly(1, 2);
   }
 
   /** Pauses {@code failedId}, and runs the first 4 s of the wait of {@code stoppingId}. */

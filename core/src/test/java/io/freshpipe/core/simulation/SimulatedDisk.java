@@ -16,6 +16,8 @@ final class SimulatedDisk {
   private final MemoryFileStore files;
   private int syncedCount;
   private long appendedBytes;
+  private long syncedBytes;
+  private long maxSyncedBytes = Long.MAX_VALUE;
 
   @SuppressWarnings("ArrayRecordComponent")
   private record StoredBatch(long fileNumber, byte[] bytes) {}
@@ -30,6 +32,19 @@ final class SimulatedDisk {
 
   MemoryFileStore getFiles() {
     return files;
+  }
+
+  /** Lets the WAL allocate no more files. It stalls after {@code preallocatedBytes}. */
+  void limitWal(long preallocatedBytes) {
+    maxSyncedBytes = syncedBytes + preallocatedBytes;
+  }
+
+  void removeWalLimit() {
+    maxSyncedBytes = Long.MAX_VALUE;
+  }
+
+  boolean isWalExhausted() {
+    return syncedBytes >= maxSyncedBytes;
   }
 
   SimulatedDisk copy() {
@@ -101,9 +116,15 @@ final class SimulatedDisk {
         syncScheduler.accept(
             () -> {
               syncedCount++;
+              syncedBytes += batch.length;
               onDurable.run();
             });
         return fileNumber;
+      }
+
+      @Override
+      public boolean isLowOnSpace() {
+        return maxSyncedBytes != Long.MAX_VALUE;
       }
 
       @Override

@@ -125,7 +125,7 @@ final class SimulatedProcess implements PeerTransport, RemoteFiles {
   }
 
   private void finishSyncs() {
-    while (!isWalStalled && !stalledSyncs.isEmpty()) {
+    while (!isWalStalled && !machine.getDisk().isWalExhausted() && !stalledSyncs.isEmpty()) {
       runOnLoop(stalledSyncs.removeFirst());
     }
   }

@@ -45,8 +45,8 @@ class UnresponsiveVoterTest {
     timeline.runFor(3 * SECOND);
     assertThat(measureShutdownWaitNanos(2)).isLessThan(100 * MILLISECOND);
 
-    cluster.findProcess(1).pause();
-    cluster.findProcess(3).pause();
+    cluster.getMachines().getFirst().killProcess();
+    cluster.getMachines().getLast().killProcess();
     assertThat(measureShutdownWaitNanos(2)).isLessThan(SECOND);
   }
 

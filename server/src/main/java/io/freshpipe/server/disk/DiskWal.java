@@ -86,6 +86,11 @@ public final class DiskWal implements WalDevice, Closeable {
     requirePipeline().supplier().releaseFilesBefore(fileNumber);
   }
 
+  @Override
+  public boolean isLowOnSpace() {
+    return requirePipeline().supplier().hasPreparationFailed();
+  }
+
   /**
    * Makes the queued batches durable, and stops the threads.
    *

@@ -29,7 +29,7 @@ final class WalFileSupplier {
   // Owned by the supplier's thread.
   private long nextFileNumber;
   private long firstFileNumber;
-  private boolean preparationFailed;
+  private volatile boolean preparationFailed;
 
   WalFileSupplier(WalDirectory directory, WalFormat format, WalRecovery.Result recovered) {
     this.directory = directory;
@@ -59,6 +59,11 @@ final class WalFileSupplier {
 
   void releaseFilesBefore(long fileNumber) {
     updateState(() -> requestedFirstFileNumber = Math.max(requestedFirstFileNumber, fileNumber));
+  }
+
+  /** Any thread may call this. */
+  boolean hasPreparationFailed() {
+    return preparationFailed;
   }
 
   void requestStop() {
