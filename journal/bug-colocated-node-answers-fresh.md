@@ -10,4 +10,4 @@ Checking every HTTP read would need no field, but would add a round trip to read
 
 **Cost.** An HTTP session read that another node of the same machine serves takes one more round trip. This was not measured.
 
-**Tests.** `ColocatedNodesTest` and `RoutingMachinesTest`.
+**Superseded.** Nodes now [check every session read](bug-client-suspended-with-its-node.md), so the field is gone. `SuspendedNodeTest` shows it.

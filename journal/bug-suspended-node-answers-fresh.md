@@ -26,7 +26,7 @@ answer has been fresh. A node that has seen a loss also checks every read with a
 
 An HTTP session read that its own node serves takes a round trip between nodes. A node that reaches no peer is now stale at once for such reads, not after 2 s.
 
-That node's `STALE` bound can still omit a suspension. The only true bound would be infinite, for every cut-off node, which would
-make `on_stale=mark` useless. A Java client that is suspended together with a node at another address, as in a container, is protected only by `preferredNode`.
+That node's `STALE` bound could still omit a suspension, and a Java client in a container was unprotected. [A later fix](bug-client-suspended-with-its-node.md)
+checks every session read.
 
 `SuspendedNodeTest` shows the cases, and `scripts/mutate suspension` removes each rule.

@@ -169,14 +169,6 @@ final class NettyDriver implements ClientTransport {
   }
 
   @Override
-  public boolean isLocal(long connectionId) {
-    Connection connection = connections.get(connectionId);
-    return connection != null
-        && connection.channel instanceof SocketChannel socket
-        && socket.localAddress().getAddress().equals(socket.remoteAddress().getAddress());
-  }
-
-  @Override
   public void send(long connectionId, byte[] payload) {
     Objects.requireNonNull(connections.get(connectionId)).sendFrame(payload);
   }

@@ -47,9 +47,16 @@ record Answer(
       return "source "
           + context.limitingSource()
           + " has not reported a watermark, so its age counts from 1970";
+    } else if (context.boundNanos() >= Response.Context.UNPROVEN_BOUND_NANOS) {
+      return "the age is unknown, since no peer has confirmed that the node was not suspended; "
+          + describeSlowestStage();
     } else if (context.limitingSource() != null) {
       return "source " + context.limitingSource() + " is behind";
     }
+    return describeSlowestStage();
+  }
+
+  private String describeSlowestStage() {
     return "the slowest stage is " + context.slowestStage().name().toLowerCase(Locale.ROOT);
   }
 }

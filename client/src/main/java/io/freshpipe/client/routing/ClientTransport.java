@@ -11,11 +11,6 @@ public interface ClientTransport {
    */
   void connect(long connectionId, String address);
 
-  /** Returns whether both ends of an established connection are on this machine. */
-  default boolean isLocal(long connectionId) {
-    return false;
-  }
-
   /** Sends one frame's payload on an established connection. */
   void send(long connectionId, byte[] payload);
 

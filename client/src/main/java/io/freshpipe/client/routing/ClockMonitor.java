@@ -14,7 +14,6 @@ final class ClockMonitor {
 
   private final Deque<Shortfall> shortfalls = new ArrayDeque<>();
   private boolean hasBaseline;
-  private boolean isBaselineVerified;
   private long incarnation;
   // The node's clock minus the client's is at least this, unless the node's has lost time since.
   private long minClockDifference;
@@ -22,22 +21,11 @@ final class ClockMonitor {
   /** The node's clock lost {@code nanos} at some time before it read {@code clockNanos}. */
   private record Shortfall(long clockNanos, long nanos) {}
 
-  /** Returns false while the baseline may be from after a suspension that the node has not seen. */
-  boolean isBaselineVerified() {
-    return isBaselineVerified;
-  }
-
-  /** Records that the node heard from a peer before it sent the last measured answer. */
-  void verifyBaseline() {
-    isBaselineVerified = true;
-  }
-
   /** Records an answer's clock reading, and returns the nanoseconds to add to its bound. */
   long measureShortfall(Response.Context answer, long sentAt, long receivedAt) {
     long clockNanos = answer.clockNanos();
     if (!hasBaseline || answer.incarnation() != incarnation) {
       hasBaseline = true;
-      isBaselineVerified = false;
       incarnation = answer.incarnation();
       minClockDifference = clockNanos - receivedAt;
       shortfalls.clear();

@@ -28,7 +28,6 @@ final class ConnectionPool {
   private final Map<String, Integer> nodesByAddress = new HashMap<>();
   private final Set<Endpoint> unflushedEndpoints = new LinkedHashSet<>();
   private long nextConnectionId = 1;
-  private boolean hasSeveralHosts;
 
   ConnectionPool(
       Scheduler scheduler,
@@ -49,20 +48,6 @@ final class ConnectionPool {
       addressesByNode.put(node.id(), node.clientAddress());
       nodesByAddress.put(node.clientAddress(), node.id());
     }
-    hasSeveralHosts =
-        nodes.stream()
-                .map(node -> node.clientAddress().replaceFirst(":\\d+$", ""))
-                .distinct()
-                .count()
-            > 1;
-  }
-
-  boolean hasSeveralHosts() {
-    return hasSeveralHosts;
-  }
-
-  boolean isLocal(long connectionId) {
-    return transport.isLocal(connectionId);
   }
 
   boolean hasNode(int nodeId) {

@@ -50,7 +50,6 @@ final class Endpoint {
   private long nextRequestId = 1;
   private long connectionId = NO_CONNECTION;
   private boolean isConnected;
-  private boolean isLocal;
   private boolean isPinging;
   private long unansweredSince;
   private @Nullable String failure;
@@ -86,11 +85,6 @@ final class Endpoint {
   /** Returns how long requests have waited with no response, or 0 if none waits. */
   long getUnansweredNanos() {
     return pendingRequests.isEmpty() ? 0 : scheduler.getNow() - unansweredSince;
-  }
-
-  /** Returns whether the last connection stayed on this machine. */
-  boolean isLocal() {
-    return isLocal;
   }
 
   /** Queues the request that {@code requestFactory} creates for a new id, until the next flush. */
@@ -145,7 +139,6 @@ final class Endpoint {
 
   void onConnected() {
     isConnected = true;
-    isLocal = pool.isLocal(connectionId);
     failure = null;
     unansweredSince = scheduler.getNow();
     pool.requestFlush(this);

@@ -225,7 +225,9 @@ final class PendingRead {
             Math.min(
                 Math.max(0, deadline - now) / MILLISECOND,
                 isLatest ? MAX_LATEST_WAIT_MILLIS : MAX_SESSION_WAIT_MILLIS);
-    int clockCheckMillis = computeClockCheckMillis(nodeId, deadline - now);
+    // The rest of the time is for a stale answer, if the node reaches no peer.
+    int clockCheckMillis =
+        (int) Math.max(1, Math.min(BUDGET_NANOS, (deadline - now) / 4 * 3) / MILLISECOND);
     context
         .pool()
         .getEndpoint(nodeId)
@@ -242,19 +244,7 @@ final class PendingRead {
                     waitMillis,
                     sessionSequence,
                     clockCheckMillis),
-            response -> onResponse(nodeId, now, isLatest || clockCheckMillis > 0, response));
-  }
-
-  /** Returns 0 if the {@link ClockMonitor} would detect any suspension of the node. */
-  private int computeClockCheckMillis(int nodeId, long remainingNanos) {
-    if (selector.maySuspendWith(nodeId)) {
-      // The rest of the time is for a stale answer, if the node reaches no peer.
-      return (int) Math.max(1, Math.min(BUDGET_NANOS, remainingNanos / 4 * 3) / MILLISECOND);
-    }
-    // An answer after the deadline still verifies the baseline, for later reads.
-    return selector.getClockMonitor(nodeId).isBaselineVerified()
-        ? 0
-        : (int) (BUDGET_NANOS / MILLISECOND);
+            response -> onResponse(nodeId, now, response));
   }
 
   /** Classifies the best answer at {@code now}, advances the session, and ends the read. */
@@ -280,7 +270,7 @@ final class PendingRead {
     equalReads.endRead(null);
   }
 
-  private void onResponse(int nodeId, long sentAt, boolean isClockChecked, Response response) {
+  private void onResponse(int nodeId, long sentAt, Response response) {
     long now = context.scheduler().getNow();
     sentAtByPendingNode.remove(nodeId);
     respondedNodes.add(nodeId);
@@ -296,7 +286,7 @@ final class PendingRead {
       if (!isLatest) {
         selector.recordNodeRoundTrip(nodeId, now - sentAt, now);
       }
-      onAnswer(nodeId, answer, isClockChecked, sentAt, now);
+      onAnswer(nodeId, answer, sentAt, now);
     } else {
       errorsByNode.put(nodeId, Endpoint.describeFailure(response));
       if (response instanceof Response.Failure failure) {
@@ -311,8 +301,7 @@ final class PendingRead {
     changeListener.run();
   }
 
-  private void onAnswer(
-      int nodeId, Response.Context response, boolean isClockChecked, long sentAt, long now) {
+  private void onAnswer(int nodeId, Response.Context response, long sentAt, long now) {
     if (!hasCurrentEpoch(response)) {
       errorsByNode.put(nodeId, "its restore epoch differs from the client's");
       selector.recordFailure(nodeId, partition, now);
@@ -323,15 +312,6 @@ final class PendingRead {
                 ? Answer.MAX_BOUND_NANOS
                 : Math.min(response.boundNanos(), Answer.MAX_BOUND_NANOS))
             + selector.getClockMonitor(nodeId).measureShortfall(response, sentAt, now);
-    if (nodeBound <= BUDGET_NANOS && !selector.getClockMonitor(nodeId).isBaselineVerified()) {
-      if (!isClockChecked) {
-        errorsByNode.put(nodeId, "the node has restarted, and its clock is not yet verified");
-        triedNodes.remove(nodeId);
-        respondedNodes.remove(nodeId);
-        return;
-      }
-      selector.getClockMonitor(nodeId).verifyBaseline();
-    }
     ViewEntry view = context.routing().getTable().catalog().findView(response.viewId());
     if (view == null
         || view.definition().entityId() != entityId

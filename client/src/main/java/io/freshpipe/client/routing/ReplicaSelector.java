@@ -125,23 +125,6 @@ final class ReplicaSelector {
     return hedgeBudget;
   }
 
-  /**
-   * Returns whether this client may be suspended together with the node, while other nodes go on.
-   */
-  boolean maySuspendWith(int nodeId) {
-    for (int colocatedId : context.routing().getTable().findColocatedNodes(nodeId)) {
-      if (isOnOwnMachine(colocatedId)) {
-        return true;
-      }
-    }
-    return false;
-  }
-
-  private boolean isOnOwnMachine(int nodeId) {
-    return nodeId == preferredNodeId
-        || (context.pool().hasSeveralHosts() && context.pool().getEndpoint(nodeId).isLocal());
-  }
-
   ClockMonitor getClockMonitor(int nodeId) {
     return getHealth(nodeId).clock;
   }

@@ -12,7 +12,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -241,21 +240,6 @@ public record ClusterMetadata(
         partitions.stream().map(Placement::hosts).toList(),
         partitions.stream().map(placement -> placement.indexCopies().getHosts()).toList(),
         catalog,
-        versionGaps,
-        listColocatedNodes());
-  }
-
-  private List<List<Integer>> listColocatedNodes() {
-    Map<String, List<Integer>> nodeIdsByMachine =
-        nodes.stream()
-            .filter(node -> node.state() != NodeState.REMOVED)
-            .collect(
-                Collectors.groupingBy(
-                    node -> node.info().machine(),
-                    TreeMap::new,
-                    Collectors.mapping(NodeEntry::id, Collectors.toList())));
-    return nodeIdsByMachine.size() == 1
-        ? List.of()
-        : nodeIdsByMachine.values().stream().filter(nodeIds -> nodeIds.size() > 1).toList();
+        versionGaps);
   }
 }

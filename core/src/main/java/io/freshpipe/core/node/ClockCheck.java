@@ -6,26 +6,32 @@ import io.freshpipe.core.freshness.FreshnessBudget;
 import io.freshpipe.core.freshness.Watermark;
 import io.freshpipe.core.transport.SuspensionDetector;
 import io.freshpipe.protocol.message.Request.Read;
+import io.freshpipe.protocol.message.Response;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps one read from being fresh until a peer has shown that this node's clock ran since the proof
- * instant. It applies if the client asks for it, because its own clock cannot show that, or if the
- * node has noticed a loss of time. See journal/bug-suspended-node-answers-fresh.md.
+ * Gives one session read a finite bound only once peers have shown that this node's clock ran since
+ * the proof instant. The client's clock cannot show that, since it may have been suspended too. See
+ * journal/bug-client-suspended-with-its-node.md.
  */
 final class ClockCheck {
-  private static final long UNVERIFIED_BOUND_NANOS = FreshnessBudget.NANOS + 1;
+  /** For a client that sends no timeout: three quarters of its default for the whole read. */
+  private static final int DEFAULT_TIMEOUT_MILLIS = 750;
 
   private final NodeContext context;
+  private final SuspensionDetector detector;
   private final Read request;
   private final long arrivalNanos;
   private List<Integer> askedPeerIds = List.of();
+  private List<Integer> remotePeerIds = List.of();
+  private int requiredEchoCount;
 
   ClockCheck(NodeContext context, Read request, long arrivalNanos) {
     this.context = context;
+    this.detector = context.getNetwork().getSuspensionDetector();
     this.request = request;
     this.arrivalNanos = arrivalNanos;
   }
@@ -33,51 +39,56 @@ final class ClockCheck {
   /** Returns whether the answer must wait. Then {@code retry} runs when a peer has replied. */
   boolean awaitPeers(Watermark watermark, long nowNanos, Runnable retry) {
     int timeoutMillis =
-        request.clockCheckMillis() > 0 ? request.clockCheckMillis() : request.waitMillis() / 2;
-    if (!isUnverified(watermark, nowNanos)
+        request.clockCheckMillis() > 0 ? request.clockCheckMillis() : DEFAULT_TIMEOUT_MILLIS;
+    long proofNanos = watermark.proofNanos();
+    if (isVerified(proofNanos)
         || nowNanos - arrivalNanos >= TimeUnit.MILLISECONDS.toNanos(timeoutMillis)) {
       return false;
     }
     if (askedPeerIds.isEmpty()) {
-      askedPeerIds = selectPeerIds();
-      for (int peerId : askedPeerIds) {
-        context.getNetwork().requestFrame(peerId);
-        context.getNetwork().getSuspensionDetector().awaitEcho(peerId, nowNanos, retry);
-      }
+      selectPeers();
+      askedPeerIds.forEach(peerId -> detector.awaitEcho(peerId, nowNanos, retry));
     }
-    return true;
+    // An answer that is stale in any case waits only for a peer that can still verify its bound.
+    return watermark.computeBoundNanos(nowNanos) <= FreshnessBudget.NANOS
+        || remotePeerIds.stream()
+            .anyMatch(id -> detector.isVerified(id, proofNanos, nowNanos - FreshnessBudget.NANOS));
   }
 
-  /** Returns the watermark's bound, or one above the budget if that could be falsely fresh. */
+  /** Returns the watermark's bound, or the unproven one if that could omit a suspension. */
   long computeBoundNanos(Watermark watermark, long nowNanos) {
-    return isUnverified(watermark, nowNanos)
-        ? UNVERIFIED_BOUND_NANOS
-        : watermark.computeBoundNanos(nowNanos);
+    return isVerified(watermark.proofNanos())
+        ? watermark.computeBoundNanos(nowNanos)
+        : Response.Context.UNPROVEN_BOUND_NANOS;
   }
 
-  private boolean isUnverified(Watermark watermark, long nowNanos) {
-    SuspensionDetector detector = context.getNetwork().getSuspensionDetector();
-    long proofNanos = watermark.proofNanos();
-    return (request.clockCheckMillis() > 0 || detector.hasLossAfter(proofNanos))
-        && !request.latest()
-        && proofNanos < arrivalNanos
-        && watermark.computeBoundNanos(nowNanos) < UNVERIFIED_BOUND_NANOS
-        && askedPeerIds.stream().noneMatch(id -> detector.isVerified(id, proofNanos, arrivalNanos));
+  private boolean isVerified(long proofNanos) {
+    if (request.latest() || proofNanos >= arrivalNanos) {
+      return true;
+    }
+    int echoCount = 0;
+    for (int peerId : askedPeerIds) {
+      echoCount += detector.hasEchoWithoutLoss(peerId, proofNanos, arrivalNanos) ? 1 : 0;
+    }
+    return echoCount >= requiredEchoCount
+        && remotePeerIds.stream().anyMatch(id -> detector.isVerified(id, proofNanos, arrivalNanos));
   }
 
-  /** A peer on this machine would have been suspended too, so it counts only if all are. */
-  private List<Integer> selectPeerIds() {
+  /**
+   * A peer on this machine would have been suspended too, so it verifies the clock only if all are.
+   * An index node may share a machine with a replica unknowingly, so it needs the echoes of two.
+   */
+  private void selectPeers() {
     ClusterMetadata metadata = Objects.requireNonNull(context.getMetadata());
     String ownMachine = findMachine(metadata, context.getNodeId());
-    List<Integer> peerIds =
-        metadata.getPlacement(request.partition()).hosts().stream()
-            .filter(id -> id != context.getNodeId())
-            .toList();
+    List<Integer> hostIds = metadata.getPlacement(request.partition()).hosts();
+    askedPeerIds = hostIds.stream().filter(id -> id != context.getNodeId()).toList();
+    requiredEchoCount = hostIds.contains(context.getNodeId()) ? 1 : 2;
     List<Integer> remoteIds =
-        peerIds.stream()
+        askedPeerIds.stream()
             .filter(id -> !Objects.equals(findMachine(metadata, id), ownMachine))
             .toList();
-    return remoteIds.isEmpty() ? peerIds : remoteIds;
+    remotePeerIds = remoteIds.isEmpty() ? askedPeerIds : remoteIds;
   }
 
   private static @Nullable String findMachine(ClusterMetadata metadata, int nodeId) {

@@ -5,8 +5,11 @@ import io.freshpipe.core.freshness.Watermark;
 import io.freshpipe.core.raft.FrameStamp;
 import java.util.ArrayDeque;
 import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -18,7 +21,7 @@ public final class SuspensionDetector {
   private static final long MIN_LOSS_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
 
   private final Map<Integer, PeerClock> peers = new HashMap<>();
-  private long lossDetectedNanos;
+  private final Set<Integer> echoRequestPeerIds = new HashSet<>();
 
   private record EchoListener(long addedNanos, Runnable action) {}
 
@@ -30,11 +33,15 @@ public final class SuspensionDetector {
     // The local clock has lost no time against the peer's between these two local readings.
     long verifiedFromNanos = Long.MAX_VALUE;
     long echoNanos;
+    long lossDetectedNanos;
   }
 
-  /** Returns whether the local clock has visibly lost time since its reading {@code nanos}. */
-  public boolean hasLossAfter(long nanos) {
-    return lossDetectedNanos > nanos;
+  /**
+   * Returns whether a peer has echoed {@code toNanos}, and shown no loss since {@code fromNanos}.
+   */
+  public boolean hasEchoWithoutLoss(int peerId, long fromNanos, long toNanos) {
+    PeerClock peer = getPeer(peerId);
+    return peer.lossDetectedNanos <= fromNanos && peer.echoNanos >= toNanos;
   }
 
   /** Returns whether a peer's frames show that the local clock ran between two of its readings. */
@@ -51,6 +58,18 @@ public final class SuspensionDetector {
       listeners.remove();
     }
     listeners.add(new EchoListener(nowNanos, action));
+    echoRequestPeerIds.add(peerId);
+  }
+
+  public boolean hasEchoRequests() {
+    return !echoRequestPeerIds.isEmpty();
+  }
+
+  /** Returns the peers that {@link #awaitEcho} has named since the last call. */
+  public List<Integer> takeEchoRequests() {
+    List<Integer> peerIds = List.copyOf(echoRequestPeerIds);
+    echoRequestPeerIds.clear();
+    return peerIds;
   }
 
   void onPeerRestarted(int peerId) {
@@ -68,7 +87,7 @@ public final class SuspensionDetector {
     boolean hasLoss = hasBaseline && stamp.senderNanos() - nowNanos - limitNanos > MIN_LOSS_NANOS;
     peer.maxOffsetNanos = stamp.senderNanos() - stamp.echoNanos();
     if (hasLoss) {
-      lossDetectedNanos = nowNanos;
+      peer.lossDetectedNanos = nowNanos;
     }
     // After a long time without a round trip, the drift allowance could hide a loss.
     if (hasLoss || !hasBaseline || nowNanos - peer.echoNanos > FreshnessBudget.NANOS) {

@@ -157,7 +157,7 @@ class IndexNodesTest {
 
     List<Response> responses = submitRead(4);
     assertThat(responses.getFirst()).isInstanceOf(Response.Failure.class);
-    waitUntil(() -> submitRead(4).stream().anyMatch(Response.Context.class::isInstance));
+    waitUntil(() -> awaitRead(4).stream().anyMatch(Response.Context.class::isInstance));
 
     assertThat(readNode(4).offset()).isEqualTo(writtenCount);
     assertThat(requireCurrentAnswer(Consistency.LATEST).nodeId()).isEqualTo(4);
@@ -271,8 +271,15 @@ class IndexNodesTest {
     return responses;
   }
 
+  /** Returns the response, if it takes no longer than the round trip of the clock check. */
+  private List<Response> awaitRead(int nodeId) {
+    List<Response> responses = submitRead(nodeId);
+    timeline.runUntil(() -> !responses.isEmpty(), 5 * MILLISECOND, MILLISECOND / 10);
+    return responses;
+  }
+
   private Response.Context readNode(int nodeId) {
-    Response response = submitRead(nodeId).getFirst();
+    Response response = awaitRead(nodeId).getFirst();
     assertThat(response).isInstanceOf(Response.Context.class);
     return (Response.Context) response;
   }

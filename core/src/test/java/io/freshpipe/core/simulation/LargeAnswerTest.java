@@ -88,12 +88,12 @@ class LargeAnswerTest {
               responses::add);
     }
 
-    assertThat(responses).hasSizeLessThan(5);
     process
         .getNode()
         .onClientRequest(
             new Request.Read(20, 0, "notes", 1, new byte[] {'d'}, 0, false, 1000), responses::add);
-    assertThat(responses.removeLast()).isInstanceOf(Response.Context.class);
+    fixture.waitUntil(() -> responses.removeIf(Response.Context.class::isInstance));
+    assertThat(responses).hasSizeLessThan(5);
     fixture.waitUntil(() -> responses.size() == 20);
     assertThat(responses)
         .extracting(response -> ((Response.Failure) response).code())

@@ -120,10 +120,10 @@ class LargeCatalogTest {
 
   private void assertAnswersAtOnce(int version) {
     List<Response> responses = new ArrayList<>();
-    getNode()
-        .onClientRequest(
-            new Request.Read(1, 0, "cards", version, "c".getBytes(UTF_8), 0, false, 0),
-            responses::add);
+    Request read = new Request.Read(1, 0, "cards", version, "c".getBytes(UTF_8), 0, false, 0);
+    test.cluster.findProcess(1).runOnLoop(() -> getNode().onClientRequest(read, responses::add));
+    // The clock check takes one round trip.
+    test.timeline.runFor(5 * Timeline.MILLISECOND);
     assertThat(responses).singleElement().isInstanceOf(Response.Context.class);
   }
 

@@ -23,7 +23,6 @@ final class SimulatedClient implements ClientTransport {
   private final RoutingCore core;
   private final Map<Long, SimulatedProcess> connections = new HashMap<>();
   private long timerDueNanos = Long.MAX_VALUE;
-  private int localNodeId = NodeAddress.NO_NODE;
 
   SimulatedClient(SimulatedCluster cluster, int id) {
     this(cluster, id, NodeAddress.NO_NODE);
@@ -54,16 +53,6 @@ final class SimulatedClient implements ClientTransport {
 
   SimulatedClock getClock() {
     return clock;
-  }
-
-  /** Puts the client on a node's machine. */
-  void setLocalNodeId(int nodeId) {
-    localNodeId = nodeId;
-  }
-
-  @Override
-  public boolean isLocal(long connectionId) {
-    return connections.get(connectionId).getNodeId() == localNodeId;
   }
 
   RoutingCore getCore() {

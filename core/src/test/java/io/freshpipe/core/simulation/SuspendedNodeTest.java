@@ -20,7 +20,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Reads from a replica whose monotonic clock has stopped, by clients that cannot measure that. */
 class SuspendedNodeTest {
@@ -78,17 +77,10 @@ class SuspendedNodeTest {
     nodes.cutLinks(List.of(nodeId), hostIds);
     nodes.timeline.runFor(1500 * MILLISECOND);
 
-    Response response =
-        nodes.sendRequest(
-            nodeId, new Request.Read(1, 0, "card", 1, "c".getBytes(UTF_8), 0, false, 0));
-
-    assertThat(((Response.Context) response).boundNanos()).isGreaterThan(2 * SECOND);
+    assertThat(readBoundNanos()).isGreaterThan(2 * SECOND);
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a resumed node that reaches no peer cannot know how long it was suspended",
-      withExceptions = InvariantViolation.class)
   void staleAnswersBoundCoversTheSuspension() {
     SimulatedClient client = connectLocalClient(true);
     suspendNode(client.getClock());
@@ -101,9 +93,6 @@ class SuspendedNodeTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a client cannot see that a node at another address shares its machine",
-      withExceptions = InvariantViolation.class)
   void clientInAContainerOnTheNodesMachineGetsNoFreshAnswer() {
     SimulatedClient client = nodes.connectClient();
     nodes.cutLinks(List.of(client.getId()), listOtherNodes());
@@ -117,9 +106,31 @@ class SuspendedNodeTest {
     }
   }
 
+  @Test
+  void readOfThePreviousReleaseGetsABoundThatCoversTheSuspension() {
+    suspendNode();
+
+    assertThat(readBoundNanos()).isGreaterThan(SUSPENSION_MILLIS * MILLISECOND);
+  }
+
+  @Test
+  void nodeThatHasBeenCutOffForTheBudgetAnswersAtOnce() {
+    nodes.cutLinks(List.of(nodeId), listOtherNodes());
+    nodes.timeline.runFor(3 * SECOND);
+    long startNanos = nodes.timeline.getNowNanos();
+
+    assertThat(readBoundNanos()).isEqualTo(Response.Context.UNPROVEN_BOUND_NANOS);
+    assertThat(nodes.timeline.getNowNanos() - startNanos).isLessThan(100 * MILLISECOND);
+  }
+
+  private long readBoundNanos() {
+    Request read = new Request.Read(1, 0, "card", 1, "c".getBytes(UTF_8), 0, false, 0);
+    return ((Response.Context) nodes.sendRequest(nodeId, read)).boundNanos();
+  }
+
   private SimulatedClient connectLocalClient(boolean prefersNode) {
     SimulatedClient client = new SimulatedClient(nodes.cluster, 200, prefersNode ? nodeId : 0);
-    client.setLocalNodeId(prefersNode ? 0 : nodeId);
+
     nodes.cutLinks(List.of(client.getId()), listOtherNodes());
     nodes.timeline.runFor(SECOND);
     readKey(client);

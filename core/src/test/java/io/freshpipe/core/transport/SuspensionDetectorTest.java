@@ -22,7 +22,7 @@ class SuspensionDetectorTest {
 
     assertThat(detector.isVerified(2, 200 * MILLISECOND, 300 * MILLISECOND)).isTrue();
     assertThat(detector.isVerified(2, 200 * MILLISECOND, 301 * MILLISECOND)).isFalse();
-    assertThat(detector.hasLossAfter(0)).isFalse();
+    assertThat(detector.hasEchoWithoutLoss(2, 0, 300 * MILLISECOND)).isTrue();
   }
 
   @Test
@@ -30,7 +30,7 @@ class SuspensionDetectorTest {
     recordFrame(300, 5700, 302);
 
     assertThat(detector.isVerified(2, 200 * MILLISECOND, 300 * MILLISECOND)).isFalse();
-    assertThat(detector.hasLossAfter(200 * MILLISECOND)).isTrue();
+    assertThat(detector.hasEchoWithoutLoss(2, 200 * MILLISECOND, 300 * MILLISECOND)).isFalse();
   }
 
   @Test
@@ -39,7 +39,7 @@ class SuspensionDetectorTest {
     recordFrame(300, 1, 302);
 
     assertThat(detector.isVerified(2, 200 * MILLISECOND, 300 * MILLISECOND)).isFalse();
-    assertThat(detector.hasLossAfter(0)).isFalse();
+    assertThat(detector.hasEchoWithoutLoss(2, 0, 300 * MILLISECOND)).isTrue();
   }
 
   private void recordFrame(long echoMillis, long peerMillis, long receivedMillis) {

@@ -95,8 +95,8 @@ public sealed interface Request {
    * @param waitMillis how long the replica may wait before it fails with {@code BEHIND}
    * @param sessionSequence the metadata sequence that the session has observed, or 0. The read
    *     fails if it is in a {@link VersionGap}
-   * @param clockCheckMillis if above 0, the bound exceeds the budget unless a peer shows within
-   *     this time that the node was not suspended
+   * @param clockCheckMillis how long the replica may wait for a peer to show that it was not
+   *     suspended, before it answers with an unproven bound; 0 for the default
    */
   record Read(
       long requestId,

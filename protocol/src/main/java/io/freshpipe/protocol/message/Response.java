@@ -82,6 +82,9 @@ public sealed interface Response {
       byte[] features,
       long viewFingerprint)
       implements Response {
+    /** The bound of an answer whose age the node cannot prove: 50 years. */
+    public static final long UNPROVEN_BOUND_NANOS = TimeUnit.DAYS.toNanos(50 * 365);
+
     /** Creates an answer without a fingerprint. */
     public Context(
         long requestId,

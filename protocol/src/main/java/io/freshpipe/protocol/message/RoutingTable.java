@@ -10,8 +10,6 @@ import java.util.List;
  * @param replicas the node ids of each partition's replicas, with the preferred leader first
  * @param indexNodes the node ids of each partition's index copies; none if its replicas serve reads
  * @param versionGaps the versions that the cluster has skipped, in ascending order
- * @param colocatedNodes the node ids of each machine with several nodes; none if the cluster has
- *     one machine
  */
 public record RoutingTable(
     long metadataVersion,
@@ -19,8 +17,7 @@ public record RoutingTable(
     List<List<Integer>> replicas,
     List<List<Integer>> indexNodes,
     Catalog catalog,
-    List<VersionGap> versionGaps,
-    List<List<Integer>> colocatedNodes) {
+    List<VersionGap> versionGaps) {
   /** Creates the table of a cluster that has skipped no version. */
   public RoutingTable(
       long metadataVersion,
@@ -28,7 +25,7 @@ public record RoutingTable(
       List<List<Integer>> replicas,
       List<List<Integer>> indexNodes,
       Catalog catalog) {
-    this(metadataVersion, nodes, replicas, indexNodes, catalog, List.of(), List.of());
+    this(metadataVersion, nodes, replicas, indexNodes, catalog, List.of());
   }
 
   /** Creates the table of a cluster without index nodes. */
@@ -42,24 +39,7 @@ public record RoutingTable(
   }
 
   RoutingTable withVersionGaps(List<VersionGap> gaps) {
-    return new RoutingTable(
-        metadataVersion, nodes, replicas, indexNodes, catalog, gaps, colocatedNodes);
-  }
-
-  /** Returns a copy with other {@link #colocatedNodes}. */
-  public RoutingTable withColocatedNodes(List<List<Integer>> nodeIds) {
-    return new RoutingTable(
-        metadataVersion, nodes, replicas, indexNodes, catalog, versionGaps, nodeIds);
-  }
-
-  /** Returns {@code nodeId} and the nodes that are known to share its machine. */
-  public List<Integer> findColocatedNodes(int nodeId) {
-    for (List<Integer> nodeIds : colocatedNodes) {
-      if (nodeIds.contains(nodeId)) {
-        return nodeIds;
-      }
-    }
-    return List.of(nodeId);
+    return new RoutingTable(metadataVersion, nodes, replicas, indexNodes, catalog, gaps);
   }
 
   /** Returns the nodes that answer a partition's reads. */

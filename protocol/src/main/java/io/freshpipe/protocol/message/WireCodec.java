@@ -59,7 +59,6 @@ public final class WireCodec {
   private static final int WRITE_TARGET_NODE_TAG = 4;
   private static final int ROUTING_UNCONFIRMED_TAG = 1;
   private static final int ROUTING_VERSION_GAPS_TAG = 2;
-  private static final int ROUTING_COLOCATED_NODES_TAG = 3;
   private static final int READ_SESSION_SEQUENCE_TAG = 1;
 
   private static final int FIRST_DELIMITED_VERSION = 2;
@@ -270,14 +269,6 @@ public final class WireCodec {
                     writer.writeVarLong(gap.last());
                   }));
     }
-    if (table != null && !table.colocatedNodes().isEmpty()) {
-      writer.writeField(
-          ROUTING_COLOCATED_NODES_TAG,
-          () ->
-              writer.writeList(
-                  table.colocatedNodes(),
-                  nodeIds -> writer.writeList(nodeIds, id -> writer.writeVarLong(id))));
-    }
   }
 
   private static Response readRouting(long requestId, ByteReader reader) {
@@ -288,9 +279,6 @@ public final class WireCodec {
       table =
           table.withVersionGaps(
               reader.readList(() -> new VersionGap(reader.readVarLong(), reader.readVarLong())));
-    }
-    if (table != null && reader.seekField(ROUTING_COLOCATED_NODES_TAG)) {
-      table = table.withColocatedNodes(reader.readList(() -> reader.readList(reader::readVarInt)));
     }
     return new Response.Routing(requestId, clusterTimeMillis, table, isConfirmed);
   }
