@@ -14,6 +14,7 @@ final class LeaderPlanner {
   private final RaftLog log;
   private final RaftListener listener;
   private final LeadershipTransfer transfer;
+  private final IncarnationCheck incarnationCheck;
   private final Consumer<Membership> membershipAppender;
   private final LongSupplier emptyEntryAppender;
   private Reconfiguration target = Reconfiguration.NONE;
@@ -27,12 +28,14 @@ final class LeaderPlanner {
       RaftLog log,
       RaftListener listener,
       LeadershipTransfer transfer,
+      IncarnationCheck incarnationCheck,
       Consumer<Membership> membershipAppender,
       LongSupplier emptyEntryAppender) {
     this.host = host;
     this.log = log;
     this.listener = listener;
     this.transfer = transfer;
+    this.incarnationCheck = incarnationCheck;
     this.membershipAppender = membershipAppender;
     this.emptyEntryAppender = emptyEntryAppender;
   }
@@ -78,7 +81,9 @@ final class LeaderPlanner {
     } else if (probeIndex < leader.getFirstIndex()) {
       probeIndex = emptyEntryAppender.getAsLong();
     }
-    if (next != null && (!formsPair || isProbeStoredBy(next, leader))) {
+    if (next != null
+        && (!formsPair || isProbeStoredBy(next, leader))
+        && incarnationCheck.verifyChange(log, next)) {
       membershipAppender.accept(next);
     } else if (transfer.canStart(leader, nowNanos)) {
       LeadershipPolicy.Transfer selected =

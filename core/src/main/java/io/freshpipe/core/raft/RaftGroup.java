@@ -51,6 +51,7 @@ public final class RaftGroup {
   private final Election election;
   private final LeadershipTransfer transfer;
   private final PairOverride pairOverride;
+  private final IncarnationCheck incarnationCheck;
   private final LeaderPlanner planner;
   private List<Integer> hostPeerIds = List.of();
   private @Nullable FollowerState followership;
@@ -72,9 +73,16 @@ public final class RaftGroup {
     election = new Election(host, storage, recovery, new ElectionRoles());
     transfer = new LeadershipTransfer(host, storage);
     pairOverride = new PairOverride(host, storage, election);
+    incarnationCheck = new IncarnationCheck(host, storage.getGroupId());
     planner =
         new LeaderPlanner(
-            host, log, listener, transfer, this::appendMembership, this::appendEmptyEntry);
+            host,
+            log,
+            listener,
+            transfer,
+            incarnationCheck,
+            this::appendMembership,
+            this::appendEmptyEntry);
     commitIndex = log.getSnapshot().index();
     readableIndex = commitIndex;
   }
@@ -358,9 +366,12 @@ public final class RaftGroup {
         if (leadership != null) {
           leadership.resetFollower(peerId);
         }
-        recovery.sendReport(request, peerId);
+        recovery.sendReport(request, peerId, hostPeerIds);
       }
       case Report report -> {
+        if (incarnationCheck.addReport(peerId, report)) {
+          recovery.recordContact(peerId);
+        }
         if (recovery.addReport(report, peerId)) {
           election.resetTimer();
         }
@@ -456,7 +467,8 @@ public final class RaftGroup {
 
   /**
    * Returns whether a leader or candidate with a newer log is no known member. Every kept voter
-   * stores a learner's membership before its promotion, so this replica was removed or superseded.
+   * stores a learner's membership, and passes the {@link IncarnationCheck} with it, before its
+   * promotion. So this replica was removed or superseded.
    */
   private boolean isFromUnknownVoter(RaftMessage message, int peerId) {
     boolean hasNewerLog =

@@ -3,7 +3,11 @@ package io.freshpipe.core.raft;
 import io.freshpipe.core.raft.RaftMessage.Report;
 import io.freshpipe.core.raft.RaftMessage.ReportRequest;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,6 +18,8 @@ final class RestartRecovery {
   private final RaftHost host;
   private final GroupStorage storage;
   private final RaftLog log;
+  // The peers that have exchanged a report with this replica, or that its reports have named.
+  private final Set<Integer> contactedPeerIds = new HashSet<>();
   // Null once the recovery is complete.
   private @Nullable RestartRule rule;
 
@@ -29,11 +35,20 @@ final class RestartRecovery {
     rule = new RestartRule(host.getNodeId(), host.getRandom().nextLong());
   }
 
-  /** Returns whether a node is a member in the newest membership that the replica knows. */
+  /**
+   * Returns whether a node is a member in the newest membership that the replica knows. If either
+   * is no voter in its own log, the two must have had contact; otherwise their link could not have
+   * retired this process.
+   */
   boolean isKnownMember(int peerId) {
     Membership membership =
         rule == null ? storage.getReportedMembership() : rule.findNewestMembership(storage);
-    return membership.isVoter(peerId) || membership.learners().contains(peerId);
+    return log.getMembership().voters().containsAll(List.of(peerId, host.getNodeId()))
+        || (membership.getMembers().contains(peerId) && contactedPeerIds.contains(peerId));
+  }
+
+  void recordContact(int peerId) {
+    contactedPeerIds.add(peerId);
   }
 
   boolean isParticipating() {
@@ -82,15 +97,21 @@ final class RestartRecovery {
     }
   }
 
-  void sendReport(ReportRequest request, int peerId) {
+  void sendReport(ReportRequest request, int peerId, List<Integer> hostPeerIds) {
+    // A learner's log may have no membership yet.
+    Set<Integer> memberIds = new TreeSet<>(hostPeerIds);
+    memberIds.addAll(storage.getReportedMembership().getMembers());
     List<Integer> nodeIds = new ArrayList<>(List.of(host.getNodeId()));
-    for (int memberId : storage.getReportedMembership().getMembers()) {
+    for (int memberId : memberIds) {
       if (memberId != host.getNodeId() && memberId != peerId) {
         nodeIds.add(memberId);
         // Two followers may exchange no other frames, and so miss each other's restarts.
         host.requestFrame(memberId);
       }
     }
+    Map<Integer, Long> incarnations = host.getIncarnations(nodeIds);
+    contactedPeerIds.add(peerId);
+    contactedPeerIds.addAll(incarnations.keySet());
     host.sendMessage(
         peerId,
         storage.getGroupId(),
@@ -99,11 +120,15 @@ final class RestartRecovery {
             storage.getTerm(),
             log.getLastPosition(),
             storage.getReportedMembership(),
-            host.getIncarnations(nodeIds)));
+            incarnations));
   }
 
   /** Records a peer's report, and returns whether it unblocked the replica. */
   boolean addReport(Report report, int peerId) {
+    // A later report may answer a superseded process that has resumed.
+    if (!isParticipating()) {
+      recordContact(peerId);
+    }
     if (rule == null) {
       return false;
     }
@@ -127,6 +152,7 @@ final class RestartRecovery {
       adoptHighestTerm(rule);
     }
     rule.trustDisk(storage);
+    contactedPeerIds.addAll(rule.findNewestMembership(storage).getMembers());
     return true;
   }
 

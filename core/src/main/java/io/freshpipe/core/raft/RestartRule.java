@@ -111,6 +111,7 @@ final class RestartRule {
       setFloorFromReports(storage);
     } else if (!earlierPeerIds.containsAll(listRequiredReporters(membership))) {
       earlierPeerIds = Set.copyOf(reports.keySet());
+      confirmedPeerIds.clear();
       startId++;
       expireRound();
     }
