@@ -6,11 +6,12 @@ import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslProvider;
 import io.netty.util.NetUtil;
+import java.io.IOException;
 import java.net.InetAddress;
 import java.net.URI;
 import java.nio.file.Path;
+import java.security.GeneralSecurityException;
 import javax.net.ssl.SSLContext;
-import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 
 /** A client's token, and the certificate authority by which it verifies nodes. Immutable. */
@@ -45,7 +46,10 @@ public final class Credentials {
     return new Credentials(newToken, caFile);
   }
 
-  /** Trusts only the PEM certificates in {@code file}, or with null, the JVM's trust store. */
+  /**
+   * Trusts only the PEM certificates in {@code file}, and refuses the nodes that it revokes. With
+   * null, it uses the JVM's trust store.
+   */
   public Credentials withCaFile(@Nullable Path file) {
     return new Credentials(token, file);
   }
@@ -88,8 +92,11 @@ public final class Credentials {
           SslContextBuilder.forClient()
               .sslProvider(provider)
               .endpointIdentificationAlgorithm("HTTPS");
-      return (caFile == null ? builder : builder.trustManager(caFile.toFile())).build();
-    } catch (SSLException | IllegalArgumentException e) {
+      return (caFile == null
+              ? builder
+              : builder.trustManager(CaFile.createTrustManagerFactory(caFile)))
+          .build();
+    } catch (IOException | GeneralSecurityException | IllegalArgumentException e) {
       throw new FreshpipeException(
           "the CA file "
               + caFile

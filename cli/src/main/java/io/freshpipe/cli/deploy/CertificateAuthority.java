@@ -64,6 +64,12 @@ final class CertificateAuthority {
     }
   }
 
+  /** Returns the cluster id in the subject of the first authority of {@code certificateFile}. */
+  static String readClusterId(Path certificateFile) throws IOException {
+    String subject = NodeTls.readCertificate(certificateFile).getSubjectX500Principal().getName();
+    return subject.replaceFirst(".*,O=", "");
+  }
+
   static PemPair generateAuthority(String clusterId) throws IOException {
     try {
       KeyPair keys = generateKeys();

@@ -1,6 +1,7 @@
 package io.freshpipe.cli.deploy;
 
 import io.freshpipe.cli.CommandException;
+import io.freshpipe.client.CaFile;
 import io.freshpipe.client.Credentials;
 import io.freshpipe.server.security.NodeTls;
 import io.freshpipe.server.security.Role;
@@ -16,6 +17,7 @@ import java.util.Base64;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -28,6 +30,7 @@ public final class ClusterSecrets {
   private static final String CERTIFICATE_FILE = "node.pem";
   private static final String KEY_FILE = "node.key";
   private static final String TOKENS_FILE = "tokens.yaml";
+  private static final String LAST_ID_FILE = "last-node-id";
   private static final String NODE_PREFIX = "node-";
   private static final String SECRET_MODE = "rw-------";
   private static final String PUBLIC_MODE = "rw-r--r--";
@@ -75,6 +78,7 @@ public final class ClusterSecrets {
    */
   public void issueNodeFiles(String clusterId, int nodeId, String host) throws IOException {
     CertificateAuthority.PemPair pair = loadAuthority().issueCertificate(clusterId, nodeId, host);
+    writeFile(root.resolve(LAST_ID_FILE), Math.max(nodeId, readLastNodeId()) + "\n", PUBLIC_MODE);
     Path directory = Files.createDirectories(getNodeDirectory(nodeId));
     writeFile(directory.resolve(KEY_FILE), pair.key(), SECRET_MODE);
     writeFile(directory.resolve(CA_FILE), Files.readString(getCaFile()), PUBLIC_MODE);
@@ -99,7 +103,7 @@ public final class ClusterSecrets {
             file + " is from an old authority; run 'freshpipe init renew' first");
       }
     }
-    writeSharedFile(CA_FILE, authority.encodeCertificate(), PUBLIC_MODE);
+    writeAuthorities(authority.encodeCertificate());
   }
 
   /** Revokes every certificate of a node id, and deletes its key. Its other files remain. */
@@ -114,14 +118,14 @@ public final class ClusterSecrets {
               .formatted(nodeId, nodeIds));
     }
     writeTokens(readTokens().withRevokedNode(nodeId));
+    writeAuthorities(Files.readString(getCaFile()));
     Files.deleteIfExists(getNodeDirectory(nodeId).resolve(KEY_FILE));
   }
 
-  /** Counts revoked nodes too, since their ids cannot be used again. */
+  /** Counts revoked nodes and moved directories too, since their ids cannot be used again. */
   int findHighestNodeId() throws IOException {
     return Stream.concat(listNodeIds().stream(), readTokens().revokedNodeIds().stream())
-        .max(Integer::compare)
-        .orElse(0);
+        .reduce(readLastNodeId(), Math::max);
   }
 
   public boolean hasNodeFiles(int nodeId) {
@@ -193,6 +197,31 @@ public final class ClusterSecrets {
 
   private CertificateAuthority loadAuthority() throws IOException {
     return new CertificateAuthority(getCaFile(), getCaKeyFile());
+  }
+
+  /** Returns the highest id that has had a certificate, or 0 if that is not recorded. */
+  private int readLastNodeId() throws IOException {
+    Path file = root.resolve(LAST_ID_FILE);
+    String text = Files.exists(file) ? Files.readString(file).strip() : "0";
+    if (!text.matches("\\d{1,7}")) {
+      throw new CommandException(file + " contains '" + text + "'; expected the highest node id");
+    }
+    return Integer.parseInt(text);
+  }
+
+  /** Writes {@code ca.pem}, with the certificates of {@code pemText} and all revoked nodes. */
+  private void writeAuthorities(String pemText) throws IOException {
+    String clusterId = CertificateAuthority.readClusterId(getCaFile());
+    Stream<String> revocations =
+        readTokens().revokedNodeIds().stream()
+            .map(id -> CaFile.REVOCATION_PREFIX + NodeTls.createSubject(clusterId, id).getName());
+    writeSharedFile(
+        CA_FILE,
+        Stream.concat(
+                revocations,
+                pemText.lines().filter(line -> !line.startsWith(CaFile.REVOCATION_PREFIX)))
+            .collect(Collectors.joining("\n", "", "\n")),
+        PUBLIC_MODE);
   }
 
   private void writeTokens(TokenFile tokens) throws IOException {

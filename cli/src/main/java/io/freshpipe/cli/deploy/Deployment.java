@@ -14,6 +14,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.type.TypeReference;
 import tools.jackson.databind.MapperFeature;
@@ -100,7 +101,10 @@ final class Deployment {
     }
     NodeEndpoint node =
         createEndpoint(
-            secrets.findHighestNodeId() + 1,
+            Stream.concat(first.foundingNodes().stream(), first.seeds().stream())
+                    .map(NodeEndpoint::id)
+                    .reduce(secrets.findHighestNodeId(), Math::max)
+                + 1,
             host,
             Objects.requireNonNullElse(basePort, nextPort),
             Objects.requireNonNullElse(

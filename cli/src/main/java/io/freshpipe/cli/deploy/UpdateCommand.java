@@ -84,7 +84,11 @@ abstract class UpdateCommand implements Callable<Integer> {
     @Override
     String updateFiles(ClusterSecrets secrets) throws IOException {
       secrets.revokeNode(nodeId);
-      return "Revoked node " + nodeId + "." + COPY_TOKENS;
+      return "Revoked node "
+          + nodeId
+          + "."
+          + COPY_TOKENS
+          + " Copy ca.pem to every client, and restart the clients.";
     }
   }
 

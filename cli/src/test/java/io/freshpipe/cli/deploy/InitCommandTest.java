@@ -95,6 +95,26 @@ class InitCommandTest {
   }
 
   @Test
+  void neverReusesTheIdOfAMovedDirectory(@TempDir Path host) throws IOException {
+    assertThat(runInit("--hosts a,b,c") + runInit("add-node d")).isZero();
+    Files.move(root.resolve("node-4"), host.resolve("node-4"));
+
+    assertThat(runInit("add-node e")).isZero();
+    assertThat(readConfigs().getLast().getNodeId()).isEqualTo(5);
+  }
+
+  @Test
+  void neverReusesAFoundingIdInADirectoryOfThePreviousRelease(@TempDir Path host)
+      throws IOException {
+    assertThat(runInit("--hosts a,b,c")).isZero();
+    Files.delete(root.resolve("last-node-id"));
+    Files.move(root.resolve("node-3"), host.resolve("node-3"));
+
+    assertThat(runInit("add-node d")).isZero();
+    assertThat(readConfigs().getLast().getNodeId()).isEqualTo(4);
+  }
+
+  @Test
   void removesAnAuthorityOnlyAfterAllCertificatesAreRenewed() throws IOException {
     assertThat(runInit("--hosts a,b,c")).isZero();
     String oldAuthority = Files.readString(root.resolve("ca.pem"));

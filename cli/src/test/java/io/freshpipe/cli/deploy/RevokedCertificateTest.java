@@ -5,28 +5,40 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.freshpipe.client.Credentials;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.embedded.EmbeddedChannel;
+import io.netty.handler.codec.DecoderException;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.ssl.SslProvider;
+import io.netty.util.concurrent.Future;
 import java.io.IOException;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class RevokedCertificateTest {
   private static final int REVOKED_ID = 4;
 
   @Test
-  @ExpectedToFail(value = "Clients receive no revocations", withExceptions = AssertionError.class)
   void clientRefusesTheCertificateOfARevokedNode(@TempDir Path directory) throws IOException {
+    Future<?> handshake = runHandshake(directory, REVOKED_ID);
+
+    assertThat(handshake.isSuccess()).isFalse();
+    assertThat(handshake.cause()).hasMessageContaining("revokes CN=node-4,O=test");
+  }
+
+  @Test
+  void clientAcceptsTheOtherNodes(@TempDir Path directory) throws IOException {
+    assertThat(runHandshake(directory, 1).isSuccess()).isTrue();
+  }
+
+  private static Future<?> runHandshake(Path directory, int serverId) throws IOException {
     ClusterSecrets secrets = new ClusterSecrets(directory);
     secrets.generateSecrets("test");
     for (int nodeId = 1; nodeId <= REVOKED_ID; nodeId++) {
       secrets.issueNodeFiles("test", nodeId, "localhost");
     }
-    Path nodeDirectory = secrets.getNodeDirectory(REVOKED_ID);
+    Path nodeDirectory = secrets.getNodeDirectory(serverId);
     SslContext nodeContext =
         SslContextBuilder.forServer(
                 nodeDirectory.resolve("node.pem").toFile(),
@@ -47,8 +59,9 @@ class RevokedCertificateTest {
         transferMessages(client, node);
         transferMessages(node, client);
       }
-
-      assertThat(clientHandler.handshakeFuture().isSuccess()).isFalse();
+      return clientHandler.handshakeFuture();
+    } catch (DecoderException _) {
+      return clientHandler.handshakeFuture();
     } finally {
       client.finishAndReleaseAll();
       node.finishAndReleaseAll();
