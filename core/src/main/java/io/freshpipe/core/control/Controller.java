@@ -181,7 +181,8 @@ final class Controller {
       return skip;
     }
     MetadataDelta delta = readiness.createReadyDelta(metadata, nowNanos);
-    if (delta == null && nowNanos >= scanDeadlineNanos) {
+    if (delta == null
+        && (nowNanos >= scanDeadlineNanos || topology.hasUnregisteredRelease(metadata))) {
       // Every delta costs several messages for each node, so large clusters batch more changes.
       scanDeadlineNanos =
           nowNanos
