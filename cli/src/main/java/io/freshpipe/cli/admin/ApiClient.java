@@ -59,7 +59,8 @@ public final class ApiClient implements AutoCloseable {
     if (response.statusCode() != HTTP_OK) {
       throw describeFailure(response);
     }
-    return response.body().lines().toList();
+    // The previous release lists an erased address as an empty line.
+    return response.body().lines().filter(line -> !line.isEmpty()).toList();
   }
 
   /** Returns the nodes that are {@code DRAINING} or {@code REMOVED}. They never become ready. */

@@ -6,6 +6,7 @@ import io.freshpipe.server.config.NodeConfig;
 import io.freshpipe.server.config.NodeConfigFile;
 import io.freshpipe.server.disk.DataDirectory;
 import io.freshpipe.server.disk.DiskFileStore;
+import io.freshpipe.server.disk.OpenMarker;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
@@ -61,6 +62,12 @@ public final class RestoreCommand implements Callable<Integer> {
     if (DataDirectory.isEmptyOrAbsent(config.dataDirectory())) {
       throw new CommandException(
           "data_dir " + config.dataDirectory() + " is empty; copy the node's backup into it first");
+    }
+    if (OpenMarker.hasMergedCopies(config.dataDirectory())) {
+      throw new CommandException(
+          "data_dir "
+              + config.dataDirectory()
+              + " has files of two copies; empty it, and copy the backup into it again");
     }
     try (DataDirectory directory =
         DataDirectory.openDirectory(

@@ -86,6 +86,9 @@ final class AddressPublisher {
 
   /** Returns why the metadata's addresses could lead a client to another cluster, or null. */
   @Nullable String findOutdatedReason(ClusterMetadata metadata) {
+    if (metadata.findNode(self.id()) == null) {
+      return "is new, and no metadata leader has registered it";
+    }
     if (hasMoved(metadata)) {
       return "has moved, and no metadata leader has registered its new address";
     }

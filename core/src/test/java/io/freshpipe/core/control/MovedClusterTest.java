@@ -99,6 +99,17 @@ class MovedClusterTest {
     }
   }
 
+  @Test
+  void newNodeGivesClientsNoAddressBeforeALeaderHasRegisteredIt() {
+    stopNodes().stream().filter(node -> node.getNodeId() != 3).forEach(this::startAtNewAddress);
+    TestNode joined =
+        cluster.startEmptyNode(
+            TestNodes.createMetadata(6, 5, 1, 1).findNode(6).info(), TestNodes.CLUSTER_ID);
+    cluster.waitUntil(() -> joined.control.getMetadata() != null);
+
+    assertThat(joined.control.findAddressProblem()).contains("is new");
+  }
+
   private List<TestNode> stopNodes() {
     return List.copyOf(cluster.nodes.keySet()).stream().map(cluster::killNode).toList();
   }

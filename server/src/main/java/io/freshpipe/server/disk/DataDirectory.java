@@ -50,6 +50,7 @@ public final class DataDirectory implements Closeable {
           root,
           "format_version=%d cluster_id=%s node_id=%d"
               .formatted(FORMAT_VERSION, clusterId, nodeId));
+      OpenMarker.replaceMarkers(root);
       return new DataDirectory(root, lockChannel);
     } catch (OverlappingFileLockException exception) {
       lockChannel.close();

@@ -42,12 +42,14 @@ final class PartitionRoutes {
   }
 
   private static ApiResponse encodeAddresses(RoutingTable table) {
-    return ApiResponse.createText(
-        HttpResponseStatus.OK,
-        table.nodes().stream()
-            .filter(node -> !node.clientAddress().isEmpty())
-            .map(node -> node.clientAddress() + "\n")
-            .collect(Collectors.joining()));
+    return ApiResponse.createText(HttpResponseStatus.OK, formatClientAddresses(table.nodes()));
+  }
+
+  static String formatClientAddresses(List<NodeAddress> nodes) {
+    return nodes.stream()
+        .filter(node -> !node.clientAddress().isEmpty())
+        .map(node -> node.clientAddress() + "\n")
+        .collect(Collectors.joining());
   }
 
   private CompletableFuture<ApiResponse> locateKey(ApiRequest request) {

@@ -46,8 +46,9 @@ final class MetadataHandler {
   CompletableFuture<MetadataResponseData> describeCluster(
       MetadataRequestData request, short version, String producerName, boolean hasFixedLeaderId) {
     ClusterMetadata metadata = backend.getMetadata();
-    if (metadata == null) {
-      throw new ProtocolViolationException("this node has no cluster metadata yet");
+    // A node withholds its routing table while the metadata has the addresses of a backup.
+    if (metadata == null || backend.getCatalogVersion() == 0) {
+      throw new ProtocolViolationException("this node has no cluster metadata for clients yet");
     }
     List<NodeAddress> rankedNodes =
         metadata.nodes().stream()

@@ -77,6 +77,7 @@ final class FakeBackend implements KafkaBackend {
   volatile boolean hasSequenceQuorum = true;
   volatile RequestMemory memory = new RequestMemory(new HeapBudget(1 << 30), Duration.ofSeconds(5));
   volatile boolean hasMetadataLeader = true;
+  volatile boolean hasRoutingTable = true;
   volatile boolean canConfirmCatalog = true;
 
   /** The result of a command that the node learns of only by a confirmation. */
@@ -189,7 +190,7 @@ final class FakeBackend implements KafkaBackend {
 
   @Override
   public long getCatalogVersion() {
-    return metadata.version();
+    return hasRoutingTable ? metadata.version() : 0;
   }
 
   @Override

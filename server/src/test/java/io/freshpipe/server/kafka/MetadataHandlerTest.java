@@ -1,6 +1,7 @@
 package io.freshpipe.server.kafka;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.List;
 import java.util.Set;
@@ -39,6 +40,12 @@ class MetadataHandlerTest {
     backend.hasMetadataLeader = false;
     assertThat(getTopicError("refunds")).isEqualTo(Errors.LEADER_NOT_AVAILABLE);
     assertThat(getTopicError("payments")).isEqualTo(Errors.NONE);
+  }
+
+  @Test
+  void nodeThatWithholdsItsRoutingTableNamesNoBroker() {
+    backend.hasRoutingTable = false;
+    assertThatThrownBy(this::collectNamedLeaderIds).isInstanceOf(ProtocolViolationException.class);
   }
 
   private Errors getTopicError(String topic) {
