@@ -314,7 +314,7 @@ public final class NodeServer {
     }
   }
 
-  private static void sampleFreeSpace(DiskFileStore files) {
+  static void sampleFreeSpace(DiskFileStore files) {
     try {
       files.sampleFreeBytes();
     } catch (IOException exception) {

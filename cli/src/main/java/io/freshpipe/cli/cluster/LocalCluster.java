@@ -41,6 +41,7 @@ public final class LocalCluster {
   private static final int MAX_PORT_SEARCH_ATTEMPTS = 100;
 
   private final ClusterDirectory directory;
+  private volatile List<String> extraJvmOptions = List.of();
 
   private LocalCluster(ClusterDirectory directory) {
     this.directory = directory;
@@ -127,6 +128,11 @@ public final class LocalCluster {
       }
     }
     throw new CommandException("found no free port range for " + nodeCount + " nodes");
+  }
+
+  /** Overrides JVM options of the nodes that this object starts later. They are not stored. */
+  public void setExtraJvmOptions(String... options) {
+    extraJvmOptions = List.of(options);
   }
 
   public Path getDirectory() {
@@ -295,7 +301,10 @@ public final class LocalCluster {
     directory.writeConfig(manifest, nodeId);
     Process process =
         NodeProcesses.spawnNode(
-            manifest.options(), directory.getConfigFile(nodeId), directory.getLogFile(nodeId));
+            manifest.options(),
+            directory.getConfigFile(nodeId),
+            directory.getLogFile(nodeId),
+            extraJvmOptions);
     try {
       directory.updateManifest(current -> directory.replacePid(current, nodeId, process.pid()));
     } catch (IOException exception) {

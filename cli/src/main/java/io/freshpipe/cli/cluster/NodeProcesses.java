@@ -31,7 +31,8 @@ final class NodeProcesses {
   private NodeProcesses() {}
 
   /** Starts a node in a session of its own, so that it outlives the command and its terminal. */
-  static Process spawnNode(ClusterOptions options, Path configFile, Path logFile)
+  static Process spawnNode(
+      ClusterOptions options, Path configFile, Path logFile, List<String> extraJvmOptions)
       throws IOException {
     List<String> command = new ArrayList<>(List.of("setsid"));
     String cpuList = options.runtime().cpuList();
@@ -40,6 +41,7 @@ final class NodeProcesses {
     }
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     command.addAll(getJvmOptions(options));
+    command.addAll(extraJvmOptions);
     command.addAll(List.of(Main.class.getName(), "node", "--config", configFile.toString()));
     ProcessBuilder builder =
         new ProcessBuilder(command)

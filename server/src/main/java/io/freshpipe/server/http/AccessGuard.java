@@ -53,6 +53,13 @@ final class AccessGuard {
   }
 
   /**
+   * Returns whether {@code request} has a valid token. For null, returns whether none is needed.
+   */
+  boolean isAuthenticated(@Nullable HttpRequest request) {
+    return authenticator.findPrincipal(request == null ? null : findToken(request)) != null;
+  }
+
+  /**
    * Returns {@code match}, with logging if it is an admin action, or throws {@link ApiException}.
    */
   Router.Match authorizeRequest(HttpRequest request, Router.Match match, Object remoteAddress) {

@@ -1,5 +1,6 @@
 package io.freshpipe.server.http;
 
+import io.freshpipe.server.network.ConnectionLimiter;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
@@ -67,6 +68,7 @@ final class ConnectionHandler extends ChannelInboundHandlerAdapter {
 
   private static final Logger LOGGER = LoggerFactory.getLogger(ConnectionHandler.class);
   private static final long LINGER_SECONDS = 2;
+  private static final int MAX_UNAUTHENTICATED_LINES = 256;
 
   private final SharedState shared;
   private final ArrayDeque<HttpObject> backlog = new ArrayDeque<>();
@@ -74,9 +76,13 @@ final class ConnectionHandler extends ChannelInboundHandlerAdapter {
   private @Nullable Exchange exchange;
   private @Nullable Future<?> requestTimer;
   private boolean isInputClosed;
+  // Whether some request has had a valid token, or none is needed.
+  private boolean isAuthenticated;
+  private int unansweredLineCount;
 
   ConnectionHandler(SharedState shared) {
     this.shared = shared;
+    isAuthenticated = shared.accessGuard().isAuthenticated(null);
   }
 
   @Override
@@ -90,11 +96,23 @@ final class ConnectionHandler extends ChannelInboundHandlerAdapter {
                   + maxConnections
                   + " HTTP connections, and all have a request in progress"));
     }
+    ConnectionLimiter.setAuthenticated(context.channel(), isAuthenticated);
+    shared.connections().recordActivity(context.channel(), false);
+  }
+
+  /** Limits the heap of a caller with no token. A decoded line takes 30 times its minimum size. */
+  void countDecodedLine() {
+    if (!isAuthenticated && ++unansweredLineCount > MAX_UNAUTHENTICATED_LINES) {
+      throw new ApiException(
+          HttpResponseStatus.REQUEST_HEADER_FIELDS_TOO_LARGE,
+          "before authentication, unanswered requests may have at most "
+              + MAX_UNAUTHENTICATED_LINES
+              + " header lines");
+    }
   }
 
   @Override
   public void channelInactive(ChannelHandlerContext context) {
-    shared.connections().removeConnection(context.channel());
     discardInput();
   }
 
@@ -168,6 +186,10 @@ final class ConnectionHandler extends ChannelInboundHandlerAdapter {
   }
 
   private void startExchange(ChannelHandlerContext context, HttpRequest request) {
+    if (!isAuthenticated && shared.accessGuard().isAuthenticated(request)) {
+      isAuthenticated = true;
+      ConnectionLimiter.setAuthenticated(context.channel(), true);
+    }
     shared.originGuard().checkHeaders(request.headers());
     Router.Match match = shared.router().matchRequest(request.method(), request.uri());
     Router.Match _ =
@@ -227,6 +249,7 @@ final class ConnectionHandler extends ChannelInboundHandlerAdapter {
               shared.unsentBytes().addAndGet(-responseBytes);
               if (write.isSuccess() && isKeepAlive && state == State.SERVING) {
                 state = State.IDLE;
+                unansweredLineCount = backlog.isEmpty() ? 0 : unansweredLineCount;
                 processBacklog(context);
                 startRequestTimer(context);
               } else {
@@ -319,6 +342,7 @@ final class ConnectionHandler extends ChannelInboundHandlerAdapter {
 
   private static ApiException describeDecodingFailure(Throwable cause) {
     return switch (cause) {
+      case ApiException refusal -> refusal;
       case TooLongHttpLineException _ ->
           new ApiException(
               HttpResponseStatus.REQUEST_URI_TOO_LONG,

@@ -1,5 +1,6 @@
 package io.freshpipe.server.http;
 
+import io.freshpipe.server.network.ConnectionLimiter;
 import io.freshpipe.server.network.PauseGuard;
 import io.freshpipe.server.security.NodeSecurity;
 import io.netty.channel.Channel;
@@ -8,7 +9,6 @@ import io.netty.channel.EventLoop;
 import io.netty.channel.group.ChannelGroup;
 import io.netty.channel.group.DefaultChannelGroup;
 import io.netty.handler.codec.http.HttpDecoderConfig;
-import io.netty.handler.codec.http.HttpRequestDecoder;
 import io.netty.handler.codec.http.HttpResponseEncoder;
 import io.netty.handler.timeout.IdleStateHandler;
 import java.io.IOException;
@@ -73,6 +73,7 @@ final class HttpListener implements AutoCloseable {
 
   private static void addHandlers(Channel channel, ConnectionHandler.SharedState shared) {
     channel.config().setOption(ChannelOption.ALLOW_HALF_CLOSURE, true);
+    ConnectionHandler handler = new ConnectionHandler(shared);
     HttpDecoderConfig decoderConfig =
         new HttpDecoderConfig()
             .setMaxInitialLineLength(HttpLimits.MAX_REQUEST_LINE_BYTES)
@@ -83,8 +84,8 @@ final class HttpListener implements AutoCloseable {
         .addLast(
             new IdleStateHandler(
                 0, 0, shared.limits().idleTimeout().toMillis(), TimeUnit.MILLISECONDS),
-            new HttpRequestDecoder(decoderConfig),
+            new RequestDecoder(decoderConfig, handler::countDecodedLine),
             new HttpResponseEncoder(),
-            new ConnectionHandler(shared));
+            handler);
   }
 }

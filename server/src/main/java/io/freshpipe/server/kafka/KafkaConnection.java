@@ -2,6 +2,7 @@ package io.freshpipe.server.kafka;
 
 import io.freshpipe.client.Limits;
 import io.freshpipe.protocol.message.ProducerSequence;
+import io.freshpipe.server.network.ConnectionLimiter;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
@@ -87,6 +88,7 @@ final class KafkaConnection extends ChannelInboundHandlerAdapter {
     this.backend = backend;
     metadataHandler = new MetadataHandler(backend);
     produceHandler = new ProduceHandler(backend, limits, channel.eventLoop(), remoteHost);
+    reportAuthentication();
   }
 
   @Override
@@ -144,7 +146,13 @@ final class KafkaConnection extends ChannelInboundHandlerAdapter {
     }
   }
 
+  private void reportAuthentication() {
+    ConnectionLimiter.setAuthenticated(channel, sasl.findRefusal() == null);
+  }
+
   private void checkTimeouts() {
+    // The token may have been removed.
+    reportAuthentication();
     produceHandler.checkRunningWrite();
     if (frameReader.hasFrameOlderThan(limits.requestTimeout())) {
       closeAfterError(
@@ -265,7 +273,11 @@ final class KafkaConnection extends ChannelInboundHandlerAdapter {
             yield SupportedApis.describeVersions(request.header().apiVersion());
           }
           case SaslHandshakeRequestData handshake -> sasl.startHandshake(handshake);
-          case SaslAuthenticateRequestData credentials -> sasl.authenticateClient(credentials);
+          case SaslAuthenticateRequestData credentials -> {
+            ApiMessage result = sasl.authenticateClient(credentials);
+            reportAuthentication();
+            yield result;
+          }
           case FindCoordinatorRequestData _ -> refuseTransactions();
           default -> throw new IllegalStateException("no handler for " + request.header().apiKey());
         };

@@ -1,5 +1,6 @@
 package io.freshpipe.server.kafka;
 
+import io.freshpipe.server.network.ConnectionLimiter;
 import io.freshpipe.server.network.PauseGuard;
 import io.freshpipe.server.network.Sockets;
 import io.netty.channel.Channel;
@@ -30,7 +31,7 @@ public final class KafkaServer implements AutoCloseable {
   private final KafkaAuthenticator authenticator;
   private final Consumer<ChannelPipeline> transportSecurity;
   private final KafkaLimits limits;
-  private final Semaphore connectionPermits;
+  private final ConnectionLimiter connections;
   private final Semaphore bytePermits;
   private final int port;
 
@@ -50,7 +51,7 @@ public final class KafkaServer implements AutoCloseable {
     this.authenticator = authenticator;
     this.transportSecurity = transportSecurity;
     this.limits = limits;
-    connectionPermits = new Semaphore(limits.maxConnections());
+    connections = new ConnectionLimiter(limits.maxConnections());
     bytePermits = new Semaphore(limits.maxBufferedBytes());
     try {
       Channel listener = PauseGuard.bindListener(eventLoops, address, this::acceptConnection);
@@ -72,7 +73,7 @@ public final class KafkaServer implements AutoCloseable {
 
   @SuppressWarnings("FutureReturnValueIgnored") // A failed close leaves nothing to do.
   private void acceptConnection(Channel channel) {
-    if (!connectionPermits.tryAcquire()) {
+    if (!connections.admitConnection(channel)) {
       LOGGER.warn(
           "Refused the Kafka connection from {}: the limit is {} connections",
           channel.remoteAddress(),
@@ -80,7 +81,6 @@ public final class KafkaServer implements AutoCloseable {
       channel.close();
       return;
     }
-    channel.closeFuture().addListener(_ -> connectionPermits.release());
     transportSecurity.accept(channel.pipeline());
     channel
         .pipeline()

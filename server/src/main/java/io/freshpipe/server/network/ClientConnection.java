@@ -41,15 +41,21 @@ final class ClientConnection extends FrameHandler {
   private static final int TARGET_FRAME_BYTES = 256 << 10;
   private static final long HANDSHAKE_TIMEOUT_SECONDS = 10;
 
+  /** The memory limits that all connections of a listener share. */
+  record SharedMemory(
+      IncompleteFrames incompleteFrames,
+      UnansweredRequests unansweredRequests,
+      AtomicLong freeUnsentBytes) {}
+
   private final NodeLoop loop;
+  private final IncompleteFrames incompleteFrames;
+  private final UnansweredRequests.Account requestAccount;
   // The bytes that all connections together may have unsent. It may be negative.
   private final AtomicLong freeUnsentBytes;
   private final String clusterId;
   private final NodeSecurity security;
   private final BiConsumer<Request, Consumer<Response>> requestHandler;
-  private final Consumer<Response> responder = this::addResponse;
   private final Runnable flushAction = this::flushResponses;
-  private final Future<?> handshakeTimeout;
   private ByteWriter responses = new ByteWriter();
   private @Nullable String token;
   // Null until the handshake has succeeded.
@@ -66,21 +72,56 @@ final class ClientConnection extends FrameHandler {
   ClientConnection(
       Channel channel,
       NodeLoop loop,
-      AtomicLong freeUnsentBytes,
+      SharedMemory memory,
       String clusterId,
       NodeSecurity security,
       BiConsumer<Request, Consumer<Response>> requestHandler) {
     super(channel);
     this.loop = loop;
-    this.freeUnsentBytes = freeUnsentBytes;
+    incompleteFrames = memory.incompleteFrames();
+    requestAccount = memory.unansweredRequests().openAccount();
+    freeUnsentBytes = memory.freeUnsentBytes();
     this.clusterId = clusterId;
     this.security = security;
     this.requestHandler = requestHandler;
     channel.config().setWriteBufferWaterMark(WATER_MARK);
-    handshakeTimeout =
+    Future<?> authenticationTimer =
         channel
             .eventLoop()
-            .schedule(this::closeConnection, HANDSHAKE_TIMEOUT_SECONDS, TimeUnit.SECONDS);
+            .scheduleWithFixedDelay(
+                this::closeIfUnauthenticated,
+                HANDSHAKE_TIMEOUT_SECONDS,
+                HANDSHAKE_TIMEOUT_SECONDS,
+                TimeUnit.SECONDS);
+    var _ =
+        channel
+            .closeFuture()
+            .addListener(
+                _ -> {
+                  authenticationTimer.cancel(false);
+                  incompleteFrames.removeConnection(this);
+                  requestAccount.closeAccount();
+                });
+    ConnectionLimiter.setAuthenticated(
+        channel, security.authenticator().findPrincipal(null) != null);
+  }
+
+  @Override
+  void onReadComplete(int bufferBytes, long missingBytes) {
+    // ConnectionLimiter limits the others, which must not displace an authenticated connection.
+    if (principal != null) {
+      incompleteFrames.recordBuffer(this, bufferBytes, missingBytes, System.nanoTime());
+    }
+  }
+
+  /** Closes a connection whose handshake has not succeeded, or whose token was removed. */
+  private void closeIfUnauthenticated() {
+    if (principal != null && authenticatorVersion != security.authenticator().getVersion()) {
+      principal = authenticateClient();
+    }
+    if (principal == null) {
+      closeConnection();
+    }
   }
 
   @Override
@@ -95,14 +136,8 @@ final class ClientConnection extends FrameHandler {
       answerHandshake(reader);
       return;
     }
-    if (authenticatorVersion != security.authenticator().getVersion()) {
-      principal = authenticateClient();
-      if (principal == null) {
-        closeConnection();
-        return;
-      }
-    }
-    List<Request> queuedRequests = new ArrayList<>();
+    closeIfUnauthenticated();
+    List<Runnable> queuedRequests = new ArrayList<>();
     while (reader.hasRemaining() && !isClosed()) {
       if (++outstandingCount > MAX_OUTSTANDING_REQUESTS) {
         // Refusing one write could let a later one of the same key overtake it.
@@ -110,7 +145,10 @@ final class ClientConnection extends FrameHandler {
             "more than " + MAX_OUTSTANDING_REQUESTS + " requests are outstanding");
       }
       try {
-        serveRequest(principal, WireCodec.readRequest(reader, protocolVersion), queuedRequests);
+        int startPosition = reader.getPosition();
+        Request request = WireCodec.readRequest(reader, protocolVersion);
+        int byteCount = reader.getPosition() - startPosition + UnansweredRequests.OVERHEAD_BYTES;
+        serveRequest(principal, request, byteCount, queuedRequests);
       } catch (UnknownRequestException exception) {
         refuseRequest(
             exception.getRequestId(),
@@ -121,28 +159,48 @@ final class ClientConnection extends FrameHandler {
   }
 
   /** A frame's {@code queuedRequests} run in one step, so that their responses share a frame. */
-  private void serveRequest(Principal sender, Request request, List<Request> queuedRequests) {
+  private void serveRequest(
+      Principal sender, Request request, int byteCount, List<Runnable> queuedRequests) {
     String refusal = findRefusal(sender, request);
     if (refusal != null) {
       refuseRequest(request.requestId(), ErrorCode.FORBIDDEN, refusal);
-    } else if (request instanceof Request.Read && queuedFrameCount == 0) {
-      loop.runCallback(() -> requestHandler.accept(request, responder));
+      return;
+    }
+    ErrorCode error = requestAccount.findRefusal(request, byteCount);
+    if (error != null) {
+      refuseRequest(
+          request.requestId(), error, "unanswered requests hold the node's memory for them");
+      return;
+    }
+    requestAccount.addBytes(byteCount);
+    Runnable submission = () -> submitRequest(request, byteCount);
+    if (request instanceof Request.Read && queuedFrameCount == 0) {
+      loop.runCallback(submission);
     } else {
       if (queuedRequests.isEmpty()) {
         queuedFrameCount++;
         loop.enqueueCallback(() -> serveQueuedRequests(queuedRequests));
       }
-      queuedRequests.add(request);
+      queuedRequests.add(submission);
     }
   }
 
-  private void serveQueuedRequests(List<Request> requests) {
+  private void serveQueuedRequests(List<Runnable> requests) {
     queuedFrameCount--;
-    for (Request request : requests) {
-      if (!hasExceededUnsentLimit) {
-        requestHandler.accept(request, responder);
-      }
+    requests.forEach(Runnable::run);
+  }
+
+  private void submitRequest(Request request, int byteCount) {
+    if (hasExceededUnsentLimit) {
+      requestAccount.addBytes(-byteCount);
+      return;
     }
+    requestHandler.accept(
+        request,
+        response -> {
+          requestAccount.addBytes(-byteCount);
+          addResponse(response);
+        });
   }
 
   private void refuseRequest(long requestId, ErrorCode error, String reason) {
@@ -188,7 +246,7 @@ final class ClientConnection extends FrameHandler {
       sendLastFrame(reply);
       return;
     }
-    handshakeTimeout.cancel(false);
+    ConnectionLimiter.setAuthenticated(channel, true);
     Handshake.writeAcceptance(protocolVersion, clusterId, reply);
     sendFrame(reply);
   }

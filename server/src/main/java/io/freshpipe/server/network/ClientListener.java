@@ -25,9 +25,23 @@ public final class ClientListener {
       NodeSecurity security,
       BiConsumer<Request, Consumer<Response>> requestHandler)
       throws IOException {
+    HeapBudget budget = new HeapBudget(Runtime.getRuntime().maxMemory());
+    return bindListener(loop, address, clusterId, security, budget, requestHandler);
+  }
 
-    AtomicLong freeUnsentBytes =
-        new AtomicLong(new HeapBudget(Runtime.getRuntime().maxMemory()).getNetworkBufferBytes());
+  static Channel bindListener(
+      NodeLoop loop,
+      InetSocketAddress address,
+      String clusterId,
+      NodeSecurity security,
+      HeapBudget budget,
+      BiConsumer<Request, Consumer<Response>> requestHandler)
+      throws IOException {
+    ClientConnection.SharedMemory memory =
+        new ClientConnection.SharedMemory(
+            new IncompleteFrames(budget.getIncompleteFrameBytes()),
+            new UnansweredRequests(budget.getRequestBytes() / 2),
+            new AtomicLong(budget.getNetworkBufferBytes()));
     return PauseGuard.bindListener(
         loop.getEventLoop(),
         address,
@@ -39,7 +53,7 @@ public final class ClientListener {
                   .pipeline()
                   .addLast(
                       new ClientConnection(
-                          channel, loop, freeUnsentBytes, clusterId, security, requestHandler));
+                          channel, loop, memory, clusterId, security, requestHandler));
             }));
   }
 }

@@ -34,6 +34,9 @@ abstract class FrameHandler extends ByteToMessageDecoder {
 
   abstract void onFrame(byte[] payload);
 
+  /** Reports the memory of the incomplete frame, which is 0 without one, and what it lacks. */
+  void onReadComplete(int bufferBytes, long missingBytes) {}
+
   /** A listener ignores this, since anyone who can reach its port could fill the log. */
   void onTlsFailure(SSLException failure) {}
 
@@ -96,6 +99,11 @@ abstract class FrameHandler extends ByteToMessageDecoder {
   @Override
   public final void channelReadComplete(ChannelHandlerContext context) {
     discardSomeReadBytes();
+    ByteBuf buffer = internalBuffer();
+    int receivedBytes = buffer.readableBytes() - Integer.BYTES;
+    onReadComplete(
+        buffer.capacity(),
+        (receivedBytes < 0 ? 0 : buffer.getUnsignedInt(buffer.readerIndex())) - receivedBytes);
     context.fireChannelReadComplete();
   }
 

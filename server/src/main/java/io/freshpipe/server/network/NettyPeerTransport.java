@@ -7,6 +7,7 @@ import io.netty.bootstrap.Bootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelOption;
+import io.netty.handler.ssl.SslHandler;
 import io.netty.util.concurrent.Future;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -157,6 +158,8 @@ public final class NettyPeerTransport implements PeerTransport {
           channel
               .eventLoop()
               .schedule(this::closeConnection, HELLO_TIMEOUT_SECONDS, TimeUnit.SECONDS);
+      ChannelFuture _ = channel.closeFuture().addListener(_ -> timeout.cancel(false));
+      ConnectionLimiter.setAuthenticated(channel, channel.pipeline().get(SslHandler.class) == null);
     }
 
     @Override
@@ -192,6 +195,7 @@ public final class NettyPeerTransport implements PeerTransport {
         directory.updateAddress(hello.sender());
       }
       timeout.cancel(false);
+      ConnectionLimiter.setAuthenticated(channel, true);
       // The dialer sends nothing before the reply, so no bytes are buffered here.
       channel.pipeline().remove(this);
       if (hello.fileTransfer()) {

@@ -18,7 +18,6 @@ import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.net.InetSocketAddress;
-import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
 
 /** Creates event loops and listeners, on epoll where it is available. */
@@ -60,12 +59,14 @@ public final class Sockets {
     return binding.channel();
   }
 
-  /** Returns an initializer that closes a new connection while {@code maxCount} others are open. */
+  /**
+   * Returns an initializer that closes a new connection unless a {@link ConnectionLimiter} admits
+   * it.
+   */
   static Consumer<Channel> limitConnections(int maxCount, Consumer<Channel> initializer) {
-    Semaphore permits = new Semaphore(maxCount);
+    ConnectionLimiter limiter = new ConnectionLimiter(maxCount);
     return channel -> {
-      if (permits.tryAcquire()) {
-        ChannelFuture _ = channel.closeFuture().addListener(_ -> permits.release());
+      if (limiter.admitConnection(channel)) {
         initializer.accept(channel);
       } else {
         ChannelFuture _ = channel.close();

@@ -95,6 +95,25 @@ final class HttpSecurityTest {
   }
 
   @Test
+  void onlyAnUnauthenticatedConnectionHasALimitOnHeaderLines() throws IOException {
+    String[] headers = Stream.generate(() -> "a:").limit(300).toArray(String[]::new);
+    try (RawConnection connection = new RawConnection(server.getPort())) {
+      for (int i = 0; i < 300; i++) {
+        connection.sendRequest("GET /v1/openapi.yaml", new byte[0]);
+        assertThat(connection.readReply().status()).isEqualTo(200);
+      }
+      connection.sendRequest("GET /v1/openapi.yaml", new byte[0], headers);
+      assertThat(connection.readReply().getError()).contains("at most 256 header lines");
+    }
+    try (RawConnection connection = new RawConnection(server.getPort())) {
+      connection.sendRequest("GET /metrics", new byte[0], "Authorization: Bearer read");
+      connection.readReply();
+      connection.sendRequest("GET /v1/openapi.yaml", new byte[0], headers);
+      assertThat(connection.readReply().status()).isEqualTo(200);
+    }
+  }
+
+  @Test
   void tokenThatIsRemovedBeforeTheBodyRunsNothing() throws IOException {
     try (RawConnection connection = new RawConnection(server.getPort())) {
       connection.sendText(

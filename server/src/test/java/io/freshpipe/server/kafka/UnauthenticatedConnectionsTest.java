@@ -12,13 +12,9 @@ import java.nio.channels.ClosedChannelException;
 import java.time.Duration;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class UnauthenticatedConnectionsTest {
   @Test
-  @ExpectedToFail(
-      value = "Connections without a token count against the limit, and none is evicted",
-      withExceptions = ClosedChannelException.class)
   void producerCanStartItsLoginWhileUnauthenticatedConnectionsFillTheLimit() throws IOException {
     InetAddress address = InetAddress.getLoopbackAddress();
     Duration timeout = Duration.ofMinutes(5);
