@@ -18,6 +18,7 @@ import io.freshpipe.core.pipeline.DefinitionHashes;
 import io.freshpipe.core.pipeline.PipelineCompiler;
 import io.freshpipe.core.pipeline.PipelineException;
 import io.freshpipe.core.pipeline.PromotionCheck;
+import io.freshpipe.core.pipeline.VersionReservations;
 import io.freshpipe.core.runtime.CompilationTask;
 import io.freshpipe.protocol.MalformedDataException;
 import io.freshpipe.protocol.catalog.Catalog;
@@ -151,7 +152,7 @@ record CommandEffect(
                 : "the pipeline file is applied";
     return new CommandEffect(
         new AdminResult(Status.OK, message, applied.changes(), List.copyOf(views)),
-        isChanged && !apply.dryRun() ? newCatalog : null,
+        isChanged && !apply.dryRun() ? limitReservations(metadata, newCatalog) : null,
         List.of());
   }
 
@@ -268,9 +269,18 @@ record CommandEffect(
                 view.name(), view.version(), DefinitionHashes.computeSchemaHash(view, catalog)));
       }
     }
-    return catalog
-        .withViews(catalog.views().stream().filter(view -> !removedViews.contains(view)).toList())
-        .withDroppedVersions(List.copyOf(droppedVersions));
+    return limitReservations(
+        metadata,
+        catalog
+            .withViews(
+                catalog.views().stream().filter(view -> !removedViews.contains(view)).toList())
+            .withDroppedVersions(List.copyOf(droppedVersions)));
+  }
+
+  private static Catalog limitReservations(ClusterMetadata metadata, Catalog catalog) {
+    return metadata.featureLevel() >= FeatureLevels.SECOND
+        ? VersionReservations.mergeOldest(catalog)
+        : catalog;
   }
 
   /** Returns why the view's state forbids the command, or null. */

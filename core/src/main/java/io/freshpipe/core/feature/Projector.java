@@ -47,6 +47,7 @@ public final class Projector {
       if (stream.updates.hasAnyInput(0)) {
         stream.updates.writeUpdate(0, output.beginUpdate(keyArray, keyStart, keyLength));
       }
+      stream.releaseStrings();
     }
   }
 

@@ -1,5 +1,6 @@
 package io.freshpipe.core.feature;
 
+import io.freshpipe.core.expression.CompiledExpression;
 import io.freshpipe.core.expression.Value;
 import io.freshpipe.protocol.ByteWriter;
 import io.freshpipe.protocol.catalog.FieldType;
@@ -87,6 +88,27 @@ final class StreamProjector {
       updates.presence[input.index()][0] = isInTimeRange(input, eventTime) ? isPresent : 0;
     }
     completeExtensions(0, 1);
+  }
+
+  /** Drops the references to the last event's strings. A node has many idle projectors. */
+  void releaseStrings() {
+    Arrays.fill(updates.stringArrays, Updates.NO_BYTES);
+    result.setString(Updates.NO_BYTES, 0, 0);
+  }
+
+  /**
+   * Returns the most heap that the computed strings of {@code recordCount} records take at once.
+   */
+  static long estimateStringBytes(StreamPlan stream, long recordCount) {
+    long operandCount =
+        Arrays.stream(stream.operands)
+            .filter(operand -> operand.type() == FieldType.STRING && operand.fieldIndex() < 0)
+            .count();
+    long eventBytes =
+        Math.min(
+            MAX_EVENT_STRING_BYTES, operandCount * CompiledExpression.MAX_COMPUTED_STRING_BYTES);
+    // The array grows by doubling.
+    return 2 * Math.min(recordCount * eventBytes, TARGET_STRING_BYTES + eventBytes);
   }
 
   /** Starts a block, which must not change while {@link #projectRecords} is called for it. */

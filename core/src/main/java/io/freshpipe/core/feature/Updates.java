@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  * <p>Of two updates with equal ranks, the one that is applied later has the higher offset.
  */
 final class Updates {
-  private static final byte[] NO_BYTES = new byte[0];
+  static final byte[] NO_BYTES = new byte[0];
   private static final long EXTENSION_BIT = 1L << 62;
 
   /** Up to this {@link #maxStringBytes}, it is a close enough bound for each update. */

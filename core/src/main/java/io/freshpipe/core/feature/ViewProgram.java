@@ -156,6 +156,12 @@ public final class ViewProgram {
     return Objects.requireNonNull(findStream(streamId)).estimateUpdateBytes();
   }
 
+  /** Returns the heap that a fold needs for the computed strings of one section of a stream. */
+  public long estimateStringBytes(int streamId, long recordCount) {
+    return StreamProjector.estimateStringBytes(
+        Objects.requireNonNull(findStream(streamId)), recordCount);
+  }
+
   /** Returns the heap of a {@link RowWorkspace}, without its row. */
   public long estimateWorkspaceBytes() {
     return BucketTargets.CAPACITY

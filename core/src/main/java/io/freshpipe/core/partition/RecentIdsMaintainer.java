@@ -108,11 +108,14 @@ final class RecentIdsMaintainer {
     cancelLoad();
   }
 
-  /** Starts a load, unless one is running or history lacks records of the resend window. */
+  /**
+   * Starts a load, unless one is running, or the time or records of the resend window are missing.
+   */
   void loadIfCovered() {
     PartitionHistory history = log.getHistory();
     long sealedOffset = log.getSealedMark().getOffset();
     if (isLoading()
+        || !host.getClusterClock().isTrusted()
         || !history.isLoaded()
         || !history.covers(Math.min(sealedOffset, findLoadAfterOffset()), sealedOffset)) {
       return;
@@ -218,9 +221,13 @@ final class RecentIdsMaintainer {
     }
   }
 
-  /** Returns the time from which records belong in the table of recent ids. */
+  /**
+   * Returns the time from which records belong in the table of recent ids. It follows cluster time
+   * as eviction does, since the last ids of all idle partitions need not fit in the heap together.
+   */
   private long computeRecentMinTime() {
-    return log.getMark().getSourceTime() - RecentIds.RESEND_WINDOW_MILLIS;
+    return Math.max(log.getMark().getSourceTime(), host.getTrustedTimeMillis())
+        - RecentIds.RESEND_WINDOW_MILLIS;
   }
 
   static void addIds(RecordBatch batch, RecordCursor cursor, RecentIds ids) {

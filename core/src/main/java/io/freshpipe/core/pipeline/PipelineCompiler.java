@@ -92,6 +92,7 @@ public final class PipelineCompiler {
               MAX_VIEW_VERSIONS,
               MAX_CATALOG_BYTES));
     }
+    VersionReservations.checkNameLimit(original, catalog);
     return new ApplyResult(catalog, List.copyOf(viewIds), List.copyOf(changes));
   }
 
@@ -230,7 +231,9 @@ public final class PipelineCompiler {
         original.droppedVersions().stream()
             .filter(
                 dropped ->
-                    dropped.name().equals(view.name()) && dropped.version() == view.version())
+                    dropped.name().equals(view.name())
+                        && dropped.getMinVersion() <= view.version()
+                        && view.version() <= dropped.version())
             .map(DroppedVersion::definitionHash)
             .toList();
     if (!reservedHashes.isEmpty()
@@ -239,7 +242,9 @@ public final class PipelineCompiler {
       throw createVersionError(
           value,
           view,
-          "was dropped with another definition, and a version number keeps its meaning");
+          reservedHashes.equals(List.of(0L))
+              ? "is among the numbers whose definitions were dropped too long ago to compare"
+              : "was dropped with another definition, and a version number keeps its meaning");
     }
   }
 

@@ -16,6 +16,9 @@ final class BaseWriter implements Closeable {
   /** A larger row has a block to itself, so that it slows no other key's reads. */
   private static final int BLOCK_BYTES = 4 << 10;
 
+  /** Keys with a long common prefix get larger blocks, since the index stays on the heap. */
+  private static final int BLOCK_BYTES_PER_INDEX_KEY_BYTE = 64;
+
   /** Writes of this size bypass the page cache. */
   private static final int CHUNK_BYTES = 256 << 10;
 
@@ -73,8 +76,8 @@ final class BaseWriter implements Closeable {
     header.writeBytes(keyArray, keyStart, keyLength);
     header.writeVarLong(stateLength);
     header.writeVarLong(length);
-    if (rowCount == 0 || blockBytes + header.getSize() + length > BLOCK_BYTES) {
-      endBlock();
+    long extendedBytes = (long) blockBytes + header.getSize() + length;
+    if (rowCount == 0 || extendedBytes > BLOCK_BYTES) {
       int commonLength =
           Arrays.mismatch(
               previousKey.getArray(),
@@ -83,7 +86,14 @@ final class BaseWriter implements Closeable {
               keyArray,
               keyStart,
               keyStart + keyLength);
-      index.beginBlock(keyArray, keyStart, commonLength + 1);
+      if (rowCount == 0
+          || extendedBytes
+              > Math.min(
+                  commonLength * BLOCK_BYTES_PER_INDEX_KEY_BYTE,
+                  LayeredRows.MAX_INLINE_ROW_BYTES)) {
+        endBlock();
+        index.beginBlock(keyArray, keyStart, commonLength + 1);
+      }
     }
     addToBlock(header.getArray(), 0, header.getSize());
     addToBlock(array, start, length);

@@ -24,7 +24,7 @@ public final class LayeredRows implements RowStore, AutoCloseable {
 
   // Folding a longer chain, or decoding a larger row, can take the event loop over 200 µs.
   static final int MAX_INLINE_CHAIN_BYTES = 8 << 10;
-  private static final int MAX_INLINE_ROW_BYTES = 32 << 10;
+  static final int MAX_INLINE_ROW_BYTES = 32 << 10;
 
   /** A key with this much in its chains is busy, and is preloaded before a read would wait. */
   private static final int BUSY_CHAIN_BYTES = 6 << 10;

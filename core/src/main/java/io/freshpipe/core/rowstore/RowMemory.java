@@ -26,7 +26,9 @@ public final class RowMemory implements AutoCloseable {
 
   private final AtomicLong indexBytes = new AtomicLong();
   private final AtomicLong chainBytes = new AtomicLong();
+  private final AtomicLong chainIndexBytes = new AtomicLong();
   private final long limitBytes;
+  private final long javaHeapBytes;
   private final long heapLimitBytes;
   private final long maxRowBytes;
   private final long maxFoldBytes;
@@ -39,6 +41,7 @@ public final class RowMemory implements AutoCloseable {
    */
   public RowMemory(long limitBytes, long javaHeapBytes) {
     this.limitBytes = limitBytes;
+    this.javaHeapBytes = javaHeapBytes;
     maxFoldBytes = new HeapBudget(javaHeapBytes).getMaxFoldBytes();
     maxRowBytes = Math.clamp(javaHeapBytes / HEAP_BYTES_PER_ROW_BYTE, 1 << 20, 256 << 20);
     heapLimitBytes = Math.max(javaHeapBytes / 5, 2 * maxRowBytes);
@@ -74,7 +77,7 @@ public final class RowMemory implements AutoCloseable {
 
   /** Returns the size of all chains above which the largest are merged. */
   long getTargetChainBytes() {
-    return limitBytes / 4;
+    return computeChainLimitBytes() / 4;
   }
 
   /** Returns whether merges are so far behind that only live writes may add to the chains. */
@@ -99,7 +102,16 @@ public final class RowMemory implements AutoCloseable {
 
   /** Returns the size of all chains above which the largest are discarded. */
   public long getMaxChainBytes() {
-    return Math.max(limitBytes, heapLimitBytes);
+    return Math.max(computeChainLimitBytes(), heapLimitBytes);
+  }
+
+  /**
+   * Returns {@code memory_limit}, or the size at which the chains' key indexes would take a quarter
+   * of the heap if that is less. An index is at most about a quarter of its chains.
+   */
+  private long computeChainLimitBytes() {
+    double bytesPerIndexByte = (double) getChainBytes() / Math.max(1, chainIndexBytes.get());
+    return Math.min(limitBytes, (long) (javaHeapBytes * Math.max(1, bytesPerIndexByte / 4)));
   }
 
   /** Returns {@link #getHeapBytes} as a fraction of its limit. */
@@ -118,12 +130,20 @@ public final class RowMemory implements AutoCloseable {
 
   /** Returns the bytes that bases, chains and cached rows hold, on and off the heap. */
   public long getUsedBytes() {
-    return pageBytes.get() + heapBytes.get() + indexBytes.get();
+    return pageBytes.get() + heapBytes.get() + getIndexBytes();
   }
 
   /** Returns the part of {@link #getUsedBytes} that cached rows take on the heap. */
   public long getHeapBytes() {
     return heapBytes.get();
+  }
+
+  /**
+   * Returns the part of {@link #getUsedBytes} that the indexes of bases and chains take on the
+   * heap.
+   */
+  public long getIndexBytes() {
+    return indexBytes.get() + chainIndexBytes.get();
   }
 
   /** Returns the off-heap bytes taken from the operating system, including pooled pages. */
@@ -161,7 +181,12 @@ public final class RowMemory implements AutoCloseable {
     chainBytes.addAndGet(delta);
   }
 
-  /** Accounts for the heap of a base's block index, or of the key index of chains. */
+  /** Accounts for the heap of the key index of chains. */
+  void addChainIndexBytes(long delta) {
+    chainIndexBytes.addAndGet(delta);
+  }
+
+  /** Accounts for the heap of a base's block index. */
   void addIndexBytes(long delta) {
     indexBytes.addAndGet(delta);
   }

@@ -296,7 +296,7 @@ final class UpdateChains {
 
   private void updateAccounting(long pageBytes, long indexBytes) {
     memory.addChainBytes(isMerged ? 0 : pageBytes + indexBytes - getMemoryBytes());
-    memory.addIndexBytes(indexBytes - accountedIndexBytes);
+    memory.addChainIndexBytes(indexBytes - accountedIndexBytes);
     accountedPageBytes = pageBytes;
     accountedIndexBytes = indexBytes;
   }

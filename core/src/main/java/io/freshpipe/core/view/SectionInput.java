@@ -32,7 +32,10 @@ record SectionInput(ViewProgram program, SegmentRange range, int streamId, long 
 
   /** Returns the heap that reading and projecting the section takes. */
   long estimateHeapBytes() {
-    return isExpired() ? 0 : createQuery().estimateHeapBytes(program.estimateUpdateBytes(streamId));
+    return isExpired()
+        ? 0
+        : createQuery().estimateHeapBytes(program.estimateUpdateBytes(streamId))
+            + program.estimateStringBytes(streamId, getRecordCount());
   }
 
   /** Returns the work of decoding a record, and of folding it; see {@link HistoryFold}. */

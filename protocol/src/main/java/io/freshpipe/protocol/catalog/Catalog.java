@@ -27,8 +27,22 @@ public record Catalog(
   /** The version number that selects a view's active version. */
   public static final int ACTIVE_VERSION = 0;
 
-  /** Reserves the number of a dropped version for the definition with {@code definitionHash}. */
-  public record DroppedVersion(String name, int version, long definitionHash) {}
+  /**
+   * Reserves the number of a dropped version for the definition with {@code definitionHash}.
+   *
+   * @param firstVersion if present, the numbers from it through {@code version} are reserved, with
+   *     a {@code definitionHash} of 0
+   */
+  public record DroppedVersion(
+      String name, int version, long definitionHash, @Nullable Integer firstVersion) {
+    public DroppedVersion(String name, int version, long definitionHash) {
+      this(name, version, definitionHash, null);
+    }
+
+    public int getMinVersion() {
+      return firstVersion == null ? version : firstVersion;
+    }
+  }
 
   public Catalog {
     nextStreamId =

@@ -1,0 +1,71 @@
+package io.freshpipe.core.feature;
+
+import static io.freshpipe.core.feature.TestView.HOUR;
+import static io.freshpipe.core.feature.TestView.NOW;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.freshpipe.core.rowstore.TestRows;
+import io.freshpipe.protocol.catalog.FeatureFunction;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** Rows are off the heap, but the indexes of bases and chains are on it. */
+class RowIndexHeapTest {
+  private static final long HEAP_BYTES = 1 << 20;
+  private static final String LONG_PREFIX = "k".repeat(1010);
+
+  @AutoClose
+  private final TestView view =
+      new TestView(
+          new TestRows(
+              TestView.compileView(
+                  List.of(TestView.createFeature(FeatureFunction.COUNT, null, HOUR)), List.of()),
+              1 << 30,
+              HEAP_BYTES));
+
+  @Test
+  void keysWithALongCommonPrefixHaveASmallBaseIndex() {
+    addKeys(LONG_PREFIX, 2000);
+    view.rows.compactRows(NOW);
+
+    assertThat(view.rows.memory.getIndexBytes())
+        .isLessThan(view.rows.getBase().getSizeBytes() / 25);
+    for (int index = 0; index < 2000; index++) {
+      assertThat(view.readFeatures(LONG_PREFIX + index, NOW)).containsExactly(1L);
+    }
+  }
+
+  @Test
+  void chainsReachTheirLimitBeforeTheirIndexFillsTheHeap() {
+    for (int batch = 0;
+        view.rows.memory.getChainBytes() < view.rows.memory.getMaxChainBytes();
+        batch++) {
+      assertThat(view.rows.memory.getIndexBytes()).isLessThanOrEqualTo(HEAP_BYTES / 2);
+      addKeys(batch + "-", 100);
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The whole index of every base is on the heap, and no limit counts it",
+      withExceptions = AssertionError.class)
+  void baseIndexFitsInTheHeapAtAnySizeOfTheBase() {
+    for (int batch = 0; batch < 2; batch++) {
+      addKeys(batch + LONG_PREFIX, 20_000);
+      view.rows.compactRows(NOW);
+    }
+
+    assertThat(view.rows.memory.getIndexBytes()).isLessThan(HEAP_BYTES);
+  }
+
+  private void addKeys(String prefix, int keyCount) {
+    view.applyEvents(
+        NOW,
+        IntStream.range(0, keyCount)
+            .mapToObj(index -> TestEvent.createLive(prefix + index, NOW))
+            .toList());
+  }
+}
