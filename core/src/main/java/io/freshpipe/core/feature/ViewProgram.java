@@ -178,11 +178,16 @@ public final class ViewProgram {
             <= maxBytes) {
       return false;
     }
+    return estimateEvaluatedBytes(record) > maxBytes;
+  }
+
+  /** Returns how much the expressions together may read of a record of one of the streams. */
+  long estimateEvaluatedBytes(RecordCursor record) {
+    StreamPlan stream = Objects.requireNonNull(findStream(record.getStreamId()));
     return sumStringBytes(record, stream.evaluatedFields)
-            + Arrays.stream(stream.patternFields)
-                .mapToLong(fields -> SqlStrings.estimateRereadBytes(sumStringBytes(record, fields)))
-                .sum()
-        > maxBytes;
+        + Arrays.stream(stream.patternFields)
+            .mapToLong(fields -> SqlStrings.estimateRereadBytes(sumStringBytes(record, fields)))
+            .sum();
   }
 
   private static long sumStringBytes(RecordCursor record, int[] fields) {

@@ -5,8 +5,10 @@ import io.freshpipe.core.freshness.IndexedWatermark;
 import io.freshpipe.core.partition.BatchSnapshot;
 import io.freshpipe.core.partition.PartitionLog;
 import io.freshpipe.core.processor.ViewProjection;
+import io.freshpipe.core.runtime.TaskExecutor;
 import io.freshpipe.protocol.record.RecordBatch;
 import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 
 /** Projects one group for a feed, from an offset that may be behind the feed's processor. */
 final class GroupCursor {
@@ -41,19 +43,19 @@ final class GroupCursor {
 
   /**
    * Takes a step toward {@code mark}. Returns false if the log no longer has the next record, or if
-   * the expressions would read over {@code maxEvaluatedBytes} of it.
+   * that is too costly for the event loop and {@code workers} is null.
    */
   boolean tryAdvance(
       IndexedWatermark mark,
       UpdateBatch updates,
-      long maxEvaluatedBytes,
+      @Nullable TaskExecutor workers,
       BooleanSupplier canContinue) {
     if (offset < log.getSnapshotWatermark().getOffset()) {
       return false;
     }
     long startOffset = offset;
     for (RecordBatch batch : log.collectBatches(offset, mark.index())) {
-      offset = projection.projectRecords(batch, offset, updates, maxEvaluatedBytes, canContinue);
+      offset = projection.projectLiveRecords(batch, offset, updates, workers, canContinue);
       if (offset < batch.getLastOffset()
           || offset - startOffset >= STEP_RECORD_COUNT
           || updates.isFull()
@@ -61,6 +63,6 @@ final class GroupCursor {
         break;
       }
     }
-    return offset > startOffset || offset == mark.getOffset();
+    return offset > startOffset || offset == mark.getOffset() || projection.isAwaitingWorker();
   }
 }

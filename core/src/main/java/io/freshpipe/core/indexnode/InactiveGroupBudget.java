@@ -3,7 +3,6 @@ package io.freshpipe.core.indexnode;
 import io.freshpipe.core.admission.PermitBucket;
 import io.freshpipe.core.feature.UpdateBatch;
 import io.freshpipe.core.freshness.IndexedWatermark;
-import io.freshpipe.core.processor.LiveGroups;
 import io.freshpipe.core.runtime.NodeClock;
 import java.util.concurrent.TimeUnit;
 
@@ -39,7 +38,7 @@ final class InactiveGroupBudget {
         cursor.tryAdvance(
             mark,
             updates,
-            LiveGroups.MAX_INACTIVE_EVALUATED_BYTES,
+            /* workers= */ null,
             () -> clock.getMonotonicNanos() - startNanos < SLICE_NANOS);
     long elapsedNanos = Math.min(clock.getMonotonicNanos() - startNanos, BURST_NANOS);
     permits.charge((double) (elapsedNanos + NANOS_PER_BYTE * updates.getByteCount()));

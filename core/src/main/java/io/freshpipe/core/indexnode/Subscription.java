@@ -217,7 +217,7 @@ final class Subscription {
   private boolean tryAdvance(GroupCursor group, IndexedWatermark mark, UpdateBatch updates) {
     boolean hasAdvanced =
         isActive(group.getGroupId())
-            ? group.tryAdvance(mark, updates, Long.MAX_VALUE, () -> true)
+            ? group.tryAdvance(mark, updates, host.getScheduler(), () -> true)
             : inactiveBudget.tryAdvance(group, mark, updates);
     if (!hasAdvanced) {
       sendPayload(new FeedMessage.ViewBehind(group.getGroupId()));
@@ -226,7 +226,8 @@ final class Subscription {
   }
 
   private boolean canAdvance(GroupCursor group) {
-    return isActive(group.getGroupId()) || inactiveBudget.hasPermit();
+    return !group.getProjection().isAwaitingWorker()
+        && (isActive(group.getGroupId()) || inactiveBudget.hasPermit());
   }
 
   private boolean isActive(int groupId) {

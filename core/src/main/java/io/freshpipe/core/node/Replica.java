@@ -76,7 +76,7 @@ final class Replica implements PartitionLog.Downstream {
             log,
             processor,
             index,
-            new LiveGroups(log, processor, index, context.getUpdatePool()));
+            new LiveGroups(log, processor, index, context.getUpdatePool(), context.getScheduler()));
     reads = new ReadQueue(context, stages);
     views.addPartition(stages);
     feeds.addPartition(stages, this::scheduleStages);

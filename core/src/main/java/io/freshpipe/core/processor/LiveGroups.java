@@ -5,6 +5,7 @@ import io.freshpipe.core.freshness.FreshnessBudget;
 import io.freshpipe.core.freshness.IndexedWatermark;
 import io.freshpipe.core.freshness.Watermark;
 import io.freshpipe.core.partition.PartitionLog;
+import io.freshpipe.core.runtime.TaskExecutor;
 import io.freshpipe.core.serving.Index;
 import io.freshpipe.core.serving.UpdateBatchPool;
 import io.freshpipe.protocol.record.RecordBatch;
@@ -21,19 +22,21 @@ import org.jspecify.annotations.Nullable;
  * The feature groups on one replica's live path. The {@link Processor} projects the active ones.
  * Any other is deferred: it follows the index at its own watermark, in steps as small as one
  * record, so that its cost delays no active group. An active group is deferred too until it has
- * caught up, and while its updates are too large for a batch. See journal/feature-groups.md.
+ * caught up, while its updates are too large for a batch, and while a worker evaluates a costly
+ * record. See journal/feature-groups.md.
  */
 public final class LiveGroups {
   /** Leaves the other half of the budget for the index's own age. */
   public static final long MAX_LAG_NANOS = FreshnessBudget.NANOS / 2;
 
   /** One record cannot be interrupted, and evaluating this much can take tens of milliseconds. */
-  public static final long MAX_INACTIVE_EVALUATED_BYTES = 4 << 20;
+  public static final long MAX_EVALUATED_BYTES = 4 << 20;
 
   private final PartitionLog log;
   private final Processor processor;
   private final Index index;
   private final UpdateBatchPool pool;
+  private final TaskExecutor workers;
   private final Map<Integer, Group> groups = new LinkedHashMap<>();
   // Only these need work of their own, so no tick visits the others.
   private final List<Group> deferredGroups = new ArrayList<>();
@@ -72,7 +75,13 @@ public final class LiveGroups {
     }
   }
 
-  public LiveGroups(PartitionLog log, Processor processor, Index index, UpdateBatchPool pool) {
+  public LiveGroups(
+      PartitionLog log,
+      Processor processor,
+      Index index,
+      UpdateBatchPool pool,
+      TaskExecutor workers) {
+    this.workers = workers;
     this.log = log;
     this.processor = processor;
     this.index = index;
@@ -189,7 +198,7 @@ public final class LiveGroups {
     }
   }
 
-  /** Applies at most one entry. Returns false if the group was detached instead. */
+  /** Applies at most one entry. Returns false if the group was detached, or awaits a worker. */
   private boolean tryAdvance(Group group, BooleanSupplier canContinue) {
     long snapshotIndex = log.getGroup().getSnapshot().index();
     if (group.mark.index() < snapshotIndex) {
@@ -204,12 +213,17 @@ public final class LiveGroups {
     Watermark watermark = group.mark.watermark();
     if (batch != null && watermark.offset() < batch.getLastOffset()) {
       UpdateBatch updates = pool.takeBatch();
-      long maxBytes = group.isActive.getAsBoolean() ? Long.MAX_VALUE : MAX_INACTIVE_EVALUATED_BYTES;
       long offset =
-          group.projection.projectRecords(
-              batch, watermark.offset(), updates, maxBytes, canContinue);
+          group.projection.projectLiveRecords(
+              batch,
+              watermark.offset(),
+              updates,
+              group.isActive.getAsBoolean() ? workers : null,
+              canContinue);
       if (offset == watermark.offset()) {
-        group.onStalled.run();
+        if (!group.projection.isAwaitingWorker()) {
+          group.onStalled.run();
+        }
         return false;
       }
       Objects.requireNonNull(index.findRows(group.projection.getViewId()))
@@ -244,7 +258,9 @@ public final class LiveGroups {
   }
 
   private boolean hasWork(Group group) {
-    return group.isDeferred && group.mark.index() < index.getMark().index();
+    return group.isDeferred
+        && !group.projection.isAwaitingWorker()
+        && group.mark.index() < index.getMark().index();
   }
 
   private boolean isBehindIndex(Group group) {

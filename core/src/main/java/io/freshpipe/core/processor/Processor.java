@@ -44,7 +44,7 @@ public final class Processor {
   private int batchBytes;
   private @Nullable OverflowHandler overflowHandler;
 
-  /** Takes over a group that the processor has detached, because its updates are too large. */
+  /** Takes over a group that the processor has detached, for large updates or a costly record. */
   public interface OverflowHandler {
     /** The group's updates through {@code mark} are in earlier batches. */
     void onOverflow(int groupId, IndexedWatermark mark, long nowNanos);
@@ -143,10 +143,15 @@ public final class Processor {
             updates[i] = viewUpdates;
           }
           int previousBytes = viewUpdates.getByteCount();
-          projection.projectRecord(cursor, offset, batch.backfill(), viewUpdates);
+          boolean isCostly = projection.isCostly(cursor);
+          if (!isCostly) {
+            projection.projectRecord(cursor, offset, batch.backfill(), viewUpdates);
+          }
           batchBytes += viewUpdates.getByteCount() - previousBytes;
           isFull |= viewUpdates.isFull() || batchBytes > MAX_BATCH_BYTES / 2;
-          if (viewUpdates.getByteCount() > MAX_GROUP_BATCH_BYTES || batchBytes > MAX_BATCH_BYTES) {
+          boolean isTooLarge =
+              viewUpdates.getByteCount() > MAX_GROUP_BATCH_BYTES || batchBytes > MAX_BATCH_BYTES;
+          if (isCostly || isTooLarge) {
             overflowedIndexes.set(i);
             batchBytes -= viewUpdates.getByteCount();
             updates[i] = null;

@@ -3,6 +3,8 @@ package io.freshpipe.core.processor;
 import io.freshpipe.core.feature.Projector;
 import io.freshpipe.core.feature.UpdateBatch;
 import io.freshpipe.core.feature.ViewProgram;
+import io.freshpipe.core.runtime.TaskExecutor;
+import io.freshpipe.core.runtime.WorkClass;
 import io.freshpipe.protocol.record.RecordBatch;
 import io.freshpipe.protocol.record.RecordCursor;
 import java.util.Arrays;
@@ -20,8 +22,12 @@ public final class ViewProjection {
   // The offset of the record at the cursor.
   private long cursorOffset;
   private long inputCount;
-  private long replayFailureCount;
+  private long addedFailureCount;
   private @Nullable Runnable failureListener;
+  private boolean isAwaitingWorker;
+  private @Nullable WorkerResult workerResult;
+
+  private record WorkerResult(long offset, UpdateBatch updates, long failureCount) {}
 
   public ViewProjection(ViewProgram program) {
     this.program = program;
@@ -36,7 +42,7 @@ public final class ViewProjection {
 
   /** Returns {@link Projector#getFailedEventCount}, with the events of folded history. */
   public long getFailedEventCount() {
-    return replayFailureCount + projector.getFailedEventCount();
+    return addedFailureCount + projector.getFailedEventCount();
   }
 
   /** Runs {@code listener} once, as soon as {@link #getFailedEventCount} is above 0. */
@@ -53,7 +59,7 @@ public final class ViewProjection {
   }
 
   public void addFailedEvents(long eventCount) {
-    replayFailureCount += eventCount;
+    addedFailureCount += eventCount;
   }
 
   public Projector getProjector() {
@@ -119,5 +125,69 @@ public final class ViewProjection {
       }
     }
     return cursorOffset;
+  }
+
+  /**
+   * Returns whether {@link #projectLiveRecords} can make no progress until a worker has finished.
+   */
+  public boolean isAwaitingWorker() {
+    return isAwaitingWorker;
+  }
+
+  /**
+   * Like {@link #projectRecords}, but evaluates no record that is too costly for the event loop.
+   *
+   * @param workers projects such a record for a later call. If it is null, no call passes the
+   *     record.
+   */
+  public long projectLiveRecords(
+      RecordBatch batch,
+      long afterOffset,
+      UpdateBatch output,
+      @Nullable TaskExecutor workers,
+      BooleanSupplier canContinue) {
+    long offset =
+        projectRecords(batch, afterOffset, output, LiveGroups.MAX_EVALUATED_BYTES, canContinue);
+    if (offset > afterOffset || workers == null || isAwaitingWorker) {
+      return offset;
+    }
+    WorkerResult result = workerResult;
+    workerResult = null;
+    if (result == null || result.offset() != offset + 1) {
+      startWorker(workers, batch, offset + 1);
+      return offset;
+    }
+    output.addBatch(result.updates());
+    inputCount++;
+    addFailedEvents(result.failureCount());
+    reportFirstFailure();
+    return result.offset();
+  }
+
+  /** Returns whether the record at the cursor is too costly for the event loop. */
+  boolean isCostly(RecordCursor record) {
+    return program.exceedsEvaluatedBytes(record, LiveGroups.MAX_EVALUATED_BYTES);
+  }
+
+  /** The log's memory is held until this ends, so it needs no permit. */
+  private void startWorker(TaskExecutor workers, RecordBatch batch, long offset) {
+    isAwaitingWorker = true;
+    workers.submitTask(
+        WorkClass.SEALING,
+        getViewId(),
+        () -> {
+          ViewProjection projection = new ViewProjection(program);
+          UpdateBatch updates = new UpdateBatch();
+          projection.projectRecords(batch, offset - 1, updates, Long.MAX_VALUE, () -> false);
+          return new WorkerResult(offset, updates, projection.getFailedEventCount());
+        },
+        result -> {
+          workerResult = result;
+          isAwaitingWorker = false;
+        },
+        error -> {
+          throw new IllegalStateException(
+              "projecting offset " + offset + " for group " + getViewId() + " failed", error);
+        });
   }
 }

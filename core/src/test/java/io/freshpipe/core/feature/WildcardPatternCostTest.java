@@ -26,7 +26,6 @@ class WildcardPatternCostTest {
     cursor.reset(record, 0, record.length);
     cursor.next();
 
-    assertThat(program.exceedsEvaluatedBytes(cursor, LiveGroups.MAX_INACTIVE_EVALUATED_BYTES))
-        .isTrue();
+    assertThat(program.exceedsEvaluatedBytes(cursor, LiveGroups.MAX_EVALUATED_BYTES)).isTrue();
   }
 }

@@ -12,12 +12,10 @@ import io.freshpipe.core.node.NodeInspector;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.TimeoutException;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The simulated CPU clock gives each KiB of records the cost of a background slice. */
 class BackfillCostTest {
@@ -74,23 +72,6 @@ class BackfillCostTest {
     }
 
     assertThat(allowedNanos).isBetween(3.0 * SECOND, 5.0 * SECOND);
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "a batch's last record is admitted whatever it costs the event loops",
-      withExceptions = TimeoutException.class)
-  void recordThatCostsSecondsDoesNotReachTheEventLoops() throws TimeoutException {
-    // The write's lookup ends while there is no permit, so only its record has the high cost.
-    leader.getNode().getScheduler().chargeBackfill((long) (getAllowedWorkers() * SECOND / 2), 0);
-    startBackfill(1);
-    fixture.timeline.runFor(100 * MILLISECOND);
-    leader.getClock().setSliceCpuNanos(2 * SECOND);
-    fixture.timeline.runFor(30 * SECOND);
-
-    if (countRecords() > 0) {
-      throw new TimeoutException("each replica's event loop evaluates a record that costs 2 s");
-    }
   }
 
   private double getAllowedWorkers() {

@@ -1,0 +1,100 @@
+package io.freshpipe.core.simulation;
+
+import static io.freshpipe.core.simulation.Timeline.MILLISECOND;
+import static io.freshpipe.core.simulation.Timeline.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.freshpipe.client.KeyRead;
+import io.freshpipe.client.ReadResult;
+import io.freshpipe.client.ReadStatus;
+import io.freshpipe.client.WriteResult;
+import io.freshpipe.core.partition.LogTuning;
+import io.freshpipe.core.runtime.WorkClass;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class CostlyRecordTest {
+  private static final String PIPELINE =
+      """
+      streams:
+        payments: {retention: 35d, fields: {card: string, note: string}, keys: {card: card}}
+      views:
+        cheap: {version: 1, entity: card, features: {total: {stream: payments, function: count, window: 1h}}}
+        costly:
+          version: 1
+          entity: card
+          features: {lengths: {stream: payments, function: last_n, n: 9, value: length(note), window: 1h}, %s}
+      """;
+  private static final String KEYWORD_COUNT =
+      "word%d: {stream: payments, function: count, window: 1h, where: \"note LIKE '%%w%<d%%'\"}";
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 2})
+  void workerEvaluatesACostlyRecordWhileOtherViewsAdvance(int indexNodeCount) {
+    try (DirectedCluster fixture =
+        new DirectedCluster(
+            new SimulatedCluster.Shape(
+                3,
+                indexNodeCount,
+                1,
+                MILLISECOND,
+                1L << 30,
+                1L << 30,
+                3_600_000,
+                LogTuning.DEFAULT))) {
+      fixture.applyPipeline(
+          1,
+          PIPELINE.formatted(
+              IntStream.range(0, 30)
+                  .mapToObj(index -> KEYWORD_COUNT.formatted(index))
+                  .collect(Collectors.joining(", "))));
+      fixture.waitUntilReady("cheap", 1);
+      fixture.waitUntilReady("costly", 1);
+      SimulatedClient client = fixture.connectClient();
+      List<Long> lengths = List.of(3L, 200_000L, 200_001L, 4L, 200_002L);
+      long time = fixture.timeline.getWallMillis();
+      setWorkersStalled(fixture, true);
+
+      assertThat(
+              fixture.writeEvents(
+                  client,
+                  "payments",
+                  lengths.stream()
+                      .map(
+                          length ->
+                              Map.of(
+                                  "event_id",
+                                  length,
+                                  "event_time",
+                                  time,
+                                  "card",
+                                  "c",
+                                  "note",
+                                  " ".repeat(length.intValue() - 2) + "w7"))
+                      .toList()))
+          .allMatch(WriteResult::isAcknowledged);
+      fixture.timeline.runFor(3 * SECOND);
+
+      assertThat(fixture.readKey(client, new KeyRead("cheap", "c")).features().getValue("total"))
+          .isEqualTo(5L);
+      assertThat(fixture.readKey(client, new KeyRead("costly", "c")).status())
+          .isEqualTo(ReadStatus.REFUSED);
+      setWorkersStalled(fixture, false);
+      fixture.timeline.runFor(SECOND / 2);
+      ReadResult result = fixture.readKey(client, new KeyRead("costly", "c"));
+      assertThat(result.features().getValue("word7")).isEqualTo(5L);
+      assertThat(result.features().getValue("lengths")).isEqualTo(lengths.reversed());
+    }
+  }
+
+  private static void setWorkersStalled(DirectedCluster fixture, boolean isStalled) {
+    fixture
+        .cluster
+        .getMachines()
+        .forEach(machine -> machine.getProcess().setWorkersStalled(WorkClass.SEALING, isStalled));
+  }
+}
