@@ -11,10 +11,12 @@ import io.freshpipe.protocol.catalog.ViewDefinition;
 import io.freshpipe.protocol.catalog.ViewDefinition.Feature;
 import io.freshpipe.protocol.catalog.ViewEntry;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
 
 /** Finds what a promotion would break for the readers of the active version. */
 public final class PromotionCheck {
@@ -49,30 +51,40 @@ public final class PromotionCheck {
   }
 
   /**
-   * Returns the latest start of a windowless feature, by view id and stream id. It covers the
-   * inactive versions whose streams are too young to have deleted an event, since only there can
-   * the stored events prove that none is excluded.
+   * Returns the latest start of a feature, by the id of an inactive version and by stream id. It
+   * covers the streams on which any version of the view has a windowless feature, if they are too
+   * young to have deleted an event, since only there can the stored events prove that none is
+   * excluded.
    */
   public static Map<Integer, Map<Integer, Long>> collectStartTimes(Catalog catalog) {
     Map<Integer, Map<Integer, Long>> timesByViewId = new LinkedHashMap<>();
+    Set<Map.Entry<String, Integer>> coveredStreams = new HashSet<>();
+    for (ViewEntry view : catalog.views()) {
+      for (Feature feature : view.definition().features()) {
+        if (feature.windowMillis() == ViewDefinition.UNBOUNDED_WINDOW
+            && isStreamYoung(catalog, feature.streamId())) {
+          coveredStreams.add(Map.entry(view.definition().name(), feature.streamId()));
+        }
+      }
+    }
     for (ViewEntry view : catalog.views()) {
       if (view.active()) {
         continue;
       }
       Map<Integer, Long> times = new LinkedHashMap<>();
       for (Feature feature : view.definition().features()) {
-        if (feature.windowMillis() == ViewDefinition.UNBOUNDED_WINDOW) {
+        if (coveredStreams.contains(Map.entry(view.definition().name(), feature.streamId()))) {
           times.merge(feature.streamId(), feature.minEventTime(), Math::max);
         }
       }
-      if (!times.isEmpty() && times.keySet().stream().allMatch(id -> isStreamYoung(catalog, id))) {
+      if (!times.isEmpty()) {
         timesByViewId.put(view.definition().id(), times);
       }
     }
     return timesByViewId;
   }
 
-  private static boolean isStreamYoung(Catalog catalog, int streamId) {
+  static boolean isStreamYoung(Catalog catalog, int streamId) {
     StreamSchema stream = catalog.findStream(streamId);
     return stream != null && !HistoryCheck.canExcludeEvents(stream, stream.retentionHorizon());
   }

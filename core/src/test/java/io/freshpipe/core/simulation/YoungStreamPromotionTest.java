@@ -61,4 +61,35 @@ class YoungStreamPromotionTest {
           .isEqualTo(expected);
     }
   }
+
+  @ParameterizedTest
+  @CsvSource({"5, OK", "180, CONFLICT"})
+  void youngStreamExemptsNoOtherStream(long streamAgeSeconds, Status expected) {
+    try (DirectedCluster test = new DirectedCluster(3, 1)) {
+      String pipeline = PIPELINE.replaceFirst("retention: 1d", "retention: 2m");
+      test.applyPipeline(1, pipeline.formatted(1, "note"));
+      test.waitUntilReady("cards", 1);
+      Map<String, ?> event =
+          Map.of(
+              "event_id",
+              "a",
+              "event_time",
+              test.timeline.getWallMillis(),
+              "card",
+              "c",
+              "note",
+              "n");
+      assertThat(test.writeEvents(test.connectClient(), "payments", List.of(event)))
+          .allMatch(WriteResult::isAcknowledged);
+      test.timeline.runFor(streamAgeSeconds * SECOND);
+      test.applyPipeline(
+          1,
+          pipeline.formatted(2, "note, where: note <> 'x'")
+              + "      refund: {stream: refunds, function: last, value: note}");
+      test.waitUntilReady("cards", 2);
+
+      assertThat(test.runCommand(1, new AdminCommand.Promote("cards", 2)).status())
+          .isEqualTo(expected);
+    }
+  }
 }
