@@ -21,6 +21,14 @@ on three CPUs, the costly view imported about 250 rows a second when idle, and 5
 
 **Test.** `BackfillCostTest`. The simulator's slow-CPU fault also makes batches split.
 
-**Still open.** An independent tester (a model) imported rows of 250 KB into the same view. Up to 14 reads in 30 s were refused, and writes took up to
-4.2 s. One record cannot be interrupted, and is admitted whatever it costs. No fix is built; such a record would have to be evaluated off the event
-loop. `BackfillCostTest.recordThatCostsSecondsDoesNotReachTheEventLoops` is the expected failure.
+## One costly record
+
+An independent tester (a model) imported rows of 250 KB into the same view. Up to 14 reads in 30 s were refused, and writes took up to
+4.2 s. One record cannot be interrupted, and was admitted whatever it cost.
+
+If an active group's expressions may read over 4 MiB of a record, the processor now defers the group, and a worker projects that one record.
+The leader estimates such a record's cost from its size instead of measuring it. Refusing the row would have lowered a limit. Rebuilding the group
+in the background, as for an inactive one, would have refused its reads meanwhile.
+
+In one run, the script then had no refused read, and writes within 0.4 s. The costly group lags by the record's own time.
+`CostlyRecordTest` shows it, with and without index nodes. It replaces an expected failure that required the row to stay out of the log.

@@ -12,6 +12,16 @@ takes linear time. A segment with `_` is tested at 64 positions in each operatio
 
 **Test.** `EdgeCaseEvaluationTest`.
 
-**Still open.** An independent tester (a model) put one `_` into the 85,000-character pattern, and stalled all nodes for about 5 s through an
-inactive version with 15 such features. The guard of inactive groups assumes a linear cost. No fix is built; the next step is to search for a
-segment's literal pieces in linear time. `WildcardPatternCostTest` is the expected failure.
+## A pattern with `_`
+
+An independent tester (a model) put one `_` into the 85,000-character pattern, and stalled all nodes for about 5 s through an inactive version
+with 15 such features. The guard of inactive groups assumed a linear cost.
+
+- The guard now counts the quadratic worst case of each computed pattern (`WildcardPatternCostTest`).
+- A segment with at most one literal piece in 64 characters is matched piece by piece, each in linear time.
+- An active group [leaves such a record to a worker](bug-costly-backfill-refuses-live-traffic.md#one-costly-record).
+
+Matching by convolution would bound the worst case, but was estimated at 20 ms a match, which is still too much for the event loop.
+
+The tester's script passes. In its variant with the feature in the active version, and 60 such live events in one write, no node stalls any more.
+That view itself is still behind for about 1 s, which refused 2 of its 802 `latest` reads: the burst is above the capacity of three shared cores.

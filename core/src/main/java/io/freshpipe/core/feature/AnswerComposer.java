@@ -8,7 +8,6 @@ import io.freshpipe.protocol.ByteWriter;
 import io.freshpipe.protocol.catalog.Catalog;
 import io.freshpipe.protocol.catalog.ViewDefinition;
 import io.freshpipe.protocol.catalog.ViewEntry;
-import io.freshpipe.protocol.message.WireCodec;
 import io.freshpipe.protocol.record.FieldValues;
 import io.freshpipe.protocol.record.ValueTag;
 import java.util.Arrays;
@@ -86,11 +85,6 @@ public final class AnswerComposer implements FieldValues {
   /** Returns which features of the group at {@code groupIndex} the version uses. */
   public IntPredicate getUsedFeatures(int groupIndex) {
     return featureIndex -> usedSlots.get(firstSlots[groupIndex] + featureIndex);
-  }
-
-  /** Returns whether {@code features} do not fit in a frame. */
-  public static boolean isTooLarge(ByteWriter features) {
-    return features.getSize() > WireCodec.MAX_FEATURE_BYTES;
   }
 
   /**

@@ -18,6 +18,7 @@ final class AnswerWriter {
   private final Value value = new Value();
   private final BitSet incompleteFeatures = new BitSet();
   private long evaluatedAt;
+  private IntPredicate isFeatureUsed = _ -> true;
   private long revisedOrderStartMillis;
 
   AnswerWriter(ViewProgram program) {
@@ -33,6 +34,7 @@ final class AnswerWriter {
       long revisedOrderStartMillis,
       ByteWriter output) {
     evaluatedAt = time;
+    this.isFeatureUsed = isFeatureUsed;
     this.revisedOrderStartMillis = revisedOrderStartMillis;
     incompleteFeatures.clear();
     for (int i = 0; i < totals.length; i++) {
@@ -41,7 +43,7 @@ final class AnswerWriter {
       series.computeTotal(plan.window().computeFirstBucket(time), totals[i]);
     }
     for (int i = 0; i < program.features.size(); i++) {
-      if (!isFeatureUsed.test(i) || AnswerComposer.isTooLarge(output)) {
+      if (!isFeatureUsed.test(i)) {
         output.writeByte(ValueTag.NULL);
         continue;
       }
@@ -127,7 +129,7 @@ final class AnswerWriter {
     int recentIndex = 0;
     int cappedIndex = 0;
     int liveIndex = 0;
-    while (recentIndex + cappedIndex < count && !AnswerComposer.isTooLarge(output)) {
+    while (recentIndex + cappedIndex < count && isFeatureUsed.test(index)) {
       while (liveIndex < recentCount
           && (liveIndex < recentIndex || Updates.isBackfill(recent.getRank(liveIndex)))) {
         liveIndex++;

@@ -367,7 +367,7 @@ final class ReadQueue implements ReadHandler {
       }
       context.getLargeAnswerBudget().chargeAnswer(context.getNowNanos() - startNanos, writtenBytes);
     }
-    if (AnswerComposer.isTooLarge(features)) {
+    if (features.getSize() > WireCodec.MAX_FEATURE_BYTES) {
       fail(
           read,
           ErrorCode.INVALID_REQUEST,

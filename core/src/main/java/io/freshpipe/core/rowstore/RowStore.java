@@ -1,6 +1,5 @@
 package io.freshpipe.core.rowstore;
 
-import io.freshpipe.core.feature.AnswerComposer;
 import io.freshpipe.core.feature.RowState;
 import io.freshpipe.core.feature.RowWorkspace;
 import io.freshpipe.core.feature.UpdateBatch;
@@ -44,8 +43,8 @@ public interface RowStore {
   }
 
   /**
-   * Writes null for each unused feature. The output is invalid once it {@link
-   * AnswerComposer#isTooLarge is too large}.
+   * Writes null for each unused feature. A list ends early, which leaves the output invalid, if
+   * {@code isFeatureUsed} turns false within it.
    */
   default boolean writeFeatures(
       byte[] key,

@@ -18,19 +18,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class CostlyRecordTest {
-  private static final String PIPELINE =
-      """
-      streams:
-        payments: {retention: 35d, fields: {card: string, note: string}, keys: {card: card}}
-      views:
-        cheap: {version: 1, entity: card, features: {total: {stream: payments, function: count, window: 1h}}}
-        costly:
-          version: 1
-          entity: card
-          features: {lengths: {stream: payments, function: last_n, n: 9, value: length(note), window: 1h}, %s}
-      """;
-  private static final String KEYWORD_COUNT =
-      "word%d: {stream: payments, function: count, window: 1h, where: \"note LIKE '%%w%<d%%'\"}";
 
   @ParameterizedTest
   @ValueSource(ints = {0, 2})
@@ -48,10 +35,23 @@ class CostlyRecordTest {
                 LogTuning.DEFAULT))) {
       fixture.applyPipeline(
           1,
-          PIPELINE.formatted(
-              IntStream.range(0, 30)
-                  .mapToObj(index -> KEYWORD_COUNT.formatted(index))
-                  .collect(Collectors.joining(", "))));
+          """
+      streams:
+        payments: {retention: 35d, fields: {card: string, note: string}, keys: {card: card}}
+      views:
+        cheap: {version: 1, entity: card, features: {total: {stream: payments, function: count, window: 1h}}}
+        costly:
+          version: 1
+          entity: card
+          features: {lengths: {stream: payments, function: last_n, n: 9, value: length(note), window: 1h}, %s}
+      """
+              .formatted(
+                  IntStream.range(0, 30)
+                      .mapToObj(
+                          index ->
+                              "word%d: {stream: payments, function: count, window: 1h, where: \"note LIKE '%%w%<d%%'\"}"
+                                  .formatted(index))
+                      .collect(Collectors.joining(", "))));
       fixture.waitUntilReady("cheap", 1);
       fixture.waitUntilReady("costly", 1);
       SimulatedClient client = fixture.connectClient();
