@@ -1,4 +1,4 @@
-# A time from the future stalled a source with a fast clock (partly open)
+# A time from the future stalled a source with a fast clock
 
 **Found by** an independent tester (a model). A Kafka source whose clock was 300 ms fast sent one heartbeat dated 4 minutes ahead.
 42 of 42 later reads were refused.
@@ -10,9 +10,18 @@
 
 **Test.** `ProduceHandlerTest#reportsTimesOfAFastClockAfterAHeartbeatFromTheFuture`.
 
-**Open.** In both cases the watermark stands still until the wrong time has come. Only unit tests show them.
+## Any lead
 
-| trigger | expected failure | next step |
-| --- | --- | --- |
-| A Java source over 100 ms fast calls `advanceTo` with a future time. | `SourceTrackerTest#watermarkReturnsFromTheFutureWithAFastClock` | Share the rule with `SourceTracker.observeTime`. Its reset also clears the watermark that marks events as late, so check a clock that is about 1 s fast first. |
-| A source over 1 s fast reports a time further ahead. | `ProduceHandlerTest#reportsTimesOverOneSecondAheadAfterAHeartbeatFromTheFuture` | Replace the fixed limits in the reporters and `SourceGossip` with a rule that tells an advancing clock from a repeated report. |
+That left a Java source over 100 ms fast, and any source over 1 s fast. The limits on the lead are now gone.
+
+| part | rule |
+| --- | --- |
+| `SourceWatermarks` | A claim from the future that arrives after a higher one, and is over 1 s below it, goes to a further series. Each series only rises, so gossip converges and a repeat never looks like progress. |
+| `SourceTracker` | `advanceTo` with such a time lowers the watermark. So does [a second in which most events have one](bug-late-events-stall-fast-source.md). |
+| `ProducerSource` | It [reports in cluster time](bug-kafka-clock-lead-hides-lag.md), so it has no watermark from the future. |
+
+Letting the later claim replace the higher one would need no series, but that order has cycles, in which gossip would never end.
+
+**Cost.** A source has up to 8 series, each repeated four times a second. Seven wrong times, each over 1 s below the last, fill them.
+
+**Tests.** `SourceReportsTest.reportFromTheFutureSupersedesNoLaterOne` and `SourceTrackerTest.watermarkReturnsFromTheFutureWithAFastClock`.

@@ -10,3 +10,6 @@ gives a failed batch's sequence numbers to the next `send()`. The new leader thu
 batch would send, and the only node that saw that batch is cut off. No rule can hold the watermark for one and advance it for the other. Distrusting
 a producer after its first late event would come after the wrong answers, and make one late event an outage. The manual now tells KafkaJS users to await each
 send, and `ProduceHandlerTest` has an expected failure.
+
+A second review confirmed the proof. Holding the watermark after each new connection would not be sound either: the producer chooses how long it retries,
+and any hold over 2 s would make every correct source stale at each failover.

@@ -17,4 +17,10 @@ A source whose clock is 5 s fast, and which is 5 s behind, sends each event at t
 punctual source with a correct clock. Unless the reporting process has that clock, the cluster and the client library receive the
 same bytes at the same instants. Marking one stale would mark every healthy source stale. `SourceReportsTest` has this as an expected failure.
 
+A second review confirmed this, and found that [a Kafka record does carry its producer's clock](bug-kafka-clock-lead-hides-lag.md).
+
+The tester's script for this case, `k4_fast_producer_clock_false_bound.py`, is a wrong test. It adds 5 s to the event times, but leaves the producer's clock right, so
+each `event_time` equals its send time. Only a system that gives every punctual source a bound of 5 s could pass it.
+`SourceReportsTest.boundCoversTheOldestMissingEventOfADelayedProducer` replaces it, with the same 100 events, delay, error and check, and a producer whose clock really is fast.
+
 `SourceTrackerTest`, `SourceReportsTest` and `ProduceHandlerTest` show the rest.

@@ -10,7 +10,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class SourceTrackerTest {
   private static final WriteResult ACCEPTED =
@@ -129,9 +128,6 @@ class SourceTrackerTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a time more than 100 ms ahead discards no watermark from the future",
-      withExceptions = AssertionError.class)
   void watermarkReturnsFromTheFutureWithAFastClock() {
     tracker.advanceTo(200_000);
     tracker.advanceTo(nowMillis + 300);
@@ -165,6 +161,45 @@ class SourceTrackerTest {
     tracker.advanceTo(5000);
 
     assertThat(tracker.publishWatermark().getMinimum()).isEqualTo(5000);
+  }
+
+  @Test
+  void fastClockDoesNotExcuseAnEventFurtherAhead() {
+    recordWrite(createEvent(1, nowMillis + 5000), WriteStatus.ACCEPTED);
+    nowMillis += 1000;
+    recordWrite(createEvent(2, nowMillis + 5000), WriteStatus.ACCEPTED);
+    recordWrite(createEvent(3, nowMillis + 240_000), WriteStatus.ACCEPTED);
+
+    assertThat(tracker.publishWatermark().getValue(0)).isEqualTo(nowMillis + 4989);
+    assertThat(tracker.addEvents(createEvent(4, nowMillis + 2000)).get(0)).as("late").isTrue();
+  }
+
+  @Test
+  void lateEventsOfAFastClockAreMarkedAndStallNothing() {
+    for (int index = 1; index <= 500; index++) {
+      nowMillis += 10;
+      boolean isLate = index % 50 == 0;
+      List<EncodedEvent> events = createEvent(index, nowMillis + (isLate ? -10_000 : 1500));
+      boolean isMarked = tracker.addEvents(events).get(0);
+      tracker.recordResults(events, List.of(ACCEPTED));
+      if (index > 110) {
+        assertThat(isMarked).isEqualTo(isLate);
+        assertThat(tracker.publishWatermark().getValue(0)).isGreaterThan(nowMillis + 1400);
+      }
+    }
+  }
+
+  @Test
+  void eventsOfACorrectedClockLowerTheWatermarkAfterASecond() {
+    tracker.advanceTo(200_000);
+    assertThat(tracker.publishWatermark().getValue(0)).isEqualTo(200_000);
+
+    recordWrite(createEvent(1, nowMillis), WriteStatus.ACCEPTED);
+    nowMillis += 1000;
+    recordWrite(createEvent(2, nowMillis), WriteStatus.UNKNOWN);
+    tracker.advanceTo(nowMillis + 50);
+
+    assertThat(tracker.publishWatermark().getValue(0)).isEqualTo(nowMillis - 1);
   }
 
   private void recordWrite(List<EncodedEvent> events, WriteStatus status) {

@@ -4,13 +4,16 @@ import io.freshpipe.protocol.record.RecordTimes;
 
 /**
  * Keeps a declared source's wrongly dated events from advancing its watermark. Future times count
- * only once all events of the last second had one, since the source's own clock is then fast.
+ * only once most events of the last second had one, since the source's own clock is then fast. A
+ * time far beyond that clock needs another such second.
  */
 public final class FutureEventFilter {
-  private static final long MIN_RUN_MILLIS = 1000;
+  /** Times of one clock have leads within this range. */
+  static final long LEAD_TOLERANCE_MILLIS = 1000;
 
-  private long runStartMillis = Long.MAX_VALUE;
-  private long firstEventTime;
+  private final MajorityRun aheadRun = new MajorityRun();
+  private final MajorityRun correctRun = new MajorityRun();
+  private long maxAcceptedLeadMillis = RecordTimes.MAX_ORDER_LEAD_MILLIS;
 
   /** Returns whether {@code eventTime} is further ahead than a correct clock can be. */
   public static boolean isFuture(long eventTime, long nowMillis) {
@@ -19,15 +22,13 @@ public final class FutureEventFilter {
 
   /** Returns whether the source's next event may advance the watermark. */
   public boolean checkEvent(long eventTime, long nowMillis) {
-    if (!isFuture(eventTime, nowMillis)) {
-      runStartMillis = Long.MAX_VALUE;
-      return true;
+    long leadMillis = eventTime - nowMillis;
+    if (correctRun.addEvent(!isFuture(eventTime, nowMillis), eventTime, nowMillis)) {
+      maxAcceptedLeadMillis = RecordTimes.MAX_ORDER_LEAD_MILLIS;
     }
-    if (nowMillis < runStartMillis) {
-      runStartMillis = nowMillis;
-      firstEventTime = eventTime;
+    if (aheadRun.addEvent(leadMillis > maxAcceptedLeadMillis, eventTime, nowMillis)) {
+      maxAcceptedLeadMillis = aheadRun.getMinLeadMillis() + LEAD_TOLERANCE_MILLIS;
     }
-    // A resend of the first event does not show that the source's clock is fast.
-    return eventTime != firstEventTime && nowMillis - runStartMillis >= MIN_RUN_MILLIS;
+    return leadMillis <= maxAcceptedLeadMillis;
   }
 }

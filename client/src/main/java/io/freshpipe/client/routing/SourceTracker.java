@@ -36,6 +36,7 @@ public final class SourceTracker {
   private final LongSupplier clockMillis;
   private final UnacknowledgedRecords unacknowledgedRecords = new UnacknowledgedRecords();
   private final FutureEventFilter futureFilter = new FutureEventFilter();
+  private final MajorityRun stepBackRun = new MajorityRun();
   private PartitionedWatermark<Long> inheritedWatermark = PartitionedWatermark.of(NONE);
   private long finishedTime = NONE;
   private PartitionedWatermark<Long> watermark = PartitionedWatermark.of(NONE);
@@ -125,7 +126,11 @@ public final class SourceTracker {
 
   /** Records that every event up to and including {@code eventTime} has been registered. */
   public synchronized void advanceTo(long eventTime) {
-    observeTime(eventTime);
+    long nowMillis = clockMillis.getAsLong();
+    futureFilter.checkEvent(eventTime, nowMillis);
+    if (isStepBack(eventTime, nowMillis)) {
+      lowerWatermark(eventTime);
+    }
     finishedTime = Math.max(finishedTime, eventTime);
   }
 
@@ -152,29 +157,35 @@ public final class SourceTracker {
   /** Holds the watermark below an event, and returns whether the event is late. */
   private boolean addEvent(EncodedEvent event) {
     long eventTime = event.getEventTime();
-    boolean isAdvancing = event.getError() == null && observeTime(eventTime);
+    long nowMillis = clockMillis.getAsLong();
+    long impliedTime = eventTime - maxDisorderMillis - 1;
+    boolean isAdvancing = event.getError() == null && futureFilter.checkEvent(eventTime, nowMillis);
+    if (isAdvancing
+        && stepBackRun.addEvent(
+            isStepBack(eventTime, nowMillis) && !isTracked(event), eventTime, nowMillis)) {
+      lowerWatermark(impliedTime);
+    }
     for (KeyRecord record : event.getRecords()) {
       if (eventTime > watermark.getValue(record.partition())) {
         unacknowledgedRecords.addAttempt(eventTime, record);
       }
     }
     if (isAdvancing) {
-      finishedTime = Math.max(finishedTime, eventTime - maxDisorderMillis - 1);
+      finishedTime = Math.max(finishedTime, impliedTime);
     }
     return isLate(event, watermark) || isLate(event, inheritedWatermark);
   }
 
-  /** Returns whether an event with {@code eventTime} may advance the watermark. */
-  private boolean observeTime(long eventTime) {
-    long nowMillis = clockMillis.getAsLong();
-    if (FutureEventFilter.isFuture(finishedTime, nowMillis)
-        && !FutureEventFilter.isFuture(eventTime, nowMillis)) {
-      // The source's clock was corrected. Its watermark would otherwise stand still, and hold
-      // nothing.
-      finishedTime = NONE;
-      watermark = PartitionedWatermark.of(NONE);
-    }
-    return futureFilter.checkEvent(eventTime, nowMillis);
+  /** Returns whether {@code eventTime} is far below a watermark from the future. */
+  private boolean isStepBack(long eventTime, long nowMillis) {
+    return FutureEventFilter.isFuture(finishedTime, nowMillis)
+        && eventTime < finishedTime - FutureEventFilter.LEAD_TOLERANCE_MILLIS;
+  }
+
+  /** Follows a corrected clock. The watermark would otherwise stand still, and hold nothing. */
+  private void lowerWatermark(long eventTime) {
+    finishedTime = eventTime;
+    watermark = watermark.mapValues(time -> Math.min(time, eventTime));
   }
 
   private void cancelAttempt(EncodedEvent event) {

@@ -12,6 +12,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -24,9 +25,10 @@ import org.jspecify.annotations.Nullable;
  * source that is on time repeats its claim well within the budget.
  */
 public final class SourceWatermarks {
-  /** A report at most this far ahead counts for the age despite a watermark further ahead. */
-  public static final long MAX_CLAMPED_LEAD_MILLIS = 1000;
+  /** A later claim that is at most this far below a claim from the future is merged into it. */
+  private static final long MAX_MERGED_STEP_MILLIS = 1000;
 
+  private static final int MAX_SERIES_COUNT = 8;
   private static final int MAX_RECEIPTS = 128;
 
   private final Map<SeriesId, List<Receipt>> receiptsBySource = new LinkedHashMap<>();
@@ -97,16 +99,16 @@ public final class SourceWatermarks {
 
   /**
    * Claims from the future are merged apart from the others. Otherwise one of them would supersede
-   * every correct claim until its time has come.
+   * every correct claim until its time has come. Series 0 has the claims that are not from the
+   * future, and each series above 1 those that would stall in the one before it.
    */
-  private record SeriesId(SourceId source, boolean isFromFuture) {}
+  private record SeriesId(SourceId source, int index) {}
 
   private record Receipt(Claim claim, long receivedNanos) {}
 
   /** Merges a claim with the earlier ones, and returns the result if it is news that peers need. */
   public @Nullable Claim addClaim(Claim received, long nowNanos) {
-    Progress common = received.progress().commonValue();
-    SeriesId seriesId = new SeriesId(received.id(), common.eventTime() > common.agedFromMillis());
+    SeriesId seriesId = selectSeries(received);
     List<Receipt> receipts = receiptsBySource.computeIfAbsent(seriesId, _ -> new ArrayList<>());
     Claim newest = receipts.isEmpty() ? null : receipts.getLast().claim();
     Claim claim =
@@ -127,6 +129,37 @@ public final class SourceWatermarks {
     return claim;
   }
 
+  private SeriesId selectSeries(Claim claim) {
+    Progress common = claim.progress().commonValue();
+    // A repeat keeps the age of its first receipt, also once its time has come.
+    for (int index = 1; index < MAX_SERIES_COUNT; index++) {
+      Progress highest = findHighestProgress(new SeriesId(claim.id(), index));
+      if (highest != null && highest.eventTime() == common.eventTime()) {
+        return new SeriesId(claim.id(), index);
+      }
+    }
+    int index = common.eventTime() > common.agedFromMillis() ? 1 : 0;
+    while (index > 0
+        && index < MAX_SERIES_COUNT - 1
+        && isStepBack(common, new SeriesId(claim.id(), index))) {
+      index++;
+    }
+    return new SeriesId(claim.id(), index);
+  }
+
+  /** Returns whether {@code progress} was reported after a series' claim, and is far below it. */
+  private boolean isStepBack(Progress progress, SeriesId seriesId) {
+    Progress highest = findHighestProgress(seriesId);
+    return highest != null
+        && progress.agedFromMillis() > highest.agedFromMillis()
+        && progress.eventTime() < highest.eventTime() - MAX_MERGED_STEP_MILLIS;
+  }
+
+  private @Nullable Progress findHighestProgress(SeriesId seriesId) {
+    List<Receipt> receipts = receiptsBySource.get(seriesId);
+    return receipts == null ? null : receipts.getLast().claim().progress().commonValue();
+  }
+
   public @Nullable Claim findNewestClaim(SourceId id) {
     return streamNewestProgress(id)
         .reduce(PartitionedWatermark::mergeWith)
@@ -135,8 +168,8 @@ public final class SourceWatermarks {
   }
 
   private Stream<PartitionedWatermark<Progress>> streamNewestProgress(SourceId id) {
-    return Stream.of(false, true)
-        .map(isFromFuture -> receiptsBySource.get(new SeriesId(id, isFromFuture)))
+    return IntStream.range(0, MAX_SERIES_COUNT)
+        .mapToObj(index -> receiptsBySource.get(new SeriesId(id, index)))
         .filter(Objects::nonNull)
         .map(receipts -> receipts.getLast().claim().progress());
   }
@@ -201,10 +234,13 @@ public final class SourceWatermarks {
       }
       for (String source : stream.sources()) {
         SourceId id = new SourceId(stream.id(), source);
-        long agedFromMillis =
-            Math.max(
-                findCoveredMillis(new SeriesId(id, false), partition, proofNanos),
-                findCoveredMillis(new SeriesId(id, true), partition, proofNanos));
+        long agedFromMillis = findCoveredMillis(new SeriesId(id, 0), partition, proofNanos);
+        for (int index = 1; receiptsBySource.containsKey(new SeriesId(id, index)); index++) {
+          agedFromMillis =
+              Math.max(
+                  agedFromMillis,
+                  findCoveredMillis(new SeriesId(id, index), partition, proofNanos));
+        }
         if (oldestSource == null || agedFromMillis < oldestSource.agedFromMillis()) {
           oldestSource = new OldestSource(stream.name() + "/" + source, agedFromMillis);
         }

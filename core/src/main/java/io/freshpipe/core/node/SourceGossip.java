@@ -112,18 +112,12 @@ final class SourceGossip {
     }
   }
 
-  private Claim createClaim(SourceId id, PartitionedWatermark<Long> watermark, long nowMillis) {
-    // An earlier report from the far future must not supersede those of a slightly fast clock.
-    long limit = nowMillis + SourceWatermarks.MAX_CLAMPED_LEAD_MILLIS;
-    long maxTime =
-        watermark.commonValue() <= limit && getHighestWatermark(id).commonValue() > limit
-            ? nowMillis
-            : Long.MAX_VALUE;
+  private static Claim createClaim(
+      SourceId id, PartitionedWatermark<Long> watermark, long nowMillis) {
     return new Claim(
         id,
         watermark.mapValues(
-            time ->
-                new SourceWatermarks.Progress(Math.min(time, maxTime), Math.min(time, nowMillis))));
+            time -> new SourceWatermarks.Progress(time, Math.min(time, nowMillis))));
   }
 
   private PartitionedWatermark<Long> getHighestWatermark(SourceId id) {

@@ -4,7 +4,9 @@ import static io.freshpipe.core.simulation.Timeline.MILLISECOND;
 import static io.freshpipe.core.simulation.Timeline.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.freshpipe.client.EncodedEvent;
 import io.freshpipe.client.KeyRead;
+import io.freshpipe.client.ReadResult;
 import io.freshpipe.client.ReadStatus;
 import io.freshpipe.client.routing.SourceTracker;
 import io.freshpipe.core.control.AdminCommand;
@@ -13,6 +15,7 @@ import io.freshpipe.protocol.message.Request;
 import io.freshpipe.protocol.message.Response;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -31,7 +34,7 @@ class SourceReportsTest {
   @AutoClose private DirectedCluster nodes;
 
   @ParameterizedTest
-  @ValueSource(longs = {-100, 300})
+  @ValueSource(longs = {-100, 300, 1500, 60_000})
   void reportFromTheFutureSupersedesNoLaterOne(long leadMillis) {
     startCluster(3);
     sendReport(1, nodes.timeline.getWallMillis() + 240_000);
@@ -107,6 +110,58 @@ class SourceReportsTest {
     if (readStatus() == ReadStatus.FRESH) {
       throw new InvariantViolation(
           "never falsely fresh", "the source lags by " + lagMillis + " ms");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1500, 60_000})
+  void repeatedReportOfAFastClockHidesNoSilence(long leadMillis) {
+    startCluster(3);
+    sendReport(1, nodes.timeline.getWallMillis() + 240_000);
+    long eventTime = nodes.timeline.getWallMillis() + leadMillis;
+
+    for (int nodeId = 1; nodeId <= 3; nodeId++) {
+      sendReport(nodeId, eventTime);
+      nodes.timeline.runFor(SECOND);
+    }
+
+    assertThat(readStatus()).isEqualTo(ReadStatus.REFUSED);
+  }
+
+  /** The producer dates each event by its own clock, and sends it 5 s after it occurred. */
+  @ParameterizedTest
+  @ValueSource(longs = {0, 5000})
+  void boundCoversTheOldestMissingEventOfADelayedProducer(long clockErrorMillis) {
+    startCluster(3);
+    Timeline timeline = nodes.timeline;
+    SimulatedClient client = nodes.connectClient();
+    SourceTracker tracker =
+        new SourceTracker(Duration.ZERO, client.getCore()::getClusterTimeMillis);
+    client.runOnLoop(
+        () ->
+            client
+                .getCore()
+                .startReporter(
+                    "payments",
+                    "east",
+                    tracker,
+                    () -> timeline.getWallMillis() + clockErrorMillis));
+    long startMillis = timeline.getWallMillis() - 5000;
+
+    for (int index = 0; index < 100; index++) {
+      long occurrenceMillis = startMillis + index * 50L;
+      timeline.runFor(
+          Math.max(0, occurrenceMillis + 5000 - timeline.getWallMillis()) * MILLISECOND);
+      Map<String, ?> event =
+          Map.of("event_id", index, "event_time", occurrenceMillis + clockErrorMillis, "card", "c");
+      List<EncodedEvent> encoded = List.of(client.encodePayment(event));
+      tracker.addEvents(encoded);
+      tracker.recordResults(encoded, nodes.writeEvents(client, "payments", List.of(event)));
+      long readMillis = timeline.getWallMillis();
+      ReadResult result = nodes.readKey(client, new KeyRead("cards", "c"));
+
+      assertThat(result.stalenessBoundMillis().orElseThrow())
+          .isGreaterThanOrEqualTo(readMillis - (occurrenceMillis + 50));
     }
   }
 

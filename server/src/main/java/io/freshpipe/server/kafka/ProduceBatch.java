@@ -25,6 +25,7 @@ final class ProduceBatch {
   private SequenceGuard.@Nullable Range range;
   private int tombstoneCount;
   private long watermark = ProducerSource.NO_WATERMARK;
+  private long heartbeatTime;
 
   ProduceBatch(String topic, int topicPartition) {
     this.topic = topic;
@@ -76,7 +77,7 @@ final class ProduceBatch {
     events.add(event);
   }
 
-  /** Returns the event time up to which a declared source has finished with this batch. */
+  /** Returns the event time up to which a declared source has finished with this batch's events. */
   long getWatermark() {
     return watermark;
   }
@@ -84,6 +85,15 @@ final class ProduceBatch {
   /** Records that the producer sends no more events before {@code eventTime}. */
   void advanceWatermark(long eventTime) {
     watermark = Math.max(watermark, Math.max(0, eventTime) - 1);
+  }
+
+  /** Returns the timestamp of the batch's last heartbeat, or 0. */
+  long getHeartbeatTime() {
+    return heartbeatTime;
+  }
+
+  void setHeartbeatTime(long timestamp) {
+    heartbeatTime = timestamp;
   }
 
   void discardRecords() {

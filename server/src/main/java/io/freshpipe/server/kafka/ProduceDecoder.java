@@ -160,7 +160,7 @@ final class ProduceDecoder {
             if (ProducerSource.HEARTBEAT_KEY.equals(record.key())
                 && record.timestamp()
                     <= backend.getClusterTimeMillis() + Limits.MAX_EVENT_TIME_LEAD_MILLIS) {
-              batch.advanceWatermark(record.timestamp());
+              batch.setHeartbeatTime(record.timestamp());
             }
           } else if (!batch.hasFailed()) {
             decodeRecord(batch, record);
@@ -205,11 +205,11 @@ final class ProduceDecoder {
     String reason = event.getError();
     if (reason == null) {
       batch.addEvent(event);
-      // One event that is dated in the future must not make its successors late.
       batch.advanceWatermark(
-          record.timestamp() > 0
-              ? Math.min(event.getEventTime(), record.timestamp())
-              : event.getEventTime());
+          ProducerSource.convertToClusterTime(
+              event.getEventTime(),
+              record.timestamp() > 0 ? record.timestamp() : event.getEventTime(),
+              backend.getClusterTimeMillis()));
       return;
     }
     countBytes(value.remaining());

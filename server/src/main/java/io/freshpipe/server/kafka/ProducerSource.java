@@ -3,6 +3,7 @@ package io.freshpipe.server.kafka;
 import io.freshpipe.client.EncodedEvent;
 import io.freshpipe.client.routing.FutureEventFilter;
 import io.freshpipe.core.freshness.SourceWatermarks;
+import io.freshpipe.protocol.record.RecordTimes;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.concurrent.CompletableFuture;
@@ -43,7 +44,10 @@ final class ProducerSource {
    * producer id has no such order, and advances nothing.
    */
   void addStoredBatch(ProduceBatch batch) {
-    discardFutureWatermark(batch);
+    // After cluster time has stepped back, the watermark would suppress all reports.
+    if (FutureEventFilter.isFuture(watermark, backend.getClusterTimeMillis())) {
+      watermark = NO_WATERMARK;
+    }
     backend
         .getMetrics()
         .countLateEvents(
@@ -58,17 +62,14 @@ final class ProducerSource {
     reportWatermark();
   }
 
-  /** A watermark from the future would otherwise suppress all reports until its time has come. */
-  private void discardFutureWatermark(ProduceBatch batch) {
-    long nowMillis = backend.getClusterTimeMillis();
-    long clampLimit = nowMillis + SourceWatermarks.MAX_CLAMPED_LEAD_MILLIS;
-    boolean isClampedReport = watermark > clampLimit && batch.getWatermark() <= clampLimit;
-    boolean isCorrectedTime =
-        FutureEventFilter.isFuture(watermark, nowMillis)
-            && !FutureEventFilter.isFuture(batch.getWatermark(), nowMillis);
-    if (batch.getWatermark() != NO_WATERMARK && (isCorrectedTime || isClampedReport)) {
-      watermark = NO_WATERMARK;
-    }
+  /**
+   * Returns the cluster time that a source has reached with a record. Its {@code timestamp} is from
+   * the producer's clock, so the event is no later than that, and the clock's lead would hide as
+   * much lag.
+   */
+  static long convertToClusterTime(long eventTime, long timestamp, long nowMillis) {
+    long leadMillis = Math.max(0, timestamp - nowMillis - RecordTimes.MAX_ORDER_LEAD_MILLIS);
+    return Math.min(eventTime, timestamp) - leadMillis;
   }
 
   private long computeWatermark(ProduceBatch batch) {
@@ -82,7 +83,13 @@ final class ProducerSource {
         hasWrongTime = true;
       }
     }
-    return hasWrongTime ? Math.min(limit, batch.getWatermark()) : batch.getWatermark();
+    long eventWatermark =
+        hasWrongTime ? Math.min(limit, batch.getWatermark()) : batch.getWatermark();
+    long heartbeatTime = batch.getHeartbeatTime();
+    return heartbeatTime > 0 && futureFilter.checkEvent(heartbeatTime, nowMillis)
+        ? Math.max(
+            eventWatermark, convertToClusterTime(heartbeatTime, heartbeatTime, nowMillis) - 1)
+        : eventWatermark;
   }
 
   private void logMissingIdempotence(String stream) {

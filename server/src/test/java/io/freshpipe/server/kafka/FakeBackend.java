@@ -38,6 +38,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntPredicate;
+import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 
 /** A cluster that stores events in a list, with the client's real validation. */
@@ -92,6 +93,7 @@ final class FakeBackend implements KafkaBackend {
   private final Set<String> storedIds = new LinkedHashSet<>();
   private volatile ClusterMetadata metadata;
   long clockErrorMillis;
+  private LongSupplier wallClockMillis = System::currentTimeMillis;
   private final EventEncoder encoder =
       new EventEncoder(() -> metadata.toRoutingTable(), System::currentTimeMillis);
 
@@ -259,7 +261,14 @@ final class FakeBackend implements KafkaBackend {
 
   @Override
   public long getClusterTimeMillis() {
-    return System.currentTimeMillis() - clockErrorMillis;
+    return wallClockMillis.getAsLong() - clockErrorMillis;
+  }
+
+  /** Makes cluster time change only with {@link #clockErrorMillis}, and returns it. */
+  long stopClock() {
+    long stoppedMillis = System.currentTimeMillis();
+    wallClockMillis = () -> stoppedMillis;
+    return getClusterTimeMillis();
   }
 
   @Override

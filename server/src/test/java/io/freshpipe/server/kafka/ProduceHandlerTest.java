@@ -183,34 +183,41 @@ class ProduceHandlerTest {
     writeRecord("switch", now, "deleted-key", null);
     writeRecord("switch", now, "freshpipe-watermark", null);
     writeRecord("switch", now - 10, "freshpipe-watermark", null);
-    assertThat(backend.reportedWatermarks).containsExactly(now + 239_999, now - 1);
+    assertThat(backend.reportedWatermarks).containsExactly(now - 1);
   }
 
-  @Test
-  void reportsTimesOfAFastClockAfterAHeartbeatFromTheFuture() {
-    long fastTime = backend.getClusterTimeMillis() + 1000;
-    writeRecord("switch", fastTime + 240_000, "freshpipe-watermark", null);
-    long laterFastTime = backend.getClusterTimeMillis() + 1000;
-    writeRecord("switch", laterFastTime, "freshpipe-watermark", null);
-    assertThat(backend.reportedWatermarks).containsExactly(fastTime + 239_999, laterFastTime - 1);
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "a time more than 1 s ahead discards no watermark from the future",
-      withExceptions = StalledWatermarkError.class)
-  void reportsTimesOverOneSecondAheadAfterAHeartbeatFromTheFuture() {
-    long now = backend.getClusterTimeMillis();
+  @ParameterizedTest
+  @ValueSource(longs = {1000, 120_000})
+  void reportsTimesOfAFastClockAfterAHeartbeatFromTheFuture(long leadMillis) {
+    long now = backend.stopClock();
     writeRecord("switch", now + 240_000, "freshpipe-watermark", null);
-    writeRecord("switch", now + 120_000, "freshpipe-watermark", null);
-
-    if (backend.reportedWatermarks.equals(List.of(now + 239_999))) {
-      throw new StalledWatermarkError();
-    }
+    backend.clockErrorMillis -= 1000;
+    writeRecord("switch", now + 1000 + leadMillis, "freshpipe-watermark", null);
+    backend.clockErrorMillis -= 10;
+    writeRecord("switch", now + 240_000, "freshpipe-watermark", null);
+    backend.clockErrorMillis -= 10;
+    writeRecord("switch", now + 1020 + leadMillis, "freshpipe-watermark", null);
+    assertThat(backend.reportedWatermarks).containsExactly(now + 1099, now + 1119);
   }
 
-  private static final class StalledWatermarkError extends AssertionError {
-    private static final long serialVersionUID = 1;
+  @Test
+  void fastProducerClockHidesNoLag() {
+    long now = backend.stopClock();
+    writeRecord(
+        "switch",
+        now + 5000,
+        "key",
+        "{\"event_id\":1,\"event_time\":%d,\"card_id\":\"c\"}".formatted(now));
+    assertThat(backend.reportedWatermarks).containsExactly(now - 4901);
+  }
+
+  @Test
+  void reportsContinueAfterClusterTimeHasSteppedBack() {
+    long now = backend.stopClock();
+    writeRecord("switch", now, "freshpipe-watermark", null);
+    backend.clockErrorMillis = 60_000;
+    writeRecord("switch", now - 60_000, "freshpipe-watermark", null);
+    assertThat(backend.reportedWatermarks).containsExactly(now - 1, now - 60_001);
   }
 
   @Test

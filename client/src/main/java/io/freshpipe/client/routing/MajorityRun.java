@@ -1,0 +1,41 @@
+package io.freshpipe.client.routing;
+
+/**
+ * Detects that most of a source's events have met a condition for a second. That tells a change of
+ * the source's clock from single events that are late or wrongly dated.
+ */
+final class MajorityRun {
+  private static final long MIN_RUN_MILLIS = 1000;
+
+  // The run's matching events minus its other events; 0 without a run.
+  private long surplusCount;
+  private long runStartMillis;
+  private long firstEventTime;
+  private long minLeadMillis;
+
+  /** Returns whether the event completes a run. */
+  boolean addEvent(boolean isMatch, long eventTime, long nowMillis) {
+    if (!isMatch) {
+      boolean isExpired = nowMillis - runStartMillis >= 2 * MIN_RUN_MILLIS;
+      surplusCount = isExpired ? 0 : Math.max(0, surplusCount - 1);
+      return false;
+    }
+    if (surplusCount++ == 0 || nowMillis < runStartMillis) {
+      runStartMillis = nowMillis;
+      firstEventTime = eventTime;
+      minLeadMillis = Long.MAX_VALUE;
+    }
+    minLeadMillis = Math.min(minLeadMillis, eventTime - nowMillis);
+    // A resend of the first event shows nothing about the source's clock.
+    if (eventTime != firstEventTime && nowMillis - runStartMillis >= MIN_RUN_MILLIS) {
+      surplusCount = 0;
+      return true;
+    }
+    return false;
+  }
+
+  /** Returns the least lead over cluster time among the last run's matching events. */
+  long getMinLeadMillis() {
+    return minLeadMillis;
+  }
+}
