@@ -23,7 +23,7 @@ If most clocks were ahead, a log's source times stay ahead, and bases have evict
 A review suspected two deletions after such a jump, and unit tests confirmed both:
 
 - A stream's first retention horizon has no speed limit, and never fell, so it deleted every later event. A horizon that is within the
-  retention now falls. A feature applied in between keeps the wrong horizon as its oldest event time.
+  retention now falls. A feature applied in between [is rebuilt](bug-feature-keeps-wrong-horizon.md).
 - The rejected store expired by the time alone. It now waits for the horizon too.
 
 | option | why not |

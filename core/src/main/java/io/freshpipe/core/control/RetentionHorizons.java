@@ -8,6 +8,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -26,13 +27,14 @@ final class RetentionHorizons {
   /**
    * How far a replica's cluster time may be behind the leader's, and its windows still be complete.
    */
-  private static final long CLOCK_ERROR_MILLIS = 1000;
+  static final long CLOCK_ERROR_MILLIS = 1000;
 
   /** Relative to the monotonic clock, so that wall clocks that all jump ahead delete slowly. */
   private static final int MAX_SPEED = 10;
 
   private final Map<Integer, Long> raisedNanosByStreamId = new HashMap<>();
   private final Set<Integer> prematureStreamIds = new HashSet<>();
+  private final PrematureFeatures prematureFeatures = new PrematureFeatures();
   private long scanDeadlineNanos = Long.MIN_VALUE;
 
   /**
@@ -68,7 +70,9 @@ final class RetentionHorizons {
         streams.add(stream);
       }
     }
-    return streams.equals(catalog.streams()) ? null : catalog.withStreams(streams);
+    Catalog raised = streams.equals(catalog.streams()) ? catalog : catalog.withStreams(streams);
+    Catalog result = prematureFeatures.replaceGroups(raised, timeMillis);
+    return Objects.equals(result, catalog) ? null : result;
   }
 
   /**

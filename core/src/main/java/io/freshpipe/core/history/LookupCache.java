@@ -3,18 +3,28 @@ package io.freshpipe.core.history;
 import java.io.IOException;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReentrantLock;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A node's cache of filters and block indexes. Sparse filters, which most late events test, keep
  * seven eighths of it whatever a backfill reads. Their segments refer to them, so a test takes no
  * lock, and they are evicted by the clock algorithm. Thread-safe.
+ *
+ * <p>No method waits for the lock, since its holder may be a descheduled worker of idle priority.
+ * Without the lock, a search is a miss, an addition is skipped, and a removal is left to a later
+ * holder.
  */
 final class LookupCache {
   private static final int ENTRY_OVERHEAD_BYTES = 128;
   private static final long MAX_PAGE_BYTES = 64L << 20;
 
   private final long capacityBytes;
+  private final Lock lock;
+  private final Queue<Segment> deletedSegments = new ConcurrentLinkedQueue<>();
   private final LinkedHashSet<SparseFilter> sparseFilters = new LinkedHashSet<>();
   // Least recently used first.
   private final LinkedHashMap<Key, Entry> pages = new LinkedHashMap<>(16, 0.75f, true);
@@ -26,6 +36,11 @@ final class LookupCache {
   private record Entry(Object value, long sizeBytes) {}
 
   LookupCache(long capacityBytes) {
+    this(capacityBytes, new ReentrantLock());
+  }
+
+  LookupCache(long capacityBytes, Lock lock) {
+    this.lock = lock;
     this.capacityBytes = capacityBytes;
   }
 
@@ -48,29 +63,56 @@ final class LookupCache {
   }
 
   /** Drops the sparse filters of a segment whose file is being deleted. */
-  synchronized void removeSparseFilters(Segment segment) {
-    segment.getCachedFilters().forEach(this::removeSparseFilter);
+  void removeSparseFilters(Segment segment) {
+    deletedSegments.add(segment);
+    runIfUnlocked(() -> {});
   }
 
   /** Returns the value that was decoded from {@code position} of a segment, if it is cached. */
-  synchronized <T> @Nullable T findValue(Segment segment, long position, Class<T> type) {
-    Entry entry = pages.get(new Key(segment, position));
-    return entry == null ? null : type.cast(entry.value());
+  <T> @Nullable T findValue(Segment segment, long position, Class<T> type) {
+    if (!lock.tryLock()) {
+      return null;
+    }
+    try {
+      Entry entry = pages.get(new Key(segment, position));
+      return entry == null ? null : type.cast(entry.value());
+    } finally {
+      lock.unlock();
+    }
   }
 
-  synchronized void putValue(Segment segment, long position, Object value, long valueBytes) {
+  void putValue(Segment segment, long position, Object value, long valueBytes) {
     Entry entry = new Entry(value, valueBytes + ENTRY_OVERHEAD_BYTES);
-    Entry replaced = pages.put(new Key(segment, position), entry);
-    pageBytes += entry.sizeBytes() - (replaced == null ? 0 : replaced.sizeBytes());
-    evictToCapacity();
+    runIfUnlocked(
+        () -> {
+          Entry replaced = pages.put(new Key(segment, position), entry);
+          pageBytes += entry.sizeBytes() - (replaced == null ? 0 : replaced.sizeBytes());
+          evictToCapacity();
+        });
   }
 
-  private synchronized void addSparseFilter(SparseFilter filter) {
-    if (filter.segment.findCachedFilter(filter.summary) == null) {
-      sparseFilters.add(filter);
-      filter.segment.addCachedFilter(filter);
-      sparseBytes += filter.summary.getSizeBytes() + ENTRY_OVERHEAD_BYTES;
-      evictToCapacity();
+  private void addSparseFilter(SparseFilter filter) {
+    runIfUnlocked(
+        () -> {
+          if (filter.segment.findCachedFilter(filter.summary) == null) {
+            sparseFilters.add(filter);
+            filter.segment.addCachedFilter(filter);
+            sparseBytes += filter.summary.getSizeBytes() + ENTRY_OVERHEAD_BYTES;
+            evictToCapacity();
+          }
+        });
+  }
+
+  private void runIfUnlocked(Runnable update) {
+    if (lock.tryLock()) {
+      try {
+        while (!deletedSegments.isEmpty()) {
+          deletedSegments.remove().getCachedFilters().forEach(this::removeSparseFilter);
+        }
+        update.run();
+      } finally {
+        lock.unlock();
+      }
     }
   }
 

@@ -92,6 +92,12 @@ final class NodeMonitor {
               > FreshnessBudget.NANOS) {
         reason = "the watermark is older than the budget";
       }
+      if (reason == null
+          && !hasBeenReady
+          && replica.getGroup().isLeader()
+          && !replica.getLog().hasLoadedRecentIds()) {
+        reason = "the leader is loading recent event ids";
+      }
       boolean isServingVoter =
           replica.isServing() && replica.getGroup().getMembership().isVoter(context.getNodeId());
       if (reason != null && (isServingVoter || !isMoving(replica.getGroup(), metadata))) {

@@ -130,6 +130,11 @@ public final class PartitionLog implements RaftListener {
     return history;
   }
 
+  /** Returns whether the replica has the recent event ids, without which it can lead no write. */
+  public boolean hasLoadedRecentIds() {
+    return recentIds.isLoaded();
+  }
+
   public StageGate<?> getGate() {
     return gate;
   }

@@ -290,12 +290,29 @@ final class WriteQueue {
   void onTick() {
     admitLiveWrites();
     admitBackfill();
+    if (!lookups.isEmpty() && host.getLimits().isUnderRecentIdMemoryPressure()) {
+      failStalledBackfillLookups();
+    }
     if (hasLiveLookupOlderThan(DEFERRAL_NANOS)) {
       for (Lookup lookup : List.copyOf(lookups)) {
         if (lookup.write.request.allowsDeferral() && lookup.isAwaited()) {
           lookup.write.deferKeys(lookup.candidates);
           appendWrite(lookup.write);
         }
+      }
+    }
+  }
+
+  /** Without slack such a lookup never ends, and its eviction limit would fill the id table. */
+  private void failStalledBackfillLookups() {
+    for (Lookup lookup : List.copyOf(lookups)) {
+      if (lookup.write.request.backfill()
+          && host.getNowNanos() - lookup.startNanos > MAX_WAIT_NANOS) {
+        lookups.remove(lookup);
+        fail(
+            lookup.write,
+            ErrorCode.THROTTLED,
+            "live writes need the memory of the event ids that the history lookup keeps");
       }
     }
   }

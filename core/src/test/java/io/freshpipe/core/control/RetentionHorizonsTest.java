@@ -6,7 +6,6 @@ import io.freshpipe.core.pipeline.PipelineCompiler;
 import io.freshpipe.protocol.catalog.Catalog;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class RetentionHorizonsTest {
   private static final long START_MILLIS = 1_800_000_000_000L;
@@ -59,9 +58,6 @@ class RetentionHorizonsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a feature keeps the horizon of its apply, even if most clocks were ahead",
-      withExceptions = AssertionError.class)
   void featureAppliedUnderAWrongHorizonTakesEventsOnceClocksAreCorrected() {
     raiseHorizon(START_MILLIS + 1000 * HOUR_MILLIS, 0);
     String yaml =

@@ -203,6 +203,21 @@ final class EventSelectionTest {
   }
 
   @Test
+  void rowBetweenFutureDatedEventsFollowsBoth() throws IOException {
+    assertAnswer(
+        List.of(
+            new Feature("first", 1, FIRST, "merchant", null, MINUTE, 10_000, 0),
+            new Feature("recent", 1, LAST_N, "merchant", null, MINUTE, 10_000, 3)),
+        List.of(
+            createEvent(NOW + 4000, NOW, "v1"),
+            createEvent(NOW + 2000, NOW, "v2"),
+            createRow(NOW + 3000)),
+        NOW + 5000,
+        "v1",
+        List.of("row", "v2", "v1"));
+  }
+
+  @Test
   void keptNullClearsTheLastValue() throws IOException {
     Feature cleared = new Feature("cleared", 1, LAST, "merchant", null, 0, 1, 0, true, 0);
     List<TestEvent> events =

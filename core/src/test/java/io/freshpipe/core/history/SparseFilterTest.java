@@ -6,9 +6,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.concurrent.locks.StampedLock;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 
 class SparseFilterTest {
   private static final int SEGMENT_COUNT = 4;
@@ -57,6 +59,28 @@ class SparseFilterTest {
     assertThat(listSegments())
         .extracting(segment -> segment.getCachedFilters().size())
         .containsExactly(1, 0, 0, 1);
+  }
+
+  @Test
+  @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void descheduledLockHolderBlocksNoLookup() throws IOException {
+    // This lock is not reentrant, so the test's thread can stand for another holder.
+    StampedLock lock = new StampedLock();
+    LookupCache cache = new LookupCache(1 << 20, lock.asWriteLock());
+    Segment deleted = listSegments().getFirst();
+    Segment other = listSegments().getLast();
+    loadFirstFilter(cache, deleted);
+    long stamp = lock.writeLock();
+
+    assertThat(loadFirstFilter(cache, other)).isNotNull();
+    cache.putValue(other, 0, "page", 1);
+    assertThat(cache.findValue(other, 0, String.class)).isNull();
+    cache.removeSparseFilters(deleted);
+
+    lock.unlockWrite(stamp);
+    cache.putValue(other, 0, "page", 1);
+    assertThat(cache.findValue(other, 0, String.class)).isEqualTo("page");
+    assertThat(deleted.getCachedFilters()).isEmpty();
   }
 
   private static SparseFilter loadFirstFilter(LookupCache cache, Segment segment)

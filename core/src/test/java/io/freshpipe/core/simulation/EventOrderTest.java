@@ -161,6 +161,32 @@ class EventOrderTest {
     }
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "a partition has one order cap, which another key's plausible event time has raised",
+      withExceptions = InvariantViolation.class)
+  void futureDatedEventHidesNoLaterEventBesideAnotherKeysFastProducer() {
+    startCluster(2);
+    writeEvent("routed", nodes.timeline.getWallMillis());
+    nodes.writeEvents(
+        client,
+        "accounts",
+        List.of(
+            Map.of(
+                "event_id",
+                "a",
+                "event_time",
+                nodes.timeline.getWallMillis() + 90,
+                "card",
+                "other")));
+    writeEvent("earlier", nodes.timeline.getWallMillis() + 60_000);
+    writeEvent("later", nodes.timeline.getWallMillis());
+
+    if (readStatus().equals("earlier")) {
+      throw new InvariantViolation("event order", "last has the earlier event's value");
+    }
+  }
+
   private static final class InconsistentOrderError extends AssertionError {
     private static final long serialVersionUID = 1;
   }

@@ -10,6 +10,7 @@ import io.freshpipe.client.WriteResult;
 import io.freshpipe.client.WriteStatus;
 import io.freshpipe.core.node.NodeInspector;
 import io.freshpipe.core.partition.LogTuning;
+import io.freshpipe.core.runtime.WorkClass;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -89,6 +90,38 @@ class RecentIdMemoryTest {
 
     // This heap allows a burst of 12,080 ids, and 543 more in each of the 40 seconds.
     assertThat(fixture.cluster.getObserver().getRecords(0).size()).isBetween(30_000, 40_000);
+  }
+
+  @Test
+  void stalledBackfillLookupDoesNotFillTheIdTable() {
+    startCluster(4 << 20, 2 * SECOND);
+    SimulatedClient importer = fixture.connectClient();
+    fixture.timeline.runFor(5 * SECOND);
+    var group = NodeInspector.findGroup(fixture.cluster.findProcess(1).getNode(), 0);
+    long term = group.getTerm();
+    fixture
+        .cluster
+        .getMachines()
+        .forEach(machine -> machine.getProcess().setWorkersStalled(WorkClass.REPLAY, true));
+    List<WriteResult> results = startBackfill(importer, createEvents(importer, 1));
+    SimulatedClient producer = fixture.connectClient();
+
+    for (int second = 0; second < 300; second++) {
+      List<WriteResult> liveResults = new ArrayList<>();
+      producer.runOnLoop(
+          () ->
+              producer
+                  .getCore()
+                  .write(createEvents(producer, 60), WriteOptions.DEFAULT, liveResults::addAll));
+      fixture.timeline.runFor(SECOND);
+      assertThat(liveResults)
+          .as("second %d", second)
+          .isNotEmpty()
+          .allMatch(WriteResult::isAcknowledged);
+    }
+
+    assertThat(group.getTerm()).as("a full table makes the leader resign").isEqualTo(term);
+    assertThat(results).extracting(WriteResult::status).containsExactly(WriteStatus.UNKNOWN);
   }
 
   private void startCluster(long heapBytes, long sealAgeNanos) {

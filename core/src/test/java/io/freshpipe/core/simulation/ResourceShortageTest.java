@@ -70,9 +70,6 @@ class ResourceShortageTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A node is ready before it has loaded its recent event ids",
-      withExceptions = TimeoutException.class)
   void readyNodesAcknowledgeWithinASecondAlthoughIdsLoadSlowly() throws TimeoutException {
     restartHostsAndAwaitWrite(8 * SECOND);
   }

@@ -19,6 +19,7 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -44,7 +45,7 @@ public final class DiskFileStore implements FileStore {
   private final DirectIo directIo;
 
   private final AtomicLong nextTemporaryId = new AtomicLong();
-  private final Object directoryCreationLock = new Object();
+  private final AtomicInteger directoryCreationCount = new AtomicInteger();
   private volatile long usableBytes;
 
   /**
@@ -158,6 +159,25 @@ public final class DiskFileStore implements FileStore {
     if (!Files.notExists(path, LinkOption.NOFOLLOW_LINKS)) {
       FileOperations.deleteRecursively(path);
       FileOperations.syncPath(Objects.requireNonNull(path.getParent()));
+    }
+  }
+
+  /**
+   * While another writer creates a directory, its entry may not be durable, so this one syncs the
+   * path too. A lock would make a seal wait for a descheduled writer of idle priority.
+   */
+  private void ensureDurableDirectory(Path directory) throws IOException {
+    if (!Files.isDirectory(directory)) {
+      directoryCreationCount.incrementAndGet();
+      try {
+        FileOperations.createDirectoriesDurably(directory);
+      } finally {
+        directoryCreationCount.decrementAndGet();
+      }
+    }
+    for (Path path = directory; !path.equals(root) && directoryCreationCount.get() > 0; ) {
+      path = Objects.requireNonNull(path.getParent());
+      FileOperations.syncPath(path);
     }
   }
 
@@ -278,10 +298,7 @@ public final class DiskFileStore implements FileStore {
       syncContents();
       closeChannels();
       Path directory = Objects.requireNonNull(file.getParent());
-      // Without the lock, a second writer could use a directory whose entry is not yet durable.
-      synchronized (directoryCreationLock) {
-        FileOperations.createDirectoriesDurably(directory);
-      }
+      ensureDurableDirectory(directory);
       Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
 
       FileOperations.syncPath(directory);
