@@ -16,7 +16,6 @@ dialed, and a copy can restart before it finds a node down.
 
 **Cost.** A node that was down while the others moved needs a seed at a new address.
 
-**Not covered.** An empty node still accepts any process of its `cluster_id` that dials it, such as a copy that an earlier release
-first started.
+[A copy at one of the original's addresses](bug-rehearsal-captures-clients.md) needed further rules.
 
 **Test.** `MovedClusterTest#restartedPartialCopyNeverUsesTheAddressesOfTheOriginal`; `scripts/mutate erased-addresses`.

@@ -12,7 +12,7 @@ table, and so sent all later writes to the copy. An emptied node of the original
 | who | rule |
 | --- | --- |
 | Java client, and so each gateway | If a table of another history lacks at least half of its addresses, `ClusterCopyDetector` asks those first. While one has another history, the table is refused; for good if that node has a metadata leader. A new client applies this to its bootstrap addresses. |
-| Empty node | `FirstMetadataRule` holds metadata that lists at most half of its seed addresses for the silence timeout, and prefers any that lists more. |
+| Empty node | `FirstMetadataRule` holds metadata that lists at most half of its seed addresses for the silence timeout, and prefers any that lists more. Before it accepts a seed's id at another address, `PeerSession` dials the seed, since each id has one link. |
 
 **Rejected.** Always refusing such an offer: a restore on partly new machines would need new clients, and seeds can be aliases.
 
@@ -22,4 +22,4 @@ mostly moved joins 3 s later.
 **Limit.** A client or empty node that reaches the copy and no node of the original cannot tell the copy from a restore: it receives the same
 messages in both cases.
 
-**Tests.** `ClusterCopyTest`, `FirstMetadataRuleTest`; `scripts/mutate table-of-copy metadata-of-copy`.
+**Tests.** `ClusterCopyTest`, `FirstMetadataRuleTest`, `PeerAdmissionTest`; `scripts/mutate table-of-copy metadata-of-copy`.

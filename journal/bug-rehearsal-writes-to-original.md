@@ -14,6 +14,6 @@ release's code does. `/v1/bootstrap` and Kafka metadata omit such nodes. The sta
 **Cost.** By reading: while an address is erased, a node of the previous release has an empty line in `/v1/bootstrap`. The Java client skips
 it, but the command line's `ApiClient` does not. If all its probes fail, such a node can also fail a Kafka metadata request.
 
-**Not covered.** A client still takes the higher table of any node that it is given.
+[A copy at one of the original's addresses](bug-rehearsal-captures-clients.md) needed further rules.
 
 **Tests.** `MovedClusterTest#partialCopyGivesClientsNoAddressOfTheOriginal`, `MetadataHandlerTest#isolatedNodeNamesNoNodeWithAnErasedAddress`.

@@ -20,8 +20,19 @@ and the session's own next write hides the restore.
 **Cost.** One more metadata change when a restarted node first leads the metadata group. After it, a read has 6 or 7 more bytes and a
 token 12 to 14 more characters. It needs feature level 2.
 
-**Limits.** A gap needs a metadata leader, while writes and reads go on without one. The restore is missed by a session that was last used
-before the first gap after the backup, or that reads before the restored cluster's gap. Closing that window would make all serving
-after a restart wait for the metadata group. The newest 256 gaps are kept. `restore` has none of these limits.
+**Before the gap.** A gap needs a metadata leader, while reads go on without one. So until a leader's heartbeat confirms that the gaps are
+complete, a started node refuses a session whose sequence is above its own. After a plain restart it has that sequence, or fetches it from a peer.
+After a restore nobody has it. The refusal is `UNAVAILABLE`, and becomes `CLUSTER_RESTORED` with the gap.
 
-**Tests.** `UnmarkedRestoreTest`; `scripts/mutate version-gaps`.
+## Open
+
+| case | why no gap can reveal it |
+| --- | --- |
+| Feature level 1. | The previous release ignores a delta's skipped count, so its versions would differ from its peers'. |
+| No metadata leader ran between the backup and the session's last use. | The session has the backup's sequence. Its token equals that of a session which has read as many events after the restore, so a node must refuse both or neither. Refusing both would stop all session reads after a restart without a metadata leader. |
+| [Some replica nodes keep their disks](bug-index-node-hides-unmarked-restore.md). | The later metadata survives, so no version is discarded. |
+
+All three need evidence for each partition in the token, which is the rejected design above; it was not built. The newest 256 gaps are kept.
+`restore` has none of these limits.
+
+**Tests.** `UnmarkedRestoreTest`; `scripts/mutate version-gaps session-before-gap`.

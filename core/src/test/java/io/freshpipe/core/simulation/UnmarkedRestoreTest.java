@@ -11,6 +11,7 @@ import io.freshpipe.client.Session;
 import io.freshpipe.client.WriteResult;
 import io.freshpipe.core.control.ClusterMetadata;
 import io.freshpipe.core.control.ControlPlane;
+import io.freshpipe.core.partition.LogTuning;
 import io.freshpipe.core.transport.PeerIdentity;
 import io.freshpipe.protocol.message.Request;
 import io.freshpipe.protocol.message.Response;
@@ -26,6 +27,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** All nodes start from a cold backup, without the {@code restore} command. */
 class UnmarkedRestoreTest {
@@ -41,8 +43,8 @@ class UnmarkedRestoreTest {
 
   private static final int PARTITION_COUNT = 9;
 
-  private final DirectedCluster test = new DirectedCluster(9, PARTITION_COUNT);
-  private final Session session = new Session();
+  private DirectedCluster test = new DirectedCluster(9, PARTITION_COUNT);
+  private Session session = new Session();
   private List<SimulatedDisk> backup;
   private List<Runnable> observerRollbacks;
   private SimulatedClient client;
@@ -64,11 +66,7 @@ class UnmarkedRestoreTest {
             .findFirst()
             .orElseThrow();
     key = DirectedCluster.findKey(partition, PARTITION_COUNT);
-    backup = copyDisks();
-    observerRollbacks =
-        IntStream.range(ClusterMetadata.METADATA_GROUP, PARTITION_COUNT)
-            .mapToObj(test.cluster.getObserver()::prepareRollback)
-            .toList();
+    takeBackup();
     restartWithDisks(copyDisks());
     client = test.connectClient();
     writeEvents("observed", 5);
@@ -165,10 +163,69 @@ class UnmarkedRestoreTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "without a metadata leader, a session sees no version that the backup lacks",
+      withExceptions = UndetectedRestoreError.class)
+  void sessionIsRefusedIfNoLeaderFollowedTheBackup() {
+    takeBackup();
+    test.cutLinks(metadataIds, metadataIds);
+    restartWithDisks(copyDisks());
+    writeEvents("discarded", 5);
+    assertThat(readKey(client, session).offset()).isEqualTo(10);
+    test.restoreLinks();
+
+    requireRefusalAfterRestore();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the previous release cannot apply a version gap",
+      withExceptions = UndetectedRestoreError.class)
+  void sessionIsRefusedAtFeatureLevel1() {
+    test.close();
+    test =
+        new DirectedCluster(
+            new SimulatedCluster.Shape(
+                9,
+                0,
+                PARTITION_COUNT,
+                Timeline.MILLISECOND,
+                1L << 30,
+                1L << 30,
+                3_600_000,
+                LogTuning.DEFAULT),
+            1);
+    session = new Session();
+    readEventsThatTheBackupLacks();
+
+    requireRefusalAfterRestore();
+  }
+
+  @Test
   void sessionSurvivesARestartOfAllNodes() {
     restartWithDisks(copyDisks());
 
     assertThat(readKey(test.connectClient(), session).status()).isEqualTo(ReadStatus.FRESH);
+  }
+
+  private static final class UndetectedRestoreError extends AssertionError {
+    private static final long serialVersionUID = 1;
+  }
+
+  private void requireRefusalAfterRestore() {
+    restoreBackup();
+    writeEvents("other", 10);
+    if (readKey(test.connectClient(), session).status() != ReadStatus.REFUSED) {
+      throw new UndetectedRestoreError();
+    }
+  }
+
+  private void takeBackup() {
+    backup = copyDisks();
+    observerRollbacks =
+        IntStream.range(ClusterMetadata.METADATA_GROUP, PARTITION_COUNT)
+            .mapToObj(test.cluster.getObserver()::prepareRollback)
+            .toList();
   }
 
   private void assertRefusedOnce(SimulatedClient reader, Session readSession) {

@@ -153,7 +153,9 @@ final class WalDirectory {
   }
 
   private void keepOrDeleteFreeFile(Path file) throws IOException {
-    if (freeFiles.size() < MAX_FREE_FILE_COUNT && Files.size(file) == format.fileBytes()) {
+    if (freeFiles.size() < MAX_FREE_FILE_COUNT
+        && Files.isRegularFile(file)
+        && Files.size(file) == format.fileBytes()) {
       freeFiles.addLast(file);
     } else {
       Files.delete(file);

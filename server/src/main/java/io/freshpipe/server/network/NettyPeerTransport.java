@@ -182,7 +182,7 @@ public final class NettyPeerTransport implements PeerTransport {
       if (refusal == null) {
         refusal = session.findDuplicateRefusal(hello.identity());
       }
-      if (refusal == null && !hello.fileTransfer()) {
+      if (refusal == null && !hello.fileTransfer() && session.needsProbe(hello)) {
         refusal = session.probeLastProcess(hello.identity());
       }
       if (refusal != null) {

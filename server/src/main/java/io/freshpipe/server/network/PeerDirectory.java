@@ -62,6 +62,24 @@ public final class PeerDirectory {
     return node.peerAddress().equals(seedAddresses.get(node.id()));
   }
 
+  /** Returns whether a peer is a seed, but was last known at another address. */
+  boolean hasLeftSeedAddress(int nodeId) {
+    String seedAddress = seedAddresses.get(nodeId);
+    return seedAddress != null && !seedAddress.equals(peerAddresses.get(nodeId));
+  }
+
+  /**
+   * Returns whether {@code peer} has a seed's id but another address, while this node has no
+   * metadata by which to refuse a copy of the cluster.
+   */
+  boolean mayBelongToCopy(NodeAddress peer) {
+    PeerIdentity identity = findIdentity();
+    return identity != null
+        && identity.metadataVersion() == 0
+        && seedAddresses.containsKey(peer.id())
+        && !isSeedAddress(peer);
+  }
+
   void updateAddress(NodeAddress node) {
     peerAddresses.put(node.id(), node.peerAddress());
   }

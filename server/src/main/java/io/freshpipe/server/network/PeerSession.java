@@ -44,6 +44,7 @@ final class PeerSession {
   private int ticksUntilDial;
   private boolean resolving;
   private boolean prefersSeed;
+  private boolean isDialedAtFormerAddress;
   private boolean isRefused;
 
   PeerSession(int peerId, NettyPeerTransport transport) {
@@ -116,7 +117,14 @@ final class PeerSession {
   /** Returns why either end refuses a connection that this node dialed, or null. */
   @Nullable String checkReply(PeerHello.Reply reply) {
     String refusal = transport.getDirectory().checkReply(peerId, reply, /* fileTransfer= */ false);
-    return refusal == null ? findDuplicateRefusal(reply.identity()) : refusal;
+    if (refusal == null) {
+      refusal = findDuplicateRefusal(reply.identity());
+    }
+    // A replaced process can resume at the seed address, and adopting it would retire the current
+    // one.
+    return refusal == null && isDialedAtFormerAddress && isNewProcess(reply.identity())
+        ? probeLastProcess(reply.identity())
+        : refusal;
   }
 
   /** Refuses a process that would replace one which is still sending; or returns null. */
@@ -134,13 +142,20 @@ final class PeerSession {
         && identity.incarnation() != lastIdentity.incarnation();
   }
 
+  /** Returns whether another process than the sender may be running at the peer's known address. */
+  boolean needsProbe(PeerHello hello) {
+    return lastIdentity == null
+        ? transport.getDirectory().mayBelongToCopy(hello.sender())
+        : isNewProcess(hello.identity());
+  }
+
   /**
    * Dials the peer's known address before a new process may replace the last one, whose silence on
    * an idle link proves nothing. The process that answers is connected. Returns why to refuse
-   * {@code identity} meanwhile, or null if it is not new, or the dial was refused or has timed out.
+   * {@code identity} meanwhile, or null if the dial was refused or has timed out.
    */
   @Nullable String probeLastProcess(@Nullable PeerIdentity identity) {
-    if (identity == null || !isNewProcess(identity)) {
+    if (identity == null) {
       return null;
     }
     Integer remainingTicks =
@@ -244,6 +259,8 @@ final class PeerSession {
               if (superseded) {
                 ChannelFuture _ = attempt.channel().close();
               } else if (attempt.isSuccess()) {
+                isDialedAtFormerAddress =
+                    !isStoredAddress && transport.getDirectory().hasLeftSeedAddress(peerId);
                 transport
                     .getDirectory()
                     .getSecurity()

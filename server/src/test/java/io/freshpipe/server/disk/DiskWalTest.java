@@ -264,6 +264,27 @@ class DiskWalTest {
     assertThat(batches).isEqualTo(durableBatches);
   }
 
+  @Test
+  void startsWithASpareFileThatCannotBeOpened() throws IOException {
+    List<StoredBatch> expected = writeBatches(1);
+    // A link to itself fails stat and open, as a damaged inode does.
+    Files.createSymbolicLink(directory.resolve("a.free"), Path.of("a.free"));
+
+    assertThat(recoverBatches()).isEqualTo(expected);
+  }
+
+  @Test
+  void discardsNothingIfAFileInUseCannotBeOpened() throws IOException {
+    List<StoredBatch> expected = writeBatches(9);
+    Path hiddenFile = Files.move(getFile(2), directory.resolve("hidden"));
+    Files.createSymbolicLink(getFile(2), getFile(2));
+    assertThatThrownBy(this::recoverBatches).hasMessageContaining(getFile(2).toString());
+
+    Files.delete(getFile(2));
+    Files.move(hiddenFile, getFile(2));
+    assertThat(recoverBatches()).isEqualTo(expected);
+  }
+
   private DiskWal openWal() throws IOException {
     recovered.clear();
     DiskWal wal = new DiskWal(directory, FILE_BYTES, Runnable::run, failures::add);

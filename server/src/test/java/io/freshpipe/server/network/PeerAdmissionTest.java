@@ -6,9 +6,12 @@ import static org.awaitility.Awaitility.await;
 
 import io.freshpipe.core.transport.PeerAdmission;
 import io.freshpipe.core.transport.PeerIdentity;
+import io.freshpipe.protocol.message.NodeAddress;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentHashMap;
@@ -100,13 +103,62 @@ class PeerAdmissionTest {
     }
   }
 
+  @Test
+  void processAtTheSeedAddressDoesNotReplaceARunningOne() throws Exception {
+    try (TestNode node = startNodeWithSeed(1)) {
+      TestNode replacement = startNode(2, SECOND_INCARNATION + 1);
+      replacement.addPeer(3, node.peerPort);
+      replacement.sendFrame(3, new byte[] {1});
+      node.receivedFrames.take();
+      // With the same incarnation, this only ends the connection.
+      replacement.close();
+      try (TestNode reconnected = startNode(2, SECOND_INCARNATION + 1)) {
+        node.addPeer(2, reconnected.peerPort);
+        await()
+            .until(
+                () -> {
+                  node.sendFrame(2, new byte[] {2});
+                  return !reconnected.receivedFrames.isEmpty();
+                });
+      }
+      assertThat(second.receivedFrames).isEmpty();
+    }
+  }
+
+  @Test
+  void emptyNodePrefersItsSeedToACopyThatDialsFirst() throws Exception {
+    try (TestNode emptyNode = startNodeWithSeed(0);
+        TestNode copy = startNode(2, SECOND_INCARNATION + 1)) {
+      copy.addPeer(3, emptyNode.peerPort);
+
+      await()
+          .during(Duration.ofSeconds(1))
+          .until(
+              () -> {
+                copy.sendFrame(3, new byte[] {1});
+                return emptyNode.receivedFrames.isEmpty();
+              });
+    }
+  }
+
+  /** Starts node 3, whose only seed is {@code second}. */
+  private TestNode startNodeWithSeed(long metadataVersion) throws IOException {
+    String seedAddress = InetAddress.getLoopbackAddress().getHostAddress() + ":" + second.peerPort;
+    List<NodeAddress> seeds = List.of(new NodeAddress(2, seedAddress, "", "", ""));
+    return addAdmission(new TestNode(root, "test", 3, 0, seeds), 30, metadataVersion);
+  }
+
   private TestNode startNode(int nodeId, long ownIncarnation) throws IOException {
     TestNode node = new TestNode(root.resolve("process-" + ownIncarnation), "test", nodeId, 0);
+    return addAdmission(node, ownIncarnation, 1);
+  }
+
+  private TestNode addAdmission(TestNode node, long ownIncarnation, long metadataVersion) {
     node.peers.setAdmission(
         new PeerAdmission() {
           @Override
           public PeerIdentity getIdentity() {
-            return new PeerIdentity(ownIncarnation, 0, 1, 1);
+            return new PeerIdentity(ownIncarnation, 0, 1, metadataVersion);
           }
 
           @Override

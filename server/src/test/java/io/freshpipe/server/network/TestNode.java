@@ -38,6 +38,11 @@ final class TestNode implements AutoCloseable {
   private final DataDirectory directory;
 
   TestNode(Path root, String clusterId, int nodeId, int port) throws IOException {
+    this(root, clusterId, nodeId, port, List.of());
+  }
+
+  TestNode(Path root, String clusterId, int nodeId, int port, List<NodeAddress> seeds)
+      throws IOException {
     directory = DataDirectory.openDirectory(root.resolve(clusterId + nodeId), clusterId, nodeId);
     files = new DiskFileStore(directory, 0);
     loop = new NodeLoop(nodeLoops.next(), new SystemClock(), failures::add);
@@ -47,7 +52,7 @@ final class TestNode implements AutoCloseable {
             clusterId,
             directory.readFoundingDescription(),
             new NodeAddress(nodeId, "", "", "", ""),
-            List.of(),
+            seeds,
             TransportSecurity.PLAINTEXT);
     transport = new NettyPeerTransport(loop, peers);
     remoteFiles = new SocketRemoteFiles(peers, blockedPeers::contains);
