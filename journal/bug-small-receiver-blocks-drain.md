@@ -10,6 +10,6 @@
 
 **Cost.** If two of a group's nodes are drained together, both copies run at once, and a node can exceed 8 moves.
 
-**Not changed.** A move to a small disk still waits until an operator adds space or drains the receiver, and only that node's log names the cause.
+The planner's choice of that receiver has [its own fix](bug-history-stays-on-small-disk.md).
 
 **Test.** `PlacementPlannerTest.drainOfAReceiverRedirectsItsUnfinishedMoves`.

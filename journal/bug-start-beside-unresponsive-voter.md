@@ -35,4 +35,17 @@ is unresponsive, and A and B found the group again. A durable record of the repo
 one fixed pair is safe, but helps for one missing node in three. The metadata could record which nodes have ever started, and so release the
 partitions, but not its own group. That needs a new metadata format, and is not built.
 
+## A second review
+
+The argument for a crash holds. In the reported case, A heard B until the kill, but B and C could have elected a leader while A heard neither.
+
+For a first start, two designs were worked out and not built. One founds each group with a pair that the metadata selects once. The other requires
+all votes in the first election, and lets one selected pair remove the third voter if neither has ever voted. In both, the metadata group's pair
+must be fixed, so a three-node cluster gains for one absent node of three.
+
+Both also conflict with `recover`, which needs no metadata leader. Let {A, B} be the selected pair. B and C found the group with `recover` on intact
+disks while A is absent, and commit. B then returns with an image of its formatted disk, and A starts while C is unresponsive. A and B are in the state
+of a first start, so they would found the group again, although only one replica lost data. Today they wait. A cluster that has never run holds
+nothing, so `recover` on it is safe, and only the operator knows that it has never run.
+
 **Tests.** `UnresponsiveVoterTest`, with two expected failures, and `FaultIntegrationTest.cleanRestartJustAfterAPeerFailsNeedsNoOperator`.

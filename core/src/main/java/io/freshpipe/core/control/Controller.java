@@ -98,6 +98,9 @@ final class Controller {
 
   void onRequest(int senderId, long senderVersion, LeaderRequest request, long nowNanos) {
     ClusterMetadata metadata = Objects.requireNonNull(store.getMetadata());
+    if (request instanceof Registration) {
+      tracker.recordRegistration(senderId, metadata, nowNanos);
+    }
     tracker.recordMessage(senderId, senderVersion, nowNanos);
     switch (request) {
       case Registration registration -> topology.recordRegistration(registration.node(), metadata);

@@ -1,5 +1,6 @@
 package io.freshpipe.core.control;
 
+import io.freshpipe.core.history.HistoryResources;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -11,6 +12,8 @@ final class DiskSpace {
   private static final double HEADROOM_FRACTION = 0.1;
 
   private final long[] historyBytesByPartition;
+  private final Map<Integer, Long> freeBytesByNode = new HashMap<>();
+  // The free bytes beyond the headroom.
   private final Map<Integer, Long> spareBytesByNode = new HashMap<>();
   private final Map<Integer, IndexedReport> reports;
 
@@ -22,6 +25,8 @@ final class DiskSpace {
             reports.values(), partitions.size(), NodeReport.Replica::historyBytes);
     reports.forEach(
         (nodeId, report) -> spareBytesByNode.put(nodeId, computeSpareBytes(report.getReport())));
+    reports.forEach(
+        (nodeId, report) -> freeBytesByNode.put(nodeId, report.getReport().freeDiskBytes()));
     for (int partition = 0; partition < partitions.size(); partition++) {
       for (int nodeId : partitions.get(partition).target()) {
         reserveSpace(partition, nodeId);
@@ -36,12 +41,32 @@ final class DiskSpace {
     return space;
   }
 
-  /** Returns whether a replica of a group fits on a node. Nothing fits on one without a report. */
+  /**
+   * Returns whether a node would copy all history of a group. Nothing fits on one without a report.
+   */
   boolean hasSpaceFor(int groupId, int nodeId) {
+    long missingBytes = computeMissingBytes(groupId, nodeId);
+    return keepsHeadroom(groupId, nodeId)
+        && !isWaitingForSpace(groupId, nodeId)
+        && (missingBytes == 0
+            || freeBytesByNode.getOrDefault(nodeId, 0L) - missingBytes
+                >= HistoryResources.computeCopyReserveBytes(historyBytesByPartition[groupId]));
+  }
+
+  /** Like {@link #hasSpaceFor}, but on a small disk the copy of old history may stop early. */
+  boolean keepsHeadroom(int groupId, int nodeId) {
     return computeMissingBytes(groupId, nodeId) <= spareBytesByNode.getOrDefault(nodeId, -1L);
   }
 
+  boolean isWaitingForSpace(int groupId, int nodeId) {
+    IndexedReport report = reports.get(nodeId);
+    NodeReport.Replica replica = report == null ? null : report.findReplica(groupId);
+    return replica != null && replica.isWaitingForSpace();
+  }
+
   void reserveSpace(int groupId, int nodeId) {
+    freeBytesByNode.computeIfPresent(
+        nodeId, (_, freeBytes) -> freeBytes - computeMissingBytes(groupId, nodeId));
     spareBytesByNode.computeIfPresent(
         nodeId, (_, spareBytes) -> spareBytes - computeMissingBytes(groupId, nodeId));
   }

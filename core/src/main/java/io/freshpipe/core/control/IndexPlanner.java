@@ -1,5 +1,6 @@
 package io.freshpipe.core.control;
 
+import io.freshpipe.core.rowstore.BaseDirectory;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -14,7 +15,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Places index copies. It replaces those of dead and draining nodes, and balances their counts. A
- * partition's copies share a machine or zone only if the nodes allow nothing else.
+ * partition's copies share a machine or zone only if the nodes allow nothing else. A node that is
+ * low on disk space gets only the replacements that no other can take.
  */
 final class IndexPlanner {
   private static final int MAX_MOVES_PER_NODE = 8;
@@ -22,6 +24,7 @@ final class IndexPlanner {
   private final Map<Integer, NodeInfo> nodes = new TreeMap<>();
   private final List<NodeInfo> eligibleNodes = new ArrayList<>();
   private final Set<Integer> evictedIds;
+  private final Set<Integer> lowSpaceIds = new HashSet<>();
   private final Map<Integer, Integer> copyCounts = new HashMap<>();
   private final Map<Integer, Integer> moveCounts = new HashMap<>();
 
@@ -72,6 +75,12 @@ final class IndexPlanner {
   /** Returns the changed copies, by partition. {@code reports} are by node id. */
   Map<Integer, IndexCopies> planCopies(
       List<Placement> placements, Map<Integer, IndexedReport> reports) {
+    reports.forEach(
+        (nodeId, report) -> {
+          if (report.getReport().freeDiskBytes() < BaseDirectory.REPLAY_DISK_RESERVE_BYTES) {
+            lowSpaceIds.add(nodeId);
+          }
+        });
     for (Placement placement : placements) {
       IndexCopies copies = placement.indexCopies();
       for (int nodeId : copies.target()) {
@@ -116,6 +125,7 @@ final class IndexPlanner {
     int conflictChange =
         countConflicts(receiver, stayingIds) - countConflicts(getNode(donorId), stayingIds);
     return moveCounts.getOrDefault(receiver.id(), 0) < MAX_MOVES_PER_NODE
+        && !lowSpaceIds.contains(receiver.id())
         && (conflictChange < 0
             || (conflictChange == 0 && getCopyCount(donorId) - getCopyCount(receiver.id()) >= 2));
   }
@@ -124,7 +134,8 @@ final class IndexPlanner {
     return eligibleNodes.stream()
         .filter(node -> !excludedIds.contains(node.id()))
         .min(
-            Comparator.comparingInt((NodeInfo node) -> countConflicts(node, stayingIds))
+            Comparator.comparing((NodeInfo node) -> lowSpaceIds.contains(node.id()))
+                .thenComparingInt(node -> countConflicts(node, stayingIds))
                 .thenComparingInt(node -> getCopyCount(node.id())))
         .orElse(null);
   }

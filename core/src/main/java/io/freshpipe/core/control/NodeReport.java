@@ -26,6 +26,7 @@ public record NodeReport(
    * @param laggingGroupIds the inactive {@code READY} groups that are not level with the index
    * @param fullHistoryViewIds inactive versions whose windowless features are known to start before
    *     every event of this replica
+   * @param isWaitingForSpace whether it lacks history that does not fit on its disk
    */
   public record Replica(
       int partition,
@@ -41,7 +42,8 @@ public record NodeReport(
       long offset,
       Map<Integer, Long> failedEventCounts,
       List<Integer> laggingGroupIds,
-      List<Integer> fullHistoryViewIds) {
+      List<Integer> fullHistoryViewIds,
+      boolean isWaitingForSpace) {
     /** Describes an index copy, which has no history. */
     public Replica(
         int partition,
@@ -67,7 +69,8 @@ public record NodeReport(
           0,
           Map.of(),
           List.of(),
-          List.of());
+          List.of(),
+          false);
     }
   }
 

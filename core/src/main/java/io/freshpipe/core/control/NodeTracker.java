@@ -9,6 +9,9 @@ import java.util.function.Predicate;
 
 /** The metadata leader's knowledge of the nodes. It lasts for one term and is not replicated. */
 final class NodeTracker {
+  /** One start may end a long outage, and one more may correct its configuration. */
+  private static final int CRASH_LOOP_START_COUNT = 3;
+
   private final Map<Integer, Contact> contacts = new HashMap<>();
   // Sorted by node id. Holds the latest report of each node that is running.
   private final Map<Integer, IndexedReport> reports = new TreeMap<>();
@@ -22,6 +25,10 @@ final class NodeTracker {
     long metadataVersion;
     long storedVersion;
     long reportRound;
+    // The starts since the node was last ready, and the time from its failure to the last of them.
+    int startCount;
+    long failureNanos;
+    long restartingNanos;
   }
 
   NodeTracker(ClusterMetadata metadata, Map<Integer, Long> priorDowntimeNanos, long nowNanos) {
@@ -38,6 +45,32 @@ final class NodeTracker {
     contact.storedVersion = Math.min(contact.storedVersion, metadataVersion);
   }
 
+  /**
+   * Must precede {@link #recordMessage}. A registration after a missed report counts as a start.
+   */
+  void recordRegistration(int nodeId, ClusterMetadata metadata, long nowNanos) {
+    Contact contact = contacts.get(nodeId);
+    if (contact != null
+        && nowNanos - contact.receivedNanos
+            > 2 * NodeReporter.computeReportIntervalNanos(metadata)) {
+      if (contact.startCount++ == 0) {
+        contact.failureNanos = contact.receivedNanos;
+      }
+      contact.restartingNanos = nowNanos - contact.failureNanos;
+    }
+  }
+
+  /**
+   * Returns whether a node has kept restarting for over {@code durationNanos}, and never become
+   * ready.
+   */
+  boolean isInCrashLoop(int nodeId, long durationNanos) {
+    Contact contact = contacts.get(nodeId);
+    return contact != null
+        && contact.startCount >= CRASH_LOOP_START_COUNT
+        && contact.restartingNanos > durationNanos;
+  }
+
   void recordStoredVersion(int nodeId, long storedVersion) {
     getContact(nodeId).storedVersion = storedVersion;
   }
@@ -45,6 +78,9 @@ final class NodeTracker {
   /** Stores a report that was collected after the heartbeat of {@code round}. */
   void recordReport(int nodeId, long round, NodeReport report) {
     getContact(nodeId).reportRound = round;
+    if (report.health().startingReason() == null) {
+      getContact(nodeId).startCount = 0;
+    }
     reports.put(nodeId, new IndexedReport(report));
   }
 

@@ -11,6 +11,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BiPredicate;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -19,9 +20,10 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Chooses the next placement changes, as new targets by group id. In order of priority, it replaces
- * the replicas of dead and draining nodes, separates replicas that share a machine or zone,
- * balances the weight of replicas, and balances that of preferred leaders. A replica moves only to
- * a node with {@link DiskSpace} for it. Each slice makes at most one search.
+ * the replicas of dead and draining nodes and those whose history does not fit, separates replicas
+ * that share a machine or zone, balances the weight of replicas, and balances that of preferred
+ * leaders. A replica moves only to a node with {@link DiskSpace} for it. Each slice makes at most
+ * one search.
  *
  * <p>A move that makes two nodes replication peers has a cost, which is higher beyond {@link
  * #MAX_PEER_COUNT}. That keeps partitions in few copysets. See journal/control-plane.md.
@@ -158,21 +160,24 @@ final class PlacementPlanner implements SlicedTask<Map<Integer, List<Integer>>> 
     private void classifyGroup(Group group) {
       if (!diskSpace.hasAnyReport(group.hosts.stream().mapToInt(node -> node.id))) {
         unmeasuredGroups.add(group);
-      } else if (group.target.stream().anyMatch(node -> node.isEvicted)) {
+      } else if (group.target.stream().anyMatch(node -> mustMove(group, node))) {
         damagedGroups.add(group);
       } else if (group.isStable() && PlacementModel.countGroupConflicts(group) > minConflicts) {
         conflictingGroups.add(group);
       }
     }
 
+    private boolean mustMove(Group group, Node node) {
+      return node.isEvicted || diskSpace.isWaitingForSpace(group.id, node.id);
+    }
+
     private void repairGroup(Group group) {
       int slot = -1;
-      // A draining node may be the receiver of a move that cannot end, so one move is no obstacle.
-      boolean hasTwoMoves = group.hosts.size() > Placement.REPLICA_COUNT + 1;
+      // The node may be the receiver of a move that cannot end, so unfinished moves are no
+      // obstacle.
       for (int i = 0; i < Placement.REPLICA_COUNT; i++) {
         Node node = group.target.get(i);
-        boolean isDue = node.isEvicted && (!node.isRunning || !hasTwoMoves);
-        if (isDue && (slot < 0 || !node.isRunning)) {
+        if (mustMove(group, node) && (slot < 0 || !node.isRunning)) {
           slot = i;
         }
       }
@@ -180,7 +185,11 @@ final class PlacementPlanner implements SlicedTask<Map<Integer, List<Integer>>> 
       if (slot < 0 || group.hosts.stream().filter(node -> node.isRunning).count() < 2) {
         return;
       }
-      Move move = findReceiver(group, slot);
+      Move move = findReceiver(group, slot, diskSpace::hasSpaceFor);
+      if (move == null && !group.target.get(slot).isRunning) {
+        // A third voter protects new events even without old history.
+        move = findReceiver(group, slot, diskSpace::keepsHeadroom);
+      }
       if (move == null && !group.target.containsAll(model.eligibleNodes)) {
         unplacedGroupIds.add(group.id);
       }
@@ -191,7 +200,7 @@ final class PlacementPlanner implements SlicedTask<Map<Integer, List<Integer>>> 
     private void separateReplicas(Group group) {
       Move best = null;
       for (int slot = 0; slot < Placement.REPLICA_COUNT; slot++) {
-        Move move = findReceiver(group, slot);
+        Move move = findReceiver(group, slot, diskSpace::hasSpaceFor);
         if (move != null && move.conflictCount() < 0 && move.isBetterThan(best)) {
           best = move;
         }
@@ -200,10 +209,11 @@ final class PlacementPlanner implements SlicedTask<Map<Integer, List<Integer>>> 
     }
 
     /** Finds the best node for a slot. An overloaded node is the last choice. */
-    private @Nullable Move findReceiver(Group group, int slot) {
+    private @Nullable Move findReceiver(
+        Group group, int slot, BiPredicate<Integer, Integer> hasSpace) {
       Move best = null;
       for (Node receiver : model.eligibleNodes) {
-        if (!canReceive(group, receiver)) {
+        if (!canReceive(group, receiver, hasSpace)) {
           continue;
         }
         Move move = evaluateMove(group, slot, receiver);
@@ -215,10 +225,10 @@ final class PlacementPlanner implements SlicedTask<Map<Integer, List<Integer>>> 
       return best;
     }
 
-    private boolean canReceive(Group group, Node receiver) {
+    private boolean canReceive(Group group, Node receiver, BiPredicate<Integer, Integer> hasSpace) {
       return !group.target.contains(receiver)
           && !unmeasuredGroups.contains(group)
-          && diskSpace.hasSpaceFor(group.id, receiver.id);
+          && hasSpace.test(group.id, receiver.id);
     }
 
     /** Returns the node furthest outside the tolerance, or null. */
@@ -254,7 +264,7 @@ final class PlacementPlanner implements SlicedTask<Map<Integer, List<Integer>>> 
         @Nullable Move best, Group group, int slot, Node receiver) {
       if (group.target.get(slot).load - receiver.load <= group.weight
           || !group.isStable()
-          || !canReceive(group, receiver)) {
+          || !canReceive(group, receiver, diskSpace::hasSpaceFor)) {
         return best;
       }
       Move move = evaluateMove(group, slot, receiver);

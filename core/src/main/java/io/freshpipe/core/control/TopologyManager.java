@@ -182,6 +182,7 @@ final class TopologyManager {
       if (placement.replacement() instanceof Placement.Replacement(int failedId, int receiverId)
           && !placements.containsKey(partition)
           && Objects.requireNonNull(metadata.findNode(failedId)).state() == NodeState.UP
+          && !tracker.isInCrashLoop(failedId, replacementDelayNanos)
           && hasMoreHistory(partition, failedId, receiverId)) {
         List<Integer> target =
             placement.target().stream()
@@ -240,9 +241,10 @@ final class TopologyManager {
     Set<Integer> unresponsiveNodeIds = new TreeSet<>();
     Set<Integer> expiredIds = new TreeSet<>();
     for (NodeEntry node : metadata.nodes()) {
-      if (!tracker.isRunning(node, nowNanos)) {
+      boolean isInCrashLoop = tracker.isInCrashLoop(node.id(), delayNanos);
+      if (isInCrashLoop || !tracker.isRunning(node, nowNanos)) {
         unresponsiveNodeIds.add(node.id());
-        if (tracker.getAbsenceNanos(node.id(), nowNanos) > delayNanos) {
+        if (isInCrashLoop || tracker.getAbsenceNanos(node.id(), nowNanos) > delayNanos) {
           expiredIds.add(node.id());
         }
       }

@@ -41,6 +41,7 @@ final class GapFetcher {
   private CopySpace.Limit spaceLimit = new CopySpace.Limit(0, 0);
   private int failureCount;
   private int spaceFailureCount;
+  private boolean isWaitingForSpace;
   private long backoffNanos = MIN_BACKOFF_NANOS;
   private long retryNanos;
 
@@ -64,6 +65,10 @@ final class GapFetcher {
     startFetches();
   }
 
+  boolean isWaitingForSpace() {
+    return isWaitingForSpace;
+  }
+
   private void startFetches() {
     // Each urgent file can show that no older one is urgent, so none is fetched ahead.
     int maxCopyCount =
@@ -73,6 +78,7 @@ final class GapFetcher {
         && runtime.clock().getMonotonicNanos() >= retryNanos) {
       List<OffsetRange> gaps = findUnclaimedGaps();
       if (gaps.isEmpty()) {
+        isWaitingForSpace = false;
         listedNames.clear();
         return;
       }
@@ -154,6 +160,7 @@ final class GapFetcher {
   }
 
   private void onFetched(FetchTask.Result result) {
+    isWaitingForSpace = false;
     failureCount = 0;
     backoffNanos = MIN_BACKOFF_NANOS;
     listedPeerId = result.remainingListing().peerId();
@@ -166,6 +173,7 @@ final class GapFetcher {
   }
 
   private void waitForSpace(Exception cause) {
+    isWaitingForSpace = true;
     listedNames.clear();
     retryNanos = runtime.clock().getMonotonicNanos() + SPACE_RETRY_NANOS;
     if (spaceFailureCount++ % FAILURES_PER_WARNING == 0) {

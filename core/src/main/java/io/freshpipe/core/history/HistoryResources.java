@@ -54,6 +54,15 @@ public final class HistoryResources {
     cache = new LookupCache(cacheBytes);
   }
 
+  /**
+   * Returns the free space that a node needs to copy the last file of a history of {@code
+   * historyBytes}.
+   */
+  public static long computeCopyReserveBytes(long historyBytes) {
+    return DEFAULT_MIN_FREE_BYTES
+        + CopySpace.MAX_COPY_COUNT * Math.min(historyBytes, RewritePlanner.MAX_SEGMENT_BYTES);
+  }
+
   TaskExecutor getExecutor() {
     return executor;
   }

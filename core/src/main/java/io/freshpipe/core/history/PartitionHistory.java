@@ -244,6 +244,11 @@ public final class PartitionHistory {
         .sum();
   }
 
+  /** Returns whether a copy of missing offsets waits for disk space. */
+  public boolean isWaitingForSpace() {
+    return urgentFetcher.isWaitingForSpace() || backgroundFetcher.isWaitingForSpace();
+  }
+
   /** Cancels all tasks. No callback of an earlier call runs afterwards. */
   public void close() {
     if (!closed) {

@@ -12,7 +12,7 @@ final class RewritePlanner {
   private static final int MIN_FAN_IN = 8;
   static final int MAX_FAN_IN = 64;
   private static final long MAX_RECORD_COUNT = 2 << 20;
-  private static final long MAX_SEGMENT_BYTES = 128L << 20;
+  static final long MAX_SEGMENT_BYTES = 128L << 20;
 
   // A merge buffers up to one stripe of each input.
   private static final long MAX_BUFFERED_BYTES = 48L << 20;

@@ -146,7 +146,8 @@ public final class IndexCopy implements ReadSource {
             .filter(
                 groupId -> !createViewReport(Objects.requireNonNull(views.get(groupId))).serving())
             .toList(),
-        List.of());
+        List.of(),
+        false);
   }
 
   NodeReport.ViewPartition createViewReport(ViewLoad view) {

@@ -362,7 +362,8 @@ final class Replica implements PartitionLog.Downstream {
         startTimesByViewId.entrySet().stream()
             .filter(view -> !canExcludeEvents(view.getValue()))
             .map(Map.Entry::getKey)
-            .toList());
+            .toList(),
+        log.getHistory().isWaitingForSpace());
   }
 
   private boolean canExcludeEvents(Map<Integer, Long> startTimesByStreamId) {

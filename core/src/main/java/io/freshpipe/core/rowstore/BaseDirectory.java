@@ -21,7 +21,7 @@ public record BaseDirectory(FileStore files, String path, int partition) {
   /** Bases can be recomputed, so they leave this much free space to the log's history. */
   private static final long DISK_RESERVE_BYTES = 256 << 20;
 
-  private static final long REPLAY_DISK_RESERVE_BYTES = 2L << 30;
+  public static final long REPLAY_DISK_RESERVE_BYTES = 2L << 30;
   private static final String BASE_SUFFIX = ".base";
   private static final Pattern NAME_PATTERN =
       Pattern.compile(".*/(\\d{1,9})-(\\d{1,18})\\.(base|checkpoint)");

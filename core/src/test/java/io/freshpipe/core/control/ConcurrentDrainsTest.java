@@ -5,7 +5,6 @@ import static io.freshpipe.core.control.TestNodes.createNode;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Partition 0 has two unfinished moves, from nodes 1 and 2 to nodes 4 and 5. */
 class ConcurrentDrainsTest {
@@ -21,9 +20,6 @@ class ConcurrentDrainsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "The planner redirects no move of a group that has two",
-      withExceptions = AssertionError.class)
   void drainOfAReceiverRedirectsOneOfTwoMoves() {
     cluster.setNode(createNode(6, 6, 1), NodeState.UP);
     cluster.setNode(cluster.metadata.findNode(4).info(), NodeState.DRAINING);

@@ -10,6 +10,8 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 class IndexPlannerTest {
   private static final int PARTITION_COUNT = 60;
@@ -43,6 +45,24 @@ class IndexPlannerTest {
     assertThat(changes.values())
         .hasSize(8)
         .allSatisfy(copies -> assertThat(copies.getHosts()).containsExactlyInAnyOrder(4, 5, 6));
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"UP", "DRAINING"})
+  void copiesAvoidANodeWithoutDiskSpace(NodeState donorState) {
+    ClusterMetadata metadata = createMetadata(2);
+    List<NodeEntry> nodes =
+        IntStream.rangeClosed(4, 7)
+            .mapToObj(id -> new NodeEntry(createIndexNode(id), id == 4 ? donorState : NodeState.UP))
+            .toList();
+
+    Map<Integer, IndexCopies> changes =
+        new IndexPlanner(nodes, Set.of(), Set.of())
+            .planCopies(metadata.partitions(), Map.of(6, TestReports.createReport(List.of(), 0)));
+
+    assertThat(changes.values())
+        .isNotEmpty()
+        .allSatisfy(copies -> assertThat(copies.target()).containsOnly(5, 7));
   }
 
   @Test

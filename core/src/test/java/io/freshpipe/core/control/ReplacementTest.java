@@ -2,7 +2,11 @@ package io.freshpipe.core.control;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ReplacementTest {
   private final TestCluster cluster = new TestCluster(6, 24, 1);
@@ -25,6 +29,25 @@ class ReplacementTest {
           .hasSameElementsAs(cluster.initialMetadata.getPlacement(partition).target());
     }
     cluster.waitUntil(() -> !isAnyPartitionMoving());
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void restartingNodeIsReplacedUnlessItBecomesReady(boolean becomesReady) {
+    cluster.moveDurationMillis = 10_000;
+    TestNode node = cluster.getNonMember();
+
+    for (int startCount = 0; startCount < 10; startCount++) {
+      cluster.killNode(node.getNodeId());
+      cluster.runFor(2500);
+      node = cluster.restartNode(node);
+      node.health =
+          new NodeHealth(becomesReady ? null : "catching up", List.of(), Map.of(), null, List.of());
+      cluster.runFor(2000);
+    }
+
+    assertThat(cluster.getMetadata().findHostIds().contains(node.getNodeId()))
+        .isEqualTo(becomesReady);
   }
 
   @Test

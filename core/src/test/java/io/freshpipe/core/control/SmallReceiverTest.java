@@ -6,13 +6,9 @@ import io.freshpipe.core.history.HistoryResources;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class SmallReceiverTest {
   @Test
-  @ExpectedToFail(
-      value = "Placement leaves a tenth of a disk free, which can be less than a copy requires",
-      withExceptions = AssertionError.class)
   void noMoveGoesToANodeThatWouldRefuseTheCopy() {
     List<Placement> partitions = List.of(new Placement(List.of(1, 2, 3), List.of(1, 2, 3), 1));
     IndexedReport source =

@@ -61,7 +61,8 @@ final class TestNode implements ControlHost, RaftHost, NodeClock, PeerTransport,
   boolean isPaused;
   long receivedMessageCount;
   long receivedBytes;
-  long freeDiskBytes = 1L << 30;
+  long freeDiskBytes = 1L << 40;
+  NodeHealth health = NodeHealth.HEALTHY;
 
   private final TestCluster cluster;
   private final Heartbeats heartbeats = new Heartbeats();
@@ -239,7 +240,7 @@ final class TestNode implements ControlHost, RaftHost, NodeClock, PeerTransport,
         1,
         2,
         freeDiskBytes,
-        NodeHealth.HEALTHY);
+        health);
   }
 
   /** Models a partition: its first running target node leads, and a move needs all three. */
@@ -269,7 +270,8 @@ final class TestNode implements ControlHost, RaftHost, NodeClock, PeerTransport,
         0,
         Map.of(),
         List.of(),
-        List.of());
+        List.of(),
+        false);
   }
 
   private void openGroup(GroupStorage storage) {

@@ -23,7 +23,8 @@ final class TestReports {
         offset,
         Map.of(),
         List.of(),
-        List.of());
+        List.of(),
+        false);
   }
 
   static IndexedReport createReport(List<NodeReport.Replica> replicas, long freeDiskBytes) {

@@ -3,12 +3,16 @@ package io.freshpipe.core.simulation;
 import static io.freshpipe.core.simulation.Timeline.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.freshpipe.client.WriteResult;
+import io.freshpipe.client.WriteStatus;
 import io.freshpipe.core.control.AdminCommand;
 import io.freshpipe.core.control.ClusterMetadata;
+import io.freshpipe.core.control.NodeState;
 import io.freshpipe.core.control.Placement;
 import io.freshpipe.core.node.NodeInspector;
 import io.freshpipe.core.raft.RaftGroup;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -63,6 +67,36 @@ class MoveCompletionTest {
     assertThat(findGroup(drainedId, partition)).as("the former replica").isNotNull();
     failedMachine.startProcess();
     test.waitUntil(() -> findGroup(drainedId, partition) == null);
+  }
+
+  @Test
+  void allThreeReplicasMoveAtOnceWithTheirEvents() {
+    test.applyPipeline(
+        1, "streams: {payments: {retention: 35d, fields: {card: string}, keys: {card: card}}}");
+    List<Map<String, ?>> events =
+        List.of(
+            Map.of(
+                "event_id",
+                1,
+                "event_time",
+                test.timeline.getWallMillis(),
+                "card",
+                DirectedCluster.findKey(0, NODE_COUNT)));
+    test.writeEvents(test.connectClient(), "payments", events);
+    List<Integer> drainedIds = getMetadata().getPlacement(0).hosts();
+
+    for (int nodeId : drainedIds) {
+      test.cluster.sendAdminCommand(getMachine(1), new AdminCommand.Drain(nodeId), _ -> {});
+    }
+
+    test.waitUntil(() -> getMetadata().getPlacement(0).hosts().size() == 6);
+    test.waitUntil(
+        () ->
+            drainedIds.stream()
+                .allMatch(nodeId -> getMetadata().findNode(nodeId).state() == NodeState.REMOVED));
+    assertThat(test.writeEvents(test.connectClient(), "payments", events))
+        .extracting(WriteResult::status)
+        .containsExactly(WriteStatus.DUPLICATE);
   }
 
   private ClusterMetadata getMetadata() {

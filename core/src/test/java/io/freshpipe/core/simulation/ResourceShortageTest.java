@@ -57,9 +57,6 @@ class ResourceShortageTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A replica with no space for its history is not moved to a node that has space",
-      withExceptions = TimeoutException.class)
   void historyRegainsThreeCopiesBesideASmallDisk() throws TimeoutException {
     replaceDiskAndAwaitThreeCopies(512 << 20);
   }
