@@ -10,6 +10,6 @@ the files. It then creates `wal/damaged`, and `recover` returns 409 while that e
 log has durably reached its vote floor.
 
 **Cost.** A start reads two more files of 4 MiB. A power loss that stores the pages of one write out of order also creates the file. An operator
-who accepts the loss deletes it. Damage from some fragment through the very last one still looks like a torn tail.
+who accepts the loss deletes it. Damage through the very last fragment needed [another fix](bug-wal-tail-damage-looks-torn.md).
 
 **Tests.** `DiskWalTest.marksDamageBeforeTheEndAcrossRestarts` and `FaultIntegrationTest.trustDiskIsRefusedUntilADamagedWalIsRepaired`.
