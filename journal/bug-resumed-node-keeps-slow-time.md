@@ -15,6 +15,16 @@ uses the highest time that no majority contradicts.
 
 **Cost.** One frame to each voter after a loss.
 
-**Limit.** Below feature level 2, peers do not share their time. Sources' ages are then right, but windows stay behind until the clock is corrected or the dead node returns.
+## Feature level 1
 
-**Tests.** `WrongClocksTest`, which has the limit as an expected failure.
+Peers do not share their time at level 1, so windows stayed 8 s behind there. But every frame has its sender's monotonic clock, which kept
+counting. `TimeLossEstimator` remembers cluster time minus that clock, and does not update it from frames that may have been queued. The estimate is
+therefore absolute: steps do not add up their errors, and two peers' reports of one loss do not count twice.
+
+An estimate of 1 s or more ends the trust in the time, so the node neither answers nor stamps events by the slow one. It also ignores queued
+samples, since those of a dead peer would agree with the stopped clock. If no majority and no peer sets the time in 500 ms, the estimate does. Applying it at once would
+let one peer's monotonic clock, if it jumped, move the time of healthy nodes.
+
+**Cost.** A resumed node refuses requests for one round trip, or for 500 ms at level 1 if its wall clock is outvoted.
+
+**Tests.** `WrongClocksTest` and `ClusterClockTest`.

@@ -1,9 +1,11 @@
 package io.freshpipe.core.control;
 
+import io.freshpipe.core.transport.ClockVoterSet;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
@@ -14,13 +16,18 @@ public final class ClockVoters {
 
   private static final int MIN_MACHINE_COUNT = 3;
 
+  /**
+   * Staggers the polls of all machines at a start, so that most nodes adopt a peer's time first.
+   */
+  private static final long FULL_POLL_STEP_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
   private ClockVoters() {}
 
   /**
    * Returns the voters other than {@code ownId}. The nodes of a machine share a clock, so they have
-   * one vote, unless that leaves too few to outvote it.
+   * one vote. Below three machines each node is sampled, but two running machines must still agree.
    */
-  public static List<Integer> selectPeerIds(ClusterMetadata metadata, int ownId) {
+  public static ClockVoterSet selectVoters(ClusterMetadata metadata, int ownId) {
     Set<Integer> hostIds = metadata.findHostIds();
     // A node that is down counts until it is replaced, or its failure could make a minority decide.
     List<NodeEntry> members =
@@ -40,12 +47,43 @@ public final class ClockVoters {
                 .values());
     List<List<NodeEntry>> groups =
         machines.size() >= MIN_MACHINE_COUNT ? machines : members.stream().map(List::of).toList();
-    int ownIndex =
-        IntStream.range(0, groups.size())
-            .filter(index -> groups.get(index).stream().anyMatch(node -> node.id() == ownId))
-            .findFirst()
-            .orElse(-1);
-    int voterCount = ownIndex < 0 ? 0 : Math.min(groups.size(), MAX_VOTER_COUNT);
+    boolean areTwoMachinesUp =
+        machines.size() == 2
+            && machines.stream()
+                .allMatch(
+                    nodes ->
+                        nodes.stream()
+                            .anyMatch(node -> node.id() == ownId || node.state() == NodeState.UP));
+    List<List<NodeEntry>> allGroups = areTwoMachinesUp ? machines : groups;
+    List<Integer> allIds = selectPeerIds(allGroups, ownId, allGroups.size());
+    List<Integer> replicaIds =
+        allGroups.stream()
+            .filter(nodes -> nodes.stream().noneMatch(node -> node.id() == ownId))
+            .filter(
+                nodes -> nodes.stream().anyMatch(node -> node.info().role() == NodeRole.REPLICA))
+            .map(nodes -> selectRepresentative(nodes, ownId))
+            .toList();
+    return new ClockVoterSet(
+        selectPeerIds(groups, ownId, MAX_VOTER_COUNT),
+        allIds,
+        replicaIds,
+        metadata.featureLevel() >= FeatureLevels.SECOND
+            ? findOwnIndex(groups, ownId) * FULL_POLL_STEP_NANOS
+            : 0);
+  }
+
+  private static int findOwnIndex(List<List<NodeEntry>> groups, int ownId) {
+    return IntStream.range(0, groups.size())
+        .filter(index -> groups.get(index).stream().anyMatch(node -> node.id() == ownId))
+        .findFirst()
+        .orElse(-1);
+  }
+
+  /** Returns a node of each other group, of up to {@code maxCount} groups at equal distances. */
+  private static List<Integer> selectPeerIds(
+      List<List<NodeEntry>> groups, int ownId, int maxCount) {
+    int ownIndex = findOwnIndex(groups, ownId);
+    int voterCount = ownIndex < 0 ? 0 : Math.min(groups.size(), maxCount);
     List<Integer> peerIds = new ArrayList<>();
     for (int i = 1; i < voterCount; i++) {
       int index = (ownIndex + i * groups.size() / voterCount) % groups.size();

@@ -304,7 +304,7 @@ final class NodeContext implements RaftHost, ServingHost {
   void setMetadata(ClusterMetadata metadata) {
 
     this.metadata = metadata;
-    network.getClusterClock().setVoterIds(ClockVoters.selectPeerIds(metadata, nodeId));
+    network.getClusterClock().setVoters(ClockVoters.selectVoters(metadata, nodeId));
     network.setSharesClusterTime(metadata.featureLevel() >= FeatureLevels.SECOND);
     composers.applyCatalog(metadata.catalog(), scheduler);
   }

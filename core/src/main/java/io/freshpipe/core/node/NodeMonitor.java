@@ -75,7 +75,9 @@ final class NodeMonitor {
     if (metadata == null || metadata.findNode(context.getNodeId()) == null) {
       return "the node has not yet heard from the cluster";
     }
-    if (!context.getClusterClock().isTrusted()) {
+    if (!(self.role() == NodeRole.REPLICA
+        ? context.getClusterClock().allowsWrites()
+        : context.getClusterClock().isTrusted())) {
       return "the node has not yet heard from the cluster's majority, or their wall clocks differ by over 1 s";
     }
     NodeInfo registered = Objects.requireNonNull(metadata.findNode(context.getNodeId())).info();

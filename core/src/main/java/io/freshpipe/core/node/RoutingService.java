@@ -121,7 +121,7 @@ final class RoutingService {
   /** Refuses the request if a frame since {@code sinceNanos} has named newer metadata. */
   private Response createResponse(GetRouting request, long sinceNanos) {
     ClusterMetadata metadata = context.getMetadata();
-    if (metadata == null || !context.getClusterClock().isTrusted()) {
+    if (metadata == null || !context.getClusterClock().allowsWrites()) {
       return createRefusal(request, "has not yet heard from the cluster");
     }
     String addressProblem = control.findAddressProblem();

@@ -427,7 +427,7 @@ final class WriteQueue {
     String exceededLimit = findExceededMemoryLimit();
     if (!log.getGroup().canPropose()) {
       fail(write, ErrorCode.REDIRECTED, "this replica does not lead");
-    } else if (log.getRecentIds() == null || !host.getClusterClock().isTrusted()) {
+    } else if (log.getRecentIds() == null || !host.getClusterClock().allowsWrites()) {
       fail(
           write,
           ErrorCode.UNAVAILABLE,

@@ -1,18 +1,17 @@
 package io.freshpipe.core.transport;
 
-import io.freshpipe.core.freshness.Watermark;
+import static io.freshpipe.core.transport.ClockSamples.AGREEMENT_MILLIS;
+
 import io.freshpipe.core.raft.FrameStamp;
 import io.freshpipe.core.runtime.NodeClock;
+import io.freshpipe.core.transport.ClockSamples.Sample;
+import io.freshpipe.core.transport.ClockSamples.Tally;
 import io.freshpipe.protocol.ByteReader;
 import io.freshpipe.protocol.ByteWriter;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
-import java.util.function.ToLongFunction;
-import java.util.stream.LongStream;
 
 /**
  * The time of a strict majority of a fixed set of wall clocks, so that a minority changes no answer
@@ -24,14 +23,24 @@ import java.util.stream.LongStream;
  * of two peers' are right, no delay changes the time.
  */
 public final class ClusterClock {
-  private static final long MAX_SAMPLE_DELAY_MILLIS = 500;
-  private static final long SAMPLE_LIFETIME_NANOS = TimeUnit.SECONDS.toNanos(10);
   private static final long SAMPLE_REFRESH_NANOS = TimeUnit.SECONDS.toNanos(2);
-  private static final long AGREEMENT_MILLIS = 1000;
+
+  /** After a loss of time, how long the voters have to agree before one peer's clock counts. */
+  private static final long ESTIMATE_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
+  /** How long the other half of the voters has to start and to contradict this half. */
+  private static final long HALF_AGREEMENT_NANOS = TimeUnit.SECONDS.toNanos(10);
 
   private final NodeClock clock;
-  private final Map<Integer, Sample> samples = new HashMap<>();
-  private List<Integer> voterIds = List.of();
+  private final ClockSamples samples = new ClockSamples();
+  private final TimeLossEstimator lossEstimator = new TimeLossEstimator();
+  private final long startNanos;
+  private ClockVoterSet voters = ClockVoterSet.EMPTY;
+  private long fullPollDeadlineNanos;
+  private boolean needsAllVoters = true;
+  // The offset that a majority of all voters, or a peer, last confirmed.
+  private long confirmedOffsetMillis;
+  private long halfAgreedSinceNanos = Long.MAX_VALUE;
   private long refreshDeadlineNanos;
   private long offsetMillis;
   private long upperOffsetMillis;
@@ -39,50 +48,15 @@ public final class ClusterClock {
   private boolean isTrusted;
   // Whether the monotonic clock has lost time since a majority or a peer last set the offset.
   private boolean hasLostTime;
-
-  /** Limits on the offset of a peer's clock, as known at {@code receivedNanos}. */
-  private record Sample(double lowerMillis, double upperMillis, long receivedNanos) {
-    /** The frame was built after the echoed reading, which bounds how long it was in transit. */
-    static Sample fromFrame(FrameStamp stamp, long peerMillis) {
-      return new Sample(
-          (double) (peerMillis - TimeUnit.NANOSECONDS.toMillis(stamp.receivedNanos())),
-          (double) (peerMillis - TimeUnit.NANOSECONDS.toMillis(stamp.echoNanos())),
-          stamp.receivedNanos());
-    }
-
-    /** Narrows these limits by earlier ones, unless they conflict because a clock was stepped. */
-    Sample intersectWith(Sample earlier) {
-      double driftMillis = (receivedNanos - earlier.receivedNanos) / 1e6 / Watermark.DRIFT_DIVISOR;
-      double lower = Math.max(lowerMillis, earlier.lowerMillis - driftMillis);
-      double upper = Math.min(upperMillis, earlier.upperMillis + driftMillis);
-      return lower <= upper ? new Sample(lower, upper, receivedNanos) : this;
-    }
-
-    boolean isStepFrom(Sample earlier) {
-      return Math.max(lowerMillis - earlier.upperMillis, earlier.lowerMillis - upperMillis)
-          > MAX_SAMPLE_DELAY_MILLIS;
-    }
-
-    long clampOffset(long offsetMillis) {
-      // A sample is accepted with any echo, so its upper limit can be far ahead.
-      double limitMillis = Math.min(upperMillis, lowerMillis + MAX_SAMPLE_DELAY_MILLIS);
-      return Math.round(Math.max(lowerMillis, Math.min((double) offsetMillis, limitMillis)));
-    }
-
-    long getUpperOffset() {
-      return (long) Math.ceil(upperMillis);
-    }
-  }
-
-  /** The offsets that no strict majority of the voters is above or below. */
-  private record MedianRange(long minMillis, long maxMillis) {
-    long clampOffset(long offsetMillis) {
-      return Math.clamp(offsetMillis, minMillis, maxMillis);
-    }
-  }
+  private long lossDetectedNanos;
+  // A frame that echoes an earlier reading may have been queued during a suspension.
+  private long minEchoNanos;
+  private long estimatedOffsetMillis = TimeLossEstimator.NO_ESTIMATE;
+  private long estimateDeadlineNanos;
 
   ClusterClock(NodeClock clock) {
     this.clock = clock;
+    startNanos = clock.getMonotonicNanos();
     offsetMillis = getOwnOffsetMillis();
     upperOffsetMillis = offsetMillis;
   }
@@ -114,15 +88,22 @@ public final class ClusterClock {
     return isTrusted;
   }
 
+  /**
+   * Returns whether writes may use the time. They also may while only index nodes are missing for a
+   * majority, and exactly half of the voters agree: if most clocks are right, one of these is.
+   */
+  public boolean allowsWrites() {
+    return isTrusted || clock.getMonotonicNanos() - HALF_AGREEMENT_NANOS >= halfAgreedSinceNanos;
+  }
+
   /** Returns how far the local wall clock is ahead of cluster time. */
   public long getOwnErrorMillis() {
     return ownErrorMillis;
   }
 
-  /** Sets the peers whose clocks vote beside the local one, whether or not they are running. */
-  public void setVoterIds(List<Integer> peerIds) {
-    if (!peerIds.equals(voterIds)) {
-      voterIds = peerIds;
+  public void setVoters(ClockVoterSet newVoters) {
+    if (!newVoters.equals(voters)) {
+      voters = newVoters;
       refreshDeadlineNanos = 0;
       updateMedian();
     }
@@ -131,17 +112,27 @@ public final class ClusterClock {
   /** Returns the peers to request a sample from now. */
   List<Integer> takeDueVoterIds() {
     long nowNanos = clock.getMonotonicNanos();
+    if (needsAllVoters
+        && nowNanos >= fullPollDeadlineNanos
+        && (isTrusted || nowNanos - startNanos >= voters.fullPollDelayNanos())
+        && !voters.allIds().isEmpty()) {
+      fullPollDeadlineNanos = nowNanos + SAMPLE_REFRESH_NANOS;
+      return voters.allIds();
+    }
     if (isTrusted && !hasLostTime && nowNanos < refreshDeadlineNanos) {
       return List.of();
     }
     refreshDeadlineNanos = nowNanos + SAMPLE_REFRESH_NANOS;
-    return voterIds;
+    return voters.sampledIds();
   }
 
   void addSample(FrameStamp stamp, long peerWallMillis) {
-    Sample previous = samples.get(stamp.senderId());
+    if (stamp.echoNanos() < minEchoNanos) {
+      return;
+    }
+
     Sample sample = Sample.fromFrame(stamp, peerWallMillis);
-    samples.put(stamp.senderId(), previous == null ? sample : sample.intersectWith(previous));
+    Sample previous = samples.addSample(stamp.senderId(), sample);
     if (previous == null ? !isTrusted : sample.isStepFrom(previous)) {
       // If the local monotonic clock has stopped, the other samples are outdated too.
       refreshDeadlineNanos = 0;
@@ -154,10 +145,41 @@ public final class ClusterClock {
    * offset and the other peers' samples are then too low by that time.
    */
   void recordTimeLoss(int peerId) {
-    samples.keySet().removeIf(id -> id != peerId);
+    samples.removeSamples(id -> id != peerId);
     hasLostTime = true;
+    lossDetectedNanos = clock.getMonotonicNanos();
     refreshDeadlineNanos = 0;
     updateMedian();
+  }
+
+  /**
+   * Compares cluster time with the monotonic clock of a frame's sender, which is at most {@code
+   * maxPeerOffsetNanos} ahead of the local one. A loss of 1 s suspends the trust in the time.
+   */
+  void compareMonotonicClock(FrameStamp stamp, long maxPeerOffsetNanos) {
+    long estimateMillis =
+        hasLostTime ? lossEstimator.estimateOffsetMillis(stamp) : TimeLossEstimator.NO_ESTIMATE;
+    if (estimateMillis > Math.max(offsetMillis, estimatedOffsetMillis)) {
+      boolean endsTrust = isTrusted && estimateMillis - offsetMillis >= AGREEMENT_MILLIS;
+      if (endsTrust || estimatedOffsetMillis == TimeLossEstimator.NO_ESTIMATE) {
+        estimateDeadlineNanos = stamp.receivedNanos() + ESTIMATE_DELAY_NANOS;
+      }
+      estimatedOffsetMillis = estimateMillis;
+      if (endsTrust) {
+        isTrusted = false;
+        minEchoNanos = stamp.receivedNanos();
+        samples.removeSamples(_ -> true);
+      }
+    }
+    // Queued frames show a loss in steps, and each step understates it.
+    if (isTrusted && stamp.echoNanos() > lossDetectedNanos) {
+      lossEstimator.recordOffsets(
+          stamp.senderId(), Math.max(offsetMillis, estimatedOffsetMillis), maxPeerOffsetNanos);
+    }
+  }
+
+  void onPeerRestarted(int peerId) {
+    lossEstimator.removePeer(peerId);
   }
 
   /** Writes the body of a {@link PeerChannel#CLUSTER_TIME} message. */
@@ -177,10 +199,14 @@ public final class ClusterClock {
       long senderMillis = TimeUnit.NANOSECONDS.toMillis(stamp.senderNanos());
       Sample sample = Sample.fromFrame(stamp, senderMillis + peerOffsetMillis);
       // A peer that is no voter may be on this machine, and have lost the same time.
-      boolean needsTime = !isTrusted || (hasLostTime && voterIds.contains(stamp.senderId()));
+      boolean needsTime =
+          hasLostTime
+              ? voters.allIds().contains(stamp.senderId()) && stamp.echoNanos() >= minEchoNanos
+              : !isTrusted;
       if (needsTime && sample.upperMillis() - sample.lowerMillis() < AGREEMENT_MILLIS) {
-        hasLostTime = false;
+        clearTimeLoss();
         offsetMillis = sample.clampOffset(getOwnOffsetMillis());
+        confirmedOffsetMillis = offsetMillis;
         upperOffsetMillis = sample.getUpperOffset() + peerUpperOffsetMillis - peerOffsetMillis;
         isTrusted = true;
       }
@@ -189,43 +215,68 @@ public final class ClusterClock {
 
   void updateMedian() {
     long nowNanos = clock.getMonotonicNanos();
+    samples.removeExpiredSamples(nowNanos);
+    applyDueEstimate();
     long ownOffsetMillis = getOwnOffsetMillis();
-    List<Sample> votes =
-        voterIds.stream()
-            .map(samples::get)
-            .filter(Objects::nonNull)
-            .filter(sample -> nowNanos - sample.receivedNanos() <= SAMPLE_LIFETIME_NANOS)
-            .toList();
-    if (!votes.isEmpty() && votes.size() + 1 >= getMajorityCount()) {
-      MedianRange range =
-          findMedianRange(votes, ownOffsetMillis, sample -> sample.clampOffset(ownOffsetMillis));
-      MedianRange upperRange = findMedianRange(votes, ownOffsetMillis, Sample::getUpperOffset);
-      boolean hasAgreement = range.maxMillis() - range.minMillis() < AGREEMENT_MILLIS;
-      if (isTrusted || hasAgreement) {
-        offsetMillis = range.clampOffset(isTrusted ? offsetMillis : ownOffsetMillis);
-        upperOffsetMillis =
-            hasAgreement || hasLostTime
-                ? upperRange.maxMillis()
-                : upperRange.clampOffset(Math.max(upperOffsetMillis, offsetMillis));
-        isTrusted = true;
-        hasLostTime &= !hasAgreement;
-      }
+    Tally tally = samples.countVotes(voters.sampledIds(), ownOffsetMillis);
+    needsAllVoters =
+        !isTrusted
+            || (tally != null
+                && Math.abs(tally.range().clampOffset(offsetMillis) - confirmedOffsetMillis)
+                    >= AGREEMENT_MILLIS);
+    if (needsAllVoters) {
+      tally = samples.countVotes(voters.allIds(), ownOffsetMillis);
+    }
+    if (tally != null) {
+      applyTally(tally, ownOffsetMillis);
+    }
+    if (!isTrusted && !hasLostTime && samples.hasHalfAgreed(voters, ownOffsetMillis)) {
+      halfAgreedSinceNanos = Math.min(halfAgreedSinceNanos, nowNanos);
+      Tally replicaTally =
+          Objects.requireNonNull(samples.countVotes(voters.replicaIds(), ownOffsetMillis));
+      offsetMillis = replicaTally.range().clampOffset(ownOffsetMillis);
+      upperOffsetMillis = replicaTally.upperRange().maxMillis();
+    } else {
+      halfAgreedSinceNanos = Long.MAX_VALUE;
     }
     ownErrorMillis = ownOffsetMillis - offsetMillis;
   }
 
-  private MedianRange findMedianRange(
-      List<Sample> votes, long ownOffsetMillis, ToLongFunction<Sample> offsetGetter) {
-    long[] offsets =
-        LongStream.concat(LongStream.of(ownOffsetMillis), votes.stream().mapToLong(offsetGetter))
-            .sorted()
-            .toArray();
-    return new MedianRange(
-        offsets[offsets.length - getMajorityCount()], offsets[getMajorityCount() - 1]);
+  private void applyTally(Tally tally, long ownOffsetMillis) {
+    boolean hasAgreement = tally.hasAgreement();
+    if (isTrusted || hasAgreement) {
+      offsetMillis = tally.range().clampOffset(isTrusted ? offsetMillis : ownOffsetMillis);
+      upperOffsetMillis =
+          hasAgreement || hasLostTime
+              ? tally.upperRange().maxMillis()
+              : tally.upperRange().clampOffset(Math.max(upperOffsetMillis, offsetMillis));
+      if (needsAllVoters) {
+        confirmedOffsetMillis =
+            isTrusted ? tally.range().clampOffset(confirmedOffsetMillis) : offsetMillis;
+      }
+      isTrusted = true;
+      if (hasAgreement) {
+        clearTimeLoss();
+      }
+    }
   }
 
-  private int getMajorityCount() {
-    return (voterIds.size() + 1) / 2 + 1;
+  /** Continues the time from a peer's monotonic clock, since no majority and no peer has set it. */
+  private void applyDueEstimate() {
+    if (estimatedOffsetMillis != TimeLossEstimator.NO_ESTIMATE
+        && clock.getMonotonicNanos() >= estimateDeadlineNanos) {
+      long lostMillis = Math.max(0, estimatedOffsetMillis - offsetMillis);
+      offsetMillis += lostMillis;
+      upperOffsetMillis += lostMillis;
+      confirmedOffsetMillis += lostMillis;
+      estimatedOffsetMillis = TimeLossEstimator.NO_ESTIMATE;
+      isTrusted = true;
+    }
+  }
+
+  private void clearTimeLoss() {
+    hasLostTime = false;
+    estimatedOffsetMillis = TimeLossEstimator.NO_ESTIMATE;
   }
 
   private long getOwnOffsetMillis() {

@@ -220,6 +220,7 @@ public final class PeerNetwork {
       case ADOPTED -> {
         scheduleFrame(link);
         suspensionDetector.onPeerRestarted(peerId);
+        clusterClock.onPeerRestarted(peerId);
         receiver.onPeerRestarted(peerId);
       }
       case ACCEPTED -> {
@@ -235,6 +236,7 @@ public final class PeerNetwork {
       clusterClock.recordTimeLoss(peerId);
       requestFrame(peerId);
     }
+    clusterClock.compareMonotonicClock(stamp, suspensionDetector.getMaxOffsetNanos(peerId));
     if (header.needsAnswer() && sharesClusterTime && clusterClock.isTrusted()) {
       clusterClock.writeTime(beginMessage(peerId, PeerChannel.CLUSTER_TIME));
     }

@@ -72,6 +72,13 @@ public final class SuspensionDetector {
     return peerIds;
   }
 
+  /**
+   * Returns an upper limit on a peer's monotonic clock minus the local one, as of its last frame.
+   */
+  long getMaxOffsetNanos(int peerId) {
+    return getPeer(peerId).maxOffsetNanos;
+  }
+
   void onPeerRestarted(int peerId) {
     getPeer(peerId).verifiedFromNanos = Long.MAX_VALUE;
   }

@@ -13,13 +13,13 @@ class ClockVotersTest {
   void eachOfThreeMachinesHasOneVote() {
     ClusterMetadata metadata = createMetadata(7, id -> "machine-" + Math.min(id, 3));
 
-    assertThat(ClockVoters.selectPeerIds(metadata, 1)).hasSize(2).contains(2);
-    assertThat(ClockVoters.selectPeerIds(metadata, 5)).containsExactly(1, 2);
+    assertThat(selectSampledIds(metadata, 1)).hasSize(2).contains(2);
+    assertThat(selectSampledIds(metadata, 5)).containsExactly(1, 2);
   }
 
   @Test
   void eachNodeOfTwoMachinesHasOneVote() {
-    assertThat(ClockVoters.selectPeerIds(createMetadata(5, id -> "machine-" + id % 2), 2))
+    assertThat(selectSampledIds(createMetadata(5, id -> "machine-" + id % 2), 2))
         .containsExactly(3, 4, 5, 1);
   }
 
@@ -27,11 +27,21 @@ class ClockVotersTest {
   void largeClusterSpreadsTheRequestsEvenly() {
     ClusterMetadata metadata = createMetadata(100, id -> "machine-" + id);
 
-    assertThat(
-            IntStream.rangeClosed(1, 100).mapToObj(id -> ClockVoters.selectPeerIds(metadata, id)))
+    assertThat(IntStream.rangeClosed(1, 100).mapToObj(id -> selectSampledIds(metadata, id)))
         .allSatisfy(ids -> assertThat(ids).hasSize(14).doesNotHaveDuplicates())
         .filteredOn(ids -> ids.contains(1))
         .hasSize(14);
+  }
+
+  @Test
+  void twoRunningMachinesHaveOneVoteEachOnALargeMove() {
+    ClusterMetadata metadata = createMetadata(3, id -> "machine-" + id / 3);
+
+    assertThat(ClockVoters.selectVoters(metadata, 1).allIds()).containsExactly(3);
+  }
+
+  private static List<Integer> selectSampledIds(ClusterMetadata metadata, int ownId) {
+    return ClockVoters.selectVoters(metadata, ownId).sampledIds();
   }
 
   static ClusterMetadata createMetadata(int nodeCount, IntFunction<String> machineById) {

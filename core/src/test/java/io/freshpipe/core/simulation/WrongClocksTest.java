@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.freshpipe.client.KeyRead;
 import io.freshpipe.client.ReadResult;
 import io.freshpipe.client.ReadStatus;
+import io.freshpipe.client.WriteResult;
 import io.freshpipe.core.node.Node;
 import io.freshpipe.core.node.NodeInspector;
 import io.freshpipe.core.partition.LogTuning;
@@ -41,11 +42,56 @@ class WrongClocksTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "half of the machines cannot tell whether all of their clocks are wrong",
-      withExceptions = InvariantViolation.class)
+  @ExpectedToFail(value = "the ids wait for a trusted time", withExceptions = AssertionError.class)
   void replicaNodesStartWithoutAsManyIndexNodes() {
     restartOnlyReplicaNodes(3);
+
+    List.of(1, 2, 3).forEach(id -> assertThat(getNode(id).findUnreadyReason()).isNull());
+    List.of(1, 2, 3).forEach(this::assertTrueTime);
+    Map<String, ?> event =
+        Map.of("event_id", 1, "event_time", nodes.timeline.getWallMillis(), "card", "c");
+    assertThat(nodes.writeEvents(nodes.connectClient(), SimulatedPipeline.PAYMENTS, List.of(event)))
+        .singleElement()
+        .matches(WriteResult::isAcknowledged);
+  }
+
+  @Test
+  void timeOfHalfOfTheMachinesServesNoRead() {
+    restartOnlyReplicaNodes(3);
+    List.of(1, 2, 3).forEach(id -> getMachine(id).setWallErrorMillis(7_200_000));
+    nodes.timeline.runFor(15 * SECOND);
+
+    List.of(4, 5, 6).forEach(id -> getMachine(id).startProcess());
+    nodes.timeline.runFor(5 * SECOND);
+
+    List.of(1, 4)
+        .forEach(id -> assertThat(getNode(id).findUnreadyReason()).contains("wall clocks"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void eightWrongClocksOfSeventeenChangeNoTime(boolean isColdStart) {
+    nodes = new DirectedCluster(17, 17);
+    if (isColdStart) {
+      nodes.cluster.getMachines().forEach(SimulatedMachine::killProcess);
+    }
+    for (int nodeId = 1; nodeId <= 8; nodeId++) {
+      getMachine(nodeId).setWallErrorMillis(7_200_000);
+      getMachine(nodeId).startProcess();
+    }
+    nodes.timeline.runFor(3 * SECOND);
+    nodes.cluster.getMachines().forEach(SimulatedMachine::startProcess);
+    nodes.timeline.runFor(3 * SECOND);
+
+    nodes.listNodesExcept(List.of()).forEach(this::assertReadyWithTrueTime);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a minority of the machines cannot tell whether all of their clocks are wrong",
+      withExceptions = InvariantViolation.class)
+  void replicaNodesStartWithoutMoreIndexNodes() {
+    restartOnlyReplicaNodes(4);
 
     String reason = getNode(1).findUnreadyReason();
 
@@ -88,18 +134,11 @@ class WrongClocksTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "below feature level 2, peers do not share their cluster time",
-      withExceptions = InvariantViolation.class)
   void resumedNodeBesideADeadNodeHasTheTrueTimeAtLevelOne() {
     resumeNodeBesideDeadNode(1);
 
-    long lagMillis =
-        nodes.timeline.getWallMillis() - NodeInspector.getClusterTimeMillis(getNode(3));
-
-    if (lagMillis > 1000) {
-      throw new InvariantViolation("true time", "cluster time is " + lagMillis + " ms behind");
-    }
+    List.of(1, 3).forEach(this::assertTrueTime);
+    List.of(1, 3).forEach(this::assertReadyWithTrueTime);
   }
 
   @Test
@@ -172,6 +211,8 @@ class WrongClocksTest {
                 1L << 30,
                 60_000,
                 LogTuning.DEFAULT));
+    nodes.applyPipeline(1, SimulatedPipeline.createFile("card", 1));
+    nodes.waitUntilReady("card", 1);
     nodes.cluster.getMachines().forEach(SimulatedMachine::killProcess);
     List.of(1, 2, 3).forEach(id -> getMachine(id).startProcess());
     nodes.timeline.runFor(20 * SECOND);

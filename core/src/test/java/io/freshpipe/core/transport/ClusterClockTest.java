@@ -91,9 +91,53 @@ class ClusterClockTest {
     assertThat(clusterClock.getTimeMillis()).isEqualTo(trueMillis + stepMillis);
   }
 
+  @ParameterizedTest
+  @ValueSource(longs = {300, 3_600_000})
+  void machineWithMostNodesDoesNotOutvoteTheOther(long stepMillis) {
+    ClusterClock clusterClock = new ClusterClock(clock);
+    clusterClock.setVoters(new ClockVoterSet(List.of(2, 3), List.of(3), List.of(3), 0));
+    addSample(clusterClock, 2, trueMillis);
+    assertThat(clusterClock.isTrusted()).isFalse();
+    addSample(clusterClock, 3, trueMillis);
+
+    for (int step = 0; step < 20; step++) {
+      clock.stepWallClock(stepMillis);
+      addSample(clusterClock, 2, clock.getWallMillis());
+      clusterClock.updateMedian();
+    }
+
+    assertThat(clusterClock.isTrusted()).isTrue();
+    assertThat(clusterClock.getTimeMillis() - trueMillis).isBetween(0L, 999L);
+  }
+
+  @Test
+  void queuedFramesOfADeadPeerDoNotConfirmAStoppedClock() {
+    ClusterClock clusterClock = createClusterClock();
+    addSample(clusterClock, 2, trueMillis);
+    long echoNanos = clock.getMonotonicNanos();
+    clusterClock.compareMonotonicClock(new FrameStamp(2, echoNanos, echoNanos, echoNanos), 0);
+    clock.advanceMillis(1);
+    long nowNanos = clock.getMonotonicNanos();
+    long lostNanos = TimeUnit.SECONDS.toNanos(8);
+
+    addSample(clusterClock, 2, trueMillis + 8001);
+    clusterClock.recordTimeLoss(2);
+    clusterClock.compareMonotonicClock(
+        new FrameStamp(2, nowNanos + lostNanos, echoNanos, nowNanos), lostNanos);
+    clusterClock.addSample(new FrameStamp(3, 1, echoNanos, nowNanos), trueMillis + 1);
+    clusterClock.updateMedian();
+    assertThat(clusterClock.allowsWrites()).isFalse();
+    clock.advanceMillis(500);
+    clusterClock.updateMedian();
+
+    assertThat(clusterClock.isTrusted()).isTrue();
+    assertThat(clusterClock.getTimeMillis()).isEqualTo(trueMillis + 8501);
+  }
+
   private ClusterClock createClusterClock() {
     ClusterClock clusterClock = new ClusterClock(clock);
-    clusterClock.setVoterIds(List.of(2, 3));
+    List<Integer> peerIds = List.of(2, 3);
+    clusterClock.setVoters(new ClockVoterSet(peerIds, peerIds, peerIds, 0));
     return clusterClock;
   }
 
