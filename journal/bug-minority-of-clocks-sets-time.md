@@ -30,12 +30,15 @@ A review suspected two deletions after such a jump, and unit tests confirmed bot
 | --- | --- |
 | The lower median | Half of the clocks would win by being slow. |
 | Only the metadata group votes. | Two wrong clocks would decide for any cluster. |
-| All nodes vote. | 1,000 nodes would need 500,000 connections. Above 15 machines, each node uses 15 at equal distances, so 8 wrong ones can mislead it. |
+| All nodes vote. | 1,000 nodes would need 500,000 connections. Above 15 machines, each node uses 15 at equal distances, so 8 wrong ones could mislead it, until [a later fix](bug-sampled-clocks-set-time.md). |
 
 ## Cost
 
 After all nodes have stopped, none serves until most voters run and agree. Two nodes of three whose clocks differ by over 1 s cannot tell which
-is right, so they wait if both restart beside a dead third. A node of a large cluster has up to 28 more peers, with two frames every 2 s each.
+is right, so they wait if both restart beside a dead third. They read the same clocks and disks whether one clock is 1.5 s fast, or the other is 1.5 s slow and
+the restart took 1.5 s longer. Storing each node's last known error would be a good guess for an error that predates the restart. It needs a new file, and was not built.
+
+A node of a large cluster has up to 28 more peers, with two frames every 2 s each.
 
 The simulator's `HALF_OF_CLOCKS_WRONG`, `WrongClocksTest`, `RetentionHorizonsTest` and `RejectedExpiryTest` show the cases.
 `scripts/mutate clocks` removes each rule.
