@@ -16,4 +16,10 @@ not yet synchronized with a leader. The gap then covers its version, and it is r
 **Open.** A replica node that keeps its disk still supplies discarded metadata, as does an index node that joined after the backup.
 Refusing those would also cut off a node with an old disk, and `recover`, from committed metadata.
 
+A voter has the same state and receives the same messages in both cases, so no rule separates them.
+
+**Attempt.** Letting a member of the metadata group fetch only from the group's hosts made the expected failure pass. It was not kept. By
+reasoning, `recover` on a lagging voter would then discard committed commands, and its gap would exclude every node that has them. Sessions would
+also still move backward on restored nodes outside the group, or whenever one voter keeps its disk.
+
 **Test.** `PartialRestoreTest`; `scripts/mutate metadata-of-index-nodes`.
