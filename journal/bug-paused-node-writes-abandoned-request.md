@@ -9,8 +9,10 @@ second (`PauseGuard`). A Java client, also a node's own, discards its unsent fra
 
 **Cost.** Such a node serves no client for one more second. Kafka records with `acks=0` that waited for it are dropped.
 
-**Not fixed.** A request that the node was parsing when it stopped still gets a new timeout, and a pause that stops the monotonic
-clock is not seen. No check at a sender closes this completely, since a pause can follow the check. A resend with the same
-`event_time` always counts once.
+An HTTP write that the node had read before it stopped still got a new timeout. It is now refused with 503 if parsing ends over 60 s after the read.
 
-Tests: `PauseGuardTest` and `StalledPartitionTest.writeThatExpiredDuringAPauseIsNotSent`.
+**No fix is possible for every delay.** A pause can stop the monotonic clock, or follow the last check, and a network can hold a request too. The delayed
+first attempt then has the bytes and the arrival time of a new late event. Only matching ids without their times, over the whole retention, would find its copy,
+and that would discard the distinct events that reuse an id. A resend with the same `event_time` always counts once.
+
+Tests: `PauseGuardTest`, `RequestHeapTest.requestFromBeforeALongPauseIsNotWritten` and `StalledPartitionTest.writeThatExpiredDuringAPauseIsNotSent`.

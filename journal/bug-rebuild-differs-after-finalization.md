@@ -11,5 +11,15 @@ the new code by then, so every replica keeps what that order needs. Finalizing c
 **Cost.** This undoes the correction of existing rows: an event from before finalization can still lose to an older backfill row, as in c74e9a4. Its record may
 be gone, so no order that prefers it gives equal answers on all replicas. `finalize-upgrade` is refused while the metadata leader has no cluster time.
 
+**Why stored rows cannot be corrected.** Take a future-dated event C, a row B dated before it, and a correct event U between C's acceptance and B's time. c74e9a4 stores the
+same row for C, B and for C, U, B, and after retention the same history. `last` must be C in the first case, and must not be in the second. No function of that state gives both.
+
+Two designs would cover more, and were not built:
+
+| design | what it covers | why not |
+| --- | --- | --- |
+| Mark each row that is imported after finalization. | Only those rows. | The mark needs a place in segments and updates, and every marked row would take the slow path of folds. |
+| Replay every ordered feature at finalization, and then revise the order back to the retention. | Events that had not expired. | Every upgrade would cost a full replay, and served values would change with no new event. |
+
 **Tests.** `EventOrderTest`, which has the cost as an expected failure. Its test of finalization had required the stored answer to change. It now requires that
 answer to stay, and later events to have the revised order.

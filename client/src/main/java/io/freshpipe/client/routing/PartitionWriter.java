@@ -10,6 +10,7 @@ import io.freshpipe.protocol.message.Request;
 import io.freshpipe.protocol.message.Response;
 import io.freshpipe.protocol.message.RoutingTable;
 import io.freshpipe.protocol.message.StreamFingerprint;
+import io.freshpipe.protocol.record.RecordBatch;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -93,6 +94,11 @@ final class PartitionWriter {
     int redirectCount;
     // The last term in which each node named a leader. A restore lowers terms.
     final Map<Integer, Long> termsByNode = new HashMap<>();
+
+    /** Only batches that share a record need different ids. */
+    int computeId() {
+      return 1 + Math.floorMod(formedAt, Integer.MAX_VALUE);
+    }
 
     Batch(List<PendingRecord> records, byte[] bytes, long formedAt, long metadataVersion) {
       this.records = records;
@@ -291,7 +297,8 @@ final class PartitionWriter {
                     sentBatch.dropsFields,
                     mainWriter == null && !profile.isBackfill(),
                     sentBatch.streams,
-                    targetId),
+                    targetId,
+                    profile.isBackfill() ? sentBatch.computeId() : RecordBatch.NO_BATCH_ID),
             handler);
   }
 

@@ -1,5 +1,6 @@
 package io.freshpipe.core.history;
 
+import io.freshpipe.protocol.record.RecordBatch;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -9,8 +10,14 @@ import org.jspecify.annotations.Nullable;
  * @param maxSourceTime an upper bound of its source time, or 0 if it was stored without one
  * @param isTruncatedRow whether it is a backfill row at the start of a live record's second, and no
  *     other kind of copy was found
+ * @param batchId its {@link RecordBatch#batchId}, which history does not keep
  */
-public record StoredCopy(boolean isConflict, long maxSourceTime, boolean isTruncatedRow) {
+public record StoredCopy(
+    boolean isConflict, long maxSourceTime, boolean isTruncatedRow, int batchId) {
+  public StoredCopy(boolean isConflict, long maxSourceTime, boolean isTruncatedRow) {
+    this(isConflict, maxSourceTime, isTruncatedRow, RecordBatch.NO_BATCH_ID);
+  }
+
   /** Returns a copy with equal fields if there is one, and otherwise any. */
   public static @Nullable StoredCopy selectClosest(
       @Nullable StoredCopy left, @Nullable StoredCopy right) {
@@ -19,6 +26,9 @@ public record StoredCopy(boolean isConflict, long maxSourceTime, boolean isTrunc
     }
     StoredCopy closest = left.isConflict ? right : left;
     return new StoredCopy(
-        closest.isConflict, closest.maxSourceTime, left.isTruncatedRow && right.isTruncatedRow);
+        closest.isConflict,
+        closest.maxSourceTime,
+        left.isTruncatedRow && right.isTruncatedRow,
+        Math.max(left.batchId, right.batchId));
   }
 }

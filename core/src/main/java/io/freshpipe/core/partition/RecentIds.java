@@ -6,6 +6,7 @@ import com.dynatrace.hash4j.hashing.Hashing;
 import io.freshpipe.core.history.FieldHasher;
 import io.freshpipe.core.history.StoredCopy;
 import io.freshpipe.protocol.ByteWriter;
+import io.freshpipe.protocol.record.RecordBatch;
 import io.freshpipe.protocol.record.RecordCursor;
 import io.freshpipe.protocol.record.RecordTimes;
 import java.util.Arrays;
@@ -48,7 +49,7 @@ final class RecentIds {
   // A slot is two longs. The first has 64 hash bits, or 0 if the slot is free. The second has the
   // event time's low 32 bits, 7 hash bits, the live flag, and the low 24 bits of the
   // record's time in seconds. The shard's index is 5 more hash bits. fieldsHashes has an int for
-  // each slot.
+  // each slot. A backfill slot has its batch id instead of the event time, which its hash covers.
   private static final int SLOT_LONGS = 2;
 
   private static final long HASH_MASK = 0xFE00_0000L;
@@ -63,6 +64,7 @@ final class RecentIds {
   private final Identities buffer = new Identities(PREFETCH_COUNT);
   private final boolean[] bufferedLiveFlags = new boolean[PREFETCH_COUNT];
   private final long[] bufferedSourceTimes = new long[PREFETCH_COUNT];
+  private final int[] bufferedBatchIds = new int[PREFETCH_COUNT];
   private int bufferedCount;
   private long hashHigh;
   private long hashLow;
@@ -196,25 +198,30 @@ final class RecentIds {
    */
   @Nullable StoredCopy findCopy(long eventTime, boolean isLive, long nowMillis) {
     selectSlotHash(eventTime, /* isLive= */ true);
-    StoredCopy copy = probeSlots(eventTime, isLive, nowMillis);
+    StoredCopy copy = probeSlots(eventTime, isLive, nowMillis, /* isTruncatedRow= */ false);
     long truncatedTime = RecordTimes.computeTruncatedCopyTime(eventTime, !isLive);
     if (eventTime <= maxBackfillTime) {
       selectSlotHash(eventTime, /* isLive= */ false);
-      copy = StoredCopy.selectClosest(copy, probeSlots(eventTime, isLive, nowMillis));
+      copy =
+          StoredCopy.selectClosest(
+              copy, probeSlots(eventTime, isLive, nowMillis, /* isTruncatedRow= */ false));
     }
     if (truncatedTime != eventTime && truncatedTime <= maxBackfillTime) {
       selectSlotHash(truncatedTime, /* isLive= */ false);
-      copy = StoredCopy.selectClosest(copy, probeSlots(eventTime, isLive, nowMillis));
+      copy =
+          StoredCopy.selectClosest(
+              copy, probeSlots(eventTime, isLive, nowMillis, /* isTruncatedRow= */ true));
     }
     return copy;
   }
 
   private void selectSlotHash(long eventTime, boolean isLive) {
     slotHashHigh = isLive ? hashHigh : HASHER.hashLongLongToLong(hashHigh, eventTime) | 1;
-    slotHashLow = isLive ? hashLow : HASHER.hashLongLongToLong(hashLow, slotHashHigh);
+    slotHashLow = isLive ? hashLow : HASHER.hashLongLongToLong(hashLow, eventTime);
   }
 
-  private @Nullable StoredCopy probeSlots(long eventTime, boolean isLive, long nowMillis) {
+  private @Nullable StoredCopy probeSlots(
+      long eventTime, boolean isLive, long nowMillis, boolean isTruncatedRow) {
     int shardIndex = getShardIndex(slotHashLow);
     long[] slots = shards[shardIndex];
     if (slots.length == 0) {
@@ -227,17 +234,25 @@ final class RecentIds {
       if (matchesIdentity(slots, slot)
           && matchesTime(slots[slot + 1], eventTime, isLive, nowMillis)) {
         boolean isConflict = fieldsHashes[shardIndex][slot / SLOT_LONGS] != fieldsHash;
-        boolean isTruncatedRow =
-            !isLive(slots[slot + 1]) && !hasEventTime(slots[slot + 1], eventTime);
+        int batchId =
+            isLive(slots[slot + 1])
+                ? RecordBatch.NO_BATCH_ID
+                : (int) (slots[slot + 1] >>> Integer.SIZE);
         copy =
             StoredCopy.selectClosest(
-                copy, new StoredCopy(isConflict, getTimeMillis(slots[slot + 1]), isTruncatedRow));
+                copy,
+                new StoredCopy(
+                    isConflict, getTimeMillis(slots[slot + 1]), isTruncatedRow, batchId));
       }
     }
     return copy;
   }
 
   void addRecord(long eventTime, boolean isLive, long sourceTime) {
+    addRecord(eventTime, isLive, sourceTime, RecordBatch.NO_BATCH_ID);
+  }
+
+  void addRecord(long eventTime, boolean isLive, long sourceTime, int batchId) {
     if (sourceTime < evictionLimit.sealedBeforeMillis()) {
       // The limit was an idle log's, and this record is not sealed.
       evictionLimit = evictionLimit.lowerTo(sourceTime);
@@ -264,7 +279,7 @@ final class RecentIds {
     usedSlotCounts[shardIndex] += slots[slot] == 0 ? 1 : 0;
     slots[slot] = slotHashHigh;
     slots[slot + 1] =
-        (eventTime << Integer.SIZE)
+        ((isLive ? eventTime : batchId) << Integer.SIZE)
             | (slotHashLow & HASH_MASK)
             | (isLive ? LIVE_FLAG : 0)
             | (seconds & SECONDS_MASK);
@@ -281,7 +296,8 @@ final class RecentIds {
    * Adds a follower's record, which {@link #flushBuffer} makes visible. Entries are small, so only
    * a buffer across entries lets the cache misses of their records overlap.
    */
-  void bufferRecord(RecordCursor record, boolean isLive, long sourceTime) {
+  void bufferRecord(RecordCursor record, boolean isLive, long sourceTime, int batchId) {
+    bufferedBatchIds[bufferedCount] = batchId;
     hashRecord(record, buffer, bufferedCount);
     bufferedLiveFlags[bufferedCount] = isLive;
     bufferedSourceTimes[bufferedCount] = sourceTime;
@@ -298,7 +314,11 @@ final class RecentIds {
     prefetchSlots(buffer.values, 0, bufferedCount);
     for (int i = 0; i < bufferedCount; i++) {
       loadIdentity(buffer, i);
-      addRecord(buffer.getEventTime(i), bufferedLiveFlags[i], bufferedSourceTimes[i]);
+      addRecord(
+          buffer.getEventTime(i),
+          bufferedLiveFlags[i],
+          bufferedSourceTimes[i],
+          bufferedBatchIds[i]);
     }
     bufferedCount = 0;
   }
@@ -326,7 +346,7 @@ final class RecentIds {
     for (int slot = getHomeSlot(slotHashHigh, slots);
         slots[slot] != 0;
         slot = getNextSlot(slot, slots)) {
-      if (matchesIdentity(slots, slot) && hasEventTime(slots[slot + 1], eventTime)) {
+      if (matchesIdentity(slots, slot) && (!isLive || hasEventTime(slots[slot + 1], eventTime))) {
         slots[slot] = 0;
         usedSlotCounts[shardIndex]--;
         for (slot = getNextSlot(slot, slots); slots[slot] != 0; slot = getNextSlot(slot, slots)) {
@@ -445,11 +465,8 @@ final class RecentIds {
   }
 
   private boolean matchesTime(long fields, long eventTime, boolean isLive, long nowMillis) {
-    if (!isLive(fields)) {
-      return hasEventTime(fields, eventTime)
-          || hasEventTime(fields, RecordTimes.computeTruncatedCopyTime(eventTime, !isLive));
-    }
-    return (isLive && nowMillis - getTimeMillis(fields) <= RESEND_WINDOW_MILLIS)
+    return !isLive(fields)
+        || (isLive && nowMillis - getTimeMillis(fields) <= RESEND_WINDOW_MILLIS)
         || decodeEventTime(fields, eventTime)
             <= RecordTimes.computeMaxLiveCopyTime(eventTime, !isLive);
   }

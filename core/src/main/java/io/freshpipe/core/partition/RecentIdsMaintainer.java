@@ -233,7 +233,7 @@ final class RecentIdsMaintainer {
   static void addIds(RecordBatch batch, RecordCursor cursor, RecentIds ids) {
     batch.resetCursor(cursor);
     while (cursor.next()) {
-      ids.bufferRecord(cursor, !batch.backfill(), batch.sourceTime());
+      ids.bufferRecord(cursor, !batch.backfill(), batch.sourceTime(), batch.batchId());
     }
   }
 }

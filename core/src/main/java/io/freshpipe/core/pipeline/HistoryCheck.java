@@ -89,7 +89,11 @@ final class HistoryCheck {
     }
     long windowStartTime =
         isUnbounded(feature) ? 0 : timeMillis - feature.windowMillis() - feature.resolutionMillis();
-    List<Feature> replaced = listReplacedInputs(previous, current, feature);
+    List<Feature> replaced =
+        Stream.concat(
+                listReplacedInputs(previous, current, feature).stream(),
+                streamChangedInputs(previous, current, feature))
+            .toList();
     streamFields(feature)
         .filter(field -> field.addedTime() > Math.max(0, windowStartTime))
         .filter(
@@ -113,6 +117,21 @@ final class HistoryCheck {
     boolean isAdded =
         previous.stream().map(Selection::new).noneMatch(new Selection(feature)::equals);
     return removed.isEmpty() && isAdded ? previous : removed;
+  }
+
+  /**
+   * Returns the changed inputs that a changed {@code feature} may replace. Another input can keep
+   * their selection, with another window or function.
+   */
+  private static Stream<Feature> streamChangedInputs(
+      List<Feature> previous, List<Feature> current, Feature feature) {
+    if (previous.stream().map(Feature::toIdentity).anyMatch(feature.toIdentity()::equals)) {
+      return Stream.empty();
+    }
+    Set<Feature> kept = current.stream().map(Feature::toIdentity).collect(Collectors.toSet());
+    return previous.stream()
+        .filter(other -> !kept.contains(other.toIdentity()))
+        .filter(other -> !new Selection(other).equals(new Selection(feature)));
   }
 
   /**

@@ -165,6 +165,23 @@ final class VersionRulesTest {
     assertThat(result.message()).contains(expected == Status.OK ? "applied" : "another definition");
   }
 
+  @ParameterizedTest
+  @CsvSource({"fee, 30d, fee + 1, CONFLICT", "fee, 30d, fee, CONFLICT", "amount, 20d, fee, OK"})
+  void inputWithAnotherWindowDoesNotHideAReplacedInput(
+      String value, String window, String feeValue, Status expected) {
+    addFeeField();
+    String features =
+        "p: {stream: payments, function: sum, value: %s, window: %s}, "
+            + "q: {stream: payments, function: sum, value: amount, window: 1h}, "
+            + "f: {stream: payments, function: sum, value: %s, window: 1h}}, derived: {total: p + q + f";
+    applyVersion(2, features.formatted("amount", "30d", "fee"));
+    assertThat(runCommand(new AdminCommand.Promote("cards", 2, true)).status())
+        .isEqualTo(Status.OK);
+    applyVersion(3, features.formatted(value, window, feeValue));
+
+    assertThat(runCommand(new AdminCommand.Promote("cards", 3)).status()).isEqualTo(expected);
+  }
+
   @Test
   void newWindowStartsAtTheHorizon() {
     raiseHorizon(5000);

@@ -1,5 +1,6 @@
 package io.freshpipe.protocol.message;
 
+import io.freshpipe.protocol.record.RecordBatch;
 import java.util.List;
 
 /**
@@ -25,6 +26,7 @@ public sealed interface Request {
    * @param streams what the records' ids mean; empty if the client's release does not say
    * @param targetNodeId the leader to which the receiver forwards the write, since the client
    *     cannot reach it, or {@code NO_NODE}
+   * @param batchId see {@link RecordBatch#batchId}
    */
   record Write(
       long requestId,
@@ -35,8 +37,32 @@ public sealed interface Request {
       boolean dropsFields,
       boolean allowsDeferral,
       List<StreamFingerprint> streams,
-      int targetNodeId)
+      int targetNodeId,
+      int batchId)
       implements Request {
+    public Write(
+        long requestId,
+        int partition,
+        long metadataVersion,
+        boolean backfill,
+        byte[] records,
+        boolean dropsFields,
+        boolean allowsDeferral,
+        List<StreamFingerprint> streams,
+        int targetNodeId) {
+      this(
+          requestId,
+          partition,
+          metadataVersion,
+          backfill,
+          records,
+          dropsFields,
+          allowsDeferral,
+          streams,
+          targetNodeId,
+          RecordBatch.NO_BATCH_ID);
+    }
+
     public Write(
         long requestId,
         int partition,
@@ -82,7 +108,8 @@ public sealed interface Request {
           dropsFields,
           allowsDeferral,
           streams,
-          newTargetNodeId);
+          newTargetNodeId,
+          batchId);
     }
   }
 

@@ -4,6 +4,7 @@ import io.freshpipe.protocol.ByteReader;
 import io.freshpipe.protocol.ByteWriter;
 import io.freshpipe.protocol.MalformedDataException;
 import io.freshpipe.protocol.catalog.CatalogCodec;
+import io.freshpipe.protocol.record.RecordBatch;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
@@ -57,6 +58,7 @@ public final class WireCodec {
   private static final int WRITE_ALLOWS_DEFERRAL_TAG = 2;
   private static final int WRITE_STREAMS_TAG = 3;
   private static final int WRITE_TARGET_NODE_TAG = 4;
+  private static final int WRITE_BATCH_ID_TAG = 5;
   private static final int ROUTING_UNCONFIRMED_TAG = 1;
   private static final int ROUTING_VERSION_GAPS_TAG = 2;
   private static final int READ_SESSION_SEQUENCE_TAG = 1;
@@ -110,6 +112,9 @@ public final class WireCodec {
       }
       if (write.targetNodeId() != NodeAddress.NO_NODE) {
         writer.writeField(WRITE_TARGET_NODE_TAG, () -> writer.writeVarLong(write.targetNodeId()));
+      }
+      if (write.batchId() != RecordBatch.NO_BATCH_ID) {
+        writer.writeField(WRITE_BATCH_ID_TAG, () -> writer.writeVarLong(write.batchId()));
       }
     } else if (request instanceof Request.ReportSource report) {
       writeHeader(REPORT_SOURCE, report.requestId(), writer);
@@ -183,7 +188,8 @@ public final class WireCodec {
               seekField.test(WRITE_STREAMS_TAG)
                   ? reader.readList(() -> readFingerprint(reader))
                   : List.of(),
-              seekField.test(WRITE_TARGET_NODE_TAG) ? reader.readVarInt() : NodeAddress.NO_NODE);
+              seekField.test(WRITE_TARGET_NODE_TAG) ? reader.readVarInt() : NodeAddress.NO_NODE,
+              seekField.test(WRITE_BATCH_ID_TAG) ? reader.readVarInt() : RecordBatch.NO_BATCH_ID);
       case INSPECT -> new Request.Inspect(requestId, reader.readVarInt());
       case REPORT_SOURCE ->
           new Request.ReportSource(

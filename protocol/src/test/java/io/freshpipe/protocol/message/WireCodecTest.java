@@ -32,6 +32,7 @@ class WireCodecTest {
     List.<Request>of(
             new Request.GetRouting(1, -1),
             new Request.Write(2, 3, 4, true, new byte[] {5}),
+            new Request.Write(2, 3, 4, true, new byte[] {5}, false, false, List.of(), 6, 7),
             new Request.Write(2, 3, 4, false, new byte[] {5}, true, true),
             new Request.Read(6, 7, "view", 8, new byte[] {9}, 10, true, 11),
             new Request.Inspect(12, 13))

@@ -11,9 +11,11 @@ import org.jspecify.annotations.Nullable;
  * @param body the decompressed body
  * @param executor the thread on which to encode the response: the connection's event loop, or a
  *     worker for a large request
+ * @param receivedNanos the {@link System#nanoTime} at which the node had read the request
  */
 @SuppressWarnings("ArrayRecordComponent") // The body is handed over, not copied or compared.
-record ApiRequest(Map<String, String> parameters, byte[] body, Executor executor) {
+record ApiRequest(
+    Map<String, String> parameters, byte[] body, Executor executor, long receivedNanos) {
   @Nullable String findString(String name) {
     return parameters.get(name);
   }

@@ -76,6 +76,7 @@ final class ConnectionHandler extends ChannelInboundHandlerAdapter {
   private @Nullable Exchange exchange;
   private @Nullable Future<?> requestTimer;
   private boolean isInputClosed;
+  private long lastReadNanos;
   // Whether some request has had a valid token, or none is needed.
   private boolean isAuthenticated;
   private int unansweredLineCount;
@@ -122,6 +123,7 @@ final class ConnectionHandler extends ChannelInboundHandlerAdapter {
       ReferenceCountUtil.release(message);
       return;
     }
+    lastReadNanos = System.nanoTime();
     backlog.add((HttpObject) message);
     processBacklog(context);
   }
@@ -214,13 +216,18 @@ final class ConnectionHandler extends ChannelInboundHandlerAdapter {
     state = State.SERVING;
     exchange = null;
     Executor executor = current.body().isExpensive() ? shared.workers() : context.executor();
+    long receivedNanos = lastReadNanos;
     CompletableFuture.completedFuture(authorizedMatch)
         .thenComposeAsync(
             match ->
                 match
                     .handler()
                     .handle(
-                        new ApiRequest(match.parameters(), current.body().decodeBytes(), executor)),
+                        new ApiRequest(
+                            match.parameters(),
+                            current.body().decodeBytes(),
+                            executor,
+                            receivedNanos)),
             executor)
         .exceptionally(ConnectionHandler::describeHandlerFailure)
         .thenAcceptAsync(

@@ -6,6 +6,7 @@ import io.freshpipe.client.Session;
 import io.freshpipe.client.WriteOptions;
 import io.freshpipe.client.WriteResult;
 import io.freshpipe.client.WriteStatus;
+import io.freshpipe.client.routing.RoutingCore;
 import io.freshpipe.core.control.BlockedProducer;
 import io.freshpipe.protocol.catalog.StreamSchema;
 import io.freshpipe.protocol.message.PartitionedWatermark;
@@ -177,6 +178,12 @@ final class EventRoutes {
             ? null
             : new SourceWrite(events, watermark.orElse(null));
     long startNanos = System.nanoTime();
+    if (startNanos - request.receivedNanos() > RoutingCore.LONG_PAUSE_NANOS) {
+      // The producer has resent the events, possibly with times that the log no longer matches.
+      throw ApiException.unavailable(
+          "the request waited %d s on this node; no event was applied, so resend it"
+              .formatted(TimeUnit.NANOSECONDS.toSeconds(startNanos - request.receivedNanos())));
+    }
     if (sourceWrite != null) {
       options = options.withKeyListener(sourceWrite);
     }

@@ -89,6 +89,15 @@ class RequestHeapTest {
   }
 
   @Test
+  void requestFromBeforeALongPauseIsNotWritten() {
+    ApiResponse response =
+        writeEvents(createEvent("\"f1\":1"), System.nanoTime() - TimeUnit.SECONDS.toNanos(130));
+
+    assertThat(response.status().code()).isEqualTo(503);
+    assertThat(writeCount).hasValue(0);
+  }
+
+  @Test
   void smallBodyWithLargeRecordsIsRefusedWhole() {
     assertTooLarge(createEvent("\"f999\":1").repeat(10_000));
   }
@@ -143,10 +152,15 @@ class RequestHeapTest {
   }
 
   private ApiResponse writeEvents(String body) {
+    return writeEvents(body, System.nanoTime());
+  }
+
+  private ApiResponse writeEvents(String body, long receivedNanos) {
     Router.Match match = router.matchRequest(HttpMethod.POST, "/v1/streams/wide/events");
     return match
         .handler()
-        .handle(new ApiRequest(match.parameters(), body.getBytes(UTF_8), Runnable::run))
+        .handle(
+            new ApiRequest(match.parameters(), body.getBytes(UTF_8), Runnable::run, receivedNanos))
         .exceptionally(ConnectionHandler::describeHandlerFailure)
         .join();
   }
