@@ -10,6 +10,4 @@ partitions' newest records until half of the buffer is free. Those events are `U
 **Kafka, open.** A producer's batches are acknowledged in order, and it keeps at most five in flight. A later key's record can therefore
 be acknowledged only if the stalled record is first stored somewhere else, on a majority. No such store exists. `StalledKeyTest` is expected to fail.
 
-**A slow link, open.** With 290 ms of delay on a leader's peer links, a commit takes 580 ms. A write that just missed a batch waits for
-two, since a partition has one batch in flight to keep its order. A fix needs several batches in flight, with sequence numbers that the
-leader checks. It was not attempted. `SlowLinkWriteLatencyTest` is expected to fail.
+**A slow link** has [its own fix](bug-slow-leader-link-delays-writes.md).

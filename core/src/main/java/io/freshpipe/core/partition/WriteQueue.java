@@ -470,7 +470,7 @@ final class WriteQueue {
   private @Nullable String findExceededMemoryLimit() {
     String exceededLimit = log.findExceededLimit();
     return exceededLimit == null && log.getGroup().isQuorumUnderMemoryPressure()
-        ? "the followers have reached a memory limit"
+        ? "the followers have reached a memory or disk limit"
         : exceededLimit;
   }
 

@@ -14,9 +14,8 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** Four nodes with one partition. Each expected failure has a control without its shortage. */
+/** Four nodes with one partition. Each shortage has a control without it. */
 class ResourceShortageTest {
   private static final long REPLACEMENT_DELAY_MILLIS = 30_000;
 
