@@ -65,6 +65,11 @@ public interface PartitionHost {
     return getRaftHost().getNowNanos();
   }
 
+  /** Returns the time that a write would get, or 0 while the clock allows none. */
+  default long getWriteTimeMillis() {
+    return getClusterClock().allowsWrites() ? getClusterClock().getTimeMillis() : 0;
+  }
+
   /** Returns cluster time, or 0 while one wrong clock could set it. */
   default long getTrustedTimeMillis() {
     return getClusterClock().isTrusted() ? getClusterClock().getTimeMillis() : 0;

@@ -115,7 +115,7 @@ final class RecentIdsMaintainer {
     PartitionHistory history = log.getHistory();
     long sealedOffset = log.getSealedMark().getOffset();
     if (isLoading()
-        || !host.getClusterClock().isTrusted()
+        || !host.getClusterClock().allowsWrites()
         || !history.isLoaded()
         || !history.covers(Math.min(sealedOffset, findLoadAfterOffset()), sealedOffset)) {
       return;
@@ -196,7 +196,7 @@ final class RecentIdsMaintainer {
 
   private void countLoadedIds(RecentIds ids) {
     ids.flushBuffer();
-    long nowMillis = Math.max(log.getLastSourceTime(), host.getTrustedTimeMillis());
+    long nowMillis = Math.max(log.getLastSourceTime(), host.getWriteTimeMillis());
     ids.finishCounting()
         .forEach(
             (second, idCount) ->
@@ -226,7 +226,7 @@ final class RecentIdsMaintainer {
    * as eviction does, since the last ids of all idle partitions need not fit in the heap together.
    */
   private long computeRecentMinTime() {
-    return Math.max(log.getMark().getSourceTime(), host.getTrustedTimeMillis())
+    return Math.max(log.getMark().getSourceTime(), host.getWriteTimeMillis())
         - RecentIds.RESEND_WINDOW_MILLIS;
   }
 

@@ -42,7 +42,6 @@ class WrongClocksTest {
   }
 
   @Test
-  @ExpectedToFail(value = "the ids wait for a trusted time", withExceptions = AssertionError.class)
   void replicaNodesStartWithoutAsManyIndexNodes() {
     restartOnlyReplicaNodes(3);
 
