@@ -13,16 +13,17 @@ rises with the row's time, so rows keep their order too. [The earlier correction
 | function | what the order needs | where it is |
 | --- | --- | --- |
 | `last`, `last_n` | The next live event, in a merge from the newest. | Rows and retention already kept it. |
-| `first` | The lowest event time of the window's live events. | The capped section now keeps each bucket's lowest. |
+| `first` | The lowest event time of the window's live events. | The main section, which has capped values too, by event time. |
 
 The order depends only on the set of a feature's events, and each pruning rule keeps what it needs, so replicas, bases and replays agree.
 
 | option | why not |
 | --- | --- |
 | A row precedes the oldest live event with no lower event time. | A `last` would need live values that a row has displaced. One event 5 minutes ahead would defeat the rows of those 5 minutes. |
+| Keep each bucket's lowest event time in the capped section of a `first`. | Built first. Its mutants survived, since the main section has that time. |
 | Store the highest event time of the displaced capped values. | A late live event can supersede any prefix of them, so one number is not enough. |
 
-**Cost.** A `first` keeps up to two capped values in a bucket, instead of one. A row can pass a live event with a higher event time, but only
+**Cost.** A row can pass a live event with a higher event time, but only
 one that a live event older than the row has passed.
 
 **Tests.** `EventOrderTest#lastEqualsNewestOfLastNWithARowBetweenFutureDatedEvents`, and `EventSelectionTest#allFunctionsAndLimitsUseOneOrderOfRowsAndLiveEvents`,

@@ -96,7 +96,10 @@ final class AnswerWriter {
       value.setLong(count);
     } else if (!capped.isEmpty()
         && (count == 0
-            || !isOlderThanAllCapped(((Selection) accumulator).getFirstRank(total), capped))) {
+            || !isOlderThanCapped(
+                ((Selection) accumulator).getFirstRank(total),
+                RecentValues.NO_RANK,
+                capped.getFirst()))) {
       ValueCodec.readTagged(new ByteReader(capped.getFirst().taggedValue()), value);
     } else if (plan.function() == FeatureFunction.SUM
         && accumulator instanceof LongSum sum
@@ -148,10 +151,6 @@ final class AnswerWriter {
       }
       writeFeature(index, output);
     }
-  }
-
-  private boolean isOlderThanAllCapped(long rank, List<CappedValues.Entry> capped) {
-    return capped.stream().allMatch(entry -> isOlderThanCapped(rank, RecentValues.NO_RANK, entry));
   }
 
   /**

@@ -5,9 +5,7 @@ import io.freshpipe.protocol.ByteReader;
 import io.freshpipe.protocol.ByteWriter;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.PriorityQueue;
 
 /**
@@ -16,8 +14,7 @@ import java.util.PriorityQueue;
  *
  * <p>Source times never decrease, so capped values arrive in their order, and precede any other
  * value of the same rank. They leave the window by event time, so a value is removed only when
- * {@code limit} preferred ones stay in the window at least as long. A {@code first} also keeps each
- * bucket's lowest event time, which decides whether a backfill row precedes all live events.
+ * {@code limit} preferred ones stay in the window at least as long.
  *
  * <p>The section also keeps the rank of the newest live value that was displaced from the main
  * section. Otherwise the backfill row that displaced it could rank below an older capped value. In
@@ -126,18 +123,9 @@ final class CappedValues extends RowSection {
     // The highest buckets of the entries that are preferred to the current one.
     PriorityQueue<Long> buckets = new PriorityQueue<>();
     List<Entry> keptEntries = new ArrayList<>();
-    List<Entry> candidates = selectEntries(evictionTime);
-    Map<Long, Long> minTimesByBucket = new HashMap<>();
-    if (prefersOldest) {
-      for (Entry entry : candidates) {
-        minTimesByBucket.merge(
-            window.computeBucket(entry.eventTime()), entry.eventTime(), Math::min);
-      }
-    }
-    for (Entry entry : candidates) {
+    for (Entry entry : selectEntries(evictionTime)) {
       long bucket = window.isUnbounded() ? 0 : window.computeBucket(entry.eventTime());
-      boolean hasMinTime = minTimesByBucket.remove(bucket, entry.eventTime());
-      if (hasMinTime || buckets.size() < limit || bucket > buckets.element()) {
+      if (buckets.size() < limit || bucket > buckets.element()) {
         keptEntries.add(entry);
         buckets.add(bucket);
       }

@@ -57,7 +57,7 @@ public interface PartitionHost {
 
   /**
    * Returns whether the feature level orders a future-dated event at its acceptance, and after the
-   * backfill rows up to its event time.
+   * backfill rows up to its event time. The log may then have corrections and batch ids.
    */
   boolean usesRevisedOrder();
 

@@ -431,9 +431,11 @@ public final class PartitionLog implements RaftListener {
         : host.getLimits().findExceededLiveLimit();
   }
 
-  void appendBatch(int recordCount, long sourceTime, boolean backfill, ByteWriter records) {
+  void appendBatch(
+      int recordCount, long sourceTime, boolean backfill, int batchId, ByteWriter records) {
     group.propose(
-        RecordBatch.create(lastOffset + 1, recordCount, sourceTime, backfill, records).payload());
+        RecordBatch.create(lastOffset + 1, recordCount, sourceTime, backfill, batchId, records)
+            .payload());
   }
 
   /** Tells history what it must hold, and what it may drop. */

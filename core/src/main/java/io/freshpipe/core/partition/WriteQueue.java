@@ -9,6 +9,7 @@ import io.freshpipe.protocol.catalog.StreamSchema;
 import io.freshpipe.protocol.message.ErrorCode;
 import io.freshpipe.protocol.message.Request.Write;
 import io.freshpipe.protocol.message.Response;
+import io.freshpipe.protocol.record.RecordBatch;
 import io.freshpipe.protocol.record.RecordCursor;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -84,6 +85,7 @@ final class WriteQueue {
     final List<PendingWrite> writes = new ArrayList<>();
     final ByteWriter records;
     int recordCount;
+    int batchId = RecordBatch.NO_BATCH_ID;
 
     OpenEntry(boolean isBackfill, long expectedBytes, Collection<PendingWrite> candidates) {
       long minTime = Math.max(log.getLastSourceTime(), baseTime);
@@ -127,7 +129,7 @@ final class WriteQueue {
     }
 
     private void appendToLog() {
-      log.appendBatch(recordCount, sourceTime, isBackfill, records);
+      log.appendBatch(recordCount, sourceTime, isBackfill, batchId, records);
       records.truncate(0);
       recordCount = 0;
     }
@@ -607,9 +609,13 @@ final class WriteQueue {
     } else if (checkWritable(write)) {
       OpenEntry entry =
           new OpenEntry(write.request.backfill(), write.getByteCount(), List.of(write));
-      // A live record in the second of any backfill row has a lookup, so it takes this path.
-      if (!write.request.backfill() && host.usesRevisedOrder()) {
-        TimeCorrections.appendCorrections(write, entry.sourceTime, log);
+      if (host.usesRevisedOrder()) {
+        if (write.request.backfill()) {
+          entry.batchId = write.request.batchId();
+        } else {
+          // A live record in the second of any backfill row has a lookup, so it takes this path.
+          TimeCorrections.appendCorrections(write, entry.sourceTime, log);
+        }
       }
       addRecords(write, entry);
       entry.close();
@@ -631,14 +637,17 @@ final class WriteQueue {
       }
       StoredCopy copy =
           write.duplicates.checkRecord(
-              i, recentIds.findCopy(cursor.getTimeMillis(), isLive, sourceTime), entry.baseTime);
+              i,
+              recentIds.findCopy(cursor.getTimeMillis(), isLive, sourceTime),
+              entry.baseTime,
+              entry.batchId);
       if (copy != null) {
         if (copy.isConflict()) {
           host.getIngestStatistics().addConflict(cursor.getStreamId());
         }
         continue;
       }
-      recentIds.addRecord(cursor.getTimeMillis(), isLive, sourceTime);
+      recentIds.addRecord(cursor.getTimeMillis(), isLive, sourceTime, entry.batchId);
       if (isLive) {
         host.getIngestStatistics().addRecord(write.request.partition(), cursor, nowMillis);
       }

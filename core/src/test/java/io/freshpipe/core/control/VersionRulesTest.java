@@ -166,18 +166,21 @@ final class VersionRulesTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"fee, 30d, fee + 1, CONFLICT", "fee, 30d, fee, CONFLICT", "amount, 20d, fee, OK"})
-  void inputWithAnotherWindowDoesNotHideAReplacedInput(
-      String value, String window, String feeValue, Status expected) {
+  @CsvSource({"month_fees + hour + doubled_fees, CONFLICT", "week + hour + hour_fees, OK"})
+  void inputWithAnotherWindowDoesNotHideAReplacedInput(String promoted, Status expected) {
     addFeeField();
     String features =
-        "p: {stream: payments, function: sum, value: %s, window: %s}, "
-            + "q: {stream: payments, function: sum, value: amount, window: 1h}, "
-            + "f: {stream: payments, function: sum, value: %s, window: 1h}}, derived: {total: p + q + f";
-    applyVersion(2, features.formatted("amount", "30d", "fee"));
+        "month: {stream: payments, function: sum, value: amount, window: 30d}, "
+            + "week: {stream: payments, function: sum, value: amount, window: 7d}, "
+            + "hour: {stream: payments, function: sum, value: amount, window: 1h}, "
+            + "month_fees: {stream: payments, function: sum, value: fee, window: 30d}, "
+            + "hour_fees: {stream: payments, function: sum, value: fee, window: 1h}, "
+            + "doubled_fees: {stream: payments, function: sum, value: fee * 2, window: 1h}"
+            + "}, derived: {total: ";
+    applyVersion(2, features + "month + hour + hour_fees");
     assertThat(runCommand(new AdminCommand.Promote("cards", 2, true)).status())
         .isEqualTo(Status.OK);
-    applyVersion(3, features.formatted(value, window, feeValue));
+    applyVersion(3, features + promoted);
 
     assertThat(runCommand(new AdminCommand.Promote("cards", 3)).status()).isEqualTo(expected);
   }

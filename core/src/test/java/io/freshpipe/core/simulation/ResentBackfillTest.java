@@ -6,9 +6,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.freshpipe.client.EncodedEvent;
 import io.freshpipe.client.WriteOptions;
 import io.freshpipe.client.WriteResult;
+import io.freshpipe.client.WriteStatus;
+import io.freshpipe.core.node.NodeInspector;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -25,14 +28,57 @@ class ResentBackfillTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "The recent ids keep a copy's time in whole seconds",
-      withExceptions = CountedAsAddedException.class)
   void copyFromTheSameSecondIsAlreadyPresent() throws CountedAsAddedException {
     checkRepeatedRow(300);
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "Live writes share log entries, so they have no batch ids",
+      withExceptions = CountedAsAddedException.class)
+  void liveCopyFromTheSameSecondIsAlreadyPresent() throws CountedAsAddedException {
+    checkRepeatedEvent(300, false);
+  }
+
+  @Test
+  void ownCopyCountsAsAddedAtTheNextLeader() {
+    try (DirectedCluster test = new DirectedCluster(3, 1)) {
+      test.applyPipeline(
+          1, "streams: {accounts: {retention: 1d, fields: {card: string}, keys: {card: card}}}");
+      SimulatedClient client = test.connectClient();
+      long eventTime = test.timeline.getWallMillis() - 60_000;
+      importRow(test, client, Map.of("event_id", "a", "event_time", eventTime, "card", "c"));
+      int leaderId =
+          NodeInspector.findGroup(test.cluster.findProcess(1).getNode(), 0).getLeaderId();
+      var followers =
+          test.listNodesExcept(List.of(leaderId)).stream()
+              .map(id -> NodeInspector.findGroup(test.cluster.findProcess(id).getNode(), 0))
+              .toList();
+      test.timeline.runFor(100 * MILLISECOND);
+      long lastIndex = followers.getFirst().getLastIndex();
+
+      List<WriteResult> results =
+          startImport(client, Map.of("event_id", "b", "event_time", eventTime, "card", "c"));
+      assertThat(
+              test.timeline.runUntil(
+                  () -> followers.stream().allMatch(group -> group.getLastIndex() > lastIndex),
+                  1000 * MILLISECOND,
+                  MILLISECOND / 100))
+          .isTrue();
+      test.cluster.getMachines().get(leaderId - 1).killProcess();
+      test.waitUntil(() -> !results.isEmpty());
+
+      assertThat(results.getFirst().status()).isEqualTo(WriteStatus.DUPLICATE);
+      assertThat(results.getFirst().addedKeyCount()).isOne();
+    }
+  }
+
   private static void checkRepeatedRow(long delayMillis) throws CountedAsAddedException {
+    checkRepeatedEvent(delayMillis, true);
+  }
+
+  private static void checkRepeatedEvent(long delayMillis, boolean isBackfill)
+      throws CountedAsAddedException {
     try (DirectedCluster test = new DirectedCluster(3, 1)) {
       test.applyPipeline(
           1,
@@ -42,20 +88,24 @@ class ResentBackfillTest {
           Map.of(
               "event_id", "a", "event_time", test.timeline.getWallMillis() - 60_000, "card", "c");
       test.timeline.runFor((1100 - test.timeline.getWallMillis() % 1000) * MILLISECOND);
-      assertThat(importRow(test, client, event).addedKeyCount()).isOne();
+      Supplier<WriteResult> writer =
+          () ->
+              isBackfill
+                  ? importRow(test, client, event)
+                  : test.writeEvents(client, "accounts", List.of(event)).getFirst();
+      assertThat(writer.get().addedKeyCount()).isOne();
       test.timeline.runFor(delayMillis * MILLISECOND);
       List<Integer> leaderIds =
           List.of(client.getCore().getRoutingTable().replicas().getFirst().getFirst());
       test.cutLinks(leaderIds, test.listNodesExcept(leaderIds));
 
-      if (importRow(test, client, event).addedKeyCount() != 0) {
+      if (writer.get().addedKeyCount() != 0) {
         throw new CountedAsAddedException();
       }
     }
   }
 
-  private static WriteResult importRow(
-      DirectedCluster test, SimulatedClient client, Map<String, ?> event) {
+  private static List<WriteResult> startImport(SimulatedClient client, Map<String, ?> event) {
     List<WriteResult> results = new ArrayList<>();
     EncodedEvent encoded = client.getCore().getEncoder().encode("accounts", event);
     client.runOnLoop(
@@ -63,6 +113,12 @@ class ResentBackfillTest {
             client
                 .getCore()
                 .writeBackfill(List.of(encoded), WriteOptions.DEFAULT, results::addAll));
+    return results;
+  }
+
+  private static WriteResult importRow(
+      DirectedCluster test, SimulatedClient client, Map<String, ?> event) {
+    List<WriteResult> results = startImport(client, event);
     test.waitUntil(() -> !results.isEmpty());
     assertThat(results).allMatch(WriteResult::isAcknowledged);
     return results.getFirst();
