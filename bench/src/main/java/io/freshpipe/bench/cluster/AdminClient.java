@@ -49,8 +49,15 @@ public final class AdminClient implements AutoCloseable {
             .sslContext(credentials.createHttpsContext())
             .build();
     urls.add(url.replaceFirst("/+$", ""));
+    // This fails while a restored copy's status has the original's URLs.
+    fetchText("GET", urls.getFirst() + "/v1/bootstrap", "");
     JsonNode status = sendOnce("GET", urls.getFirst() + "/v1/status", "");
-    status.path("nodes").forEach(node -> urls.add(node.path("http_url").asString()));
+    // A node whose other addresses a copy has erased belongs to the original.
+    status
+        .path("nodes")
+        .valueStream()
+        .filter(node -> !node.path("kafka_address").asString().isEmpty())
+        .forEach(node -> urls.add(node.path("http_url").asString()));
     indexNodeIds =
         status
             .path("nodes")
@@ -170,6 +177,11 @@ public final class AdminClient implements AutoCloseable {
 
   private JsonNode sendOnce(String method, String url, String body)
       throws IOException, InterruptedException {
+    return JsonMapper.shared().readTree(fetchText(method, url, body));
+  }
+
+  private String fetchText(String method, String url, String body)
+      throws IOException, InterruptedException {
     HttpRequest.Builder request =
         HttpRequest.newBuilder(URI.create(url))
             .timeout(method.equals("GET") ? QUERY_TIMEOUT : COMMAND_TIMEOUT)
@@ -195,7 +207,7 @@ public final class AdminClient implements AutoCloseable {
               + response.body().strip();
       throw response.statusCode() < 500 ? new RefusedException(message) : new IOException(message);
     }
-    return JsonMapper.shared().readTree(response.body());
+    return response.body();
   }
 
   @Override

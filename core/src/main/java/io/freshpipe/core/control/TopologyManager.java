@@ -54,10 +54,10 @@ final class TopologyManager {
   void recordRegistration(NodeInfo node, ClusterMetadata metadata) {
     NodeEntry entry = metadata.findNode(node.id());
     // A node keeps the role with which it first registered. Its readiness check says so.
-    if (entry != null && entry.info().role() != node.role()) {
-      return;
-    }
-    registrations.put(node.id(), node);
+    NodeRole role = entry == null ? node.role() : entry.info().role();
+    registrations.put(
+        node.id(),
+        new NodeInfo(node.address(), node.machine(), node.zone(), role, node.featureLevels()));
   }
 
   /** Returns whether a node's feature levels have changed, which must precede a finalization. */

@@ -110,11 +110,27 @@ class MovedClusterTest {
     assertThat(joined.control.findAddressProblem()).contains("is new");
   }
 
+  @Test
+  void nodeWithTheWrongRoleDoesNotBlockTheOthers() {
+    TestNode misconfigured = cluster.killNode(cluster.getNonMember().getNodeId());
+    List<TestNode> moved = stopNodes().stream().map(this::startAtNewAddress).toList();
+    startAtNewAddress(misconfigured, NodeRole.INDEX);
+    cluster.runFor(15_000);
+
+    assertThat(moved).allSatisfy(node -> assertThat(node.control.findAddressProblem()).isNull());
+    assertThat(cluster.getMetadata().findNode(misconfigured.getNodeId()).info().role())
+        .isEqualTo(NodeRole.REPLICA);
+  }
+
   private List<TestNode> stopNodes() {
     return List.copyOf(cluster.nodes.keySet()).stream().map(cluster::killNode).toList();
   }
 
   private TestNode startAtNewAddress(TestNode original) {
+    return startAtNewAddress(original, NodeRole.REPLICA);
+  }
+
+  private TestNode startAtNewAddress(TestNode original, NodeRole role) {
     String host = "moved-" + original.getNodeId();
     NodeInfo info =
         new NodeInfo(
@@ -125,7 +141,8 @@ class MovedClusterTest {
                 "http://" + host + ":1",
                 host + ":2"),
             host,
-            original.info.zone());
+            original.info.zone(),
+            role);
     TestNode node =
         new TestNode(cluster, info, TestNodes.CLUSTER_ID, original.files, original.walBatches);
     cluster.nodes.put(info.id(), node);
