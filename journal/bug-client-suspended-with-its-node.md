@@ -31,4 +31,12 @@ suspension of any length as after none, so no lower bound is provable. `on_stale
 Every session read takes one round trip between nodes, so it is as slow as the fastest link to a peer. A cut-off node is stale at once, not after 2 s,
 and its bound no longer tells how long it has been cut off.
 
+`kestrel.yaml` ran at load factor 0.5 with no replay, alternately before and after the fix. Three nodes and the generator nearly saturated four shared cores.
+
+| | before | after |
+| --- | --- | --- |
+| read p50, ms | 1.5; 2.6; 1.6 | 4.9; 3.6; 3.6 |
+| read p99, ms | 13; 18; 18 | 37; 43; 41 |
+| decisions later than 50 ms, of 13,519 | 0; 0; 0 | 1; 70; 40 |
+
 **Tests.** `SuspendedNodeTest` and `SuspendedIndexNodeTest`. `scripts/mutate suspension` removes each rule.
