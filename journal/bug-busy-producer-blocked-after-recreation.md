@@ -11,6 +11,6 @@ resumes at the lowest batch that the producer resends. After the first stored ba
 Admitting the first batch at once was rejected: an earlier one may still await its resend.
 
 Cost: until that first batch, order depends on the producer resending its oldest batch first, as the Java producer and librdkafka do.
-The fix does not cover a producer that had no batch stored before the drop: its gap looks like a lost first batch.
+A producer that had no batch stored before the drop resumes [after 6 s](bug-discarded-records-block-producer.md).
 
 Test: `PipelineChangeTest.resumesOnceAtTheLowestResentBatchInARecreatedStream`.

@@ -2,6 +2,7 @@ package io.freshpipe.server.http;
 
 import io.freshpipe.client.NumberLiteral;
 import io.freshpipe.client.ParsedProperties;
+import java.nio.ByteBuffer;
 import java.util.AbstractMap;
 import java.util.HashMap;
 import java.util.List;
@@ -86,6 +87,16 @@ public final class EventParser {
     try (JsonParser parser = Json.MAPPER.createParser(bytes, origin, length)) {
       return convertEvent(readOnlyEvent(parser), converter);
     }
+  }
+
+  /** Like {@link #convertOnlyEvent}, for a value that may start with a byte-order mark. */
+  public static <T> T convertValue(
+      ByteBuffer value, LongConsumer heapCounter, Function<ParsedEvent, T> converter) {
+    int start = value.arrayOffset() + value.position();
+    int end = start + value.remaining();
+    start += Json.countByteOrderMarkBytes(value.array(), start, end);
+    return new EventParser(value.array(), start, heapCounter)
+        .convertOnlyEvent(end - start, converter);
   }
 
   /** Returns whether {@code text} has no unpaired surrogate, so that UTF-8 can encode it. */

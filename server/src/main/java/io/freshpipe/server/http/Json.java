@@ -45,8 +45,13 @@ final class Json {
 
   /** Returns the index of the first byte after a UTF-8 byte-order mark, or 0 if there is none. */
   static int skipByteOrderMark(byte[] bytes) {
+    return countByteOrderMarkBytes(bytes, 0, bytes.length);
+  }
+
+  static int countByteOrderMarkBytes(byte[] bytes, int start, int end) {
     int length = BYTE_ORDER_MARK.length;
-    return bytes.length >= length && Arrays.equals(bytes, 0, length, BYTE_ORDER_MARK, 0, length)
+    return end - start >= length
+            && Arrays.equals(bytes, start, start + length, BYTE_ORDER_MARK, 0, length)
         ? length
         : 0;
   }

@@ -191,16 +191,15 @@ final class ProduceDecoder {
   private void decodeRecord(ProduceBatch batch, KafkaRecord record) {
     ByteBuffer value = Objects.requireNonNull(record.value());
     EncodedEvent event =
-        new EventParser(value.array(), value.arrayOffset() + value.position(), this::countBytes)
-            .convertOnlyEvent(
-                value.remaining(),
-                parsed ->
-                    switch (parsed) {
-                      case ParsedEvent.Valid valid ->
-                          backend.encodeEvent(batch.getSchema(), valid.properties());
-                      case ParsedEvent.Invalid invalid ->
-                          EncodedEvent.createInvalid(invalid.error());
-                    });
+        EventParser.convertValue(
+            value,
+            this::countBytes,
+            parsed ->
+                switch (parsed) {
+                  case ParsedEvent.Valid valid ->
+                      backend.encodeEvent(batch.getSchema(), valid.properties());
+                  case ParsedEvent.Invalid invalid -> EncodedEvent.createInvalid(invalid.error());
+                });
     countBytes(EventHeap.estimateBytes(event));
     String reason = event.getError();
     if (reason == null) {

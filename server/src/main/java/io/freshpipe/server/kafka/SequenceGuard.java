@@ -22,6 +22,9 @@ import org.apache.kafka.common.protocol.Errors;
  * read it. Restarts of two of those nodes lose it. Then a batch is refused until the producer
  * returns to the lowest refused sequence, since a producer resends from its oldest unacknowledged
  * batch. A repeated batch is written again: the log removes duplicates by event id.
+ *
+ * <p>The same applies to a certain gap that lasts, since librdkafka skips the numbers of records
+ * that it has failed or purged.
  */
 final class SequenceGuard {
   private static final int MAX_TRACKED_SEQUENCES = 1024;
@@ -32,7 +35,7 @@ final class SequenceGuard {
   private final KafkaBackend backend;
   private final Executor eventLoop;
   private final Map<ProducerSequence, Integer> storedPositions = new HashMap<>();
-  private final Map<ProducerSequence, Integer> lowestRefusedSequences = new HashMap<>();
+  private final Map<ProducerSequence, SequenceGap> gaps = new HashMap<>();
   private final Set<Range> refusedRanges = new HashSet<>();
 
   /**
@@ -71,15 +74,15 @@ final class SequenceGuard {
 
   /** Reads from the quorum each sequence whose first batch does not continue this connection's. */
   CompletableFuture<Void> loadPositions(List<ProduceBatch> batches) {
-    if (storedPositions.size() + lowestRefusedSequences.size() > MAX_TRACKED_SEQUENCES) {
+    if (storedPositions.size() + gaps.size() > MAX_TRACKED_SEQUENCES) {
       storedPositions.clear();
-      lowestRefusedSequences.clear();
+      gaps.clear();
     }
     // Such a batch may be the one that the producer resent first.
     boolean hasUnidentifiedBatch =
         batches.stream().anyMatch(batch -> batch.getRange() == null && batch.hasFailed());
     if (hasUnidentifiedBatch) {
-      lowestRefusedSequences.clear();
+      gaps.clear();
     }
     Map<ProducerSequence, Range> firstRanges = new HashMap<>();
     listRanges(batches).forEach(range -> firstRanges.putIfAbsent(range.sequence(), range));
@@ -141,7 +144,7 @@ final class SequenceGuard {
     }
     CompletableFuture<Boolean> isPublished = CompletableFuture.completedFuture(true);
     for (Range range : lastRanges.values()) {
-      lowestRefusedSequences.remove(range.sequence());
+      gaps.remove(range.sequence());
       isPublished =
           isPublished.thenCombine(
               advanceQuorum(range, getStoredPosition(range.sequence())),
@@ -174,17 +177,18 @@ final class SequenceGuard {
 
   private void adoptPosition(Range range, SequenceQuorum.Result result) {
     int position = advancePosition(range.sequence(), result.position());
-    Integer lowestRefused = lowestRefusedSequences.remove(range.sequence());
-    if (result.hasQuorum() || isAdmissible(position, range)) {
+    SequenceGap gap = gaps.remove(range.sequence());
+    if (isAdmissible(position, range)) {
       return;
     }
-    if (lowestRefused != null && lowestRefused == range.baseSequence()) {
+    long timeMillis = backend.getClusterTimeMillis();
+    if (gap == null) {
+      gaps.put(range.sequence(), new SequenceGap(range.baseSequence(), timeMillis));
+    } else if (gap.tryResume(
+        range.baseSequence(), /* isCertain= */ result.hasQuorum(), timeMillis)) {
       storedPositions.put(range.sequence(), range.baseSequence());
-    } else if (lowestRefused != null
-        && ProducerSequence.hasReached(range.baseSequence(), lowestRefused)) {
-      lowestRefusedSequences.put(range.sequence(), lowestRefused);
     } else {
-      lowestRefusedSequences.put(range.sequence(), range.baseSequence());
+      gaps.put(range.sequence(), gap);
     }
   }
 

@@ -111,6 +111,19 @@ class ProduceHandlerTest {
   }
 
   @Test
+  void resumesAfterTheProducerHasDiscardedARefusedBatch() {
+    backend.stopClock();
+    assertThat(writeSequence(0)).isEqualTo(Errors.NONE);
+    assertThat(IntStream.of(2, 2, 3).mapToObj(this::writeSequence))
+        .containsOnly(Errors.NOT_ENOUGH_REPLICAS);
+    backend.clockErrorMillis = -7000;
+
+    assertThat(IntStream.of(4, 3, 4).mapToObj(this::writeSequence))
+        .containsExactly(Errors.NOT_ENOUGH_REPLICAS, Errors.NONE, Errors.NONE);
+    assertThat(backend.getStoredIds()).containsExactly("0", "3", "4");
+  }
+
+  @Test
   void refusesARegisteredProducerThatSkipsItsFirstBatch() {
     backend
         .advanceSequence(ProducerSequence.createRegistration(TestRequests.PRODUCER_ID), 0)
