@@ -88,7 +88,8 @@ public final class GetCommand implements Runnable {
                 rows.add(
                     List.of(
                         "  " + name,
-                        TextFormats.escapeControlCharacters(value.toString())
+                        TextFormats.escapeControlCharacters(
+                                value + formatError(result.path("feature_errors").path(name)))
                             + (incompleteFeatures.contains(name)
                                 ? " (incomplete: an event could not be evaluated)"
                                 : ""))));
@@ -101,5 +102,9 @@ public final class GetCommand implements Runnable {
             result.path("staleness_bound_ms").asLong(),
             result.path("offset").asLong(),
             TextFormats.formatTable(rows));
+  }
+
+  private static String formatError(JsonNode error) {
+    return error.isMissingNode() ? "" : " (error: " + error.asString() + ")";
   }
 }

@@ -57,7 +57,13 @@ public final class BackfillCommand implements Callable<Integer> {
     try (FreshpipeClient client = connectClient();
         ProgressLine progress = new ProgressLine(options.getErr())) {
       report = new ImportReport(progress, isDryRun);
-      new Importer(client.beginBackfill(), getSchema(client), inputOptions, report, isDryRun)
+      StreamSchema schema = getSchema(client);
+      new Importer(
+              client.beginBackfill(),
+              () -> refreshSchema(client, schema),
+              inputOptions,
+              report,
+              isDryRun)
           .importFiles(dataFiles);
     }
     options.printResult(report.toJson(), report::formatSummary);
@@ -84,5 +90,11 @@ public final class BackfillCommand implements Callable<Integer> {
               + catalog.streams().stream().map(StreamSchema::name).toList());
     }
     return schema;
+  }
+
+  /** Returns the stream with the fields that it has gained, unless it was dropped. */
+  private static StreamSchema refreshSchema(FreshpipeClient client, StreamSchema schema) {
+    StreamSchema current = client.getRoutingTable().catalog().findStream(schema.name());
+    return current != null && current.id() == schema.id() ? current : schema;
   }
 }

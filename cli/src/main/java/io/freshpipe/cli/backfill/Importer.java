@@ -22,6 +22,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.function.Supplier;
 
 /**
  * Imports files in three bounded steps. The calling thread splits rows into chunks, the common pool
@@ -43,7 +44,7 @@ final class Importer {
   private static final WriteResult VALID = new WriteResult(WriteStatus.ACCEPTED, 0, Map.of(), null);
 
   private final Backfill backfill;
-  private final InputMapping mapping;
+  private final Supplier<StreamSchema> schemaSupplier;
   private final InputOptions options;
   private final ImportReport report;
   private final boolean isDryRun;
@@ -53,12 +54,12 @@ final class Importer {
 
   Importer(
       Backfill backfill,
-      StreamSchema schema,
+      Supplier<StreamSchema> schemaSupplier,
       InputOptions options,
       ImportReport report,
       boolean isDryRun) {
     this.backfill = backfill;
-    this.mapping = new InputMapping(schema);
+    this.schemaSupplier = schemaSupplier;
     this.options = options;
     this.report = report;
     this.isDryRun = isDryRun;
@@ -73,11 +74,12 @@ final class Importer {
     double startProgress = 0;
     for (Path file : files) {
       double share = (double) getWeight(file) / totalBytes;
+      InputMapping mapping = new InputMapping(schemaSupplier.get());
       try (RowSource source =
           RowSources.openFile(
               new SourceFile(
                   file, mapping, options, warning -> report.printWarning(file, warning)))) {
-        importRows(file, source, startProgress, share);
+        importRows(file, mapping, source, startProgress, share);
       } catch (IOException e) {
         advanceChunks(0, 0);
         report.recordFileFailure(
@@ -93,7 +95,8 @@ final class Importer {
     return Math.max(1, file.toFile().length());
   }
 
-  private void importRows(Path file, RowSource source, double startProgress, double share)
+  private void importRows(
+      Path file, InputMapping mapping, RowSource source, double startProgress, double share)
       throws IOException, InterruptedException, ExecutionException {
     boolean hasMore = true;
     while (hasMore) {
@@ -104,7 +107,7 @@ final class Importer {
         // The rows before a read error are imported too.
         double progress = startProgress + share * source.getProgress();
         convertingChunks.add(
-            CompletableFuture.supplyAsync(() -> convertRows(file, progress, rows)));
+            CompletableFuture.supplyAsync(() -> convertRows(file, mapping, progress, rows)));
       }
       advanceChunks(MAX_CONVERTING_CHUNKS, MAX_PENDING_WRITES);
     }
@@ -124,7 +127,7 @@ final class Importer {
     return true;
   }
 
-  private Chunk convertRows(Path file, double progress, List<Row> rows) {
+  private Chunk convertRows(Path file, InputMapping mapping, double progress, List<Row> rows) {
     EventBuilder builder = backfill.newEventBuilder(mapping);
     List<EncodedEvent> events = new ArrayList<>(rows.size());
     for (Row row : rows) {

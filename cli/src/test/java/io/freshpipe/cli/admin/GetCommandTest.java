@@ -14,4 +14,14 @@ final class GetCommandTest {
 
     assertThat(new GetCommand().formatResult(result)).contains(value);
   }
+
+  @Test
+  void failedFeatureShowsItsError() {
+    JsonNode result =
+        JsonMapper.shared()
+            .readTree(
+                "{\"features\": {\"ratio\": null}, \"feature_errors\": {\"ratio\": \"overflow\"}}");
+
+    assertThat(new GetCommand().formatResult(result)).contains("null (error: overflow)");
+  }
 }

@@ -6,12 +6,17 @@ import static org.awaitility.Awaitility.await;
 
 import io.freshpipe.cli.api.ClusterFixture.Answer;
 import io.freshpipe.cli.api.ClusterFixture.CommandResult;
+import java.io.Writer;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
+import java.util.concurrent.FutureTask;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.MethodOrderer;
 import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestMethodOrder;
+import org.junit.jupiter.api.io.TempDir;
 
 @TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 final class InputIntegrationTest extends SharedClusterTest {
@@ -75,5 +80,50 @@ final class InputIntegrationTest extends SharedClusterTest {
 
   private static Answer postEvent(Object event) throws Exception {
     return fixture.callRoute(1, "POST", "/v1/streams/payments/events", event.toString());
+  }
+
+  @Test
+  void fileThatIsOpenedAfterAnApplyKeepsTheNewField(@TempDir Path directory) throws Exception {
+    String pipeline =
+        "streams: {fees: {retention: 1d, fields: {card_id: string%s}, keys: {card: card_id}}}\n"
+            + "views: {%s: {version: 1, entity: card, features: {total: {stream: fees, window: 1d, function: %s}}}}";
+    fixture.runSuccessfully(
+        "apply", fixture.writeFile("fees.yaml", pipeline.formatted("", "rows", "count")), "--wait");
+    long eventTime = System.currentTimeMillis() - 60_000;
+    Path pipe = directory.resolve("pipe");
+    assertThat(new ProcessBuilder("mkfifo", pipe.toString()).start().waitFor()).isZero();
+    String file =
+        fixture.writeFile(
+            "fee.jsonl", createPayment("last", eventTime, "f").put("fee", 7).toString());
+    var backfill =
+        new FutureTask<>(() -> fixture.runSuccessfully("backfill", "fees", pipe.toString(), file));
+    Thread.ofPlatform().daemon().start(backfill);
+
+    try (Writer writer = Files.newBufferedWriter(pipe)) {
+      fixture.runSuccessfully(
+          "apply",
+          fixture.writeFile(
+              "fees.yaml", pipeline.formatted(", fee: long", "sums", "sum, value: fee")),
+          "--wait");
+      // The responses to these rows tell the import of the new catalog.
+      for (int row = 1; row % 4096 != 0 || readTotal("rows") < 40_000; row++) {
+        writer.write(createPayment("f-" + row, eventTime, "f") + "\n");
+      }
+    }
+    backfill.get();
+
+    assertThat(readTotal("sums")).isEqualTo(7);
+  }
+
+  private static long readTotal(String view) throws Exception {
+    return fixture
+        .callRoute(
+            1,
+            "POST",
+            "/v1/context",
+            "{\"timeout_ms\":20000,\"reads\":[{\"view\":\"" + view + "\",\"key\":\"f\"}]}")
+        .json()
+        .at("/results/0/features/total")
+        .asLong(0);
   }
 }
