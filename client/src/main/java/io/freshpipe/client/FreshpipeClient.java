@@ -389,6 +389,11 @@ public final class FreshpipeClient implements AutoCloseable {
     return driver.submit(future -> core.inspectPartition(partition, future::complete));
   }
 
+  /** Replaces the limit of 64 MiB on the features of pending decisions. For nodes' HTTP reads. */
+  public void setMaxPendingAnswerBytes(long byteCount) {
+    core.setMaxPendingAnswerBytes(byteCount);
+  }
+
   /** Sends another client's write once to its target node. For nodes' client listeners. */
   public CompletableFuture<Response> forwardWrite(Request.Write write) {
     WriteBuffer buffer = write.backfill() ? backfillBuffer : liveBuffer;

@@ -225,7 +225,7 @@ public final class NodeServer {
                 httpServer.getRequestMemory()),
             token -> security.authenticator().findRefusal(token, Role.WRITE),
             security.transport()::acceptPublicConnection,
-            KafkaLimits.DEFAULT);
+            KafkaLimits.DEFAULT.withMaxBufferedBytes((int) node.getHeapBudget().getQueueBytes()));
   }
 
   /**

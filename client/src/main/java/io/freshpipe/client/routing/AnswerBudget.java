@@ -16,6 +16,7 @@ final class AnswerBudget {
 
   /** The answer bytes that all of a client's undelivered decisions hold. */
   static final class ClientTotal {
+    volatile long maxBytes = MAX_CLIENT_BYTES;
     private long byteCount;
   }
 
@@ -57,11 +58,11 @@ final class AnswerBudget {
           "the decision's features exceed the limit of %d bytes, with up to %d bytes for one key; read fewer keys"
               .formatted(Limits.MAX_DECISION_BYTES, maxAnswerBytes));
     }
-    if (byteCount > WINDOW_BYTES && total.byteCount > MAX_CLIENT_BYTES) {
+    if (byteCount > WINDOW_BYTES && total.byteCount > total.maxBytes) {
       return new Refusal(
           ReadCause.UNAVAILABLE,
           "pending decisions hold the limit of %d bytes of features; retry this one of at least %d bytes"
-              .formatted(MAX_CLIENT_BYTES, byteCount));
+              .formatted(total.maxBytes, byteCount));
     }
     return null;
   }

@@ -136,6 +136,11 @@ public final class RoutingCore {
     updateEndpoint(connectionId, endpoint -> endpoint.disconnect(reason));
   }
 
+  /** Sets the limit on the features that undelivered decisions hold. It is thread-safe. */
+  public void setMaxPendingAnswerBytes(long byteCount) {
+    answerBytes.maxBytes = byteCount;
+  }
+
   /** Sets the test of whether the owner's buffer for live events is more than half full. */
   public void setBufferMonitor(BooleanSupplier isBufferHalfFull) {
     liveWrites.setBufferMonitor(isBufferHalfFull);

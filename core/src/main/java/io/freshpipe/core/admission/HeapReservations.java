@@ -7,6 +7,7 @@ import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.SequencedSet;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,15 +31,15 @@ final class HeapReservations {
   private volatile boolean hasWaitingTasks;
 
   private static final class Share {
-    final long limitBytes;
+    final LongSupplier limitBytes;
     long usedBytes;
 
-    Share(long limitBytes) {
+    Share(LongSupplier limitBytes) {
       this.limitBytes = limitBytes;
     }
 
     boolean hasFreeBytes(long byteCount) {
-      return usedBytes + byteCount <= limitBytes;
+      return usedBytes + byteCount <= limitBytes.getAsLong();
     }
   }
 
@@ -61,8 +62,8 @@ final class HeapReservations {
   }
 
   HeapReservations(HeapBudget budget) {
-    mainShare = new Share(budget.getWorkClassBytes());
-    smallStepShare = new Share(budget.getSmallStepBytes());
+    mainShare = new Share(() -> budget.scaleShare(budget.getWorkClassBytes()));
+    smallStepShare = new Share(budget::getSmallStepBytes);
   }
 
   /** Any thread may call this, without the lock. */
@@ -120,7 +121,7 @@ final class HeapReservations {
         reservation.share = mainShare;
       } else if (isFirst && mainShare.usedBytes == 0 && unlimited == null) {
         unlimited = reservation;
-      } else if (byteCount <= smallStepShare.limitBytes / MIN_SMALL_STEP_COUNT
+      } else if (byteCount <= smallStepShare.limitBytes.getAsLong() / MIN_SMALL_STEP_COUNT
           && smallStepShare.hasFreeBytes(byteCount)) {
         reservation.share = smallStepShare;
       } else {

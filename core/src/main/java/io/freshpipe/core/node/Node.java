@@ -28,6 +28,7 @@ import io.freshpipe.core.rejected.RejectedCommand;
 import io.freshpipe.core.rejected.RejectedResult;
 import io.freshpipe.core.rejected.RejectedStore;
 import io.freshpipe.core.rowstore.BaseDirectory;
+import io.freshpipe.core.runtime.HeapBudget;
 import io.freshpipe.core.runtime.NodeRuntime;
 import io.freshpipe.core.transport.PeerAdmission;
 import io.freshpipe.core.transport.PeerChannel;
@@ -142,6 +143,11 @@ public final class Node {
   /** Returns the scheduler that worker threads drive. Any thread may call this. */
   public BackgroundScheduler getScheduler() {
     return context.getScheduler();
+  }
+
+  /** Any thread may use the budget. */
+  public HeapBudget getHeapBudget() {
+    return context.getHeapBudget();
   }
 
   /** Returns the checks for connections with peers. Any thread may use them. */

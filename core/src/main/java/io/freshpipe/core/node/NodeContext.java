@@ -66,6 +66,7 @@ final class NodeContext implements RaftHost, ServingHost {
   private final BackgroundScheduler scheduler;
   private final HistoryResources historyResources;
   private final ResourceLimits limits;
+  private final HeapBudget heapBudget;
   private final UpdateBatchPool updatePool = new UpdateBatchPool();
   private final SourceWatermarks sourceWatermarks = new SourceWatermarks();
   private final IngestStatistics ingestStatistics = new IngestStatistics();
@@ -91,7 +92,8 @@ final class NodeContext implements RaftHost, ServingHost {
     catchUpBudget = new CatchUpBudget(runtime.clock().getMonotonicNanos());
     faults = new NetworkFaults(runtime.clock());
     network = new PeerNetwork(nodeId, runtime, faults::isPeerBlocked);
-    HeapBudget heapBudget = new HeapBudget(settings.heapBytes());
+    RowMemory rowMemory = new RowMemory(settings.rowMemoryLimitBytes(), settings.heapBytes());
+    heapBudget = new HeapBudget(settings.heapBytes(), rowMemory::getResidentHeapBytes);
     scheduler =
         new BackgroundScheduler(
             runtime.clock(), runtime.eventLoop(), runtime.workerWakeup(), heapBudget);
@@ -101,7 +103,6 @@ final class NodeContext implements RaftHost, ServingHost {
             Math.min(HistoryResources.DEFAULT_CACHE_BYTES, settings.heapBytes() / 16),
             HistoryResources.DEFAULT_MIN_FREE_BYTES,
             heapBudget.getWorkClassBytes());
-    RowMemory rowMemory = new RowMemory(settings.rowMemoryLimitBytes(), settings.heapBytes());
     rowStores =
         new RowStoreManager(
             rowMemory,
@@ -112,6 +113,10 @@ final class NodeContext implements RaftHost, ServingHost {
     limits =
         new ResourceLimits(
             settings.heapBytes(), settings.tuning(), rowMemory, wal, runtime.files());
+  }
+
+  HeapBudget getHeapBudget() {
+    return heapBudget;
   }
 
   @Override

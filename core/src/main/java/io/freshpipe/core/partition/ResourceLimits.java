@@ -16,9 +16,6 @@ public final class ResourceLimits {
   // Leaders stop before followers do. An entry that no follower stores would stall the watermark.
   static final double LIVE_STOP_FRACTION = 0.96;
 
-  /** The heap that a node needs at any load: buffers, caches and room for the collector. */
-  private static final long FIXED_HEAP_BYTES = 128 << 20;
-
   private static final long MAX_TAIL_BYTES = 512 << 20;
   private static final long MAX_BACKFILL_WAL_BACKLOG_BYTES = 2 << 20;
   private static final long BACKFILL_DISK_RESERVE_BYTES = 2L << 30;
@@ -40,7 +37,7 @@ public final class ResourceLimits {
   public ResourceLimits(
       long heapBytes, LogTuning tuning, RowMemory rowMemory, SharedWal wal, FileStore files) {
 
-    long sharedHeapBytes = Math.max(heapBytes / 4, heapBytes - FIXED_HEAP_BYTES);
+    long sharedHeapBytes = Math.max(heapBytes / 4, heapBytes - HeapBudget.FIXED_HEAP_BYTES);
     this.tailLimitBytes = Math.min(MAX_TAIL_BYTES, sharedHeapBytes / 5);
     this.recentIdLimitBytes = sharedHeapBytes * 2 / 5;
     walBacklogLimitBytes = new HeapBudget(heapBytes).getWalBacklogBytes();
@@ -91,6 +88,7 @@ public final class ResourceLimits {
   void addUsage(long tailDeltaBytes, long recentIdDeltaBytes) {
     tailBytes += tailDeltaBytes;
     recentIdBytes += recentIdDeltaBytes;
+    rowMemory.setLogBytes(tailBytes + recentIdBytes);
   }
 
   /** Returns whether memory pressure requires a log with this much unsealed data to seal now. */

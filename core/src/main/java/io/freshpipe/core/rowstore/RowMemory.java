@@ -32,6 +32,8 @@ public final class RowMemory implements AutoCloseable {
   private final long heapLimitBytes;
   private final long maxRowBytes;
   private final long maxFoldBytes;
+  private final long targetResidentBytes;
+  private volatile long logBytes;
 
   /**
    * Creates the memory of a node.
@@ -42,13 +44,26 @@ public final class RowMemory implements AutoCloseable {
   public RowMemory(long limitBytes, long javaHeapBytes) {
     this.limitBytes = limitBytes;
     this.javaHeapBytes = javaHeapBytes;
+    targetResidentBytes = new HeapBudget(javaHeapBytes).getTargetResidentBytes();
     maxFoldBytes = new HeapBudget(javaHeapBytes).getMaxFoldBytes();
     maxRowBytes = Math.clamp(javaHeapBytes / HEAP_BYTES_PER_ROW_BYTE, 1 << 20, 256 << 20);
     heapLimitBytes = Math.max(javaHeapBytes / 5, 2 * maxRowBytes);
   }
 
+  /** Returns the limit of cached rows, which yield to the other resident data. */
   long getHeapLimitBytes() {
-    return heapLimitBytes;
+    return Math.clamp(
+        targetResidentBytes - logBytes - getIndexBytes(), 2 * maxRowBytes, heapLimitBytes);
+  }
+
+  /** Sets the heap that the recent ids and the log's tail take. */
+  public void setLogBytes(long byteCount) {
+    logBytes = byteCount;
+  }
+
+  /** See {@link HeapBudget#residentBytes}. */
+  public long getResidentHeapBytes() {
+    return logBytes + getIndexBytes() + getHeapBytes();
   }
 
   public long getLimitBytes() {
@@ -116,7 +131,7 @@ public final class RowMemory implements AutoCloseable {
 
   /** Returns {@link #getHeapBytes} as a fraction of its limit. */
   public double getHeapFraction() {
-    return (double) heapBytes.get() / heapLimitBytes;
+    return (double) heapBytes.get() / getHeapLimitBytes();
   }
 
   /**

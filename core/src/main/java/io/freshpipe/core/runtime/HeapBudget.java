@@ -1,10 +1,52 @@
 package io.freshpipe.core.runtime;
 
+import java.util.function.LongSupplier;
+
 /**
  * The shares of a node's Java heap for transient work. Work reserves its bytes in a share before it
  * allocates them. Shares are separate, so that throttled work never holds what live work needs.
+ *
+ * @param residentBytes returns, on any thread, the heap of the ids, the log's tail, and the cached
+ *     rows and indexes of rows
  */
-public record HeapBudget(long heapBytes) {
+public record HeapBudget(long heapBytes, LongSupplier residentBytes) {
+  /** The heap that a node needs at any load: buffers, caches and room for the collector. */
+  public static final long FIXED_HEAP_BYTES = 128 << 20;
+
+  public HeapBudget(long heapBytes) {
+    this(heapBytes, () -> 0);
+  }
+
+  /**
+   * Returns the usable part of a share. It falls from all to a quarter as the resident data grows
+   * from 10% to 40% of the heap.
+   */
+  public long scaleShare(long shareBytes) {
+    return (long)
+        (shareBytes * Math.clamp(1.25 - 2.5 * residentBytes.getAsLong() / heapBytes, 0.25, 1));
+  }
+
+  /** Returns the size of the resident data above which cached rows are evicted. */
+  public long getTargetResidentBytes() {
+    return Math.max(heapBytes / 5, heapBytes / 2 - FIXED_HEAP_BYTES);
+  }
+
+  /** Returns the part of {@link #getMaxRequestBytes} that fits beside the resident data now. */
+  public long computeAvailableRequestBytes() {
+    long freeBytes =
+        Math.max((heapBytes - FIXED_HEAP_BYTES) / 2, getMaxRequestBytes())
+            - residentBytes.getAsLong();
+    return Math.clamp(freeBytes, getMaxRequestBytes() / 4, getMaxRequestBytes());
+  }
+
+  /**
+   * Returns the share of unanswered Kafka requests, that of pending answers, and that of answers
+   * that await encoding.
+   */
+  public long getQueueBytes() {
+    return getNetworkBufferBytes() / 2;
+  }
+
   /** Returns the share of one {@link WorkClass}; see {@link SlicedTask#estimateHeapBytes}. */
   public long getWorkClassBytes() {
     return heapBytes / 8;

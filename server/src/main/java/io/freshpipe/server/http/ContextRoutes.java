@@ -47,12 +47,16 @@ final class ContextRoutes {
   private final RequestMetrics metrics;
   private final Executor workers;
   private final RequestMemory memory;
-  private final Semaphore encodingBytes = new Semaphore(HttpLimits.MAX_ENCODING_ANSWER_BYTES);
+  private final int maxEncodingBytes;
+  private final Semaphore encodingBytes;
   private final Semaphore keyPermits = new Semaphore(HttpLimits.MAX_PENDING_READ_KEYS);
 
   ContextRoutes(
       FreshpipeClient client, RequestMetrics metrics, Executor workers, RequestMemory memory) {
     this.memory = memory;
+    maxEncodingBytes = (int) memory.getBudget().getQueueBytes();
+    encodingBytes = new Semaphore(maxEncodingBytes);
+    client.setMaxPendingAnswerBytes(maxEncodingBytes);
     this.workers = workers;
     this.client = client;
     this.metrics = metrics;
@@ -104,9 +108,7 @@ final class ContextRoutes {
     }
     if (!encodingBytes.tryAcquire(byteCount)) {
       throw ApiException.unavailable(
-          "the node is encoding its limit of "
-              + HttpLimits.MAX_ENCODING_ANSWER_BYTES
-              + " bytes of features");
+          "the node is encoding its limit of " + maxEncodingBytes + " bytes of features");
     }
     return memory
         .runRequest(

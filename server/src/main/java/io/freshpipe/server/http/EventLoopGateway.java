@@ -13,6 +13,7 @@ import io.freshpipe.core.node.Node;
 import io.freshpipe.core.node.NodeMetrics;
 import io.freshpipe.core.rejected.RejectedCommand;
 import io.freshpipe.core.rejected.RejectedResult;
+import io.freshpipe.core.runtime.HeapBudget;
 import io.freshpipe.protocol.message.PartitionedWatermark;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.util.List;
@@ -44,6 +45,11 @@ public final class EventLoopGateway implements NodeGateway {
     this.node = node;
     this.eventLoop = eventLoop;
     this.diskDamage = diskDamage;
+  }
+
+  @Override
+  public HeapBudget getHeapBudget() {
+    return node.getHeapBudget();
   }
 
   @Override

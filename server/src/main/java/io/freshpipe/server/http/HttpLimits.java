@@ -23,7 +23,6 @@ public record HttpLimits(
   static final int MAX_HEADER_BYTES = 16 << 10;
   static final int MAX_EVENTS_PER_REQUEST = 100_000;
   static final int MAX_PENDING_READ_KEYS = 16_384;
-  static final int MAX_ENCODING_ANSWER_BYTES = 64 << 20;
 
   static HttpLimits createDefault(HeapBudget budget) {
     return new HttpLimits(

@@ -25,8 +25,7 @@ public final class HttpServer implements AutoCloseable {
 
   private final ExecutorService workers;
   private final RequestMetrics metrics = new RequestMetrics();
-  private final HeapBudget heapBudget = new HeapBudget(Runtime.getRuntime().maxMemory());
-  private final RequestMemory memory = new RequestMemory(heapBudget, MAX_MEMORY_WAIT);
+  private final RequestMemory memory;
   private final HttpListener listener;
 
   /**
@@ -42,6 +41,8 @@ public final class HttpServer implements AutoCloseable {
       NodeGateway node,
       FreshpipeClient client)
       throws IOException {
+    HeapBudget heapBudget = node.getHeapBudget();
+    memory = new RequestMemory(heapBudget, MAX_MEMORY_WAIT);
     int workerCount =
         Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, MAX_WORKER_COUNT);
     this.workers =

@@ -9,6 +9,7 @@ import io.freshpipe.core.node.Fault;
 import io.freshpipe.core.node.NodeMetrics;
 import io.freshpipe.core.rejected.RejectedCommand;
 import io.freshpipe.core.rejected.RejectedResult;
+import io.freshpipe.core.runtime.HeapBudget;
 import io.freshpipe.protocol.message.PartitionedWatermark;
 import java.util.List;
 import java.util.Optional;
@@ -20,6 +21,10 @@ import java.util.function.IntPredicate;
  * and does not block.
  */
 public interface NodeGateway {
+  default HeapBudget getHeapBudget() {
+    return new HeapBudget(Runtime.getRuntime().maxMemory());
+  }
+
   CompletableFuture<AdminResult> submitCommand(AdminCommand command);
 
   CompletableFuture<RejectedResult> submitRejectedCommand(RejectedCommand command);

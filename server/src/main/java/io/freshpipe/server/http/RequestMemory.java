@@ -22,7 +22,8 @@ import java.util.function.Supplier;
  * while it holds memory. Small requests have a pool of their own, and never wait for large ones.
  */
 public final class RequestMemory {
-  public static final String TIMEOUT_REASON = "other requests hold the node's memory for requests";
+  public static final String TIMEOUT_REASON =
+      "other requests hold the node's memory for requests, or its ids and cached rows leave too little";
 
   private static final long MAX_SMALL_BYTES = 512 << 10;
   private static final int RETRY_FACTOR = 4;
@@ -93,7 +94,7 @@ public final class RequestMemory {
       usedBytes += byteCount;
       if (usedBytes > reservedBytes
           && byteCount > 0
-          && !tryResize(this, Math.min(usedBytes + usedBytes / 8, budget.getMaxRequestBytes()))) {
+          && !tryResize(this, limitEstimate(usedBytes + usedBytes / 8, usedBytes))) {
         throw new RetryException();
       }
     }
@@ -116,7 +117,16 @@ public final class RequestMemory {
       Function<Reservation, CompletableFuture<T>> attempt,
       Supplier<CompletableFuture<T>> onTimeout) {
     return new Request<>(executor, attempt, onTimeout, System.nanoTime() + maxWait.toNanos())
-        .reserveAndRun(estimatedBytes, /* isRetry= */ false);
+        .reserveAndRun(estimatedBytes, 0);
+  }
+
+  HeapBudget getBudget() {
+    return budget;
+  }
+
+  /** An estimate that is too high must not refuse a request that fits. */
+  private long limitEstimate(long estimatedBytes, long requiredBytes) {
+    return Math.max(requiredBytes, Math.min(estimatedBytes, budget.computeAvailableRequestBytes()));
   }
 
   private final class Request<T> {
@@ -136,10 +146,16 @@ public final class RequestMemory {
       this.deadlineNanos = deadlineNanos;
     }
 
-    CompletableFuture<T> reserveAndRun(long estimatedBytes, boolean isRetry) {
+    /** {@code requiredBytes} is what the previous attempt had counted, or 0 for the first. */
+    CompletableFuture<T> reserveAndRun(long estimatedBytes, long requiredBytes) {
+      if (requiredBytes > budget.computeAvailableRequestBytes()) {
+        // In the queue, it would hold back the requests that fit.
+        return CompletableFuture.completedFuture(onTimeout)
+            .thenComposeAsync(Supplier::get, executor);
+      }
       Reservation reservation =
-          new Reservation(Math.min(estimatedBytes, budget.getMaxRequestBytes()), deadlineNanos);
-      if (reserveOrEnqueue(reservation, isRetry)) {
+          new Reservation(limitEstimate(estimatedBytes, requiredBytes), deadlineNanos);
+      if (reserveOrEnqueue(reservation, /* isRetry= */ requiredBytes > 0)) {
         return runAttempt(reservation);
       }
       return reservation
@@ -173,7 +189,7 @@ public final class RequestMemory {
                         ? reserveAndRun(
                             RETRY_FACTOR
                                 * Math.max(reservation.usedBytes, reservation.reservedBytes),
-                            /* isRetry= */ true)
+                            reservation.usedBytes)
                         : result;
                 grantWaitingRequests();
                 return next;
@@ -224,7 +240,7 @@ public final class RequestMemory {
       return false;
     }
     releaseBytes(reservation);
-    if (tryReserve(byteCount)) {
+    if (byteCount <= budget.computeAvailableRequestBytes() && tryReserve(byteCount)) {
       reservation.reservedBytes = byteCount;
       return true;
     }
@@ -247,9 +263,10 @@ public final class RequestMemory {
     if (byteCount <= MAX_SMALL_BYTES) {
       return budget.getSmallStepBytes();
     }
+    long availableBytes = budget.computeAvailableRequestBytes();
     return byteCount <= budget.getRequestBytes() / 2
-        ? budget.getRequestBytes()
-        : budget.getMaxRequestBytes();
+        ? Math.min(budget.getRequestBytes(), availableBytes)
+        : availableBytes;
   }
 
   private Pool selectPool(long byteCount) {

@@ -33,4 +33,14 @@ public record KafkaLimits(
 
   /** A connection reads no further request while it holds this many bytes. */
   static final int TARGET_BYTES_PER_CONNECTION = 4 << 20;
+
+  public KafkaLimits withMaxBufferedBytes(int byteCount) {
+    return new KafkaLimits(
+        maxRequestBytes,
+        maxDecompressedBytes,
+        byteCount,
+        maxConnections,
+        requestTimeout,
+        idleTimeout);
+  }
 }

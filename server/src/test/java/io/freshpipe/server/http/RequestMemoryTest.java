@@ -70,6 +70,23 @@ class RequestMemoryTest {
   }
 
   @Test
+  void residentDataRefusesOnlyARequestThatNeedsItsMemory() {
+    long[] residentBytes = {BUDGET.heapBytes() * 3 / 8};
+    memory =
+        new RequestMemory(
+            new HeapBudget(BUDGET.heapBytes(), () -> residentBytes[0]), Duration.ofMinutes(1));
+    long maxBytes = BUDGET.getMaxRequestBytes();
+
+    assertThat(new TestRequest(maxBytes, maxBytes).result).isCompletedWithValue("timeout");
+    TestRequest overestimated = new TestRequest(maxBytes, BUDGET.heapBytes() / 12);
+    assertThat(overestimated.isDecoded).isTrue();
+
+    overestimated.write.complete("overestimated");
+    residentBytes[0] = 0;
+    assertThat(new TestRequest(maxBytes, maxBytes).isDecoded).isTrue();
+  }
+
+  @Test
   void waitEndsAtTheTimeout() {
     memory = new RequestMemory(BUDGET, Duration.ofMillis(10));
     TestRequest first = fillShare();
