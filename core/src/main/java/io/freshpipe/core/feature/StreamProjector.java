@@ -207,7 +207,10 @@ final class StreamProjector {
         fingerprints.put(input.index(), row.computeFingerprint(input, 0));
       }
     }
-    updates.openExtension(update).replacedFingerprints = fingerprints;
+    UpdateExtension extension = updates.openExtension(update);
+    extension.replacedFingerprints = fingerprints;
+    extension.isAlias = correction.isAlias();
+    extension.isOrderTimeCapped &= !extension.isAlias;
   }
 
   private boolean isInTimeRange(Input input, long eventTime) {

@@ -34,6 +34,9 @@ final class UpdateExtension {
    */
   @Nullable Map<Integer, Long> replacedFingerprints;
 
+  /** Whether the correction is an alias. It is not encoded, since no row stores an alias. */
+  boolean isAlias;
+
   void writeTo(ByteWriter output) {
     output.writeByte(
         (isOrderTimeCapped ? CAPPED_FLAG : 0)

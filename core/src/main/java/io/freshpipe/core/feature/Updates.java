@@ -96,6 +96,9 @@ final class Updates {
 
   /** Returns whether update {@code index} has any input, and so can affect a feature. */
   boolean hasAnyInput(int index) {
+    if (isAlias(index)) {
+      return false;
+    }
     for (byte[] flags : presence) {
       if (flags[index] != 0) {
         return true;
@@ -110,6 +113,9 @@ final class Updates {
 
   /** Returns whether {@code input} is present in update {@code index}, or is a kept null. */
   boolean hasValueOrNull(Input input, int index) {
+    if (isAlias(index)) {
+      return false;
+    }
     UpdateExtension extension = extensions[index];
     return presence[input.index()][index] != 0
         || (extension != null && extension.nullInputs.get(input.index()));
@@ -308,6 +314,11 @@ final class Updates {
     byte[] copy = reusable != null && reusable.length == length ? reusable : new byte[length];
     System.arraycopy(array, extractStringStart(value), copy, 0, length);
     return copy;
+  }
+
+  private boolean isAlias(int index) {
+    UpdateExtension extension = extensions[index];
+    return extension != null && extension.isAlias;
   }
 
   private boolean isValueStored(int operand, int index) {

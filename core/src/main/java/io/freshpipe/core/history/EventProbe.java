@@ -1,5 +1,6 @@
 package io.freshpipe.core.history;
 
+import io.freshpipe.protocol.record.RecordBatch;
 import io.freshpipe.protocol.record.RecordCursor;
 import io.freshpipe.protocol.record.RecordTimes;
 import java.util.Arrays;
@@ -110,7 +111,13 @@ final class EventProbe {
           time >= section.purgedBeforeTime() && hasher.hashStoredFields(record) != fieldsHash;
       copy =
           StoredCopy.selectClosest(
-              copy, new StoredCopy(isConflict, record.getSourceTimeMillis(), time < eventTime));
+              copy,
+              new StoredCopy(
+                  isConflict,
+                  record.getSourceTimeMillis(),
+                  time < eventTime,
+                  time == eventTime && !record.isBackfill(),
+                  RecordBatch.NO_BATCH_ID));
     }
   }
 }

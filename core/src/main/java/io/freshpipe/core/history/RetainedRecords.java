@@ -63,7 +63,9 @@ final class RetainedRecords {
         finishKey();
         key = record.copyKey();
       }
-      updateNewest(record);
+      if (!record.isAlias()) {
+        updateNewest(record);
+      }
     }
     return false;
   }

@@ -67,9 +67,18 @@ final class SegmentFormat {
     return (int) sectionId;
   }
 
-  /** Returns the value of {@link #SOURCE_TIME_COLUMN}, which is negated for a correction. */
+  /** Returns the value of {@link #SOURCE_TIME_COLUMN}, which is negative for a correction. */
   static long encodeSourceTime(FieldValues record) {
-    return record.isCorrection() ? -record.getSourceTimeMillis() : record.getSourceTimeMillis();
+    long sourceTime = record.getSourceTimeMillis();
+    return record.isCorrection() ? -2 * sourceTime - (record.isAlias() ? 1 : 0) : sourceTime;
+  }
+
+  static long decodeSourceTime(long encodedTime) {
+    return encodedTime < 0 ? -encodedTime / 2 : encodedTime;
+  }
+
+  static boolean isAlias(long encodedTime) {
+    return encodedTime < 0 && (encodedTime & 1) != 0;
   }
 
   /** Sets the last 4 bytes of a page to the checksum of the others. */

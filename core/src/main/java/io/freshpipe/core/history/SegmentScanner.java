@@ -183,6 +183,11 @@ public final class SegmentScanner implements SortedRecords, Closeable {
   }
 
   @Override
+  public boolean isAlias() {
+    return SegmentFormat.isAlias(sourceTimes[row]);
+  }
+
+  @Override
   public int getFieldCount() {
     return fields.length;
   }
@@ -248,7 +253,7 @@ public final class SegmentScanner implements SortedRecords, Closeable {
   }
 
   long getSourceTime(int recordIndex) {
-    return Math.abs(sourceTimes[recordIndex]);
+    return SegmentFormat.decodeSourceTime(sourceTimes[recordIndex]);
   }
 
   long getOrderTime(int recordIndex) {

@@ -201,12 +201,17 @@ final class SortedRun implements SortedRecords {
 
   @Override
   public long getSourceTimeMillis() {
-    return Math.abs(sourceTime);
+    return SegmentFormat.decodeSourceTime(sourceTime);
   }
 
   @Override
   public boolean isCorrection() {
     return sourceTime < 0;
+  }
+
+  @Override
+  public boolean isAlias() {
+    return SegmentFormat.isAlias(sourceTime);
   }
 
   @Override

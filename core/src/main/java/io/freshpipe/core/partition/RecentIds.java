@@ -242,7 +242,11 @@ final class RecentIds {
             StoredCopy.selectClosest(
                 copy,
                 new StoredCopy(
-                    isConflict, getTimeMillis(slots[slot + 1]), isTruncatedRow, batchId));
+                    isConflict,
+                    getTimeMillis(slots[slot + 1]),
+                    isTruncatedRow,
+                    isLive(slots[slot + 1]) && hasEventTime(slots[slot + 1], eventTime),
+                    batchId));
       }
     }
     return copy;

@@ -84,6 +84,7 @@ final class WriteQueue {
     final long sourceTime;
     final List<PendingWrite> writes = new ArrayList<>();
     final ByteWriter records;
+    final AliasBuffer aliases = new AliasBuffer();
     int recordCount;
     int batchId = RecordBatch.NO_BATCH_ID;
 
@@ -116,6 +117,7 @@ final class WriteQueue {
       if (recordCount > 0) {
         appendToLog();
       }
+      aliases.appendToLog(log, sourceTime);
       // A duplicate's first copy is at or below the log's end, so a write waits for that to commit.
       for (PendingWrite write : writes) {
         write.index = log.getGroup().getLastIndex();
@@ -644,6 +646,9 @@ final class WriteQueue {
       if (copy != null) {
         if (copy.isConflict()) {
           host.getIngestStatistics().addConflict(cursor.getStreamId());
+        } else if (isLive && !copy.hasExactLiveCopy() && host.usesRevisedOrder()) {
+          recentIds.addRecord(cursor.getTimeMillis(), true, sourceTime);
+          entry.aliases.addRecord(cursor);
         }
         continue;
       }

@@ -173,7 +173,7 @@ final class VersionRulesTest {
         "month: {stream: payments, function: sum, value: amount, window: 30d}, "
             + "week: {stream: payments, function: sum, value: amount, window: 7d}, "
             + "hour: {stream: payments, function: sum, value: amount, window: 1h}, "
-            + "month_fees: {stream: payments, function: sum, value: fee, window: 30d}, "
+            + "month_fees: {stream: payments, function: sum, value: fee + 1, window: 30d}, "
             + "hour_fees: {stream: payments, function: sum, value: fee, window: 1h}, "
             + "doubled_fees: {stream: payments, function: sum, value: fee * 2, window: 1h}"
             + "}, derived: {total: ";

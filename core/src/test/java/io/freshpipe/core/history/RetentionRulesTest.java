@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.freshpipe.core.pipeline.PipelineCompiler;
 import io.freshpipe.protocol.catalog.Catalog;
+import io.freshpipe.protocol.record.RecordBatch;
 import java.io.IOException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -96,6 +97,24 @@ class RetentionRulesTest {
     assertThat(
             purgeRecords(createCatalog("function: last, value: status", START_MILLIS + DAY_MILLIS)))
         .contains(2L, 3L);
+  }
+
+  @Test
+  void aliasDoesNotDisplaceTheNewestRecord() throws IOException {
+    log.appendBatch(
+        START_MILLIS,
+        false,
+        List.of(
+            TestEvent.create("a", "1", START_MILLIS - 300, "open"),
+            TestEvent.create("a", "2", START_MILLIS - 200, "closed")));
+    List<TestEvent> aliases = List.of(TestEvent.create("a", "1", START_MILLIS - 100, "open"));
+    log.events.addAll(aliases);
+    log.batches.add(RecordBatch.createAliases(3, 1, START_MILLIS, TestEvent.encodeAll(aliases)));
+    replica.sealBatches(log.batches);
+
+    assertThat(
+            purgeRecords(createCatalog("function: last, value: status", START_MILLIS + DAY_MILLIS)))
+        .containsExactly(2L);
   }
 
   @Test

@@ -200,6 +200,12 @@ final class ClientHistory {
     Map<String, TrueRecord> recordByIdentity = new HashMap<>();
     for (int partition = 0; partition < partitionCount; partition++) {
       for (TrueRecord record : observer.getRecords(partition)) {
+        if (record.isAlias()) {
+          if (!recordByIdentity.containsKey(record.key() + "/" + record.eventId())) {
+            throw new InvariantViolation("durable", record + " is an alias of no earlier record");
+          }
+          continue;
+        }
         recordsByKey.computeIfAbsent(record.key(), _ -> new ArrayList<>()).add(record);
         TrueRecord firstCopy =
             recordByIdentity.putIfAbsent(record.key() + "/" + record.eventId(), record);

@@ -56,7 +56,7 @@ class ConflictingCopyTest {
         .allMatch(result -> result.status() == WriteStatus.DUPLICATE)
         .extracting(WriteResult::conflict)
         .containsExactly(false, true);
-    assertThat(sendPayment(secondStart + 1000, 5, false).status())
+    assertThat(sendPayment(secondStart + 2000, 5, false).status())
         .as("a live resend within 2 minutes")
         .isEqualTo(WriteStatus.DUPLICATE);
     fixture.timeline.runFor(130 * SECOND);

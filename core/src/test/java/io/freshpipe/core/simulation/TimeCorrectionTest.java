@@ -15,6 +15,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -61,14 +62,51 @@ class TimeCorrectionTest {
     writeSteps(List.of(900L));
     assertSteps(List.of(900L, 500L, 100L));
 
-    nodes.runCommand(1, new AdminCommand.Apply(PIPELINE.formatted(2), 0, true, false));
-    nodes.waitUntilReady("account", 2);
-    assertThat(
-            nodes
-                .readKey(nodes.connectClient(), new KeyRead("account", 2, "c"))
-                .features()
-                .getValues())
-        .isEqualTo(readValues());
+    assertRebuildIsEqual();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "live 100, live 1300, 0, row 1300",
+    "live 100, live 1300, 140, row 1300",
+    "live 100, live 1300, 140, live 1300",
+    "row 0, live 300, 0, row 300",
+    "row 300, live 300, 0, live 1300",
+    "row 300, live 300, 80, live 1300"
+  })
+  void resendOfADuplicateCountsOnce(String first, String second, int delaySeconds, String third) {
+    startCluster(2);
+    writeSteps(List.of(500L));
+    sendCopy(first);
+    sendCopy(second);
+    nodes.timeline.runFor(delaySeconds * SECOND);
+    nodes.cluster.getMachines().forEach(SimulatedMachine::killProcess);
+    nodes.cluster.getMachines().forEach(SimulatedMachine::startProcess);
+    nodes.timeline.runFor(5 * SECOND);
+
+    sendCopy(third);
+
+    assertSteps(List.of(500L, 1L));
+    int recordCount = nodes.cluster.getObserver().getRecords(0).size();
+    sendCopy(third);
+    assertThat(nodes.cluster.getObserver().getRecords(0)).hasSize(recordCount);
+    assertRebuildIsEqual();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a duplicate backfill row gets no alias, so its time is not stored",
+      withExceptions = InvariantViolation.class)
+  void lateLiveResendOfADuplicateRowCountsOnce() {
+    startCluster(2);
+    sendCopy("live 300");
+    sendCopy("row 0");
+    nodes.timeline.runFor(140 * SECOND);
+    sendCopy("live 0");
+
+    if (readValues().get("total").equals(2L)) {
+      throw new InvariantViolation("a resent event counts once", "the count is 2");
+    }
   }
 
   @Test
@@ -138,16 +176,39 @@ class TimeCorrectionTest {
     return results;
   }
 
+  private void assertRebuildIsEqual() {
+    nodes.runCommand(1, new AdminCommand.Apply(PIPELINE.formatted(2), 0, true, false));
+    nodes.waitUntilReady("account", 2);
+    assertThat(
+            nodes
+                .readKey(nodes.connectClient(), new KeyRead("account", 2, "c"))
+                .features()
+                .getValues())
+        .isEqualTo(readValues());
+  }
+
+  /** Sends step 1. {@code copy} is "live" or "row", and the millisecond. */
+  private void sendCopy(String copy) {
+    long eventTime = secondStart + Long.parseLong(copy.substring(copy.indexOf(' ') + 1));
+    if (copy.startsWith("row")) {
+      importSteps(List.of(1L), eventTime);
+    } else {
+      assertThat(nodes.writeEvents(client, "accounts", List.of(createEvent(1, eventTime))))
+          .allMatch(WriteResult::isAcknowledged);
+    }
+  }
+
   private void importSteps(List<Long> steps) {
+    importSteps(steps, secondStart);
+  }
+
+  private void importSteps(List<Long> steps, long eventTime) {
     List<WriteResult> results = new ArrayList<>();
     var rows =
         steps.stream()
             .map(
                 step ->
-                    client
-                        .getCore()
-                        .getEncoder()
-                        .encode("accounts", createEvent(step, secondStart)))
+                    client.getCore().getEncoder().encode("accounts", createEvent(step, eventTime)))
             .toList();
     client.runOnLoop(
         () -> client.getCore().writeBackfill(rows, WriteOptions.DEFAULT, results::addAll));

@@ -16,6 +16,7 @@ record TrueRecord(
     long acceptedNanos,
     long sourceTime,
     boolean backfill,
+    boolean isAlias,
     int streamId,
     String key,
     String eventId,
@@ -38,6 +39,7 @@ record TrueRecord(
               acceptedNanos,
               batch.sourceTime(),
               batch.backfill(),
+              batch.isAlias(),
               cursor.getStreamId(),
               new String(cursor.getArray(), cursor.getKeyStart(), cursor.getKeyLength(), UTF_8),
               new String(

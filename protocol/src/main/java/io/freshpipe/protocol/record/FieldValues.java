@@ -27,6 +27,14 @@ public interface FieldValues {
     return false;
   }
 
+  /**
+   * Returns whether this is a correction that every function ignores. It stores the event time and
+   * the source time of a live duplicate, so that its own resends are duplicates too.
+   */
+  default boolean isAlias() {
+    return false;
+  }
+
   boolean isNull(int fieldIndex);
 
   long getLong(int fieldIndex);

@@ -12,6 +12,7 @@ import io.freshpipe.protocol.MalformedDataException;
  * @param batchId the positive id that a client gives all attempts of one backfill batch, or {@link
  *     #NO_BATCH_ID}. A log stores it from feature level 2
  * @param isCorrection see {@link FieldValues#isCorrection}
+ * @param isAlias see {@link FieldValues#isAlias}
  * @param keepsSourceTime false for a batch from 0.1.0 or earlier. Another replica may have sealed
  *     it without its source time, so its records have none on any replica
  * @param recordsStart the position in {@code payload} at which the records begin
@@ -24,6 +25,7 @@ public record RecordBatch(
     boolean backfill,
     int batchId,
     boolean isCorrection,
+    boolean isAlias,
     boolean keepsSourceTime,
     byte[] payload,
     int recordsStart) {
@@ -33,6 +35,7 @@ public record RecordBatch(
   private static final int SOURCE_TIME_FLAG = 2;
   private static final int CORRECTION_FLAG = 4;
   private static final int BATCH_ID_FLAG = 8;
+  private static final int ALIAS_FLAG = 16;
 
   /** Encodes a batch from concatenated records. */
   public static RecordBatch create(
@@ -55,6 +58,13 @@ public record RecordBatch(
   public static RecordBatch createCorrections(
       long firstOffset, int recordCount, long sourceTime, ByteWriter records) {
     return encodeBatch(firstOffset, recordCount, sourceTime, CORRECTION_FLAG, NO_BATCH_ID, records);
+  }
+
+  /** Encodes a batch of aliases, which needs feature level 2. */
+  public static RecordBatch createAliases(
+      long firstOffset, int recordCount, long sourceTime, ByteWriter records) {
+    return encodeBatch(
+        firstOffset, recordCount, sourceTime, CORRECTION_FLAG | ALIAS_FLAG, NO_BATCH_ID, records);
   }
 
   private static RecordBatch encodeBatch(
@@ -82,7 +92,8 @@ public record RecordBatch(
     int recordCount = reader.readVarInt();
     long sourceTime = reader.readVarLong();
     int flags = reader.readByte();
-    if ((flags & ~(BACKFILL_FLAG | SOURCE_TIME_FLAG | CORRECTION_FLAG | BATCH_ID_FLAG)) != 0) {
+    if ((flags & ~(BACKFILL_FLAG | SOURCE_TIME_FLAG | CORRECTION_FLAG | BATCH_ID_FLAG | ALIAS_FLAG))
+        != 0) {
       throw new MalformedDataException(
           "the batch at offset " + firstOffset + " has the unknown flags " + flags);
     }
@@ -93,6 +104,7 @@ public record RecordBatch(
         (flags & BACKFILL_FLAG) != 0,
         (flags & BATCH_ID_FLAG) == 0 ? NO_BATCH_ID : reader.readVarInt(),
         (flags & CORRECTION_FLAG) != 0,
+        (flags & ALIAS_FLAG) != 0,
         (flags & SOURCE_TIME_FLAG) != 0,
         payload,
         reader.getPosition());

@@ -36,6 +36,7 @@ public final class RecordCursor implements FieldValues {
   private long sourceTime;
   private boolean backfill;
   private boolean isCorrection;
+  private boolean isAlias;
   private int decodedFieldCount;
   private byte[] tags = new byte[16];
   // A long, the bits of a double, or a string's start and length in the high and low 32 bits.
@@ -46,6 +47,7 @@ public final class RecordCursor implements FieldValues {
     records.reset(array, start, length);
     sourceTime = RecordTimes.UNKNOWN_SOURCE_TIME;
     isCorrection = false;
+    isAlias = false;
   }
 
   /** Positions the cursor before the record at {@code start} of a batch's payload. */
@@ -54,6 +56,7 @@ public final class RecordCursor implements FieldValues {
     sourceTime = batch.keepsSourceTime() ? batch.sourceTime() : RecordTimes.UNKNOWN_SOURCE_TIME;
     backfill = batch.backfill();
     isCorrection = batch.isCorrection();
+    isAlias = batch.isAlias();
   }
 
   /** Advances to the next record, and returns false if there is none. */
@@ -150,6 +153,11 @@ public final class RecordCursor implements FieldValues {
   @Override
   public boolean isCorrection() {
     return isCorrection;
+  }
+
+  @Override
+  public boolean isAlias() {
+    return isAlias;
   }
 
   @Override

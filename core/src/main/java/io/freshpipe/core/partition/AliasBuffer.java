@@ -1,0 +1,36 @@
+package io.freshpipe.core.partition;
+
+import io.freshpipe.protocol.ByteWriter;
+import io.freshpipe.protocol.record.RecordBatch;
+import io.freshpipe.protocol.record.RecordCursor;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * The live duplicates of one step that have no live copy with their event time. They follow the
+ * step's other records, whose offsets are thus unchanged. See
+ * journal/bug-resent-duplicate-counts-twice.md.
+ */
+final class AliasBuffer {
+  private final List<ByteWriter> entries = new ArrayList<>();
+  private int recordCount;
+
+  void addRecord(RecordCursor record) {
+    if (recordCount++ % WriteQueue.MAX_ENTRY_RECORDS == 0) {
+      entries.add(new ByteWriter());
+    }
+    entries
+        .getLast()
+        .writeRaw(record.getArray(), record.getRecordStart(), record.getRecordLength());
+  }
+
+  void appendToLog(PartitionLog log, long sourceTime) {
+    for (int i = 0; i < entries.size(); i++) {
+      int count =
+          Math.min(WriteQueue.MAX_ENTRY_RECORDS, recordCount - i * WriteQueue.MAX_ENTRY_RECORDS);
+      RecordBatch batch =
+          RecordBatch.createAliases(log.getLastOffset() + 1, count, sourceTime, entries.get(i));
+      log.getGroup().propose(batch.payload());
+    }
+  }
+}
