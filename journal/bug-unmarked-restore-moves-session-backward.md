@@ -33,6 +33,7 @@ After a restore nobody has it. The refusal is `UNAVAILABLE`, and becomes `CLUSTE
 | [Some replica nodes keep their disks](bug-index-node-hides-unmarked-restore.md). | The later metadata survives, so no version is discarded. |
 
 All three need evidence for each partition in the token, which is the rejected design above; it was not built. The newest 256 gaps are kept.
+By reading, a gap also misses sequences that are ahead of the clock, as after a long drain with several changes a second.
 `restore` has none of these limits.
 
 **Tests.** `UnmarkedRestoreTest`; `scripts/mutate version-gaps session-before-gap`.

@@ -1,6 +1,7 @@
 package io.freshpipe.server.disk;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.freshpipe.core.runtime.FileStore.FileInfo;
@@ -10,6 +11,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class DamagedInodeTest {
   @Test
@@ -29,6 +31,19 @@ class DamagedInodeTest {
           .isInstanceOf(UnreadableFileException.class);
       files.deletePath("damaged");
       assertThat(files.listFiles("")).containsExactly(new FileInfo("intact", 3));
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a directory that cannot be opened is not replaced",
+      withExceptions = AssertionError.class)
+  void damagedDirectoryCanBeListed(@TempDir Path root) throws IOException {
+    try (DataDirectory directory = DataDirectory.openDirectory(root, "test", 1)) {
+      DiskFileStore files = new DiskFileStore(directory, 0);
+      Files.createSymbolicLink(directory.getFilesDirectory().resolve("bases"), Path.of("bases"));
+
+      assertThatCode(() -> files.listFiles("bases")).doesNotThrowAnyException();
     }
   }
 }
