@@ -1,10 +1,11 @@
-# An invalid record delays a producer whose node cannot reach the metadata leader (open)
+# An invalid record delays a producer whose node cannot reach the metadata leader
 
 Found by an independent tester (a model).
 
 With only that link cut, one invalid record delayed a Kafka producer's valid events by 11 s. Nothing was lost.
-`RejectedStoreService` sends a command only to the metadata leader, and it times out after 5 s.
+`RejectedStoreService` sent a command only to the metadata leader, and it timed out after 5 s.
 
-No fix was tried. A peer would have to relay the command and its reply, which needs a new control message and so a feature level.
+A node that hears no leader now sends it through another replica of the metadata group, and the reply returns that way. The relay messages of
+large clusters carry both, so no format changes. A record still waits until its node has noticed the leader's silence.
 
-Test: `RejectedStoreCutLinkTest`, an expected failure.
+Test: `RejectedStoreCutLinkTest`.

@@ -421,7 +421,8 @@ public final class ControlPlane {
       case LeaderHint hint -> onLeaderHint(senderId, hint);
       case AdminReply reply -> adminRequests.completeRequest(reply.requestId(), reply.result());
       case StatusReply reply -> onStatusReply(reply);
-      case ControlMessage.RejectedRequest request -> rejectedRecords.onRequest(senderId, request);
+      case ControlMessage.RejectedRequest request ->
+          rejectedRecords.onRequest(senderId, hopId, request);
       case ControlMessage.RejectedReply reply -> rejectedRecords.onReply(reply);
       case RelayRequest request -> relay.forwardMessage(senderId, envelope, request);
       case Relayed relayed ->

@@ -11,7 +11,9 @@ import io.freshpipe.protocol.ByteReader;
 import io.freshpipe.protocol.ByteWriter;
 import io.freshpipe.protocol.catalog.Catalog;
 import io.freshpipe.protocol.message.NodeAddress;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -36,10 +38,13 @@ public final class RejectedStoreService {
   private final ControlHost host;
   private final NodeRuntime runtime;
   private final RequestForwarder<RejectedResult> requests;
+  // By origin, the node from which its latest request arrived.
+  private final Map<Integer, Integer> returnHopIds = new HashMap<>();
   private RejectedStore store = new RejectedStore();
   private int leaderId = NodeAddress.NO_NODE;
   private long expiryDeadlineNanos;
   private long pendingBytes;
+  private List<Integer> peerHostIds = List.of();
 
   /** The payload of a log entry. */
   record Proposal(int originId, long requestId, long timeMillis, RejectedCommand command) {}
@@ -48,7 +53,7 @@ public final class RejectedStoreService {
     this.channel = channel;
     this.host = host;
     this.runtime = runtime;
-    requests = new RequestForwarder<>(channel, TimeUnit.SECONDS.toNanos(TIMEOUT_SECONDS));
+    requests = new RequestForwarder<>(this::sendRequest, TimeUnit.SECONDS.toNanos(TIMEOUT_SECONDS));
   }
 
   /** Returns what this node's replica holds, or nothing if it has none. */
@@ -91,7 +96,21 @@ public final class RejectedStoreService {
         : 0;
   }
 
-  void onRequest(int originId, ControlMessage.RejectedRequest request) {
+  /** A node that hears no leader may only have a cut link, so a replica of the group relays. */
+  private void sendRequest(int recipientId, ControlMessage request) {
+    if (recipientId != NodeAddress.NO_NODE || peerHostIds.isEmpty()) {
+      channel.sendMessage(recipientId, request);
+      return;
+    }
+    int hopId = peerHostIds.get(runtime.random().nextInt(peerHostIds.size()));
+    channel.sendMessage(
+        hopId,
+        new ControlMessage.RelayRequest(
+            peerHostIds.stream().filter(id -> id != hopId).toList(), request));
+  }
+
+  void onRequest(int originId, int hopId, ControlMessage.RejectedRequest request) {
+    returnHopIds.put(originId, hopId);
     proposeCommand(originId, request.requestId(), request.command());
   }
 
@@ -101,6 +120,12 @@ public final class RejectedStoreService {
 
   void onTick(@Nullable ClusterMetadata metadata, int newLeaderId, long nowNanos) {
     leaderId = newLeaderId;
+    if (metadata != null && leaderId == NodeAddress.NO_NODE) {
+      peerHostIds =
+          metadata.metadataPlacement().hosts().stream()
+              .filter(id -> id != channel.getNodeId())
+              .toList();
+    }
     requests.onTick(leaderId, nowNanos);
     if (metadata != null && leaderId == channel.getNodeId() && nowNanos >= expiryDeadlineNanos) {
       expiryDeadlineNanos = nowNanos + EXPIRY_INTERVAL_NANOS;
@@ -123,8 +148,12 @@ public final class RejectedStoreService {
       result = new RejectedResult.Unavailable("their stream was dropped");
     }
     if (group.isLeader() && entry.term() == group.getTerm()) {
+      int originId = proposal.originId();
+      int hopId = returnHopIds.getOrDefault(originId, originId);
+      ControlMessage reply = new ControlMessage.RejectedReply(proposal.requestId(), result);
       channel.sendMessage(
-          proposal.originId(), new ControlMessage.RejectedReply(proposal.requestId(), result));
+          hopId,
+          hopId == originId ? reply : new ControlMessage.RelayRequest(List.of(originId), reply));
     }
     return true;
   }

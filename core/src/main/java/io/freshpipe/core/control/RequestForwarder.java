@@ -4,6 +4,7 @@ import io.freshpipe.protocol.message.NodeAddress;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 
@@ -12,7 +13,7 @@ final class RequestForwarder<T> {
   private static final long RESEND_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(400);
   private static final int MAX_PENDING_COUNT = 256;
 
-  private final ControlChannel channel;
+  private final BiConsumer<Integer, ControlMessage> sender;
   private final long timeoutNanos;
   private final Map<Long, PendingRequest<T>> pendingRequests = new LinkedHashMap<>();
 
@@ -34,7 +35,12 @@ final class RequestForwarder<T> {
   }
 
   RequestForwarder(ControlChannel channel, long timeoutNanos) {
-    this.channel = channel;
+    this(channel::sendMessage, timeoutNanos);
+  }
+
+  /** {@code sender} takes the leader's id, or {@link NodeAddress#NO_NODE}, and a request. */
+  RequestForwarder(BiConsumer<Integer, ControlMessage> sender, long timeoutNanos) {
+    this.sender = sender;
     this.timeoutNanos = timeoutNanos;
   }
 
@@ -73,7 +79,7 @@ final class RequestForwarder<T> {
               } else if (pending.recipientId != leaderId || nowNanos >= pending.resendNanos) {
                 pending.recipientId = leaderId;
                 pending.resendNanos = nowNanos + RESEND_INTERVAL_NANOS;
-                channel.sendMessage(leaderId, pending.request);
+                sender.accept(leaderId, pending.request);
               }
             });
   }

@@ -8,10 +8,8 @@ import io.freshpipe.core.rejected.RejectedRecord;
 import io.freshpipe.core.rejected.RejectedResult;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.TimeoutException;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A node stores invalid records while the metadata group has a quorum. */
 class RejectedStoreCutLinkTest {
@@ -23,10 +21,7 @@ class RejectedStoreCutLinkTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "No peer forwards a command to the metadata leader",
-      withExceptions = TimeoutException.class)
-  void recordIsStoredWhileTheLinkToTheMetadataLeaderIsCut() throws TimeoutException {
+  void recordIsStoredWhileTheLinkToTheMetadataLeaderIsCut() {
     test.applyPipeline(
         1, "streams: {payments: {retention: 1d, fields: {card: string}, keys: {card: card}}}");
     List<ClusterStatus> statuses = new ArrayList<>();
@@ -39,9 +34,7 @@ class RejectedStoreCutLinkTest {
     test.cutLinks(List.of(nodeId), leaderIds);
     test.timeline.runFor(8 * Timeline.SECOND);
 
-    if (storeRecord(nodeId, 2) instanceof RejectedResult.Unavailable unavailable) {
-      throw new TimeoutException(unavailable.reason());
-    }
+    assertThat(storeRecord(nodeId, 2)).isInstanceOf(RejectedResult.Added.class);
   }
 
   private RejectedResult storeRecord(int nodeId, int recordId) {
