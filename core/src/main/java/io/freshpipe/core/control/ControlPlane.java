@@ -192,9 +192,11 @@ public final class ControlPlane {
 
   /**
    * Lets a node with no metadata adopt what one peer has offered, without a second peer's support.
+   * Returns whether the node was waiting for that.
    */
-  public void trustOfferedMetadata() {
+  public boolean trustOfferedMetadata() {
     firstMetadataRule.trustOffers();
+    return store.getMetadata() == null && firstMetadataRule.hasOffers();
   }
 
   public PeerGate getPeerGate() {

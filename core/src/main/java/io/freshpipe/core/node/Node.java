@@ -58,6 +58,8 @@ import org.jspecify.annotations.Nullable;
  * NodeRuntime}. The event loop calls every method, unless it says otherwise.
  */
 public final class Node {
+  /** In the result of {@link #trustDisk}: the node no longer waits to adopt a peer's metadata. */
+  public static final int OFFERED_METADATA = ClusterMetadata.METADATA_GROUP - 1;
 
   private final NodeContext context;
   private final LiveScheduler liveScheduler;
@@ -312,10 +314,10 @@ public final class Node {
    * needs, and returns their ids.
    */
   public List<Integer> trustDisk(IntPredicate isGroupSelected) {
-    if (isGroupSelected.test(ClusterMetadata.METADATA_GROUP)) {
-      control.trustOfferedMetadata();
-    }
     List<Integer> groupIds = new ArrayList<>();
+    if (isGroupSelected.test(ClusterMetadata.METADATA_GROUP) && control.trustOfferedMetadata()) {
+      groupIds.add(OFFERED_METADATA);
+    }
     for (RaftGroup group : replicaSet.getGroups()) {
       if (isGroupSelected.test(group.getGroupId()) && group.trustDisk()) {
         groupIds.add(group.getGroupId());

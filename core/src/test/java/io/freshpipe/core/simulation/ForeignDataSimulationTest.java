@@ -146,7 +146,7 @@ class ForeignDataSimulationTest {
     restartBesideEmptiedNode();
     assertThat(getNode(3).findUnreadyReason()).contains("second node");
 
-    getNode(3).trustDisk(_ -> true);
+    assertThat(getNode(3).trustDisk(_ -> true)).containsExactly(Node.OFFERED_METADATA);
 
     test.waitUntil(() -> getNode(3).getMetadata() != null);
   }

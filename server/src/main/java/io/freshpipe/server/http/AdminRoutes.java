@@ -3,6 +3,7 @@ package io.freshpipe.server.http;
 import io.freshpipe.core.control.AdminCommand;
 import io.freshpipe.core.control.AdminResult;
 import io.freshpipe.core.control.ClusterMetadata;
+import io.freshpipe.core.node.Node;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.nio.ByteBuffer;
@@ -155,6 +156,7 @@ final class AdminRoutes {
               }
               List<String> names =
                   groupIds.stream()
+                      .filter(groupId -> groupId != Node.OFFERED_METADATA)
                       .map(
                           groupId ->
                               groupId == ClusterMetadata.METADATA_GROUP
@@ -165,7 +167,9 @@ final class AdminRoutes {
                   json ->
                       json.writeStringProperty(
                           "message",
-                          "this node's disk is now trusted for " + String.join(", ", names)));
+                          names.isEmpty()
+                              ? "this node now accepts the metadata of one peer"
+                              : "this node's disk is now trusted for " + String.join(", ", names)));
             });
   }
 }
