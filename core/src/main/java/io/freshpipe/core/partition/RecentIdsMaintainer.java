@@ -92,9 +92,7 @@ final class RecentIdsMaintainer {
     if (nowNanos >= sweepDeadlineNanos) {
       sweepDeadlineNanos =
           nowNanos
-              + (limits.isUnderRecentIdMemoryPressure()
-                  ? URGENT_SWEEP_INTERVAL_NANOS
-                  : SWEEP_INTERVAL_NANOS);
+              + (limits.isIdSweepUrgent() ? URGENT_SWEEP_INTERVAL_NANOS : SWEEP_INTERVAL_NANOS);
       ids.sweepNextShard();
     }
   }

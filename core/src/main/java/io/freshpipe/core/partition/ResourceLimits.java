@@ -30,6 +30,7 @@ public final class ResourceLimits {
   private final LogTuning tuning;
   private long tailBytes;
   private long recentIdBytes;
+  private int requestedBackfillIdCount;
   private int replicaCount;
   private int activeSealCount;
   private boolean hasSlack;
@@ -123,10 +124,20 @@ public final class ResourceLimits {
   }
 
   boolean isUnderRecentIdMemoryPressure() {
-    return !hasRoomForBackfillIds(0);
+    return !fitsBackfillIds(0);
+  }
+
+  /** Returns whether the ids leave no room for the latest backfill write. */
+  boolean isIdSweepUrgent() {
+    return !fitsBackfillIds(requestedBackfillIdCount);
   }
 
   boolean hasRoomForBackfillIds(int idCount) {
+    requestedBackfillIdCount = idCount;
+    return fitsBackfillIds(idCount);
+  }
+
+  private boolean fitsBackfillIds(int idCount) {
     return recentIdBytes + idCount * RecentIds.BYTES_PER_ID
         <= recentIdLimitBytes * BACKGROUND_STOP_FRACTION;
   }
