@@ -109,6 +109,16 @@ class SourceTrackerTest {
   }
 
   @Test
+  void futureDatedEventsOfLessThanASecondAdvanceNothing() {
+    recordWrite(createEvent(1, 1000), WriteStatus.ACCEPTED);
+    recordWrite(createEvent(2, 200_000), WriteStatus.ACCEPTED);
+    nowMillis += 999;
+    recordWrite(createEvent(3, 200_999), WriteStatus.ACCEPTED);
+
+    assertThat(tracker.publishWatermark().getValue(0)).isEqualTo(989);
+  }
+
+  @Test
   void resentFutureDatedEventAdvancesNothing() {
     recordWrite(createEvent(1, 1000), WriteStatus.ACCEPTED);
     recordWrite(createEvent(2, 200_000), WriteStatus.UNKNOWN);
