@@ -17,7 +17,8 @@ subtracted but pending answers still at 64 MiB, it ended after about 65 s.
 **Cost.** A node with many ids caches fewer large rows. A request that needs over 1/12 of the heap can get 503 for as long as the resident data
 is large.
 
-**Open.** The transient shares do not yield to each other, and their sum exceeds the heap. One pool would let a replay refuse live writes,
+**Open.** The same load, with three nodes on two cores, still ended the node in one of two runs, after over 80 s.
+The transient shares do not yield to each other, and their sum exceeds the heap. One pool would let a replay refuse live writes,
 so a bound needs folds that give up their memory on demand. A table of ids is also not counted while it loads.
 
 **Tests.** `RequestMemoryTest#residentDataRefusesOnlyARequestThatNeedsItsMemory` and `ResidentHeapTest`, whose `allSharesFitInTheHeapTogether` is

@@ -16,3 +16,6 @@ that is behind keeps its entries in the log. `Projector`'s guard is removed. No 
 **Test.** `LargeFeedTest`.
 
 `RowStoreTest` had pinned the dropped strings, and now requires them. `LargeFeedTest` has taken over its bound on the size of a batch.
+
+**Upgrade from the crash loop.** On release c74e9a4, all three replica nodes had halted twice. They started on this build beside the running index nodes of c74e9a4. All 5,000 acknowledged events were read, and the 256 of the large write.
+Each key's count was right, and no node exited.

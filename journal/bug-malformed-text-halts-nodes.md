@@ -22,3 +22,6 @@ A catch around the event loop was not tried: it would continue with partly chang
 **Cost.** One more copy of each string in a control message; not measured.
 
 **Tests.** `MalformedTextTest`, which also edits a valid file at random, and `CommandFailureTest`.
+
+**Upgrade from the crash loop.** On release c74e9a4, two nodes had halted four times each. They started on this build while kcat sent the record again, and all 5,000 acknowledged events were read.
+Each key's count was right, and no node exited.

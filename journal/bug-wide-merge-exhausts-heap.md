@@ -20,3 +20,6 @@ least two, and the task [reserves](bug-folds-exhaust-heap.md) that much. Three o
 that reads a block decodes its stripe's page lengths first.
 
 **Test.** `WideStreamTest`.
+
+**Upgrade from the crash loop.** On release c74e9a4, all three nodes had run out of heap twice. They started on this build, and all 202,500 acknowledged events were read. The run ended before the merge.
+Each key's count was right, and no node exited.
