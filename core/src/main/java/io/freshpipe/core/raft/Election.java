@@ -22,6 +22,9 @@ final class Election {
   private static final long SLOW_LEADER_PRE_VOTE_INTERVAL_NANOS =
       TimeUnit.MILLISECONDS.toNanos(100);
 
+  /** A voter whose pre-votes go on for this long beside a live leader has lost its link to it. */
+  private static final long CUT_LINK_NANOS = TimeUnit.SECONDS.toNanos(1);
+
   private final RaftHost host;
   private final GroupStorage storage;
   private final RaftLog log;
@@ -32,6 +35,9 @@ final class Election {
   private @Nullable Campaign campaign;
   private @Nullable Membership forcedMembership;
   private boolean isLeaderSlow;
+  // The first and last of the latest series of pre-votes that arrived beside a live leader.
+  private long firstPreVoteNanos;
+  private long lastPreVoteNanos;
   private long nextSlowLeaderPreVoteNanos;
 
   /** The replica's roles, which an election reads and changes. */
@@ -43,6 +49,9 @@ final class Election {
      * Returns how many stagger intervals the replica waits, so that a better one campaigns first.
      */
     int getStaggerCount();
+
+    /** Returns whether the replica holds all data, and is not stalled. */
+    boolean isEligible();
 
     void enterTerm(long term, int votedFor);
 
@@ -71,7 +80,7 @@ final class Election {
   void onLeaderContact(FrameStamp stamp) {
     timer.startElectionTimeout(stamp.receivedNanos());
     isLeaderSlow = stamp.computeRoundTripNanos() > SLOW_LEADER_NANOS;
-    if (!isLeaderSlow) {
+    if (!isLeaderSlow && !isPeerCutOff(stamp.receivedNanos())) {
       cancelCampaign();
     }
   }
@@ -79,6 +88,7 @@ final class Election {
   void onLeaderFound() {
     timer.resetBackoff();
     isLeaderSlow = false;
+    firstPreVoteNanos = lastPreVoteNanos;
     forcedMembership = null;
   }
 
@@ -89,6 +99,11 @@ final class Election {
 
   Membership getMembership() {
     return Objects.requireNonNullElse(forcedMembership, log.getMembership());
+  }
+
+  /** Returns whether another voter reaches this replica, but not the leader. */
+  boolean isPeerCutOff(long nowNanos) {
+    return lastPreVoteNanos - firstPreVoteNanos > CUT_LINK_NANOS && hasRecentPreVote(nowNanos);
   }
 
   void cancelCampaign() {
@@ -102,8 +117,8 @@ final class Election {
   }
 
   /**
-   * Starts a pre-vote if the timer has expired, or the leader is slow. The replica must not be the
-   * leader.
+   * Starts a pre-vote if the timer has expired, or the leader is slow or misses a voter. The
+   * replica must not be the leader.
    */
   void onTick(long nowNanos) {
     if (timer.isExpired(nowNanos, roles::getStaggerCount) && recovery.isParticipating()) {
@@ -112,9 +127,10 @@ final class Election {
         timer.startCampaignTimeout();
         startPreVote();
       }
-    } else if (isLeaderSlow
+    } else if ((isLeaderSlow || isPeerCutOff(nowNanos))
         && nowNanos >= nextSlowLeaderPreVoteNanos
         && roles.hasLiveLeader(nowNanos)
+        && roles.isEligible()
         && canCampaign()) {
       // The replica goes on following until a quorum agrees.
       nextSlowLeaderPreVoteNanos = nowNanos + SLOW_LEADER_PRE_VOTE_INTERVAL_NANOS;
@@ -130,6 +146,14 @@ final class Election {
 
   void onVoteRequest(VoteRequest request, FrameStamp stamp) {
     int candidateId = stamp.senderId();
+    if (request.preVote()
+        && log.getMembership().isVoter(candidateId)
+        && roles.hasLiveLeader(stamp.receivedNanos())) {
+      if (!hasRecentPreVote(stamp.receivedNanos())) {
+        firstPreVoteNanos = stamp.receivedNanos();
+      }
+      lastPreVoteNanos = stamp.receivedNanos();
+    }
     if (roles.hasLiveLeader(stamp.receivedNanos()) && !request.transfer() && !isLeaderSlow) {
       return;
     }
@@ -192,6 +216,10 @@ final class Election {
       roles.becomeLeader();
       onLeaderFound();
     }
+  }
+
+  private boolean hasRecentPreVote(long nowNanos) {
+    return nowNanos - lastPreVoteNanos < CUT_LINK_NANOS / 2;
   }
 
   private boolean isPreVoting() {

@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -15,6 +16,7 @@ import org.jspecify.annotations.Nullable;
 /** Replication for one term as leader: what to send to each follower, and what a majority has. */
 final class Leadership {
   private static final long MAX_IN_FLIGHT_BYTES = 4 << 20;
+  private static final long CUT_LINK_RETRY_NANOS = TimeUnit.SECONDS.toNanos(10);
 
   private final RaftHost host;
   private final GroupStorage storage;
@@ -24,6 +26,7 @@ final class Leadership {
   private final long electedNanos;
   private final List<FollowerProgress> followers = new ArrayList<>();
   private final ArrayDeque<AppendTime> unconfirmedAppends = new ArrayDeque<>();
+  private long preferredTransferNanos;
   private long lastConfirmedIndex;
   private long previousTickIndex;
   // Copies of the membership's sizes, since each message would miss the cache on its lists.
@@ -54,6 +57,15 @@ final class Leadership {
 
   long getElectedNanos() {
     return electedNanos;
+  }
+
+  /** Delays the return to the preferred leader, whose link to a voter may still be cut. */
+  void deferPreferredTransfer() {
+    preferredTransferNanos = electedNanos + CUT_LINK_RETRY_NANOS;
+  }
+
+  boolean allowsPreferredTransfer(long nowNanos) {
+    return nowNanos >= preferredTransferNanos;
   }
 
   List<FollowerProgress> getFollowers() {

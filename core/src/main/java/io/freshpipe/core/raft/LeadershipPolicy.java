@@ -27,7 +27,11 @@ final class LeadershipPolicy {
     for (FollowerProgress follower : leadership.getFollowers()) {
       int rank = target.getRank(follower.nodeId);
       TransferReason reason =
-          findReason(impairment, follower, rank < target.getRank(leaderId), nowNanos);
+          findReason(
+              impairment,
+              follower,
+              rank < target.getRank(leaderId) && leadership.allowsPreferredTransfer(nowNanos),
+              nowNanos);
       // A pair commits over its one link, whichever end leads.
       if (reason != null
           && !(reason == TransferReason.FASTER_LINK && log.getMembership().isPair())

@@ -493,10 +493,12 @@ public final class RaftGroup {
 
     @Override
     public int getStaggerCount() {
-      return planner.getTarget().getRank(nodeId)
-          + (listener.getEligibility().isBelow(LeaderEligibility.COMPLETE)
-              ? INELIGIBLE_RANK_PENALTY
-              : 0);
+      return planner.getTarget().getRank(nodeId) + (isEligible() ? 0 : INELIGIBLE_RANK_PENALTY);
+    }
+
+    @Override
+    public boolean isEligible() {
+      return !listener.getEligibility().isBelow(LeaderEligibility.COMPLETE);
     }
 
     @Override
@@ -513,6 +515,9 @@ public final class RaftGroup {
     public void becomeLeader() {
       clearRole();
       leadership = new Leadership(host, storage, listener, planner.getTarget().voters());
+      if (election.isPeerCutOff(host.getNowNanos())) {
+        leadership.deferPreferredTransfer();
+      }
       if (!election.getMembership().equals(log.getMembership())) {
         appendMembership(election.getMembership());
       }

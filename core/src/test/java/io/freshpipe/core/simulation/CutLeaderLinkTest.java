@@ -1,0 +1,78 @@
+package io.freshpipe.core.simulation;
+
+import static io.freshpipe.core.simulation.Timeline.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.freshpipe.core.node.NodeInspector;
+import io.freshpipe.core.raft.RaftGroup;
+import io.freshpipe.core.simulation.SimulatedNetwork.Link;
+import java.util.List;
+import java.util.concurrent.TimeoutException;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** Node 1 leads, and loses its link to node 3. */
+class CutLeaderLinkTest {
+  @AutoClose private final DirectedCluster test = new DirectedCluster(3, 1);
+  private final RaftGroup group = NodeInspector.findGroup(test.cluster.findProcess(2).getNode(), 0);
+  private long initialTerm;
+
+  @BeforeEach
+  void waitForPreferredLeader() {
+    test.waitUntil(() -> group.getLeaderId() == 1);
+    initialTerm = group.getTerm();
+  }
+
+  @Test
+  void partitionSurvivesTheLeadersCrash() throws TimeoutException {
+    test.cutLinks(List.of(1), List.of(3));
+
+    killNodeAndWaitForProof();
+
+    assertThat(group.getTerm() - initialTerm).isLessThan(5);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, 3", "3, 1"})
+  void partitionSurvivesItAfterAOneWayCut(int fromId, int toId) throws TimeoutException {
+    test.cluster.getNetwork().cutLink(new Link(fromId, toId));
+
+    killNodeAndWaitForProof();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A refused connection counts as an exit, so the voter is removed after 1 s",
+      withExceptions = TimeoutException.class)
+  void partitionSurvivesItIfTheLinkRefusesConnections() throws TimeoutException {
+    test.cluster.getNetwork().setRefusesCutLinks(true);
+    test.cutLinks(List.of(1), List.of(3));
+
+    killNodeAndWaitForProof();
+  }
+
+  @Test
+  void voterThatHearsNoNodeCausesNoElection() {
+    test.cluster.getNetwork().cutLink(new Link(1, 3));
+    test.cluster.getNetwork().cutLink(new Link(2, 3));
+
+    test.timeline.runFor(15 * SECOND);
+
+    assertThat(group.getTerm()).isEqualTo(initialTerm);
+    assertThat(group.getMembership().voters()).containsOnly(1, 2);
+  }
+
+  private void killNodeAndWaitForProof() throws TimeoutException {
+    test.timeline.runFor(15 * SECOND);
+    test.cluster.getMachines().getFirst().killProcess();
+    test.timeline.runFor(SECOND);
+    long proofNanos = group.getProofNanos();
+    if (!test.timeline.runUntil(() -> group.getProofNanos() > proofNanos, 5 * SECOND)) {
+      throw new TimeoutException(group.getBlockedReason());
+    }
+  }
+}
