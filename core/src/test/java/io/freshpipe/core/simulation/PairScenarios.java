@@ -78,6 +78,10 @@ final class PairScenarios {
       context.runUntil(
           3000, () -> !context.findGroup(roles.first()).getMembership().learners().isEmpty());
       context.runBetween(8, 12);
+      if (context.random.nextBoolean()) {
+        // The promotion also waits for the other voter's report of incarnations.
+        context.runBetween(50, 80);
+      }
     }
     context.cutOneWay(roles.leader(), roles.first());
     context.workload.writePayments(1);
