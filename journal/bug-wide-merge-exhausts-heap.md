@@ -21,5 +21,6 @@ that reads a block decodes its stripe's page lengths first.
 
 **Test.** `WideStreamTest`.
 
-**Upgrade from the crash loop.** On release c74e9a4, all three nodes had run out of heap twice. They started on this build, and all 202,500 acknowledged events were read. The run ended before the merge.
+**Upgrade from the crash loop.** On release c74e9a4, all three nodes had run out of heap, and two again after their restart. They started and merged
+on this build, and all 388,000 acknowledged events were read.
 Each key's count was right, and no node exited.

@@ -43,15 +43,15 @@ record EventBatch(
       jsonBytes += InputSender.encodeJson(event).length;
     }
     List<Map<String, Object>> invalidEvents = new ArrayList<>();
-    for (int index = 0; index < 4; index++) {
+    for (Object value : values.createInvalidValues()) {
       Map<String, Object> event = new LinkedHashMap<>(validEvents.getFirst());
-      event.put("event_id", name + "-" + index);
+      event.put("event_id", name + "-" + invalidEvents.size());
       event.put("card", "unchecked");
       event.put("note", values.createText(40));
       event.put(
           values.selectElement(
               List.of("event_id", "event_time", "card", "amount", "rate", "note", "\ud83d")),
-          values.createInvalidValue());
+          value);
       invalidEvents.add(event);
     }
     return new EventBatch(stream.name(), validEvents, invalidEvents);

@@ -71,19 +71,18 @@ final class ValueGenerator {
         List.of(Double.MAX_VALUE, -Double.MAX_VALUE, Double.MIN_VALUE, -0.0, random.nextDouble()));
   }
 
-  /** Returns a value that some or all field types reject. */
-  Object createInvalidValue() {
-    return selectElement(
-        List.of(
-            "12 \ud83d",
-            "x".repeat(random.nextInt(300)) + "😀".repeat(300),
-            "\udc00".repeat(nextSize(2000)),
-            createText(300_000),
-            List.of(List.of()),
-            Double.NaN,
-            createDouble(),
-            createLong(),
-            true));
+  /** Returns values that some or all field types reject. */
+  List<Object> createInvalidValues() {
+    return List.of(
+        "12 \ud83d",
+        "x".repeat(random.nextInt(300)) + "😀".repeat(300),
+        "\udc00".repeat(nextSize(2000)),
+        createText(300_000),
+        List.of(List.of()),
+        Double.NaN,
+        createDouble(),
+        createLong(),
+        true);
   }
 
   byte[] createBytes(int byteCount) {
