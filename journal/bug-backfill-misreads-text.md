@@ -24,3 +24,4 @@ left wrong rows stored before the error. A pipe cannot be read twice, so that re
 The fix of zone names first took the id `CET` for a name under the pattern `VV` too, which lost summer time. An independent tester (a model) found that.
 The tester also saw `--event-id-from` give a row in a directory `amount=-0.0` another id than c74e9a4, since the cell parser drops the sign of a zero.
 A directory's double no longer passes through it.
+Another (a model) found that `12,50 EUR` and `(12,50)` were no evidence of a decimal comma. The search now ignores what surrounds a number.

@@ -4,7 +4,7 @@ Found by an independent tester (a model).
 
 | symptom | cause | fix | test |
 | --- | --- | --- | --- |
-| A running import dropped a field that `apply` had added before the file was opened. | It kept its first schema. | Each file takes the current one. | `InputIntegrationTest` |
+| A running import dropped a field that `apply` had added before the file was opened. | It kept its first schema. | Each file fetches the current one. The client's cached one, tried first, was up to 5 s old. | `InputIntegrationTest` |
 | `get` printed a failed feature as a plain `null`. | It ignored `feature_errors`. | It prints the error. | `GetCommandTest` |
 | A Kafka value with a byte-order mark was invalid, though HTTP accepts it. | Only HTTP skipped it. | Both do. | `PipelineChangeTest` |
 

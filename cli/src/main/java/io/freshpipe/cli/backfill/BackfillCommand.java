@@ -94,6 +94,8 @@ public final class BackfillCommand implements Callable<Integer> {
 
   /** Returns the stream with the fields that it has gained, unless it was dropped. */
   private static StreamSchema refreshSchema(FreshpipeClient client, StreamSchema schema) {
+    // This refreshes the catalog, and fails if the stream is gone.
+    var _ = client.newEventBuilder(schema.name());
     StreamSchema current = client.getRoutingTable().catalog().findStream(schema.name());
     return current != null && current.id() == schema.id() ? current : schema;
   }

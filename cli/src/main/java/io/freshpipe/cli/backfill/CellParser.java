@@ -23,6 +23,7 @@ final class CellParser {
   private static final Pattern GROUP_SEPARATORS = Pattern.compile("[\\h'\u2019]");
   private static final Pattern POINT_EVIDENCE =
       Pattern.compile("(?m)(^|;)-?\\d++\\.(\\d{1,2}|\\d{4,})(;|$)");
+  private static final Pattern NUMBER_AFFIXES = Pattern.compile("^[^\\d,]++|\\D++$");
   private static final Pattern COMMA_EVIDENCE = Pattern.compile("\\d,\\d");
   private static final Set<String> NULL_MARKERS =
       Set.of("NULL", "null", "\\N", "N/A", "#N/A", "NA", "<NA>", "nan", "NaN", "None");
@@ -60,9 +61,13 @@ final class CellParser {
 
   /** Returns whether {@code cell} is a number only if the decimal mark is a comma. */
   boolean requiresDecimalComma(String cell) {
-    return (cell.indexOf(',') >= 0 || cell.indexOf('.') != cell.lastIndexOf('.'))
-        && isNumber(cell, COMMA_NUMBER)
-        && !isNumber(cell, POINT_NUMBER);
+    if (cell.length() > MAX_NUMBER_LENGTH
+        || (cell.indexOf(',') < 0 && cell.indexOf('.') == cell.lastIndexOf('.'))) {
+      return false;
+    }
+    // An undeclared unit or an accounting sign rejects the row, but leaves the evidence.
+    String number = NUMBER_AFFIXES.matcher(removeUnit(stripSpaces(cell))).replaceAll("");
+    return isNumber(number, COMMA_NUMBER) && !isNumber(number, POINT_NUMBER);
   }
 
   /** Returns whether the point in {@code cell} can be a decimal mark or a group separator. */

@@ -105,10 +105,7 @@ final class InputIntegrationTest extends SharedClusterTest {
           fixture.writeFile(
               "fees.yaml", pipeline.formatted(", fee: long", "sums", "sum, value: fee")),
           "--wait");
-      // The responses to these rows tell the import of the new catalog.
-      for (int row = 1; row % 4096 != 0 || readTotal("rows") < 40_000; row++) {
-        writer.write(createPayment("f-" + row, eventTime, "f") + "\n");
-      }
+      writer.write(createPayment("first", eventTime, "f") + "\n");
     }
     backfill.get();
 

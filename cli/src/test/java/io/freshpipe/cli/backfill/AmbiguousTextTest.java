@@ -252,6 +252,16 @@ final class AmbiguousTextTest {
   }
 
   @Test
+  void decimalCommaBesideAUnitOrSignIsEvidence() throws IOException {
+    for (String cell : List.of("12,50 EUR", "12,50-", "(12,50)")) {
+      assertThat(
+              readText(TAB_HEADER + "a\tTIME\tc\t1.250\t\nb\tTIME\tc\t" + cell + "\t\n", "amount")
+                  .getFirst())
+          .contains("--decimal-mark");
+    }
+  }
+
+  @Test
   void directoryValueKeepsTheSignOfZero() throws IOException {
     Path file = Files.createDirectory(directory.resolve("amount=-0.0")).resolve("input");
     Files.writeString(file, "event_id,event_time,card_id\na,1799323200000,c\n");
