@@ -26,9 +26,13 @@ on three CPUs, the costly view imported about 250 rows a second when idle, and 5
 An independent tester (a model) imported rows of 250 KB into the same view. Up to 14 reads in 30 s were refused, and writes took up to
 4.2 s. One record cannot be interrupted, and was admitted whatever it cost.
 
-If an active group's expressions may read over 4 MiB of a record, the processor now defers the group, and a worker projects that one record.
-The leader estimates such a record's cost from its size instead of measuring it. Refusing the row would have lowered a limit. Rebuilding the group
+The processor now defers the groups beyond the first 4 MiB that active expressions may read of a record. If one group exceeds that alone, a worker
+projects the rest of the entry. The leader also measures such a batch on a worker. Refusing the row would have lowered a limit. Rebuilding the group
 in the background, as for an inactive one, would have refused its reads meanwhile.
 
 In one run, the script then had no refused read, and writes within 0.4 s. The costly group lags by the record's own time.
 `CostlyRecordTest` shows it, with and without index nodes. It replaces an expected failure that required the row to stay out of the log.
+
+Another tester (a model) broke the first version of this fix. It charged an estimate of 10 ns a byte, so cheap prefix tests imported 200 times slower,
+and one row blocked imports for minutes. It counted a field once for each expression, and each group alone, so `OR` or several views bypassed it.
+It also counted the failed events of a discarded batch twice.

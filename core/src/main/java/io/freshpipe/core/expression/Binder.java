@@ -13,7 +13,6 @@ import static io.freshpipe.protocol.catalog.FieldType.STRING;
 
 import io.freshpipe.protocol.catalog.FieldType;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
@@ -55,7 +54,7 @@ final class Binder {
   private final Scope scope;
   private final Terms terms = new Terms();
   private final ScalarFunctions functions = new ScalarFunctions(terms);
-  private final BitSet inputIndexes = new BitSet();
+  private final List<Integer> inputUses = new ArrayList<>();
   private int computedPatternCount;
 
   Binder(SqlSyntax syntax, Scope scope) {
@@ -63,8 +62,8 @@ final class Binder {
     this.scope = scope;
   }
 
-  int[] getInputIndexes() {
-    return inputIndexes.stream().toArray();
+  int[] getInputUses() {
+    return inputUses.stream().mapToInt(Integer::intValue).toArray();
   }
 
   int getComputedPatternCount() {
@@ -144,7 +143,7 @@ final class Binder {
           throw new ExpressionException(
               quoteText(name) + " is a last_n list, which an expression cannot read");
         }
-        inputIndexes.set(names.size());
+        inputUses.add(names.size());
         return new Term.Input(type, names.size());
       }
       names.add(variable.name());

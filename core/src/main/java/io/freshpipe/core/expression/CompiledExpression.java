@@ -2,6 +2,7 @@ package io.freshpipe.core.expression;
 
 import io.freshpipe.protocol.catalog.FieldType;
 import io.freshpipe.protocol.record.FieldValues;
+import java.util.Arrays;
 
 /** A type-checked SQL scalar expression as bytecode. Immutable and thread-safe. */
 public final class CompiledExpression {
@@ -15,19 +16,19 @@ public final class CompiledExpression {
   public static final int MAX_COMPUTED_STRING_BYTES = 8192;
 
   private final FieldType type;
-  private final int[] inputIndexes;
+  private final int[] inputUses;
   private final int plainInputIndex;
   private final int computedPatternCount;
   private final Evaluator evaluator;
 
   CompiledExpression(
       FieldType type,
-      int[] inputIndexes,
+      int[] inputUses,
       int plainInputIndex,
       int computedPatternCount,
       Evaluator evaluator) {
     this.type = type;
-    this.inputIndexes = inputIndexes;
+    this.inputUses = inputUses;
     this.plainInputIndex = plainInputIndex;
     this.computedPatternCount = computedPatternCount;
     this.evaluator = evaluator;
@@ -44,7 +45,12 @@ public final class CompiledExpression {
 
   /** Returns the indexes of the variables that the expression names, ascending and distinct. */
   public int[] getInputIndexes() {
-    return inputIndexes.clone();
+    return Arrays.stream(inputUses).sorted().distinct().toArray();
+  }
+
+  /** Returns the variable's index for each time that the expression names one. */
+  public int[] getInputUses() {
+    return inputUses.clone();
   }
 
   /**

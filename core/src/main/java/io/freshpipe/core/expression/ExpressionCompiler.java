@@ -49,7 +49,7 @@ public final class ExpressionCompiler {
       compiler.getClazz().getField("constants").set(evaluator, translation.code().getConstants());
       return new CompiledExpression(
           translation.analysis().type(),
-          translation.binder().getInputIndexes(),
+          translation.binder().getInputUses(),
           translation.analysis().plainInputIndex(),
           translation.binder().getComputedPatternCount(),
           (CompiledExpression.Evaluator) evaluator);

@@ -1,21 +1,20 @@
 package io.freshpipe.core.feature;
 
 import io.freshpipe.core.processor.LiveGroups;
+import io.freshpipe.core.runtime.TaskExecutor;
+import io.freshpipe.core.runtime.WorkClass;
 import io.freshpipe.protocol.record.RecordCursor;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 
 /**
  * Measures the CPU time that backfill records cost a replica, by projecting them and folding the
- * updates into a scratch row. An expression's cost depends on the data, so only a record that is
- * too costly for the event loop is estimated.
+ * updates into a scratch row. No estimate would do, since an expression's cost depends on the data.
  */
 public final class RecordCostMeter {
   /** The clock is read after this many bytes. A client's smallest batch is one such chunk. */
   private static final int CHUNK_BYTES = 1 << 10;
-
-  /** About the cost of {@code ILIKE} on text that is not ASCII. */
-  private static final long NANOS_PER_EVALUATED_BYTE = 10;
 
   private static final byte[] EMPTY_ROW = new byte[0];
 
@@ -25,7 +24,6 @@ public final class RecordCostMeter {
   private final long timeMillis;
   private final RecordCursor cursor = new RecordCursor();
   private final UpdateBatch updates = new UpdateBatch();
-  private long estimatedNanos;
 
   /** {@code isComplete} is false if the limit was exceeded before the last chunk. */
   public record Cost(long nanos, boolean isComplete) {}
@@ -37,11 +35,41 @@ public final class RecordCostMeter {
     projectors = new Projector[programs.size()];
   }
 
+  /** Runs {@link #measureCost} at once, or on a worker if a record may be too costly for that. */
+  public void startMeasurement(
+      byte[] records, long maxNanos, TaskExecutor workers, Consumer<Cost> callback) {
+    if (!hasCostlyRecord(records)) {
+      callback.accept(measureCost(records, maxNanos));
+      return;
+    }
+    workers.submitTask(
+        WorkClass.REPLAY,
+        TaskExecutor.BACKFILL_JOB_ID,
+        () -> measureCost(records, maxNanos),
+        callback,
+        error -> {
+          throw new IllegalStateException("measuring backfill records failed", error);
+        });
+  }
+
+  private boolean hasCostlyRecord(byte[] records) {
+    cursor.reset(records, 0, records.length);
+    while (cursor.next()) {
+      long evaluatedBytes = 0;
+      for (ViewProgram program : programs) {
+        evaluatedBytes += program.estimateEvaluatedBytes(cursor);
+      }
+      if (evaluatedBytes > LiveGroups.MAX_EVALUATED_BYTES) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   /** Measures validated {@code records}, and stops once their cost exceeds {@code maxNanos}. */
   public Cost measureCost(byte[] records, long maxNanos) {
     long startNanos = cpuClock.getAsLong();
     long costNanos = 0;
-    estimatedNanos = 0;
     int start = 0;
     while (start < records.length && costNanos <= maxNanos) {
       int length = 0;
@@ -55,7 +83,7 @@ public final class RecordCostMeter {
         foldUpdates(programs.get(i));
       }
       start += length;
-      costNanos = cpuClock.getAsLong() - startNanos + estimatedNanos;
+      costNanos = cpuClock.getAsLong() - startNanos;
     }
     return new Cost(costNanos, start == records.length);
   }
@@ -66,10 +94,6 @@ public final class RecordCostMeter {
     for (long offset = 0; cursor.next(); offset++) {
       if (cursor.getEntityId() == program.getDefinition().entityId()
           && program.findStream(cursor.getStreamId()) != null) {
-        if (program.exceedsEvaluatedBytes(cursor, LiveGroups.MAX_EVALUATED_BYTES)) {
-          estimatedNanos += NANOS_PER_EVALUATED_BYTE * program.estimateEvaluatedBytes(cursor);
-          continue;
-        }
         if (projectors[programIndex] == null) {
           projectors[programIndex] = program.createProjector();
         }

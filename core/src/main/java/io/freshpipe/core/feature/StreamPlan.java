@@ -58,7 +58,7 @@ final class StreamPlan {
     evaluatedFields =
         operands.stream()
             .filter(operand -> operand.fieldIndex() < 0)
-            .flatMapToInt(operand -> Arrays.stream(operand.expression().getInputIndexes()))
+            .flatMapToInt(operand -> Arrays.stream(operand.expression().getInputUses()))
             .toArray();
     patternFields =
         operands.stream()

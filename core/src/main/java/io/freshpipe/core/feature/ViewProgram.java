@@ -21,6 +21,9 @@ import org.jspecify.annotations.Nullable;
  * {@link #hasOversizedRow}.
  */
 public final class ViewProgram {
+  /** Each field of such a record is assumed to have the record's size, which saves decoding it. */
+  private static final int SMALL_RECORD_BYTES = 1024;
+
   /** A section of each row, which the updates of one stream feed up to an age. */
   record SectionPlan(long maxAge, Supplier<RowSection> factory) {}
 
@@ -170,20 +173,18 @@ public final class ViewProgram {
 
   /** Returns whether the expressions together may read more than {@code maxBytes} of a record. */
   public boolean exceedsEvaluatedBytes(RecordCursor record, long maxBytes) {
-    StreamPlan stream = findStream(record.getStreamId());
-    long recordBytes = record.getRecordLength();
-    if (stream == null
-        || recordBytes * stream.evaluatedFields.length
-                + SqlStrings.estimateRereadBytes(recordBytes) * stream.patternFields.length
-            <= maxBytes) {
-      return false;
-    }
     return estimateEvaluatedBytes(record) > maxBytes;
   }
 
-  /** Returns how much the expressions together may read of a record of one of the streams. */
-  long estimateEvaluatedBytes(RecordCursor record) {
-    StreamPlan stream = Objects.requireNonNull(findStream(record.getStreamId()));
+  /** Returns how much the expressions together may read of a record. */
+  public long estimateEvaluatedBytes(RecordCursor record) {
+    StreamPlan stream = findStream(record.getStreamId());
+    if (stream == null) {
+      return 0;
+    }
+    if (record.getRecordLength() <= SMALL_RECORD_BYTES) {
+      return (long) record.getRecordLength() * stream.evaluatedFields.length;
+    }
     return sumStringBytes(record, stream.evaluatedFields)
         + Arrays.stream(stream.patternFields)
             .mapToLong(fields -> SqlStrings.estimateRereadBytes(sumStringBytes(record, fields)))

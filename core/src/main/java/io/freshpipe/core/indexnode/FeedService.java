@@ -71,7 +71,13 @@ public final class FeedService {
               .put(
                   request.partition(),
                   new Subscription(
-                      host, programs, inactiveBudget, subscriber, request, source.stages()));
+                      host,
+                      programs,
+                      inactiveBudget,
+                      subscriber,
+                      request,
+                      source.stages(),
+                      host.getScheduler().withSuccessListener(() -> scheduleIfPresent(source))));
           source.scheduleStages().run();
           source.stages().log().getGroup().requestProof();
         }
@@ -151,5 +157,11 @@ public final class FeedService {
       }
     }
     subscriber.getSubscriptions().keySet().retainAll(partitions);
+  }
+
+  private void scheduleIfPresent(Source source) {
+    if (source.equals(sources.get(source.stages().partition()))) {
+      source.scheduleStages().run();
+    }
   }
 }

@@ -9,6 +9,7 @@ import io.freshpipe.core.partition.PartitionLog;
 import io.freshpipe.core.processor.Processor;
 import io.freshpipe.core.processor.ViewProjection;
 import io.freshpipe.core.raft.LogSnapshot;
+import io.freshpipe.core.runtime.TaskExecutor;
 import io.freshpipe.core.serving.IndexBatch;
 import io.freshpipe.core.view.PartitionStages;
 import io.freshpipe.core.view.ViewPrograms;
@@ -40,6 +41,7 @@ final class Subscription {
   private final FeedMessage.Subscribe request;
   private final PartitionLog log;
   private final Processor upstream;
+  private final TaskExecutor workers;
   private final long subscribedNanos;
   private final Map<Integer, ViewProjection> processedGroups = new LinkedHashMap<>();
   private final ArrayDeque<GroupCursor> deferredGroups = new ArrayDeque<>();
@@ -58,7 +60,9 @@ final class Subscription {
       InactiveGroupBudget inactiveBudget,
       Subscriber subscriber,
       FeedMessage.Subscribe request,
-      PartitionStages stages) {
+      PartitionStages stages,
+      TaskExecutor workers) {
+    this.workers = workers;
     this.host = host;
     this.programs = programs;
     this.subscriber = subscriber;
@@ -217,7 +221,7 @@ final class Subscription {
   private boolean tryAdvance(GroupCursor group, IndexedWatermark mark, UpdateBatch updates) {
     boolean hasAdvanced =
         isActive(group.getGroupId())
-            ? group.tryAdvance(mark, updates, host.getScheduler(), () -> true)
+            ? group.tryAdvance(mark, updates, workers, () -> true)
             : inactiveBudget.tryAdvance(group, mark, updates);
     if (!hasAdvanced) {
       sendPayload(new FeedMessage.ViewBehind(group.getGroupId()));

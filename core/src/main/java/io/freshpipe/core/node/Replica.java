@@ -76,7 +76,18 @@ final class Replica implements PartitionLog.Downstream {
             log,
             processor,
             index,
-            new LiveGroups(log, processor, index, context.getUpdatePool(), context.getScheduler()));
+            new LiveGroups(
+                log,
+                processor,
+                index,
+                context.getUpdatePool(),
+                context
+                    .getScheduler()
+                    .withSuccessListener(
+                        () ->
+                            liveScheduler
+                                .getDeferredScheduler()
+                                .scheduleReplica(this, context.getNowNanos()))));
     reads = new ReadQueue(context, stages);
     views.addPartition(stages);
     feeds.addPartition(stages, this::scheduleStages);

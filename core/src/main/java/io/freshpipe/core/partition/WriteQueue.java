@@ -143,6 +143,8 @@ final class WriteQueue {
     final BitSet candidates;
     final long startNanos;
     RecentIds.EvictionLimit evictionLimit;
+    boolean isMeasuring;
+    RecordCostMeter.@Nullable Cost cost;
 
     Lookup(
         PendingWrite write,
@@ -503,7 +505,9 @@ final class WriteQueue {
     PendingWrite write = lookup.write;
     String exceededLimit = findExceededBackfillLimit();
     if (exceededLimit == null && host.getScheduler().hasBackfillPermit()) {
-      measureAndAppend(write);
+      if (!tryMeasureAndAppend(lookup)) {
+        return false;
+      }
     } else if (host.getNowNanos() - write.arrivalNanos > MAX_WAIT_NANOS) {
       fail(
           write,
@@ -516,19 +520,34 @@ final class WriteQueue {
     return true;
   }
 
-  /** Charges a backfill write's cost and appends it, unless it is too costly for one step. */
-  private void measureAndAppend(PendingWrite write) {
-    List<ViewProgram> programs = log.findActivePrograms();
-    if (programs == null) {
-      fail(write, ErrorCode.THROTTLED, "the leader is still compiling an active view");
-      return;
+  /** Returns false while a worker measures the write's cost. */
+  private boolean tryMeasureAndAppend(Lookup lookup) {
+    PendingWrite write = lookup.write;
+    if (!lookup.isMeasuring) {
+      List<ViewProgram> programs = log.findActivePrograms();
+      if (programs == null) {
+        fail(write, ErrorCode.THROTTLED, "the leader is still compiling an active view");
+        return true;
+      }
+      lookup.isMeasuring = true;
+      new RecordCostMeter(
+              programs,
+              host.getRuntime().clock()::getThreadCpuNanos,
+              host.getClusterClock().getTimeMillis())
+          .startMeasurement(
+              write.request.records(),
+              MAX_BACKFILL_WRITE_COST_NANOS,
+              host.getScheduler(),
+              cost -> lookup.cost = cost);
     }
-    RecordCostMeter.Cost cost =
-        new RecordCostMeter(
-                programs,
-                host.getRuntime().clock()::getThreadCpuNanos,
-                host.getClusterClock().getTimeMillis())
-            .measureCost(write.request.records(), MAX_BACKFILL_WRITE_COST_NANOS);
+    if (lookup.cost != null) {
+      chargeAndAppend(write, lookup.cost);
+    }
+    return lookup.cost != null;
+  }
+
+  /** Charges a backfill write's cost and appends it, unless it is too costly for one step. */
+  private void chargeAndAppend(PendingWrite write, RecordCostMeter.Cost cost) {
     host.getScheduler().chargeBackfill(cost.nanos(), 0);
     if (!cost.isComplete()) {
       // The client halves the batch.

@@ -100,6 +100,7 @@ public final class Processor {
       }
     }
     @Nullable UpdateBatch[] updates = new UpdateBatch[projections.size()];
+    long[] failureCounts = new long[updates.length];
     int recordCount = 0;
     IndexedWatermark startMark = mark;
     batchBytes = 0;
@@ -108,7 +109,7 @@ public final class Processor {
     while (mark.index() < target.index() && recordCount < TARGET_BATCH_RECORDS && !isFull) {
       RecordBatch batch = log.getBatch(mark.index() + 1);
       if (batch != null) {
-        isFull = projectBatch(batch, updates);
+        isFull = projectBatch(batch, updates, failureCounts);
         recordCount += batch.recordCount();
       }
       mark = mark.advance(batch);
@@ -130,10 +131,12 @@ public final class Processor {
   }
 
   /** Returns whether {@code updates} should take no further entry. */
-  private boolean projectBatch(RecordBatch batch, @Nullable UpdateBatch[] updates) {
+  private boolean projectBatch(
+      RecordBatch batch, @Nullable UpdateBatch[] updates, long[] failureCounts) {
     boolean isFull = false;
     batch.resetCursor(cursor);
     for (long offset = batch.firstOffset(); cursor.next(); offset++) {
+      long evaluatedBytes = 0;
       for (int i = 0; i < updates.length; i++) {
         ViewProjection projection = projections.get(i);
         if (projection.isInput(cursor) && !overflowedIndexes.get(i)) {
@@ -141,10 +144,13 @@ public final class Processor {
           if (viewUpdates == null) {
             viewUpdates = pool.takeBatch();
             updates[i] = viewUpdates;
+            failureCounts[i] = projection.getFailedEventCount();
           }
           int previousBytes = viewUpdates.getByteCount();
-          boolean isCostly = projection.isCostly(cursor);
+          long groupBytes = projection.estimateEvaluatedBytes(cursor);
+          boolean isCostly = evaluatedBytes + groupBytes > LiveGroups.MAX_EVALUATED_BYTES;
           if (!isCostly) {
+            evaluatedBytes += groupBytes;
             projection.projectRecord(cursor, offset, batch.backfill(), viewUpdates);
           }
           batchBytes += viewUpdates.getByteCount() - previousBytes;
@@ -155,6 +161,8 @@ public final class Processor {
             overflowedIndexes.set(i);
             batchBytes -= viewUpdates.getByteCount();
             updates[i] = null;
+            // The discarded records are projected again.
+            projection.addFailedEvents(failureCounts[i] - projection.getFailedEventCount());
           }
         }
       }

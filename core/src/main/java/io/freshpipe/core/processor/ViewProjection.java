@@ -27,7 +27,8 @@ public final class ViewProjection {
   private boolean isAwaitingWorker;
   private @Nullable WorkerResult workerResult;
 
-  private record WorkerResult(long offset, UpdateBatch updates, long failureCount) {}
+  private record WorkerResult(
+      long afterOffset, long offset, UpdateBatch updates, long inputCount, long failureCount) {}
 
   public ViewProjection(ViewProgram program) {
     this.program = program;
@@ -153,33 +154,47 @@ public final class ViewProjection {
     }
     WorkerResult result = workerResult;
     workerResult = null;
-    if (result == null || result.offset() != offset + 1) {
-      startWorker(workers, batch, offset + 1);
+    if (result == null || result.afterOffset() != offset) {
+      startWorker(workers, batch, offset);
       return offset;
     }
     output.addBatch(result.updates());
-    inputCount++;
+    inputCount += result.inputCount();
     addFailedEvents(result.failureCount());
     reportFirstFailure();
     return result.offset();
   }
 
-  /** Returns whether the record at the cursor is too costly for the event loop. */
-  boolean isCostly(RecordCursor record) {
-    return program.exceedsEvaluatedBytes(record, LiveGroups.MAX_EVALUATED_BYTES);
+  long estimateEvaluatedBytes(RecordCursor record) {
+    return program.estimateEvaluatedBytes(record);
   }
 
-  /** The log's memory is held until this ends, so it needs no permit. */
-  private void startWorker(TaskExecutor workers, RecordBatch batch, long offset) {
+  /**
+   * Projects the rest of {@code batch}. The log's memory is held meanwhile, so it needs no permit.
+   */
+  private void startWorker(TaskExecutor workers, RecordBatch batch, long afterOffset) {
     isAwaitingWorker = true;
+    ViewProjection projection = new ViewProjection(program);
+    UpdateBatch updates = new UpdateBatch();
     workers.submitTask(
         WorkClass.SEALING,
         getViewId(),
         () -> {
-          ViewProjection projection = new ViewProjection(program);
-          UpdateBatch updates = new UpdateBatch();
-          projection.projectRecords(batch, offset - 1, updates, Long.MAX_VALUE, () -> false);
-          return new WorkerResult(offset, updates, projection.getFailedEventCount());
+          long offset =
+              projection.projectRecords(
+                  batch,
+                  Math.max(afterOffset, projection.cursorOffset),
+                  updates,
+                  Long.MAX_VALUE,
+                  () -> false);
+          return offset < batch.getLastOffset() && !updates.isFull()
+              ? null
+              : new WorkerResult(
+                  afterOffset,
+                  offset,
+                  updates,
+                  projection.inputCount,
+                  projection.getFailedEventCount());
         },
         result -> {
           workerResult = result;
@@ -187,7 +202,12 @@ public final class ViewProjection {
         },
         error -> {
           throw new IllegalStateException(
-              "projecting offset " + offset + " for group " + getViewId() + " failed", error);
+              "projecting the records after offset "
+                  + afterOffset
+                  + " for group "
+                  + getViewId()
+                  + " failed",
+              error);
         });
   }
 }

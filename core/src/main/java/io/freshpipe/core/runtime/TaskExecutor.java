@@ -30,6 +30,23 @@ public interface TaskExecutor {
       Consumer<T> onSuccess,
       Consumer<Exception> onFailure);
 
+  /** Returns an executor that also runs {@code listener} after each task's success. */
+  default TaskExecutor withSuccessListener(Runnable listener) {
+    TaskExecutor delegate = this;
+    return new TaskExecutor() {
+      @Override
+      public <T> Handle submitTask(
+          WorkClass workClass,
+          int jobId,
+          SlicedTask<T> task,
+          Consumer<T> onSuccess,
+          Consumer<Exception> onFailure) {
+        return delegate.submitTask(
+            workClass, jobId, task, onSuccess.andThen(_ -> listener.run()), onFailure);
+      }
+    };
+  }
+
   /** Controls a submitted task from the event loop. */
   interface Handle {
     /** Stops the task at its next slice boundary. No callback runs afterwards. */

@@ -7,13 +7,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.freshpipe.client.KeyRead;
 import io.freshpipe.client.ReadResult;
 import io.freshpipe.client.ReadStatus;
+import io.freshpipe.client.WriteOptions;
 import io.freshpipe.client.WriteResult;
 import io.freshpipe.core.partition.LogTuning;
 import io.freshpipe.core.runtime.WorkClass;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -89,6 +92,81 @@ class CostlyRecordTest {
       assertThat(result.features().getValue("word7")).isEqualTo(5L);
       assertThat(result.features().getValue("lengths")).isEqualTo(lengths.reversed());
     }
+  }
+
+  @Test
+  void importOfARowThatOnlyLooksCostlyIsNotThrottled() {
+    try (DirectedCluster fixture = new DirectedCluster(3, 1)) {
+      applyView(fixture, "note LIKE card || '%'" + " OR note LIKE card || '%'".repeat(30));
+      SimulatedClient client = fixture.connectClient();
+      List<WriteResult> results = new ArrayList<>();
+      for (int id = 0; id < 3; id++) {
+        var event = client.encodePayment(createEvent(fixture, id, 250_000));
+        client.runOnLoop(
+            () ->
+                client
+                    .getCore()
+                    .writeBackfill(List.of(event), WriteOptions.DEFAULT, results::addAll));
+      }
+      fixture.timeline.runFor(3 * SECOND);
+
+      assertThat(results).hasSize(3).allMatch(WriteResult::isAcknowledged);
+    }
+  }
+
+  @Test
+  void eachUseOfAFieldCountsAndEachFailureOnce() {
+    try (DirectedCluster fixture = new DirectedCluster(3, 1)) {
+      applyView(fixture, "note LIKE 'x%' OR ".repeat(30) + "CAST(card AS BIGINT) > 0");
+      SimulatedClient client = fixture.connectClient();
+      setWorkersStalled(fixture, true);
+      assertThat(
+              fixture.writeEvents(
+                  client,
+                  "payments",
+                  List.of(createEvent(fixture, 1, 1), createEvent(fixture, 2, 200_000))))
+          .allMatch(WriteResult::isAcknowledged);
+
+      assertThat(fixture.readKey(client, new KeyRead("notes", "c")).status())
+          .isEqualTo(ReadStatus.REFUSED);
+      setWorkersStalled(fixture, false);
+      fixture.timeline.runFor(SECOND);
+      assertThat(
+              fixture
+                  .cluster
+                  .findProcess(1)
+                  .getNode()
+                  .collectMetrics()
+                  .report()
+                  .replicas()
+                  .getFirst()
+                  .failedEventCounts()
+                  .values())
+          .containsExactly(2L);
+    }
+  }
+
+  private static void applyView(DirectedCluster fixture, String condition) {
+    fixture.applyPipeline(
+        1,
+        """
+        streams: {payments: {retention: 35d, fields: {card: string, note: string}, keys: {card: card}}}
+        views: {notes: {version: 1, entity: card, features: {total: {stream: payments, function: count, window: 1h, where: "%s"}}}}
+        """
+            .formatted(condition));
+    fixture.waitUntilReady("notes", 1);
+  }
+
+  private static Map<String, Object> createEvent(DirectedCluster fixture, int id, int noteLength) {
+    return Map.of(
+        "event_id",
+        id,
+        "event_time",
+        fixture.timeline.getWallMillis() - 1000,
+        "card",
+        "c",
+        "note",
+        " ".repeat(noteLength));
   }
 
   private static void setWorkersStalled(DirectedCluster fixture, boolean isStalled) {
