@@ -14,6 +14,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Turns the log's records into one feature group's row updates. One thread at a time uses it. */
 public final class ViewProjection {
+  /** Several groups take turns, so each one's step on the event loop must be a few milliseconds. */
+  private static final long MIN_WORKER_EVALUATED_BYTES = 512 << 10;
+
   private final ViewProgram program;
   private final Projector projector;
   private final int entityId;
@@ -147,8 +150,8 @@ public final class ViewProjection {
       UpdateBatch output,
       @Nullable TaskExecutor workers,
       BooleanSupplier canContinue) {
-    long offset =
-        projectRecords(batch, afterOffset, output, LiveGroups.MAX_EVALUATED_BYTES, canContinue);
+    long maxBytes = workers == null ? LiveGroups.MAX_EVALUATED_BYTES : MIN_WORKER_EVALUATED_BYTES;
+    long offset = projectRecords(batch, afterOffset, output, maxBytes, canContinue);
     if (offset > afterOffset || workers == null || isAwaitingWorker) {
       return offset;
     }
