@@ -19,8 +19,9 @@ same bytes at the same instants. Marking one stale would mark every healthy sour
 
 A second review confirmed this, and found that [a Kafka record does carry its producer's clock](bug-kafka-clock-lead-hides-lag.md).
 
-The tester's script for this case, `k4_fast_producer_clock_false_bound.py`, is a wrong test. It adds 5 s to the event times, but leaves the producer's clock right, so
-each `event_time` equals its send time. Only a system that gives every punctual source a bound of 5 s could pass it.
-`SourceReportsTest.boundCoversTheOldestMissingEventOfADelayedProducer` replaces it, with the same 100 events, delay, error and check, and a producer whose clock really is fast.
+The tester's script for this case, `k4_fast_producer_clock_false_bound.py`, still fails. It adds 5 s to the event times, but leaves the producer's clock right, so
+each `event_time` equals its send time. Only a system that gives every punctual source a bound of 5 s could pass it. A third review (a model) agreed, and found that
+the script therefore reproduces this open case: its bounds are false. It is wrong only as a test of the fix above.
+`SourceReportsTest.boundCoversTheOldestMissingEventOfADelayedProducer` tests that fix, with the same 100 events, delay, error and check, and a producer whose own clock is fast.
 
 `SourceTrackerTest`, `SourceReportsTest` and `ProduceHandlerTest` show the rest.

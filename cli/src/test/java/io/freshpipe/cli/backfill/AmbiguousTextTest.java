@@ -139,7 +139,8 @@ final class AmbiguousTextTest {
 
   @ParameterizedTest
   @ValueSource(strings = {"\t", "|", ","})
-  void pointIsAmbiguousBesideADecimalComma(String delimiter) throws IOException {
+  void pointIsAmbiguousBesideADecimalComma(String delimiter)
+      throws IOException, InterruptedException {
     String text = (TAB_HEADER + "a\tTIME\tc\t1.250\t\"1,5\"\n").replace("\t", delimiter);
     assertThat(readText(text, "amount")).containsExactly("1.25");
 
@@ -147,6 +148,7 @@ final class AmbiguousTextTest {
         readText(text + "b\tTIME\tc\t\"12,50\"\t".replace("\t", delimiter), "amount");
     assertThat(amounts.getFirst()).contains("--decimal-mark");
     assertThat(amounts.getLast()).isEqualTo("12.5");
+    assertThat(readInputThroughPipe("amount")).isEqualTo(amounts);
   }
 
   @Test

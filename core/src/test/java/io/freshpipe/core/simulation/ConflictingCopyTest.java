@@ -63,6 +63,16 @@ class ConflictingCopyTest {
     assertThat(sendPayment(secondStart + 1000, 5, false).status()).isEqualTo(WriteStatus.ACCEPTED);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0, 80, 400})
+  void liveEventOfTheNextSecondDuplicatesNoTruncatedRow(int delaySeconds) {
+    long secondStart = fixture.timeline.getWallMillis() / 1000 * 1000 - 2000;
+    assertThat(sendPayment(secondStart, 5, true).status()).isEqualTo(WriteStatus.ACCEPTED);
+    fixture.timeline.runFor(delaySeconds * SECOND);
+
+    assertThat(sendPayment(secondStart + 1000, 5, false).status()).isEqualTo(WriteStatus.ACCEPTED);
+  }
+
   private WriteResult sendPayment(long eventTime, long amount, boolean isBackfill) {
     SimulatedClient client = fixture.client;
     List<EncodedEvent> events =

@@ -115,6 +115,26 @@ class CostlyRecordTest {
   }
 
   @Test
+  void workerEvaluatesACostlyBackfillRow() {
+    try (DirectedCluster fixture = new DirectedCluster(3, 1)) {
+      applyView(fixture, "note LIKE 'x%' OR ".repeat(30) + "card = 'c'");
+      SimulatedClient client = fixture.connectClient();
+      setWorkersStalled(fixture, true);
+      var events = List.of(client.encodePayment(createEvent(fixture, 1, 200_000)));
+      List<WriteResult> results = new ArrayList<>();
+      client.runOnLoop(
+          () -> client.getCore().writeBackfill(events, WriteOptions.DEFAULT, results::addAll));
+      fixture.waitUntil(() -> !results.isEmpty());
+
+      KeyRead read = new KeyRead("notes", "c");
+      assertThat(fixture.readKey(client, read).status()).isEqualTo(ReadStatus.REFUSED);
+      setWorkersStalled(fixture, false);
+      fixture.timeline.runFor(SECOND / 2);
+      assertThat(fixture.readKey(client, read).features().getValue("total")).isEqualTo(1L);
+    }
+  }
+
+  @Test
   void eachUseOfAFieldCountsAndEachFailureOnce() {
     try (DirectedCluster fixture = new DirectedCluster(3, 1)) {
       applyView(fixture, "note LIKE 'x%' OR ".repeat(30) + "CAST(card AS BIGINT) > 0");

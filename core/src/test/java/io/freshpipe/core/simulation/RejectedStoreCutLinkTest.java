@@ -9,19 +9,23 @@ import io.freshpipe.core.rejected.RejectedResult;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A node stores invalid records while the metadata group has a quorum. */
 class RejectedStoreCutLinkTest {
-  private final DirectedCluster test = new DirectedCluster(3, 3);
+  private DirectedCluster test;
 
   @AfterEach
   void closeCluster() {
     test.close();
   }
 
-  @Test
-  void recordIsStoredWhileTheLinkToTheMetadataLeaderIsCut() {
+  /** A voter's cut link causes an election, so only a node outside the group needs the relay. */
+  @ParameterizedTest
+  @CsvSource({"3, true", "7, false"})
+  void recordIsStoredWhileTheLinkToTheMetadataLeaderIsCut(int nodeCount, boolean isVoter) {
+    test = new DirectedCluster(nodeCount, 3);
     test.applyPipeline(
         1, "streams: {payments: {retention: 1d, fields: {card: string}, keys: {card: card}}}");
     List<ClusterStatus> statuses = new ArrayList<>();
@@ -29,7 +33,12 @@ class RejectedStoreCutLinkTest {
     process.runOnLoop(() -> process.getNode().getClusterStatus(false, statuses::add));
     test.waitUntil(() -> !statuses.isEmpty());
     List<Integer> leaderIds = List.of(statuses.getFirst().metadataLeaderId());
-    int nodeId = test.listNodesExcept(leaderIds).getFirst();
+    List<Integer> voterIds = test.cluster.getNewestMetadata().metadataPlacement().hosts();
+    int nodeId =
+        test.listNodesExcept(leaderIds).stream()
+            .filter(id -> voterIds.contains(id) == isVoter)
+            .findFirst()
+            .orElseThrow();
     assertThat(storeRecord(nodeId, 1)).isInstanceOf(RejectedResult.Added.class);
     test.cutLinks(List.of(nodeId), leaderIds);
     test.timeline.runFor(8 * Timeline.SECOND);
