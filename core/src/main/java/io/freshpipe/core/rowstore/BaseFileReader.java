@@ -6,6 +6,7 @@ import io.freshpipe.core.runtime.UnreadableFileException;
 import io.freshpipe.protocol.ByteReader;
 import io.freshpipe.protocol.MalformedDataException;
 import java.io.IOException;
+import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,8 +43,9 @@ final class BaseFileReader implements BlockSource {
     return new BaseFileReader(files.openFile(nodeId, name), name, null);
   }
 
-  /** Reads the index, and checks that it has the given identity. */
-  BaseIndex readIndex(int partition, int programId, long offset) throws IOException {
+  /** Reads the index, and checks that it has the given identity. The caller releases it. */
+  BaseIndex readIndex(int partition, int programId, long offset, RowMemory memory)
+      throws IOException {
     long indexEnd = file.getSizeBytes() - BaseIndex.TRAILER_BYTES;
     if (indexEnd < 0) {
       throw discardFile("is truncated");
@@ -59,20 +61,11 @@ final class BaseFileReader implements BlockSource {
         || indexStart > indexEnd) {
       throw discardFile("has an invalid trailer");
     }
-    byte[] encoding = new byte[Math.toIntExact(indexEnd - indexStart)];
-    readBytes(indexStart, encoding, encoding.length);
-    if ((int) checksums != BaseIndex.computeChecksum(encoding, 0, encoding.length)) {
-      throw discardFile("fails the checksum of its index");
-    }
-    BaseIndex index;
-    try {
-      index = new BaseIndex(encoding);
-    } catch (MalformedDataException e) {
-      throw discardFile("cannot be decoded: " + e.getMessage());
-    }
+    BaseIndex index = decodeIndex(indexStart, indexEnd, (int) checksums, memory);
     if (index.getPartition() != partition
         || index.getSummary().programId() != programId
         || index.getSummary().offset() != offset) {
+      index.release();
       throw discardFile("holds " + index.getSummary() + " of partition " + index.getPartition());
     }
     return index;
@@ -95,6 +88,31 @@ final class BaseFileReader implements BlockSource {
   @Override
   public void close() throws IOException {
     file.close();
+  }
+
+  private BaseIndex decodeIndex(long start, long end, int expectedChecksum, RowMemory memory)
+      throws IOException {
+    PagedBuffer encoding = new PagedBuffer(memory);
+    try {
+      CRC32C checksum = new CRC32C();
+      byte[] chunk = new byte[(int) Math.min(end - start, BaseIndex.CHUNK_BYTES)];
+      for (long position = start; position < end; position += chunk.length) {
+        int length = (int) Math.min(end - position, chunk.length);
+        readBytes(position, chunk, length);
+        checksum.update(chunk, 0, length);
+        encoding.appendBytes(chunk, 0, length);
+      }
+      if ((int) checksum.getValue() != expectedChecksum) {
+        throw discardFile("fails the checksum of its index");
+      }
+      try {
+        return BaseIndex.decodeIndex(encoding, memory);
+      } catch (MalformedDataException e) {
+        throw discardFile("cannot be decoded: " + e.getMessage());
+      }
+    } finally {
+      encoding.release();
+    }
   }
 
   private void readBytes(long position, byte[] destination, int length) throws IOException {

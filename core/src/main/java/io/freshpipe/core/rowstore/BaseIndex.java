@@ -1,14 +1,17 @@
 package io.freshpipe.core.rowstore;
 
 import io.freshpipe.core.feature.RowState;
+import io.freshpipe.core.runtime.FileStore;
 import io.freshpipe.protocol.ByteReader;
 import io.freshpipe.protocol.ByteWriter;
 import io.freshpipe.protocol.MalformedDataException;
+import java.io.IOException;
 import java.util.Arrays;
 import java.util.zip.CRC32C;
 
 /**
- * The immutable description of a base file, which stays on the heap. See docs/formats.md.
+ * The immutable description of a base file, in off-heap pages with a reference count. See
+ * docs/formats.md.
  *
  * <pre>
  * block*   rows in ascending key order, each: key, state length, data length, data
@@ -23,51 +26,87 @@ final class BaseIndex {
   static final int NO_BLOCK = -1;
   static final int TRAILER_BYTES = 2 * Long.BYTES;
 
+  /** The part of an encoded index that is on the heap while it is read or written. */
+  static final int CHUNK_BYTES = 256 << 10;
+
   private static final int FORMAT_VERSION = 1;
+  private static final int MAX_VARINT_BYTES = 10;
+  private static final int HEADER_FIELD_COUNT = 9;
+
+  // The fields of a block's entry in `entries`.
+  private static final int KEY_END_OFFSET = 0;
+  private static final int BLOCK_END_OFFSET = Long.BYTES;
+  private static final int CHECKSUM_OFFSET = 2 * Long.BYTES;
+  private static final long ENTRY_BYTES = CHECKSUM_OFFSET + Integer.BYTES;
 
   private final int partition;
   private final BaseSummary summary;
   private final long rowCount;
-  private final byte[] keys;
-  // These two have one more element than there are blocks.
-  private final int[] keyStarts;
-  private final long[] positions;
-  private final int[] checksums;
+  private final int blockCount;
+  private final PagedBuffer keys;
+  private final PagedBuffer entries;
 
-  /** Collects the blocks of a new file. */
-  static final class Builder {
-    private final ByteWriter blocks = new ByteWriter();
-    private int blockCount;
+  /** Collects the blocks of an index. */
+  static final class Builder implements AutoCloseable {
+    private final PagedBuffer keys;
+    private final PagedBuffer entries;
+    private long endPosition;
+    private boolean isClosed;
+
+    Builder(RowMemory memory) {
+      keys = new PagedBuffer(memory);
+      entries = new PagedBuffer(memory);
+    }
 
     /** Starts a block whose keys are at least the given one, which exceeds all earlier keys. */
     void beginBlock(byte[] keyArray, int keyStart, int keyLength) {
-      blocks.writeBytes(keyArray, keyStart, keyLength);
-      blockCount++;
+      keys.appendBytes(keyArray, keyStart, keyLength);
     }
 
     void endBlock(int length, long checksum) {
-      blocks.writeVarLong(length);
-      blocks.writeVarLong(checksum);
+      endPosition += length;
+      long entry = entries.allocateBytes((int) ENTRY_BYTES);
+      setLong(entry + KEY_END_OFFSET, keys.getSize());
+      setLong(entry + BLOCK_END_OFFSET, endPosition);
+      entries.setInt(entry + CHECKSUM_OFFSET, (int) checksum);
     }
 
-    byte[] encodeIndex(int partition, BaseSummary summary, long rowCount) {
-      ByteWriter output = new ByteWriter();
-      output.writeVarLong(FORMAT_VERSION);
-      output.writeVarLong(RowState.FORMAT_VERSION);
-      output.writeVarLong(partition);
-      output.writeVarLong(summary.programId());
-      output.writeVarLong(summary.offset());
-      output.writeVarLong(summary.foldedCount());
-      output.writeLong(summary.evictionTime());
-      output.writeVarLong(rowCount);
-      output.writeVarLong(blockCount);
-      output.writeRaw(blocks.getArray(), 0, blocks.getSize());
-      return output.toByteArray();
+    /** Returns an index that outlives this builder. The caller releases it. */
+    BaseIndex buildIndex(int partition, BaseSummary summary, long rowCount) {
+      BaseIndex index = new BaseIndex(partition, summary, rowCount, this);
+      index.retain();
+      return index;
+    }
+
+    @Override
+    public void close() {
+      if (!isClosed) {
+        isClosed = true;
+        keys.release();
+        entries.release();
+      }
+    }
+
+    /** Writes two ints, since {@code value} can cross a page boundary. */
+    private void setLong(long position, long value) {
+      entries.setInt(position, (int) (value >>> Integer.SIZE));
+      entries.setInt(position + Integer.BYTES, (int) value);
     }
   }
 
-  BaseIndex(byte[] encoding) {
-    ByteReader input = new ByteReader(encoding);
+  private BaseIndex(int partition, BaseSummary summary, long rowCount, Builder builder) {
+    this.partition = partition;
+    this.summary = summary;
+    this.rowCount = rowCount;
+    keys = builder.keys;
+    entries = builder.entries;
+    blockCount = Math.toIntExact(entries.getSize() / ENTRY_BYTES);
+  }
+
+  /** Decodes an index without its trailer. The caller releases the result. */
+  static BaseIndex decodeIndex(PagedBuffer encoding, RowMemory memory) {
+    ByteReader input = new ByteReader(new byte[0]);
+    loadRange(encoding, 0, HEADER_FIELD_COUNT * MAX_VARINT_BYTES, input);
     int version = input.readVarInt();
     int rowVersion = input.readVarInt();
     if (version != FORMAT_VERSION || rowVersion != RowState.FORMAT_VERSION) {
@@ -75,23 +114,78 @@ final class BaseIndex {
           "base has format version %d and row format version %d, expected %d and %d"
               .formatted(version, rowVersion, FORMAT_VERSION, RowState.FORMAT_VERSION));
     }
-    partition = input.readVarInt();
-    summary =
+    int partition = input.readVarInt();
+    BaseSummary summary =
         new BaseSummary(
             input.readVarInt(), input.readVarLong(), input.readVarLong(), input.readLong());
-    rowCount = input.readVarLong();
-    checksums = new int[input.readVarInt()];
-    keyStarts = new int[checksums.length + 1];
-    positions = new long[checksums.length + 1];
-    ByteWriter keyBytes = new ByteWriter();
-    for (int block = 0; block < checksums.length; block++) {
-      int keyLength = input.readVarInt();
-      keyBytes.writeRaw(encoding, input.skipBytes(keyLength), keyLength);
-      keyStarts[block + 1] = keyBytes.getSize();
-      positions[block + 1] = positions[block] + input.readVarInt();
-      checksums[block] = (int) input.readVarLong();
+    long rowCount = input.readVarLong();
+    int blockCount = input.readVarInt();
+    long position = input.getPosition();
+    try (Builder builder = new Builder(memory)) {
+      for (int block = 0; block < blockCount; block++) {
+        loadRange(encoding, position, MAX_VARINT_BYTES, input);
+        int keyLength = input.readVarInt();
+        position += input.getPosition();
+        loadRange(encoding, position, keyLength + 2L * MAX_VARINT_BYTES, input);
+        builder.beginBlock(input.getArray(), input.skipBytes(keyLength), keyLength);
+        builder.endBlock(input.readVarInt(), input.readVarLong());
+        position += input.getPosition();
+      }
+      return builder.buildIndex(partition, summary, rowCount);
     }
-    keys = keyBytes.toByteArray();
+  }
+
+  /** Resets {@code input} to at most {@code maxLength} bytes of {@code source}. */
+  private static void loadRange(
+      PagedBuffer source, long position, long maxLength, ByteReader input) {
+    int length = Math.toIntExact(Math.min(maxLength, source.getSize() - position));
+    byte[] array = input.getArray().length < length ? new byte[length] : input.getArray();
+    source.readBytes(position, array, 0, length);
+    input.reset(array, 0, length);
+  }
+
+  /** Appends the index and the trailer to a file that has all the blocks. */
+  void writeIndex(FileStore.Writer file) throws IOException {
+    ByteWriter output = new ByteWriter();
+    output.writeVarLong(FORMAT_VERSION);
+    output.writeVarLong(RowState.FORMAT_VERSION);
+    output.writeVarLong(partition);
+    output.writeVarLong(summary.programId());
+    output.writeVarLong(summary.offset());
+    output.writeVarLong(summary.foldedCount());
+    output.writeLong(summary.evictionTime());
+    output.writeVarLong(rowCount);
+    output.writeVarLong(blockCount);
+    CRC32C checksum = new CRC32C();
+    ByteReader key = new ByteReader(new byte[0]);
+    for (int block = 0; block < blockCount; block++) {
+      if (output.getSize() >= CHUNK_BYTES) {
+        checksum.update(output.getArray(), 0, output.getSize());
+        file.write(output.getArray(), 0, output.getSize());
+        output.truncate(0);
+      }
+      loadRange(keys, getKeyStart(block), getKeyLength(block), key);
+      output.writeBytes(key.getArray(), 0, getKeyLength(block));
+      output.writeVarLong(getLength(block));
+      output.writeVarLong(Integer.toUnsignedLong(getChecksum(block)));
+    }
+    int trailerStart = output.getSize();
+    checksum.update(output.getArray(), 0, trailerStart);
+    output.writeLong(getPosition(blockCount));
+    long positionChecksum = computeChecksum(output.getArray(), trailerStart, Long.BYTES);
+    output.writeLong(positionChecksum << Integer.SIZE | checksum.getValue());
+    file.write(output.getArray(), 0, output.getSize());
+  }
+
+  void retain() {
+    keys.retain();
+    entries.retain();
+  }
+
+  /** Drops a reference. After the last one, an access to a block throws. */
+  void release() {
+    keys.release();
+    entries.release();
   }
 
   static int computeChecksum(byte[] array, int start, int length) {
@@ -113,39 +207,56 @@ final class BaseIndex {
   }
 
   int getBlockCount() {
-    return checksums.length;
+    return blockCount;
   }
 
   /** Returns where a block starts. For the block count, that is the size of all blocks. */
   long getPosition(int block) {
-    return positions[block];
+    return block == 0 ? 0 : getEntryField(block - 1, BLOCK_END_OFFSET);
   }
 
   int getLength(int block) {
-    return (int) (positions[block + 1] - positions[block]);
+    return (int) (getPosition(block + 1) - getPosition(block));
   }
 
   int getChecksum(int block) {
-    return checksums[block];
+    return entries.getInt(block * ENTRY_BYTES + CHECKSUM_OFFSET);
   }
 
-  long getHeapBytes() {
-    return keys.length + (long) checksums.length * (Long.BYTES + 2 * Integer.BYTES);
+  long getMemoryBytes() {
+    return keys.getCapacity() + entries.getCapacity();
   }
 
   /** Returns the only block that can hold {@code key}, or {@link #NO_BLOCK}. */
   int findBlock(byte[] key) {
     int low = 0;
-    int high = checksums.length;
+    int high = blockCount;
+    // One byte beyond the length of `key` decides any comparison.
+    byte[] prefix = new byte[key.length + 1];
     while (low < high) {
       int middle = (low + high) >>> 1;
-      if (Arrays.compareUnsigned(keys, keyStarts[middle], keyStarts[middle + 1], key, 0, key.length)
-          <= 0) {
+      int length = Math.min(getKeyLength(middle), prefix.length);
+      keys.readBytes(getKeyStart(middle), prefix, 0, length);
+      if (Arrays.compareUnsigned(prefix, 0, length, key, 0, key.length) <= 0) {
         low = middle + 1;
       } else {
         high = middle;
       }
     }
     return low - 1;
+  }
+
+  private long getKeyStart(int block) {
+    return block == 0 ? 0 : getEntryField(block - 1, KEY_END_OFFSET);
+  }
+
+  private int getKeyLength(int block) {
+    return (int) (getKeyStart(block + 1) - getKeyStart(block));
+  }
+
+  private long getEntryField(int block, int fieldOffset) {
+    long position = block * ENTRY_BYTES + fieldOffset;
+    return (long) entries.getInt(position) << Integer.SIZE
+        | Integer.toUnsignedLong(entries.getInt(position + Integer.BYTES));
   }
 }

@@ -16,7 +16,7 @@ final class BaseWriter implements Closeable {
   /** A larger row has a block to itself, so that it slows no other key's reads. */
   private static final int BLOCK_BYTES = 4 << 10;
 
-  /** Keys with a long common prefix get larger blocks, since the index stays on the heap. */
+  /** Keys with a long common prefix get larger blocks, since the index stays in memory. */
   private static final int BLOCK_BYTES_PER_INDEX_KEY_BYTE = 64;
 
   /** Writes of this size bypass the page cache. */
@@ -25,7 +25,7 @@ final class BaseWriter implements Closeable {
   private final BaseDirectory directory;
   private final String fileName;
   private final RowMemory memory;
-  private final BaseIndex.Builder index = new BaseIndex.Builder();
+  private final BaseIndex.Builder index;
   private final ByteWriter chunk = new ByteWriter();
   private final ByteWriter header = new ByteWriter();
   private final ByteWriter previousKey = new ByteWriter();
@@ -46,6 +46,7 @@ final class BaseWriter implements Closeable {
   BaseWriter(BaseDirectory directory, int programId, long offset, RowMemory memory, Target target) {
     this.directory = directory;
     this.memory = memory;
+    index = new BaseIndex.Builder(memory);
     fileName = directory.getFileName(programId, offset);
     needsFile = target != Target.IMAGE;
     image = target == Target.FILE ? null : new PagedBuffer(memory);
@@ -106,26 +107,26 @@ final class BaseWriter implements Closeable {
   RowBase finishBase(BaseSummary summary) throws IOException {
     endBlock();
     flushChunk();
-    byte[] encodedIndex = index.encodeIndex(directory.partition(), summary, rowCount);
-    BaseIndex decodedIndex = new BaseIndex(encodedIndex);
-    if (file != null) {
-      chunk.writeRaw(encodedIndex, 0, encodedIndex.length);
-      chunk.writeLong(decodedIndex.getPosition(decodedIndex.getBlockCount()));
-      long positionChecksum =
-          BaseIndex.computeChecksum(chunk.getArray(), encodedIndex.length, Long.BYTES);
-      int indexChecksum = BaseIndex.computeChecksum(encodedIndex, 0, encodedIndex.length);
-      chunk.writeLong(positionChecksum << Integer.SIZE | Integer.toUnsignedLong(indexChecksum));
-      file.write(chunk.getArray(), 0, chunk.getSize());
-      file.publish();
+    BaseIndex builtIndex = index.buildIndex(directory.partition(), summary, rowCount);
+    try {
+      if (file != null) {
+        builtIndex.writeIndex(file);
+        file.publish();
+      }
+    } catch (IOException | RuntimeException e) {
+      builtIndex.release();
+      throw e;
     }
-    RowBase base = RowBase.create(directory, decodedIndex, memory, file != null, image);
+    index.close();
+    RowBase base = RowBase.create(directory, builtIndex, memory, file != null, image);
     image = null;
     return base;
   }
 
   @Override
   public void close() throws IOException {
-    try (Closeable _ = file) {
+    try (index;
+        Closeable _ = file) {
       dropImage();
     }
   }

@@ -16,10 +16,11 @@ public final class CopyBaseTask implements SlicedTask<RowBase> {
   private final BaseDirectory directory;
   private final int programId;
   private final long offset;
+  private final RowMemory memory;
   private final BaseWriter writer;
   private @Nullable BaseFileReader file;
   private @Nullable BaseScanner scanner;
-  private @Nullable BaseSummary summary;
+  private @Nullable BaseIndex index;
 
   public CopyBaseTask(
       RemoteFiles remoteFiles,
@@ -51,6 +52,7 @@ public final class CopyBaseTask implements SlicedTask<RowBase> {
     this.directory = directory;
     this.programId = programId;
     this.offset = offset;
+    this.memory = memory;
     writer = new BaseWriter(directory, programId, offset, memory, target);
   }
 
@@ -70,16 +72,15 @@ public final class CopyBaseTask implements SlicedTask<RowBase> {
 
   @Override
   public @Nullable RowBase runSlice() throws IOException {
-    if (scanner == null || summary == null) {
+    if (scanner == null || index == null) {
       BaseDirectory source = BaseDirectory.forReplica(directory.files(), directory.partition());
       file = BaseFileReader.openRemote(remoteFiles, peerId, source.getFileName(programId, offset));
-      BaseIndex index = file.readIndex(directory.partition(), programId, offset);
-      summary = index.getSummary();
+      index = file.readIndex(directory.partition(), programId, offset, memory);
       scanner = new BaseScanner(index, file);
       return null;
     }
     if (scanner.readChunk() == 0) {
-      return writer.finishBase(summary);
+      return writer.finishBase(index.getSummary());
     }
     while (scanner.row.nextRow()) {
       writer.copyRow(scanner.row);
@@ -92,6 +93,10 @@ public final class CopyBaseTask implements SlicedTask<RowBase> {
     try (writer;
         Closeable _ = file) {
       file = null;
+      if (index != null) {
+        index.release();
+        index = null;
+      }
     }
   }
 

@@ -177,7 +177,7 @@ public final class LiveRows implements RowStore, AutoCloseable {
     return getChainBytes()
         + getCache().getMemoryBytes()
         + getBase().getImageBytes()
-        + getBase().getIndex().getHeapBytes();
+        + getBase().getIndexBytes();
   }
 
   boolean isMerging() {

@@ -15,7 +15,7 @@ public final class RowBase implements AutoCloseable {
   private final boolean isDurable;
   private final long sizeBytes;
   private @Nullable PagedBuffer image;
-  private long accountedIndexBytes;
+  private boolean isClosed;
 
   private RowBase(
       BaseDirectory directory,
@@ -31,24 +31,23 @@ public final class RowBase implements AutoCloseable {
     this.image = image;
   }
 
-  /** Creates the first handle on a base, which takes over {@code image}. */
+  /** Creates the first handle on a base, which takes over {@code index} and {@code image}. */
   static RowBase create(
       BaseDirectory directory,
       BaseIndex index,
       RowMemory memory,
       boolean isDurable,
       @Nullable PagedBuffer image) {
-    RowBase base = new RowBase(directory, index, memory, isDurable, image);
-    base.accountedIndexBytes = index.getHeapBytes();
-    memory.addIndexBytes(base.accountedIndexBytes);
-    return base;
+    return new RowBase(directory, index, memory, isDurable, image);
   }
 
   /** Returns the base at offset 0, which has no rows and needs no file. */
   public static RowBase createEmpty(BaseDirectory directory, int programId, RowMemory memory) {
     BaseSummary summary = new BaseSummary(programId, 0, 0, Long.MIN_VALUE);
-    byte[] encoding = new BaseIndex.Builder().encodeIndex(directory.partition(), summary, 0);
-    return create(directory, new BaseIndex(encoding), memory, true, new PagedBuffer(memory));
+    try (BaseIndex.Builder builder = new BaseIndex.Builder(memory)) {
+      BaseIndex index = builder.buildIndex(directory.partition(), summary, 0);
+      return create(directory, index, memory, true, new PagedBuffer(memory));
+    }
   }
 
   /** Reads the index of a local file, and none of its rows. It blocks. */
@@ -57,7 +56,11 @@ public final class RowBase implements AutoCloseable {
     try (BaseFileReader file =
         BaseFileReader.openLocal(directory, directory.getFileName(programId, offset))) {
       return create(
-          directory, file.readIndex(directory.partition(), programId, offset), memory, true, null);
+          directory,
+          file.readIndex(directory.partition(), programId, offset, memory),
+          memory,
+          true,
+          null);
     }
   }
 
@@ -82,6 +85,11 @@ public final class RowBase implements AutoCloseable {
     return sizeBytes;
   }
 
+  /** Returns the off-heap memory of the index. */
+  public long getIndexBytes() {
+    return index.getMemoryBytes();
+  }
+
   /** Returns false for an intermediate result that is only in memory. */
   public boolean isDurable() {
     return isDurable;
@@ -94,11 +102,14 @@ public final class RowBase implements AutoCloseable {
   @Override
   public void close() {
     setImage(null);
-    memory.addIndexBytes(-accountedIndexBytes);
-    accountedIndexBytes = 0;
+    if (!isClosed) {
+      isClosed = true;
+      index.release();
+    }
   }
 
   RowBase duplicate() {
+    index.retain();
     if (image != null) {
       image.retain();
     }

@@ -24,7 +24,6 @@ public final class RowMemory implements AutoCloseable {
   private final AtomicLong pageBytes = new AtomicLong();
   private final AtomicLong heapBytes = new AtomicLong();
 
-  private final AtomicLong indexBytes = new AtomicLong();
   private final AtomicLong chainBytes = new AtomicLong();
   private final AtomicLong chainIndexBytes = new AtomicLong();
   private final long limitBytes;
@@ -153,12 +152,9 @@ public final class RowMemory implements AutoCloseable {
     return heapBytes.get();
   }
 
-  /**
-   * Returns the part of {@link #getUsedBytes} that the indexes of bases and chains take on the
-   * heap.
-   */
+  /** Returns the part of {@link #getUsedBytes} that the indexes of chains take on the heap. */
   public long getIndexBytes() {
-    return indexBytes.get() + chainIndexBytes.get();
+    return chainIndexBytes.get();
   }
 
   /** Returns the off-heap bytes taken from the operating system, including pooled pages. */
@@ -177,19 +173,23 @@ public final class RowMemory implements AutoCloseable {
 
   /** Returns a page with arbitrary content. {@code byteCount} must be a power of two. */
   MemorySegment allocatePage(long byteCount) {
-    pageBytes.addAndGet(byteCount);
+    addPageBytes(byteCount);
     return pool.allocatePage(byteCount);
   }
 
   void releasePage(MemorySegment page) {
     pool.releasePage(page);
-    pageBytes.addAndGet(-page.byteSize());
+    addPageBytes(-page.byteSize());
   }
 
   /** Releases pages of {@code byteCount} in all, in constant time. */
   void releasePages(LongBuffer descriptors, long byteCount) {
     pool.releasePages(descriptors);
-    pageBytes.addAndGet(-byteCount);
+    addPageBytes(-byteCount);
+  }
+
+  void addPageBytes(long delta) {
+    pageBytes.addAndGet(delta);
   }
 
   void addChainBytes(long delta) {
@@ -199,11 +199,6 @@ public final class RowMemory implements AutoCloseable {
   /** Accounts for the heap of the key index of chains. */
   void addChainIndexBytes(long delta) {
     chainIndexBytes.addAndGet(delta);
-  }
-
-  /** Accounts for the heap of a base's block index. */
-  void addIndexBytes(long delta) {
-    indexBytes.addAndGet(delta);
   }
 
   void addHeapBytes(long delta) {

@@ -4,15 +4,18 @@ import static io.freshpipe.core.feature.TestView.HOUR;
 import static io.freshpipe.core.feature.TestView.NOW;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.sun.management.ThreadMXBean;
+import io.freshpipe.core.rowstore.RowBase;
 import io.freshpipe.core.rowstore.TestRows;
 import io.freshpipe.protocol.catalog.FeatureFunction;
+import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** Rows are off the heap, but the indexes of bases and chains are on it. */
+/** Rows and the indexes of bases are off the heap, but the indexes of chains are on it. */
 class RowIndexHeapTest {
   private static final long HEAP_BYTES = 1 << 20;
   private static final String LONG_PREFIX = "k".repeat(1010);
@@ -31,7 +34,7 @@ class RowIndexHeapTest {
     addKeys(LONG_PREFIX, 2000);
     view.rows.compactRows(NOW);
 
-    assertThat(view.rows.memory.getIndexBytes())
+    assertThat(view.rows.getBase().getIndexBytes())
         .isLessThan(view.rows.getBase().getSizeBytes() / 25);
     for (int index = 0; index < 2000; index++) {
       assertThat(view.readFeatures(LONG_PREFIX + index, NOW)).containsExactly(1L);
@@ -49,16 +52,31 @@ class RowIndexHeapTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "The whole index of every base is on the heap, and no limit counts it",
-      withExceptions = AssertionError.class)
-  void baseIndexFitsInTheHeapAtAnySizeOfTheBase() {
+  void baseIndexFitsInTheHeapAtAnySizeOfTheBase() throws IOException {
     for (int batch = 0; batch < 2; batch++) {
       addKeys(batch + LONG_PREFIX, 20_000);
       view.rows.compactRows(NOW);
     }
 
     assertThat(view.rows.memory.getIndexBytes()).isLessThan(HEAP_BYTES);
+    for (int index = 0; index < 20_000; index += 7) {
+      assertThat(view.readFeatures(index % 2 + LONG_PREFIX + index, NOW)).containsExactly(1L);
+    }
+
+    // A restart opens the file.
+    RowBase base = view.rows.getBase();
+    ThreadMXBean threads = ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
+    long startBytes = threads.getCurrentThreadAllocatedBytes();
+    try (RowBase reopened =
+        RowBase.openFile(
+            base.getDirectory(),
+            base.getSummary().programId(),
+            base.getOffset(),
+            view.rows.memory)) {
+      assertThat(threads.getCurrentThreadAllocatedBytes() - startBytes).isLessThan(HEAP_BYTES);
+      assertThat(reopened.getIndexBytes()).isGreaterThan(HEAP_BYTES);
+      assertThat(reopened.getSizeBytes()).isEqualTo(base.getSizeBytes());
+    }
   }
 
   private void addKeys(String prefix, int keyCount) {

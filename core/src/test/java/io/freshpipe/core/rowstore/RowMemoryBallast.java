@@ -3,11 +3,11 @@ package io.freshpipe.core.rowstore;
 /** Bytes that count against a node's {@code memory_limit}, and so displace its resident bases. */
 public record RowMemoryBallast(RowMemory memory, long byteCount) {
   public static RowMemoryBallast add(RowMemory memory, long byteCount) {
-    memory.addIndexBytes(byteCount);
+    memory.addPageBytes(byteCount);
     return new RowMemoryBallast(memory, byteCount);
   }
 
   public void remove() {
-    memory.addIndexBytes(-byteCount);
+    memory.addPageBytes(-byteCount);
   }
 }
