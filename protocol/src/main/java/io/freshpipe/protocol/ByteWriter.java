@@ -15,6 +15,8 @@ public final class ByteWriter {
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
   private static final int MAX_VARINT_BYTES = 10;
 
+  private static final int MAX_RETAINED_BYTES = 2 << 20;
+
   private byte[] array;
   private int size;
 
@@ -133,6 +135,14 @@ public final class ByteWriter {
   /** Discards the bytes from {@code newSize} on. */
   public void truncate(int newSize) {
     size = Objects.checkIndex(newSize, size + 1);
+  }
+
+  /** Empties a long-lived writer, and frees its array if a burst has made that large. */
+  public void clearAndTrim() {
+    size = 0;
+    if (array.length > MAX_RETAINED_BYTES) {
+      array = new byte[0];
+    }
   }
 
   public byte[] toByteArray() {

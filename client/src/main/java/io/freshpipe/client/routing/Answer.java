@@ -59,4 +59,22 @@ record Answer(
   private String describeSlowestStage() {
     return "the slowest stage is " + context.slowestStage().name().toLowerCase(Locale.ROOT);
   }
+
+  Answer withoutFeatures() {
+    Response.Context header =
+        new Response.Context(
+            context.requestId(),
+            context.metadataVersion(),
+            context.viewId(),
+            context.offset(),
+            context.evaluatedAt(),
+            context.boundNanos(),
+            context.incarnation(),
+            context.clockNanos(),
+            context.slowestStage(),
+            context.limitingSource(),
+            new byte[0],
+            context.viewFingerprint());
+    return new Answer(nodeId, view, header, nodeBoundNanos, sentAt, receivedAt);
+  }
 }

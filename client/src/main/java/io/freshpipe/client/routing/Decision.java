@@ -38,7 +38,7 @@ final class Decision {
   private final List<KeyRead> reads;
   private final ReadOptions options;
   private final Session session;
-  private final Consumer<DecisionContext> callback;
+  private Consumer<DecisionContext> callback;
   private final long deadline;
   private final Scheduler.Timer advanceTimer;
   private final Runnable refreshWaiter = this::startReads;
@@ -194,12 +194,15 @@ final class Decision {
     }
     if (isComplete) {
       budget.releaseBytes();
+      pendingReads.values().forEach(PendingRead::releaseFeatures);
       context.routing().cancelWaiter(refreshWaiter);
       long waitedNanos = now - (deadline - options.timeout().toNanos());
       callback.accept(
           new DecisionContext(
               Collections.unmodifiableList(results),
               (waitedNanos - waitedNanos / Answer.DRIFT_DIVISOR) / Scheduler.MILLISECOND));
+      // An unanswered attempt refers to this decision, and the callback to the results.
+      callback = decision -> {};
       return;
     }
     deferReadsOutsideWindow(unsettledReads, now);

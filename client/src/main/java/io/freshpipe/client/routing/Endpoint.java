@@ -227,13 +227,13 @@ final class Endpoint {
   private void sealFrame() {
     if (openFrame.getSize() > 0) {
       unsentFrames.add(openFrame.toByteArray());
-      openFrame.truncate(0);
+      openFrame.clearAndTrim();
     }
   }
 
   private void failAllRequests(String reason) {
     unsentFrames.clear();
-    openFrame.truncate(0);
+    openFrame.clearAndTrim();
     List<PendingRequest> requests = List.copyOf(pendingRequests.values());
     pendingRequests.clear();
     pendingBytes = 0;

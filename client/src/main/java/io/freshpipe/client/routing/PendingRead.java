@@ -73,6 +73,7 @@ final class PendingRead {
   private final Set<Integer> respondedNodes = new HashSet<>();
   private @Nullable Answer bestAnswer;
   private boolean isRowTooLarge;
+  private boolean hasEnded;
   private ReadCause failureCause = ReadCause.UNAVAILABLE;
   private long previousReadOffset;
   private int attemptCount;
@@ -268,6 +269,18 @@ final class PendingRead {
   void cancel() {
     floor.release();
     equalReads.endRead(null);
+    releaseFeatures();
+  }
+
+  /**
+   * Frees the features of an ended read. An unanswered attempt still refers to the read, whose
+   * answers the {@link AnswerBudget} no longer counts.
+   */
+  void releaseFeatures() {
+    hasEnded = true;
+    if (bestAnswer != null) {
+      bestAnswer = bestAnswer.withoutFeatures();
+    }
   }
 
   private void onResponse(int nodeId, long sentAt, Response response) {
@@ -345,7 +358,7 @@ final class PendingRead {
     Answer answer = new Answer(nodeId, view.definition(), response, nodeBound, sentAt, now);
     if (bestAnswer == null
         || (answer.isFresherThan(bestAnswer) && response.offset() >= getMinOffset())) {
-      bestAnswer = answer;
+      bestAnswer = hasEnded ? answer.withoutFeatures() : answer;
     }
   }
 

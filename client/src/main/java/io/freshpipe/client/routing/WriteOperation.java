@@ -33,13 +33,13 @@ final class WriteOperation {
   private static final String EARLIER_FAILURE_ERROR =
       "the event was not sent, since it would overtake an earlier event of its key: ";
 
-  private final List<EncodedEvent> events;
-  private final WriteOptions options;
+  private List<EncodedEvent> events;
+  private WriteOptions options;
   private final Counters counters;
   private final EventEncoder encoder;
-  private final Consumer<List<WriteResult>> callback;
+  private Consumer<List<WriteResult>> callback;
   private final Scheduler.Timer timeoutTimer;
-  private final List<PendingRecord> records = new ArrayList<>();
+  private List<PendingRecord> records = new ArrayList<>();
   // By entity and key, the first record that the caller must resend. No later one may overtake it.
   private final Map<EntityKey, PendingRecord> firstFailedRecords = new HashMap<>();
   private final RoutingCache routing;
@@ -358,6 +358,16 @@ final class WriteOperation {
       recordWrites(session);
     }
     callback.accept(results);
+    releaseEvents();
+  }
+
+  /** An unanswered batch refers to this operation, and must retain only its own records. */
+  private void releaseEvents() {
+    events = List.of();
+    records = List.of();
+    firstFailedRecords.clear();
+    options = WriteOptions.DEFAULT;
+    callback = results -> {};
   }
 
   private void recordWrites(Session session) {

@@ -331,6 +331,7 @@ final class WriteRouter {
       return;
     }
     String expiry = scheduler.describeExpiry(operation.getTimeout());
+    List<PendingRecord> records = operation.getRecords();
     operation.expire(
         "no routing table arrived " + expiry + ": " + context.routing().getLastError(),
         partition ->
@@ -340,9 +341,7 @@ final class WriteRouter {
                 + expiry
                 + ": "
                 + getWriter(partition).getLastError());
-    operation
-        .getRecords()
-        .forEach(record -> getWriter(record.getPartition()).dropAbandonedRecords());
+    records.forEach(record -> getWriter(record.getPartition()).dropAbandonedRecords());
     dispatchQueuedOperations();
   }
 

@@ -1,6 +1,7 @@
 package io.freshpipe.core.admission;
 
 import io.freshpipe.core.runtime.HeapBudget;
+import io.freshpipe.core.runtime.HeapShare;
 import io.freshpipe.core.runtime.TaskExecutor;
 import java.util.HashMap;
 import java.util.Iterator;
@@ -31,15 +32,22 @@ final class HeapReservations {
   private volatile boolean hasWaitingTasks;
 
   private static final class Share {
+    final HeapBudget budget;
+    final long minBytes;
     final LongSupplier limitBytes;
-    long usedBytes;
+    final HeapShare usage;
 
-    Share(LongSupplier limitBytes) {
+    Share(HeapBudget budget, long minBytes, LongSupplier limitBytes) {
+      this.budget = budget;
+      this.minBytes = minBytes;
       this.limitBytes = limitBytes;
+      usage = new HeapShare(budget);
     }
 
     boolean hasFreeBytes(long byteCount) {
-      return usedBytes + byteCount <= limitBytes.getAsLong();
+      long totalBytes = usage.getUsedBytes() + byteCount;
+      return totalBytes <= limitBytes.getAsLong()
+          && (totalBytes <= minBytes || byteCount <= budget.computeFreeTaskBytes());
     }
   }
 
@@ -55,15 +63,17 @@ final class HeapReservations {
     }
 
     void grantRequest() {
-      share.usedBytes += requestedBytes - grantedBytes;
+      share.usage.addBytes(requestedBytes - grantedBytes);
       grantedBytes = requestedBytes;
       task.isWaitingForHeap = false;
     }
   }
 
   HeapReservations(HeapBudget budget) {
-    mainShare = new Share(() -> budget.scaleShare(budget.getWorkClassBytes()));
-    smallStepShare = new Share(budget::getSmallStepBytes);
+    mainShare = new Share(budget, 0, () -> budget.scaleShare(budget.getWorkClassBytes()));
+    smallStepShare =
+        new Share(
+            budget, budget.getSmallStepBytes() / MIN_SMALL_STEP_COUNT, budget::getSmallStepBytes);
   }
 
   /** Any thread may call this, without the lock. */
@@ -119,7 +129,7 @@ final class HeapReservations {
       long byteCount = reservation.requestedBytes;
       if (isFirst && mainShare.hasFreeBytes(byteCount)) {
         reservation.share = mainShare;
-      } else if (isFirst && mainShare.usedBytes == 0 && unlimited == null) {
+      } else if (isFirst && mainShare.usage.getUsedBytes() == 0 && unlimited == null) {
         unlimited = reservation;
       } else if (byteCount <= smallStepShare.limitBytes.getAsLong() / MIN_SMALL_STEP_COUNT
           && smallStepShare.hasFreeBytes(byteCount)) {

@@ -131,7 +131,7 @@ public final class SharedWal {
     batchCallbacks = new ArrayList<>();
     batchPins = new ArrayList<>();
     byte[] bytes = batch.toByteArray();
-    batch.truncate(0);
+    batch.clearAndTrim();
     submittedBytes += bytes.length;
     pendingBatchNanos.addLast(clock.getMonotonicNanos());
     long fileNumber =

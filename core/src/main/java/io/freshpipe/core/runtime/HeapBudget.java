@@ -1,20 +1,45 @@
 package io.freshpipe.core.runtime;
 
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;
 
 /**
  * The shares of a node's Java heap for transient work. Work reserves its bytes in a share before it
  * allocates them. Shares are separate, so that throttled work never holds what live work needs.
+ * Above its minimum, each {@link HeapShare} takes only what the others leave free.
  *
  * @param residentBytes returns, on any thread, the heap of the ids, the log's tail, and the cached
- *     rows and indexes of rows
+ *     rows and indexes of chains
+ * @param reservedBytes the sum of all {@link HeapShare}s
  */
-public record HeapBudget(long heapBytes, LongSupplier residentBytes) {
+public record HeapBudget(long heapBytes, LongSupplier residentBytes, AtomicLong reservedBytes) {
   /** The heap that a node needs at any load: buffers, caches and room for the collector. */
   public static final long FIXED_HEAP_BYTES = 128 << 20;
 
   public HeapBudget(long heapBytes) {
     this(heapBytes, () -> 0);
+  }
+
+  public HeapBudget(long heapBytes, LongSupplier residentBytes) {
+    this(heapBytes, residentBytes, new AtomicLong());
+  }
+
+  /**
+   * Returns what the shares together may still reserve, which may be negative. The rest of the heap
+   * is for their minimums, for queues and for the collector.
+   */
+  public long computeFreeBytes() {
+    return Math.max(heapBytes / 2, (heapBytes - FIXED_HEAP_BYTES) / 4 * 3)
+        - residentBytes.getAsLong()
+        - reservedBytes.get();
+  }
+
+  /**
+   * Returns the part of {@link #computeFreeBytes} that tasks may reserve. They hold it for long,
+   * and a request of {@link #getMaxRequestBytes} can arrive meanwhile.
+   */
+  public long computeFreeTaskBytes() {
+    return Math.min(computeFreeBytes(), heapBytes / 4 - reservedBytes.get());
   }
 
   /**

@@ -231,7 +231,7 @@ final class PeerLink {
     isAnswerRequested = false;
     byte[] frame = Arrays.copyOf(header.getArray(), header.getSize() + body.getSize());
     System.arraycopy(body.getArray(), 0, frame, header.getSize(), body.getSize());
-    body.truncate(0);
+    body.clearAndTrim();
     return frame;
   }
 

@@ -5,13 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.freshpipe.core.runtime.HeapBudget;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ResidentHeapTest {
   private static final long HEAP_BYTES = 400 << 20;
-
-  /** Replays, recovery, merges of history, merges of rows and loads of rows. */
-  private static final int WORK_CLASS_COUNT = 5;
 
   @AutoClose private final RowMemory memory = new RowMemory(1 << 30, HEAP_BYTES);
   private final HeapBudget budget = new HeapBudget(HEAP_BYTES, memory::getResidentHeapBytes);
@@ -26,21 +22,5 @@ class ResidentHeapTest {
     assertThat(memory.getHeapLimitBytes()).isEqualTo(HEAP_BYTES / 16);
     assertThat(budget.scaleShare(1000)).isEqualTo(250);
     assertThat(budget.computeAvailableRequestBytes()).isEqualTo(HEAP_BYTES / 12);
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "Shares yield to resident data, but not to each other",
-      withExceptions = AssertionError.class)
-  void allSharesFitInTheHeapTogether() {
-    long workBytes = budget.scaleShare(budget.getWorkClassBytes()) + budget.getSmallStepBytes();
-
-    assertThat(
-            WORK_CLASS_COUNT * workBytes
-                + budget.computeAvailableRequestBytes()
-                + budget.getNetworkBufferBytes()
-                + 2 * budget.getQueueBytes()
-                + budget.getWalBacklogBytes())
-        .isLessThan(HEAP_BYTES);
   }
 }

@@ -1,5 +1,6 @@
 package io.freshpipe.server.http;
 
+import io.freshpipe.core.runtime.HeapShare;
 import io.freshpipe.server.network.ConnectionLimiter;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelHandlerContext;
@@ -29,7 +30,6 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicLong;
 import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -53,8 +53,8 @@ final class ConnectionHandler extends ChannelInboundHandlerAdapter {
       Executor workers,
       RequestMetrics metrics,
       ConnectionLimiter connections,
-      AtomicLong bufferedBytes,
-      AtomicLong unsentBytes) {}
+      HeapShare bufferedBytes,
+      HeapShare unsentBytes) {}
 
   private enum State {
     IDLE,
@@ -248,12 +248,12 @@ final class ConnectionHandler extends ChannelInboundHandlerAdapter {
     FullHttpResponse encoded = encodeResponse(response, !request.method().equals(HttpMethod.HEAD));
     HttpUtil.setKeepAlive(encoded.headers(), request.protocolVersion(), isKeepAlive);
     int responseBytes = response.body().length;
-    shared.unsentBytes().addAndGet(responseBytes);
+    shared.unsentBytes().addBytes(responseBytes);
     context
         .writeAndFlush(encoded)
         .addListener(
             write -> {
-              shared.unsentBytes().addAndGet(-responseBytes);
+              shared.unsentBytes().addBytes(-responseBytes);
               if (write.isSuccess() && isKeepAlive && state == State.SERVING) {
                 state = State.IDLE;
                 unansweredLineCount = backlog.isEmpty() ? 0 : unansweredLineCount;
@@ -267,9 +267,9 @@ final class ConnectionHandler extends ChannelInboundHandlerAdapter {
 
   /** Replaces a large response while clients have not read their earlier ones. */
   private ApiResponse limitUnsentBytes(ApiResponse response) {
-    long maxBytes = shared.limits().maxBufferedBytes();
+    long maxBytes = shared.limits().computeBufferLimitBytes(shared.unsentBytes());
     if (response.body().length <= RequestBody.SMALL_BODY_BYTES
-        || shared.unsentBytes().get() < maxBytes) {
+        || shared.unsentBytes().getUsedBytes() < maxBytes) {
       return response;
     }
     return ApiException.unavailable(

@@ -11,6 +11,7 @@ import io.freshpipe.client.ReadOptions;
 import io.freshpipe.client.ReadResult;
 import io.freshpipe.client.ReadStatus;
 import io.freshpipe.client.Session;
+import io.freshpipe.core.runtime.HeapShare;
 import io.freshpipe.protocol.catalog.Catalog;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpResponseStatus;
@@ -48,14 +49,14 @@ final class ContextRoutes {
   private final Executor workers;
   private final RequestMemory memory;
   private final int maxEncodingBytes;
-  private final Semaphore encodingBytes;
+  private final HeapShare encodingBytes;
   private final Semaphore keyPermits = new Semaphore(HttpLimits.MAX_PENDING_READ_KEYS);
 
   ContextRoutes(
       FreshpipeClient client, RequestMetrics metrics, Executor workers, RequestMemory memory) {
     this.memory = memory;
     maxEncodingBytes = (int) memory.getBudget().getQueueBytes();
-    encodingBytes = new Semaphore(maxEncodingBytes);
+    encodingBytes = new HeapShare(memory.getBudget());
     client.setMaxPendingAnswerBytes(maxEncodingBytes);
     this.workers = workers;
     this.client = client;
@@ -106,9 +107,11 @@ final class ContextRoutes {
     if (byteCount <= RequestBody.SMALL_BODY_BYTES) {
       return CompletableFuture.completedFuture(encodeContext(context, session, _ -> {}));
     }
-    if (!encodingBytes.tryAcquire(byteCount)) {
+    long limitBytes = encodingBytes.computeLimitBytes(Limits.MAX_DECISION_BYTES, maxEncodingBytes);
+    if (encodingBytes.addBytes(byteCount) > limitBytes) {
+      encodingBytes.addBytes(-byteCount);
       throw ApiException.unavailable(
-          "the node is encoding its limit of " + maxEncodingBytes + " bytes of features");
+          "the node is encoding its limit of " + limitBytes + " bytes of features");
     }
     return memory
         .runRequest(
@@ -120,7 +123,7 @@ final class ContextRoutes {
             () ->
                 CompletableFuture.failedFuture(
                     ApiException.unavailable(RequestMemory.TIMEOUT_REASON)))
-        .whenComplete((_, _) -> encodingBytes.release(byteCount));
+        .whenComplete((_, _) -> encodingBytes.addBytes(-byteCount));
   }
 
   private ApiResponse encodeLargeContext(

@@ -1,6 +1,7 @@
 package io.freshpipe.server.http;
 
 import io.freshpipe.core.runtime.HeapBudget;
+import io.freshpipe.core.runtime.HeapShare;
 import java.time.Duration;
 
 /**
@@ -11,13 +12,15 @@ import java.time.Duration;
  *     unsent responses
  * @param requestTimeout the time in which a request's body must arrive after its headers
  * @param idleTimeout the time after which a connection with no traffic is closed
+ * @param heapBudget lowers {@code maxBufferedBytes} while other work holds the heap
  */
 public record HttpLimits(
     int maxBodyBytes,
     long maxBufferedBytes,
     int maxConnections,
     Duration requestTimeout,
-    Duration idleTimeout) {
+    Duration idleTimeout,
+    HeapBudget heapBudget) {
 
   static final int MAX_REQUEST_LINE_BYTES = 16 << 10;
   static final int MAX_HEADER_BYTES = 16 << 10;
@@ -30,6 +33,12 @@ public record HttpLimits(
         budget.getNetworkBufferBytes(),
         4096,
         Duration.ofSeconds(60),
-        Duration.ofMinutes(5));
+        Duration.ofMinutes(5),
+        budget);
+  }
+
+  /** Returns the current limit of bodies or responses. One maximal body fits beside small ones. */
+  long computeBufferLimitBytes(HeapShare share) {
+    return share.computeLimitBytes(maxBodyBytes + maxBodyBytes / 8L, maxBufferedBytes);
   }
 }

@@ -1,5 +1,6 @@
 package io.freshpipe.server.http;
 
+import io.freshpipe.core.runtime.HeapShare;
 import io.freshpipe.server.network.ConnectionLimiter;
 import io.freshpipe.server.network.PauseGuard;
 import io.freshpipe.server.security.NodeSecurity;
@@ -15,7 +16,6 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicLong;
 
 /** Accepts HTTP/1.1 connections on one event loop, and serves a router's routes. */
 final class HttpListener implements AutoCloseable {
@@ -46,8 +46,8 @@ final class HttpListener implements AutoCloseable {
             workers,
             metrics,
             new ConnectionLimiter(limits.maxConnections()),
-            new AtomicLong(),
-            new AtomicLong());
+            new HeapShare(limits.heapBudget()),
+            new HeapShare(limits.heapBudget()));
     channels = new DefaultChannelGroup(eventLoop, true);
     Channel listener =
         PauseGuard.bindListener(

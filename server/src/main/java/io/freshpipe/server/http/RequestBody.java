@@ -1,5 +1,6 @@
 package io.freshpipe.server.http;
 
+import io.freshpipe.core.runtime.HeapShare;
 import io.netty.buffer.ByteBuf;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpRequest;
@@ -9,7 +10,6 @@ import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.Arrays;
-import java.util.concurrent.atomic.AtomicLong;
 import org.apache.commons.compress.compressors.gzip.GzipCompressorInputStream;
 
 /**
@@ -23,13 +23,13 @@ final class RequestBody {
   static final int SMALL_BODY_BYTES = 32 << 10;
 
   private final HttpLimits limits;
-  private final AtomicLong bufferedBytes;
+  private final HeapShare bufferedBytes;
   private final boolean isGzip;
   private byte[] bytes = new byte[0];
   private int length;
   private long reservedBytes;
 
-  RequestBody(HttpRequest request, HttpLimits limits, AtomicLong bufferedBytes) {
+  RequestBody(HttpRequest request, HttpLimits limits, HeapShare bufferedBytes) {
     this.limits = limits;
     this.bufferedBytes = bufferedBytes;
     String encoding = request.headers().get(HttpHeaderNames.CONTENT_ENCODING, "identity");
@@ -68,7 +68,7 @@ final class RequestBody {
   }
 
   void releaseBytes() {
-    bufferedBytes.addAndGet(-reservedBytes);
+    bufferedBytes.addBytes(-reservedBytes);
     reservedBytes = 0;
   }
 
@@ -98,11 +98,11 @@ final class RequestBody {
     long newLength = (long) length + count;
     checkLength(newLength);
     reservedBytes += count;
-    if (bufferedBytes.addAndGet(count) > limits.maxBufferedBytes()
-        && newLength > SMALL_BODY_BYTES) {
+    long limitBytes = limits.computeBufferLimitBytes(bufferedBytes);
+    if (bufferedBytes.addBytes(count) > limitBytes && newLength > SMALL_BODY_BYTES) {
       throw ApiException.unavailable(
           "the node holds its limit of "
-              + limits.maxBufferedBytes()
+              + limitBytes
               + " bytes of request bodies; nothing was applied, so resend the request");
     }
     if (newLength > bytes.length) {

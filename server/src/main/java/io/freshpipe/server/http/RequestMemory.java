@@ -1,6 +1,7 @@
 package io.freshpipe.server.http;
 
 import io.freshpipe.core.runtime.HeapBudget;
+import io.freshpipe.core.runtime.HeapShare;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -30,15 +31,19 @@ public final class RequestMemory {
 
   private final HeapBudget budget;
   private final Duration maxWait;
-  private final Pool smallPool = new Pool();
-  private final Pool largePool = new Pool();
+  private final Pool smallPool;
+  private final Pool largePool;
 
   private static final class Pool {
     // In order of arrival, so a retry keeps its position.
     final Queue<Reservation> waiting =
         new PriorityQueue<>(
             (first, second) -> Long.signum(first.deadlineNanos - second.deadlineNanos));
-    long usedBytes;
+    final HeapShare share;
+
+    Pool(HeapBudget budget) {
+      share = new HeapShare(budget);
+    }
   }
 
   /** The request needs more heap than any one request may have. */
@@ -103,6 +108,8 @@ public final class RequestMemory {
   public RequestMemory(HeapBudget budget, Duration maxWait) {
     this.budget = budget;
     this.maxWait = maxWait;
+    smallPool = new Pool(budget);
+    largePool = new Pool(budget);
   }
 
   /**
@@ -244,18 +251,19 @@ public final class RequestMemory {
       reservation.reservedBytes = byteCount;
       return true;
     }
-    selectPool(reservation.reservedBytes).usedBytes += reservation.reservedBytes;
+    selectPool(reservation.reservedBytes).share.addBytes(reservation.reservedBytes);
     return false;
   }
 
   private synchronized void releaseBytes(Reservation reservation) {
-    selectPool(reservation.reservedBytes).usedBytes -= reservation.reservedBytes;
+    selectPool(reservation.reservedBytes).share.addBytes(-reservation.reservedBytes);
   }
 
   private boolean tryReserve(long byteCount) {
-    Pool pool = selectPool(byteCount);
-    boolean fits = pool.usedBytes == 0 || pool.usedBytes + byteCount <= selectLimit(byteCount);
-    pool.usedBytes += fits ? byteCount : 0;
+    HeapShare share = selectPool(byteCount).share;
+    long usedBytes = share.getUsedBytes();
+    boolean fits = usedBytes == 0 || usedBytes + byteCount <= selectLimit(byteCount);
+    share.addBytes(fits ? byteCount : 0);
     return fits;
   }
 
@@ -263,7 +271,9 @@ public final class RequestMemory {
     if (byteCount <= MAX_SMALL_BYTES) {
       return budget.getSmallStepBytes();
     }
-    long availableBytes = budget.computeAvailableRequestBytes();
+    long availableBytes =
+        largePool.share.computeLimitBytes(
+            budget.getMaxRequestBytes() / 4, budget.computeAvailableRequestBytes());
     return byteCount <= budget.getRequestBytes() / 2
         ? Math.min(budget.getRequestBytes(), availableBytes)
         : availableBytes;

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import io.freshpipe.core.runtime.HeapBudget;
 import io.freshpipe.server.http.RawConnection.Reply;
 import io.freshpipe.server.network.Sockets;
 import io.freshpipe.server.security.NodeSecurity;
@@ -37,6 +38,7 @@ final class HttpListenerTest {
   private final CountDownLatch heldRequestArrived = new CountDownLatch(1);
   private final Router router = new Router();
   private final EventLoop eventLoop = Sockets.createEventLoops("test-http", 1).next();
+  private final HeapBudget heapBudget = new HeapBudget(1 << 30);
   private HttpListener listener;
 
   @BeforeEach
@@ -254,6 +256,20 @@ final class HttpListenerTest {
   }
 
   @Test
+  void onlyOneMaximalBodyFitsWhileOtherSharesHoldTheHeap() throws Exception {
+    String body = "x".repeat(40_000);
+    heapBudget.reservedBytes().addAndGet(heapBudget.heapBytes());
+    try (RawConnection connection = openConnection()) {
+      connection.sendRequest("POST /held", new byte[MAX_BODY_BYTES]);
+      assertThat(heldRequestArrived.await(1, TimeUnit.MINUTES)).isTrue();
+      assertThat(sendRequest("POST /echo", body).status()).isEqualTo(503);
+
+      heapBudget.reservedBytes().addAndGet(-heapBudget.heapBytes());
+      assertThat(sendRequest("POST /echo", body).status()).isEqualTo(200);
+    }
+  }
+
+  @Test
   void incompleteBodyTimesOut() throws IOException {
     try (HttpListener limited = createListener(0, 10, Duration.ofMillis(50), LONG_TIMEOUT);
         RawConnection connection = new RawConnection(limited.getPort())) {
@@ -281,7 +297,8 @@ final class HttpListenerTest {
       int port, int maxConnections, Duration requestTimeout, Duration idleTimeout)
       throws IOException {
     HttpLimits limits =
-        new HttpLimits(MAX_BODY_BYTES, 150_000, maxConnections, requestTimeout, idleTimeout);
+        new HttpLimits(
+            MAX_BODY_BYTES, 150_000, maxConnections, requestTimeout, idleTimeout, heapBudget);
     return new HttpListener(
         eventLoop,
         new InetSocketAddress(InetAddress.getLoopbackAddress(), port),
