@@ -8,7 +8,7 @@ reads of 14 MB from six more, and replays of eight views. It ended with an `OutO
 **Cause.** Each share was a fixed part of the heap, and three limits were 64 MiB on any heap. Heap dumps showed no single owner: cached rows,
 ids, request bodies, answers and decoded requests had 30 to 57 MiB each.
 
-**Fix, in part.** `HeapBudget` knows the resident data. Cached rows yield to the ids, the log's tail and the indexes. Background shares and
+**First fix.** `HeapBudget` knows the resident data. Cached rows yield to the ids, the log's tail and the indexes. Background shares and
 large requests yield to all of those. The limits of 64 MiB follow the heap.
 
 **Failed attempts.** With cached rows yielding only at half of the heap, the node ended about 55 s into the load. With the fixed 128 MiB
@@ -17,9 +17,31 @@ subtracted but pending answers still at 64 MiB, it ended after about 65 s.
 **Cost.** A node with many ids caches fewer large rows. A request that needs over 1/12 of the heap can get 503 for as long as the resident data
 is large.
 
-**Open.** The same load, with three nodes on two cores, still ended the node in one of two runs, after over 80 s.
-The transient shares do not yield to each other, and their sum exceeds the heap. One pool would let a replay refuse live writes,
-so a bound needs folds that give up their memory on demand. A table of ids is also not counted while it loads.
+**Second cause.** The same load still ended the node in some runs. A dump at the error had 314 MiB of reachable objects:
 
-**Tests.** `RequestMemoryTest#residentDataRefusesOnlyARequestThatNeedsItsMemory` and `ResidentHeapTest`, whose `allSharesFitInTheHeapTogether` is
-expected to fail.
+| holder | MiB |
+| --- | --- |
+| Recent ids | 79 |
+| HTTP bodies | 51 |
+| Reads of the node's own client, reached through unanswered attempts; their limit was 24 | 40 |
+| That client's writes | 32 |
+| Cached rows; replay tasks; log entries | 18; 18; 16 |
+| Buffers of the WAL, peer links and endpoints | 13 |
+
+An unanswered attempt, such as a hedge, referred to its whole call. So a call kept its answers or events after its result, when no limit counted them
+any longer. The shares also ignored each other, and the buffers kept their largest size.
+
+**Second fix.** An ended call drops its features, events and callback. A read keeps its answer's times, which late responses need to rank replicas.
+Each `HeapShare` adds to one total, and above its minimum takes only what that total leaves free. The minimum is one piece of work, so no share waits
+for another, a replay cannot refuse all live writes, and the size limit of one request is unchanged. Those buffers are freed above 2 MiB.
+A dump during the same load then had 201 MiB, though with only 41 MiB of ids.
+
+**Its cost.** On a full heap, tasks of one kind run one at a time, and a second large HTTP body gets 503 sooner. A read allocates three more small objects.
+
+**Open.** The minimums and the queues of Kafka, the binary protocol and the WAL do not yield. With the ids and the log's tail both at their limits, their
+sum still exceeds a heap of 400 MiB. No load has shown that. A table of ids is not counted while it loads.
+
+**Tests.** `EndedCallHeapTest`, `HeapShareSumTest`, `ResidentHeapTest`, `RequestMemoryTest#residentDataRefusesOnlyARequestThatNeedsItsMemory` and
+`HttpListenerTest#onlyOneMaximalBodyFitsWhileOtherSharesHoldTheHeap`. `allSharesFitInTheHeapTogether` added the shares' maximums, which shares that yield
+never reach together. It moved to `HeapShareSumTest`, and adds the same terms after tasks have reserved all that they can.
+`minimumSharesFitBesideMaximalResidentData` is expected to fail.
