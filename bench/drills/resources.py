@@ -62,9 +62,11 @@ def move_to_volume(cluster: LocalCluster, node_id: int, stack: ExitStack) -> Non
     subprocess.run(["mount", "-t", "tmpfs", "-o", "size=3500m", "tmpfs", directory], check=True)
     # A killed process holds its files for a moment.
     stack.callback(wait_until, lambda: subprocess.run(["umount", "-q", directory], check=False).returncode == 0, "umount")
-    stack.callback(subprocess.run, ["cp", directory / "node.log", original], check=True)
     subprocess.run(["cp", "-a", f"{original}/.", directory], check=True)
     subprocess.run(["rm", "-r", original / "data"], check=True)
+    # On the full volume, the log would lose the message that count_stalled_nodes looks for.
+    (directory / "node.log").unlink()
+    (directory / "node.log").symlink_to(original / "node.log")
 
 
 def run_full_disk(drill: Drill) -> None:
@@ -83,10 +85,15 @@ def run_full_disk(drill: Drill) -> None:
                 drill.check_condition(write_payment(cluster)["status"] == "ACCEPTED", "live writes go on")
 
                 fill_disks(cluster, load, f"{name} full", node_ids, 0)
+                # Two stalled nodes stop all writes, so the third may need no further WAL file.
+                expected_counts = {len(node_ids), min(2, len(node_ids))}
                 drill.record_figure(f"{name} full: stalled_after_s", wait_until(
-                    lambda count=len(node_ids): count_stalled_nodes(cluster) == count, "the WAL to stall", 180))
+                    lambda counts=expected_counts: count_stalled_nodes(cluster) in counts, "the WAL to stall", 180))
                 time.sleep(8)
-                drill.record_figure(f"{name} full: write", write_payment(cluster))
+                write = write_payment(cluster)
+                drill.record_figure(f"{name} full: write", write)
+                expected_status = "ACCEPTED" if len(node_ids) == 1 else "UNKNOWN"
+                drill.check_condition(write["status"] == expected_status, f"{name} full: a write is {expected_status}")
                 record_state(cluster, f"{name} full")
 
                 fill_disks(cluster, load, f"after {name} full", node_ids, None)

@@ -43,6 +43,7 @@ public final class AdmissionController {
   private final DelaySignal backlog = new DelaySignal(Duration.ofMillis(15));
   private final DelaySignal readDelay = new DelaySignal(Duration.ofMillis(3));
   private final DelaySignal diskDelay = new DelaySignal(Duration.ofMillis(20));
+  private final DiskSaturationLimit saturationLimit = new DiskSaturationLimit();
   private final CpuHeadroom headroom;
   private final RateLimit workerLimit;
   private final RateLimit byteLimit = new RateLimit(MIN_BYTES_PER_SECOND, MAX_BYTES_PER_SECOND);
@@ -92,6 +93,8 @@ public final class AdmissionController {
             - Math.min(sample.worstAgeNanos(), FreshnessBudget.NANOS)
             - sample.loopDelayNanos();
     long diskNanos = Math.max(sample.syncNanos(), scheduler.computeLiveTaskAgeNanos(nowNanos));
+    int divisor = hasTraffic ? 1 : NO_TRAFFIC_DIVISOR;
+    double stepSeconds = Math.min(elapsedSeconds, MAX_STEP_SECONDS);
     if (policy != AdmissionPolicy.SLACK) {
       allowance = new Allowance(workerCount, Allowance.UNLIMITED.bytesPerSecond());
     } else if (slackNanos <= 0) {
@@ -99,14 +102,16 @@ public final class AdmissionController {
       byteLimit.resetToMinimum();
       allowance = Allowance.NONE;
     } else {
-      int divisor = hasTraffic ? 1 : NO_TRAFFIC_DIVISOR;
-      updateLimits(sample, diskNanos, divisor, Math.min(elapsedSeconds, MAX_STEP_SECONDS));
+      updateLimits(sample, diskNanos, divisor, stepSeconds);
       double maxWorkers =
           hasTraffic ? Math.max(spareCpus, WorkQueue.GUARANTEED_WORKERS) : workerCount;
       allowance =
           isStalled(sample, divisor)
               ? new Allowance(MIN_WORKERS, MIN_BYTES_PER_SECOND)
               : new Allowance(Math.min(maxWorkers, workerLimit.getRate()), byteLimit.getRate());
+    }
+    if (policy == AdmissionPolicy.SLACK) {
+      applySaturationLimit(diskNanos / divisor, stepSeconds);
     }
     scheduler.setAllowance(allowance);
   }
@@ -127,9 +132,22 @@ public final class AdmissionController {
     if (allowance.workers() < workerCount / 2.0) {
       return "live latency is above its baseline";
     }
-    return policy == AdmissionPolicy.SLACK && byteLimit.isBinding()
+    return policy == AdmissionPolicy.SLACK
+            && (byteLimit.isBinding() || allowance.bytesPerSecond() < MIN_BYTES_PER_SECOND)
         ? "disk latency is above its baseline"
         : null;
+  }
+
+  private void applySaturationLimit(long diskNanos, double seconds) {
+    double fraction = saturationLimit.updateFraction(diskNanos, seconds);
+    scheduler.setMinimumByteFraction(fraction);
+    if (fraction < 1) {
+      byteLimit.resetToMinimum();
+      allowance =
+          new Allowance(
+              allowance.workers(),
+              Math.min(allowance.bytesPerSecond(), fraction * MIN_BYTES_PER_SECOND));
+    }
   }
 
   private boolean isStalled(Sample sample, int divisor) {

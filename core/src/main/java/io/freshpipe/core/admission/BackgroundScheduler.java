@@ -146,6 +146,11 @@ public final class BackgroundScheduler implements TaskExecutor {
     return getQueue(workClass).getUsedNanos();
   }
 
+  /** Returns the slices that a class has run since the start. */
+  public long getSliceCount(WorkClass workClass) {
+    return getQueue(workClass).getSliceCount();
+  }
+
   /** Returns the sequence number of the newest task. */
   public long getLastSequence() {
     return lastSequence;
@@ -180,6 +185,13 @@ public final class BackgroundScheduler implements TaskExecutor {
     getQueue(WorkClass.REPAIR)
         .setAllowance(getQueue(WorkClass.RECOVERY).hasTasks() ? Allowance.NONE : allowance);
     getQueue(WorkClass.MAINTENANCE).setAllowance(allowance.scale(MAINTENANCE_SHARE));
+  }
+
+  /** Scales the minimum byte rates of the metered classes. */
+  void setMinimumByteFraction(double fraction) {
+    for (WorkClass workClass : METERED_CLASSES) {
+      getQueue(workClass).setMinimumByteFraction(fraction);
+    }
   }
 
   /** Returns the CPU time that the allowance has paid for since the start. */

@@ -52,6 +52,10 @@ final class RateLimit {
     rate = minRate;
   }
 
+  void resetToMaximum() {
+    rate = maxRate;
+  }
+
   double getRate() {
     return saturatedSeconds > CUTOFF_SECONDS ? minRate : rate;
   }

@@ -43,9 +43,11 @@ final class WorkQueue {
   private final Queue<Runnable> pendingChanges = new ConcurrentLinkedQueue<>();
   private final Map<Integer, JobThrottle> throttles = new ConcurrentHashMap<>();
   private final AtomicLong usedNanos = new AtomicLong();
+  private final AtomicLong sliceCount = new AtomicLong();
   private final AtomicLong taskCount = new AtomicLong();
   private final AtomicLong usedBytes = new AtomicLong();
   private volatile Allowance allowance = Allowance.UNLIMITED;
+  private volatile double minimumByteFraction = 1;
   // The rest is guarded by this.
   private final Map<Integer, Job> jobs = new LinkedHashMap<>();
   private final ArrayDeque<ScheduledTask<?>> cancelledTasks = new ArrayDeque<>();
@@ -106,12 +108,20 @@ final class WorkQueue {
     this.allowance = allowance;
   }
 
+  void setMinimumByteFraction(double fraction) {
+    minimumByteFraction = fraction;
+  }
+
   void setThrottle(int jobId, @Nullable JobThrottle throttle) {
     throttles.compute(jobId, (_, _) -> throttle);
   }
 
   long getUsedNanos() {
     return usedNanos.get();
+  }
+
+  long getSliceCount() {
+    return sliceCount.get();
   }
 
   long getUsedBytes() {
@@ -189,7 +199,9 @@ final class WorkQueue {
       return null;
     }
     double urgency = Math.min(1, (double) (nowNanos - oldestNanos) / DEADLINE_NANOS);
-    Allowance currentMinimum = minimum.scale(Math.pow(OVERDUE_FACTOR, urgency));
+    Allowance currentMinimum =
+        new Allowance(minimum.workers(), minimum.bytesPerSecond() * minimumByteFraction)
+            .scale(Math.pow(OVERDUE_FACTOR, urgency));
     long remainingNanos = permits.computeWaitNanos(allowance.raiseTo(currentMinimum), nowNanos);
     if (isGuaranteeOnly) {
       double guaranteedWorkers = Math.max(GUARANTEED_WORKERS, currentMinimum.workers());
@@ -222,6 +234,7 @@ final class WorkQueue {
   private synchronized void chargeSlice(ScheduledTask<?> task, long cpuNanos, long byteCount) {
     long nowNanos = clock.getMonotonicNanos();
     addUsage(cpuNanos, byteCount);
+    sliceCount.incrementAndGet();
     permits.chargeUsage(cpuNanos, byteCount, nowNanos);
     guaranteedPermits.chargeUsage(cpuNanos, byteCount, nowNanos);
     Job job = jobs.get(task.jobId);

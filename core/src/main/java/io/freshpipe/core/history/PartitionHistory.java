@@ -182,7 +182,9 @@ public final class PartitionHistory {
           tasks.submitTask(
               resources.getExecutor(),
               isBackfill ? WorkClass.REPLAY : WorkClass.LIVE,
-              isBackfill ? TaskExecutor.BACKFILL_JOB_ID : partition,
+              isBackfill
+                  ? TaskExecutor.BACKFILL_JOB_ID
+                  : LookupSize.selectJobId(partition, copy.cardinality()),
               task,
               onResult,
               onFailure);

@@ -65,6 +65,7 @@ final class NodeTicker {
       pacer.setNodeCount(metadata.nodes().size());
     }
     CyclePacer.Tick tick = pacer.startTick(replicas.size(), nowNanos);
+    context.getHeartbeats().startTick(nowNanos, tick.latenessNanos());
     context.checkDiskStall(nowNanos);
     WatermarkAggregator watermarks = new WatermarkAggregator();
     List<Replica> tickReplicas =

@@ -2,7 +2,9 @@ package io.freshpipe.core.partition;
 
 import io.freshpipe.core.feature.RecordCostMeter;
 import io.freshpipe.core.feature.ViewProgram;
+import io.freshpipe.core.history.LookupSize;
 import io.freshpipe.core.history.StoredCopy;
+import io.freshpipe.core.runtime.WorkClass;
 import io.freshpipe.protocol.ByteWriter;
 import io.freshpipe.protocol.MalformedDataException;
 import io.freshpipe.protocol.catalog.StreamSchema;
@@ -70,6 +72,7 @@ final class WriteQueue {
   private final ArrayDeque<PendingWrite> commitQueue = new ArrayDeque<>();
 
   private final ArrayDeque<PendingWrite> stagedWrites = new ArrayDeque<>();
+  private final LookupProgress lookupProgress = new LookupProgress(SLOW_LOOKUP_NANOS);
   private final Runnable appendTask = this::appendStagedWrites;
   // The size of the writes in catalogQueue, liveQueue and stagedWrites.
   private long waitingBytes;
@@ -371,7 +374,8 @@ final class WriteQueue {
       return false;
     }
     long nowNanos = host.getNowNanos();
-    if (hasLiveLookupOlderThan(SLOW_LOOKUP_NANOS)) {
+    if (lookupProgress.checkSlow(host.getScheduler().getSliceCount(WorkClass.LIVE), nowNanos)
+        && hasLiveLookupOlderThan(SLOW_LOOKUP_NANOS)) {
       slowLookupExpiryNanos = nowNanos + SLOW_LOOKUP_COOLDOWN_NANOS;
     }
     return nowNanos < slowLookupExpiryNanos;
@@ -568,7 +572,10 @@ final class WriteQueue {
     appendWrite(write);
   }
 
-  /** Returns false if the recent ids cover all of the write's records that are not deferred. */
+  /**
+   * Returns false if the recent ids cover all of the write's records that are not deferred.
+   * Otherwise the write has a lookup, or has failed.
+   */
   private boolean tryStartLookup(PendingWrite write) {
     RecentIds recentIds = log.getRecentIds();
     RecentIds.EvictionLimit evictionLimit = log.getEvictionLimit();
@@ -589,6 +596,16 @@ final class WriteQueue {
     if (write.request.allowsDeferral() && hasLiveLookupOlderThan(DEFERRAL_NANOS)) {
       write.deferKeys(candidates);
       return false;
+    }
+    if (!write.request.backfill()
+        && LookupSize.isBulk(candidates.cardinality())
+        && hasLiveLookupOlderThan(MAX_WAIT_NANOS)) {
+      // A lookup outlasts its client's timeout, so the backlog would grow until none ends in time.
+      fail(
+          write,
+          ErrorCode.THROTTLED,
+          "late events arrive faster than the leader can look them up in history");
+      return true;
     }
     Lookup lookup = new Lookup(write, candidates, evictionLimit, host.getNowNanos());
     lookups.add(lookup);

@@ -121,7 +121,9 @@ final class Election {
    * replica must not be the leader.
    */
   void onTick(long nowNanos) {
-    if (timer.isExpired(nowNanos, roles::getStaggerCount) && recovery.isParticipating()) {
+    if (timer.isExpired(
+            host.getHeartbeats().computeSilenceEndNanos(nowNanos), roles::getStaggerCount)
+        && recovery.isParticipating()) {
       roles.clearRole();
       if (canCampaign()) {
         timer.startCampaignTimeout();
@@ -129,6 +131,7 @@ final class Election {
       }
     } else if ((isLeaderSlow || isPeerCutOff(nowNanos))
         && nowNanos >= nextSlowLeaderPreVoteNanos
+        && !host.getHeartbeats().hasStalledSince(nowNanos - SLOW_LEADER_NANOS)
         && roles.hasLiveLeader(nowNanos)
         && roles.isEligible()
         && canCampaign()) {

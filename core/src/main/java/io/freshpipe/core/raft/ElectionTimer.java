@@ -37,7 +37,11 @@ final class ElectionTimer {
   void startCampaignTimeout() {
     isStaggerPending = false;
     long timeoutNanos = CAMPAIGN_TIMEOUT_NANOS << Math.min(failedElectionCount, MAX_BACKOFF_SHIFT);
-    deadlineNanos = host.getNowNanos() + timeoutNanos + host.getRandom().nextLong(timeoutNanos);
+    deadlineNanos =
+        host.getNowNanos()
+            + host.getHeartbeats().computeTimeoutExtensionNanos()
+            + timeoutNanos
+            + host.getRandom().nextLong(timeoutNanos);
   }
 
   /** Doubles the campaign timeout, so that a slow disk or network cannot fail every election. */

@@ -14,9 +14,15 @@ public final class Heartbeats {
   /** A link that no group has polled for this long sends no more heartbeats. */
   static final long UNUSED_LINK_NANOS = TimeUnit.SECONDS.toNanos(1);
 
+  /** Two of the longest ticks, in which a running peer sends a heartbeat. */
+  private static final long MAX_GRACE_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
   private final Map<Integer, HeartbeatLink> links = new HashMap<>();
   private final List<HeartbeatLink> dueLinks = new ArrayList<>();
   private final RoundTripMonitor roundTrips = new RoundTripMonitor();
+  private long silenceEndNanos = Long.MAX_VALUE;
+  private long graceEndNanos;
+  private long stallEndNanos = Long.MIN_VALUE;
   private boolean hasLoss;
   private boolean isWarmingUp;
 
@@ -81,6 +87,40 @@ public final class Heartbeats {
     if (heartbeat.requestsAnswer()) {
       scheduleHeartbeat(stamp.senderId());
     }
+  }
+
+  /**
+   * Keeps {@code latenessNanos} out of the peers' silence until their frames have had time to
+   * arrive.
+   */
+  public void startTick(long nowNanos, long latenessNanos) {
+    if (nowNanos >= graceEndNanos) {
+      silenceEndNanos = nowNanos - latenessNanos;
+      graceEndNanos = nowNanos + Math.min(latenessNanos, MAX_GRACE_NANOS);
+    }
+    if (latenessNanos > MAX_GRACE_NANOS) {
+      stallEndNanos = nowNanos;
+    }
+  }
+
+  /**
+   * Returns whether this node's event loop has lengthened the round trips since {@code sinceNanos}.
+   */
+  boolean hasStalledSince(long sinceNanos) {
+    return stallEndNanos > sinceNanos;
+  }
+
+  /**
+   * Returns the time up to which a peer's silence counts. While a tick is late, the peer's frames
+   * wait for the event loop too.
+   */
+  long computeSilenceEndNanos(long nowNanos) {
+    return Math.min(nowNanos, silenceEndNanos);
+  }
+
+  /** See {@link RoundTripMonitor#computeTimeoutExtensionNanos}. */
+  long computeTimeoutExtensionNanos() {
+    return roundTrips.computeTimeoutExtensionNanos();
   }
 
   HeartbeatLink getLink(int peerId) {

@@ -24,6 +24,8 @@ final class Leadership {
   private final RaftListener listener;
   private final long firstIndex;
   private final long electedNanos;
+  // No follower can answer the term's first append before this.
+  private final long earliestReplyNanos;
   private final List<FollowerProgress> followers = new ArrayList<>();
   private final ArrayDeque<AppendTime> unconfirmedAppends = new ArrayDeque<>();
   private long preferredTransferNanos;
@@ -43,6 +45,7 @@ final class Leadership {
     this.listener = listener;
     firstIndex = log.getLastIndex() + 1;
     electedNanos = host.getNowNanos();
+    earliestReplyNanos = electedNanos + host.getHeartbeats().computeTimeoutExtensionNanos();
     updateFollowers(targetIds);
   }
 
@@ -149,10 +152,10 @@ final class Leadership {
     return Math.max(firstIndex, lastConfirmedIndex);
   }
 
-  /** Returns when a majority was last heard from. */
+  /** Returns when a majority was last heard from, or could first be heard from if that is later. */
   long computeQuorumContactNanos() {
     return Math.max(
-        electedNanos, computeQuorumValue(Long.MAX_VALUE, follower -> follower.repliedNanos));
+        earliestReplyNanos, computeQuorumValue(Long.MAX_VALUE, follower -> follower.repliedNanos));
   }
 
   /** Returns the highest index that some follower knows to be committed. */

@@ -678,7 +678,8 @@ public final class RaftGroup {
   }
 
   private void tickLeader(Leadership leader, long nowNanos) {
-    if (nowNanos - leader.computeQuorumContactNanos() > CHECK_QUORUM_NANOS
+    long silenceEndNanos = host.getHeartbeats().computeSilenceEndNanos(nowNanos);
+    if (silenceEndNanos - leader.computeQuorumContactNanos() > CHECK_QUORUM_NANOS
         && !Reconfiguration.isIrreplaceable(leader, log, commitIndex, host)) {
       // Followers that still hear this leader would otherwise wait a full election timeout.
       transfer.abandonLeadership(leader.findLastRespondingVoter());

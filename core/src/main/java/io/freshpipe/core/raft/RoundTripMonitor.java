@@ -26,6 +26,9 @@ final class RoundTripMonitor {
   /** One stall can inflate two windows. */
   private static final int MIN_SLOW_WINDOWS = 3;
 
+  /** While a node receives frames but cannot send any, its samples grow without limit. */
+  private static final int MAX_TIMEOUT_EXTENSION_MILLIS = 2000;
+
   private static final int UNKNOWN = 0;
 
   private long windowEndNanos;
@@ -62,6 +65,16 @@ final class RoundTripMonitor {
   /** Returns whether the round trips have been long for longer than a busy network explains. */
   boolean isPersistentlySlow() {
     return slowWindowCount >= MIN_SLOW_WINDOWS && excessMillis >= MIN_EXCESS_MILLIS;
+  }
+
+  /**
+   * Returns the time to add to a timeout that awaits a peer's answer: the shortest round trip if
+   * every link is persistently slow, and otherwise 0.
+   */
+  long computeTimeoutExtensionNanos() {
+    return isPersistentlySlow()
+        ? TimeUnit.MILLISECONDS.toNanos(Math.min(minMillis, MAX_TIMEOUT_EXTENSION_MILLIS))
+        : 0;
   }
 
   private void closeWindow() {

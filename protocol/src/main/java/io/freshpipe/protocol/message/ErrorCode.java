@@ -18,7 +18,7 @@ public enum ErrorCode implements CodedEnum {
   BEHIND(3),
   /** A bounded queue or the disk is full. Nothing was appended; resend after a delay. */
   OVERLOADED(4),
-  /** A backfill write was not admitted. Nothing was appended; resend without a deadline. */
+  /** Backfill or many late events must wait. Nothing was appended; resend after a pause. */
   THROTTLED(5),
   /** The node's catalog has no such view or version. */
   UNKNOWN_VIEW(6),

@@ -1,0 +1,41 @@
+package io.freshpipe.core.simulation;
+
+import static io.freshpipe.core.simulation.Timeline.MILLISECOND;
+import static io.freshpipe.core.simulation.Timeline.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.freshpipe.core.node.NodeInspector;
+import io.freshpipe.core.raft.RaftGroup;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** A stall of a node's own event loop is no evidence that a peer has failed. */
+class StalledLoopElectionTest {
+  @Test
+  void everyReplicaKeepsItsLeaderThroughStallsOfAllNodes() {
+    try (DirectedCluster test = new DirectedCluster(3, 6)) {
+      test.timeline.runFor(5 * SECOND);
+      List<SimulatedProcess> processes =
+          test.cluster.getMachines().stream().map(SimulatedMachine::getProcess).toList();
+      List<Integer> leaderIds = listLeaderIds(processes);
+
+      for (int stall = 0; stall < 5; stall++) {
+        processes.forEach(SimulatedProcess::pause);
+        test.timeline.runFor(700 * MILLISECOND);
+        processes.forEach(SimulatedProcess::resume);
+
+        for (int millis = 0; millis < 100; millis++) {
+          test.timeline.runFor(MILLISECOND);
+          assertThat(listLeaderIds(processes)).isEqualTo(leaderIds);
+        }
+      }
+    }
+  }
+
+  private static List<Integer> listLeaderIds(List<SimulatedProcess> processes) {
+    return processes.stream()
+        .flatMap(process -> NodeInspector.getGroups(process.getNode()).stream())
+        .map(RaftGroup::getLeaderId)
+        .toList();
+  }
+}
