@@ -11,6 +11,9 @@ nodes 1 and 3 had always been connected.
 [for a slow leader](bug-slow-leader-link-delays-writes.md). A prompt grant shows that their link works in both directions, and an ordinary election
 follows. The new leader reaches both peers, so it removes neither. No message changes.
 
+Another tester (a model) found that in an idle group, a cut voter with the lower id refused that pre-vote, since it was pre-voting itself. That
+tie-break now applies only to pre-votes that crossed.
+
 **Cost.** The new leader cannot see when the link heals, so it returns the role to the preferred leader after 10 s. While the link is cut, the group
 therefore has two elections about every 12 s, and one replica lags for about 1.5 s between them.
 

@@ -39,6 +39,7 @@ final class Election {
   private long firstPreVoteNanos;
   private long lastPreVoteNanos;
   private long nextSlowLeaderPreVoteNanos;
+  private long preVoteStartNanos;
 
   /** The replica's roles, which an election reads and changes. */
   interface Roles {
@@ -169,7 +170,7 @@ final class Election {
             && recovery.isVoteFloorReachedBy(request.position());
     boolean isVoteFree =
         request.preVote()
-            ? request.term() > term && !outranksCandidate(request, candidateId)
+            ? request.term() > term && !outranksCandidate(request, stamp)
             : request.term() == term && storage.getVotedFor() == NodeAddress.NO_NODE;
     if (!isLogRecent || !isVoteFree) {
       sendMessage(candidateId, new VoteReply(term, request.preVote(), false));
@@ -231,11 +232,12 @@ final class Election {
 
   /**
    * Of two simultaneous pre-votes with equal logs, only the lower node id's may succeed, or they
-   * would split the vote.
+   * would split the vote. A candidate that has already received this replica's will not grant it.
    */
-  private boolean outranksCandidate(VoteRequest request, int candidateId) {
+  private boolean outranksCandidate(VoteRequest request, FrameStamp stamp) {
     return isPreVoting()
-        && nodeId < candidateId
+        && stamp.echoNanos() <= preVoteStartNanos
+        && nodeId < stamp.senderId()
         && request.position().equals(log.getLastPosition());
   }
 
@@ -244,6 +246,7 @@ final class Election {
   }
 
   private void startPreVote() {
+    preVoteStartNanos = host.getNowNanos();
     long term = storage.getTerm() + 1;
     campaign = new Campaign(term, true, new TreeSet<>(List.of(nodeId)));
     sendToVoters(new VoteRequest(term, log.getLastPosition(), true, false));

@@ -13,9 +13,10 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** Node 1 leads, and loses its link to node 3. */
+/** Node 1 leads, and loses its link to one peer. */
 class CutLeaderLinkTest {
   @AutoClose private final DirectedCluster test = new DirectedCluster(3, 1);
   private final RaftGroup group = NodeInspector.findGroup(test.cluster.findProcess(2).getNode(), 0);
@@ -27,9 +28,11 @@ class CutLeaderLinkTest {
     initialTerm = group.getTerm();
   }
 
-  @Test
-  void partitionSurvivesTheLeadersCrash() throws TimeoutException {
-    test.cutLinks(List.of(1), List.of(3));
+  @ParameterizedTest
+  @ValueSource(ints = {2, 3})
+  void partitionSurvivesTheLeadersCrash(int peerId) throws TimeoutException {
+    test.cutLinks(List.of(1), List.of(peerId));
+    assertThat(test.timeline.runUntil(() -> group.getTerm() > initialTerm, 3 * SECOND)).isTrue();
 
     killNodeAndWaitForProof();
 
