@@ -100,9 +100,6 @@ final class NodeMonitor {
           && !replica.getLog().hasLoadedRecentIds()) {
         reason = "the leader is loading recent event ids";
       }
-      if (reason == null && !hasBeenReady && replica.getLog().areWritesWaitingForIds()) {
-        reason = "the leader is loading its recent event ids";
-      }
       boolean isServingVoter =
           replica.isServing() && replica.getGroup().getMembership().isVoter(context.getNodeId());
       if (reason != null && (isServingVoter || !isMoving(replica.getGroup(), metadata))) {

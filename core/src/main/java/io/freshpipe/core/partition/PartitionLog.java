@@ -389,11 +389,6 @@ public final class PartitionLog implements RaftListener {
         : 0;
   }
 
-  /** Returns whether this replica leads, but admits no write before it has its recent ids. */
-  public boolean areWritesWaitingForIds() {
-    return group.isLeader() && !recentIds.isLoaded();
-  }
-
   @Nullable RecentIds getRecentIds() {
     return recentIds.getTable();
   }
