@@ -13,7 +13,7 @@ with seed 2120. The attempt is undone, since a wrong answer is worse than the wa
 
 **Fix.** The failed attempt's argument holds under the documented assumption, but it used the time for everything. Now exactly half of the machines
 can set a time that allows only writes and routing (`ClusterClock.allowsWrites`). They must include every machine with a replica node, all agree, and hear
-no other machine for 10 s. That time answers no read, expires nothing and is shared with no peer. It ends when another machine starts, which either completes a majority or contradicts it.
+no other machine for 10 s. That time answers no read, expires nothing and is shared with no peer. It ends when another machine completes a majority, or a clock contradicts it.
 
 **Cost.** Writes begin 10 s later than in c74e9a4. If the assumption fails because all replica machines have the same wrong time, and all other machines
 stay down for those 10 s, writes are validated and stamped by it. `HALF_OF_CLOCKS_WRONG` starts its nodes at most 1.5 s apart, so it does not reach that case.

@@ -21,6 +21,9 @@ final class ClockCheck {
   /** For a client that sends no timeout: three quarters of its default for the whole read. */
   private static final int DEFAULT_TIMEOUT_MILLIS = 750;
 
+  /** Such a client's {@code waitMillis} is the read's remaining time, capped at this value. */
+  private static final int MAX_SESSION_WAIT_MILLIS = 50;
+
   private final NodeContext context;
   private final SuspensionDetector detector;
   private final Read request;
@@ -38,8 +41,7 @@ final class ClockCheck {
 
   /** Returns whether the answer must wait. Then {@code retry} runs when a peer has replied. */
   boolean awaitPeers(Watermark watermark, long nowNanos, Runnable retry) {
-    int timeoutMillis =
-        request.clockCheckMillis() > 0 ? request.clockCheckMillis() : DEFAULT_TIMEOUT_MILLIS;
+    int timeoutMillis = selectTimeoutMillis();
     long proofNanos = watermark.proofNanos();
     if (isVerified(proofNanos)
         || nowNanos - arrivalNanos >= TimeUnit.MILLISECONDS.toNanos(timeoutMillis)) {
@@ -60,6 +62,15 @@ final class ClockCheck {
     return isVerified(watermark.proofNanos())
         ? watermark.computeBoundNanos(nowNanos)
         : Response.Context.UNPROVEN_BOUND_NANOS;
+  }
+
+  private int selectTimeoutMillis() {
+    if (request.clockCheckMillis() > 0) {
+      return request.clockCheckMillis();
+    }
+    return request.waitMillis() > 0 && request.waitMillis() < MAX_SESSION_WAIT_MILLIS
+        ? request.waitMillis() * 3 / 4
+        : DEFAULT_TIMEOUT_MILLIS;
   }
 
   private boolean isVerified(long proofNanos) {

@@ -30,6 +30,7 @@ import io.freshpipe.core.rejected.RejectedStore;
 import io.freshpipe.core.rowstore.BaseDirectory;
 import io.freshpipe.core.runtime.HeapBudget;
 import io.freshpipe.core.runtime.NodeRuntime;
+import io.freshpipe.core.transport.ClusterClock;
 import io.freshpipe.core.transport.PeerAdmission;
 import io.freshpipe.core.transport.PeerChannel;
 import io.freshpipe.core.transport.PeerNetwork;
@@ -150,6 +151,10 @@ public final class Node {
   /** Any thread may use the budget. */
   public HeapBudget getHeapBudget() {
     return context.getHeapBudget();
+  }
+
+  public ClusterClock getClusterClock() {
+    return context.getClusterClock();
   }
 
   /** Returns the checks for connections with peers. Any thread may use them. */

@@ -92,6 +92,12 @@ final class ClockSamples {
         && samples.keySet().containsAll(voters.replicaIds());
   }
 
+  /** Returns whether all known clocks of this node and {@code peerIds} are near an offset. */
+  boolean agreesWithOffset(List<Integer> peerIds, long ownOffsetMillis, long offsetMillis) {
+    return LongStream.of(sortOffsets(listVotes(peerIds), ownOffsetMillis))
+        .allMatch(voteMillis -> Math.abs(voteMillis - offsetMillis) < AGREEMENT_MILLIS);
+  }
+
   /** Returns null unless the clocks of a majority of this node and {@code peerIds} are known. */
   @Nullable Tally countVotes(List<Integer> peerIds, long ownOffsetMillis) {
     List<Sample> votes = listVotes(peerIds);

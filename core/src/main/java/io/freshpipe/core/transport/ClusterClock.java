@@ -10,6 +10,7 @@ import io.freshpipe.protocol.ByteReader;
 import io.freshpipe.protocol.ByteWriter;
 import java.util.List;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
@@ -42,10 +43,10 @@ public final class ClusterClock {
   private long confirmedOffsetMillis;
   private long halfAgreedSinceNanos = Long.MAX_VALUE;
   private long refreshDeadlineNanos;
-  private long offsetMillis;
+  private volatile long offsetMillis;
   private long upperOffsetMillis;
   private long ownErrorMillis;
-  private boolean isTrusted;
+  private volatile boolean isTrusted;
   // Whether the monotonic clock has lost time since a majority or a peer last set the offset.
   private boolean hasLostTime;
   private long lossDetectedNanos;
@@ -63,6 +64,11 @@ public final class ClusterClock {
 
   public long getTimeMillis() {
     return getMonotonicMillis() + offsetMillis;
+  }
+
+  /** Returns the time while it is trusted. Unlike the other methods, it is thread-safe. */
+  public OptionalLong findTrustedTimeMillis() {
+    return isTrusted ? OptionalLong.of(getTimeMillis()) : OptionalLong.empty();
   }
 
   /**
@@ -236,10 +242,18 @@ public final class ClusterClock {
           Objects.requireNonNull(samples.countVotes(voters.replicaIds(), ownOffsetMillis));
       offsetMillis = replicaTally.range().clampOffset(ownOffsetMillis);
       upperOffsetMillis = replicaTally.upperRange().maxMillis();
-    } else {
+    } else if (!keepsTimeOfHalf(ownOffsetMillis)) {
       halfAgreedSinceNanos = Long.MAX_VALUE;
     }
     ownErrorMillis = ownOffsetMillis - offsetMillis;
+  }
+
+  /** A voter that stops does not contradict the time that half of the voters have set. */
+  private boolean keepsTimeOfHalf(long ownOffsetMillis) {
+    return !isTrusted
+        && !hasLostTime
+        && allowsWrites()
+        && samples.agreesWithOffset(voters.allIds(), ownOffsetMillis, offsetMillis);
   }
 
   private void applyTally(Tally tally, long ownOffsetMillis) {

@@ -20,6 +20,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Reads from a replica whose monotonic clock has stopped, by clients that cannot measure that. */
 class SuspendedNodeTest {
@@ -121,6 +122,37 @@ class SuspendedNodeTest {
 
     assertThat(readBoundNanos()).isEqualTo(Response.Context.UNPROVEN_BOUND_NANOS);
     assertThat(nodes.timeline.getNowNanos() - startNanos).isLessThan(100 * MILLISECOND);
+  }
+
+  @Test
+  void readOfThePreviousReleaseIsAnsweredWithinAShortTimeout() {
+    checkAnswerWithinTimeout(40);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the previous release's request is the same for every timeout of 50 ms or more",
+      withExceptions = TimeoutViolation.class)
+  void readOfThePreviousReleaseIsAnsweredWithinALongerTimeout() {
+    checkAnswerWithinTimeout(200);
+  }
+
+  private void checkAnswerWithinTimeout(int timeoutMillis) {
+    nodes.cutLinks(List.of(nodeId), listOtherNodes());
+    long startNanos = nodes.timeline.getNowNanos();
+    Request read =
+        new Request.Read(
+            1, 0, "card", 1, "c".getBytes(UTF_8), 0, false, Math.min(timeoutMillis, 50));
+
+    assertThat(nodes.sendRequest(nodeId, read)).isInstanceOf(Response.Context.class);
+
+    if (nodes.timeline.getNowNanos() - startNanos > timeoutMillis * MILLISECOND) {
+      throw new TimeoutViolation();
+    }
+  }
+
+  private static final class TimeoutViolation extends AssertionError {
+    private static final long serialVersionUID = 1;
   }
 
   private long readBoundNanos() {

@@ -132,6 +132,28 @@ class ClusterClockTest {
 
     assertThat(clusterClock.isTrusted()).isTrue();
     assertThat(clusterClock.getTimeMillis()).isEqualTo(trueMillis + 8501);
+    assertThat(clusterClock.findTrustedTimeMillis()).hasValue(trueMillis + 8501);
+  }
+
+  @Test
+  void timeOfHalfOfTheVotersLastsUntilAClockContradictsIt() {
+    ClusterClock clusterClock = new ClusterClock(clock);
+    List<Integer> peerIds = List.of(2, 3, 4, 5, 6);
+    clusterClock.setVoters(new ClockVoterSet(peerIds, peerIds, List.of(2, 3), 0));
+    for (int second = 0; second < 40; second++) {
+      clock.advanceMillis(1000);
+      addSample(clusterClock, 2, clock.getWallMillis());
+      if (second < 15) {
+        addSample(clusterClock, 3, clock.getWallMillis());
+      }
+      clusterClock.updateMedian();
+    }
+    assertThat(clusterClock.allowsWrites()).isTrue();
+    assertThat(clusterClock.findTrustedTimeMillis()).isEmpty();
+
+    addSample(clusterClock, 4, trueMillis + YEAR_MILLIS);
+
+    assertThat(clusterClock.allowsWrites()).isFalse();
   }
 
   private ClusterClock createClusterClock() {

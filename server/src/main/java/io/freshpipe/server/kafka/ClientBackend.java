@@ -29,6 +29,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -41,6 +42,7 @@ import org.jspecify.annotations.Nullable;
 public record ClientBackend(
     int nodeId,
     Supplier<@Nullable ClusterMetadata> metadata,
+    LongSupplier clusterTimeMillis,
     FreshpipeClient client,
     NodeGateway node,
     KafkaMetrics metrics,
@@ -55,6 +57,7 @@ public record ClientBackend(
   public ClientBackend(
       int nodeId,
       Supplier<@Nullable ClusterMetadata> metadata,
+      LongSupplier clusterTimeMillis,
       FreshpipeClient client,
       NodeGateway node,
       KafkaMetrics metrics,
@@ -62,6 +65,7 @@ public record ClientBackend(
     this(
         nodeId,
         metadata,
+        clusterTimeMillis,
         client,
         node,
         metrics,
@@ -235,7 +239,12 @@ public record ClientBackend(
 
   @Override
   public long getClusterTimeMillis() {
-    return client.getClusterTimeMillis();
+    return clusterTimeMillis.getAsLong();
+  }
+
+  @Override
+  public long getMonotonicMillis() {
+    return Duration.ofNanos(System.nanoTime()).toMillis();
   }
 
   @Override

@@ -69,5 +69,7 @@ public interface KafkaBackend {
 
   long getClusterTimeMillis();
 
+  long getMonotonicMillis();
+
   void recordBlockedProducer(BlockedProducer producer);
 }

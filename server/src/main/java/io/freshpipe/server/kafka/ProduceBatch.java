@@ -26,6 +26,8 @@ final class ProduceBatch {
   private int tombstoneCount;
   private long watermark = ProducerSource.NO_WATERMARK;
   private long heartbeatTime;
+  private long lastTimestamp;
+  private long maxTimestamp;
 
   ProduceBatch(String topic, int topicPartition) {
     this.topic = topic;
@@ -85,6 +87,20 @@ final class ProduceBatch {
   /** Records that the producer sends no more events before {@code eventTime}. */
   void advanceWatermark(long eventTime) {
     watermark = Math.max(watermark, Math.max(0, eventTime) - 1);
+  }
+
+  /** Records the Kafka timestamp of an event. */
+  void addTimestamp(long timestamp) {
+    lastTimestamp = timestamp;
+    maxTimestamp = Math.max(maxTimestamp, timestamp);
+  }
+
+  long getLastTimestamp() {
+    return lastTimestamp;
+  }
+
+  long getMaxTimestamp() {
+    return maxTimestamp;
   }
 
   /** Returns the timestamp of the batch's last heartbeat, or 0. */

@@ -204,11 +204,11 @@ final class ProduceDecoder {
     String reason = event.getError();
     if (reason == null) {
       batch.addEvent(event);
+      long timestamp = record.timestamp() > 0 ? record.timestamp() : event.getEventTime();
+      batch.addTimestamp(timestamp);
       batch.advanceWatermark(
           ProducerSource.convertToClusterTime(
-              event.getEventTime(),
-              record.timestamp() > 0 ? record.timestamp() : event.getEventTime(),
-              backend.getClusterTimeMillis()));
+              event.getEventTime(), timestamp, backend.getClusterTimeMillis()));
       return;
     }
     countBytes(value.remaining());

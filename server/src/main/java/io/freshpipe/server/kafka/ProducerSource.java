@@ -28,6 +28,8 @@ final class ProducerSource {
   private final Executor eventLoop;
   private final SourceWatermarks.SourceId id;
   private final FutureEventFilter futureFilter = new FutureEventFilter();
+  private final ProducerClock producerClock = new ProducerClock();
+  private long acceptedHeartbeatTime;
   private long watermark = NO_WATERMARK;
   private long reportedWatermark = NO_WATERMARK;
   private boolean isReporting;
@@ -85,11 +87,33 @@ final class ProducerSource {
     }
     long eventWatermark =
         hasWrongTime ? Math.min(limit, batch.getWatermark()) : batch.getWatermark();
-    long heartbeatTime = batch.getHeartbeatTime();
-    return heartbeatTime > 0 && futureFilter.checkEvent(heartbeatTime, nowMillis)
-        ? Math.max(
-            eventWatermark, convertToClusterTime(heartbeatTime, heartbeatTime, nowMillis) - 1)
-        : eventWatermark;
+    if (!batch.getEvents().isEmpty()) {
+      long clockLeadMillis = measureClockLead(batch.getLastTimestamp(), nowMillis);
+      long producerTime = Math.max(0, Math.min(limit, batch.getMaxTimestamp() - 1));
+      eventWatermark = Math.min(eventWatermark, Math.max(0, producerTime - clockLeadMillis));
+    }
+    return Math.max(eventWatermark, computeHeartbeatWatermark(batch.getHeartbeatTime(), nowMillis));
+  }
+
+  private long computeHeartbeatWatermark(long heartbeatTime, long nowMillis) {
+    // A repeat shows no progress, though its lead over cluster time has decreased.
+    if (heartbeatTime <= 0 || heartbeatTime == acceptedHeartbeatTime) {
+      return NO_WATERMARK;
+    }
+    long clockLeadMillis = measureClockLead(heartbeatTime, nowMillis);
+    if (!futureFilter.checkEvent(heartbeatTime, nowMillis)) {
+      return NO_WATERMARK;
+    }
+    acceptedHeartbeatTime = heartbeatTime;
+    long clusterTime = convertToClusterTime(heartbeatTime, heartbeatTime, nowMillis);
+    return Math.min(clusterTime, heartbeatTime - clockLeadMillis) - 1;
+  }
+
+  /** Returns the lead that the connection has shown, which a queued record understates. */
+  private long measureClockLead(long timestamp, long nowMillis) {
+    long monotonicMillis = backend.getMonotonicMillis();
+    producerClock.addTimestamp(timestamp, nowMillis, monotonicMillis);
+    return producerClock.computeLeadMillis(nowMillis, monotonicMillis);
   }
 
   private void logMissingIdempotence(String stream) {

@@ -264,6 +264,18 @@ final class FakeBackend implements KafkaBackend {
     return wallClockMillis.getAsLong() - clockErrorMillis;
   }
 
+  @Override
+  public long getMonotonicMillis() {
+    return wallClockMillis.getAsLong();
+  }
+
+  /** Advances the stopped clocks, and returns cluster time. */
+  long advanceClock(long elapsedMillis) {
+    long stoppedMillis = wallClockMillis.getAsLong() + elapsedMillis;
+    wallClockMillis = () -> stoppedMillis;
+    return getClusterTimeMillis();
+  }
+
   /** Makes cluster time change only with {@link #clockErrorMillis}, and returns it. */
   long stopClock() {
     long stoppedMillis = System.currentTimeMillis();

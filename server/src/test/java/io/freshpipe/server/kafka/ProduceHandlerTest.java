@@ -224,6 +224,78 @@ class ProduceHandlerTest {
     assertThat(backend.reportedWatermarks).containsExactly(now - 4901);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void fastProducerClockHidesNoBacklog(boolean isHeartbeat) {
+    long now = writePunctualEvents(20_000, 20_000);
+    backend.advanceClock(10_000);
+    if (isHeartbeat) {
+      writeRecord("switch", now + 20_010, "freshpipe-watermark", null);
+    } else {
+      writeSourceEvent(now + 20_010, now + 20_010);
+    }
+    assertThat(backend.reportedWatermarks.getLast()).isBetween(now, now + 300);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a connection's first timestamps show only the clock's lead minus their delay",
+      withExceptions = FalseWatermarkError.class)
+  void fastProducerClockHidesNoBacklogOfANewConnection() {
+    long producedTime = backend.stopClock() - 10_000;
+    for (int i = 0; i < 4; i++) {
+      producedTime = backend.advanceClock(500) - 10_000;
+      writeSourceEvent(producedTime + 20_000, producedTime + 20_000);
+    }
+    if (backend.reportedWatermarks.getLast() > producedTime + 2000) {
+      throw new FalseWatermarkError();
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {0, 20_000})
+  void repeatedFutureHeartbeatHidesNoSilence(long timestampLeadMillis) {
+    long now = writePunctualEvents(20_000, timestampLeadMillis);
+    for (int i = 0; i < 25; i++) {
+      writeRecord("switch", now + 20_000, "freshpipe-watermark", null);
+      backend.advanceClock(1000);
+    }
+    assertThat(backend.reportedWatermarks.getLast()).isEqualTo(now + 99);
+  }
+
+  @Test
+  void correctedProducerClockLeavesNoLead() {
+    writePunctualEvents(20_000, 20_000);
+    long now = backend.advanceClock(500);
+    writeSourceEvent(now, now);
+    assertThat(backend.reportedWatermarks.getLast()).isEqualTo(now - 1);
+  }
+
+  @Test
+  void correctedClusterTimeLeavesNoLead() {
+    backend.clockErrorMillis = 4000;
+    writePunctualEvents(4000, 4000);
+    backend.clockErrorMillis = 0;
+    long now = backend.advanceClock(500);
+    writeSourceEvent(now, now);
+    assertThat(backend.reportedWatermarks.getLast()).isEqualTo(now - 1);
+  }
+
+  /** Returns the cluster time of the last event. */
+  private long writePunctualEvents(long eventLeadMillis, long timestampLeadMillis) {
+    long now = backend.stopClock();
+    for (int i = 0; i < 4; i++) {
+      now = backend.advanceClock(500);
+      writeSourceEvent(now + eventLeadMillis, now + timestampLeadMillis);
+    }
+    return now;
+  }
+
+  private void writeSourceEvent(long eventTime, long timestamp) {
+    String event = "{\"event_id\":%1$d,\"event_time\":%1$d,\"card_id\":\"c\"}";
+    writeRecord("switch", timestamp, "key", event.formatted(eventTime));
+  }
+
   @Test
   void reportsContinueAfterClusterTimeHasSteppedBack() {
     long now = backend.stopClock();
