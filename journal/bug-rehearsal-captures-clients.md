@@ -14,6 +14,8 @@ table, and so sent all later writes to the copy. An emptied node of the original
 | Java client, and so each gateway | If a table of another history lacks at least half of its addresses, `ClusterCopyDetector` asks those first. While one has another history, the table is refused; for good if that node has a metadata leader. A new client applies this to its bootstrap addresses. |
 | Empty node | `FirstMetadataRule` holds metadata that lists at most half of its seed addresses for the silence timeout, and prefers any that lists more. Before it accepts a seed's id at another address, `PeerSession` dials the seed, since each id has one link. |
 
+The client's rule was too strict, and [was relaxed](bug-former-nodes-block-clients.md).
+
 **Rejected.** Always refusing such an offer: a restore on partly new machines would need new clients, and seeds can be aliases.
 
 **Cost.** After a restore that changes half of the addresses, a client waits up to 3 s for silent former ones. An empty node whose seeds have

@@ -15,27 +15,45 @@ import org.jspecify.annotations.Nullable;
 /**
  * Distinguishes a restored cluster from a copy that runs beside the original, at the address of one
  * of its stopped nodes. A table that lacks at least half of the client's addresses is adopted only
- * if no node at those addresses has another history.
+ * if no node at those addresses has another history. Nodes without a metadata leader, such as
+ * former nodes that return after a restore, only delay a table that a leader has confirmed.
  */
 final class ClusterCopyDetector {
+  /** The time that the original has to elect a metadata leader. */
+  private static final long LEADER_TIMEOUT_NANOS = 3 * Scheduler.SECOND;
+
+  private final Scheduler scheduler;
   private final ConnectionPool pool;
   private final Set<String> bootstrapAddresses;
   private final Map<Set<String>, Probe> probesByOfferedAddresses = new HashMap<>();
 
+  /** Rounds of requests to the addresses that an offered table lacks. */
   private static final class Probe {
+    final RoutingTable offered;
+    final long startedAt;
+    long roundStartedAt;
     int pendingCount;
     boolean hasOtherHistory;
-    // A cluster with a metadata leader is no leftover of a restore, so this result is final.
     boolean hasOtherLeader;
+
+    Probe(RoutingTable offered, long startedAt) {
+      this.offered = offered;
+      this.startedAt = startedAt;
+    }
   }
 
-  ClusterCopyDetector(ConnectionPool pool, List<String> bootstrapAddresses) {
+  ClusterCopyDetector(Scheduler scheduler, ConnectionPool pool, List<String> bootstrapAddresses) {
+    this.scheduler = scheduler;
     this.pool = pool;
     this.bootstrapAddresses = new LinkedHashSet<>(bootstrapAddresses);
   }
 
   /** Returns whether {@code offered} may replace {@code current}. It starts a probe if needed. */
-  boolean verifyTable(@Nullable RoutingTable current, RoutingTable offered, String sourceAddress) {
+  boolean verifyTable(
+      @Nullable RoutingTable current,
+      RoutingTable offered,
+      boolean isConfirmed,
+      String sourceAddress) {
     if (current != null && RestoreOrder.shareHistory(current, offered)) {
       return true;
     }
@@ -50,18 +68,27 @@ final class ClusterCopyDetector {
     if (2 * missingAddresses.size() < knownAddresses.size()) {
       return true;
     }
-    Probe probe =
-        probesByOfferedAddresses.computeIfAbsent(
-            offeredAddresses, key -> startProbe(missingAddresses, offered));
-    if (probe.pendingCount > 0 || probe.hasOtherLeader) {
+    Probe probe = probesByOfferedAddresses.get(offeredAddresses);
+    if (probe == null
+        || !RestoreOrder.shareHistory(probe.offered, offered)
+        || (current == null && probe.hasOtherLeader)) {
+      probe = new Probe(offered, scheduler.getNow());
+      probesByOfferedAddresses.put(offeredAddresses, probe);
+    } else if (probe.pendingCount > 0 || probe.hasOtherLeader) {
+      // A client whose cluster had a leader beside this copy stays with it, even if it pauses.
       return false;
+    } else if (!probe.hasOtherHistory
+        || (isConfirmed && probe.roundStartedAt - probe.startedAt >= LEADER_TIMEOUT_NANOS)) {
+      probesByOfferedAddresses.remove(offeredAddresses);
+      return true;
     }
-    probesByOfferedAddresses.remove(offeredAddresses);
-    return !probe.hasOtherHistory;
+    startRound(probe, missingAddresses);
+    return false;
   }
 
-  private Probe startProbe(List<String> addresses, RoutingTable offered) {
-    Probe probe = new Probe();
+  private void startRound(Probe probe, List<String> addresses) {
+    probe.roundStartedAt = scheduler.getNow();
+    probe.hasOtherHistory = false;
     probe.pendingCount = addresses.size();
     for (String address : addresses) {
       pool.getEndpoint(address, false)
@@ -71,13 +98,12 @@ final class ClusterCopyDetector {
                 probe.pendingCount--;
                 if (response instanceof Response.Routing routing
                     && routing.table() != null
-                    && !RestoreOrder.shareHistory(offered, routing.table())) {
+                    && !RestoreOrder.shareHistory(probe.offered, routing.table())) {
                   probe.hasOtherHistory = true;
                   probe.hasOtherLeader |= routing.confirmed();
                 }
               });
     }
-    return probe;
   }
 
   private static Set<String> collectAddresses(RoutingTable table) {

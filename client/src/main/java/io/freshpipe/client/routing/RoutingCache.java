@@ -67,7 +67,7 @@ final class RoutingCache {
     this.pool = pool;
     this.random = random;
     this.bootstrapAddresses = bootstrapAddresses;
-    copyDetector = new ClusterCopyDetector(pool, bootstrapAddresses);
+    copyDetector = new ClusterCopyDetector(scheduler, pool, bootstrapAddresses);
     startTimer = scheduler.createTimer(this::startRefresh);
     startTimer.scheduleAfter(0);
   }
@@ -197,10 +197,11 @@ final class RoutingCache {
 
   /** Replaces a response with a failure if its table may be that of a copy of the cluster. */
   private Response refuseCopy(Endpoint source, Response response) {
-    RoutingTable offered = response instanceof Response.Routing routing ? routing.table() : null;
-    if (offered == null
-        || !isNewer(offered)
-        || copyDetector.verifyTable(table, offered, source.getAddress())) {
+    if (!(response instanceof Response.Routing routing)
+        || routing.table() == null
+        || !isNewer(routing.table())
+        || copyDetector.verifyTable(
+            table, routing.table(), routing.confirmed(), source.getAddress())) {
       return response;
     }
     return new Response.Failure(

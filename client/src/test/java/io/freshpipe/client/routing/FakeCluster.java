@@ -67,6 +67,7 @@ final class FakeCluster implements ClientTransport {
     final List<Request.Read> reads = new ArrayList<>();
     boolean isPaused;
     boolean isKilled;
+    boolean hasLeaderContact = true;
     boolean dropsAcknowledgments;
     long delay;
     long bound = 10 * MILLISECOND;
@@ -210,7 +211,7 @@ final class FakeCluster implements ClientTransport {
           id,
           getClusterTime(),
           routing.knownMetadataVersion() < offered.metadataVersion() ? offered : null,
-          hasMetadataLeader);
+          hasMetadataLeader && node.hasLeaderContact);
     } else if (request instanceof Request.Read read) {
       node.reads.add(read);
       node.beforeRead.run();
