@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -107,9 +108,9 @@ public final class ClusterSecrets {
   }
 
   /** Revokes every certificate of a node id, and deletes its key. Its other files remain. */
-  void revokeNode(int nodeId) throws IOException {
-    List<Integer> nodeIds = listNodeIds();
-    if (nodeId < 1 || nodeId > findHighestNodeId()) {
+  void revokeNode(int nodeId, int highestId) throws IOException {
+    List<Integer> nodeIds = listUnrevokedIds(highestId);
+    if (nodeId < 1 || nodeId > highestId) {
       throw new CommandException("no node has the id " + nodeId + "; the nodes are " + nodeIds);
     }
     if (nodeIds.contains(nodeId) && nodeIds.size() <= QUORUM_SIZE) {
@@ -126,6 +127,24 @@ public final class ClusterSecrets {
   int findHighestNodeId() throws IOException {
     return Stream.concat(listNodeIds().stream(), readTokens().revokedNodeIds().stream())
         .reduce(readLastNodeId(), Math::max);
+  }
+
+  /** Returns the ids up to {@code highestId} that are not revoked, with or without a directory. */
+  List<Integer> listUnrevokedIds(int highestId) throws IOException {
+    List<Integer> revokedIds = readTokens().revokedNodeIds();
+    return IntStream.rangeClosed(1, highestId)
+        .filter(id -> !revokedIds.contains(id))
+        .boxed()
+        .toList();
+  }
+
+  /** Returns the file that keeps the added nodes' endpoints if their directories are moved. */
+  Path getEndpointsFile() {
+    return root.resolve("endpoints.yaml");
+  }
+
+  void writeEndpoints(String yamlText) throws IOException {
+    writeFile(getEndpointsFile(), yamlText, PUBLIC_MODE);
   }
 
   public boolean hasNodeFiles(int nodeId) {

@@ -14,7 +14,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.stream.Stream;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.type.TypeReference;
 import tools.jackson.databind.MapperFeature;
@@ -29,6 +29,7 @@ final class Deployment {
       YAMLMapper.builder()
           .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
           .enable(MapperFeature.INFER_RECORD_GETTERS_FROM_COMPONENTS_ONLY)
+          .enable(MapperFeature.ACCEPT_CASE_INSENSITIVE_ENUMS)
           .enable(EnumFeature.WRITE_ENUMS_TO_LOWERCASE)
           .disable(YAMLWriteFeature.WRITE_DOC_START_MARKER)
           .build();
@@ -86,7 +87,10 @@ final class Deployment {
   NodeConfig addNode(String host, @Nullable Integer basePort, @Nullable String zone, NodeRole role)
       throws IOException {
     NodeConfig first = readFirstConfig();
-    List<NodeEndpoint> endpoints = readEndpoints();
+    int highestId = findHighestNodeId();
+    Map<Integer, NodeEndpoint> knownEndpoints = readKnownEndpoints();
+    knownEndpoints.keySet().retainAll(secrets.listUnrevokedIds(highestId));
+    List<NodeEndpoint> endpoints = List.copyOf(knownEndpoints.values());
     List<NodeEndpoint> neighbors =
         endpoints.stream().filter(node -> node.host().equals(host)).toList();
     int nextPort =
@@ -101,10 +105,7 @@ final class Deployment {
     }
     NodeEndpoint node =
         createEndpoint(
-            Stream.concat(first.foundingNodes().stream(), first.seeds().stream())
-                    .map(NodeEndpoint::id)
-                    .reduce(secrets.findHighestNodeId(), Math::max)
-                + 1,
+            highestId + 1,
             host,
             Objects.requireNonNullElse(basePort, nextPort),
             Objects.requireNonNullElse(
@@ -123,7 +124,46 @@ final class Deployment {
     settings.remove("founding_nodes");
     settings.remove("partitions");
     settings.put("seeds", endpoints);
-    return writeNode(node, settings, Path.of(String.valueOf(settings.get("data_dir"))).getParent());
+    NodeConfig config =
+        writeNode(node, settings, Path.of(String.valueOf(settings.get("data_dir"))).getParent());
+    knownEndpoints.put(node.id(), node);
+    secrets.writeEndpoints(YAML.writeValueAsString(knownEndpoints.values()));
+    return config;
+  }
+
+  /** Counts the nodes that only a configuration names too. */
+  int findHighestNodeId() throws IOException {
+    return readKnownEndpoints().keySet().stream().reduce(secrets.findHighestNodeId(), Math::max);
+  }
+
+  /** Fails if a node that is not revoked has no directory, since a change would omit it. */
+  void requireAllDirectories() throws IOException {
+    for (int nodeId : secrets.listUnrevokedIds(findHighestNodeId())) {
+      if (!Files.isDirectory(secrets.getNodeDirectory(nodeId))) {
+        throw new CommandException(
+            "%s is missing, and this command must update every node; copy it back from its host, without its data, or run 'freshpipe init revoke-node %d' if the node was removed"
+                .formatted(secrets.getNodeDirectory(nodeId), nodeId));
+      }
+    }
+  }
+
+  /** Returns the endpoints by node id, including those of moved directories and revoked nodes. */
+  private Map<Integer, NodeEndpoint> readKnownEndpoints() throws IOException {
+    List<NodeEndpoint> present = readEndpoints();
+    List<NodeEndpoint> endpoints = new ArrayList<>();
+    if (!present.isEmpty()) {
+      NodeConfig first = readFirstConfig();
+      endpoints.addAll(first.foundingNodes());
+      endpoints.addAll(first.seeds());
+    }
+    if (Files.exists(secrets.getEndpointsFile())) {
+      endpoints.addAll(
+          YAML.readValue(secrets.getEndpointsFile(), new TypeReference<List<NodeEndpoint>>() {}));
+    }
+    endpoints.addAll(present);
+    Map<Integer, NodeEndpoint> endpointsById = new TreeMap<>();
+    endpoints.forEach(endpoint -> endpointsById.put(endpoint.id(), endpoint));
+    return endpointsById;
   }
 
   /** Returns the configuration of the node with the lowest id. */

@@ -83,7 +83,7 @@ abstract class UpdateCommand implements Callable<Integer> {
 
     @Override
     String updateFiles(ClusterSecrets secrets) throws IOException {
-      secrets.revokeNode(nodeId);
+      secrets.revokeNode(nodeId, new Deployment(secrets).findHighestNodeId());
       return "Revoked node "
           + nodeId
           + "."
@@ -100,7 +100,10 @@ abstract class UpdateCommand implements Callable<Integer> {
   static final class AddAuthority extends UpdateCommand {
     @Override
     String updateFiles(ClusterSecrets secrets) throws IOException {
-      secrets.addAuthority(new Deployment(secrets).readFirstConfig().clusterId());
+      Deployment deployment = new Deployment(secrets);
+      String clusterId = deployment.readFirstConfig().clusterId();
+      deployment.requireAllDirectories();
+      secrets.addAuthority(clusterId);
       return "Added an authority." + COPY_CA_FILE + " Then run 'freshpipe init renew'.";
     }
   }
@@ -112,6 +115,7 @@ abstract class UpdateCommand implements Callable<Integer> {
   static final class RemoveOldAuthorities extends UpdateCommand {
     @Override
     String updateFiles(ClusterSecrets secrets) throws IOException {
+      new Deployment(secrets).requireAllDirectories();
       secrets.removeOldAuthorities();
       return "Only the newest authority is trusted." + COPY_CA_FILE;
     }
@@ -168,6 +172,7 @@ abstract class UpdateCommand implements Callable<Integer> {
     String updateFiles(ClusterSecrets secrets) throws IOException {
       Deployment deployment = new Deployment(secrets);
       String clusterId = deployment.readFirstConfig().clusterId();
+      deployment.requireAllDirectories();
       List<NodeEndpoint> nodes = deployment.readEndpoints();
       for (NodeEndpoint node : nodes) {
         secrets.issueNodeFiles(clusterId, node.id(), node.host());

@@ -104,6 +104,41 @@ class InitCommandTest {
   }
 
   @Test
+  void neverReusesThePortsOfMovedDirectories(@TempDir Path host) throws IOException {
+    assertThat(runInit("--hosts a,b,c")).isZero();
+    int lastPort = readConfigs().getLast().endpoint().basePort();
+    for (String name : List.of("node-3", "node-4")) {
+      Files.move(root.resolve(name), host.resolve(name));
+      assertThat(runInit("add-node c")).isZero();
+      int port = readConfigs().getLast().endpoint().basePort();
+      assertThat(port).isGreaterThan(lastPort);
+      lastPort = port;
+    }
+  }
+
+  @Test
+  void changesNoCertificateWhileADirectoryIsMoved(@TempDir Path host) throws IOException {
+    assertThat(runInit("--hosts a,b,c,d")).isZero();
+    Files.move(root.resolve("node-4"), host.resolve("node-4"));
+    List<String> commands = List.of("remove-old-authorities", "add-authority", "renew");
+
+    commands.forEach(command -> assertThat(runInit(command)).as(command).isNotZero());
+    assertThat(output.toString()).contains("node-4 is missing");
+
+    assertThat(runInit("revoke-node 4")).isZero();
+    commands.forEach(command -> assertThat(runInit(command)).as(command).isZero());
+  }
+
+  @Test
+  void countsMovedDirectoriesForTheQuorum(@TempDir Path host) throws IOException {
+    assertThat(runInit("--hosts a,b,c,d")).isZero();
+    Files.move(root.resolve("node-3"), host.resolve("node-3"));
+    Files.move(root.resolve("node-4"), host.resolve("node-4"));
+
+    assertThat(runInit("revoke-node 1")).isZero();
+  }
+
+  @Test
   void neverReusesAFoundingIdInADirectoryOfThePreviousRelease(@TempDir Path host)
       throws IOException {
     assertThat(runInit("--hosts a,b,c")).isZero();

@@ -45,7 +45,7 @@ class RevokedCertificateTest {
                 nodeDirectory.resolve("node.key").toFile())
             .sslProvider(SslProvider.JDK)
             .build();
-    secrets.revokeNode(REVOKED_ID);
+    secrets.revokeNode(REVOKED_ID, secrets.findHighestNodeId());
 
     SslHandler clientHandler =
         Credentials.NONE
