@@ -7,6 +7,7 @@
 **Cause.** Only the name of the metadata's version marker revealed later files.
 
 **Fix.** Each opening of a data directory replaces an empty file with a random name. Merged copies have two, and `restore` refuses those.
+That [refused valid backups too](bug-repeated-backup-is-refused.md), so it now also compares the names with a list.
 
 **Cost.** Two directory syncs at each start. A backup from the previous release has no such file, so only its metadata version is compared.
 

@@ -12,6 +12,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.time.OffsetDateTime;
 import java.time.temporal.ChronoUnit;
+import java.util.List;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
@@ -63,11 +64,11 @@ public final class RestoreCommand implements Callable<Integer> {
       throw new CommandException(
           "data_dir " + config.dataDirectory() + " is empty; copy the node's backup into it first");
     }
-    if (OpenMarker.hasMergedCopies(config.dataDirectory())) {
+    List<String> foreignMarkers = OpenMarker.listForeignMarkers(config.dataDirectory());
+    if (!foreignMarkers.isEmpty()) {
       throw new CommandException(
-          "data_dir "
-              + config.dataDirectory()
-              + " has files of two copies; empty it, and copy the backup into it again");
+          "data_dir %s has files of two copies: %s is not in the history of the one that was copied last. If the backup lacks that file, empty data_dir, and copy the backup into it again. Otherwise the backup was written over one from before a restore or a disk replacement. If only this node is affected, start it with an empty data_dir; if not, use another backup, or delete that file from data_dir to accept that answers may mix the events of both"
+              .formatted(config.dataDirectory(), String.join(", ", foreignMarkers)));
     }
     try (DataDirectory directory =
         DataDirectory.openDirectory(

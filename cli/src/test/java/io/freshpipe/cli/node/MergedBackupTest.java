@@ -21,21 +21,9 @@ class MergedBackupTest {
   @Test
   void restoreRefusesABackupOverLaterDataWithTheSameMetadata(@TempDir Path root)
       throws IOException {
-    assertThat(
-            runCommand(
-                "init",
-                "--hosts",
-                "a,b,c",
-                "--cluster-id",
-                "test",
-                "--output-dir",
-                root.toString()))
-        .isZero();
-    String configFile = root.resolve("node-1/node.yaml").toString();
-    String[] restore = {"restore", "--config", configFile, "--time", Instant.now().toString()};
+    String[] restore = formatNode(root);
     Path data = root.resolve("node-1/data");
     Path backup = root.resolve("backup");
-    assertThat(runCommand("format", "--config", configFile)).isZero();
     copyFiles(data, backup);
     DataDirectory.openDirectory(data, "test", 1).close();
 
@@ -47,6 +35,57 @@ class MergedBackupTest {
     Files.move(data, root.resolve("discarded"));
     copyFiles(backup, data);
     assertThat(runCommand(restore)).isZero();
+  }
+
+  @Test
+  void restoreAcceptsABackupThatWasWrittenOverEarlierOnes(@TempDir Path root) throws IOException {
+    String[] restore = formatNode(root);
+    Path data = root.resolve("node-1/data");
+    for (int i = 0; i < 3; i++) {
+      DataDirectory.openDirectory(data, "test", 1).close();
+      DataDirectory.openDirectory(data, "test", 1).close();
+      copyFiles(data, root.resolve("backup"));
+    }
+
+    Files.move(data, root.resolve("discarded"));
+    copyFiles(root.resolve("backup"), data);
+    assertThat(runCommand(restore)).isZero();
+  }
+
+  @Test
+  void restoreNamesTheMarkerOfADiscardedHistoryInTheBackup(@TempDir Path root) throws IOException {
+    String[] restore = formatNode(root);
+    Path data = root.resolve("node-1/data");
+    Path restored = root.resolve("restored");
+    copyFiles(data, restored);
+    DataDirectory.openDirectory(data, "test", 1).close();
+    String discardedMarker = Files.readAllLines(data.resolve("open-history")).getLast();
+    DataDirectory.openDirectory(restored, "test", 1).close();
+    DataDirectory.openDirectory(restored, "test", 1).close();
+
+    copyFiles(restored, data);
+    assertThat(runCommand(restore)).isNotZero();
+    assertThat(output.toString()).contains(": " + discardedMarker + " is not in the history");
+
+    Files.delete(data.resolve(discardedMarker));
+    assertThat(runCommand(restore)).isZero();
+  }
+
+  /** Returns the arguments that restore the node. */
+  private String[] formatNode(Path root) {
+    assertThat(
+            runCommand(
+                "init",
+                "--hosts",
+                "a,b,c",
+                "--cluster-id",
+                "test",
+                "--output-dir",
+                root.toString()))
+        .isZero();
+    String configFile = root.resolve("node-1/node.yaml").toString();
+    assertThat(runCommand("format", "--config", configFile)).isZero();
+    return new String[] {"restore", "--config", configFile, "--time", Instant.now().toString()};
   }
 
   private int runCommand(String... arguments) {

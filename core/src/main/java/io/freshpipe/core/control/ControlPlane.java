@@ -170,9 +170,11 @@ public final class ControlPlane {
       throw new IllegalArgumentException(
           "the data is from release 0.1.0, which cannot report a restore. To run that release, skip this command, restart all clients and discard their session tokens. To run this one, start this node alone, stop it, and repeat the command");
     }
-    if (VersionMarker.readVersion(files) > metadata.version()) {
+    long markedVersion = VersionMarker.readVersion(files);
+    if (markedVersion > metadata.version()) {
       throw new IllegalArgumentException(
-          "data_dir has files from after the backup; empty it, and copy the backup into it again");
+          "data_dir has files from after the backup; empty it, and copy the backup into it again. If the backup itself has files/control/version-%d, it was written over one of a discarded history: use another backup, or delete that file from data_dir to accept that answers may mix the events of both"
+              .formatted(markedVersion));
     }
     int epoch = MetadataVersions.toRestoreEpoch(restoreTime);
     if (epoch <= MetadataVersions.getRestoreEpoch(metadata.version())) {
