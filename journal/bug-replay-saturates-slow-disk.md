@@ -20,4 +20,5 @@ backfill and history copies nearly stop for about 5 s, until they have learned i
 **Result.** Three processes ran `kestrel.yaml` with uncapped replays. A preloaded library gave each a disk queue of a fixed bandwidth for 40 s. In one run
 each, the slowest acknowledgment went from 398 to 358 ms at 8 MiB/s, and from 4.2 to 2.6 s at 4 MiB/s. History copies were measured only in the model.
 
-**Left.** Sealing, merges of rows and recovery have no limit.
+**Left.** Sealing, merges of rows and recovery have no limit. At 4 MiB/s, a run without replays reached 1.6 s, so live traffic alone fills that disk. Such a
+delay can become the baseline, and replay then keeps the queue from draining. `SaturatedDiskTest` has that as an expected failure.

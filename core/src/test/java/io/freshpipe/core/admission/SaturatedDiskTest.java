@@ -7,9 +7,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.freshpipe.core.admission.AdmissionController.Sample;
 import io.freshpipe.core.runtime.WorkClass;
 import java.util.DoubleSummaryStatistics;
+import java.util.concurrent.TimeoutException;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A replay and its base copies share one disk queue with the WAL. */
 class SaturatedDiskTest {
@@ -56,6 +58,24 @@ class SaturatedDiskTest {
     runDisk(1000, Double.POSITIVE_INFINITY, 300);
 
     assertThat(workers.scheduler.getMeteredBytes() - startBytes).isGreaterThan(100_000_000);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the delay of a live burst becomes the baseline",
+      withExceptions = TimeoutException.class)
+  void replayLetsTheQueueDrainAfterLiveTrafficHasFilledTheDisk() throws TimeoutException {
+    runDisk(5000, 1e6, 1);
+    runDisk(3000, -2e6, 1);
+    runDisk(10_000, 0.2e6, 1);
+
+    // Without replay, this would drain the queue twice over.
+    runDisk(15_000, 1e6, 1);
+
+    double syncMillis = runDisk(1000, 1e6, 1).getMax();
+    if (syncMillis > 250) {
+      throw new TimeoutException("a sync takes " + syncMillis + " ms");
+    }
   }
 
   /** Returns the sync time of each tick, in milliseconds. */
