@@ -17,5 +17,6 @@ public interface RecentRecordConsumer {
       int eventIdLength,
       int fieldsHash,
       long eventTime,
-      long maxSourceTime);
+      long maxSourceTime,
+      boolean isRetryAlias);
 }

@@ -126,6 +126,7 @@ final class RecentScanTask implements SlicedTask<Long> {
         record.getEventIdLength(),
         hasher.hashStoredFields(record),
         eventTime,
-        sourceTime);
+        sourceTime,
+        record.isRetryAlias());
   }
 }

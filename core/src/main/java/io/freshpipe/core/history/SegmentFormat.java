@@ -70,11 +70,16 @@ final class SegmentFormat {
   /** Returns the value of {@link #SOURCE_TIME_COLUMN}, which is negative for a correction. */
   static long encodeSourceTime(FieldValues record) {
     long sourceTime = record.getSourceTimeMillis();
-    return record.isCorrection() ? -2 * sourceTime - (record.isAlias() ? 1 : 0) : sourceTime;
+    int flags = (record.isAlias() ? 1 : 0) | (record.isRetryAlias() ? 2 : 0);
+    return record.isCorrection() ? -4 * sourceTime - flags : sourceTime;
   }
 
   static long decodeSourceTime(long encodedTime) {
-    return encodedTime < 0 ? -encodedTime / 2 : encodedTime;
+    return encodedTime < 0 ? -encodedTime / 4 : encodedTime;
+  }
+
+  static boolean isRetryAlias(long encodedTime) {
+    return encodedTime < 0 && (-encodedTime & 2) != 0;
   }
 
   static boolean isAlias(long encodedTime) {

@@ -183,6 +183,11 @@ public final class SegmentScanner implements SortedRecords, Closeable {
   }
 
   @Override
+  public boolean isRetryAlias() {
+    return SegmentFormat.isRetryAlias(sourceTimes[row]);
+  }
+
+  @Override
   public boolean isAlias() {
     return SegmentFormat.isAlias(sourceTimes[row]);
   }

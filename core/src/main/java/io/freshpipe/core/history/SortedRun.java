@@ -210,6 +210,11 @@ final class SortedRun implements SortedRecords {
   }
 
   @Override
+  public boolean isRetryAlias() {
+    return SegmentFormat.isRetryAlias(sourceTime);
+  }
+
+  @Override
   public boolean isAlias() {
     return SegmentFormat.isAlias(sourceTime);
   }

@@ -13,7 +13,12 @@ import java.util.List;
  */
 final class AliasBuffer {
   private final List<ByteWriter> entries = new ArrayList<>();
+  private final boolean isRetry;
   private int recordCount;
+
+  AliasBuffer(boolean isRetry) {
+    this.isRetry = isRetry;
+  }
 
   void addRecord(RecordCursor record) {
     if (recordCount++ % WriteQueue.MAX_ENTRY_RECORDS == 0) {
@@ -29,7 +34,8 @@ final class AliasBuffer {
       int count =
           Math.min(WriteQueue.MAX_ENTRY_RECORDS, recordCount - i * WriteQueue.MAX_ENTRY_RECORDS);
       RecordBatch batch =
-          RecordBatch.createAliases(log.getLastOffset() + 1, count, sourceTime, entries.get(i));
+          RecordBatch.createAliases(
+              log.getLastOffset() + 1, count, sourceTime, isRetry, entries.get(i));
       log.getGroup().propose(batch.payload());
     }
   }

@@ -32,6 +32,9 @@ final class RecentIds {
   /** A slot of 20 bytes at a load of one half. A steady stream's mean load is higher. */
   static final long BYTES_PER_ID = 40;
 
+  /** The limit for one identity in a resend window, which bounds its live probe sequence. */
+  private static final int MAX_RETRY_ALIASES = 8;
+
   private static final Hasher128 HASHER = Hashing.xxh3_128();
   private static final int SHARD_COUNT = 32;
   private static final int MIN_SLOT_COUNT = 16;
@@ -47,14 +50,15 @@ final class RecentIds {
   private static final double RESIZED_LOAD_STEP = 0.15 / SHARD_COUNT;
 
   // A slot is two longs. The first has 64 hash bits, or 0 if the slot is free. The second has the
-  // event time's low 32 bits, 7 hash bits, the live flag, and the low 24 bits of the
+  // event time's low 32 bits, 7 hash bits, the live and retry flags, and the low 23 bits of the
   // record's time in seconds. The shard's index is 5 more hash bits. fieldsHashes has an int for
   // each slot. A backfill slot has its batch id instead of the event time, which its hash covers.
   private static final int SLOT_LONGS = 2;
 
   private static final long HASH_MASK = 0xFE00_0000L;
   private static final long LIVE_FLAG = 1L << 24;
-  private static final long SECONDS_MASK = LIVE_FLAG - 1;
+  private static final long RETRY_FLAG = 1L << 23;
+  private static final long SECONDS_MASK = RETRY_FLAG - 1;
 
   private final long[][] shards = new long[SHARD_COUNT][];
   private final int[][] fieldsHashes = new int[SHARD_COUNT][];
@@ -63,6 +67,7 @@ final class RecentIds {
   private final FutureEventTimes futureTimes = new FutureEventTimes();
   private final Identities buffer = new Identities(PREFETCH_COUNT);
   private final boolean[] bufferedLiveFlags = new boolean[PREFETCH_COUNT];
+  private final boolean[] bufferedRetryFlags = new boolean[PREFETCH_COUNT];
   private final long[] bufferedSourceTimes = new long[PREFETCH_COUNT];
   private final int[] bufferedBatchIds = new int[PREFETCH_COUNT];
   private int bufferedCount;
@@ -252,11 +257,51 @@ final class RecentIds {
     return copy;
   }
 
+  /** Returns whether the selected identity has a live record whose resend window has not ended. */
+  boolean isInResendWindow(long nowMillis) {
+    return countRecentSlots(LIVE_FLAG, nowMillis) > 0;
+  }
+
+  boolean canAddRetryAlias(long nowMillis) {
+    return countRecentSlots(LIVE_FLAG | RETRY_FLAG, nowMillis) < MAX_RETRY_ALIASES;
+  }
+
+  private int countRecentSlots(long flags, long nowMillis) {
+    selectSlotHash(/* eventTime= */ 0, /* isLive= */ true);
+    long[] slots = shards[getShardIndex(slotHashLow)];
+    if (slots.length == 0) {
+      return 0;
+    }
+    int slotCount = 0;
+    for (int slot = getHomeSlot(slotHashHigh, slots);
+        slots[slot] != 0;
+        slot = getNextSlot(slot, slots)) {
+      if (matchesIdentity(slots, slot) && isRecentSlot(slots[slot + 1], flags, nowMillis)) {
+        slotCount++;
+      }
+    }
+    return slotCount;
+  }
+
+  private boolean isRecentSlot(long fields, long flags, long nowMillis) {
+    return (fields & (LIVE_FLAG | RETRY_FLAG)) == flags
+        && nowMillis - getTimeMillis(fields) <= RESEND_WINDOW_MILLIS;
+  }
+
+  void addLiveRecord(long eventTime, long sourceTime, boolean isRetryAlias) {
+    addSlot(eventTime, /* isLive= */ true, sourceTime, RecordBatch.NO_BATCH_ID, isRetryAlias);
+  }
+
   void addRecord(long eventTime, boolean isLive, long sourceTime) {
     addRecord(eventTime, isLive, sourceTime, RecordBatch.NO_BATCH_ID);
   }
 
   void addRecord(long eventTime, boolean isLive, long sourceTime, int batchId) {
+    addSlot(eventTime, isLive, sourceTime, batchId, /* isRetryAlias= */ false);
+  }
+
+  private void addSlot(
+      long eventTime, boolean isLive, long sourceTime, int batchId, boolean isRetryAlias) {
     if (sourceTime < evictionLimit.sealedBeforeMillis()) {
       // The limit was an idle log's, and this record is not sealed.
       evictionLimit = evictionLimit.lowerTo(sourceTime);
@@ -286,6 +331,7 @@ final class RecentIds {
         ((isLive ? eventTime : batchId) << Integer.SIZE)
             | (slotHashLow & HASH_MASK)
             | (isLive ? LIVE_FLAG : 0)
+            | (isRetryAlias ? RETRY_FLAG : 0)
             | (seconds & SECONDS_MASK);
     fieldsHashes[shardIndex][slot / SLOT_LONGS] = fieldsHash;
     if (!isLive) {
@@ -304,6 +350,7 @@ final class RecentIds {
     bufferedBatchIds[bufferedCount] = batchId;
     hashRecord(record, buffer, bufferedCount);
     bufferedLiveFlags[bufferedCount] = isLive;
+    bufferedRetryFlags[bufferedCount] = record.isRetryAlias();
     bufferedSourceTimes[bufferedCount] = sourceTime;
     if (++bufferedCount == PREFETCH_COUNT) {
       flushBuffer();
@@ -318,11 +365,12 @@ final class RecentIds {
     prefetchSlots(buffer.values, 0, bufferedCount);
     for (int i = 0; i < bufferedCount; i++) {
       loadIdentity(buffer, i);
-      addRecord(
+      addSlot(
           buffer.getEventTime(i),
           bufferedLiveFlags[i],
           bufferedSourceTimes[i],
-          bufferedBatchIds[i]);
+          bufferedBatchIds[i],
+          bufferedRetryFlags[i]);
     }
     bufferedCount = 0;
   }
@@ -461,8 +509,8 @@ final class RecentIds {
   }
 
   /**
-   * Returns the source time, rounded up to the last millisecond of its second. An age above 194
-   * days wraps, which can only delay the eviction.
+   * Returns the source time, rounded up to the last millisecond of its second. An age above 97 days
+   * wraps, which can only delay the eviction.
    */
   private long getTimeMillis(long fields) {
     return (newestSeconds - ((newestSeconds - fields) & SECONDS_MASK)) * 1000 + 999;
@@ -470,7 +518,7 @@ final class RecentIds {
 
   private boolean matchesTime(long fields, long eventTime, boolean isLive, long nowMillis) {
     return !isLive(fields)
-        || (isLive && nowMillis - getTimeMillis(fields) <= RESEND_WINDOW_MILLIS)
+        || (isLive && isRecentSlot(fields, LIVE_FLAG, nowMillis))
         || decodeEventTime(fields, eventTime)
             <= RecordTimes.computeMaxLiveCopyTime(eventTime, !isLive);
   }

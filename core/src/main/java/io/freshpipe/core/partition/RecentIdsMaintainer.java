@@ -135,7 +135,8 @@ final class RecentIdsMaintainer {
             idLength,
             fieldsHash,
             eventTime,
-            sourceTime) -> {
+            sourceTime,
+            isRetryAlias) -> {
           if (sourceTime < minSourceTime) {
             ids.addExpiredRecord(eventTime, sourceTime);
             return;
@@ -150,7 +151,7 @@ final class RecentIdsMaintainer {
               idStart,
               idLength,
               fieldsHash);
-          ids.addRecord(eventTime, true, sourceTime);
+          ids.addLiveRecord(eventTime, sourceTime, isRetryAlias);
         },
         horizon -> {
           if (Objects.equals(loadingTable, ids)) {

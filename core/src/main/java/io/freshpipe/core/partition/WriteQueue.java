@@ -87,7 +87,8 @@ final class WriteQueue {
     final long sourceTime;
     final List<PendingWrite> writes = new ArrayList<>();
     final ByteWriter records;
-    final AliasBuffer aliases = new AliasBuffer();
+    final AliasBuffer aliases = new AliasBuffer(/* isRetry= */ false);
+    final AliasBuffer retryAliases = new AliasBuffer(/* isRetry= */ true);
     int recordCount;
     int batchId = RecordBatch.NO_BATCH_ID;
 
@@ -121,6 +122,7 @@ final class WriteQueue {
         appendToLog();
       }
       aliases.appendToLog(log, sourceTime);
+      retryAliases.appendToLog(log, sourceTime);
       // A duplicate's first copy is at or below the log's end, so a write waits for that to commit.
       for (PendingWrite write : writes) {
         write.index = log.getGroup().getLastIndex();
@@ -683,8 +685,11 @@ final class WriteQueue {
         if (copy.isConflict()) {
           host.getIngestStatistics().addConflict(cursor.getStreamId());
         } else if (isLive && !copy.hasExactLiveCopy() && host.usesRevisedOrder()) {
-          recentIds.addRecord(cursor.getTimeMillis(), true, sourceTime);
-          entry.aliases.addRecord(cursor);
+          boolean isRetry = recentIds.isInResendWindow(sourceTime);
+          if (!isRetry || recentIds.canAddRetryAlias(sourceTime)) {
+            recentIds.addLiveRecord(cursor.getTimeMillis(), sourceTime, isRetry);
+            (isRetry ? entry.retryAliases : entry.aliases).addRecord(cursor);
+          }
         }
         continue;
       }

@@ -122,7 +122,7 @@ class HistoryLookupTest {
     source.history.scanRecentRecords(
         /* jobId= */ 0,
         minTime,
-        (_, _, key, keyStart, keyLength, id, idStart, idLength, _, _, sourceTime) ->
+        (_, _, key, keyStart, keyLength, id, idStart, idLength, _, _, sourceTime, _) ->
             yielded.add(
                 String.join(
                     " ",

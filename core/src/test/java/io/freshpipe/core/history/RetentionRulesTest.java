@@ -109,7 +109,8 @@ class RetentionRulesTest {
             TestEvent.create("a", "2", START_MILLIS - 200, "closed")));
     List<TestEvent> aliases = List.of(TestEvent.create("a", "1", START_MILLIS - 100, "open"));
     log.events.addAll(aliases);
-    log.batches.add(RecordBatch.createAliases(3, 1, START_MILLIS, TestEvent.encodeAll(aliases)));
+    log.batches.add(
+        RecordBatch.createAliases(3, 1, START_MILLIS, true, TestEvent.encodeAll(aliases)));
     replica.sealBatches(log.batches);
 
     assertThat(

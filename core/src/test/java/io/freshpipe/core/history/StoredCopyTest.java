@@ -99,7 +99,7 @@ class StoredCopyTest {
     replica.history.scanRecentRecords(
         /* jobId= */ 0,
         0,
-        (_, _, _, _, _, _, _, _, hash, _, _) -> hashes.add(hash),
+        (_, _, _, _, _, _, _, _, hash, _, _, _) -> hashes.add(hash),
         result::complete,
         result::completeExceptionally);
     replica.awaitResult(result);

@@ -94,6 +94,50 @@ class TimeCorrectionTest {
   }
 
   @Test
+  void repeatedIdStoresABoundedNumberOfAliases() {
+    startCluster(2);
+
+    sendRepeatedId(1000);
+
+    assertThat(nodes.cluster.getObserver().getRecords(0)).hasSize(9);
+    assertSteps(List.of(1L));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"100, false", "20, true", "100, true"})
+  void retryDoesNotExtendTheResendWindow(int secondsAfterRetry, boolean restartsNodes) {
+    startCluster(2);
+    sendCopy("live 0");
+    nodes.timeline.runFor((135 - secondsAfterRetry) * SECOND);
+    sendCopy("live 1000");
+    nodes.timeline.runFor(secondsAfterRetry * SECOND);
+    if (restartsNodes) {
+      nodes.cluster.getMachines().forEach(SimulatedMachine::killProcess);
+      nodes.cluster.getMachines().forEach(SimulatedMachine::startProcess);
+      nodes.timeline.runFor(5 * SECOND);
+    }
+
+    sendCopy("live 1000");
+    assertSteps(List.of(1L));
+    sendCopy("live 135000");
+    assertSteps(List.of(1L, 1L));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "an id gets at most 8 retry aliases in a resend window",
+      withExceptions = InvariantViolation.class)
+  void importOfTheNinthRetryCountsOnce() {
+    startCluster(2);
+    sendRepeatedId(10);
+    sendCopy("row 9");
+
+    if (readValues().get("total").equals(2L)) {
+      throw new InvariantViolation("a resent event counts once", "the count is 2");
+    }
+  }
+
+  @Test
   @ExpectedToFail(
       value = "a duplicate backfill row gets no alias, so its time is not stored",
       withExceptions = InvariantViolation.class)
@@ -185,6 +229,13 @@ class TimeCorrectionTest {
                 .features()
                 .getValues())
         .isEqualTo(readValues());
+  }
+
+  /** Sends step 1 live, at each millisecond from 0 to {@code copyCount - 1}. */
+  private void sendRepeatedId(int copyCount) {
+    var events =
+        IntStream.range(0, copyCount).mapToObj(i -> createEvent(1, secondStart + i)).toList();
+    assertThat(nodes.writeEvents(client, "accounts", events)).allMatch(WriteResult::isAcknowledged);
   }
 
   /** Sends step 1. {@code copy} is "live" or "row", and the millisecond. */

@@ -35,6 +35,11 @@ public interface FieldValues {
     return false;
   }
 
+  /** Returns whether this alias arrived in another record's resend window, so it starts none. */
+  default boolean isRetryAlias() {
+    return false;
+  }
+
   boolean isNull(int fieldIndex);
 
   long getLong(int fieldIndex);

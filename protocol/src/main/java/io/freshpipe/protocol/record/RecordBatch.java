@@ -13,6 +13,7 @@ import io.freshpipe.protocol.MalformedDataException;
  *     #NO_BATCH_ID}. A log stores it from feature level 2
  * @param isCorrection see {@link FieldValues#isCorrection}
  * @param isAlias see {@link FieldValues#isAlias}
+ * @param isRetryAlias see {@link FieldValues#isRetryAlias}
  * @param keepsSourceTime false for a batch from 0.1.0 or earlier. Another replica may have sealed
  *     it without its source time, so its records have none on any replica
  * @param recordsStart the position in {@code payload} at which the records begin
@@ -26,6 +27,7 @@ public record RecordBatch(
     int batchId,
     boolean isCorrection,
     boolean isAlias,
+    boolean isRetryAlias,
     boolean keepsSourceTime,
     byte[] payload,
     int recordsStart) {
@@ -36,6 +38,7 @@ public record RecordBatch(
   private static final int CORRECTION_FLAG = 4;
   private static final int BATCH_ID_FLAG = 8;
   private static final int ALIAS_FLAG = 16;
+  private static final int RETRY_FLAG = 32;
 
   /** Encodes a batch from concatenated records. */
   public static RecordBatch create(
@@ -62,9 +65,9 @@ public record RecordBatch(
 
   /** Encodes a batch of aliases, which needs feature level 2. */
   public static RecordBatch createAliases(
-      long firstOffset, int recordCount, long sourceTime, ByteWriter records) {
-    return encodeBatch(
-        firstOffset, recordCount, sourceTime, CORRECTION_FLAG | ALIAS_FLAG, NO_BATCH_ID, records);
+      long firstOffset, int recordCount, long sourceTime, boolean isRetry, ByteWriter records) {
+    int flags = CORRECTION_FLAG | ALIAS_FLAG | (isRetry ? RETRY_FLAG : 0);
+    return encodeBatch(firstOffset, recordCount, sourceTime, flags, NO_BATCH_ID, records);
   }
 
   private static RecordBatch encodeBatch(
@@ -92,7 +95,13 @@ public record RecordBatch(
     int recordCount = reader.readVarInt();
     long sourceTime = reader.readVarLong();
     int flags = reader.readByte();
-    if ((flags & ~(BACKFILL_FLAG | SOURCE_TIME_FLAG | CORRECTION_FLAG | BATCH_ID_FLAG | ALIAS_FLAG))
+    if ((flags
+            & ~(BACKFILL_FLAG
+                | SOURCE_TIME_FLAG
+                | CORRECTION_FLAG
+                | BATCH_ID_FLAG
+                | ALIAS_FLAG
+                | RETRY_FLAG))
         != 0) {
       throw new MalformedDataException(
           "the batch at offset " + firstOffset + " has the unknown flags " + flags);
@@ -105,6 +114,7 @@ public record RecordBatch(
         (flags & BATCH_ID_FLAG) == 0 ? NO_BATCH_ID : reader.readVarInt(),
         (flags & CORRECTION_FLAG) != 0,
         (flags & ALIAS_FLAG) != 0,
+        (flags & RETRY_FLAG) != 0,
         (flags & SOURCE_TIME_FLAG) != 0,
         payload,
         reader.getPosition());

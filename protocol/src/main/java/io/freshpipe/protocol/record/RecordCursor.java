@@ -37,6 +37,7 @@ public final class RecordCursor implements FieldValues {
   private boolean backfill;
   private boolean isCorrection;
   private boolean isAlias;
+  private boolean isRetryAlias;
   private int decodedFieldCount;
   private byte[] tags = new byte[16];
   // A long, the bits of a double, or a string's start and length in the high and low 32 bits.
@@ -48,6 +49,7 @@ public final class RecordCursor implements FieldValues {
     sourceTime = RecordTimes.UNKNOWN_SOURCE_TIME;
     isCorrection = false;
     isAlias = false;
+    isRetryAlias = false;
   }
 
   /** Positions the cursor before the record at {@code start} of a batch's payload. */
@@ -57,6 +59,7 @@ public final class RecordCursor implements FieldValues {
     backfill = batch.backfill();
     isCorrection = batch.isCorrection();
     isAlias = batch.isAlias();
+    isRetryAlias = batch.isRetryAlias();
   }
 
   /** Advances to the next record, and returns false if there is none. */
@@ -153,6 +156,11 @@ public final class RecordCursor implements FieldValues {
   @Override
   public boolean isCorrection() {
     return isCorrection;
+  }
+
+  @Override
+  public boolean isRetryAlias() {
+    return isRetryAlias;
   }
 
   @Override
