@@ -4,31 +4,38 @@ Independent testers (models) and reviews noted these while reading the code. Non
 
 ## Loss or wrong answer
 
-- A learner that never hears a replacement process, is promoted, and then reaches only the replaced one.
-- An empty node admits any restore epoch (`PeerGate`), and a client takes any higher routing table (`RoutingCache`). A rehearsal at the address of a
-  stopped production node could therefore capture its clients.
-- `restore` accepts a `--time` before the discarded epoch, and a backup copied over later data with the same metadata version.
-- `LeaderPlanner` never withdraws `settledEpoch`, so a former replica may be deleted while only two copies are complete.
-- WAL damage that reaches through the last fragment looks like a torn tail, so `recover` is not refused.
-- A resend with a new `event_time` counts twice if the first copy's node pauses for 2 minutes while parsing it, or with its clock stopped.
-- After a stream is recreated, or two of three holders of a Kafka sequence restart, order relies on the producer resending its oldest batch first.
-- One replica misses a command, a second returns with an older disk, and the third fails: the two use the former catalog.
-- A future-dated Kafka heartbeat can hide a lag for 2 s. A producer 90 ms fast raises the order cap of its whole partition.
-- Below three machines each node votes on the time, so one machine's wrong clock can win (`ClockVoters`). Above 15, eight wrong clocks can.
-- The Python client's own reconnection may report an applied event as `REJECTED`. A 4xx on a resend discards earlier results.
-- `table/*.parquet` imports a Delta table's deleted rows. `/v1/locate` does not convert a `long` key.
-- Seen once: `promote` missed lost history when features with different windows changed together, and `--event-id-from` gave one row another id than c74e9a4.
+- A fast HTTP source that goes silent, and repeats a watermark slightly below its highest, may be `FRESH` again once that time comes.
+- A resent batch of two wrongly dated events may complete a `MajorityRun`, and advance a source's watermark.
+- `SequenceGap` assumes that resends start at the oldest batch. KafkaJS retries batches independently, and may be resumed past an outstanding one.
+- A Kafka request that is queued in a paused node may be written after the resend window.
+- A late exact resend gets no alias, so a retry of it with a new time counts again. So do two imports of one event, with and without milliseconds.
+- Equal invalid records of a producer without idempotence, with one timestamp, may be stored once.
+- After fast clocks are corrected, answers may be wrong for 4 s. `firstHorizon` and `secondLevelTimeMillis` stay too high.
+- A version gap misses metadata sequences that are ahead of the clock, as after a long drain.
+- A client or an empty node that reaches only a copy of its cluster cannot tell it from a restore.
+- After a power loss, WAL damage that starts after the last writeback of `wal/start` and reaches the end looks like a torn tail.
+- `computeSchemaHash` ignores a stream's keys, so a dropped version number can return with another key field.
+- Seen: an open Java client of c74e9a4 gets no `CLUSTER_RESTORED` after an unmarked restore.
+- Seen once: beside a full disk and a dead node, 387 Java writes were `UNKNOWN` long before their timeout. A checker that did not resend them then reported
+  531 events out of order.
 
 ## Crash or outage
 
-- The heap shares are estimates, and together with the ids, the log's tail and cached rows they exceed the heap. `BaseIndex`, computed strings in
-  folds, and the ids that a restart loads are not reserved.
-- A backfill's lookup that has no slack holds back the eviction of ids, which could refuse live writes.
-- A replay with a low `--max-rate` keeps its segments and its heap. At `disk_reserve`, a large segment of two streams may not fit its rewrite.
-- A replaced process that resumes beside a restarted peer may get its replacement retired too. `init add-node` can reuse a running node's id.
-- A disk that fills after a pair has formed stops the pair. A node in a crash loop resets its removal and replacement delays.
-- Kafka clients other than Java's and librdkafka are untested with a broker id that changes its address.
-- A command line that meets an erased address in `/v1/bootstrap` of a c74e9a4 node may fail.
-- With index nodes, a follower that has not finished a replay folds without permits, and `IndexPlanner` ignores free space.
-- An `apply` that compiles for over 10 s is discarded. An idle-priority worker can hold a lock that live writes need.
-- Seen once: after a marked restore, an unmarked one of the same backup left sessions `UNAVAILABLE`. An unopenable `identity` or WAL file stopped the start.
+- A table of ids is not counted while it loads. The indexes of bases are never evicted, so very large bases exceed `memory_limit`.
+- Seen once: a disk that was full for 35 s had all of its replicas moved away, with no delay.
+- Seen once: a write took 23.6 s after a SIGTERM beside a paused node, probably since the stopping node was part of the new pair.
+- Seen once: the `full-disk` drill left 17,184 writes unacknowledged as its outage ended.
+- Seen: SIGTERM at either end of a cut link waits 24 s for a removal that does not happen. A new node that cannot reach node 1 does not join.
+- With two machines at level 1 whose clocks differ by over 1 s, a restarted node may never be ready, which would stop a rolling upgrade.
+- If two of three replicas share a machine, the third's crash may refuse reads with short timeouts during the election.
+- A resumed Java source whose wall clock is stepped may look fast for 10 s.
+- In `FirstMetadataRule`, one unconfirmed offer may block a confirmed offer of moved nodes. An erased or rolled-back node can report before it registers.
+- Costly live events share the sealing workers, and an overload of them was slow to recover once.
+- A replay with a low `--max-rate` keeps its segments and its heap. At `disk_reserve`, a large segment may not fit its rewrite or truncation.
+- With index nodes, a follower that has not finished a replay folds without permits. An `apply` that compiles for over 10 s is discarded.
+- Kafka clients other than Java's, librdkafka, Sarama and kafka-python are untested with a broker id that changes its address.
+
+## Misleading reports
+
+- Seen: a node that restarts on a full disk says only that it is building its views. One with no trusted time does too.
+- Seen: the Java client reports a revoked node as `General OpenSslEngine problem`. `problems` names a blocked producer after it has resumed.
