@@ -23,4 +23,4 @@ concurrent logins would replace each other.
 with tokens gets 431 if it has over 255 header fields. The CPU time of handshakes is still unlimited.
 
 **Tests.** `UnauthenticatedConnectionsTest`, `ConnectionFloodTest` (all four ports of a node process), `ConnectionLimiterTest` and
-`HttpSecurityTest#onlyAnUnauthenticatedConnectionHasALimitOnHeaderLines`.
+`HttpSecurityTest#everyConnectionHasALimitOnHeaderLines`.

@@ -21,6 +21,7 @@ Independent testers (models) and reviews noted these while reading the code. Non
 
 ## Crash or outage
 
+- The workers of index feeds have no limit on their results. Slow Kafka uploads may hold all permits, and small HTTP bodies bypass their share.
 - A table of ids is not counted while it loads. The indexes of bases are never evicted, so very large bases exceed `memory_limit`.
 - Seen once: a disk that was full for 35 s had all of its replicas moved away, with no delay.
 - Seen once: a write took 23.6 s after a SIGTERM beside a paused node, probably since the stopping node was part of the new pair.

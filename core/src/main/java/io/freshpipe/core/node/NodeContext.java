@@ -23,6 +23,8 @@ import io.freshpipe.core.rowstore.RowMemory;
 import io.freshpipe.core.rowstore.RowStoreManager;
 import io.freshpipe.core.runtime.HeapBudget;
 import io.freshpipe.core.runtime.NodeRuntime;
+import io.freshpipe.core.runtime.SerialExecutor;
+import io.freshpipe.core.runtime.TaskExecutor;
 import io.freshpipe.core.runtime.WorkClass;
 import io.freshpipe.core.serving.AnswerComposers;
 import io.freshpipe.core.serving.UpdateBatchPool;
@@ -75,6 +77,7 @@ final class NodeContext implements RaftHost, ServingHost {
   private final Map<TransferReason, Long> transferCounts = new EnumMap<>(TransferReason.class);
   private final ByteWriter scratchBuffer = new ByteWriter();
   private final LargeAnswerBudget largeAnswerBudget;
+  private final TaskExecutor projectionWorkers;
   private final AnswerComposers composers = new AnswerComposers();
   private final List<RaftGroup> unflushedGroups = new ArrayList<>();
   private final Queue<BooleanSupplier> backfillAppends = new ArrayDeque<>();
@@ -97,6 +100,7 @@ final class NodeContext implements RaftHost, ServingHost {
     scheduler =
         new BackgroundScheduler(
             runtime.clock(), runtime.eventLoop(), runtime.workerWakeup(), heapBudget);
+    projectionWorkers = new SerialExecutor(scheduler);
     historyResources =
         new HistoryResources(
             scheduler,
@@ -344,6 +348,10 @@ final class NodeContext implements RaftHost, ServingHost {
   @Override
   public UpdateBatchPool getUpdatePool() {
     return updatePool;
+  }
+
+  TaskExecutor getProjectionWorkers() {
+    return projectionWorkers;
   }
 
   LargeAnswerBudget getLargeAnswerBudget() {

@@ -82,7 +82,7 @@ final class Replica implements PartitionLog.Downstream {
                 index,
                 context.getUpdatePool(),
                 context
-                    .getScheduler()
+                    .getProjectionWorkers()
                     .withSuccessListener(
                         () ->
                             liveScheduler

@@ -218,7 +218,9 @@ public final class LiveGroups {
               batch,
               watermark.offset(),
               updates,
-              group.isActive.getAsBoolean() ? workers : null,
+              group.isActive.getAsBoolean()
+                  ? workers.withSuccessListener(() -> applyWorkerResult(group))
+                  : null,
               canContinue);
       if (offset == watermark.offset()) {
         if (!group.projection.isAwaitingWorker()) {
@@ -234,6 +236,15 @@ public final class LiveGroups {
     boolean isEntryApplied = batch == null || watermark.offset() >= batch.getLastOffset();
     group.mark = new IndexedWatermark(group.mark.index() + (isEntryApplied ? 1 : 0), watermark);
     return true;
+  }
+
+  /** No heap share counts a result, so it must not wait for the group's next turn. */
+  private void applyWorkerResult(Group group) {
+    if (group.equals(findGroup(group.projection.getViewId()))
+        && group.isActive.getAsBoolean()
+        && hasWork(group)) {
+      tryAdvance(group, () -> false);
+    }
   }
 
   private void updateGroup(Group group, long nowNanos) {

@@ -282,7 +282,9 @@ public final class ClusterClock {
       long lostMillis = Math.max(0, estimatedOffsetMillis - offsetMillis);
       offsetMillis += lostMillis;
       upperOffsetMillis += lostMillis;
-      confirmedOffsetMillis += lostMillis;
+      // Only the event loop writes this field.
+      long previousOffsetMillis = confirmedOffsetMillis;
+      confirmedOffsetMillis = previousOffsetMillis + lostMillis;
       estimatedOffsetMillis = TimeLossEstimator.NO_ESTIMATE;
       isTrusted = true;
     }

@@ -68,7 +68,7 @@ final class ConnectionHandler extends ChannelInboundHandlerAdapter {
 
   private static final Logger LOGGER = LoggerFactory.getLogger(ConnectionHandler.class);
   private static final long LINGER_SECONDS = 2;
-  private static final int MAX_UNAUTHENTICATED_LINES = 256;
+  private static final int MAX_HEADER_LINES = 256;
 
   private final SharedState shared;
   private final ArrayDeque<HttpObject> backlog = new ArrayDeque<>();
@@ -101,13 +101,17 @@ final class ConnectionHandler extends ChannelInboundHandlerAdapter {
     shared.connections().recordActivity(context.channel(), false);
   }
 
-  /** Limits the heap of a caller with no token. A decoded line takes 30 times its minimum size. */
+  /**
+   * Limits the lines of one request, or before authentication of all unanswered ones. A decoded
+   * line takes 30 times its minimum size.
+   */
   void countDecodedLine() {
-    if (!isAuthenticated && ++unansweredLineCount > MAX_UNAUTHENTICATED_LINES) {
+    if (++unansweredLineCount > MAX_HEADER_LINES) {
       throw new ApiException(
           HttpResponseStatus.REQUEST_HEADER_FIELDS_TOO_LARGE,
-          "before authentication, unanswered requests may have at most "
-              + MAX_UNAUTHENTICATED_LINES
+          (isAuthenticated ? "a request" : "before authentication, unanswered requests")
+              + " may have at most "
+              + MAX_HEADER_LINES
               + " header lines");
     }
   }
@@ -124,6 +128,9 @@ final class ConnectionHandler extends ChannelInboundHandlerAdapter {
       return;
     }
     lastReadNanos = System.nanoTime();
+    if (isAuthenticated && message instanceof LastHttpContent) {
+      unansweredLineCount = 0;
+    }
     backlog.add((HttpObject) message);
     processBacklog(context);
   }

@@ -95,7 +95,7 @@ final class HttpSecurityTest {
   }
 
   @Test
-  void onlyAnUnauthenticatedConnectionHasALimitOnHeaderLines() throws IOException {
+  void everyConnectionHasALimitOnHeaderLines() throws IOException {
     String[] headers = Stream.generate(() -> "a:").limit(300).toArray(String[]::new);
     try (RawConnection connection = new RawConnection(server.getPort())) {
       for (int i = 0; i < 300; i++) {
@@ -109,7 +109,7 @@ final class HttpSecurityTest {
       connection.sendRequest("GET /metrics", new byte[0], "Authorization: Bearer read");
       connection.readReply();
       connection.sendRequest("GET /v1/openapi.yaml", new byte[0], headers);
-      assertThat(connection.readReply().status()).isEqualTo(200);
+      assertThat(connection.readReply().getError()).contains("a request may have at most 256");
     }
   }
 
