@@ -280,11 +280,9 @@ public final class ClusterClock {
     if (estimatedOffsetMillis != TimeLossEstimator.NO_ESTIMATE
         && clock.getMonotonicNanos() >= estimateDeadlineNanos) {
       long lostMillis = Math.max(0, estimatedOffsetMillis - offsetMillis);
-      offsetMillis += lostMillis;
+      offsetMillis = Math.max(offsetMillis, estimatedOffsetMillis);
       upperOffsetMillis += lostMillis;
-      // Only the event loop writes this field.
-      long previousOffsetMillis = confirmedOffsetMillis;
-      confirmedOffsetMillis = previousOffsetMillis + lostMillis;
+      confirmedOffsetMillis += lostMillis;
       estimatedOffsetMillis = TimeLossEstimator.NO_ESTIMATE;
       isTrusted = true;
     }
