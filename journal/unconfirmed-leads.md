@@ -11,6 +11,7 @@ Independent testers (models) and reviews noted these while reading the code. Non
 - A late exact resend gets no alias, so a retry of it with a new time counts again. So do two imports of one event, with and without milliseconds.
 - Equal invalid records of a producer without idempotence, with one timestamp, may be stored once.
 - After fast clocks are corrected, answers may be wrong for 4 s. `firstHorizon` and `secondLevelTimeMillis` stay too high.
+- `cp -u` or `rsync -u` of a backup over later data may pass the check of `restore`.
 - A version gap misses metadata sequences that are ahead of the clock, as after a long drain.
 - A client or an empty node that reaches only a copy of its cluster cannot tell it from a restore.
 - After a power loss, WAL damage that starts after the last writeback of `wal/start` and reaches the end looks like a torn tail.

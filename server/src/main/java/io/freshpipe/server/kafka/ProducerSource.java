@@ -92,15 +92,21 @@ final class ProducerSource {
       long producerTime = Math.max(0, Math.min(limit, batch.getMaxTimestamp() - 1));
       eventWatermark = Math.min(eventWatermark, Math.max(0, producerTime - clockLeadMillis));
     }
-    return Math.max(eventWatermark, computeHeartbeatWatermark(batch.getHeartbeatTime(), nowMillis));
+    return Math.max(eventWatermark, computeHeartbeatWatermark(batch, nowMillis));
   }
 
-  private long computeHeartbeatWatermark(long heartbeatTime, long nowMillis) {
+  private long computeHeartbeatWatermark(ProduceBatch batch, long nowMillis) {
+    long heartbeatTime = batch.getHeartbeatTime();
     // A repeat shows no progress, though its lead over cluster time has decreased.
     if (heartbeatTime <= 0 || heartbeatTime == acceptedHeartbeatTime) {
       return NO_WATERMARK;
     }
-    long clockLeadMillis = measureClockLead(heartbeatTime, nowMillis);
+    // A heartbeat that precedes an event of its batch is no step back of the clock.
+    long timestamp =
+        batch.getEvents().isEmpty()
+            ? heartbeatTime
+            : Math.max(heartbeatTime, batch.getLastTimestamp());
+    long clockLeadMillis = measureClockLead(timestamp, nowMillis);
     if (!futureFilter.checkEvent(heartbeatTime, nowMillis)) {
       return NO_WATERMARK;
     }

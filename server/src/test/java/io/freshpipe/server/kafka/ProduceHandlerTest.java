@@ -264,6 +264,24 @@ class ProduceHandlerTest {
   }
 
   @Test
+  void heartbeatBeforeAnEventOfItsBatchKeepsTheClockLead() {
+    long now = writePunctualEvents(20_000, 20_000);
+    backend.advanceClock(8000);
+    String event = "{\"event_id\":1,\"event_time\":%d,\"card_id\":\"c\"}".formatted(now + 21_000);
+    MemoryRecords batch =
+        MemoryRecords.withIdempotentRecords(
+            Compression.NONE,
+            TestRequests.PRODUCER_ID,
+            (short) 0,
+            0,
+            new SimpleRecord(now + 20_500, "freshpipe-watermark".getBytes(UTF_8), null),
+            new SimpleRecord(now + 21_000, event.getBytes(UTF_8)));
+    handler.writeRequests("switch", List.of(createRequest(batch))).join();
+
+    assertThat(backend.reportedWatermarks.getLast()).isBetween(now + 500, now + 1300);
+  }
+
+  @Test
   void correctedProducerClockLeavesNoLead() {
     writePunctualEvents(20_000, 20_000);
     long now = backend.advanceClock(500);
@@ -292,8 +310,8 @@ class ProduceHandlerTest {
   }
 
   private void writeSourceEvent(long eventTime, long timestamp) {
-    String event = "{\"event_id\":%1$d,\"event_time\":%1$d,\"card_id\":\"c\"}";
-    writeRecord("switch", timestamp, "key", event.formatted(eventTime));
+    String event = "{\"event_id\":%1$d,\"event_time\":%1$d,\"card_id\":\"c\"}".formatted(eventTime);
+    writeRecord("switch", timestamp, "key", event);
   }
 
   @Test

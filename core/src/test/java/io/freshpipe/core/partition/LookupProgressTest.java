@@ -1,0 +1,25 @@
+package io.freshpipe.core.partition;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+class LookupProgressTest {
+  @Test
+  @ExpectedToFail(
+      value = "slices without a read count as fast reads",
+      withExceptions = AssertionError.class)
+  void diskIsSlowIfEveryFifthSliceReadsForTwentyMilliseconds() {
+    LookupProgress progress = new LookupProgress(MILLISECONDS.toNanos(250));
+
+    assertThat(
+            LongStream.range(1, 100)
+                .anyMatch(
+                    readCount ->
+                        progress.checkSlow(5 * readCount, MILLISECONDS.toNanos(20 * readCount))))
+        .isTrue();
+  }
+}
