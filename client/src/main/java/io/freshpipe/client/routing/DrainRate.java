@@ -8,10 +8,12 @@ final class DrainRate {
   private long recordCount;
   private boolean hasRefusal;
   private long nanosPerRecord;
+  private long previousNanosPerRecord;
 
   /** Starts to measure when the partition's queue stops being empty. */
   void startBacklog(long now) {
     nanosPerRecord = 0;
+    previousNanosPerRecord = 0;
     startWindow(now);
   }
 
@@ -22,6 +24,7 @@ final class DrainRate {
   void recordAcknowledgment(int acknowledgedCount, long now) {
     recordCount += acknowledgedCount;
     if (now - windowStartedAt >= WINDOW_NANOS) {
+      previousNanosPerRecord = nanosPerRecord;
       // A backlog with no refusal may come from an election, and then drains far faster than it
       // grew.
       nanosPerRecord = hasRefusal || nanosPerRecord > 0 ? (now - windowStartedAt) / recordCount : 0;
@@ -33,7 +36,8 @@ final class DrainRate {
    * Returns how long {@code queuedCount} records will take, or 0 unless the leader is overloaded.
    */
   long estimateDelayNanos(int queuedCount) {
-    return queuedCount * nanosPerRecord;
+    // One slow window may be an outage that has just ended, such as a full disk.
+    return queuedCount * Math.min(nanosPerRecord, previousNanosPerRecord);
   }
 
   private void startWindow(long now) {

@@ -21,16 +21,22 @@ class WriteOrderTest {
 
   @Test
   void eventThatIsShedIsNotOvertakenByLaterEventsOfItsKeys() {
-    // The partition of device 4 takes one record in 1.5 s, and has another queued.
+    // The partition of device 4 takes two records, 1.5 s apart, and has another queued.
     int devicePartition =
         encode("a", "card_id", null, "device_id", 4).getRecords().get(0).partition();
+    int[] acceptedCount = {0};
     cluster.writeValidator =
-        write ->
-            write.partition() == devicePartition
-                    && (cluster.now < 1500 * MILLISECOND || !cluster.logs.isEmpty())
-                ? cluster.now < 100 * MILLISECOND ? ErrorCode.OVERLOADED : ErrorCode.UNAVAILABLE
-                : null;
-    for (String eventId : List.of("x", "y", "z")) {
+        write -> {
+          if (write.partition() != devicePartition) {
+            return null;
+          }
+          if (acceptedCount[0] < 2 && cluster.now >= (acceptedCount[0] + 1) * 1500L * MILLISECOND) {
+            acceptedCount[0]++;
+            return null;
+          }
+          return cluster.now < 100 * MILLISECOND ? ErrorCode.OVERLOADED : ErrorCode.UNAVAILABLE;
+        };
+    for (String eventId : List.of("w", "x", "y", "z", "zz")) {
       startWrite(WriteOptions.DEFAULT, encode(eventId, "card_id", null, "device_id", 4));
       cluster.runFor(1000);
     }
@@ -53,6 +59,21 @@ class WriteOrderTest {
         .extracting(WriteResult::status)
         .containsExactly(WriteStatus.UNKNOWN, WriteStatus.UNKNOWN, WriteStatus.ACCEPTED);
     assertThat(results.get(1).error()).contains("overtake", "overloaded");
+  }
+
+  @Test
+  void endOfAnOutageShedsNoEvent() {
+    cluster.writeValidator =
+        write -> cluster.now < 13_000 * MILLISECOND ? ErrorCode.OVERLOADED : null;
+    List<List<WriteResult>> results = new ArrayList<>();
+    for (int i = 0; i < 15_000; i++) {
+      results.add(startWrite(WriteOptions.DEFAULT, encode("e-" + i)));
+      cluster.runFor(1);
+    }
+    cluster.runFor(1000);
+
+    assertThat(results.stream().filter(result -> result.get(0).isAcknowledged()).count())
+        .isEqualTo(15_000);
   }
 
   @Test
