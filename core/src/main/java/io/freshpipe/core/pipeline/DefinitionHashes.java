@@ -20,15 +20,20 @@ public final class DefinitionHashes {
   }
 
   /**
-   * Returns a hash that identifies each stream by its name and field types instead of its id, so
-   * that it is the same after the stream is dropped and defined again.
+   * Returns a hash that identifies each stream by its name, its field types and the roles of its
+   * fields instead of its id, so that it is the same after the stream is dropped and defined again.
    */
   public static long computeSchemaHash(ViewDefinition view, Catalog catalog) {
     return computeHash(
         view,
         (hash, streamId) -> {
           StreamSchema stream = Objects.requireNonNull(catalog.findStream(streamId));
+          stream.keys().stream()
+              .filter(key -> key.entity().equals(view.entity()))
+              .forEach(key -> hash.putString(stream.fields().get(key.fieldIndex()).name()));
           hash.putString(stream.name())
+              .putString(stream.eventIdField())
+              .putString(stream.eventTimeField())
               .putLong(
                   stream.fields().stream()
                       .mapToLong(

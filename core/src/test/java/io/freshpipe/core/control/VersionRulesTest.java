@@ -166,6 +166,29 @@ final class VersionRulesTest {
   }
 
   @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "keys: {card: id, device: other} | OK",
+        "keys: {card: other} | BAD_REQUEST",
+        "keys: {card: id}, event_time_field: created | BAD_REQUEST",
+        "keys: {card: id}, event_id_field: other | BAD_REQUEST"
+      })
+  void droppedVersionNumberKeepsTheRolesOfItsFields(String settings, Status expected) {
+    String pipeline =
+        "streams: {fees: {retention: 1d, fields: {id: string, other: string}, %s}}\n"
+            + "views: {fees: {version: 1, entity: card, features: {n: {stream: fees, function: count, window: 1h}}}}";
+    runCommand(new AdminCommand.Apply(pipeline.formatted("keys: {card: id}"), 0));
+    runCommand(new AdminCommand.DropView("fees"));
+    assertThat(runCommand(new AdminCommand.DropStream("fees")).status()).isEqualTo(Status.OK);
+
+    AdminResult result = runCommand(new AdminCommand.Apply(pipeline.formatted(settings), 0));
+
+    assertThat(result.status()).isEqualTo(expected);
+    assertThat(result.message()).contains(expected == Status.OK ? "applied" : "another definition");
+  }
+
+  @ParameterizedTest
   @CsvSource({"month_fees + hour + doubled_fees, CONFLICT", "week + hour + hour_fees, OK"})
   void inputWithAnotherWindowDoesNotHideAReplacedInput(String promoted, Status expected) {
     addFeeField();
