@@ -17,7 +17,7 @@ sample for a comma between digits would have taken an address for evidence.
 
 **Cost.** A gzip file is decompressed twice, and a truncated one imports nothing. Rows that end in a delimiter which their header
 lacks are rejected, since they look exactly like shifted rows. A CSV file is parsed twice if its stream has a `double`: sampling only its first MiB
-left wrong rows stored before the error. A pipe cannot be read twice, so that remains for pipes.
+left wrong rows stored before the error. A pipe is [copied first](bug-pipe-stores-rows-before-error.md).
 
 **Test.** `AmbiguousTextTest`.
 

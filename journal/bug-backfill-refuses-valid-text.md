@@ -8,6 +8,7 @@ The gzip reader took trailing zeros for other data.
 **Fix.** The text must start like a date or an epoch time, or match `--time-format`. Parsing it instead would accept `560001`,
 and would let stray quotes hide a row whose time is invalid. Zeros after a gzip member are skipped if nothing follows them.
 
-A gzip extra field that has no subfields is still refused. Accepting it would need a second parser of gzip headers.
+Commons Compress also refused an extra field that has no subfields, which gzip and c74e9a4 accept. `GzipMembers` removes the field from each
+member before the library reads it.
 
 **Test.** `AmbiguousTextTest`.

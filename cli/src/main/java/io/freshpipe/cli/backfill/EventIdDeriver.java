@@ -1,8 +1,10 @@
 package io.freshpipe.cli.backfill;
 
 import io.freshpipe.cli.CommandException;
+import io.freshpipe.cli.backfill.InputOptions.IdTimeForm;
 import io.freshpipe.client.InputMapping;
 import io.freshpipe.client.InputProperty;
+import io.freshpipe.protocol.catalog.FieldType;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.UUID;
@@ -15,18 +17,42 @@ import org.jspecify.annotations.Nullable;
 final class EventIdDeriver {
   private final List<InputProperty> properties;
 
-  EventIdDeriver(InputMapping mapping, List<String> fieldNames) {
+  EventIdDeriver(InputMapping mapping, List<String> fieldNames, @Nullable IdTimeForm timeForm) {
     List<String> knownNames = mapping.getProperties().stream().map(InputProperty::name).toList();
     if (!knownNames.containsAll(fieldNames)) {
       throw new CommandException(
           "--event-id-from is " + fieldNames + ", expected names from " + knownNames);
     }
+    InputProperty time = mapping.getEventTime();
+    InputProperty hashedTime = selectHashedTime(mapping, fieldNames, timeForm);
     properties =
         mapping.getProperties().stream()
-            .filter(
-                property ->
-                    fieldNames.contains(property.name()) || property.equals(mapping.getEventTime()))
+            .filter(property -> fieldNames.contains(property.name()) || property.equals(time))
+            .map(property -> property.equals(time) ? hashedTime : property)
             .toList();
+  }
+
+  /**
+   * An id covers the text of a time that is a string field, and the milliseconds before that field
+   * is added. Fields are only appended, so it is no newer than a field with a higher index.
+   */
+  private static InputProperty selectHashedTime(
+      InputMapping mapping, List<String> fieldNames, @Nullable IdTimeForm timeForm) {
+    InputProperty time = mapping.getEventTime();
+    boolean isInEveryImport =
+        mapping.getSchema().keys().stream().anyMatch(key -> key.fieldIndex() >= time.index())
+            || mapping.getSchema().fields().stream()
+                .skip(time.index() + 1L)
+                .anyMatch(field -> fieldNames.contains(field.name()));
+    if (time.type() != FieldType.STRING || isInEveryImport || timeForm == IdTimeForm.TEXT) {
+      return time;
+    }
+    if (timeForm == null) {
+      throw new CommandException(
+          "--event-id-from gave other ids before '%s' was a string field, so rows could count twice; pass --event-id-time millis if they were first imported before that field was added, and otherwise --event-id-time text"
+              .formatted(time.name()));
+    }
+    return new InputProperty(time.index(), time.name(), FieldType.LONG, time.role());
   }
 
   String deriveId(@Nullable Object[] values) {

@@ -23,6 +23,12 @@ final class InputOptions {
     COMMA
   }
 
+  /** The form in which a derived event id covers the event time. */
+  enum IdTimeForm {
+    TEXT,
+    MILLIS
+  }
+
   @Option(
       names = "--time-zone",
       paramLabel = "ZONE",
@@ -78,4 +84,11 @@ final class InputOptions {
       description =
           "Derives a missing event id from the event time and these fields. Rows that agree in all of them count once.")
   List<String> eventIdFields = new ArrayList<>();
+
+  @Option(
+      names = "--event-id-time",
+      paramLabel = "text|millis",
+      description =
+          "For --event-id-from, if the event time is a string field: millis if the rows were first imported before that field was added, otherwise text.")
+  @Nullable IdTimeForm idTimeForm;
 }

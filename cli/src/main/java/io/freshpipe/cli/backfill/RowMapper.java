@@ -39,7 +39,10 @@ final class RowMapper {
     timeParser = new TimeParser(file.options());
     cellParser = new CellParser(file);
     List<String> idFields = file.options().eventIdFields;
-    idDeriver = idFields.isEmpty() ? null : new EventIdDeriver(mapping, idFields);
+    idDeriver =
+        idFields.isEmpty()
+            ? null
+            : new EventIdDeriver(mapping, idFields, file.options().idTimeForm);
     partitionValues = mapping.matchNames(Datasets.readPartitionValues(file.path())).values();
   }
 

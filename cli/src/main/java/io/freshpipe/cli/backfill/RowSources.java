@@ -16,7 +16,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Objects;
 import java.util.function.DoubleSupplier;
-import org.apache.commons.compress.compressors.gzip.GzipCompressorInputStream;
 
 /** Opens input files. A text file can also be a pipe. */
 final class RowSources {
@@ -29,6 +28,10 @@ final class RowSources {
    */
   private static final String UNDECODABLE = "\uDC00";
 
+  /** More than opening a text file reads, at 4 bytes for each character. */
+  private static final int MAX_PREFIX_BYTES = 8 * MAX_ROW_LENGTH;
+
+  private static final String GZIP_MAGIC = "\u001f\u008b";
   private static final int BUFFER_SIZE = 1 << 16;
   private static final char BYTE_ORDER_MARK = '\uFEFF';
 
@@ -36,10 +39,67 @@ final class RowSources {
 
   /** Opens {@code file} in the format that its content shows. */
   static RowSource openFile(SourceFile file) throws IOException {
-    RowSource source = openSource(file);
+    return Files.isRegularFile(file.path()) ? openRegularFile(file, file.path()) : openPipe(file);
+  }
+
+  /** Copies the pipe to a temporary file if its end can invalidate its first rows. */
+  private static RowSource openPipe(SourceFile file) throws IOException {
+    InputStream pipe = new BufferedInputStream(new FileInputStream(file.path().toFile()));
+    try {
+      if (!needsSecondPass(file, pipe)) {
+        return openStream(file, pipe, /* size= */ 0);
+      }
+    } catch (IOException | RuntimeException e) {
+      pipe.close();
+      throw e;
+    }
+    try (pipe) {
+      Path copy = Files.createTempFile("freshpipe-backfill-", null);
+      copy.toFile().deleteOnExit();
+      try {
+        copyPipe(pipe, copy);
+        return openRegularFile(file, copy);
+      } finally {
+        // The source keeps it open.
+        Files.delete(copy);
+      }
+    }
+  }
+
+  private static boolean needsSecondPass(SourceFile file, InputStream pipe) throws IOException {
+    if (startsWith(pipe, GZIP_MAGIC)) {
+      return true;
+    }
+    pipe.mark(MAX_PREFIX_BYTES);
+    // Closing this source would close the pipe.
+    RowSource prefix = openStream(file.withoutWarnings(), pipe, /* size= */ 0);
+    pipe.reset();
+    return prefix instanceof CsvSource csv && csv.needsSample();
+  }
+
+  private static void copyPipe(InputStream pipe, Path copy) throws IOException {
+    try (OutputStream output = Files.newOutputStream(copy)) {
+      pipe.transferTo(output);
+    } catch (IOException e) {
+      throw new IOException(
+          "copying the pipe to %s failed, so no row was read: %s; an uncompressed pipe with --decimal-mark needs no copy"
+              .formatted(copy, e.getMessage()),
+          e);
+    }
+  }
+
+  /** Opens {@code file}, whose bytes are in {@code contentPath}. */
+  private static RowSource openRegularFile(SourceFile file, Path contentPath) throws IOException {
+    try (InputStream content =
+        new BufferedInputStream(new FileInputStream(contentPath.toFile()), BUFFER_SIZE)) {
+      if (startsWith(content, GZIP_MAGIC)) {
+        verifyGzip(content);
+      }
+    }
+    RowSource source = openSource(file, contentPath);
     // An imported row cannot be corrected, so the decimal mark is settled before the first one.
-    if (source instanceof CsvSource csv && csv.needsSample() && Files.isRegularFile(file.path())) {
-      try (RowSource copy = openSource(file.withoutWarnings())) {
+    if (source instanceof CsvSource csv && csv.needsSample()) {
+      try (RowSource copy = openSource(file.withoutWarnings(), contentPath)) {
         csv.sampleFile((CsvSource) copy);
       } catch (IOException | RuntimeException e) {
         source.close();
@@ -49,20 +109,25 @@ final class RowSources {
     return source;
   }
 
-  private static RowSource openSource(SourceFile file) throws IOException {
-    long size = Files.size(file.path());
-    CountingStream counter = new CountingStream(new FileInputStream(file.path().toFile()));
+  private static RowSource openSource(SourceFile file, Path contentPath) throws IOException {
+    long size = Files.size(contentPath);
+    return openStream(file, new FileInputStream(contentPath.toFile()), size);
+  }
+
+  private static RowSource openStream(SourceFile file, InputStream content, long size)
+      throws IOException {
+    CountingStream counter = new CountingStream(content);
     try {
       InputStream input = new BufferedInputStream(counter, BUFFER_SIZE);
       if (startsWith(input, "PAR1")) {
         input.close();
+        if (!Files.isRegularFile(file.path())) {
+          throw new IOException("Parquet cannot be read from a pipe; save it to a file");
+        }
         return new ParquetSource(file);
       }
-      if (startsWith(input, "\u001f\u008b")) {
-        if (Files.isRegularFile(file.path())) {
-          verifyGzip(file.path());
-        }
-        input = new BufferedInputStream(openGzip(input), BUFFER_SIZE);
+      if (startsWith(input, GZIP_MAGIC)) {
+        input = new BufferedInputStream(GzipMembers.openGzip(input), BUFFER_SIZE);
       }
       if (startsWith(input, "PK\u0003\u0004")) {
         throw new IOException(
@@ -90,30 +155,9 @@ final class RowSources {
     }
   }
 
-  /** Unlike the JDK's stream, this one fails on trailing bytes that are not a complete member. */
-  private static InputStream openGzip(InputStream input) throws IOException {
-    return GzipCompressorInputStream.builder()
-        .setInputStream(input)
-        .setDecompressConcatenated(true)
-        .setOnMemberEnd(_ -> skipZeroPadding(input))
-        .get();
-  }
-
-  /** Skips the zeros with which block-oriented writers fill the end of a file, as gzip does. */
-  private static void skipZeroPadding(InputStream input) throws IOException {
-    if (startsWith(input, "\0")) {
-      for (int value = input.read(); value >= 0; value = input.read()) {
-        if (value != 0) {
-          throw new IOException("data follows the zero padding after a gzip member");
-        }
-      }
-    }
-  }
-
   /** A checksum follows its data, and an imported row cannot be corrected, so this runs first. */
-  private static void verifyGzip(Path path) throws IOException {
-    try (InputStream compressed = new BufferedInputStream(Files.newInputStream(path), BUFFER_SIZE);
-        InputStream input = openGzip(compressed)) {
+  private static void verifyGzip(InputStream compressed) throws IOException {
+    try (InputStream input = GzipMembers.openGzip(compressed)) {
       input.transferTo(OutputStream.nullOutputStream());
     } catch (IOException e) {
       throw new IOException(

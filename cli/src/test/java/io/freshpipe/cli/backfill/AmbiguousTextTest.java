@@ -110,11 +110,41 @@ final class AmbiguousTextTest {
   }
 
   @Test
-  void gzipChecksumIsVerifiedBeforeTheFirstRow() throws IOException {
+  void gzipChecksumIsVerifiedBeforeTheFirstRow() throws IOException, InterruptedException {
     byte[] member = compressText("e,5,c,1,\n".repeat(200_000));
     member[member.length - 8] ^= 1;
 
     assertThatThrownBy(() -> readGzipWithSuffix(member)).hasMessageContaining("no row was read");
+    assertThatThrownBy(() -> readInputThroughPipe("amount"))
+        .hasMessageContaining("no row was read");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 3, 65_535})
+  void gzipExtraFieldNeedsNoSubfields(int length) throws IOException, InterruptedException {
+    ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+    for (String text : List.of(HEADER + "a,5,c,1,\n", "b,5,c,2,\n")) {
+      byte[] member = compressText(text);
+      member[3] = 4;
+      bytes.write(member, 0, 10);
+      bytes.write(length);
+      bytes.write(length >> 8);
+      bytes.write("x".repeat(length).getBytes(StandardCharsets.UTF_8));
+      bytes.write(member, 10, member.length - 10);
+    }
+    Path file = Files.write(directory.resolve("input"), bytes.toByteArray());
+
+    assertThat(ImportFixture.readColumn(file, options, "amount")).containsExactly("1.0", "2.0");
+    assertThat(readInputThroughPipe("amount")).containsExactly("1.0", "2.0");
+  }
+
+  @Test
+  void pipeWithAKnownDecimalMarkIsReadBeyondItsPrefix() throws IOException, InterruptedException {
+    options.decimalMark = InputOptions.DecimalMark.POINT;
+    String rows = ("b,TIME,c,1.250," + "\u20ac".repeat(1000) + "\n").repeat(3000);
+    List<String> amounts = readText(HEADER + rows, "amount");
+
+    assertThat(readInputThroughPipe("amount")).hasSize(3000).isEqualTo(amounts);
   }
 
   @ParameterizedTest
@@ -152,7 +182,7 @@ final class AmbiguousTextTest {
   }
 
   @Test
-  void decimalCommaAfterTheSampleEndsTheConvention() throws IOException {
+  void decimalCommaAfterTheSampleEndsTheConvention() throws IOException, InterruptedException {
     String ambiguousRow = "a\tTIME\tc\t1.250\t\n";
     String rows =
         ("b\tTIME\tc\t1\t" + "x".repeat(1000) + "\n").repeat(1100) + "c\tTIME\tc\t12,50\t\n";
@@ -162,8 +192,7 @@ final class AmbiguousTextTest {
     List<String> amounts = readText(TAB_HEADER + ambiguousRow + rows, "amount");
     assertThat(amounts.getFirst()).contains("--decimal-mark");
     assertThat(amounts.getLast()).isEqualTo("12.5");
-    assertThatThrownBy(() -> readInputThroughPipe("amount"))
-        .hasMessageContainingAll("line 1103 has a decimal comma", "from line 2");
+    assertThat(readInputThroughPipe("amount")).isEqualTo(amounts);
   }
 
   @Test

@@ -1,26 +1,43 @@
 package io.freshpipe.cli.backfill;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.freshpipe.cli.CommandException;
+import io.freshpipe.cli.backfill.InputOptions.IdTimeForm;
 import io.freshpipe.client.InputMapping;
 import io.freshpipe.protocol.catalog.FieldType;
 import io.freshpipe.protocol.catalog.StreamSchema;
+import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 final class EventIdDeriverTest {
   @Test
-  @ExpectedToFail(
-      value = "a released id hashes the text of a time that is a string field",
-      withExceptions = AssertionError.class)
   void idDoesNotChangeWhenTheEventTimeBecomesAStringField() {
-    assertThat(deriveId("card", "event_time")).isEqualTo(deriveId("card"));
+    assertThatThrownBy(() -> deriveId(null, "card", "event_time"))
+        .isInstanceOf(CommandException.class)
+        .hasMessageContaining("--event-id-time");
+    assertThat(deriveId(IdTimeForm.MILLIS, "card", "event_time")).isEqualTo(deriveId(null, "card"));
   }
 
-  private static String deriveId(String... fieldNames) {
+  @Test
+  void releasedIdsAreUnchanged() {
+    assertThat(deriveId(null, "card")).isEqualTo(hashText("1:c,13:1799323200000,"));
+    assertThat(deriveId(IdTimeForm.TEXT, "card", "event_time"))
+        .isEqualTo(hashText("1:c,20:2027-01-07T12:00:00Z,"));
+    assertThat(deriveId(null, "event_time", "card"))
+        .isEqualTo(hashText("20:2027-01-07T12:00:00Z,1:c,"));
+  }
+
+  private static String hashText(String text) {
+    return UUID.nameUUIDFromBytes(text.getBytes(StandardCharsets.UTF_8)).toString();
+  }
+
+  private static String deriveId(IdTimeForm timeForm, String... fieldNames) {
     InputMapping mapping =
         new InputMapping(
             new StreamSchema(
@@ -30,11 +47,12 @@ final class EventIdDeriverTest {
                 Stream.of(fieldNames)
                     .map(name -> new StreamSchema.Field(name, FieldType.STRING))
                     .toList(),
-                List.of(new StreamSchema.KeyBinding(1, "card", 0)),
+                List.of(
+                    new StreamSchema.KeyBinding(1, "card", List.of(fieldNames).indexOf("card"))),
                 "event_id",
                 "event_time",
                 List.of()));
-    return new EventIdDeriver(mapping, List.of("card"))
+    return new EventIdDeriver(mapping, List.of("card"), timeForm)
         .deriveId(
             mapping.matchNames(Map.of("card", "c", "event_time", "2027-01-07T12:00:00Z")).values());
   }
