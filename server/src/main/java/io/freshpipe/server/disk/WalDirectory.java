@@ -108,6 +108,8 @@ final class WalDirectory {
     try (FileChannel channel = FileChannel.open(file, StandardOpenOption.WRITE)) {
       FileOperations.writeFully(
           channel, format.encodeFileHeader(new FileHeader(fileNumber, salt)), 0);
+      FileOperations.writeFully(
+          channel, WalFormat.encodeTerminator(salt), WalFormat.FILE_HEADER_BYTES);
       channel.force(false);
     }
     Files.move(file, getFile(fileNumber), StandardCopyOption.ATOMIC_MOVE);
@@ -116,8 +118,19 @@ final class WalDirectory {
     return salt;
   }
 
+  /** Erases a file from {@code position} on, and stores the terminator there. */
+  void terminateFile(long position, long salt) throws IOException {
+    Path file = getFile(format.getFileNumber(position));
+    fillWithZeros(file, format.getOffset(position));
+    try (FileChannel channel = FileChannel.open(file, StandardOpenOption.WRITE)) {
+      FileOperations.writeFully(
+          channel, WalFormat.encodeTerminator(salt), format.getOffset(position));
+      channel.force(false);
+    }
+  }
+
   /** Overwrites a file with zeros from {@code offset} to its full size, in synced steps. */
-  void fillWithZeros(Path file, int offset) throws IOException {
+  private void fillWithZeros(Path file, int offset) throws IOException {
     ByteBuffer zeros =
         ByteBuffer.allocate(Math.min(format.fileBytes(), FileOperations.SYNC_INTERVAL_BYTES));
     try (FileChannel channel =

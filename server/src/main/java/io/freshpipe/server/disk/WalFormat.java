@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  * <pre>
  * file header:  checksum(4) magic(4) version(4) file size(4) file number(8) salt(8)
  * fragment:     checksum(4) flags(1) length(3) salt(8) payload
+ * terminator:   complement of the salt(8), which the next fragment overwrites
  * </pre>
  *
  * <p>A checksum is the CRC32C of the bytes that follow it. A batch is one fragment, or several if
@@ -27,6 +28,7 @@ record WalFormat(int fileBytes) {
 
   private static final int MAGIC = 0x4650574C; // "FPWL"
   private static final int VERSION = 1;
+  private static final int SECTOR_BYTES = 512;
 
   record FileHeader(long fileNumber, long salt) {}
 
@@ -128,6 +130,19 @@ record WalFormat(int fileBytes) {
             && contents.getInt(offset)
                 == computeChecksum(contents, offset, FRAGMENT_HEADER_BYTES + length);
     return intact ? descriptor : -1;
+  }
+
+  static ByteBuffer encodeTerminator(long salt) {
+    return ByteBuffer.allocate(Long.BYTES).putLong(0, ~salt);
+  }
+
+  /**
+   * Returns whether no fragment was written at {@code offset}. The previous release wrote zeros
+   * there. Within a sector they are no damage, which would have reached the preceding fragment.
+   */
+  static boolean hasTerminator(ByteBuffer contents, int offset, long salt) {
+    long value = contents.getLong(offset);
+    return value == ~salt || (value == 0 && offset % SECTOR_BYTES != 0);
   }
 
   static int computeChecksum(ByteBuffer buffer, int offset, int length) {

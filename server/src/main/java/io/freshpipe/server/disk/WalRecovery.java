@@ -35,6 +35,9 @@ final class WalRecovery {
   /** The position after the last whole batch. */
   private long endPosition;
 
+  /** Whether reading stopped at the terminator, in a file of full size. */
+  private boolean isTerminated;
+
   /**
    * Where appending resumes.
    *
@@ -81,7 +84,7 @@ final class WalRecovery {
     // Intact fragments after the end would return once new batches led up to them.
     directory.discardFilesFrom(salt == null ? endFileNumber : endFileNumber + 1);
     if (salt != null) {
-      directory.fillWithZeros(directory.getFile(endFileNumber), format.getOffset(endPosition));
+      directory.terminateFile(endPosition, salt);
     }
     directory.releaseFilesBefore(firstFileNumber);
     return new Result(
@@ -110,6 +113,9 @@ final class WalRecovery {
       int offset = format.getOffset(position);
       int descriptor = WalFormat.decodeFragment(contents, offset, header.salt());
       if (descriptor < 0) {
+        isTerminated =
+            contents.limit() >= format.fileBytes()
+                && WalFormat.hasTerminator(contents, offset, header.salt());
         return;
       }
       acceptFragment(descriptor, contents.array(), offset + WalFormat.FRAGMENT_HEADER_BYTES);
@@ -117,8 +123,8 @@ final class WalRecovery {
   }
 
   /**
-   * Returns whether the WAL may have continued after {@code position}, where reading stopped. An
-   * interrupted write leaves whole files, and normally no intact fragment after the torn one.
+   * Returns whether the WAL may have continued after {@code position}, where reading stopped. A
+   * torn fragment counts, since it cannot be told from one that was damaged after its sync.
    */
   private boolean isDamaged() throws IOException {
     long fileNumber = format.getFileNumber(position);
@@ -127,7 +133,7 @@ final class WalRecovery {
     if (!saltsByFileNumber.containsKey(fileNumber)) {
       return !Files.notExists(file) || !laterFiles.isEmpty();
     }
-    return Files.size(file) < format.fileBytes()
+    return !isTerminated
         || hasFragmentFrom(file, format.getOffset(position))
         || (!laterFiles.isEmpty()
             && hasFragmentFrom(laterFiles.getFirst(), WalFormat.FILE_HEADER_BYTES));

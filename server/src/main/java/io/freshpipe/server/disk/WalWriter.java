@@ -68,8 +68,12 @@ final class WalWriter implements Closeable {
       return;
     }
     int endOffset = bufferOffset + buffer.position();
+    if (format.getFileNumber(position) == openFile.number()) {
+      buffer.put(WalFormat.encodeTerminator(openFile.salt()));
+    }
     // A write of part of an uncached page would first read that page from the disk.
-    buffer.put(ZERO_PAGE, 0, Math.floorMod(-endOffset, WalFormat.PAGE_BYTES));
+    buffer.put(
+        ZERO_PAGE, 0, Math.floorMod(-(bufferOffset + buffer.position()), WalFormat.PAGE_BYTES));
     FileOperations.writeFully(openFile.channel(), buffer.flip(), bufferOffset);
     openFile.channel().force(false);
     buffer.clear();

@@ -23,6 +23,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class DiskWalTest {
   private static final int FILE_BYTES = 8192;
@@ -227,13 +228,43 @@ class DiskWalTest {
     assertThat(marker.describeDamage()).isEmpty();
   }
 
-  @Test
-  void doesNotMarkAWriteThatWasTornBeforeItsSync() throws IOException {
-    writeBatches(1);
+  @ParameterizedTest
+  @CsvSource({
+    "1000, 1300, 1301, 1", // One byte of the last fragment.
+    "1000, 1024, 4096, 0", // Sectors from inside it.
+    "1024, 1024, 4096, 0", // Sectors from its start.
+    "1024, 1024, 4096, 1"
+  })
+  void marksDamageToTheLastFragmentAfterAPowerLoss(
+      int fragmentOffset, int fromOffset, int toOffset, byte value) throws IOException {
+    try (DiskWal wal = openWal()) {
+      appendBatch(
+          wal, fragmentOffset - WalFormat.FILE_HEADER_BYTES - WalFormat.FRAGMENT_HEADER_BYTES);
+    }
     byte[] startContents = Files.readAllBytes(directory.resolve("start"));
     writeBatches(1);
     Files.write(directory.resolve("start"), startContents);
-    flipByte(1, 3000);
+    byte[] contents = Files.readAllBytes(getFile(1));
+    Arrays.fill(contents, fromOffset, toOffset, value);
+    Files.write(getFile(1), contents);
+
+    assertThat(recoverBatches()).hasSize(1);
+    assertThat(new WalDamageMarker(directory).describeDamage()).isPresent();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1000, 1024, 4092, 4096, FILE_BYTES - 17, FILE_BYTES - 16, FILE_BYTES})
+  void doesNotMarkAnIntactEndInARecycledFile(int endOffset) throws IOException {
+    byte[] staleContents = new byte[FILE_BYTES];
+    random.nextBytes(staleContents);
+    Files.write(directory.resolve("a.free"), staleContents);
+    Files.write(directory.resolve("b.free"), staleContents);
+    try (DiskWal wal = openWal()) {
+      appendBatch(wal, endOffset - WalFormat.FILE_HEADER_BYTES - WalFormat.FRAGMENT_HEADER_BYTES);
+      await().pollInterval(Duration.ofMillis(5)).until(() -> Files.exists(getFile(2)));
+    }
+
+    recoverBatches();
 
     assertThat(recoverBatches()).hasSize(1);
     assertThat(new WalDamageMarker(directory).describeDamage()).isEmpty();
