@@ -19,13 +19,18 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
+import java.util.UUID;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** A {@link FileStore} on a local file system, which keeps its files out of the page cache. */
 public final class DiskFileStore implements FileStore {
+  private static final Logger LOGGER = LoggerFactory.getLogger(DiskFileStore.class);
   private static final int CHUNK_BYTES = FileOperations.SYNC_INTERVAL_BYTES;
   private static final int MIN_DIRECT_WRITE_BYTES = 128 << 10;
   private static final long READ_EVICTION_INTERVAL_BYTES = 8 << 20;
@@ -33,10 +38,16 @@ public final class DiskFileStore implements FileStore {
   private static final int MAX_NAME_LENGTH = 1024;
   private static final Pattern NAME_COMPONENT = Pattern.compile("(?!\\.\\.?$)[\\w.@=+,-]+");
 
-  // EIO, EUCLEAN, EBADMSG and ELOOP. The JDK exposes no error number.
+  // EUCLEAN, EBADMSG and ELOOP. The JDK exposes no error number.
+  private static final Pattern CORRUPTION_REASON =
+      Pattern.compile("Structure needs cleaning|Bad message|Too many levels of symbolic links");
+
+  // Also EIO, which can be transient, and affect all replicas at once.
   private static final Pattern DAMAGED_INODE_REASON =
-      Pattern.compile(
-          "Input/output error|Structure needs cleaning|Bad message|Too many levels of symbolic links");
+      Pattern.compile("Input/output error|" + CORRUPTION_REASON.pattern());
+
+  private static final Set<String> REPLICATED_DIRECTORY_NAMES =
+      Set.of("history", "bases", "checkpoints");
 
   private final Path root;
   private final Path temporaryDirectory;
@@ -95,7 +106,7 @@ public final class DiskFileStore implements FileStore {
 
     List<Path> entries;
     try {
-      entries = FileOperations.listDirectory(directory.isEmpty() ? root : resolveName(directory));
+      entries = listEntries(directory.isEmpty() ? root : resolveName(directory));
     } catch (NoSuchFileException absent) {
       return List.of();
     }
@@ -114,6 +125,42 @@ public final class DiskFileStore implements FileStore {
     }
     files.sort(Comparator.comparing(FileInfo::name));
     return files;
+  }
+
+  private List<Path> listEntries(Path directory) throws IOException {
+    try {
+      return FileOperations.listDirectory(directory);
+    } catch (FileSystemException failure) {
+      if (!isReplaceable(directory, failure)) {
+        throw failure;
+      }
+      return listOrQuarantine(directory);
+    }
+  }
+
+  /** Lists the directory again, since another thread may have replaced it by now. */
+  private synchronized List<Path> listOrQuarantine(Path directory) throws IOException {
+    try {
+      return FileOperations.listDirectory(directory);
+    } catch (FileSystemException failure) {
+      if (!isReplaceable(directory, failure)) {
+        throw failure;
+      }
+      Path target =
+          directory.resolveSibling(directory.getFileName() + ".damaged-" + UUID.randomUUID());
+      Files.move(directory, target, StandardCopyOption.ATOMIC_MOVE);
+      FileOperations.syncPath(Objects.requireNonNull(directory.getParent()));
+      LOGGER.warn(
+          "Renamed a damaged directory to {}; peers will restore its files: {}",
+          target,
+          failure.toString());
+      return List.of();
+    }
+  }
+
+  private static boolean isReplaceable(Path directory, FileSystemException failure) {
+    return REPLICATED_DIRECTORY_NAMES.contains(String.valueOf(directory.getFileName()))
+        && CORRUPTION_REASON.matcher(String.valueOf(failure.getReason())).lookingAt();
   }
 
   @Override

@@ -11,7 +11,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class DamagedInodeTest {
   @Test
@@ -35,15 +34,28 @@ class DamagedInodeTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a directory that cannot be opened is not replaced",
-      withExceptions = AssertionError.class)
   void damagedDirectoryCanBeListed(@TempDir Path root) throws IOException {
     try (DataDirectory directory = DataDirectory.openDirectory(root, "test", 1)) {
       DiskFileStore files = new DiskFileStore(directory, 0);
       Files.createSymbolicLink(directory.getFilesDirectory().resolve("bases"), Path.of("bases"));
 
       assertThatCode(() -> files.listFiles("bases")).doesNotThrowAnyException();
+      try (var writer = files.createFile("bases/new")) {
+        writer.publish();
+      }
+      assertThat(files.listFiles("bases")).containsExactly(new FileInfo("bases/new", 0));
+    }
+  }
+
+  @Test
+  void damagedDirectoryThatNoPeerCanRestoreIsNotTakenAsEmpty(@TempDir Path root)
+      throws IOException {
+    try (DataDirectory directory = DataDirectory.openDirectory(root, "test", 1)) {
+      DiskFileStore files = new DiskFileStore(directory, 0);
+      Files.createSymbolicLink(
+          directory.getFilesDirectory().resolve("control"), Path.of("control"));
+
+      assertThatThrownBy(() -> files.listFiles("control")).hasMessageContaining("control");
     }
   }
 }
