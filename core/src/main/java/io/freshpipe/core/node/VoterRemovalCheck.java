@@ -19,26 +19,38 @@ public final class VoterRemovalCheck {
   private final NodeContext context;
   private final ReplicaSet replicaSet;
   private final long startNanos;
+  private long leadersAskedNanos;
 
   VoterRemovalCheck(NodeContext context, ReplicaSet replicaSet) {
     this.context = context;
     this.replicaSet = replicaSet;
     startNanos = context.getNowNanos();
+    leadersAskedNanos = startNanos;
   }
 
   /** Also asks the peers for a frame, so the event loop must call it every few milliseconds. */
   public boolean isRemovalPending() {
     // Two followers may exchange no other frames.
     replicaSet.findPeerIds().forEach(context.getNetwork()::requestFrame);
-    return replicaSet.getGroups().stream().anyMatch(this::isRemovalPending);
+    List<RaftGroup> pendingGroups =
+        replicaSet.getGroups().stream().filter(this::isRemovalPending).toList();
+    if (context.getNowNanos() - leadersAskedNanos > ANSWER_TIMEOUT_NANOS) {
+      leadersAskedNanos = context.getNowNanos();
+      // The leader of an idle group sends an append only on request.
+      pendingGroups.forEach(RaftGroup::requestProof);
+    }
+    return !pendingGroups.isEmpty();
   }
 
   private boolean isRemovalPending(RaftGroup group) {
     Membership membership = group.getReportedMembership();
     List<Integer> reporterIds = membership.listRestartReporters(context.getNodeId());
+    // A committed pair removes neither of its voters.
     if (!membership.isVoter(context.getNodeId())
+        || reporterIds.size() == 1
         || group.getBlockedReason() != null
-        || reporterIds.stream().allMatch(this::isResponsive)) {
+        || reporterIds.stream()
+            .allMatch(nodeId -> isResponsive(nodeId) || isReachedByLeader(group, nodeId))) {
       return false;
     }
     // Until a quorum has answered, it is unknown which of the peers has failed.
@@ -50,6 +62,14 @@ public final class VoterRemovalCheck {
         answeringIds.size() < membership.getQuorumSize() ? membership.voters() : answeringIds;
     return context.getNowNanos() - startNanos < ANSWER_TIMEOUT_NANOS
         || candidateIds.stream().filter(this::canJoinQuorum).count() >= membership.getQuorumSize();
+  }
+
+  /**
+   * Returns whether a peer went on answering the leader, so that only its link to this node is cut.
+   */
+  private boolean isReachedByLeader(RaftGroup group, int nodeId) {
+    long answeredNanos = Math.max(startNanos, context.getNetwork().getReceivedEchoNanos(nodeId));
+    return group.hasLeaderReachedAllSince(answeredNanos + ANSWER_TIMEOUT_NANOS);
   }
 
   /** An unresponsive peer may only be paused, unless its process has ended. */

@@ -222,7 +222,7 @@ final class Election {
     }
   }
 
-  private boolean hasRecentPreVote(long nowNanos) {
+  boolean hasRecentPreVote(long nowNanos) {
     return nowNanos - lastPreVoteNanos < CUT_LINK_NANOS / 2;
   }
 

@@ -2,6 +2,7 @@ package io.freshpipe.core.raft;
 
 import io.freshpipe.core.raft.RaftMessage.Append;
 import io.freshpipe.core.raft.RaftMessage.AppendReply;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -12,6 +13,7 @@ final class FollowerState {
   private final GroupStorage storage;
   private final RaftLog log;
   private final RaftListener listener;
+  private final BooleanSupplier hasRecentPreVote;
   // The log agrees with the leader's up to here.
   private long verifiedIndex;
   private long rejectedAfterIndex = RaftMessage.NOT_REJECTED;
@@ -26,12 +28,17 @@ final class FollowerState {
   private boolean isProofDue;
   private long contactNanos;
 
-  FollowerState(HeartbeatLink link, GroupStorage storage, RaftListener listener) {
+  FollowerState(
+      HeartbeatLink link,
+      GroupStorage storage,
+      RaftListener listener,
+      BooleanSupplier hasRecentPreVote) {
     leaderId = link.peerId;
     attachment = link.new Attachment();
     this.storage = storage;
     this.log = storage.getLog();
     this.listener = listener;
+    this.hasRecentPreVote = hasRecentPreVote;
   }
 
   int getLeaderId() {
@@ -68,7 +75,8 @@ final class FollowerState {
             && (reply.eligibility() != eligibility.get()
                 || reply.archivedOffset() != listener.getArchivedOffset()
                 || reply.acceptsWrites() != listener.acceptsWrites()
-                || reply.acceptsBackfill() != listener.acceptsBackfill());
+                || reply.acceptsBackfill() != listener.acceptsBackfill()
+                || reply.hasRecentPreVote() != hasRecentPreVote.getAsBoolean());
     hasRepliedSinceTick = false;
     return isReplyDue;
   }
@@ -156,7 +164,8 @@ final class FollowerState {
             eligibility.get(),
             listener.acceptsWrites(),
             listener.acceptsBackfill(),
-            isProofDue);
+            isProofDue,
+            hasRecentPreVote.getAsBoolean());
     lastReply = reply;
     hasRepliedSinceTick = true;
     rejectedAfterIndex = RaftMessage.NOT_REJECTED;

@@ -37,10 +37,7 @@ final class IncarnationCheck {
       requestId = host.getRandom().nextLong();
       incarnationsByReporter.clear();
     }
-    List<Integer> peerIds = next.voters().stream().filter(id -> id != host.getNodeId()).toList();
-    Map<Integer, Long> expected = host.getIncarnations(peerIds);
-    List<Integer> unverifiedIds =
-        peerIds.stream().filter(peerId -> !hasReported(peerId, expected)).toList();
+    List<Integer> unverifiedIds = findUnverifiedVoters(next.voters());
     unverifiedIds.forEach(id -> host.sendMessage(id, groupId, new ReportRequest(requestId)));
     return unverifiedIds.isEmpty();
   }
@@ -52,6 +49,13 @@ final class IncarnationCheck {
       incarnationsByReporter.put(peerId, report.incarnations());
     }
     return isRequested;
+  }
+
+  /** Returns those of {@code voterIds} that lack a report, or have not adopted the others. */
+  List<Integer> findUnverifiedVoters(List<Integer> voterIds) {
+    List<Integer> peerIds = voterIds.stream().filter(id -> id != host.getNodeId()).toList();
+    Map<Integer, Long> expected = host.getIncarnations(peerIds);
+    return peerIds.stream().filter(peerId -> !hasReported(peerId, expected)).toList();
   }
 
   private boolean hasReported(int peerId, Map<Integer, Long> expected) {

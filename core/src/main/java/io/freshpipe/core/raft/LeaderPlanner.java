@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 
 /** Schedules a leader's membership changes and transfers toward the group's target placement. */
 final class LeaderPlanner {
@@ -22,6 +23,10 @@ final class LeaderPlanner {
 
   // The entry that was appended when the pending change to a pair became due, or 0.
   private long probeIndex;
+
+  // The voters that fail the incarnation check of the pending change, and the last step with none.
+  private List<Integer> unverifiedIds = List.of();
+  private long verifiedNanos;
 
   LeaderPlanner(
       RaftHost host,
@@ -74,16 +79,14 @@ final class LeaderPlanner {
         follower.membershipStoredNanos = nowNanos;
       }
     }
-    Membership next = target.planMembership(leader, log, host);
+    Membership next = planVerifiedMembership(leader, nowNanos);
     boolean formsPair = next != null && next.isPair() && !log.getMembership().isPair();
     if (!formsPair) {
       probeIndex = 0;
     } else if (probeIndex < leader.getFirstIndex()) {
       probeIndex = emptyEntryAppender.getAsLong();
     }
-    if (next != null
-        && (!formsPair || isProbeStoredBy(next, leader))
-        && incarnationCheck.verifyChange(log, next)) {
+    if (next != null && (!formsPair || isProbeStoredBy(next, leader))) {
       membershipAppender.accept(next);
     } else if (transfer.canStart(leader, nowNanos)) {
       LeadershipPolicy.Transfer selected =
@@ -93,6 +96,53 @@ final class LeaderPlanner {
         transfer.start(selected.successor(), selected.reason(), nowNanos);
       }
     }
+  }
+
+  @Nullable String findMoveBlockedReason(Leadership leader) {
+    long nowNanos = host.getNowNanos();
+    for (FollowerProgress follower : leader.getFollowers()) {
+      if (follower.getUnresponsiveNanos(nowNanos) > Reconfiguration.UNRESPONSIVE_TIMEOUT_NANOS) {
+        return "a move waits for node " + follower.nodeId + ", which does not answer this leader";
+      }
+    }
+    return isCheckOverdue(leader, nowNanos)
+        ? "a move waits until nodes " + unverifiedIds + " have reached all other replicas"
+        : null;
+  }
+
+  /** Returns the next membership that the {@link IncarnationCheck} allows, or null. */
+  private @Nullable Membership planVerifiedMembership(Leadership leader, long nowNanos) {
+    Membership next = target.planMembership(leader, log, host);
+    if (next == null || incarnationCheck.verifyChange(log, next)) {
+      unverifiedIds = List.of();
+      verifiedNanos = nowNanos;
+      return next;
+    }
+    unverifiedIds = incarnationCheck.findUnverifiedVoters(next.voters());
+    return isCheckOverdue(leader, nowNanos) ? planRemovalBefore(next) : null;
+  }
+
+  private boolean isCheckOverdue(Leadership leader, long nowNanos) {
+    return !unverifiedIds.isEmpty()
+        && nowNanos - Math.max(verifiedNanos, leader.getElectedNanos())
+            > Reconfiguration.UNRESPONSIVE_TIMEOUT_NANOS;
+  }
+
+  /** Returns the pair without a leaving voter that alone blocks {@code promotion}, or null. */
+  private @Nullable Membership planRemovalBefore(Membership promotion) {
+    Membership current = log.getMembership();
+    List<Integer> promotedIds =
+        promotion.voters().stream().filter(id -> !current.isVoter(id)).toList();
+    if (current.isPair() || promotedIds.isEmpty()) {
+      return null;
+    }
+    return current.voters().stream()
+        .filter(id -> id != host.getNodeId() && !target.voters().contains(id))
+        .filter(
+            id -> incarnationCheck.findUnverifiedVoters(promotion.listVotersExcept(id)).isEmpty())
+        .findFirst()
+        .map(id -> new Membership(current.listVotersExcept(id), promotedIds, promotion.epoch()))
+        .orElse(null);
   }
 
   private boolean isMembershipCommitted(Leadership leader, long commitIndex) {

@@ -204,6 +204,16 @@ final class Leadership {
                     || follower.reply.acceptsBackfill());
   }
 
+  /** Returns whether a follower shows that a voter is running, but does not hear this leader. */
+  boolean hasCutOffVoter() {
+    return followers.stream()
+        .anyMatch(
+            follower ->
+                follower.reply != null
+                    && follower.reply.hasRecentPreVote()
+                    && follower.isResponsive(host.getNowNanos()));
+  }
+
   FollowerProgress findLastRespondingVoter() {
     return followers.stream()
         .filter(follower -> follower.isVoter)
@@ -355,11 +365,22 @@ final class Leadership {
             log.getLastIndex(),
             selectEcho(follower),
             follower.probeId,
-            follower.isHeartbeatDue));
+            follower.isHeartbeatDue,
+            follower.isHeartbeatDue && areFollowersResponsive()));
     follower.nextIndex += entries.size();
     follower.claimedIndex = log.getLastIndex();
     follower.announcedIndex = Math.max(commitIndex, getPairDurableIndex(follower));
     follower.isHeartbeatDue = false;
+  }
+
+  private boolean areFollowersResponsive() {
+    long nowNanos = host.getNowNanos();
+    for (FollowerProgress follower : followers) {
+      if (!follower.isResponsive(nowNanos)) {
+        return false;
+      }
+    }
+    return true;
   }
 
   private boolean formsMajorityWith(FollowerProgress follower) {

@@ -32,6 +32,10 @@ public record Membership(List<Integer> voters, List<Integer> learners, long epoc
     return Stream.concat(voters.stream(), learners.stream()).toList();
   }
 
+  List<Integer> listVotersExcept(int nodeId) {
+    return voters.stream().filter(voter -> voter != nodeId).toList();
+  }
+
   /** Returns the members that the {@link RestartRule} of {@code nodeId} waits for. */
   public List<Integer> listRestartReporters(int nodeId) {
     boolean needsLearners = isPair() && isVoter(nodeId);

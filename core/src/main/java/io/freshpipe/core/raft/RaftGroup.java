@@ -61,6 +61,7 @@ public final class RaftGroup {
   private long readableIndex;
   private boolean isFlushScheduled;
   private long previousTickIndex;
+  private long followersReachedNanos;
   private boolean needsNextTick;
 
   public RaftGroup(RaftHost host, GroupStorage storage, RaftListener listener) {
@@ -204,10 +205,26 @@ public final class RaftGroup {
    * hold all data; or else 0.
    */
   public long getSettledEpoch() {
-    boolean isMoving = hostPeerIds.size() >= planner.getTarget().voters().size();
-    return leadership != null && isMoving
+    return leadership != null && isMoving()
         ? planner.computeSettledEpoch(leadership, commitIndex)
         : 0;
+  }
+
+  /** Returns which link a move has long been waiting for, if this replica leads; or null. */
+  public @Nullable String findMoveBlockedReason() {
+    return leadership != null && isMoving() ? planner.findMoveBlockedReason(leadership) : null;
+  }
+
+  private boolean isMoving() {
+    return hostPeerIds.size() >= planner.getTarget().voters().size();
+  }
+
+  /**
+   * Returns whether a leader has reported, after {@code sinceNanos}, that all its followers
+   * respond.
+   */
+  public boolean hasLeaderReachedAllSince(long sinceNanos) {
+    return followersReachedNanos > sinceNanos;
   }
 
   /** Returns whether the group has too few voters, and this replica is to become one. */
@@ -570,7 +587,11 @@ public final class RaftGroup {
       clearRole();
       election.onLeaderFound();
       followership =
-          new FollowerState(host.getHeartbeats().getLink(stamp.senderId()), storage, listener);
+          new FollowerState(
+              host.getHeartbeats().getLink(stamp.senderId()),
+              storage,
+              listener,
+              () -> election.hasRecentPreVote(host.getNowNanos()));
     }
     followership.recordContact(stamp.receivedNanos());
     election.onLeaderContact(stamp);
@@ -584,6 +605,9 @@ public final class RaftGroup {
       return;
     }
     follower.storeEntries(append, Math.max(commitIndex, storage.getStoredCommitIndex()));
+    if (append.reachesAllFollowers()) {
+      followersReachedNanos = stamp.echoNanos();
+    }
     proofs.addClaim(
         append.echoNanos() == RaftMessage.FRAME_ECHO ? stamp.echoNanos() : append.echoNanos(),
         append.lastIndex());

@@ -20,6 +20,8 @@ public sealed interface RaftMessage {
    * @param echoNanos a reading of the follower's clock before which no newer leader existed: {@link
    *     #FRAME_ECHO} if the two are a majority, else one that a majority has confirmed, or 0
    * @param probeId changes whenever the leader goes back, so that it can ignore older rejections
+   * @param reachesAllFollowers whether every follower is responsive; set only with {@code
+   *     requestsReply}
    */
   record Append(
       long term,
@@ -31,7 +33,8 @@ public sealed interface RaftMessage {
       long lastIndex,
       long echoNanos,
       int probeId,
-      boolean requestsReply)
+      boolean requestsReply,
+      boolean reachesAllFollowers)
       implements RaftMessage {}
 
   /**
@@ -41,6 +44,7 @@ public sealed interface RaftMessage {
    * @param rejectedAfterIndex the index after which the leader should resend, or {@link
    *     #NOT_REJECTED}
    * @param archivedOffset the offset up to which the follower has all history sealed
+   * @param hasRecentPreVote whether another voter, which lacks a leader, is reaching the follower
    */
   record AppendReply(
       long term,
@@ -52,7 +56,8 @@ public sealed interface RaftMessage {
       LeaderEligibility eligibility,
       boolean acceptsWrites,
       boolean acceptsBackfill,
-      boolean requestsProof)
+      boolean requestsProof,
+      boolean hasRecentPreVote)
       implements RaftMessage {}
 
   /**

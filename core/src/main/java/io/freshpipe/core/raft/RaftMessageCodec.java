@@ -28,6 +28,8 @@ public final class RaftMessageCodec {
   private static final int DETACH = 9;
   private static final int INCARNATIONS_TAG = 1;
   private static final int REMOVED_VOTER_TAG = 1;
+  private static final int REACHES_ALL_FOLLOWERS_TAG = 1;
+  private static final int RECENT_PRE_VOTE_TAG = 1;
   private static final LeaderEligibility[] ELIGIBILITY_LEVELS = LeaderEligibility.values();
 
   private RaftMessageCodec() {}
@@ -96,7 +98,8 @@ public final class RaftMessageCodec {
               reader.readVarLong(),
               reader.readSignedVarLong(),
               reader.readVarInt(),
-              reader.readBoolean());
+              reader.readBoolean(),
+              reader.seekField(REACHES_ALL_FOLLOWERS_TAG));
       case APPEND_REPLY ->
           new AppendReply(
               reader.readVarLong(),
@@ -108,7 +111,8 @@ public final class RaftMessageCodec {
               reader.readCode(ELIGIBILITY_LEVELS),
               reader.readBoolean(),
               reader.readBoolean(),
-              reader.readBoolean());
+              reader.readBoolean(),
+              reader.seekField(RECENT_PRE_VOTE_TAG));
       case INSTALL_SNAPSHOT -> readInstallSnapshot(reader);
       case VOTE_REQUEST ->
           new VoteRequest(
@@ -173,6 +177,9 @@ public final class RaftMessageCodec {
     writer.writeSignedVarLong(append.echoNanos());
     writer.writeVarLong(append.probeId());
     writer.writeBoolean(append.requestsReply());
+    if (append.reachesAllFollowers()) {
+      writer.writeField(REACHES_ALL_FOLLOWERS_TAG, () -> {});
+    }
   }
 
   private static void writeAppendReply(AppendReply reply, ByteWriter writer) {
@@ -188,5 +195,8 @@ public final class RaftMessageCodec {
     writer.writeBoolean(reply.acceptsWrites());
     writer.writeBoolean(reply.acceptsBackfill());
     writer.writeBoolean(reply.requestsProof());
+    if (reply.hasRecentPreVote()) {
+      writer.writeField(RECENT_PRE_VOTE_TAG, () -> {});
+    }
   }
 }

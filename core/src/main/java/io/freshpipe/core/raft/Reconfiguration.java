@@ -31,7 +31,7 @@ record Reconfiguration(List<Integer> voters, long epoch) {
    * A paused or disconnected voter could form a quorum as soon as it returns, but a removed one
    * cannot.
    */
-  private static final long UNRESPONSIVE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
+  static final long UNRESPONSIVE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
 
   boolean isReachedBy(Membership membership) {
     return membership.learners().isEmpty()
@@ -45,7 +45,8 @@ record Reconfiguration(List<Integer> voters, long epoch) {
     Membership current = log.getMembership();
     if (epoch < current.epoch()
         || (isReachedBy(current)
-            && leadership.getFollowers().stream().noneMatch(follower -> isDown(follower, host)))) {
+            && leadership.getFollowers().stream()
+                .noneMatch(follower -> isDown(follower, leadership, host)))) {
       return null;
     }
     List<Integer> nextVoters = planVoters(leadership, log, host);
@@ -70,7 +71,7 @@ record Reconfiguration(List<Integer> voters, long epoch) {
                       voters.contains(follower.nodeId)
                           && !nextVoters.contains(follower.nodeId)
                           && follower.reply != null
-                          && !isDown(follower, host))
+                          && !isDown(follower, leadership, host))
               .map(follower -> follower.nodeId)
               .limit(1)
               .toList();
@@ -101,7 +102,7 @@ record Reconfiguration(List<Integer> voters, long epoch) {
     return log.getMembership().isPair()
         && commitIndex >= log.getMembershipIndex()
         && leadership.getFollowers().stream()
-            .noneMatch(follower -> follower.isVoter && isDown(follower, host));
+            .noneMatch(follower -> follower.isVoter && isDown(follower, leadership, host));
   }
 
   /** Returns the current voters with at most one removed or added. */
@@ -115,7 +116,7 @@ record Reconfiguration(List<Integer> voters, long epoch) {
             .filter(follower -> current.isVoter(follower.nodeId) && !current.isPair())
             .filter(
                 follower ->
-                    isDown(follower, host)
+                    isDown(follower, leadership, host)
                         || (!voters.contains(follower.nodeId)
                             && (hasExtraVoter || isStalled(follower, nowNanos))))
             .min(Comparator.comparing(follower -> follower.getEligibility(nowNanos)));
@@ -144,11 +145,13 @@ record Reconfiguration(List<Integer> voters, long epoch) {
     return nowNanos - follower.membershipStoredNanos > UNRESPONSIVE_TIMEOUT_NANOS;
   }
 
-  private static boolean isDown(FollowerProgress follower, RaftHost host) {
+  private static boolean isDown(FollowerProgress follower, Leadership leadership, RaftHost host) {
     long unresponsiveNanos = follower.getUnresponsiveNanos(host.getNowNanos());
     return unresponsiveNanos > UNRESPONSIVE_TIMEOUT_NANOS
         || (unresponsiveNanos > STOPPED_TIMEOUT_NANOS
-            && host.isRefusingConnections(follower.nodeId));
+            && host.isRefusingConnections(follower.nodeId)
+            // A firewall refuses connections too.
+            && !leadership.hasCutOffVoter());
   }
 
   /** Returns a node's index in the order of preference for leading. */

@@ -18,7 +18,7 @@ class FollowerStateTest {
             .createGroup(0, LogSnapshot.createFounding(List.of(1, 2, 3), 1, new byte[0]));
     storage.appendEntry(new LogEntry(2, 2, LogEntry.Kind.EMPTY, new byte[0]));
     FollowerState follower =
-        new FollowerState(new Heartbeats().getLink(2), storage, new RaftListener() {});
+        new FollowerState(new Heartbeats().getLink(2), storage, new RaftListener() {}, () -> false);
 
     follower.storeEntries(createAppend(2), COMMIT_INDEX);
     follower.storeEntries(createAppend(3), COMMIT_INDEX);
@@ -29,6 +29,6 @@ class FollowerStateTest {
   }
 
   private static Append createAppend(long previousIndex) {
-    return new Append(3, previousIndex, 3, List.of(), 10, 0, 10, 0, 1, true);
+    return new Append(3, previousIndex, 3, List.of(), 10, 0, 10, 0, 1, true, false);
   }
 }

@@ -14,7 +14,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Node 1 leads, and loses its link to one peer. */
 class CutLeaderLinkTest {
@@ -48,9 +47,6 @@ class CutLeaderLinkTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A refused connection counts as an exit, so the voter is removed after 1 s",
-      withExceptions = TimeoutException.class)
   void partitionSurvivesItIfTheLinkRefusesConnections() throws TimeoutException {
     test.cluster.getNetwork().setRefusesCutLinks(true);
     test.cutLinks(List.of(1), List.of(3));

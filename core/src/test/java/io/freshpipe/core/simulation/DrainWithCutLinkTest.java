@@ -10,7 +10,6 @@ import java.util.concurrent.TimeoutException;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A draining follower and its replacement reach every node except each other. */
 class DrainWithCutLinkTest {
@@ -36,9 +35,6 @@ class DrainWithCutLinkTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a promotion waits until all of the next voters have reached each other",
-      withExceptions = TimeoutException.class)
   void replicaMovesWhileTheLinkIsCut() throws TimeoutException {
     if (findGroup(drainedId) != null) {
       throw new TimeoutException("node " + drainedId + " still has its replica after 20 s");

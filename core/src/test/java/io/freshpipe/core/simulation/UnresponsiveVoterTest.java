@@ -8,6 +8,7 @@ import io.freshpipe.core.freshness.Watermark;
 import io.freshpipe.core.node.NodeInspector;
 import io.freshpipe.core.node.VoterRemovalCheck;
 import io.freshpipe.core.raft.RaftGroup;
+import io.freshpipe.core.simulation.SimulatedNetwork.Link;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.TimeoutException;
@@ -38,6 +39,26 @@ class UnresponsiveVoterTest {
     restartNode(restartedId);
 
     waitForProof(restartedId);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, 2", "1, 3", "2, 1", "2, 3", "3, 1", "3, 2"})
+  void shutdownDoesNotWaitForAPeerBehindACutLink(int peerId, int stoppingId) {
+    timeline.runFor(3 * SECOND);
+    cluster.getNetwork().cutLink(new Link(peerId, stoppingId));
+    cluster.getNetwork().cutLink(new Link(stoppingId, peerId));
+
+    assertThat(measureShutdownWaitNanos(stoppingId)).isLessThan(3 * SECOND);
+  }
+
+  @Test
+  void shutdownDoesNotWaitForThePausedVoterOfAPair() {
+    timeline.runFor(3 * SECOND);
+    cluster.getMachines().getLast().killProcess();
+    timeline.runFor(3 * SECOND);
+    cluster.findProcess(1).pause();
+
+    assertThat(measureShutdownWaitNanos(2)).isLessThan(SECOND);
   }
 
   @Test
