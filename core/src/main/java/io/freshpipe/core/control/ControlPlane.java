@@ -219,16 +219,23 @@ public final class ControlPlane {
     if (store.getMetadata() == null && firstMetadataRule.hasOffers()) {
       return "the node has no metadata, and waits for a metadata leader or a second node to confirm a peer's";
     }
+    ClusterMetadata metadata = store.getMetadata();
+    NodeEntry entry = metadata == null ? null : metadata.findNode(self.id());
     if (replicaReason != null) {
       String refusal = peerGate.findAnyRefusal();
+      if (refusal == null
+          && entry == null
+          && reporter.getUnreachedLeaderId() != NodeAddress.NO_NODE) {
+        return "the node has not yet heard from the cluster's metadata leader, node "
+            + reporter.getUnreachedLeaderId()
+            + ", which must register it";
+      }
       return refusal == null ? replicaReason : replicaReason + "; " + refusal;
     }
     String addressProblem = findAddressProblem();
     if (addressProblem != null) {
       return "the node " + addressProblem;
     }
-    ClusterMetadata metadata = store.getMetadata();
-    NodeEntry entry = metadata == null ? null : metadata.findNode(self.id());
     return entry != null && entry.info().featureLevels().equals(self.featureLevels())
         ? null
         : "the cluster's metadata still has the feature levels of the node's previous release";

@@ -26,7 +26,7 @@ public record NodeReport(
    * @param laggingGroupIds the inactive {@code READY} groups that are not level with the index
    * @param fullHistoryViewIds inactive versions whose windowless features are known to start before
    *     every event of this replica
-   * @param isWaitingForSpace whether it lacks history that does not fit on its disk
+   * @param isWaitingForSpace whether history has not fitted on its disk for the replacement delay
    */
   public record Replica(
       int partition,

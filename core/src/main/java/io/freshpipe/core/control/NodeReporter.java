@@ -86,6 +86,14 @@ final class NodeReporter {
     return leaderId;
   }
 
+  /**
+   * Returns the leader that a peer has named, unless heartbeats arrive; or {@link
+   * NodeAddress#NO_NODE}.
+   */
+  int getUnreachedLeaderId() {
+    return leaderId == NodeAddress.NO_NODE ? hintedLeaderId : NodeAddress.NO_NODE;
+  }
+
   void onHeartbeat(
       int senderId, Heartbeat heartbeat, @Nullable ClusterMetadata metadata, long nowNanos) {
     boolean hasLeader = leaderId != NodeAddress.NO_NODE;

@@ -25,6 +25,7 @@ final class DuplicateLookupTask implements SlicedTask<Map<Integer, StoredCopy>> 
 
   private final HistorySnapshot snapshot;
   private final LookupCache cache;
+  private final @Nullable SlowReadMeter meter;
   private final BitSet candidates;
   private final boolean isBackfill;
   private final long maxMissingEventTime;
@@ -43,12 +44,14 @@ final class DuplicateLookupTask implements SlicedTask<Map<Integer, StoredCopy>> 
   DuplicateLookupTask(
       HistorySnapshot snapshot,
       LookupCache cache,
+      @Nullable SlowReadMeter meter,
       byte[] records,
       BitSet candidates,
       boolean isBackfill,
       long maxMissingEventTime) {
     this.snapshot = snapshot;
     this.cache = cache;
+    this.meter = meter;
     this.candidates = candidates;
     this.isBackfill = isBackfill;
     this.maxMissingEventTime = maxMissingEventTime;
@@ -158,6 +161,6 @@ final class DuplicateLookupTask implements SlicedTask<Map<Integer, StoredCopy>> 
     if (section == null || !hasProbeBetween(section.minTime(), section.maxTime())) {
       return null;
     }
-    return new SectionLookup(segment, section, probes, cache);
+    return new SectionLookup(segment, section, probes, cache, meter);
   }
 }

@@ -1,7 +1,9 @@
 package io.freshpipe.core.history;
 
+import io.freshpipe.core.runtime.NodeClock;
 import io.freshpipe.core.runtime.TaskExecutor;
 import io.freshpipe.protocol.catalog.Catalog;
+import java.util.concurrent.atomic.LongAdder;
 
 /**
  * What the partitions of one node share, so that memory and open files do not grow with their
@@ -28,6 +30,7 @@ public final class HistoryResources {
   private final CopySpace copySpace;
   private RetentionRules retentionRules = new RetentionRules(Catalog.EMPTY);
   private final Scrubber scrubber;
+  private final LongAdder slowReadNanos = new LongAdder();
 
   public HistoryResources(TaskExecutor executor) {
     this(executor, DEFAULT_CACHE_BYTES, DEFAULT_MIN_FREE_BYTES, Long.MAX_VALUE);
@@ -61,6 +64,15 @@ public final class HistoryResources {
   public static long computeCopyReserveBytes(long historyBytes) {
     return DEFAULT_MIN_FREE_BYTES
         + CopySpace.MAX_COPY_COUNT * Math.min(historyBytes, RewritePlanner.MAX_SEGMENT_BYTES);
+  }
+
+  /** Returns the total time that the lookups of live writes have spent in slow reads. */
+  public long getSlowReadNanos() {
+    return slowReadNanos.sum();
+  }
+
+  SlowReadMeter createSlowReadMeter(NodeClock clock) {
+    return new SlowReadMeter(clock, slowReadNanos);
   }
 
   TaskExecutor getExecutor() {

@@ -38,6 +38,7 @@ public final class PartitionHistory {
   private final SegmentMaintenance maintenance;
   private final List<Runnable> actionsAfterLoad = new ArrayList<>();
   private long loadRetryNanos = Long.MAX_VALUE;
+  private long spaceWaitStartNanos = Long.MAX_VALUE;
   // All segments, while some that exceed the recovered log wait for their truncation.
   private List<Segment> segmentsBeforeTruncation = List.of();
   private boolean loaded;
@@ -139,6 +140,7 @@ public final class PartitionHistory {
         new OffsetRange(0, resources.hasUrgentFetches() ? 0 : urgentAfterOffset),
         context.peerIds(),
         space.getBackgroundLimit(!segments.getDamagedSegments().isEmpty()));
+    updateSpaceWait();
     maintenance.onTick(context);
   }
 
@@ -176,9 +178,18 @@ public final class PartitionHistory {
     runAfterLoad(
         () -> {
           long maxMissingTime = segments.refreshCoverage().getMaxMissingEventTime(sealedOffset);
+          // The workers of backfill have idle priority, so their timings are no measure of the
+          // disk.
+          SlowReadMeter meter = isBackfill ? null : resources.createSlowReadMeter(runtime.clock());
           DuplicateLookupTask task =
               new DuplicateLookupTask(
-                  pinSnapshot(), resources.getCache(), records, copy, isBackfill, maxMissingTime);
+                  pinSnapshot(),
+                  resources.getCache(),
+                  meter,
+                  records,
+                  copy,
+                  isBackfill,
+                  maxMissingTime);
           tasks.submitTask(
               resources.getExecutor(),
               isBackfill ? WorkClass.REPLAY : WorkClass.LIVE,
@@ -246,8 +257,24 @@ public final class PartitionHistory {
         .sum();
   }
 
-  /** Returns whether a copy of missing offsets waits for disk space. */
-  public boolean isWaitingForSpace() {
+  /**
+   * Returns whether a copy of missing offsets waits for disk space, and the first did so {@code
+   * durationNanos} ago or earlier.
+   */
+  public boolean hasWaitedForSpace(long durationNanos) {
+    return isWaitingForSpace()
+        && runtime.clock().getMonotonicNanos() - spaceWaitStartNanos >= durationNanos;
+  }
+
+  private void updateSpaceWait() {
+    if (isWaitingForSpace()) {
+      spaceWaitStartNanos = Math.min(spaceWaitStartNanos, runtime.clock().getMonotonicNanos());
+    } else if (spaceWaitStartNanos != Long.MAX_VALUE && getMissingOffsetCount() == 0) {
+      spaceWaitStartNanos = Long.MAX_VALUE;
+    }
+  }
+
+  private boolean isWaitingForSpace() {
     return urgentFetcher.isWaitingForSpace() || backgroundFetcher.isWaitingForSpace();
   }
 

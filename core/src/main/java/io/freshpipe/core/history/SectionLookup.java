@@ -36,12 +36,17 @@ final class SectionLookup implements Closeable {
   private @Nullable SegmentScanner records;
 
   SectionLookup(
-      Segment segment, SectionSummary section, List<EventProbe> probes, LookupCache cache) {
+      Segment segment,
+      SectionSummary section,
+      List<EventProbe> probes,
+      LookupCache cache,
+      @Nullable SlowReadMeter meter) {
     this.segment = segment;
     this.section = section;
     this.probes = probes;
     this.cache = cache;
     file = new SegmentFile(segment);
+    file.setMeter(meter);
   }
 
   /** Does one step, and returns true when the lookup is complete. */

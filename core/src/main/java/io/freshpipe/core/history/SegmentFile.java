@@ -14,6 +14,7 @@ final class SegmentFile implements Closeable {
   private final Segment segment;
   private final PageDecoder decoder;
   private FileStore.@Nullable Reader reader;
+  private @Nullable SlowReadMeter meter;
 
   SegmentFile(Segment segment) {
     this(segment, new PageDecoder());
@@ -25,12 +26,20 @@ final class SegmentFile implements Closeable {
     this.decoder = decoder;
   }
 
+  void setMeter(@Nullable SlowReadMeter meter) {
+    this.meter = meter;
+  }
+
   void readFully(long position, byte[] destination, int start, int length) throws IOException {
+    long startNanos = meter == null ? 0 : meter.startRead();
     try {
       if (reader == null) {
         reader = segment.openFileForRandomReads();
       }
       reader.readFully(position, destination, start, length);
+      if (meter != null) {
+        meter.finishRead(startNanos);
+      }
     } catch (IOException e) {
       throw reportDamage(e);
     }

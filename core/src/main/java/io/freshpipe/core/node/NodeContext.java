@@ -58,6 +58,7 @@ final class NodeContext implements RaftHost, ServingHost {
   private static final long DISK_STALL_NANOS = TimeUnit.MILLISECONDS.toNanos(400);
 
   private final int nodeId;
+  private final long replacementDelayNanos;
   private final NodeRuntime runtime;
   private final SharedWal wal;
   private final Heartbeats heartbeats = new Heartbeats();
@@ -89,6 +90,7 @@ final class NodeContext implements RaftHost, ServingHost {
 
   NodeContext(NodeSettings settings, NodeRuntime runtime) {
     this.nodeId = settings.self().id();
+    replacementDelayNanos = TimeUnit.MILLISECONDS.toNanos(settings.replacementDelayMillis());
     this.runtime = IoMeter.meterRuntime(runtime);
     wal = new SharedWal(runtime.wal(), runtime.clock());
     largeAnswerBudget = new LargeAnswerBudget(runtime.clock().getMonotonicNanos());
@@ -117,6 +119,10 @@ final class NodeContext implements RaftHost, ServingHost {
     limits =
         new ResourceLimits(
             settings.heapBytes(), settings.tuning(), rowMemory, wal, runtime.files());
+  }
+
+  long getReplacementDelayNanos() {
+    return replacementDelayNanos;
   }
 
   HeapBudget getHeapBudget() {

@@ -11,6 +11,7 @@ import io.freshpipe.core.processor.LiveGroups;
 import io.freshpipe.core.processor.Processor;
 import io.freshpipe.core.raft.GroupStorage;
 import io.freshpipe.core.raft.RaftGroup;
+import io.freshpipe.core.rowstore.BaseDirectory;
 import io.freshpipe.core.runtime.SlicedTask;
 import io.freshpipe.core.serving.Index;
 import io.freshpipe.core.serving.IndexBatch;
@@ -337,9 +338,15 @@ final class Replica implements PartitionLog.Downstream {
     if (reason != null || isServing()) {
       return reason;
     }
-    return getIndexWatermark().hasProof()
-        ? "the replica is building its views"
-        : "the replica is catching up with a leader";
+    String activity =
+        getIndexWatermark().hasProof()
+            ? "the replica is building its views"
+            : "the replica is catching up with a leader";
+    String shortage =
+        BaseDirectory.forReplica(context.getRuntime().files(), partition).hasFreeSpace()
+            ? log.findExceededLimit()
+            : BaseDirectory.NO_SPACE_REASON;
+    return shortage == null ? activity : activity + "; " + shortage;
   }
 
   List<Response.StageWatermark> describeWatermarks(long nowNanos) {
@@ -363,7 +370,7 @@ final class Replica implements PartitionLog.Downstream {
         group.isLeader(),
         group.getSettledEpoch(),
         reason == null,
-        reason == null ? findWriteBlockedReason() : reason,
+        reason == null ? findWarning() : reason,
         watermark.computeAgeMillis(nowNanos),
         watermark.equals(log.getMark().watermark()) ? Stage.LOG : reads.findSlowestStage(nowNanos),
         log.getHistory().getDiskBytes(),
@@ -374,7 +381,7 @@ final class Replica implements PartitionLog.Downstream {
             .filter(view -> !canExcludeEvents(view.getValue()))
             .map(Map.Entry::getKey)
             .toList(),
-        log.getHistory().isWaitingForSpace());
+        log.getHistory().hasWaitedForSpace(context.getReplacementDelayNanos()));
   }
 
   private boolean canExcludeEvents(Map<Integer, Long> startTimesByStreamId) {
@@ -391,6 +398,12 @@ final class Replica implements PartitionLog.Downstream {
         history.getDiskBytes(),
         history.getRecordCount(),
         history.getMissingOffsetCount());
+  }
+
+  /** Returns what blocks the writes or the move of a serving replica, or null. */
+  private @Nullable String findWarning() {
+    String reason = findWriteBlockedReason();
+    return reason == null ? getGroup().findMoveBlockedReason() : reason;
   }
 
   private @Nullable String findWriteBlockedReason() {

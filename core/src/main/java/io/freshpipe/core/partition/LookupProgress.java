@@ -7,22 +7,26 @@ import java.util.concurrent.TimeUnit;
  * move with it.
  */
 final class LookupProgress {
-  /** A slice makes about one read, which takes a healthy disk less than this. */
+  /** A worker that is not stalled takes less than this for a typical slice. */
   private static final long MAX_SLICE_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
 
   private final long windowNanos;
   private long windowStartNanos;
   private long windowStartSliceCount;
+  private long windowStartSlowReadNanos;
 
   LookupProgress(long windowNanos) {
     this.windowNanos = windowNanos;
   }
 
   /**
-   * Returns whether the node's total {@code sliceCount} has grown too slowly for a whole window.
+   * Returns whether, for a whole window, the node's total {@code sliceCount} has grown too slowly,
+   * or its total {@code slowReadNanos} by most of the elapsed time.
    */
-  boolean checkSlow(long sliceCount, long nowNanos) {
-    if (sliceCount - windowStartSliceCount >= windowNanos / MAX_SLICE_NANOS) {
+  boolean checkSlow(long sliceCount, long slowReadNanos, long nowNanos) {
+    if (sliceCount - windowStartSliceCount >= windowNanos / MAX_SLICE_NANOS
+        && 2 * (slowReadNanos - windowStartSlowReadNanos) <= nowNanos - windowStartNanos) {
+      windowStartSlowReadNanos = slowReadNanos;
       windowStartSliceCount = sliceCount;
       windowStartNanos = nowNanos;
     }

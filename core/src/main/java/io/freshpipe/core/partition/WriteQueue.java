@@ -376,7 +376,10 @@ final class WriteQueue {
       return false;
     }
     long nowNanos = host.getNowNanos();
-    if (lookupProgress.checkSlow(host.getScheduler().getSliceCount(WorkClass.LIVE), nowNanos)
+    if (lookupProgress.checkSlow(
+            host.getScheduler().getSliceCount(WorkClass.LIVE),
+            host.getHistoryResources().getSlowReadNanos(),
+            nowNanos)
         && hasLiveLookupOlderThan(SLOW_LOOKUP_NANOS)) {
       slowLookupExpiryNanos = nowNanos + SLOW_LOOKUP_COOLDOWN_NANOS;
     }

@@ -39,6 +39,17 @@ class FirstMetadataRuleTest {
     assertThat(rule.takeConfirmedOffer(LATE_NANOS)).isEqualTo(copy);
   }
 
+  @Test
+  void loneNodeAtASeedAddressBlocksACopyUntilItHasTheSameMetadata() {
+    rule.recordOffer(2, new ControlMessage.Snapshot(original), 0);
+    offerMetadata(1, copy);
+    assertThat(rule.takeConfirmedOffer(LATE_NANOS)).isNull();
+
+    rule.recordOffer(2, new ControlMessage.Snapshot(copy), LATE_NANOS);
+
+    assertThat(rule.takeConfirmedOffer(LATE_NANOS)).isEqualTo(copy);
+  }
+
   private void offerMetadata(int senderId, ClusterMetadata metadata) {
     rule.recordLeaderContact(senderId);
     rule.recordOffer(senderId, new ControlMessage.Snapshot(metadata), 0);

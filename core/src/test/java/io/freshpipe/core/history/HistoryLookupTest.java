@@ -55,6 +55,23 @@ class HistoryLookupTest {
   }
 
   @Test
+  void measuresOnlyTheSlowReadsOfLiveLookups() {
+    TestEvent event = TestEvent.create("a", "1", START_MILLIS);
+    replica.sealBatches(log.appendBatch(START_MILLIS, false, List.of(event)));
+    replica.readDurationNanos = 1_000_000;
+    replica.findCopy(event, /* isBackfill= */ false);
+    replica.readDurationNanos = 4_000_000;
+    replica.findCopy(event, /* isBackfill= */ true);
+    long startReadCount = replica.files.getReadCount();
+
+    replica.findCopy(event, /* isBackfill= */ false);
+
+    assertThat(replica.resources.getSlowReadNanos())
+        .isPositive()
+        .isEqualTo((replica.files.getReadCount() - startReadCount) * replica.readDurationNanos);
+  }
+
+  @Test
   void locatesEventOfHotKeyInFewReads() {
     List<TestEvent> events =
         IntStream.range(0, 200_000)

@@ -32,6 +32,8 @@ final class TestReplica implements NodeClock, RemoteFiles {
 
   final MemoryFileStore files;
   final ManualTaskExecutor executor = new ManualTaskExecutor();
+  final HistoryResources resources =
+      new HistoryResources(executor, 1 << 20, MIN_FREE_BYTES, MAX_REWRITE_BYTES);
   final PartitionHistory history;
 
   /** A null store stands for an unreachable peer. */
@@ -40,6 +42,7 @@ final class TestReplica implements NodeClock, RemoteFiles {
   Catalog catalog = Catalog.EMPTY;
   long urgentAfterOffset = Long.MAX_VALUE;
   int listingCount;
+  long readDurationNanos;
   private long nanos = 1;
 
   TestReplica() {
@@ -55,12 +58,7 @@ final class TestReplica implements NodeClock, RemoteFiles {
     NodeRuntime runtime =
         new NodeRuntime(
             this, new SplittableRandom(1), Runnable::run, null, null, files, this, _ -> {});
-    history =
-        new PartitionHistory(
-            7,
-            runtime,
-            new HistoryResources(executor, 1 << 20, MIN_FREE_BYTES, MAX_REWRITE_BYTES),
-            recoveredLog);
+    history = new PartitionHistory(7, runtime, resources, recoveredLog);
     executor.runUntilIdle();
   }
 
@@ -179,7 +177,7 @@ final class TestReplica implements NodeClock, RemoteFiles {
 
   @Override
   public long getMonotonicNanos() {
-    return nanos;
+    return nanos + readDurationNanos * files.getReadCount();
   }
 
   @Override

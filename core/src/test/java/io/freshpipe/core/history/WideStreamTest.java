@@ -87,7 +87,8 @@ class WideStreamTest {
         probes.add(new EventProbe(cursor, probes.size(), false));
       }
       lookups.add(
-          new SectionLookup(segment, segment.getSummary().sections().getFirst(), probes, cache));
+          new SectionLookup(
+              segment, segment.getSummary().sections().getFirst(), probes, cache, null));
       while (!probes.getFirst().isResolved()) {
         assertThat(lookups.getLast().runStep()).isFalse();
       }

@@ -5,13 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class LookupProgressTest {
   @Test
-  @ExpectedToFail(
-      value = "slices without a read count as fast reads",
-      withExceptions = AssertionError.class)
   void diskIsSlowIfEveryFifthSliceReadsForTwentyMilliseconds() {
     LookupProgress progress = new LookupProgress(MILLISECONDS.toNanos(250));
 
@@ -19,7 +15,23 @@ class LookupProgressTest {
             LongStream.range(1, 100)
                 .anyMatch(
                     readCount ->
-                        progress.checkSlow(5 * readCount, MILLISECONDS.toNanos(20 * readCount))))
+                        progress.checkSlow(
+                            5 * readCount,
+                            MILLISECONDS.toNanos(20 * readCount),
+                            MILLISECONDS.toNanos(20 * readCount))))
         .isTrue();
+  }
+
+  @Test
+  void occasionalSlowReadsDuringABacklogAreNoSlowDisk() {
+    LookupProgress progress = new LookupProgress(MILLISECONDS.toNanos(250));
+
+    assertThat(LongStream.range(1, 100))
+        .noneMatch(
+            readCount ->
+                progress.checkSlow(
+                    100 * readCount,
+                    MILLISECONDS.toNanos(20 * readCount),
+                    MILLISECONDS.toNanos(50 * readCount)));
   }
 }
