@@ -35,7 +35,8 @@ final class WriteForwarder {
           written.sourceTime(),
           written.duplicates(),
           written.duplicateDetails(),
-          written.deferred());
+          written.deferred(),
+          written.sourceTimesByIndex());
     }
     return response instanceof Response.Failure failure
         ? new Response.Failure(

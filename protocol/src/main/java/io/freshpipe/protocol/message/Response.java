@@ -2,6 +2,7 @@ package io.freshpipe.protocol.message;
 
 import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -34,6 +35,8 @@ public sealed interface Response {
    * @param duplicateDetails one for each duplicate, in order; empty if the node sent none
    * @param deferred the indexes of the records that were left out, which the client must send again
    *     before any later record of their keys; empty unless the write allows deferral
+   * @param sourceTimesByIndex the source times of future-dated records, where they are below {@code
+   *     sourceTime}
    */
   record Written(
       long requestId,
@@ -41,8 +44,19 @@ public sealed interface Response {
       long sourceTime,
       BitSet duplicates,
       List<Duplicate> duplicateDetails,
-      BitSet deferred)
+      BitSet deferred,
+      Map<Integer, Long> sourceTimesByIndex)
       implements Response {
+    public Written(
+        long requestId,
+        long lastOffset,
+        long sourceTime,
+        BitSet duplicates,
+        List<Duplicate> duplicateDetails,
+        BitSet deferred) {
+      this(requestId, lastOffset, sourceTime, duplicates, duplicateDetails, deferred, Map.of());
+    }
+
     public Written(long requestId, long lastOffset, long sourceTime, BitSet duplicates) {
       this(requestId, lastOffset, sourceTime, duplicates, List.of(), new BitSet());
     }

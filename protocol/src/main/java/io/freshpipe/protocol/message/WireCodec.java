@@ -7,7 +7,9 @@ import io.freshpipe.protocol.catalog.CatalogCodec;
 import io.freshpipe.protocol.record.RecordBatch;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
@@ -50,6 +52,7 @@ public final class WireCodec {
   private static final int CONTEXT_FINGERPRINT_TAG = 1;
   private static final int WRITTEN_DUPLICATE_DETAILS_TAG = 1;
   private static final int WRITTEN_DEFERRED_TAG = 2;
+  private static final int WRITTEN_SOURCE_TIMES_TAG = 3;
   private static final int FAILURE_SPECIFIC_CODE_TAG = 1;
   private static final int REPORT_SOURCE_PARTITIONS_TAG = 1;
   private static final int REPORT_SOURCE_VERSION_TAG = 2;
@@ -251,12 +254,33 @@ public final class WireCodec {
         writer.writeField(
             WRITTEN_DEFERRED_TAG, () -> writer.writeBytes(written.deferred().toByteArray()));
       }
+      if (!written.sourceTimesByIndex().isEmpty()) {
+        writer.writeField(
+            WRITTEN_SOURCE_TIMES_TAG, () -> writeSourceTimes(written.sourceTimesByIndex(), writer));
+      }
     } else if (response instanceof Response.Failure failure
         && failure.code() != failure.code().getGeneralError()) {
       writer.writeField(FAILURE_SPECIFIC_CODE_TAG, () -> writer.writeCode(failure.code()));
     } else if (response instanceof Response.Routing routing) {
       writeRoutingFields(routing, writer);
     }
+  }
+
+  private static void writeSourceTimes(Map<Integer, Long> timesByIndex, ByteWriter writer) {
+    writer.writeVarLong(timesByIndex.size());
+    timesByIndex.forEach(
+        (index, time) -> {
+          writer.writeVarLong(index);
+          writer.writeVarLong(time);
+        });
+  }
+
+  private static Map<Integer, Long> readSourceTimes(ByteReader reader) {
+    Map<Integer, Long> timesByIndex = new HashMap<>();
+    for (int count = reader.readVarInt(); count > 0; count--) {
+      timesByIndex.put(reader.readVarInt(), reader.readVarLong());
+    }
+    return timesByIndex;
   }
 
   private static void writeRoutingFields(Response.Routing routing, ByteWriter writer) {
@@ -349,7 +373,8 @@ public final class WireCodec {
                   : List.of(),
               reader.seekField(WRITTEN_DEFERRED_TAG)
                   ? BitSet.valueOf(reader.readBytes())
-                  : new BitSet());
+                  : new BitSet(),
+              reader.seekField(WRITTEN_SOURCE_TIMES_TAG) ? readSourceTimes(reader) : Map.of());
       case FAILURE -> readFailure(requestId, reader);
       case SEQUENCE_POSITION ->
           new Response.SequencePosition(requestId, (int) reader.readSignedVarLong());
