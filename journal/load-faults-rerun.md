@@ -10,10 +10,5 @@ A developer (a model) tried to reproduce earlier misses. Each row is one run of 
 | [Decisions not fresh while a dead node is drained](emptied-node.md) | da138aa, four nodes with `bench seed --density-percent 4`, at `--load-factor 0.75`. | Reproduced only as lateness: 5,212 decisions took over 50 ms in the 7.8 s until all replicas served. None was stale or refused, and writes took at most 842 ms. Recovery still has no permits. |
 | [Cold nodes refuse writes](cold-cluster.md) | fa43079, six restarted nodes at `--load-factor 0.35`, with uncapped replays. | No write was refused, but the slowest took 27.6 s, and 90% of the decisions were not fresh. Replay used under 2 s of CPU time on each of the three nodes examined, which suggests overload. No run without replays was made. |
 
-Two faults of the tools distort such runs, and are not fixed:
-
-- **The checker of `bench` runs at idle priority.** By the code, its queue fills on saturated CPUs and blocks the clients. One run on three CPUs reported
-  671,209 refused writes, with the generator up to 19 s late. The last two rows gave the checker `SCHED_BATCH`.
-- **A failed `bench format` can delete a base of its template.** One vanished when a format's target was deleted under it. By the code, the failure interrupts the other
-  tasks, and `BaseFileReader` discards a file after any failed read. Later runs then report that view's seeded counts as lost writes, as the drain's run did. With the
-  base restored, the next seeded run had no violation.
+Two faults of the tools distorted these runs. The [checker starved](bug-starved-checker-blocks-bench.md), so the last two rows gave it `SCHED_BATCH`.
+A [base of the template was missing](bug-interrupted-read-deletes-base.md), so the drain's run reported that view's seeded counts as lost writes.

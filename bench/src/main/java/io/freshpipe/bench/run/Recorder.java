@@ -70,6 +70,8 @@ final class Recorder {
                 listener.onCheckerThreadStarted();
                 shard.queue.processTasks();
               });
+      // It keeps the normal priority, so that saturated CPUs do not fill the queue.
+      var _ = tasks.startTask("checker-backlog", shard.queue::processBacklog);
     }
   }
 

@@ -1,50 +1,77 @@
 package io.freshpipe.bench.run;
 
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.List;
-import java.util.concurrent.ArrayBlockingQueue;
-import java.util.concurrent.BlockingQueue;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.BooleanSupplier;
 
-/** A bounded queue of tasks for one thread. The thread polls, so no submitter pays for a wakeup. */
+/**
+ * A bounded queue of tasks that run one at a time, in order. Its threads poll, so no submitter pays
+ * for a wakeup. They share no lock with the submitters, since one may have idle priority.
+ */
 final class TaskQueue implements Executor {
+  static final int CAPACITY = 1 << 17;
   private static final Duration POLL_INTERVAL = Duration.ofMillis(10);
-  private static final int CAPACITY = 1 << 17;
-  private static final int MAX_DRAIN_COUNT = 256;
 
-  private final BlockingQueue<Runnable> queue = new ArrayBlockingQueue<>(CAPACITY);
+  private final Queue<Runnable> queue = new ConcurrentLinkedQueue<>();
+  private final Semaphore freeSlots = new Semaphore(CAPACITY);
+  private final ReentrantLock executionLock = new ReentrantLock(/* fair= */ true);
   private volatile boolean stopped;
 
   /** Enqueues a task. A full queue blocks the caller, which the run then measures as latency. */
   @Override
   public void execute(Runnable task) {
     try {
-      boolean added = false;
-      while (!added && !stopped) {
-        added = queue.offer(task, 100, TimeUnit.MILLISECONDS);
+      while (!stopped) {
+        if (freeSlots.tryAcquire(100, TimeUnit.MILLISECONDS)) {
+          queue.add(task);
+          return;
+        }
       }
     } catch (InterruptedException _) {
       Thread.currentThread().interrupt(); // The run is being aborted.
     }
   }
 
-  /** Runs tasks until the thread is interrupted. */
+  /** Runs tasks until the thread is interrupted, except while {@link #processBacklog} does. */
   void processTasks() throws InterruptedException {
-    List<Runnable> tasks = new ArrayList<>();
-    try {
-      while (!Thread.interrupted()) {
-        queue.drainTo(tasks, MAX_DRAIN_COUNT);
-        tasks.forEach(Runnable::run);
-        if (tasks.size() < MAX_DRAIN_COUNT) {
+    processTasksWhen(() -> !executionLock.isLocked());
+  }
 
-          Thread.sleep(POLL_INTERVAL);
+  /** Like {@link #processTasks}, but takes over only when that method's thread falls behind. */
+  void processBacklog() throws InterruptedException {
+    processTasksWhen(() -> freeSlots.availablePermits() < CAPACITY * 3 / 4);
+  }
+
+  private void processTasksWhen(BooleanSupplier shouldStart) throws InterruptedException {
+    try {
+      while (true) {
+        if (shouldStart.getAsBoolean()) {
+          drainQueue();
         }
-        tasks.clear();
+        Thread.sleep(POLL_INTERVAL);
       }
     } finally {
       stopped = true;
+    }
+  }
+
+  /** Runs tasks until none is left, or another thread asks to take over. */
+  private void drainQueue() {
+    executionLock.lock();
+    try {
+      while (!queue.isEmpty()
+          && !executionLock.hasQueuedThreads()
+          && !Thread.currentThread().isInterrupted()) {
+        queue.remove().run();
+        freeSlots.release();
+      }
+    } finally {
+      executionLock.unlock();
     }
   }
 }

@@ -2,11 +2,16 @@ package io.freshpipe.server.disk;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
+import io.freshpipe.core.rowstore.BaseDirectory;
 import io.freshpipe.core.runtime.FileStore;
 import io.freshpipe.core.runtime.FileStore.FileInfo;
+import io.freshpipe.core.view.OfflineBases;
 import java.io.IOException;
+import java.lang.reflect.Proxy;
 import java.nio.ByteBuffer;
+import java.nio.channels.ClosedByInterruptException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
@@ -217,5 +222,35 @@ class DiskFileStoreTest {
       writer.write(new byte[] {(byte) value}, 0, 1);
       writer.publish();
     }
+  }
+
+  @Test
+  void interruptedCopyKeepsItsSourceBase() throws IOException {
+    BaseDirectory source = BaseDirectory.forReplica(store, 0);
+    try (FileStore.Writer writer = store.createFile(source.getFileName(1, 1))) {
+      writer.write(new byte[100], 0, 100);
+      writer.publish();
+    }
+
+    FileStore interruptingStore =
+        (FileStore)
+            Proxy.newProxyInstance(
+                getClass().getClassLoader(),
+                new Class<?>[] {FileStore.class},
+                (_, method, arguments) -> {
+                  Object result = method.invoke(store, arguments);
+                  if (result instanceof FileStore.Reader) {
+                    Thread.currentThread().interrupt();
+                  }
+                  return result;
+                });
+
+    Throwable failure =
+        catchThrowable(
+            () -> OfflineBases.copyBase(interruptingStore, 0, 1, store, 1, 1, key -> key));
+
+    assertThat(Thread.interrupted()).isTrue();
+    assertThat(source.listFiles()).hasSize(1);
+    assertThat(failure).isInstanceOf(ClosedByInterruptException.class);
   }
 }
