@@ -12,6 +12,7 @@ and the Python client fail the handshake with that subject. Clients get the file
 **Rejected.** An X.509 revocation list names serial numbers, and those of renewed certificates are not recorded. A list that clients fetch
 comes too late for one that dials the revoked node first.
 
-**Limit.** A client with the former `ca.pem` has no information that distinguishes the node. Kafka clients and curl skip the line.
+**Limit.** A client with the former `ca.pem` has no information that distinguishes the node. Kafka clients and curl skip the line,
+which is an expected failure of `RevokedCertificateTest`.
 
 **Tests.** `RevokedCertificateTest`, and Python's `test_tls.py`.

@@ -15,6 +15,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class RevokedCertificateTest {
   private static final int REVOKED_ID = 4;
@@ -32,7 +33,23 @@ class RevokedCertificateTest {
     assertThat(runHandshake(directory, 1).isSuccess()).isTrue();
   }
 
-  private static Future<?> runHandshake(Path directory, int serverId) throws IOException {
+  @Test
+  @ExpectedToFail(
+      value = "the JDK, which Kafka's producer uses, reads no revocation from a PEM file",
+      withExceptions = AssertionError.class)
+  void clientThatReadsOnlyCertificatesRefusesARevokedNode(@TempDir Path directory)
+      throws IOException {
+    SslContext nodeContext = createNodeContext(directory, REVOKED_ID);
+    SslContext clientContext =
+        SslContextBuilder.forClient()
+            .trustManager(directory.resolve("ca.pem").toFile())
+            .sslProvider(SslProvider.JDK)
+            .build();
+
+    assertThat(runHandshake(nodeContext, clientContext).isSuccess()).isFalse();
+  }
+
+  private static SslContext createNodeContext(Path directory, int serverId) throws IOException {
     ClusterSecrets secrets = new ClusterSecrets(directory);
     secrets.generateSecrets("test");
     for (int nodeId = 1; nodeId <= REVOKED_ID; nodeId++) {
@@ -47,11 +64,17 @@ class RevokedCertificateTest {
             .build();
     secrets.revokeNode(REVOKED_ID, secrets.findHighestNodeId());
 
-    SslHandler clientHandler =
-        Credentials.NONE
-            .withCaFile(directory.resolve("ca.pem"))
-            .createSslContext(SslProvider.JDK)
-            .newHandler(ByteBufAllocator.DEFAULT, "localhost", 1);
+    return nodeContext;
+  }
+
+  private static Future<?> runHandshake(Path directory, int serverId) throws IOException {
+    return runHandshake(
+        createNodeContext(directory, serverId),
+        Credentials.NONE.withCaFile(directory.resolve("ca.pem")).createSslContext(SslProvider.JDK));
+  }
+
+  private static Future<?> runHandshake(SslContext nodeContext, SslContext clientContext) {
+    SslHandler clientHandler = clientContext.newHandler(ByteBufAllocator.DEFAULT, "localhost", 1);
     EmbeddedChannel client = new EmbeddedChannel(clientHandler);
     EmbeddedChannel node = new EmbeddedChannel(nodeContext.newHandler(ByteBufAllocator.DEFAULT));
     try {
