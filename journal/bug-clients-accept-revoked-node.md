@@ -15,4 +15,6 @@ comes too late for one that dials the revoked node first.
 **Limit.** A client with the former `ca.pem` has no information that distinguishes the node. Kafka clients and curl skip the line,
 which is an expected failure of `RevokedCertificateTest`.
 
-**Tests.** `RevokedCertificateTest`, and Python's `test_tls.py`.
+With BoringSSL, the refusal first read `General OpenSslEngine problem`, as an independent tester (a model) saw. It now has the cause's message.
+
+**Tests.** `RevokedCertificateTest`, `TlsClusterTest`, and Python's `test_tls.py`.

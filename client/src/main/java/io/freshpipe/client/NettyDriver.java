@@ -340,7 +340,9 @@ final class NettyDriver implements ClientTransport {
       } else if (!isEstablished && cause instanceof MalformedDataException) {
         failHandshake(String.valueOf(cause.getMessage()));
       } else if (!isEstablished && cause.getCause() instanceof SSLException tlsFailure) {
-        failHandshake("TLS: " + tlsFailure.getMessage());
+        // BoringSSL's own message omits why a certificate was refused.
+        Throwable reason = Objects.requireNonNullElse(tlsFailure.getCause(), tlsFailure);
+        failHandshake("TLS: " + reason.getMessage());
       } else {
         fail(cause.toString());
       }

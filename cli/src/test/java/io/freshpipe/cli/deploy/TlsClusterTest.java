@@ -8,6 +8,7 @@ import io.freshpipe.cli.Main;
 import io.freshpipe.cli.cluster.ClusterOptions;
 import io.freshpipe.cli.cluster.LocalCluster;
 import io.freshpipe.cli.cluster.LocalNode;
+import io.freshpipe.client.CaFile;
 import io.freshpipe.client.Credentials;
 import io.freshpipe.client.FreshpipeClient;
 import io.freshpipe.client.FreshpipeException;
@@ -15,6 +16,7 @@ import io.freshpipe.client.KeyRead;
 import io.freshpipe.client.ReadCause;
 import io.freshpipe.client.ReadStatus;
 import io.freshpipe.client.WriteStatus;
+import io.freshpipe.server.security.NodeTls;
 import io.freshpipe.server.security.Role;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -258,5 +260,18 @@ class TlsClusterTest {
             .execute(Stream.concat(Stream.of(arguments), options).toArray(String[]::new))
         + " "
         + output;
+  }
+
+  @Test
+  void handshakeErrorNamesTheRevokedNode() throws IOException {
+    String subject =
+        NodeTls.createSubject(CertificateAuthority.readClusterId(secrets.getCaFile()), 1).getName();
+    Path caFile =
+        Files.writeString(
+            root.resolve("revoking.pem"),
+            Files.readString(secrets.getCaFile()) + CaFile.REVOCATION_PREFIX + subject + "\n");
+
+    assertThatThrownBy(() -> connectClient(secrets.readCredentials("read").withCaFile(caFile)))
+        .hasMessageContaining("revokes " + subject);
   }
 }
