@@ -12,6 +12,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** The replica's end of the hop: it feeds the index nodes that subscribe to a node's replicas. */
@@ -49,35 +50,36 @@ public final class FeedService {
 
   public void removePartition(int partition) {
     sources.remove(partition);
-    subscribers.values().forEach(subscriber -> subscriber.getSubscriptions().remove(partition));
+    subscribers
+        .values()
+        .forEach(subscriber -> subscriber.removeSubscriptions(each -> each == partition));
   }
 
   /** Discards an earlier incarnation's state, whose clock readings are invalid in the new one. */
   public void onPeerRestarted(int peerId) {
-    subscribers.remove(peerId);
+    removeSubscribers(subscriber -> subscriber.getNodeId() == peerId);
   }
 
   /** Handles a message. {@code admissionThrottleReason} is why this node throttles replay. */
   public void onMessage(
       FeedMessage.Upstream message, FrameStamp stamp, @Nullable String admissionThrottleReason) {
-    Subscriber subscriber = subscribers.computeIfAbsent(stamp.senderId(), Subscriber::new);
+    Subscriber subscriber =
+        subscribers.computeIfAbsent(stamp.senderId(), nodeId -> new Subscriber(nodeId, host));
     subscriber.addClaim(stamp);
     switch (message) {
       case FeedMessage.Subscribe request -> {
         Source source = sources.get(request.partition());
         if (source != null) {
-          subscriber
-              .getSubscriptions()
-              .put(
-                  request.partition(),
-                  new Subscription(
-                      host,
-                      programs,
-                      inactiveBudget,
-                      subscriber,
-                      request,
-                      source.stages(),
-                      host.getScheduler().withSuccessListener(() -> scheduleIfPresent(source))));
+          subscriber.putSubscription(
+              request.partition(),
+              new Subscription(
+                  host,
+                  programs,
+                  inactiveBudget,
+                  subscriber,
+                  request,
+                  source.stages(),
+                  source.scheduleStages()));
           source.scheduleStages().run();
           source.stages().log().getGroup().requestProof();
         }
@@ -109,7 +111,7 @@ public final class FeedService {
   public int sendBatches(int partition, long nowNanos) {
     int recordCount = 0;
     for (Subscriber subscriber : subscribers.values()) {
-      Subscription subscription = subscriber.getSubscriptions().get(partition);
+      Subscription subscription = subscriber.findSubscription(partition);
       recordCount += subscription == null ? 0 : subscription.sendNextBatch(nowNanos);
     }
     return recordCount;
@@ -119,7 +121,7 @@ public final class FeedService {
   public long getConsumedIndex(int partition) {
     long index = exporter.getPinnedIndex(partition);
     for (Subscriber subscriber : subscribers.values()) {
-      Subscription subscription = subscriber.getSubscriptions().get(partition);
+      Subscription subscription = subscriber.findSubscription(partition);
       index = subscription == null ? index : Math.min(index, subscription.getCommittedIndex());
     }
     return index;
@@ -136,9 +138,8 @@ public final class FeedService {
 
   /** Called about every 100 ms. */
   public void runHousekeeping(long nowNanos) {
-    subscribers
-        .values()
-        .removeIf(subscriber -> subscriber.getSilenceNanos(nowNanos) > SUBSCRIBER_TIMEOUT_NANOS);
+    removeSubscribers(
+        subscriber -> subscriber.getSilenceNanos(nowNanos) > SUBSCRIBER_TIMEOUT_NANOS);
     exporter.removeExpiredRequests(nowNanos);
   }
 
@@ -148,7 +149,7 @@ public final class FeedService {
     // Catch-up is paced by these messages, so an index node that is starved gets none.
     int remainingRecords = CATCH_UP_RECORDS_PER_TICK;
     for (FeedMessage.Acknowledgment acknowledgment : progress.acknowledgments()) {
-      Subscription subscription = subscriber.getSubscriptions().get(acknowledgment.partition());
+      Subscription subscription = subscriber.findSubscription(acknowledgment.partition());
       if (subscription != null) {
         partitions.add(acknowledgment.partition());
         subscription.acknowledgeIndex(acknowledgment.committedIndex());
@@ -156,12 +157,14 @@ public final class FeedService {
         Objects.requireNonNull(sources.get(acknowledgment.partition())).scheduleStages().run();
       }
     }
-    subscriber.getSubscriptions().keySet().retainAll(partitions);
+    subscriber.removeSubscriptions(partition -> !partitions.contains(partition));
+    subscriber.getWorkers().startWaitingTasks();
   }
 
-  private void scheduleIfPresent(Source source) {
-    if (source.equals(sources.get(source.stages().partition()))) {
-      source.scheduleStages().run();
+  private void removeSubscribers(Predicate<Subscriber> isSelected) {
+    for (Subscriber subscriber : subscribers.values().stream().filter(isSelected).toList()) {
+      subscribers.remove(subscriber.getNodeId());
+      subscriber.removeSubscriptions(_ -> true);
     }
   }
 }

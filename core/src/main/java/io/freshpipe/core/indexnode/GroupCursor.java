@@ -5,10 +5,8 @@ import io.freshpipe.core.freshness.IndexedWatermark;
 import io.freshpipe.core.partition.BatchSnapshot;
 import io.freshpipe.core.partition.PartitionLog;
 import io.freshpipe.core.processor.ViewProjection;
-import io.freshpipe.core.runtime.TaskExecutor;
 import io.freshpipe.protocol.record.RecordBatch;
 import java.util.function.BooleanSupplier;
-import org.jspecify.annotations.Nullable;
 
 /** Projects one group for a feed, from an offset that may be behind the feed's processor. */
 final class GroupCursor {
@@ -41,21 +39,24 @@ final class GroupCursor {
     return BatchSnapshot.findConsumedIndex(log.getGroup(), offset);
   }
 
-  /**
-   * Takes a step toward {@code mark}. Returns false if the log no longer has the next record, or if
-   * that is too costly for the event loop and {@code workers} is null.
-   */
+  /** Returns whether a worker has the next record, and the log still has it too. */
+  boolean isAwaitingWorker(boolean isActive) {
+    return projection.isAwaitingWorker(isActive)
+        && offset >= log.getSnapshotWatermark().getOffset();
+  }
+
+  /** Takes a step toward {@code mark}. Returns false if the log no longer has the next record. */
   boolean tryAdvance(
       IndexedWatermark mark,
       UpdateBatch updates,
-      @Nullable TaskExecutor workers,
+      ViewProjection.WorkerOptions options,
       BooleanSupplier canContinue) {
     if (offset < log.getSnapshotWatermark().getOffset()) {
       return false;
     }
     long startOffset = offset;
     for (RecordBatch batch : log.collectBatches(offset, mark.index())) {
-      offset = projection.projectLiveRecords(batch, offset, updates, workers, canContinue);
+      offset = projection.projectLiveRecords(batch, offset, updates, options, canContinue);
       if (offset < batch.getLastOffset()
           || offset - startOffset >= STEP_RECORD_COUNT
           || updates.isFull()
@@ -63,6 +64,8 @@ final class GroupCursor {
         break;
       }
     }
-    return offset > startOffset || offset == mark.getOffset() || projection.isAwaitingWorker();
+    return offset > startOffset
+        || offset == mark.getOffset()
+        || isAwaitingWorker(options.isActive());
   }
 }

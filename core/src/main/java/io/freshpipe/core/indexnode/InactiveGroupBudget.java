@@ -3,6 +3,7 @@ package io.freshpipe.core.indexnode;
 import io.freshpipe.core.admission.PermitBucket;
 import io.freshpipe.core.feature.UpdateBatch;
 import io.freshpipe.core.freshness.IndexedWatermark;
+import io.freshpipe.core.processor.ViewProjection;
 import io.freshpipe.core.runtime.NodeClock;
 import java.util.concurrent.TimeUnit;
 
@@ -32,14 +33,15 @@ final class InactiveGroupBudget {
   }
 
   /** Runs {@link GroupCursor#tryAdvance} for one time slice, and charges it. */
-  boolean tryAdvance(GroupCursor cursor, IndexedWatermark mark, UpdateBatch updates) {
+  boolean tryAdvance(
+      GroupCursor cursor,
+      IndexedWatermark mark,
+      UpdateBatch updates,
+      ViewProjection.WorkerOptions options) {
     long startNanos = clock.getMonotonicNanos();
     boolean hasAdvanced =
         cursor.tryAdvance(
-            mark,
-            updates,
-            /* workers= */ null,
-            () -> clock.getMonotonicNanos() - startNanos < SLICE_NANOS);
+            mark, updates, options, () -> clock.getMonotonicNanos() - startNanos < SLICE_NANOS);
     long elapsedNanos = Math.min(clock.getMonotonicNanos() - startNanos, BURST_NANOS);
     permits.charge((double) (elapsedNanos + NANOS_PER_BYTE * updates.getByteCount()));
     return hasAdvanced;

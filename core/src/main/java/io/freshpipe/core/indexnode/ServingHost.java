@@ -1,6 +1,7 @@
 package io.freshpipe.core.indexnode;
 
 import io.freshpipe.core.partition.PartitionHost;
+import io.freshpipe.core.processor.ProjectionWorkers;
 import io.freshpipe.core.serving.UpdateBatchPool;
 import io.freshpipe.core.transport.PeerChannel;
 import io.freshpipe.core.transport.PeerNetwork;
@@ -10,6 +11,8 @@ public interface ServingHost extends PartitionHost {
   PeerNetwork getNetwork();
 
   UpdateBatchPool getUpdatePool();
+
+  ProjectionWorkers getProjectionWorkers();
 
   default void sendFeedMessage(int peerId, FeedMessage message) {
     FeedMessageCodec.writeMessage(message, getNetwork().beginMessage(peerId, PeerChannel.FEED));

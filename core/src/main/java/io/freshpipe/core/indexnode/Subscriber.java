@@ -1,9 +1,14 @@
 package io.freshpipe.core.indexnode;
 
 import io.freshpipe.core.freshness.Watermark;
+import io.freshpipe.core.processor.ProjectionWorkers;
 import io.freshpipe.core.raft.FrameStamp;
+import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A replica node's knowledge of one incarnation of an index node: its clock readings, which are
@@ -13,23 +18,46 @@ final class Subscriber {
   private static final int MAX_CLAIM_COUNT = 4096;
 
   private final int nodeId;
+  private final ProjectionWorkers workers;
   // The index node's clock readings, by this node's reading at their receipt.
   private final TreeMap<Long, Long> claims = new TreeMap<>();
   private final Map<Integer, Subscription> subscriptions = new TreeMap<>();
   private long receivedNanos;
   private long reportedDelayNanos;
 
-  Subscriber(int nodeId) {
+  Subscriber(int nodeId, ServingHost host) {
     this.nodeId = nodeId;
+    // A result is sent at once, so a task starts only while the link has space.
+    workers =
+        host.getProjectionWorkers()
+            .withStartCondition(() -> host.getNetwork().canSendEntries(nodeId));
+  }
+
+  ProjectionWorkers getWorkers() {
+    return workers;
   }
 
   int getNodeId() {
     return nodeId;
   }
 
-  /** Returns the subscriptions, by partition. */
-  Map<Integer, Subscription> getSubscriptions() {
-    return subscriptions;
+  @Nullable Subscription findSubscription(int partition) {
+    return subscriptions.get(partition);
+  }
+
+  void putSubscription(int partition, Subscription subscription) {
+    Subscription previous = subscriptions.put(partition, subscription);
+    if (previous != null) {
+      previous.end();
+    }
+  }
+
+  void removeSubscriptions(IntPredicate isPartitionSelected) {
+    for (int partition : List.copyOf(subscriptions.keySet())) {
+      if (isPartitionSelected.test(partition)) {
+        Objects.requireNonNull(subscriptions.remove(partition)).end();
+      }
+    }
   }
 
   void addClaim(FrameStamp stamp) {

@@ -9,7 +9,6 @@ import io.freshpipe.core.partition.PartitionLog;
 import io.freshpipe.core.processor.Processor;
 import io.freshpipe.core.processor.ViewProjection;
 import io.freshpipe.core.raft.LogSnapshot;
-import io.freshpipe.core.runtime.TaskExecutor;
 import io.freshpipe.core.serving.IndexBatch;
 import io.freshpipe.core.view.PartitionStages;
 import io.freshpipe.core.view.ViewPrograms;
@@ -41,7 +40,7 @@ final class Subscription {
   private final FeedMessage.Subscribe request;
   private final PartitionLog log;
   private final Processor upstream;
-  private final TaskExecutor workers;
+  private final Runnable onWorkerFinished;
   private final long subscribedNanos;
   private final Map<Integer, ViewProjection> processedGroups = new LinkedHashMap<>();
   private final ArrayDeque<GroupCursor> deferredGroups = new ArrayDeque<>();
@@ -61,8 +60,8 @@ final class Subscription {
       Subscriber subscriber,
       FeedMessage.Subscribe request,
       PartitionStages stages,
-      TaskExecutor workers) {
-    this.workers = workers;
+      Runnable onWorkerFinished) {
+    this.onWorkerFinished = onWorkerFinished;
     this.host = host;
     this.programs = programs;
     this.subscriber = subscriber;
@@ -86,6 +85,13 @@ final class Subscription {
             .reduce(committedIndex, Math::min);
   }
 
+  /** Stops the feed, and the workers of its groups. */
+  void end() {
+    isEnded = true;
+    deferredGroups.forEach(group -> group.getProjection().cancelWorker());
+    joiningGroups.forEach(group -> group.getProjection().cancelWorker());
+  }
+
   void acknowledgeIndex(long index) {
     // If a newer subscription was lost, the copy may be ahead of this one.
     committedIndex = Math.min(index, sentIndex);
@@ -97,7 +103,7 @@ final class Subscription {
       return 0;
     }
     if (!isContinuedByLog()) {
-      isEnded = true;
+      end();
       sendPayload(new FeedMessage.Restart(createPosition(log.getMark())));
       return 0;
     }
@@ -110,8 +116,13 @@ final class Subscription {
     }
     updateGroups(current);
     IndexBatch batch = current.processNextBatch(nowNanos);
+    return sendUpdates(current, batch, List.copyOf(deferredGroups));
+  }
+
+  /** Sends {@code batch} with a step of the deferred {@code groups}, and returns the work done. */
+  private int sendUpdates(Processor current, @Nullable IndexBatch batch, List<GroupCursor> groups) {
     List<IndexBatch.ViewUpdates> views = new ArrayList<>(batch == null ? List.of() : batch.views());
-    int deferredCount = advanceDeferredGroups(current.getMark(), views);
+    int deferredCount = advanceDeferredGroups(groups, current.getMark(), views);
     if (batch == null && deferredCount == 0) {
       return 0;
     }
@@ -133,12 +144,31 @@ final class Subscription {
       return 0;
     }
     GroupCursor group = joiningGroups.removeFirst();
-    long startOffset = group.getOffset();
-    long gapCount = current.getMark().getOffset() - startOffset;
+    long gapCount = current.getMark().getOffset() - group.getOffset();
     if (gapCount < 0 || !canAdvance(group) || !tryAdmitStep(group.getGroupId(), gapCount)) {
       joiningGroups.addLast(group);
       return 0;
     }
+    return sendCatchUpStep(current, group);
+  }
+
+  /** Sends the result whether or not the link has space, since it had when the task started. */
+  private void sendWorkerResult(GroupCursor group) {
+    if (isEnded || !isContinuedByLog()) {
+      return;
+    }
+    Processor current = Objects.requireNonNull(processor);
+    if (deferredGroups.contains(group)) {
+      sendUpdates(current, null, List.of(group));
+    } else if (joiningGroups.remove(group)) {
+      sendCatchUpStep(current, group);
+    }
+    onWorkerFinished.run();
+  }
+
+  /** Advances a group that was taken from {@link #joiningGroups}, and returns the work done. */
+  private int sendCatchUpStep(Processor current, GroupCursor group) {
+    long startOffset = group.getOffset();
     UpdateBatch updates = host.getUpdatePool().takeBatch();
     long previousCount = group.getProjection().getInputCount();
     if (tryAdvance(group, current.getMark(), updates)) {
@@ -195,10 +225,11 @@ final class Subscription {
    * Adds a step of each deferred group that fits to {@code views}, and returns the most records of
    * any.
    */
-  private int advanceDeferredGroups(IndexedWatermark mark, List<IndexBatch.ViewUpdates> views) {
+  private int advanceDeferredGroups(
+      List<GroupCursor> groups, IndexedWatermark mark, List<IndexBatch.ViewUpdates> views) {
     int recordCount = 0;
     int addedBytes = 0;
-    for (GroupCursor group : List.copyOf(deferredGroups)) {
+    for (GroupCursor group : groups) {
       long startOffset = group.getOffset();
       if (addedBytes < Processor.MAX_BATCH_BYTES
           && startOffset < mark.getOffset()
@@ -219,18 +250,22 @@ final class Subscription {
 
   /** Returns false, and tells the copy, if the group needs a newer base. */
   private boolean tryAdvance(GroupCursor group, IndexedWatermark mark, UpdateBatch updates) {
+    var options =
+        new ViewProjection.WorkerOptions(
+            subscriber.getWorkers(), isActive(group.getGroupId()), () -> sendWorkerResult(group));
     boolean hasAdvanced =
-        isActive(group.getGroupId())
-            ? group.tryAdvance(mark, updates, workers, () -> true)
-            : inactiveBudget.tryAdvance(group, mark, updates);
+        options.isActive()
+            ? group.tryAdvance(mark, updates, options, () -> true)
+            : inactiveBudget.tryAdvance(group, mark, updates, options);
     if (!hasAdvanced) {
+      group.getProjection().cancelWorker();
       sendPayload(new FeedMessage.ViewBehind(group.getGroupId()));
     }
     return hasAdvanced;
   }
 
   private boolean canAdvance(GroupCursor group) {
-    return !group.getProjection().isAwaitingWorker()
+    return !group.isAwaitingWorker(isActive(group.getGroupId()))
         && (isActive(group.getGroupId()) || inactiveBudget.hasPermit());
   }
 

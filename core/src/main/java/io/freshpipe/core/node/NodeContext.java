@@ -11,6 +11,7 @@ import io.freshpipe.core.history.HistoryResources;
 import io.freshpipe.core.indexnode.ServingHost;
 import io.freshpipe.core.partition.IngestStatistics;
 import io.freshpipe.core.partition.ResourceLimits;
+import io.freshpipe.core.processor.ProjectionWorkers;
 import io.freshpipe.core.raft.CatchUpBudget;
 import io.freshpipe.core.raft.Heartbeats;
 import io.freshpipe.core.raft.RaftGroup;
@@ -23,8 +24,6 @@ import io.freshpipe.core.rowstore.RowMemory;
 import io.freshpipe.core.rowstore.RowStoreManager;
 import io.freshpipe.core.runtime.HeapBudget;
 import io.freshpipe.core.runtime.NodeRuntime;
-import io.freshpipe.core.runtime.SerialExecutor;
-import io.freshpipe.core.runtime.TaskExecutor;
 import io.freshpipe.core.runtime.WorkClass;
 import io.freshpipe.core.serving.AnswerComposers;
 import io.freshpipe.core.serving.UpdateBatchPool;
@@ -78,7 +77,7 @@ final class NodeContext implements RaftHost, ServingHost {
   private final Map<TransferReason, Long> transferCounts = new EnumMap<>(TransferReason.class);
   private final ByteWriter scratchBuffer = new ByteWriter();
   private final LargeAnswerBudget largeAnswerBudget;
-  private final TaskExecutor projectionWorkers;
+  private final ProjectionWorkers projectionWorkers;
   private final AnswerComposers composers = new AnswerComposers();
   private final List<RaftGroup> unflushedGroups = new ArrayList<>();
   private final Queue<BooleanSupplier> backfillAppends = new ArrayDeque<>();
@@ -102,7 +101,7 @@ final class NodeContext implements RaftHost, ServingHost {
     scheduler =
         new BackgroundScheduler(
             runtime.clock(), runtime.eventLoop(), runtime.workerWakeup(), heapBudget);
-    projectionWorkers = new SerialExecutor(scheduler);
+    projectionWorkers = new ProjectionWorkers(scheduler);
     historyResources =
         new HistoryResources(
             scheduler,
@@ -356,7 +355,8 @@ final class NodeContext implements RaftHost, ServingHost {
     return updatePool;
   }
 
-  TaskExecutor getProjectionWorkers() {
+  @Override
+  public ProjectionWorkers getProjectionWorkers() {
     return projectionWorkers;
   }
 

@@ -82,13 +82,11 @@ final class Replica implements PartitionLog.Downstream {
                 processor,
                 index,
                 context.getUpdatePool(),
-                context
-                    .getProjectionWorkers()
-                    .withSuccessListener(
-                        () ->
-                            liveScheduler
-                                .getDeferredScheduler()
-                                .scheduleReplica(this, context.getNowNanos()))));
+                context.getProjectionWorkers(),
+                () ->
+                    liveScheduler
+                        .getDeferredScheduler()
+                        .scheduleReplica(this, context.getNowNanos())));
     reads = new ReadQueue(context, stages);
     views.addPartition(stages);
     feeds.addPartition(stages, this::scheduleStages);

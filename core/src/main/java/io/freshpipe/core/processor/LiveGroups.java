@@ -5,7 +5,6 @@ import io.freshpipe.core.freshness.FreshnessBudget;
 import io.freshpipe.core.freshness.IndexedWatermark;
 import io.freshpipe.core.freshness.Watermark;
 import io.freshpipe.core.partition.PartitionLog;
-import io.freshpipe.core.runtime.TaskExecutor;
 import io.freshpipe.core.serving.Index;
 import io.freshpipe.core.serving.UpdateBatchPool;
 import io.freshpipe.protocol.record.RecordBatch;
@@ -36,7 +35,8 @@ public final class LiveGroups {
   private final Processor processor;
   private final Index index;
   private final UpdateBatchPool pool;
-  private final TaskExecutor workers;
+  private final ProjectionWorkers workers;
+  private final Runnable onWorkerFinished;
   private final Map<Integer, Group> groups = new LinkedHashMap<>();
   // Only these need work of their own, so no tick visits the others.
   private final List<Group> deferredGroups = new ArrayList<>();
@@ -80,7 +80,9 @@ public final class LiveGroups {
       Processor processor,
       Index index,
       UpdateBatchPool pool,
-      TaskExecutor workers) {
+      ProjectionWorkers workers,
+      Runnable onWorkerFinished) {
+    this.onWorkerFinished = onWorkerFinished;
     this.workers = workers;
     this.log = log;
     this.processor = processor;
@@ -96,7 +98,7 @@ public final class LiveGroups {
    *
    * @param offset that of the rows, from the log's snapshot to the index's offset
    * @param onStalled must detach the group and let it catch up in the background. The log no longer
-   *     has its next record, or that is too costly for the event loop.
+   *     has its next record.
    */
   public void attachGroup(
       ViewProjection projection,
@@ -117,7 +119,11 @@ public final class LiveGroups {
   }
 
   public void detachGroup(int groupId) {
-    deferredGroups.remove(groups.remove(groupId));
+    Group group = groups.remove(groupId);
+    if (group != null) {
+      deferredGroups.remove(group);
+      group.projection.cancelWorker();
+    }
     failedProjections.removeIf(projection -> projection.getViewId() == groupId);
     processor.detachView(groupId);
   }
@@ -218,14 +224,11 @@ public final class LiveGroups {
               batch,
               watermark.offset(),
               updates,
-              group.isActive.getAsBoolean()
-                  ? workers.withSuccessListener(() -> applyWorkerResult(group))
-                  : null,
+              new ViewProjection.WorkerOptions(
+                  workers, group.isActive.getAsBoolean(), () -> applyWorkerResult(group)),
               canContinue);
       if (offset == watermark.offset()) {
-        if (!group.projection.isAwaitingWorker()) {
-          group.onStalled.run();
-        }
+        pool.returnBatch(updates);
         return false;
       }
       Objects.requireNonNull(index.findRows(group.projection.getViewId()))
@@ -238,13 +241,11 @@ public final class LiveGroups {
     return true;
   }
 
-  /** No heap share counts a result, so it must not wait for the group's next turn. */
   private void applyWorkerResult(Group group) {
-    if (group.equals(findGroup(group.projection.getViewId()))
-        && group.isActive.getAsBoolean()
-        && hasWork(group)) {
+    if (hasWork(group)) {
       tryAdvance(group, () -> false);
     }
+    onWorkerFinished.run();
   }
 
   private void updateGroup(Group group, long nowNanos) {
@@ -270,7 +271,8 @@ public final class LiveGroups {
 
   private boolean hasWork(Group group) {
     return group.isDeferred
-        && !group.projection.isAwaitingWorker()
+        && (!group.projection.isAwaitingWorker(group.isActive.getAsBoolean())
+            || log.getSnapshotWatermark().getOffset() > group.mark.getOffset())
         && group.mark.index() < index.getMark().index();
   }
 

@@ -4,7 +4,6 @@ import io.freshpipe.core.feature.Projector;
 import io.freshpipe.core.feature.UpdateBatch;
 import io.freshpipe.core.feature.ViewProgram;
 import io.freshpipe.core.runtime.TaskExecutor;
-import io.freshpipe.core.runtime.WorkClass;
 import io.freshpipe.protocol.record.RecordBatch;
 import io.freshpipe.protocol.record.RecordCursor;
 import java.util.Arrays;
@@ -27,8 +26,20 @@ public final class ViewProjection {
   private long inputCount;
   private long addedFailureCount;
   private @Nullable Runnable failureListener;
-  private boolean isAwaitingWorker;
+  private @Nullable WorkerTask workerTask;
+  // Set only while the listener of the task runs.
   private @Nullable WorkerResult workerResult;
+
+  /**
+   * How a record that is too costly for the event loop is projected.
+   *
+   * @param isActive whether an active version reads the group
+   * @param onResult takes the result by calling {@link #projectLiveRecords} again. If it does not,
+   *     the result is discarded.
+   */
+  public record WorkerOptions(ProjectionWorkers workers, boolean isActive, Runnable onResult) {}
+
+  private record WorkerTask(TaskExecutor.Handle handle, boolean isActive) {}
 
   private record WorkerResult(
       long afterOffset, long offset, UpdateBatch updates, long inputCount, long failureCount) {}
@@ -132,33 +143,42 @@ public final class ViewProjection {
   }
 
   /**
-   * Returns whether {@link #projectLiveRecords} can make no progress until a worker has finished.
+   * Returns whether {@link #projectLiveRecords} can make no progress until a worker has finished. A
+   * task from before the group's activation or deactivation has the wrong priority, and does not
+   * count.
    */
-  public boolean isAwaitingWorker() {
-    return isAwaitingWorker;
+  public boolean isAwaitingWorker(boolean isActive) {
+    return workerTask != null && workerTask.isActive() == isActive;
+  }
+
+  /** Frees the log entry that a worker's task holds. */
+  public void cancelWorker() {
+    if (workerTask != null) {
+      workerTask.handle().cancel();
+      workerTask = null;
+    }
   }
 
   /**
-   * Like {@link #projectRecords}, but evaluates no record that is too costly for the event loop.
-   *
-   * @param workers projects such a record for a later call. If it is null, no call passes the
-   *     record.
+   * Like {@link #projectRecords}, but passes a record that is too costly for the event loop to a
+   * worker.
    */
   public long projectLiveRecords(
       RecordBatch batch,
       long afterOffset,
       UpdateBatch output,
-      @Nullable TaskExecutor workers,
+      WorkerOptions options,
       BooleanSupplier canContinue) {
-    long maxBytes = workers == null ? LiveGroups.MAX_EVALUATED_BYTES : MIN_WORKER_EVALUATED_BYTES;
+    long maxBytes =
+        options.isActive() ? MIN_WORKER_EVALUATED_BYTES : LiveGroups.MAX_EVALUATED_BYTES;
     long offset = projectRecords(batch, afterOffset, output, maxBytes, canContinue);
-    if (offset > afterOffset || workers == null || isAwaitingWorker) {
+    if (offset > afterOffset || isAwaitingWorker(options.isActive())) {
       return offset;
     }
     WorkerResult result = workerResult;
     workerResult = null;
     if (result == null || result.afterOffset() != offset) {
-      startWorker(workers, batch, offset);
+      startWorker(options, batch, offset);
       return offset;
     }
     output.addBatch(result.updates());
@@ -172,45 +192,48 @@ public final class ViewProjection {
     return program.estimateEvaluatedBytes(record);
   }
 
-  /**
-   * Projects the rest of {@code batch}. The log's memory is held meanwhile, so it needs no permit.
-   */
-  private void startWorker(TaskExecutor workers, RecordBatch batch, long afterOffset) {
-    isAwaitingWorker = true;
+  /** Projects the rest of {@code batch}. */
+  private void startWorker(WorkerOptions options, RecordBatch batch, long afterOffset) {
+    cancelWorker();
     ViewProjection projection = new ViewProjection(program);
     UpdateBatch updates = new UpdateBatch();
-    workers.submitTask(
-        WorkClass.SEALING,
-        getViewId(),
-        () -> {
-          long offset =
-              projection.projectRecords(
-                  batch,
-                  Math.max(afterOffset, projection.cursorOffset),
-                  updates,
-                  Long.MAX_VALUE,
-                  () -> false);
-          return offset < batch.getLastOffset() && !updates.isFull()
-              ? null
-              : new WorkerResult(
-                  afterOffset,
-                  offset,
-                  updates,
-                  projection.inputCount,
-                  projection.getFailedEventCount());
-        },
-        result -> {
-          workerResult = result;
-          isAwaitingWorker = false;
-        },
-        error -> {
-          throw new IllegalStateException(
-              "projecting the records after offset "
-                  + afterOffset
-                  + " for group "
-                  + getViewId()
-                  + " failed",
-              error);
-        });
+    TaskExecutor.Handle handle =
+        options
+            .workers()
+            .submitTask(
+                options.isActive(),
+                () -> {
+                  long offset =
+                      projection.projectRecords(
+                          batch,
+                          Math.max(afterOffset, projection.cursorOffset),
+                          updates,
+                          Long.MAX_VALUE,
+                          () -> false);
+                  return offset < batch.getLastOffset() && !updates.isFull()
+                      ? null
+                      : new WorkerResult(
+                          afterOffset,
+                          offset,
+                          updates,
+                          projection.inputCount,
+                          projection.getFailedEventCount());
+                },
+                result -> {
+                  workerResult = result;
+                  workerTask = null;
+                  options.onResult().run();
+                  workerResult = null;
+                },
+                error -> {
+                  throw new IllegalStateException(
+                      "projecting the records after offset "
+                          + afterOffset
+                          + " for group "
+                          + getViewId()
+                          + " failed",
+                      error);
+                });
+    workerTask = new WorkerTask(handle, options.isActive());
   }
 }

@@ -1,18 +1,30 @@
 package io.freshpipe.core.runtime;
 
 import java.util.ArrayDeque;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Starts a task only after the previous one's callback, so that results cannot accumulate. */
 public final class SerialExecutor implements TaskExecutor {
   private final TaskExecutor delegate;
-  // The first is running.
-  private final ArrayDeque<Supplier<Handle>> starters = new ArrayDeque<>();
-  private Handle runningTask = () -> {};
+  private final BooleanSupplier canStart;
+  // The first is running, unless runningTask is null.
+  private final ArrayDeque<Starter> starters = new ArrayDeque<>();
+  private @Nullable Handle runningTask;
+
+  private interface Starter {
+    Handle startTask(Runnable onEnded);
+  }
 
   public SerialExecutor(TaskExecutor delegate) {
+    this(delegate, () -> true);
+  }
+
+  /** While {@code canStart} is false, tasks wait for a call of {@link #startWaitingTask}. */
+  public SerialExecutor(TaskExecutor delegate, BooleanSupplier canStart) {
     this.delegate = delegate;
+    this.canStart = canStart;
   }
 
   @Override
@@ -22,33 +34,40 @@ public final class SerialExecutor implements TaskExecutor {
       SlicedTask<T> task,
       Consumer<T> onSuccess,
       Consumer<Exception> onFailure) {
-    Supplier<Handle> starter =
-        () ->
+    Starter starter =
+        onEnded ->
             delegate.submitTask(
                 workClass,
                 jobId,
                 task,
-                onSuccess.andThen(_ -> startNextTask()),
-                onFailure.andThen(_ -> startNextTask()));
+                onSuccess.andThen(_ -> onEnded.run()),
+                onFailure.andThen(_ -> onEnded.run()));
     starters.addLast(starter);
-    if (starters.size() == 1) {
-      runningTask = starter.get();
-    }
+    startWaitingTask();
     return () -> {
-      if (starter.equals(starters.peekFirst())) {
+      if (runningTask != null && starter.equals(starters.peekFirst())) {
         runningTask.cancel();
-        startNextTask();
+        finishTask(starter);
       } else if (starters.remove(starter)) {
         // The delegate closes the task.
-        starter.get().cancel();
+        starter.startTask(() -> {}).cancel();
       }
     };
   }
 
-  private void startNextTask() {
-    starters.removeFirst();
-    if (!starters.isEmpty()) {
-      runningTask = starters.getFirst().get();
+  public void startWaitingTask() {
+    if (runningTask == null && !starters.isEmpty() && canStart.getAsBoolean()) {
+      Starter starter = starters.getFirst();
+      runningTask = starter.startTask(() -> finishTask(starter));
+    }
+  }
+
+  private void finishTask(Starter starter) {
+    // A callback may have cancelled its own task.
+    if (starter.equals(starters.peekFirst())) {
+      starters.removeFirst();
+      runningTask = null;
+      startWaitingTask();
     }
   }
 }

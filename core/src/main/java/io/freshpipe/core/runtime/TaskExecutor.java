@@ -12,8 +12,13 @@ public interface TaskExecutor {
 
   int URGENT_JOB_WEIGHT = 256;
 
-  /** The job of backfill's lookups in {@link WorkClass#REPLAY}, whose other jobs are group ids. */
+  /**
+   * The job of backfill's lookups in {@link WorkClass#REPLAY}, where a replay's is its group id.
+   */
   int BACKFILL_JOB_ID = Integer.MIN_VALUE + 1;
+
+  /** The job that projects live records that are too costly for the event loop. */
+  int PROJECTION_JOB_ID = Integer.MIN_VALUE + 2;
 
   /**
    * Queues a task. Exactly one callback runs, unless the task is cancelled first. {@code onFailure}
@@ -29,23 +34,6 @@ public interface TaskExecutor {
       SlicedTask<T> task,
       Consumer<T> onSuccess,
       Consumer<Exception> onFailure);
-
-  /** Returns an executor that also runs {@code listener} after each task's success. */
-  default TaskExecutor withSuccessListener(Runnable listener) {
-    TaskExecutor delegate = this;
-    return new TaskExecutor() {
-      @Override
-      public <T> Handle submitTask(
-          WorkClass workClass,
-          int jobId,
-          SlicedTask<T> task,
-          Consumer<T> onSuccess,
-          Consumer<Exception> onFailure) {
-        return delegate.submitTask(
-            workClass, jobId, task, onSuccess.andThen(_ -> listener.run()), onFailure);
-      }
-    };
-  }
 
   /** Controls a submitted task from the event loop. */
   interface Handle {

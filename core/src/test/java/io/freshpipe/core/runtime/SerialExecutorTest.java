@@ -33,6 +33,22 @@ class SerialExecutorTest implements TaskExecutor {
     assertThat(results).containsExactly(1, 3);
   }
 
+  @Test
+  void callbackMayCancelItsOwnTask() throws Throwable {
+    SerialExecutor executor = new SerialExecutor(this);
+    List<Handle> handles = new ArrayList<>();
+    for (int id : List.of(0, 1, 2)) {
+      handles.add(
+          executor.submitTask(
+              WorkClass.SEALING, id, () -> id, _ -> handles.get(id).cancel(), _ -> {}));
+    }
+
+    for (int id : List.of(0, 1, 2)) {
+      assertThat(completionsByJobId).containsOnlyKeys(id);
+      completionsByJobId.remove(id).execute();
+    }
+  }
+
   @Override
   public <T> Handle submitTask(
       WorkClass workClass,
