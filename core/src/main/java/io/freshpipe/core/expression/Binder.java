@@ -13,6 +13,7 @@ import static io.freshpipe.protocol.catalog.FieldType.STRING;
 
 import io.freshpipe.protocol.catalog.FieldType;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
@@ -54,12 +55,17 @@ final class Binder {
   private final Scope scope;
   private final Terms terms = new Terms();
   private final ScalarFunctions functions = new ScalarFunctions(terms);
+  private final BitSet inputIndexes = new BitSet();
   private final List<Integer> inputUses = new ArrayList<>();
   private int computedPatternCount;
 
   Binder(SqlSyntax syntax, Scope scope) {
     this.syntax = syntax;
     this.scope = scope;
+  }
+
+  int[] getInputIndexes() {
+    return inputIndexes.stream().toArray();
   }
 
   int[] getInputUses() {
@@ -91,7 +97,10 @@ final class Binder {
               List.of(
                   bindExpression(or.getLeftExpression()), bindExpression(or.getRightExpression())));
       case IsNullExpression test ->
-          negateIf(test.isNot(), Terms.createNullTest(bindOperand(test.getLeftExpression())));
+          negateIf(
+              test.isNot(),
+              Terms.createNullTest(
+                  removeBoundedUse(bindOperand(test.getLeftExpression()), List.of())));
       case IsBooleanExpression test -> bindBooleanTest(test);
       case IsDistinctExpression test ->
           negateIf(
@@ -101,7 +110,7 @@ final class Binder {
       case InExpression in
           when in.getRightExpression() instanceof ParenthesedExpressionList<?> list
               && !list.isEmpty() ->
-          negateIf(in.isNot(), terms.createIn(bindOperand(in.getLeftExpression()), bindAll(list)));
+          negateIf(in.isNot(), bindIn(bindOperand(in.getLeftExpression()), bindAll(list)));
       case Between between -> negateIf(between.isNot(), bindBetween(between));
       case LikeExpression like -> negateIf(like.isNot(), bindLike(like));
       case BinaryExpression binary -> bindBinary(binary);
@@ -143,6 +152,7 @@ final class Binder {
           throw new ExpressionException(
               quoteText(name) + " is a last_n list, which an expression cannot read");
         }
+        inputIndexes.set(names.size());
         inputUses.add(names.size());
         return new Term.Input(type, names.size());
       }
@@ -151,6 +161,28 @@ final class Binder {
     names.add(scope.timeVariable());
     throw new ExpressionException(
         "unknown name " + quoteText(name) + Suggestions.suggestName(name, names));
+  }
+
+  /**
+   * Returns {@code text}, of which an operation reads no more bytes than {@code others} have. If
+   * those are literals, the use of a variable is not counted.
+   */
+  private Term removeBoundedUse(Term text, List<Term> others) {
+    if (text instanceof Term.Input(FieldType type, int index)
+        && type == STRING
+        && others.stream().allMatch(Term.Literal.class::isInstance)) {
+      inputUses.remove(Integer.valueOf(index));
+    }
+    return text;
+  }
+
+  private Term bindIn(Term left, List<Term> candidates) {
+    return terms.createIn(removeBoundedUse(left, candidates), candidates);
+  }
+
+  private Term bindComparison(String operator, Term left, Term right) {
+    return createComparison(
+        operator, removeBoundedUse(left, List.of(right)), removeBoundedUse(right, List.of(left)));
   }
 
   private static Term bindNumber(String text) {
@@ -190,12 +222,12 @@ final class Binder {
           createCall(
               DOUBLE, "$0 / $1", coerceTerm("/", left, DOUBLE), coerceTerm("/", right, DOUBLE));
       case "||" -> Terms.createConcatenation(left, right);
-      case "=" -> createComparison("==", left, right);
-      case "<>", "!=" -> createComparison("!=", left, right);
-      case "<" -> createComparison("<", left, right);
-      case "<=" -> createComparison("<=", left, right);
-      case ">" -> createComparison(">", left, right);
-      case ">=" -> createComparison(">=", left, right);
+      case "=" -> bindComparison("==", left, right);
+      case "<>", "!=" -> bindComparison("!=", left, right);
+      case "<" -> bindComparison("<", left, right);
+      case "<=" -> bindComparison("<=", left, right);
+      case ">" -> bindComparison(">", left, right);
+      case ">=" -> bindComparison(">=", left, right);
       default -> throw createUnsupportedError(binary);
     };
   }
@@ -245,6 +277,10 @@ final class Binder {
             "ESCAPE requires one ASCII punctuation character that is not a wildcard, such as '!'");
       }
       escape = text.charAt(0);
+    }
+    if (operands.getLast() instanceof Term.Literal(_, String pattern)
+        && SqlStrings.readsOnlyPrefix(pattern)) {
+      removeBoundedUse(operands.getFirst(), List.of());
     }
     operands.add(new Term.Literal(LONG, escape));
     return new Term.Call(BOOLEAN, "SqlStrings.matchesPattern($0, $1, $2)", operands, null);
@@ -323,8 +359,13 @@ final class Binder {
       // The call has a clause, such as DISTINCT, that must not be ignored.
       throw createUnsupportedError(function);
     }
-    return functions.createFunctionCall(
-        syntax.getText(function.getName()), parameters == null ? List.of() : bindAll(parameters));
+    String name = syntax.getText(function.getName());
+    List<Term> arguments = parameters == null ? List.of() : bindAll(parameters);
+    Term call = functions.createFunctionCall(name, arguments);
+    if (name.equalsIgnoreCase("starts_with") || name.equalsIgnoreCase("ends_with")) {
+      removeBoundedUse(arguments.getFirst(), List.of(arguments.getLast()));
+    }
+    return call;
   }
 
   private ExpressionException createUnsupportedError(Expression expression) {

@@ -2,7 +2,6 @@ package io.freshpipe.core.expression;
 
 import io.freshpipe.protocol.catalog.FieldType;
 import io.freshpipe.protocol.record.FieldValues;
-import java.util.Arrays;
 
 /** A type-checked SQL scalar expression as bytecode. Immutable and thread-safe. */
 public final class CompiledExpression {
@@ -16,6 +15,7 @@ public final class CompiledExpression {
   public static final int MAX_COMPUTED_STRING_BYTES = 8192;
 
   private final FieldType type;
+  private final int[] inputIndexes;
   private final int[] inputUses;
   private final int plainInputIndex;
   private final int computedPatternCount;
@@ -23,11 +23,13 @@ public final class CompiledExpression {
 
   CompiledExpression(
       FieldType type,
+      int[] inputIndexes,
       int[] inputUses,
       int plainInputIndex,
       int computedPatternCount,
       Evaluator evaluator) {
     this.type = type;
+    this.inputIndexes = inputIndexes;
     this.inputUses = inputUses;
     this.plainInputIndex = plainInputIndex;
     this.computedPatternCount = computedPatternCount;
@@ -45,10 +47,10 @@ public final class CompiledExpression {
 
   /** Returns the indexes of the variables that the expression names, ascending and distinct. */
   public int[] getInputIndexes() {
-    return Arrays.stream(inputUses).sorted().distinct().toArray();
+    return inputIndexes.clone();
   }
 
-  /** Returns the variable's index for each time that the expression names one. */
+  /** Returns the variable's index for each use that may read all of its value. */
   public int[] getInputUses() {
     return inputUses.clone();
   }

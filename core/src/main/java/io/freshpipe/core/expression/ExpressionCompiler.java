@@ -1,5 +1,7 @@
 package io.freshpipe.core.expression;
 
+import com.dynatrace.hash4j.hashing.HashValue128;
+import com.dynatrace.hash4j.hashing.Hashing;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import io.freshpipe.protocol.catalog.FieldType;
@@ -23,14 +25,19 @@ public final class ExpressionCompiler {
   private static final Cache<Source, CompiledExpression> COMPILED =
       Caffeine.newBuilder().maximumSize(4096).executor(Runnable::run).build();
 
+  // An apply that has timed out leaves its analyses to the next. A key retains no text or scope.
+  private static final Cache<HashValue128, Analysis> ANALYSES =
+      Caffeine.newBuilder().maximumSize(1 << 16).executor(Runnable::run).build();
+
   private ExpressionCompiler() {}
 
   /** Makes every check of {@link #compile}, without the cost of loading a class. */
   public static Analysis analyze(String sql, Scope scope) {
-    CompiledExpression compiled = COMPILED.getIfPresent(new Source(sql, scope));
-    return compiled == null
-        ? translateSql(sql, scope).analysis()
-        : new Analysis(compiled.getType(), compiled.getPlainInputIndex());
+    var hash = Hashing.xxh3_128().hashStream().putString(sql).putString(scope.timeVariable());
+    for (Scope.Variable variable : scope.variables()) {
+      hash.putString(variable.name()).putString(String.valueOf(variable.type()));
+    }
+    return ANALYSES.get(hash.get(), _ -> translateSql(sql, scope).analysis());
   }
 
   /** Compiles {@code sql}, or throws {@link ExpressionException}. */
@@ -49,6 +56,7 @@ public final class ExpressionCompiler {
       compiler.getClazz().getField("constants").set(evaluator, translation.code().getConstants());
       return new CompiledExpression(
           translation.analysis().type(),
+          translation.binder().getInputIndexes(),
           translation.binder().getInputUses(),
           translation.analysis().plainInputIndex(),
           translation.binder().getComputedPatternCount(),

@@ -95,6 +95,9 @@ public final class SqlStrings {
       if (patternPosition < patternEnd) {
         byte symbol = pattern[patternPosition++];
         if (symbol == '%') {
+          if (patternPosition == patternEnd) {
+            return true;
+          }
           retryPosition = position;
           retryPatternPosition = patternPosition;
           continue;
@@ -121,6 +124,15 @@ public final class SqlStrings {
       patternPosition++;
     }
     return patternPosition == patternEnd;
+  }
+
+  /**
+   * Returns whether {@link #matchesPattern} reads at most as many characters as {@code pattern}
+   * has.
+   */
+  static boolean readsOnlyPrefix(String pattern) {
+    return encodeUtf8(pattern).length <= MAX_BACKTRACKING_PATTERN_BYTES
+        && pattern.lastIndexOf('%', pattern.length() - 2) < 0;
   }
 
   /**

@@ -38,7 +38,9 @@ final class StreamPlan {
   /** The operands that have such inputs. */
   final int[] storedOperands;
 
-  /** The field index for each use of a field by an operand that is more than that field. */
+  /**
+   * The field index for each use that may read all of a field, in an operand that is more than it.
+   */
   final int[] evaluatedFields;
 
   /** For each computed LIKE pattern, the field indexes of its operand. */

@@ -16,7 +16,7 @@ class RecordCostMeterTest {
   @ParameterizedTest
   @CsvSource({"10, 0", "200000, 1"})
   void onlyACostlyRecordIsMeasuredOnAWorker(int merchantLength, int expectedTaskCount) {
-    String expression = "merchant LIKE 'x%' OR ".repeat(30) + "merchant = 'y'";
+    String expression = "merchant LIKE '%x%' OR ".repeat(30) + "merchant = 'y'";
     ViewProgram program =
         TestView.compileView(
             List.of(TestView.createFeature(FeatureFunction.LAST, expression, TestView.HOUR)),

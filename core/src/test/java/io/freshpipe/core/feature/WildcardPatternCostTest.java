@@ -7,7 +7,8 @@ import io.freshpipe.protocol.catalog.FeatureFunction;
 import io.freshpipe.protocol.record.RecordCursor;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class WildcardPatternCostTest {
   @Test
@@ -31,9 +32,6 @@ class WildcardPatternCostTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "each use of a field counts as a scan of all of it",
-      withExceptions = AssertionError.class)
   void prefixTestsKeepAnInactiveGroupOnTheLivePath() {
     ViewProgram program =
         TestView.compileView(
@@ -52,5 +50,33 @@ class WildcardPatternCostTest {
     cursor.next();
 
     assertThat(program.exceedsEvaluatedBytes(cursor, LiveGroups.MAX_EVALUATED_BYTES)).isFalse();
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = ';',
+      quoteCharacter = '"',
+      textBlock =
+          """
+          merchant LIKE 'a_%' OR merchant LIKE 'a' OR merchant LIKE ''; 0
+          merchant = 'a' OR 'b' < merchant OR merchant IN ('c', 'd') OR merchant IS NULL; 0
+          starts_with(merchant, 'a') OR ENDS_WITH(merchant, 'b'); 0
+          merchant LIKE '%a' OR merchant LIKE 'a%b%' OR merchant ILIKE 'a%'; 3
+          merchant LIKE 'aaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaa%'; 1
+          lower(merchant) = 'a' OR merchant = 'b'; 1
+          merchant IN ('a', merchant) OR starts_with(merchant, merchant); 4
+          """)
+  void onlyUsesThatMayScanAStringCount(String expression, int expectedScanCount) {
+    ViewProgram program =
+        TestView.compileView(
+            List.of(TestView.createFeature(FeatureFunction.LAST, expression, TestView.HOUR)),
+            List.of());
+    byte[] record =
+        TestEvent.createLive("k", TestView.NOW, 1, " ".repeat(10_000)).encodeRecord().toByteArray();
+    RecordCursor cursor = new RecordCursor();
+    cursor.reset(record, 0, record.length);
+    cursor.next();
+
+    assertThat(program.estimateEvaluatedBytes(cursor)).isEqualTo(10_000L * expectedScanCount);
   }
 }

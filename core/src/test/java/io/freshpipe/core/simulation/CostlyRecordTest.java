@@ -117,7 +117,7 @@ class CostlyRecordTest {
   @Test
   void workerEvaluatesACostlyBackfillRow() {
     try (DirectedCluster fixture = new DirectedCluster(3, 1)) {
-      applyView(fixture, "note LIKE 'x%' OR ".repeat(30) + "card = 'c'");
+      applyView(fixture, "note LIKE '%x%' OR ".repeat(30) + "card = 'c'");
       SimulatedClient client = fixture.connectClient();
       setWorkersStalled(fixture, true);
       var events = List.of(client.encodePayment(createEvent(fixture, 1, 200_000)));
@@ -137,7 +137,7 @@ class CostlyRecordTest {
   @Test
   void eachUseOfAFieldCountsAndEachFailureOnce() {
     try (DirectedCluster fixture = new DirectedCluster(3, 1)) {
-      applyView(fixture, "note LIKE 'x%' OR ".repeat(30) + "CAST(card AS BIGINT) > 0");
+      applyView(fixture, "note LIKE '%x%' OR ".repeat(30) + "CAST(card AS BIGINT) > 0");
       SimulatedClient client = fixture.connectClient();
       setWorkersStalled(fixture, true);
       assertThat(
