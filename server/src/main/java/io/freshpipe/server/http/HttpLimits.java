@@ -37,6 +37,20 @@ public record HttpLimits(
         budget);
   }
 
+  /**
+   * Returns the total of bodies up to which one of {@code bodyBytes} is admitted. Small bodies have
+   * a further quarter of the share, and the connections another quarter in equal parts.
+   */
+  long computeBodyLimitBytes(HeapShare share, long bodyBytes) {
+    if (bodyBytes > RequestBody.SMALL_BODY_BYTES) {
+      return computeBufferLimitBytes(share);
+    }
+    long extraBytes = maxBufferedBytes / 4;
+    return bodyBytes <= extraBytes / maxConnections
+        ? Long.MAX_VALUE
+        : maxBufferedBytes + extraBytes;
+  }
+
   /** Returns the current limit of bodies or responses. One maximal body fits beside small ones. */
   long computeBufferLimitBytes(HeapShare share) {
     return share.computeLimitBytes(maxBodyBytes + maxBodyBytes / 8L, maxBufferedBytes);

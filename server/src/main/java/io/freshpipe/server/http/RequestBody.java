@@ -18,7 +18,8 @@ import org.apache.commons.compress.compressors.gzip.GzipCompressorInputStream;
  */
 final class RequestBody {
   /**
-   * A body up to this size is cheap to parse, and is admitted even when the total is at its limit.
+   * A body up to this size is cheap to parse, and is admitted even when large ones are at their
+   * limit.
    */
   static final int SMALL_BODY_BYTES = 32 << 10;
 
@@ -98,8 +99,8 @@ final class RequestBody {
     long newLength = (long) length + count;
     checkLength(newLength);
     reservedBytes += count;
-    long limitBytes = limits.computeBufferLimitBytes(bufferedBytes);
-    if (bufferedBytes.addBytes(count) > limitBytes && newLength > SMALL_BODY_BYTES) {
+    long limitBytes = limits.computeBodyLimitBytes(bufferedBytes, newLength);
+    if (bufferedBytes.addBytes(count) > limitBytes) {
       throw ApiException.unavailable(
           "the node holds its limit of "
               + limitBytes

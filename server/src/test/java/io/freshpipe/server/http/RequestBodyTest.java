@@ -1,0 +1,49 @@
+package io.freshpipe.server.http;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.freshpipe.core.runtime.HeapBudget;
+import io.freshpipe.core.runtime.HeapShare;
+import io.netty.buffer.Unpooled;
+import io.netty.handler.codec.http.DefaultHttpRequest;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpVersion;
+import org.junit.jupiter.api.Test;
+
+class RequestBodyTest {
+  private final HeapBudget budget = new HeapBudget(256 << 20);
+  private final HttpLimits limits = HttpLimits.createDefault(budget);
+  private final HeapShare share = new HeapShare(budget);
+
+  @Test
+  void smallBodiesOfAllConnectionsHaveALimit() {
+    for (int index = 0; index < limits.maxConnections(); index++) {
+      tryReceiveBody(RequestBody.SMALL_BODY_BYTES);
+    }
+
+    assertThat(share.getUsedBytes()).isLessThanOrEqualTo(limits.maxBufferedBytes() * 5 / 4);
+    assertThat(tryReceiveBody(2000)).isTrue();
+  }
+
+  @Test
+  void largeBodiesDoNotRefuseASmallOne() {
+    assertThat(tryReceiveBody(limits.maxBodyBytes())).isTrue();
+    assertThat(tryReceiveBody(limits.maxBodyBytes())).isTrue();
+
+    assertThat(tryReceiveBody(RequestBody.SMALL_BODY_BYTES + 1)).isFalse();
+    assertThat(tryReceiveBody(RequestBody.SMALL_BODY_BYTES)).isTrue();
+  }
+
+  private boolean tryReceiveBody(int byteCount) {
+    RequestBody body =
+        new RequestBody(
+            new DefaultHttpRequest(HttpVersion.HTTP_1_1, HttpMethod.POST, "/"), limits, share);
+    try {
+      body.appendContent(Unpooled.wrappedBuffer(new byte[byteCount]));
+      return true;
+    } catch (ApiException e) {
+      body.releaseBytes();
+      return false;
+    }
+  }
+}
