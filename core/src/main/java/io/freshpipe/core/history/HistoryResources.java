@@ -4,6 +4,7 @@ import io.freshpipe.core.runtime.NodeClock;
 import io.freshpipe.core.runtime.TaskExecutor;
 import io.freshpipe.protocol.catalog.Catalog;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.LongSupplier;
 
 /**
  * What the partitions of one node share, so that memory and open files do not grow with their
@@ -26,14 +27,14 @@ public final class HistoryResources {
   private final TaskExecutor scrubExecutor;
   private final LookupCache cache;
   private final long minFreeBytes;
-  private final long maxRewriteBytes;
+  private final LongSupplier maxRewriteBytes;
   private final CopySpace copySpace;
   private RetentionRules retentionRules = new RetentionRules(Catalog.EMPTY);
   private final Scrubber scrubber;
   private final LongAdder slowReadNanos = new LongAdder();
 
   public HistoryResources(TaskExecutor executor) {
-    this(executor, DEFAULT_CACHE_BYTES, DEFAULT_MIN_FREE_BYTES, Long.MAX_VALUE);
+    this(executor, DEFAULT_CACHE_BYTES, DEFAULT_MIN_FREE_BYTES, () -> Long.MAX_VALUE);
   }
 
   /**
@@ -44,7 +45,7 @@ public final class HistoryResources {
    * @param maxRewriteBytes the heap at which a merge takes no more inputs
    */
   public HistoryResources(
-      TaskExecutor executor, long cacheBytes, long minFreeBytes, long maxRewriteBytes) {
+      TaskExecutor executor, long cacheBytes, long minFreeBytes, LongSupplier maxRewriteBytes) {
     this.maxRewriteBytes = maxRewriteBytes;
     this.executor = executor;
     this.minFreeBytes = minFreeBytes;
@@ -116,7 +117,7 @@ public final class HistoryResources {
   }
 
   long getMaxRewriteBytes() {
-    return maxRewriteBytes;
+    return maxRewriteBytes.getAsLong();
   }
 
   CopySpace getCopySpace() {

@@ -5,6 +5,7 @@ import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 
 /**
  * Finds a partition's next rewrite with a constant amount of work. Each call examines the newest
@@ -13,10 +14,10 @@ import java.util.function.Function;
 final class RewriteSearch {
   private static final int WINDOW_RANGE_COUNT = RewritePlanner.MAX_FAN_IN + 96;
 
-  private final long maxHeapBytes;
+  private final LongSupplier maxHeapBytes;
   private long windowEndOffset = Long.MAX_VALUE;
 
-  RewriteSearch(long maxHeapBytes) {
+  RewriteSearch(LongSupplier maxHeapBytes) {
     this.maxHeapBytes = maxHeapBytes;
   }
 
@@ -33,7 +34,8 @@ final class RewriteSearch {
     Function<List<SegmentRange>, List<SegmentRange>> planRewrite =
         window -> {
           RewritePlanner planner =
-              new RewritePlanner(window, rules, logTimeMillis, sealedSourceTime, maxHeapBytes);
+              new RewritePlanner(
+                  window, rules, logTimeMillis, sealedSourceTime, maxHeapBytes.getAsLong());
           List<SegmentRange> expired = planner.planRetention(freeBytes);
           return expired.isEmpty() && allowsMerge ? planner.planMerge() : expired;
         };

@@ -47,7 +47,7 @@ final class SegmentMaintenance {
     this.runtime = runtime;
     this.tasks = tasks;
     this.resources = resources;
-    rewriteSearch = new RewriteSearch(resources.getMaxRewriteBytes());
+    rewriteSearch = new RewriteSearch(resources::getMaxRewriteBytes);
   }
 
   void onTick(HistoryContext context) {

@@ -107,7 +107,7 @@ final class NodeContext implements RaftHost, ServingHost {
             scheduler,
             Math.min(HistoryResources.DEFAULT_CACHE_BYTES, settings.heapBytes() / 16),
             HistoryResources.DEFAULT_MIN_FREE_BYTES,
-            heapBudget.getWorkClassBytes());
+            () -> heapBudget.scaleShare(heapBudget.getWorkClassBytes()));
     rowStores =
         new RowStoreManager(
             rowMemory,

@@ -21,7 +21,7 @@ public final class ResourceLimits {
   private static final long BACKFILL_DISK_RESERVE_BYTES = 2L << 30;
 
   private final long tailLimitBytes;
-  private final long walBacklogLimitBytes;
+  private final HeapBudget heapBudget;
   private final long recentIdLimitBytes;
   private final RecentIdPacer idPacer;
   private final RowMemory rowMemory;
@@ -41,7 +41,7 @@ public final class ResourceLimits {
     long sharedHeapBytes = Math.max(heapBytes / 4, heapBytes - HeapBudget.FIXED_HEAP_BYTES);
     this.tailLimitBytes = Math.min(MAX_TAIL_BYTES, sharedHeapBytes / 5);
     this.recentIdLimitBytes = sharedHeapBytes * 2 / 5;
-    walBacklogLimitBytes = new HeapBudget(heapBytes).getWalBacklogBytes();
+    heapBudget = new HeapBudget(heapBytes, rowMemory::getResidentHeapBytes);
     idPacer =
         new RecentIdPacer(
             (long) (recentIdLimitBytes * LIVE_STOP_FRACTION / RecentIds.BYTES_PER_ID));
@@ -146,7 +146,7 @@ public final class ResourceLimits {
     if (tailBytes > tailLimitBytes * fraction) {
       return "unsealed log entries have reached their memory limit; the disk is slow or full";
     }
-    if (wal.getPendingBytes() > walBacklogLimitBytes * fraction) {
+    if (wal.getPendingBytes() > heapBudget.getWalBacklogBytes() * fraction) {
       return "the write-ahead log is behind; the disk is slow or full";
     }
     if (recentIdBytes > recentIdLimitBytes * fraction) {

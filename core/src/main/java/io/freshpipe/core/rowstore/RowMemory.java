@@ -30,7 +30,6 @@ public final class RowMemory implements AutoCloseable {
   private final long javaHeapBytes;
   private final long heapLimitBytes;
   private final long maxRowBytes;
-  private final long maxFoldBytes;
   private final long targetResidentBytes;
   private volatile long logBytes;
 
@@ -44,7 +43,6 @@ public final class RowMemory implements AutoCloseable {
     this.limitBytes = limitBytes;
     this.javaHeapBytes = javaHeapBytes;
     targetResidentBytes = new HeapBudget(javaHeapBytes).getTargetResidentBytes();
-    maxFoldBytes = new HeapBudget(javaHeapBytes).getMaxFoldBytes();
     maxRowBytes = Math.clamp(javaHeapBytes / HEAP_BYTES_PER_ROW_BYTE, 1 << 20, 256 << 20);
     heapLimitBytes = Math.max(javaHeapBytes / 5, 2 * maxRowBytes);
   }
@@ -81,7 +79,7 @@ public final class RowMemory implements AutoCloseable {
 
   /** See {@link HeapBudget#getMaxFoldBytes}. */
   public long getMaxFoldBytes() {
-    return maxFoldBytes;
+    return new HeapBudget(javaHeapBytes, this::getResidentHeapBytes).getMaxFoldBytes();
   }
 
   /** Returns the memory of all updates that are not yet merged into a base. */

@@ -82,9 +82,9 @@ public record HeapBudget(long heapBytes, LongSupplier residentBytes, AtomicLong 
     return heapBytes / 32;
   }
 
-  /** Returns the size at which a fold takes no more segments, so that two folds run at once. */
+  /** Returns the size at which a fold takes no more segments, so that two folds fit now. */
   public long getMaxFoldBytes() {
-    return getWorkClassBytes() / 2;
+    return scaleShare(getWorkClassBytes()) / 2;
   }
 
   /**
@@ -108,9 +108,9 @@ public record HeapBudget(long heapBytes, LongSupplier residentBytes, AtomicLong 
     return heapBytes / 4;
   }
 
-  /** Returns the limit on WAL batches that are not yet durable. */
+  /** Returns the current limit on WAL batches that are not yet durable. */
   public long getWalBacklogBytes() {
-    return Math.min(heapBytes / 8, 64 << 20);
+    return Math.min(scaleShare(heapBytes / 8), 64 << 20);
   }
 
   /** Returns the share of one listener's received requests, and that of its unsent responses. */

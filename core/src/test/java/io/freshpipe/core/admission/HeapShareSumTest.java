@@ -9,6 +9,8 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 
 class HeapShareSumTest {
   private static final long HEAP_BYTES = 400 << 20;
+  private static final long MAX_RESIDENT_BYTES =
+      (HEAP_BYTES - HeapBudget.FIXED_HEAP_BYTES) * 3 / 5 + HEAP_BYTES / 16;
   private static final long TASK_BYTES = HEAP_BYTES / 128;
   private static final long MIN_BODY_SHARE_BYTES = 18 << 20;
 
@@ -21,14 +23,23 @@ class HeapShareSumTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "One piece of each kind runs at any usage",
-      withExceptions = AssertionError.class)
   void minimumSharesFitBesideMaximalResidentData() {
-    long residentBytes = (HEAP_BYTES - HeapBudget.FIXED_HEAP_BYTES) * 3 / 5 + HEAP_BYTES / 16;
-    HeapBudget budget = new HeapBudget(HEAP_BYTES, () -> residentBytes);
+    HeapBudget budget = new HeapBudget(HEAP_BYTES, () -> MAX_RESIDENT_BYTES);
 
-    assertThat(residentBytes + fillShares(budget, budget.getMaxFoldBytes())).isLessThan(HEAP_BYTES);
+    assertThat(MAX_RESIDENT_BYTES + fillShares(budget, budget.getMaxFoldBytes()))
+        .isLessThan(HEAP_BYTES);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Requests of the binary protocol and the lookup cache do not yield",
+      withExceptions = AssertionError.class)
+  void binaryRequestsAndTheLookupCacheFitBesideThose() {
+    HeapBudget budget = new HeapBudget(HEAP_BYTES, () -> MAX_RESIDENT_BYTES);
+    long fixedBytes = HEAP_BYTES / 8 + HEAP_BYTES / 16;
+
+    assertThat(MAX_RESIDENT_BYTES + fillShares(budget, budget.getMaxFoldBytes()) + fixedBytes)
+        .isLessThan(HEAP_BYTES);
   }
 
   /** Returns the sum of the shares after each work class has taken all that it can. */

@@ -36,7 +36,7 @@ class RewritePlannerTest {
   }
 
   private void sealAndMerge(int sealCount, long recordsPerSeal, long ageMillis) {
-    RewriteSearch search = new RewriteSearch(Long.MAX_VALUE);
+    RewriteSearch search = new RewriteSearch(() -> Long.MAX_VALUE);
     RetentionRules rules = new RetentionRules(Catalog.EMPTY);
     for (long seal = 0; seal < sealCount; seal++) {
       long time = START_MILLIS + seal * 60_000;
