@@ -48,6 +48,7 @@ public final class LiveRows implements RowStore, AutoCloseable {
   private long imageDeadlineNanos = Long.MIN_VALUE;
   private boolean hasDelayedRead;
   private double recentReadCount;
+  private long sampledChainBytes;
 
   /** The lifecycle that has put the rows on the live path. */
   public interface Owner {
@@ -171,6 +172,18 @@ public final class LiveRows implements RowStore, AutoCloseable {
 
   long getChainBytes() {
     return rows.getChainBytes();
+  }
+
+  /** Returns the size of the chains at the last sample, or 0 if a merge was running. */
+  long getSampledChainBytes() {
+    return sampledChainBytes;
+  }
+
+  /** Updates {@link #getSampledChainBytes}, and returns its change. */
+  long sampleChainBytes() {
+    long previousBytes = sampledChainBytes;
+    sampledChainBytes = isMerging() ? 0 : getChainBytes();
+    return sampledChainBytes - previousBytes;
   }
 
   long getMemoryBytes() {

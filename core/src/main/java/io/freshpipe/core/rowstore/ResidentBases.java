@@ -35,9 +35,9 @@ final class ResidentBases {
   }
 
   /** Returns the bases to load next, in order. Inactive ones wait for all active ones. */
-  List<LiveRows> listLoadCandidates(long nowNanos) {
+  List<LiveRows> listLoadCandidates(Collection<LiveRows> plannedStores, long nowNanos) {
     List<LiveRows> candidates = new ArrayList<>();
-    for (LiveRows store : stores) {
+    for (LiveRows store : plannedStores) {
       if (store.isLoadingImage()) {
         return List.of();
       }
@@ -110,6 +110,13 @@ final class ResidentBases {
     resident.removeIf(
         store -> store.getBase().getImageBytes() == 0 || store.isActive() != isActive);
     return resident;
+  }
+
+  /** Returns the memory that the images of {@code candidates} would take. */
+  static long sumCapacityBytes(List<LiveRows> candidates) {
+    return candidates.stream()
+        .mapToLong(store -> PagedBuffer.computeCapacity(store.getBase().getSizeBytes()))
+        .sum();
   }
 
   private static long sumImageBytes(List<LiveRows> resident) {

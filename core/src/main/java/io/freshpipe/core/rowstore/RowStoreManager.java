@@ -9,6 +9,7 @@ import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Queue;
+import java.util.SequencedSet;
 import java.util.Set;
 import java.util.function.ToLongFunction;
 import java.util.random.RandomGenerator;
@@ -32,21 +33,28 @@ public final class RowStoreManager {
 
   private static final int MAX_PRELOAD_COUNT = 2;
 
-  /** Planning visits every store several times, so with more stores it runs less often. */
-  private static final int PLANNED_STORES_PER_HOUSEKEEPING = 2048;
+  /** With more stores, they take turns, so that a housekeeping has a bounded cost. */
+  private static final int STORES_PER_HOUSEKEEPING = 1024;
 
   private final RowMemory memory;
   private final TaskExecutor executor;
   private final NodeClock clock;
   private final RandomGenerator random;
   private final MergeTuning tuning;
-  private final Set<LiveRows> stores = new LinkedHashSet<>();
+  // In the order of their next turns.
+  private final SequencedSet<LiveRows> stores = new LinkedHashSet<>();
+  // The stores that run a task, or needed one at their last turn.
+  private final Set<LiveRows> plannedStores = new LinkedHashSet<>();
   private final ResidentBases residentBases;
   // Housekeeping fills these, so that the end of a task does not visit every store.
   private final Queue<LiveRows> mergeQueue = new ArrayDeque<>();
   private final Queue<RowLoader> preloadQueue = new ArrayDeque<>();
   private boolean isRefillingPool;
-  private long housekeepingCount;
+  // How many stores a pass over plannedStores, and one over all stores, may visit by now.
+  private long planningCredit;
+  private long fullPassCredit;
+  // The sum of LiveRows.getSampledChainBytes.
+  private long sampledChainBytes;
   private long rowLoadCount;
   private long mergedBytes;
   private long rebuildCount;
@@ -95,6 +103,7 @@ public final class RowStoreManager {
   public LiveRows addStore(LayeredRows rows, LiveRows.Owner owner) {
     LiveRows store = new LiveRows(rows, owner, this);
     stores.add(store);
+    plannedStores.add(store);
     return store;
   }
 
@@ -106,22 +115,49 @@ public final class RowStoreManager {
   /** Called about every 100 ms. */
   public void runHousekeeping() {
     long nowNanos = getNowNanos();
-    boolean isPlanningDue =
-        ++housekeepingCount % (1 + stores.size() / PLANNED_STORES_PER_HOUSEKEEPING) == 0;
+    planningCredit += STORES_PER_HOUSEKEEPING;
+    fullPassCredit += STORES_PER_HOUSEKEEPING;
+    List<LiveRows> visitedStores = visitNextStores(nowNanos);
+    boolean isPlanningDue = planningCredit >= plannedStores.size();
     if (isPlanningDue) {
-      stores.forEach(store -> store.runHousekeeping(nowNanos));
+      planningCredit = 0;
+      plannedStores.removeIf(store -> !needsPlanning(store, nowNanos));
     }
     discardExcessChains();
-    if (isPlanningDue || memory.getChainBytes() > memory.getTargetChainBytes()) {
-      planMerges();
+    if (isPlanningDue) {
+      planMerges(visitedStores);
     }
     evictHeapRows();
     evictToLimit();
     if (isPlanningDue && !isWarmingPostponed) {
-      planImageLoads();
-      planPreloads();
+      boolean canVisitAllStores = fullPassCredit >= stores.size();
+      fullPassCredit = canVisitAllStores ? 0 : fullPassCredit;
+      planImageLoads(canVisitAllStores);
+      planPreloads(canVisitAllStores);
     }
     refillPagePool();
+  }
+
+  private List<LiveRows> visitNextStores(long nowNanos) {
+    List<LiveRows> visitedStores = stores.stream().limit(STORES_PER_HOUSEKEEPING).toList();
+    for (LiveRows store : visitedStores) {
+      stores.addLast(store);
+      store.runHousekeeping(nowNanos);
+      sampledChainBytes += store.sampleChainBytes();
+      if (needsPlanning(store, nowNanos)) {
+        plannedStores.add(store);
+      }
+    }
+    return visitedStores;
+  }
+
+  private boolean needsPlanning(LiveRows store, long nowNanos) {
+    return store.isMerging()
+        || isMergeDue(store, nowNanos)
+        || store.getChainBytes() * STORES_PER_HOUSEKEEPING > memory.getChainBytes()
+        || !store.getBase().isResident()
+        || store.getLoader().isPreloading()
+        || store.getLoader().needsPreload();
   }
 
   public Statistics collectStatistics() {
@@ -154,7 +190,8 @@ public final class RowStoreManager {
   }
 
   void removeStore(LiveRows store) {
-    stores.remove(store);
+    sampledChainBytes -= stores.remove(store) ? store.getSampledChainBytes() : 0;
+    plannedStores.remove(store);
     mergeQueue.remove(store);
     residentBases.removeStore(store);
     preloadQueue.remove(store.getLoader());
@@ -199,10 +236,10 @@ public final class RowStoreManager {
     }
   }
 
-  private void planPreloads() {
+  private void planPreloads(boolean canVisitAllStores) {
     preloadQueue.clear();
     int runningCount = 0;
-    for (LiveRows store : stores) {
+    for (LiveRows store : plannedStores) {
       runningCount += store.getLoader().isPreloading() ? 1 : 0;
       if (!store.servesReads()) {
         store.getLoader().skipPreloads();
@@ -215,6 +252,10 @@ public final class RowStoreManager {
     }
 
     if (memory.getUsedBytes() > memory.getLimitBytes() * LOAD_FRACTION) {
+      if (!canVisitAllStores) {
+        preloadQueue.clear();
+        return;
+      }
       skipPreloadsAboveLimit(true);
       skipPreloadsAboveLimit(false);
     }
@@ -244,14 +285,18 @@ public final class RowStoreManager {
     }
   }
 
-  private void planImageLoads() {
-    List<LiveRows> candidates = residentBases.listLoadCandidates(getNowNanos());
+  private void planImageLoads(boolean canVisitAllStores) {
+    List<LiveRows> candidates = residentBases.listLoadCandidates(plannedStores, getNowNanos());
     if (candidates.isEmpty()) {
       return;
     }
     LiveRows first = candidates.getFirst();
     long limitBytes = memory.getLimitBytes();
     long freeBytes = (long) (limitBytes * LOAD_FRACTION) - memory.getUsedBytes();
+    if (!canVisitAllStores || ResidentBases.sumCapacityBytes(candidates) <= freeBytes) {
+      residentBases.tryLoadBases(candidates, freeBytes);
+      return;
+    }
     if (first.isActive()) {
       freeBytes += residentBases.countInactiveBytes() + countExcessCachedRowBytes();
     }
@@ -291,16 +336,18 @@ public final class RowStoreManager {
   }
 
   /** Queues the merges that are due, and the largest others until the chains meet their target. */
-  private void planMerges() {
+  private void planMerges(List<LiveRows> visitedStores) {
     mergeQueue.clear();
     long nowNanos = getNowNanos();
-    long excessBytes =
-        sumBytes(store -> store.isMerging() ? 0 : store.getChainBytes())
-            - memory.getTargetChainBytes();
+    long excessBytes = sampledChainBytes - memory.getTargetChainBytes();
     boolean isOverTarget = excessBytes > 0;
+    Set<LiveRows> candidates = new LinkedHashSet<>(plannedStores);
+    if (isOverTarget) {
+      visitedStores.stream().filter(stores::contains).forEach(candidates::add);
+    }
     for (LiveRows store :
         sortDescending(
-            stores,
+            candidates,
             each -> isOverTarget || isMergeDue(each, nowNanos) ? 1 + each.getChainBytes() : 0)) {
       if (((excessBytes > 0 && store.getChainBytes() > 0) || isMergeDue(store, nowNanos))
           && store.canStartTask(nowNanos)
@@ -316,7 +363,10 @@ public final class RowStoreManager {
 
   private void startNextMerge() {
     if (!mergeQueue.isEmpty()) {
-      mergeQueue.remove().startMerge(getNowNanos());
+      LiveRows store = mergeQueue.remove();
+      store.startMerge(getNowNanos());
+      sampledChainBytes += store.sampleChainBytes();
+      plannedStores.add(store);
     }
   }
 
@@ -375,7 +425,7 @@ public final class RowStoreManager {
   }
 
   private long countMerges() {
-    return stores.stream().filter(LiveRows::isMerging).count();
+    return plannedStores.stream().filter(LiveRows::isMerging).count();
   }
 
   private long countCachedRowBytes() {
