@@ -88,6 +88,10 @@ final class NodeTicker {
     steps.addStep(this::tickControlPlane);
   }
 
+  private void addStep(Runnable step) {
+    steps.addStep(_ -> step.run());
+  }
+
   private void addReplicaStep(Replica replica, LongConsumer step) {
     steps.addStep(
         nowNanos -> {
@@ -135,7 +139,7 @@ final class NodeTicker {
     steps.addStep(
         _ -> {
           node.views().divideRateCaps(node.control().getReplayTotals());
-          node.views().runHousekeeping(node.admission().getAllowedWorkers() > 0);
+          node.views().runHousekeeping(node.admission().getAllowedWorkers() > 0, this::addStep);
         });
     steps.addStep(node.feeds()::runHousekeeping);
     steps.addStep(_ -> context.getRowStores().runHousekeeping());
@@ -158,7 +162,7 @@ final class NodeTicker {
   private void tickControlPlane(long nowNanos) {
     node.control().onTick();
     node.routing().onTick(nowNanos);
-    node.views().onTick();
+    node.views().onTick(this::addStep);
     if (node.control().isSynchronized()) {
       node.replicaSet().confirmMetadata();
     }

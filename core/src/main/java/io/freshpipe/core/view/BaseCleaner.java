@@ -14,6 +14,7 @@ final class BaseCleaner {
   private final BaseDirectory directory;
   private final int programId;
   private long cleanedOffset;
+  private boolean isFinished;
   private long pendingOffset;
   private long pendingIndex;
 
@@ -42,5 +43,11 @@ final class BaseCleaner {
               file.programId() == programId
                   && (file.isCheckpoint() ? file.offset() <= offset : file.offset() < offset));
     }
+    isFinished = cleanedOffset == newestOffset;
+  }
+
+  /** Returns whether only a further base could give {@link #deleteOlderBases} work. */
+  boolean isFinished() {
+    return isFinished;
   }
 }

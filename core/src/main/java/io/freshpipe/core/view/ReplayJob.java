@@ -36,6 +36,7 @@ final class ReplayJob implements JobThrottle {
   private double inputShare;
   private boolean isActive;
   private boolean hasLagged;
+  private boolean isPreempted;
   private long recoveryDeadlineNanos = Long.MAX_VALUE;
   private int attachedCount;
   private Runnable detachmentListener = () -> {};
@@ -110,6 +111,17 @@ final class ReplayJob implements JobThrottle {
 
   boolean isPaused() {
     return state == ViewState.PAUSED;
+  }
+
+  /**
+   * Returns whether the job must leave the heap of its folds to a replay with a higher rate cap.
+   */
+  boolean isPreempted() {
+    return isPreempted && isCapped();
+  }
+
+  void setPreempted(boolean isPreempted) {
+    this.isPreempted = isPreempted;
   }
 
   /** Returns whether the replicas share their folds. A {@code READY} version waits for nobody. */

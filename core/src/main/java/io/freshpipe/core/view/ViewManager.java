@@ -8,6 +8,7 @@ import io.freshpipe.core.rowstore.BaseDirectory;
 import io.freshpipe.core.rowstore.LiveRows;
 import io.freshpipe.core.rowstore.RowMemory;
 import io.freshpipe.core.runtime.SlicedTask;
+import io.freshpipe.core.runtime.WorkClass;
 import io.freshpipe.protocol.catalog.Catalog;
 import io.freshpipe.protocol.catalog.FeatureGroup;
 import io.freshpipe.protocol.catalog.ViewState;
@@ -21,6 +22,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.concurrent.Executor;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
@@ -42,6 +44,7 @@ public final class ViewManager {
   private final Map<Integer, LocalView> views = new TreeMap<>();
   // Has every view that a partition lacks. Housekeeping removes the others.
   private final Map<Integer, LocalView> unattachedViews = new TreeMap<>();
+  private List<LocalView> inactiveViews = List.of();
   private final Set<Integer> deferredViewIds = new TreeSet<>();
   // Sampled by housekeeping.
   private boolean isRecoveryRunning;
@@ -130,6 +133,7 @@ public final class ViewManager {
         continueBuilds(view);
       }
     }
+    inactiveViews = views.values().stream().filter(view -> !view.job().isActive()).toList();
   }
 
   /**
@@ -154,11 +158,16 @@ public final class ViewManager {
         });
   }
 
-  /** Starts the builds that are due. Called every 100 to 500 ms. */
-  public void runHousekeeping(boolean hasSlack) {
+  /**
+   * Starts the builds that are due. Called every 100 to 500 ms.
+   *
+   * @param steps runs the pass over each view's replicas, in order
+   */
+  public void runHousekeeping(boolean hasSlack, Executor steps) {
     boolean hasActiveRecovery =
         views.values().stream().anyMatch(view -> view.job().isActive() && view.isRecovering());
     unattachedViews.values().removeIf(LocalView::isAttached);
+    preemptSlowerReplays();
     housekeepingCount++;
     int turnCount = 1 + views.size() * partitions.size() / ATTACHED_REPLICAS_PER_HOUSEKEEPING;
     for (LocalView view : views.values()) {
@@ -167,10 +176,43 @@ public final class ViewManager {
       view.job().setHasSlack(hasSlack);
       boolean hasTurn = (housekeepingCount + view.job().getViewId()) % turnCount == 0;
       if (hasTurn || !view.isFinished()) {
-        view.replicas().values().forEach(ViewReplica::runHousekeeping);
+        steps.execute(() -> runViewHousekeeping(view));
       }
+    }
+    steps.execute(() -> sampleRecovery(hasActiveRecovery));
+  }
+
+  /** A fold keeps its heap while it waits for its rate cap, which can take hours. */
+  private void preemptSlowerReplays() {
+    double maxRate =
+        unattachedViews.values().stream()
+            .map(LocalView::job)
+            .filter(job -> job.getState() == ViewState.REPLAYING && job.getActiveBuildCount() > 0)
+            .mapToDouble(this::getRateCap)
+            .max()
+            .orElse(0);
+    boolean isHeapShort = host.getScheduler().isWaitingForHeap(WorkClass.REPLAY);
+    for (LocalView view : unattachedViews.values()) {
+      ReplayJob job = view.job();
+      job.setPreempted((isHeapShort || job.isPreempted()) && getRateCap(job) < maxRate);
+    }
+  }
+
+  private double getRateCap(ReplayJob job) {
+    FeatureGroup entry = host.getCatalog().findGroup(job.getViewId());
+    return entry == null || entry.maxReplayRate() == 0
+        ? Double.POSITIVE_INFINITY
+        : (double) entry.maxReplayRate();
+  }
+
+  private void runViewHousekeeping(LocalView view) {
+    if (views.containsKey(view.job().getViewId())) {
+      view.replicas().values().forEach(ViewReplica::runHousekeeping);
       continueBuilds(view);
     }
+  }
+
+  private void sampleRecovery(boolean hasActiveRecovery) {
     isRecoveryRunning = views.values().stream().anyMatch(this::hasRecoveryTask);
     // A later recovery may last long, and the node's other replicas need warm rows meanwhile.
     isStarting &= views.isEmpty() || hasActiveRecovery;
@@ -191,11 +233,14 @@ public final class ViewManager {
     }
   }
 
-  /** Runs the passes that {@link #requestBuildPass} has deferred. */
-  public void onTick() {
+  /** Runs the passes that {@link #requestBuildPass} has deferred, each as one of {@code steps}. */
+  public void onTick(Executor steps) {
     List<Integer> viewIds = List.copyOf(deferredViewIds);
     deferredViewIds.clear();
-    viewIds.stream().map(views::get).filter(Objects::nonNull).forEach(this::continueBuilds);
+    viewIds.stream()
+        .map(views::get)
+        .filter(Objects::nonNull)
+        .forEach(view -> steps.execute(() -> continueBuilds(view)));
   }
 
   /** Takes a partition's views off the live path, because its processor must skip entries. */
@@ -226,8 +271,8 @@ public final class ViewManager {
 
   /** Returns a partition's inactive {@code READY} groups that cannot give fresh answers. */
   public List<Integer> listLaggingGroupIds(int partition) {
-    return views.values().stream()
-        .filter(view -> view.job().getState() == ViewState.READY && !view.job().isActive())
+    return inactiveViews.stream()
+        .filter(view -> view.job().getState() == ViewState.READY)
         .filter(view -> !getReplica(view, partition).isCaughtUp())
         .map(view -> view.job().getViewId())
         .toList();
@@ -316,6 +361,9 @@ public final class ViewManager {
     }
     if (!BaseDirectory.hasSpaceForReplay(host.getRuntime().files())) {
       return BaseDirectory.NO_SPACE_REASON;
+    }
+    if (job.isPreempted()) {
+      return "a replay with a higher rate cap needs the Java heap";
     }
     if (admissionThrottleReason != null) {
       return admissionThrottleReason;

@@ -161,11 +161,11 @@ final class ViewReplica implements LiveRows.Owner {
   }
 
   NodeReport.ViewPartition createReport() {
-    long foldedCount = getProgress().foldedCount();
-    if (isAttached()) {
+    if (state instanceof Live live) {
       return new NodeReport.ViewPartition(
-          stages.partition(), isCaughtUp(), foldedCount, foldedCount);
+          stages.partition(), isCaughtUp(), live.joinedCount(), live.joinedCount());
     }
+    long foldedCount = getProgress().foldedCount();
     long suppliedCount = sharing.getSuppliedCount();
     // The status shows the highest total of any replica, so an upper bound would distort it.
     long totalCount = input.estimateKnownCount();
@@ -188,14 +188,16 @@ final class ViewReplica implements LiveRows.Owner {
 
   /** Reviews the peers' builds and the files. Called every 100 to 500 ms. */
   void runHousekeeping() {
-    if (job.isPaused() && isBlockingOtherWork()) {
+    if (job.isPaused() ? isBlockingOtherWork() : job.isPreempted() && state instanceof Building) {
       resetState();
     }
-    cleaner.deleteOlderBases(getProgress().baseOffset());
-    if (job.isShared()) {
-      sharing.measurePeers(getInputCount(), input.estimateCountAfter(getProgress().baseOffset()));
-    } else {
+    if (!isAttached() || !cleaner.isFinished()) {
+      cleaner.deleteOlderBases(getProgress().baseOffset());
+    }
+    if (!job.isShared()) {
       sharing.reset();
+    } else if (!isAttached()) {
+      sharing.measurePeers(getInputCount(), input.estimateCountAfter(getProgress().baseOffset()));
     }
   }
 
@@ -232,7 +234,8 @@ final class ViewReplica implements LiveRows.Owner {
     if (isAttached()
         || host.getNowNanos() < retryNanos
         || !(input.isUsable() || canStartEarly())
-        || job.isPaused()) {
+        || job.isPaused()
+        || job.isPreempted()) {
       return null;
     }
     // Built rows go on, since only live rows have their chains merged.
@@ -410,6 +413,7 @@ final class ViewReplica implements LiveRows.Owner {
             this::onRowsLost,
             host.getNowNanos());
     sharing.cancelCopy();
+    cleaner.deleteOlderBases(rows.getBase().getOffset());
     setState(new Live(rows, build.getRows().getFoldedCount()));
   }
 

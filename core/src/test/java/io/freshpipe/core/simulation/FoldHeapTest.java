@@ -98,6 +98,23 @@ class FoldHeapTest {
   }
 
   @Test
+  void cappedReplaysReleaseTheHeapThatAFasterOneNeeds() {
+    writeSegments(1, 120);
+    List<String> cappedViews = IntStream.range(0, 20).mapToObj(index -> "view" + index).toList();
+    applyViews(cappedViews, 1, 1);
+    fixture.timeline.runFor(3 * SECOND);
+
+    applyViews(List.of("fast"), 1, 0);
+    fixture.waitUntil(() -> isReady("fast"));
+
+    assertThat(
+            fixture.timeline.runUntil(
+                () -> cappedViews.stream().allMatch(this::isReady), 1200 * SECOND, SECOND))
+        .isTrue();
+    cappedViews.forEach(this::assertHasAllEvents);
+  }
+
+  @Test
   void pausedReplayReleasesSupersededSegments() {
     writeSegments(30, 10);
     startAndPauseViews(List.of("paused"));
