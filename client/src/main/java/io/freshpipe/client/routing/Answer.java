@@ -74,7 +74,8 @@ record Answer(
             context.slowestStage(),
             context.limitingSource(),
             new byte[0],
-            context.viewFingerprint());
+            context.viewFingerprint(),
+            context.clockLimits());
     return new Answer(nodeId, view, header, nodeBoundNanos, sentAt, receivedAt);
   }
 }

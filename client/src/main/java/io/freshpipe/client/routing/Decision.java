@@ -241,8 +241,10 @@ final class Decision {
       }
     }
     Comparator<Integer> order = selector.createOrder(keyCountByNode, now);
+    ClockReadings readings = new ClockReadings(context, now);
     candidatesByRead.forEach(
-        (read, candidates) -> read.sendAttempt(Collections.min(candidates, order), now, deadline));
+        (read, candidates) ->
+            read.sendAttempt(Collections.min(candidates, order), readings, now, deadline));
   }
 
   private ReadResult refuseUnroutedRead(KeyRead read) {

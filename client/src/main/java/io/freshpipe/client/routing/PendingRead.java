@@ -42,7 +42,7 @@ import org.jspecify.annotations.Nullable;
 final class PendingRead {
   // How long a stale answer waits for a silent replica that might be fresh.
   private static final long GRACE_PERIOD_NANOS = 100 * MILLISECOND;
-  private static final long OVERDUE_DELAY_NANOS = 15 * MILLISECOND;
+  static final long OVERDUE_DELAY_NANOS = 15 * MILLISECOND;
   private static final long MIN_BACKOFF_NANOS = 5 * MILLISECOND;
   private static final long MAX_BACKOFF_NANOS = 50 * MILLISECOND;
   private static final int MAX_SESSION_WAIT_MILLIS = 50;
@@ -67,7 +67,7 @@ final class PendingRead {
   private final boolean isLatest;
   // The decision's previous read of the same key, whose offset this one must not be below.
   private final @Nullable PendingRead previousRead;
-  private final Map<Integer, Long> sentAtByPendingNode = new TreeMap<>();
+  private final Map<Integer, ReadAttempt> pendingAttempts = new TreeMap<>();
   private final Map<Integer, String> errorsByNode = new HashMap<>();
   private final Set<Integer> triedNodes = new HashSet<>();
   private final Set<Integer> respondedNodes = new HashSet<>();
@@ -115,7 +115,11 @@ final class PendingRead {
   }
 
   int getAnswerBytes() {
-    return bestAnswer == null ? 0 : bestAnswer.context().features().length;
+    int byteCount = bestAnswer == null ? 0 : bestAnswer.context().features().length;
+    for (ReadAttempt attempt : pendingAttempts.values()) {
+      byteCount = Math.max(byteCount, attempt.getAnswerBytes());
+    }
+    return byteCount;
   }
 
   boolean isSent() {
@@ -188,6 +192,11 @@ final class PendingRead {
    * Returns the best replicas for an attempt now. If there are none, sets the next attempt's time.
    */
   List<Integer> selectCandidates(long now) {
+    // A hedge would go to a replica that has not even answered the request for its clock.
+    if (pendingAttempts.values().stream().anyMatch(ReadAttempt::isAwaitingReadings)) {
+      nextAttemptAt = now + selector.getHedgeDelay(isLatest);
+      return List.of();
+    }
     List<Integer> candidates = selector.selectHealthiest(listUntriedReplicas(), partition, now);
     if (candidates.isEmpty()) {
       triedNodes.clear();
@@ -207,11 +216,11 @@ final class PendingRead {
 
   /** Returns whether a node that is not known to be silent may still answer the read. */
   private boolean isHedge(long now) {
-    return sentAtByPendingNode.keySet().stream()
+    return pendingAttempts.keySet().stream()
         .anyMatch(nodeId -> context.pool().getEndpoint(nodeId).assessPenalty(now) == 0);
   }
 
-  void sendAttempt(int nodeId, long now, long deadline) {
+  void sendAttempt(int nodeId, ClockReadings readings, long now, long deadline) {
     if (attemptCount++ > 0) {
       context.counters().hedgedReadCount.increment();
     } else {
@@ -219,33 +228,42 @@ final class PendingRead {
       selector.getHedgeBudget().recordRead();
     }
     triedNodes.add(nodeId);
-    sentAtByPendingNode.put(nodeId, now);
     nextAttemptAt = now + selector.getHedgeDelay(isLatest);
+    ReadAttempt attempt =
+        new ReadAttempt(
+            context.scheduler(),
+            context.pool().getEndpoint(nodeId),
+            readings,
+            now,
+            deadline,
+            (id, checksClockLimits) -> createRequest(id, deadline, checksClockLimits),
+            response -> onResponse(nodeId, response));
+    pendingAttempts.put(nodeId, attempt);
+    attempt.sendRequest(!isLatest && readings.requestPeerClocks(partition, nodeId));
+  }
+
+  private Request.Read createRequest(long requestId, long deadline, boolean checksClockLimits) {
+    long remainingNanos = Math.max(0, deadline - context.scheduler().getNow());
     int waitMillis =
         (int)
             Math.min(
-                Math.max(0, deadline - now) / MILLISECOND,
+                remainingNanos / MILLISECOND,
                 isLatest ? MAX_LATEST_WAIT_MILLIS : MAX_SESSION_WAIT_MILLIS);
     // The rest of the time is for a stale answer, if the node reaches no peer.
     int clockCheckMillis =
-        (int) Math.max(1, Math.min(BUDGET_NANOS, (deadline - now) / 4 * 3) / MILLISECOND);
-    context
-        .pool()
-        .getEndpoint(nodeId)
-        .send(
-            id ->
-                new Request.Read(
-                    id,
-                    partition,
-                    read.view(),
-                    read.version(),
-                    key,
-                    getMinOffset(),
-                    isLatest,
-                    waitMillis,
-                    sessionSequence,
-                    clockCheckMillis),
-            response -> onResponse(nodeId, now, response));
+        (int) Math.max(1, Math.min(BUDGET_NANOS, remainingNanos / 4 * 3) / MILLISECOND);
+    return new Request.Read(
+        requestId,
+        partition,
+        read.view(),
+        read.version(),
+        key,
+        getMinOffset(),
+        isLatest,
+        waitMillis,
+        sessionSequence,
+        clockCheckMillis,
+        checksClockLimits);
   }
 
   /** Classifies the best answer at {@code now}, advances the session, and ends the read. */
@@ -278,18 +296,20 @@ final class PendingRead {
    */
   void releaseFeatures() {
     hasEnded = true;
+    pendingAttempts.values().forEach(ReadAttempt::abandonCheck);
     if (bestAnswer != null) {
       bestAnswer = bestAnswer.withoutFeatures();
     }
   }
 
-  private void onResponse(int nodeId, long sentAt, Response response) {
+  private void onResponse(int nodeId, Response response) {
     long now = context.scheduler().getNow();
-    sentAtByPendingNode.remove(nodeId);
+    ReadAttempt attempt = Objects.requireNonNull(pendingAttempts.remove(nodeId));
+    long sentAt = attempt.getSentAt();
     respondedNodes.add(nodeId);
     selector.recordResponse(nodeId);
     if (!isLatest && bestAnswer != null && bestAnswer.sentAt() >= sentAt) {
-      selector.recordSlowNode(nodeId, now - sentAt, now);
+      selector.recordSlowNode(nodeId, attempt.getRoundTripNanos(), now);
     }
     if (triedNodes.contains(nodeId)) {
       nextAttemptAt = now;
@@ -297,7 +317,7 @@ final class PendingRead {
     if (response instanceof Response.Context answer) {
       context.routing().observeVersion(nodeId, answer.metadataVersion());
       if (!isLatest) {
-        selector.recordNodeRoundTrip(nodeId, now - sentAt, now);
+        selector.recordNodeRoundTrip(nodeId, attempt.getRoundTripNanos(), now);
       }
       onAnswer(nodeId, answer, sentAt, now);
     } else {
@@ -383,10 +403,10 @@ final class PendingRead {
     if (sentAt > firstAttemptAt) {
       context.counters().wonHedgeCount.increment();
     }
-    sentAtByPendingNode.forEach(
-        (nodeId, otherSentAt) -> {
-          if (otherSentAt < sentAt) {
-            selector.recordOvertakenRead(nodeId, otherSentAt, now);
+    pendingAttempts.forEach(
+        (nodeId, other) -> {
+          if (other.getSentAt() < sentAt && !other.hasUnverifiedAnswer()) {
+            selector.recordOvertakenRead(nodeId, other.getSentAt(), now);
           }
         });
   }
@@ -442,8 +462,7 @@ final class PendingRead {
   private List<Integer> listUntriedReplicas() {
     List<Integer> replicas =
         new ArrayList<>(context.routing().getTable().getReadReplicas(partition));
-    replicas.removeIf(
-        nodeId -> triedNodes.contains(nodeId) || sentAtByPendingNode.containsKey(nodeId));
+    replicas.removeIf(nodeId -> triedNodes.contains(nodeId) || pendingAttempts.containsKey(nodeId));
     return replicas;
   }
 

@@ -5,6 +5,7 @@ import static io.freshpipe.client.routing.Scheduler.MILLISECOND;
 import io.freshpipe.client.Fixtures;
 import io.freshpipe.protocol.ByteReader;
 import io.freshpipe.protocol.ByteWriter;
+import io.freshpipe.protocol.message.ClockLimits;
 import io.freshpipe.protocol.message.ErrorCode;
 import io.freshpipe.protocol.message.NodeAddress;
 import io.freshpipe.protocol.message.Request;
@@ -55,6 +56,7 @@ final class FakeCluster implements ClientTransport {
   Function<Request.Write, ErrorCode> writeValidator = write -> null;
   LongSupplier jitterNanos = () -> 0;
   int answerBytes = 2;
+  int requiredClockCount;
   long now;
 
   private final Map<Long, Node> connections = new LinkedHashMap<>();
@@ -78,6 +80,8 @@ final class FakeCluster implements ClientTransport {
     // If set, the node offers this table instead of the cluster's.
     RoutingTable offeredTable;
     long offset = 100;
+    long restartCount;
+    boolean supportsClockReads = true;
     Runnable beforeRead = () -> {};
     int routingRequestCount;
     IntFunction<ErrorCode> writeErrorByPartition = partition -> null;
@@ -232,7 +236,12 @@ final class FakeCluster implements ClientTransport {
               ViewFingerprint.computeHash(
                   table.catalog().views().get(0).definition(),
                   table.catalog(),
-                  table.replicas().size()));
+                  table.replicas().size()),
+              read.checksClockLimits() ? createClockLimits(node) : ClockLimits.NONE);
+    } else if (request instanceof Request.ReadClock) {
+      return node.supportsClockReads
+          ? new Response.Clock(id, node.id + node.restartCount, now - node.lostClockTime)
+          : createFailure(id, ErrorCode.INVALID_REQUEST);
     } else if (request instanceof Request.Write write) {
       if (write.targetNodeId() != NodeAddress.NO_NODE) {
         if (!forwardsWrites) {
@@ -257,6 +266,15 @@ final class FakeCluster implements ClientTransport {
         Objects.requireNonNullElse(node.candidateTerm, term),
         null,
         List.of(new Response.StageWatermark(1, 2, -1)));
+  }
+
+  private ClockLimits createClockLimits(Node node) {
+    return new ClockLimits(
+        requiredClockCount,
+        nodes.stream()
+            .filter(peer -> peer.id != node.id)
+            .map(peer -> new ClockLimits.Peer(peer.id, peer.id, now - node.lostClockTime))
+            .toList());
   }
 
   private Response appendRecords(Request.Write write) {

@@ -5,8 +5,10 @@ import io.freshpipe.core.control.NodeEntry;
 import io.freshpipe.core.freshness.FreshnessBudget;
 import io.freshpipe.core.freshness.Watermark;
 import io.freshpipe.core.transport.SuspensionDetector;
+import io.freshpipe.protocol.message.ClockLimits;
 import io.freshpipe.protocol.message.Request.Read;
 import io.freshpipe.protocol.message.Response;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
@@ -16,6 +18,8 @@ import org.jspecify.annotations.Nullable;
  * Gives one session read a finite bound only once peers have shown that this node's clock ran since
  * the proof instant. The client's clock cannot show that, since it may have been suspended too. See
  * journal/bug-client-suspended-with-its-node.md.
+ *
+ * <p>A client that reads the peers' clocks itself gets {@link ClockLimits} at once instead.
  */
 final class ClockCheck {
   /** For a client that sends no timeout: three quarters of its default for the whole read. */
@@ -31,6 +35,7 @@ final class ClockCheck {
   private List<Integer> askedPeerIds = List.of();
   private List<Integer> remotePeerIds = List.of();
   private int requiredEchoCount;
+  private boolean hasRequestedEchoes;
 
   ClockCheck(NodeContext context, Read request, long arrivalNanos) {
     this.context = context;
@@ -43,25 +48,60 @@ final class ClockCheck {
   boolean awaitPeers(Watermark watermark, long nowNanos, Runnable retry) {
     int timeoutMillis = selectTimeoutMillis();
     long proofNanos = watermark.proofNanos();
-    if (isVerified(proofNanos)
-        || nowNanos - arrivalNanos >= TimeUnit.MILLISECONDS.toNanos(timeoutMillis)) {
+    if (isVerified(proofNanos)) {
       return false;
     }
     if (askedPeerIds.isEmpty()) {
       selectPeers();
+    }
+    if (canDelegateCheck(proofNanos, nowNanos)
+        || nowNanos - arrivalNanos >= TimeUnit.MILLISECONDS.toNanos(timeoutMillis)) {
+      return false;
+    }
+    if (!hasRequestedEchoes) {
+      hasRequestedEchoes = true;
       askedPeerIds.forEach(peerId -> detector.awaitEcho(peerId, nowNanos, retry));
     }
     // An answer that is stale in any case waits only for a peer that can still verify its bound.
     return watermark.computeBoundNanos(nowNanos) <= FreshnessBudget.NANOS
-        || remotePeerIds.stream()
-            .anyMatch(id -> detector.isVerified(id, proofNanos, nowNanos - FreshnessBudget.NANOS));
+        || !listComparablePeerIds(proofNanos, nowNanos).isEmpty();
   }
 
   /** Returns the watermark's bound, or the unproven one if that could omit a suspension. */
   long computeBoundNanos(Watermark watermark, long nowNanos) {
-    return isVerified(watermark.proofNanos())
+    return isVerified(watermark.proofNanos()) || canDelegateCheck(watermark.proofNanos(), nowNanos)
         ? watermark.computeBoundNanos(nowNanos)
         : Response.Context.UNPROVEN_BOUND_NANOS;
+  }
+
+  /** Returns what the client must check before it uses the bound. */
+  ClockLimits createClockLimits(Watermark watermark, long nowNanos) {
+    long proofNanos = watermark.proofNanos();
+    if (isVerified(proofNanos) || !canDelegateCheck(proofNanos, nowNanos)) {
+      return ClockLimits.NONE;
+    }
+    List<ClockLimits.Peer> peers = new ArrayList<>();
+    context
+        .getNetwork()
+        .getIncarnations(listComparablePeerIds(proofNanos, nowNanos))
+        .forEach(
+            (id, incarnation) ->
+                peers.add(
+                    new ClockLimits.Peer(
+                        id, incarnation, detector.computeMaxClockNanos(id, nowNanos))));
+    return new ClockLimits(requiredEchoCount, peers);
+  }
+
+  private boolean canDelegateCheck(long proofNanos, long nowNanos) {
+    return request.checksClockLimits()
+        && listComparablePeerIds(proofNanos, nowNanos).size() >= requiredEchoCount;
+  }
+
+  /** Returns the peers whose next clock reading can verify the age of {@code proofNanos}. */
+  private List<Integer> listComparablePeerIds(long proofNanos, long nowNanos) {
+    List<Integer> peerIds = new ArrayList<>(remotePeerIds);
+    peerIds.removeIf(id -> !detector.isVerified(id, proofNanos, nowNanos - FreshnessBudget.NANOS));
+    return peerIds;
   }
 
   private int selectTimeoutMillis() {

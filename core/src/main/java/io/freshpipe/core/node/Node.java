@@ -195,6 +195,10 @@ public final class Node {
     }
     switch (request) {
       case Request.GetRouting getRouting -> routing.onRequest(getRouting, reply);
+      case Request.ReadClock read ->
+          reply.accept(
+              new Response.Clock(
+                  read.requestId(), context.getNetwork().getIncarnation(), context.getNowNanos()));
       case Request.ReportSource report -> sources.onReport(report, reply);
       case Request.AdvanceSequence advance ->
           reply.accept(

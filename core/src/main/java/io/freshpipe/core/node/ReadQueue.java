@@ -429,7 +429,8 @@ final class ReadQueue implements ReadHandler {
         findSlowestStage(nowNanos),
         oldestSource != null && isSourceLimiting ? oldestSource.name() : null,
         features.toByteArray(),
-        ViewFingerprint.computeHash(view, context.getCatalog(), context.getPartitionCount()));
+        ViewFingerprint.computeHash(view, context.getCatalog(), context.getPartitionCount()),
+        read.clockCheck().createClockLimits(watermark, nowNanos));
   }
 
   private void fail(PendingRead read, ErrorCode code, String message) {

@@ -34,6 +34,10 @@ public final class SuspensionDetector {
     long verifiedFromNanos = Long.MAX_VALUE;
     long echoNanos;
     long lossDetectedNanos;
+
+    long computeOffsetLimitNanos(long nowNanos) {
+      return maxOffsetNanos + Math.ceilDiv(nowNanos - receivedNanos, Watermark.DRIFT_DIVISOR);
+    }
   }
 
   /**
@@ -48,6 +52,11 @@ public final class SuspensionDetector {
   public boolean isVerified(int peerId, long fromNanos, long toNanos) {
     PeerClock peer = getPeer(peerId);
     return peer.verifiedFromNanos <= fromNanos && peer.echoNanos >= toNanos;
+  }
+
+  /** Returns the highest reading of a peer's clock at {@code nowNanos} that shows no loss. */
+  public long computeMaxClockNanos(int peerId, long nowNanos) {
+    return nowNanos + getPeer(peerId).computeOffsetLimitNanos(nowNanos) + MIN_LOSS_NANOS;
   }
 
   /** Runs {@code action} when the peer echoes the present, or never if that takes too long. */
@@ -87,8 +96,7 @@ public final class SuspensionDetector {
   boolean recordFrame(FrameStamp stamp) {
     PeerClock peer = getPeer(stamp.senderId());
     long nowNanos = stamp.receivedNanos();
-    long limitNanos =
-        peer.maxOffsetNanos + Math.ceilDiv(nowNanos - peer.receivedNanos, Watermark.DRIFT_DIVISOR);
+    long limitNanos = peer.computeOffsetLimitNanos(nowNanos);
     boolean hasBaseline = peer.verifiedFromNanos != Long.MAX_VALUE;
     // The peer read its clock between the echoed reading and now, so transit never looks like loss.
     boolean hasLoss = hasBaseline && stamp.senderNanos() - nowNanos - limitNanos > MIN_LOSS_NANOS;

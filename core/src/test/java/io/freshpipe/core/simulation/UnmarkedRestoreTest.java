@@ -102,7 +102,17 @@ class UnmarkedRestoreTest {
     restoreBackup();
     Request read =
         new Request.Read(
-            1, 0, "totals", 1, new byte[] {1}, 0, false, 50, session.getMetadataSequence(), 0);
+            1,
+            0,
+            "totals",
+            1,
+            new byte[] {1},
+            0,
+            false,
+            50,
+            session.getMetadataSequence(),
+            0,
+            false);
 
     assertThat(test.sendRequest(1, read))
         .isInstanceOfSatisfying(

@@ -124,6 +124,7 @@ public sealed interface Request {
    *     fails if it is in a {@link VersionGap}
    * @param clockCheckMillis how long the replica may wait for a peer to show that it was not
    *     suspended, before it answers with an unproven bound; 0 for the default
+   * @param checksClockLimits whether the replica may skip that wait, and return {@link ClockLimits}
    */
   record Read(
       long requestId,
@@ -135,7 +136,8 @@ public sealed interface Request {
       boolean latest,
       int waitMillis,
       long sessionSequence,
-      int clockCheckMillis)
+      int clockCheckMillis,
+      boolean checksClockLimits)
       implements Request {
 
     public Read(
@@ -147,7 +149,7 @@ public sealed interface Request {
         long minOffset,
         boolean latest,
         int waitMillis) {
-      this(requestId, partition, view, version, key, minOffset, latest, waitMillis, 0, 0);
+      this(requestId, partition, view, version, key, minOffset, latest, waitMillis, 0, 0, false);
     }
 
     /** Returns a read that waits for {@code offset} in place of the latest writes. */
@@ -162,9 +164,13 @@ public sealed interface Request {
           false,
           waitMillis,
           sessionSequence,
-          clockCheckMillis);
+          clockCheckMillis,
+          checksClockLimits);
     }
   }
+
+  /** Asks any node for {@link Response.Clock}. */
+  record ReadClock(long requestId) implements Request {}
 
   /** Asks a replica for {@link Response.ReplicaStatus}. */
   record Inspect(long requestId, int partition) implements Request {}

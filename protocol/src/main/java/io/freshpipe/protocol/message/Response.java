@@ -81,6 +81,7 @@ public sealed interface Response {
    * @param limitingSource the declared source that sets the bound, as {@code stream/source}
    * @param features a value with a {@code ValueTag} for each feature and derived feature
    * @param viewFingerprint see {@link ViewFingerprint}
+   * @param clockLimits what the client must check before it uses {@code boundNanos}
    */
   record Context(
       long requestId,
@@ -94,7 +95,8 @@ public sealed interface Response {
       Stage slowestStage,
       @Nullable String limitingSource,
       byte[] features,
-      long viewFingerprint)
+      long viewFingerprint,
+      ClockLimits clockLimits)
       implements Response {
     /** The bound of an answer whose age the node cannot prove: 50 years. */
     public static final long UNPROVEN_BOUND_NANOS = TimeUnit.DAYS.toNanos(50 * 365);
@@ -124,7 +126,26 @@ public sealed interface Response {
           slowestStage,
           limitingSource,
           features,
-          ViewFingerprint.NONE);
+          ViewFingerprint.NONE,
+          ClockLimits.NONE);
+    }
+
+    /** Returns this answer for a client that could not check its {@code clockLimits}. */
+    public Context withUnprovenBound() {
+      return new Context(
+          requestId,
+          metadataVersion,
+          viewId,
+          offset,
+          evaluatedAt,
+          Math.max(boundNanos, UNPROVEN_BOUND_NANOS),
+          incarnation,
+          clockNanos,
+          slowestStage,
+          lacksSourceWatermark() ? limitingSource : null,
+          features,
+          viewFingerprint,
+          ClockLimits.NONE);
     }
 
     /**
@@ -135,6 +156,9 @@ public sealed interface Response {
           && TimeUnit.NANOSECONDS.toMillis(boundNanos) > evaluatedAt - TimeUnit.DAYS.toMillis(1);
     }
   }
+
+  /** A reading of the monotonic clock of the process {@code incarnation}. */
+  record Clock(long requestId, long incarnation, long clockNanos) implements Response {}
 
   /**
    * A replica's view of its partition.

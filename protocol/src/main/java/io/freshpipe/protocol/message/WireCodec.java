@@ -39,6 +39,7 @@ public final class WireCodec {
   private static final int INSPECT = 4;
   private static final int REPORT_SOURCE = 5;
   private static final int ADVANCE_SEQUENCE = 6;
+  private static final int READ_CLOCK = 7;
 
   private static final int ROUTING = 65;
   private static final int WRITTEN = 66;
@@ -47,9 +48,11 @@ public final class WireCodec {
   private static final int FAILURE = 69;
   private static final int SOURCE_WATERMARK = 70;
   private static final int SEQUENCE_POSITION = 71;
+  private static final int CLOCK = 72;
 
   // The tags of optional fields. Each message type numbers its own, from 1.
   private static final int CONTEXT_FINGERPRINT_TAG = 1;
+  private static final int CONTEXT_CLOCK_LIMITS_TAG = 2;
   private static final int WRITTEN_DUPLICATE_DETAILS_TAG = 1;
   private static final int WRITTEN_DEFERRED_TAG = 2;
   private static final int WRITTEN_SOURCE_TIMES_TAG = 3;
@@ -57,6 +60,7 @@ public final class WireCodec {
   private static final int REPORT_SOURCE_PARTITIONS_TAG = 1;
   private static final int REPORT_SOURCE_VERSION_TAG = 2;
   private static final int READ_CLOCK_CHECK_TAG = 2;
+  private static final int READ_CHECKS_CLOCK_LIMITS_TAG = 3;
   private static final int WRITE_DROPS_FIELDS_TAG = 1;
   private static final int WRITE_ALLOWS_DEFERRAL_TAG = 2;
   private static final int WRITE_STREAMS_TAG = 3;
@@ -96,6 +100,11 @@ public final class WireCodec {
       if (read.clockCheckMillis() > 0) {
         writer.writeField(READ_CLOCK_CHECK_TAG, () -> writer.writeVarLong(read.clockCheckMillis()));
       }
+      if (read.checksClockLimits()) {
+        writer.writeField(READ_CHECKS_CLOCK_LIMITS_TAG, () -> {});
+      }
+    } else if (request instanceof Request.ReadClock) {
+      writeHeader(READ_CLOCK, request.requestId(), writer);
     } else if (request instanceof Request.Write write) {
       writeHeader(WRITE, write.requestId(), writer);
       writer.writeVarLong(write.partition());
@@ -178,7 +187,9 @@ public final class WireCodec {
               reader.readBoolean(),
               reader.readVarInt(),
               seekField.test(READ_SESSION_SEQUENCE_TAG) ? reader.readVarLong() : 0,
-              seekField.test(READ_CLOCK_CHECK_TAG) ? reader.readVarInt() : 0);
+              seekField.test(READ_CLOCK_CHECK_TAG) ? reader.readVarInt() : 0,
+              seekField.test(READ_CHECKS_CLOCK_LIMITS_TAG));
+      case READ_CLOCK -> new Request.ReadClock(requestId);
       case WRITE ->
           new Request.Write(
               requestId,
@@ -239,9 +250,8 @@ public final class WireCodec {
   }
 
   private static void writeOptionalFields(Response response, ByteWriter writer) {
-    if (response instanceof Response.Context context
-        && context.viewFingerprint() != ViewFingerprint.NONE) {
-      writer.writeField(CONTEXT_FINGERPRINT_TAG, () -> writer.writeLong(context.viewFingerprint()));
+    if (response instanceof Response.Context context) {
+      writeContextFields(context, writer);
     } else if (response instanceof Response.Written written) {
       if (!written.duplicateDetails().isEmpty()) {
         writer.writeField(
@@ -281,6 +291,15 @@ public final class WireCodec {
       timesByIndex.put(reader.readVarInt(), reader.readVarLong());
     }
     return timesByIndex;
+  }
+
+  private static void writeContextFields(Response.Context context, ByteWriter writer) {
+    if (context.viewFingerprint() != ViewFingerprint.NONE) {
+      writer.writeField(CONTEXT_FINGERPRINT_TAG, () -> writer.writeLong(context.viewFingerprint()));
+    }
+    if (context.clockLimits().isCheckRequired()) {
+      writer.writeField(CONTEXT_CLOCK_LIMITS_TAG, () -> context.clockLimits().writeTo(writer));
+    }
   }
 
   private static void writeRoutingFields(Response.Routing routing, ByteWriter writer) {
@@ -334,6 +353,10 @@ public final class WireCodec {
     } else if (response instanceof Response.SequencePosition position) {
       writeHeader(SEQUENCE_POSITION, position.requestId(), writer);
       writer.writeSignedVarLong(position.position());
+    } else if (response instanceof Response.Clock clock) {
+      writeHeader(CLOCK, clock.requestId(), writer);
+      writer.writeLong(clock.incarnation());
+      writer.writeLong(clock.clockNanos());
     } else if (response instanceof Response.ReplicaStatus status) {
       writeReplicaStatus(status, writer);
     } else {
@@ -378,6 +401,7 @@ public final class WireCodec {
       case FAILURE -> readFailure(requestId, reader);
       case SEQUENCE_POSITION ->
           new Response.SequencePosition(requestId, (int) reader.readSignedVarLong());
+      case CLOCK -> new Response.Clock(requestId, reader.readLong(), reader.readLong());
       case REPLICA_STATUS -> readReplicaStatus(requestId, reader);
       case SOURCE_WATERMARK ->
           new Response.SourceWatermark(requestId, readSourceWatermark(reader, reader::seekField));
@@ -497,7 +521,10 @@ public final class WireCodec {
         reader.readCode(STAGES),
         readOptionalString(reader),
         reader.readBytes(),
-        reader.seekField(CONTEXT_FINGERPRINT_TAG) ? reader.readLong() : ViewFingerprint.NONE);
+        reader.seekField(CONTEXT_FINGERPRINT_TAG) ? reader.readLong() : ViewFingerprint.NONE,
+        reader.seekField(CONTEXT_CLOCK_LIMITS_TAG)
+            ? ClockLimits.readFrom(reader)
+            : ClockLimits.NONE);
   }
 
   private static Response readFailure(long requestId, ByteReader reader) {

@@ -174,7 +174,8 @@ final class ClientConnection extends FrameHandler {
     }
     requestAccount.addBytes(byteCount);
     Runnable submission = () -> submitRequest(request, byteCount);
-    if (request instanceof Request.Read && queuedFrameCount == 0) {
+    if (request instanceof Request.ReadClock
+        || (request instanceof Request.Read && queuedFrameCount == 0)) {
       loop.runCallback(submission);
     } else {
       if (queuedRequests.isEmpty()) {
@@ -211,7 +212,7 @@ final class ClientConnection extends FrameHandler {
     return switch (request) {
       case Request.Write _, Request.ReportSource _, Request.AdvanceSequence _ ->
           sender.findRefusal(Role.WRITE);
-      case Request.Read _ -> sender.findRefusal(Role.READ);
+      case Request.Read _, Request.ReadClock _ -> sender.findRefusal(Role.READ);
       // Every client needs these to find leaders. They hold no keys or values.
       case Request.GetRouting _, Request.Inspect _ -> null;
     };

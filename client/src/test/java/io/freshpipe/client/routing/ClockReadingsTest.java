@@ -1,0 +1,111 @@
+package io.freshpipe.client.routing;
+
+import static io.freshpipe.client.routing.Scheduler.MILLISECOND;
+import static io.freshpipe.client.routing.Scheduler.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.freshpipe.client.DecisionContext;
+import io.freshpipe.client.KeyRead;
+import io.freshpipe.client.OnStale;
+import io.freshpipe.client.ReadOptions;
+import io.freshpipe.client.ReadResult;
+import io.freshpipe.client.ReadStatus;
+import io.freshpipe.protocol.message.Request;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** When the client accepts an answer by the peers' clocks, and when it has the node check. */
+class ClockReadingsTest {
+  private static final ReadOptions OPTIONS =
+      ReadOptions.DEFAULT.withOnStale(OnStale.MARK).withTimeout(Duration.ofMillis(100));
+
+  private final FakeCluster cluster = new FakeCluster();
+  private final FakeCluster.Node node = cluster.getNode(1);
+  private final List<FakeCluster.Node> peers = cluster.nodes.subList(1, 3);
+
+  @BeforeEach
+  void connectToAllNodes() {
+    cluster.requiredClockCount = 1;
+    readKey(10);
+    cluster.runFor(10);
+    node.reads.clear();
+  }
+
+  @Test
+  void onePeerVerifiesTheAnswerWithinOneRoundTrip() {
+    peers.get(0).isPaused = true;
+
+    assertThat(readKey(2).status()).isEqualTo(ReadStatus.FRESH);
+    assertThat(node.reads).hasSize(1);
+  }
+
+  @Test
+  void slowReadingsCauseNoHedge() {
+    peers.forEach(peer -> peer.delay = 10 * MILLISECOND);
+
+    assertThat(readKey(12).status()).isEqualTo(ReadStatus.FRESH);
+    assertThat(peers).allMatch(peer -> peer.reads.isEmpty());
+  }
+
+  @Test
+  void lostTimeNeedsTheNodesCheck() {
+    node.lostClockTime = 5 * MILLISECOND;
+
+    assertNodeChecksItsClock();
+  }
+
+  @Test
+  void clockOfAnotherProcessVerifiesNothing() {
+    peers.forEach(peer -> peer.restartCount++);
+
+    assertNodeChecksItsClock();
+  }
+
+  @Test
+  void oneOfTwoRequiredClocksVerifiesNothing() {
+    cluster.requiredClockCount = 2;
+    peers.get(0).lostClockTime = -SECOND;
+
+    assertNodeChecksItsClock();
+  }
+
+  @Test
+  void peersOfThePreviousReleaseNeedTheNodesCheck() {
+    peers.forEach(peer -> peer.supportsClockReads = false);
+
+    assertNodeChecksItsClock();
+  }
+
+  @Test
+  void unreachablePeersNeedTheNodesCheck() {
+    peers.forEach(peer -> peer.isPaused = true);
+
+    assertNodeChecksItsClock();
+  }
+
+  @Test
+  void answerThatNothingVerifiesIsStale() {
+    peers.forEach(peer -> peer.isPaused = true);
+    node.beforeRead = () -> node.isPaused = true;
+
+    ReadResult result = readKey(101);
+
+    assertThat(result.status()).isEqualTo(ReadStatus.STALE);
+    assertThat(result.error()).contains("the age is unknown");
+  }
+
+  private void assertNodeChecksItsClock() {
+    assertThat(readKey(20).status()).isEqualTo(ReadStatus.FRESH);
+    assertThat(node.reads).map(Request.Read::checksClockLimits).containsExactly(true, false);
+  }
+
+  private ReadResult readKey(long timeoutMillis) {
+    DecisionContext decision =
+        cluster.awaitResult(
+            timeoutMillis,
+            callback -> cluster.core.read(List.of(new KeyRead("cards", "c-1")), OPTIONS, callback));
+    return decision.results().get(0);
+  }
+}

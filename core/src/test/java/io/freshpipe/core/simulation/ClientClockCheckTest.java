@@ -1,0 +1,137 @@
+package io.freshpipe.core.simulation;
+
+import static io.freshpipe.core.simulation.Timeline.MILLISECOND;
+import static io.freshpipe.core.simulation.Timeline.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.freshpipe.client.DecisionContext;
+import io.freshpipe.client.KeyRead;
+import io.freshpipe.client.OnStale;
+import io.freshpipe.client.ReadOptions;
+import io.freshpipe.client.ReadResult;
+import io.freshpipe.client.ReadStatus;
+import io.freshpipe.core.node.Fault;
+import io.freshpipe.core.partition.LogTuning;
+import io.freshpipe.core.simulation.SimulatedNetwork.Link;
+import io.freshpipe.protocol.message.Stage;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Session reads by a client that reaches the other replicas, and reads their clocks itself. */
+class ClientClockCheckTest {
+  private static final int INDEX_NODE_ID = 4;
+
+  @AutoClose private DirectedCluster nodes;
+  private SimulatedClient client;
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, INDEX_NODE_ID})
+  void readBesideADeadNodeWaitsForNoFrameBetweenNodes(int nodeId) {
+    startCluster(nodeId);
+    nodes.cluster.getMachines().get(1).killProcess();
+    readKeyFor(5 * SECOND);
+    for (int fromId : nodes.listNodesExcept(List.of())) {
+      for (int toId : nodes.listNodesExcept(List.of(fromId))) {
+        nodes.cluster.getNetwork().delayLink(new Link(fromId, toId), 40 * MILLISECOND, 60 * SECOND);
+      }
+    }
+
+    for (int i = 0; i < 100; i++) {
+      long startNanos = nodes.timeline.getNowNanos();
+      assertThat(readKey().status()).isEqualTo(ReadStatus.FRESH);
+      assertThat(nodes.timeline.getNowNanos() - startNanos).isLessThan(20 * MILLISECOND);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {300, 5000})
+  void boundCoversASuspensionOfTheClientAndItsNode(long suspensionMillis) {
+    startCluster(1);
+
+    suspendWithClient(List.of(1), suspensionMillis);
+
+    assertBoundsCoverSuspension(1, suspensionMillis);
+  }
+
+  @Test
+  void peerThatHasShownTheLossDoesNotVerifyAnOlderProof() {
+    startCluster(1);
+    SimulatedProcess process = nodes.cluster.findProcess(1);
+    process.runOnLoop(
+        () ->
+            process.getNode().injectFault(new Fault.SlowStage(Stage.INDEX, null, 60_000, 60_000)));
+    suspendWithClient(List.of(1), 5000);
+
+    nodes.restoreLinks();
+    nodes.timeline.runFor(80 * MILLISECOND);
+
+    assertBoundsCoverSuspension(1, 5000);
+  }
+
+  @Test
+  void replicaThatWasSuspendedWithAnIndexNodeDoesNotVerifyItsBound() {
+    startCluster(INDEX_NODE_ID);
+
+    suspendWithClient(List.of(1, INDEX_NODE_ID), 5000);
+
+    assertBoundsCoverSuspension(INDEX_NODE_ID, 5000);
+  }
+
+  private void startCluster(int preferredNodeId) {
+    int indexNodeCount = preferredNodeId == INDEX_NODE_ID ? 2 : 0;
+    nodes =
+        new DirectedCluster(
+            new SimulatedCluster.Shape(
+                3, indexNodeCount, 1, MILLISECOND, 1L << 30, 1L << 30, 60_000, LogTuning.DEFAULT));
+    nodes.applyPipeline(1, SimulatedPipeline.createFile("card", 1));
+    nodes.waitUntilReady("card", 1);
+    client = new SimulatedClient(nodes.cluster, 200, preferredNodeId);
+    readKeyFor(3 * SECOND);
+    assertThat(readKey().nodeId()).isEqualTo(preferredNodeId);
+  }
+
+  /** Leaves the nodes cut off from the others, which the client still reaches. */
+  private void suspendWithClient(List<Integer> nodeIds, long suspensionMillis) {
+    nodes.cutLinks(nodeIds, nodes.listNodesExcept(nodeIds));
+    nodes.timeline.runFor(10 * MILLISECOND);
+    List<SimulatedProcess> processes = nodeIds.stream().map(nodes.cluster::findProcess).toList();
+    long startNanos = nodes.timeline.getNowNanos();
+    processes.forEach(SimulatedProcess::pause);
+    client.getClock().stop();
+    nodes.timeline.runFor(suspensionMillis * MILLISECOND);
+    processes.forEach(process -> process.getClock().omitTimeSince(startNanos));
+    client.getClock().omitTimeSince(startNanos);
+    processes.forEach(SimulatedProcess::resume);
+  }
+
+  private void assertBoundsCoverSuspension(int nodeId, long suspensionMillis) {
+    for (int i = 0; i < 3; i++) {
+      assertThat(readKey())
+          .matches(
+              result ->
+                  result.nodeId() != nodeId
+                      || result.stalenessBoundMillis().orElseThrow() >= suspensionMillis);
+    }
+  }
+
+  private void readKeyFor(long durationNanos) {
+    long endNanos = nodes.timeline.getNowNanos() + durationNanos;
+    while (nodes.timeline.getNowNanos() < endNanos) {
+      readKey();
+      nodes.timeline.runFor(20 * MILLISECOND);
+    }
+  }
+
+  private ReadResult readKey() {
+    List<DecisionContext> contexts = new ArrayList<>();
+    ReadOptions options = ReadOptions.DEFAULT.withOnStale(OnStale.MARK);
+    client.runOnLoop(
+        () -> client.getCore().read(List.of(new KeyRead("card", "c")), options, contexts::add));
+    nodes.waitUntil(() -> !contexts.isEmpty());
+    return contexts.getFirst().results().getFirst();
+  }
+}
