@@ -7,6 +7,6 @@
 **Cause.** The failure interrupted the other copies. An interrupt closes a file channel, and `BaseFileReader` discarded a local file after
 any failed read.
 
-**Fix.** A closed channel fails the read, and the file stays. Nodes do not interrupt the threads that read files.
+**Fix.** An interrupt fails the read, and the file stays. Nodes do not interrupt the threads that read files.
 
 **Test.** `DiskFileStoreTest#interruptedCopyKeepsItsSourceBase`; `scripts/mutate bench-tools`.

@@ -6,7 +6,7 @@ import io.freshpipe.core.runtime.UnreadableFileException;
 import io.freshpipe.protocol.ByteReader;
 import io.freshpipe.protocol.MalformedDataException;
 import java.io.IOException;
-import java.nio.channels.ClosedChannelException;
+import java.io.InterruptedIOException;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
@@ -120,8 +120,8 @@ final class BaseFileReader implements BlockSource {
     try {
       file.readFully(position, destination, 0, length);
     } catch (IOException e) {
-      // An interrupt closes the channel, which says nothing about the file.
-      if (localFiles == null || e instanceof ClosedChannelException) {
+      // An interrupt says nothing about the file.
+      if (localFiles == null || e instanceof InterruptedIOException) {
         throw e;
       }
       throw discardFile("is unreadable: " + e);

@@ -3,7 +3,9 @@ package io.freshpipe.server.disk;
 import java.io.Closeable;
 import java.io.EOFException;
 import java.io.IOException;
+import java.io.InterruptedIOException;
 import java.nio.ByteBuffer;
+import java.nio.channels.ClosedByInterruptException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 
@@ -45,7 +47,7 @@ public final class BulkReader implements Closeable {
     ByteBuffer blocks =
         buffer.slice(paddingBytes, Math.ceilDiv(skippedBytes + length, blockBytes) * blockBytes);
     while (blocks.position() < skippedBytes + length) {
-      if (channel.read(blocks, position - skippedBytes + blocks.position()) < 0) {
+      if (readBlocks(blocks, position - skippedBytes + blocks.position()) < 0) {
         throw createEndOfFile(position, length);
       }
     }
@@ -64,5 +66,13 @@ public final class BulkReader implements Closeable {
     return new EOFException(
         "cannot read %d bytes at position %d of %s, which has %d"
             .formatted(length, position, file, sizeBytes));
+  }
+
+  private int readBlocks(ByteBuffer blocks, long position) throws IOException {
+    try {
+      return channel.read(blocks, position);
+    } catch (ClosedByInterruptException _) {
+      throw new InterruptedIOException("the read of " + file + " was interrupted");
+    }
   }
 }

@@ -9,9 +9,9 @@ import io.freshpipe.core.runtime.FileStore;
 import io.freshpipe.core.runtime.FileStore.FileInfo;
 import io.freshpipe.core.view.OfflineBases;
 import java.io.IOException;
+import java.io.InterruptedIOException;
 import java.lang.reflect.Proxy;
 import java.nio.ByteBuffer;
-import java.nio.channels.ClosedByInterruptException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
@@ -251,6 +251,6 @@ class DiskFileStoreTest {
 
     assertThat(Thread.interrupted()).isTrue();
     assertThat(source.listFiles()).hasSize(1);
-    assertThat(failure).isInstanceOf(ClosedByInterruptException.class);
+    assertThat(failure).isInstanceOf(InterruptedIOException.class);
   }
 }
