@@ -17,5 +17,9 @@ sent that one for 6 s either, it is the first of its next round of resends. A ba
 **Cost.** c74e9a4 promised that no batch is acknowledged after a gap. Now the gap may consist of records that the producer no longer resends. This
 relies on resends starting at the oldest batch, as the rule for lost positions always has. The producer waits about 6 s.
 
+**KafkaJS** retries each batch on its own timer, so a tester suspected a loss. There is none. It takes no success as proof of another batch, and the node
+writes a batch below the position like any other (`ProduceHandlerTest.storesAnOutstandingBatchAfterTheSequenceHasResumedPastIt`). It
+[reorders](bug-kafka-source-watermarks.md) with or without a gap.
+
 **Tests.** `ProduceHandlerTest.resumesAfterTheProducerHasDiscardedARefusedBatch` and `PipelineChangeTest`. The latter's expected failure required
 the third copy to succeed at once, which contradicts `refusesARegisteredProducerThatSkipsItsFirstBatch`; it now advances the clock.

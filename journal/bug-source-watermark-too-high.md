@@ -17,6 +17,9 @@ A source whose clock is 5 s fast, and which is 5 s behind, sends each event at t
 punctual source with a correct clock. Unless the reporting process has that clock, the cluster and the client library receive the
 same bytes at the same instants. Marking one stale would mark every healthy source stale. `SourceReportsTest` has this as an expected failure.
 
+That covers every reporter that remains. An HTTP report, and one from a client of c74e9a4, carries no clock. `FreshpipeClient.reportSource` could read its machine's
+clock, but a punctual caller on a fast machine may pass `getClusterTimeMillis()`, and then makes the same calls as a lagging one that uses the wall clock.
+
 A second review confirmed this, and found that [a Kafka record does carry its producer's clock](bug-kafka-clock-lead-hides-lag.md).
 
 The tester's script for this case, `k4_fast_producer_clock_false_bound.py`, still fails. It adds 5 s to the event times, but leaves the producer's clock right, so

@@ -129,6 +129,18 @@ class SourceTrackerTest {
   }
 
   @Test
+  void resentBatchOfFutureDatedEventsAdvancesNothing() {
+    recordWrite(createEvent(1, 1000), WriteStatus.ACCEPTED);
+    for (int attempt = 0; attempt < 100; attempt++) {
+      recordWrite(createEvent(2, 200_000), WriteStatus.DUPLICATE);
+      recordWrite(createEvent(3, 1000), WriteStatus.DUPLICATE);
+      recordWrite(createEvent(4, 200_001), WriteStatus.DUPLICATE);
+      nowMillis += 1000;
+      assertThat(tracker.publishWatermark().getValue(0)).isEqualTo(989);
+    }
+  }
+
+  @Test
   void watermarkReturnsFromTheFutureWithACorrectedClock() {
     tracker.advanceTo(200_000);
     assertThat(tracker.publishWatermark().getValue(0)).isEqualTo(200_000);

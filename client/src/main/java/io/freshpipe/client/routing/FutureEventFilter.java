@@ -13,6 +13,7 @@ public final class FutureEventFilter {
 
   private final MajorityRun aheadRun = new MajorityRun();
   private final MajorityRun correctRun = new MajorityRun();
+  private final FutureTimeSet refusedTimes = new FutureTimeSet();
   private long maxAcceptedLeadMillis = RecordTimes.MAX_ORDER_LEAD_MILLIS;
 
   /** Returns whether {@code eventTime} is further ahead than a correct clock can be. */
@@ -26,7 +27,10 @@ public final class FutureEventFilter {
     if (correctRun.addEvent(!isFuture(eventTime, nowMillis), eventTime, nowMillis)) {
       maxAcceptedLeadMillis = RecordTimes.MAX_ORDER_LEAD_MILLIS;
     }
-    if (aheadRun.addEvent(leadMillis > maxAcceptedLeadMillis, eventTime, nowMillis)) {
+    boolean isAhead = leadMillis > maxAcceptedLeadMillis;
+    boolean isResend =
+        isAhead && isFuture(eventTime, nowMillis) && !refusedTimes.addTime(eventTime, nowMillis);
+    if (aheadRun.addEvent(isAhead, eventTime, nowMillis, isResend)) {
       maxAcceptedLeadMillis = aheadRun.getMinLeadMillis() + LEAD_TOLERANCE_MILLIS;
     }
     return leadMillis <= maxAcceptedLeadMillis;

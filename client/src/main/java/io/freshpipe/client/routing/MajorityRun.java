@@ -15,6 +15,13 @@ final class MajorityRun {
 
   /** Returns whether the event completes a run. */
   boolean addEvent(boolean isMatch, long eventTime, long nowMillis) {
+    return addEvent(isMatch, eventTime, nowMillis, /* isResend= */ eventTime == firstEventTime);
+  }
+
+  /**
+   * An event with {@code isResend} shows nothing about the source's clock, and completes no run.
+   */
+  boolean addEvent(boolean isMatch, long eventTime, long nowMillis, boolean isResend) {
     if (!isMatch) {
       boolean isExpired = nowMillis - runStartMillis >= 2 * MIN_RUN_MILLIS;
       surplusCount = isExpired ? 0 : Math.max(0, surplusCount - 1);
@@ -26,8 +33,7 @@ final class MajorityRun {
       minLeadMillis = Long.MAX_VALUE;
     }
     minLeadMillis = Math.min(minLeadMillis, eventTime - nowMillis);
-    // A resend of the first event shows nothing about the source's clock.
-    if (eventTime != firstEventTime && nowMillis - runStartMillis >= MIN_RUN_MILLIS) {
+    if (!isResend && nowMillis - runStartMillis >= MIN_RUN_MILLIS) {
       surplusCount = 0;
       return true;
     }

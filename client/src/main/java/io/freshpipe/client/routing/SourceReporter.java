@@ -28,6 +28,7 @@ public final class SourceReporter {
   private @Nullable PartitionedWatermark<Long> sentWatermark;
   private PartitionedWatermark<Long> correctedWatermark = PartitionedWatermark.of(0L);
   private long intervalCount;
+  private long previousLeadMillis;
   private volatile @Nullable String lastError;
   private volatile boolean isStopped;
 
@@ -70,6 +71,11 @@ public final class SourceReporter {
           Math.max(
               0,
               wallClockMillis.getAsLong() - core.getClusterTimeMillis() - CLOCK_TOLERANCE_MILLIS);
+      if (leadMillis > previousLeadMillis + FutureEventFilter.LEAD_TOLERANCE_MILLIS) {
+        // After a suspension, it is the estimate of cluster time that is behind.
+        core.refreshRouting(TIMEOUT, table -> {}, error -> previousLeadMillis = 0);
+      }
+      previousLeadMillis = leadMillis;
       correctedWatermark = watermark.mapValues(time -> time - leadMillis);
       sendReport();
     } else if (watermark != null && isRepeatDue) {

@@ -134,7 +134,7 @@ public final class SourceWatermarks {
     // A repeat keeps the age of its first receipt, also once its time has come.
     for (int index = 1; index < MAX_SERIES_COUNT; index++) {
       Progress highest = findHighestProgress(new SeriesId(claim.id(), index));
-      if (highest != null && highest.eventTime() == common.eventTime()) {
+      if (highest != null && isRepeat(claim, highest)) {
         return new SeriesId(claim.id(), index);
       }
     }
@@ -145,6 +145,17 @@ public final class SourceWatermarks {
       index++;
     }
     return new SeriesId(claim.id(), index);
+  }
+
+  /**
+   * Returns whether {@code claim} adds nothing to {@code highest}, which is from the future. A
+   * slightly lower claim does only if the source has since returned to correct times.
+   */
+  private boolean isRepeat(Claim claim, Progress highest) {
+    Progress correct = findHighestProgress(new SeriesId(claim.id(), 0));
+    boolean isCorrected = correct != null && correct.agedFromMillis() > highest.agedFromMillis();
+    long stepMillis = highest.eventTime() - claim.progress().commonValue().eventTime();
+    return stepMillis >= 0 && stepMillis <= (isCorrected ? 0 : MAX_MERGED_STEP_MILLIS);
   }
 
   /** Returns whether {@code progress} was reported after a series' claim, and is far below it. */

@@ -128,6 +128,46 @@ class SourceReportsTest {
     assertThat(readStatus()).isEqualTo(ReadStatus.REFUSED);
   }
 
+  @Test
+  void repeatedLowerReportOfAFastClockHidesNoSilence() {
+    startCluster(3);
+    long eventTime = nodes.timeline.getWallMillis() + 3000;
+    sendReport(1, eventTime);
+
+    for (int nodeId = 1; nodeId <= 3; nodeId++) {
+      nodes.timeline.runFor(SECOND);
+      sendReport(nodeId, eventTime - 200);
+    }
+
+    assertThat(readStatus()).isEqualTo(ReadStatus.REFUSED);
+  }
+
+  @Test
+  void correctSourceDoesNotStallJustBelowAReportFromTheFuture() {
+    startCluster(3);
+    sendReport(1, nodes.timeline.getWallMillis() + 3000);
+    startSource(0, -1400);
+
+    for (int i = 0; i < 20; i++) {
+      assertThat(readStatus()).isEqualTo(ReadStatus.FRESH);
+      nodes.timeline.runFor(100 * MILLISECOND);
+    }
+  }
+
+  @Test
+  void resumedSourceWithASteppedWallClockIsFresh() {
+    startCluster(3);
+    SimulatedClock clock = startSource(0, 0).getClock();
+    long startNanos = nodes.timeline.getNowNanos();
+
+    clock.stop();
+    nodes.timeline.runFor(4 * SECOND);
+    clock.omitTimeSince(startNanos);
+    nodes.timeline.runFor(SECOND);
+
+    assertThat(readStatus()).isEqualTo(ReadStatus.FRESH);
+  }
+
   /** The producer dates each event by its own clock, and sends it 5 s after it occurred. */
   @ParameterizedTest
   @ValueSource(longs = {0, 5000})
@@ -172,7 +212,7 @@ class SourceReportsTest {
   }
 
   /** Starts an idle source that prefers node 1, and runs for longer than the budget. */
-  private void startSource(long wallErrorMillis, long watermarkLeadMillis) {
+  private SimulatedClient startSource(long wallErrorMillis, long watermarkLeadMillis) {
     Timeline timeline = nodes.timeline;
     SimulatedClient client = new SimulatedClient(nodes.cluster, 200, 1);
     SourceTracker tracker = new SourceTracker(Duration.ZERO, timeline::getWallMillis);
@@ -188,6 +228,7 @@ class SourceReportsTest {
           delay, () -> tracker.advanceTo(timeline.getWallMillis() + watermarkLeadMillis));
     }
     timeline.runFor(3 * SECOND);
+    return client;
   }
 
   private Response sendReport(int nodeId, long eventTime) {

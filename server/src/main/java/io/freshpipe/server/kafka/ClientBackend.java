@@ -14,6 +14,7 @@ import io.freshpipe.core.rejected.RejectedCommand;
 import io.freshpipe.core.rejected.RejectedResult;
 import io.freshpipe.protocol.catalog.StreamSchema;
 import io.freshpipe.protocol.message.ProducerSequence;
+import io.freshpipe.protocol.message.Response;
 import io.freshpipe.protocol.message.RoutingTable;
 import io.freshpipe.server.http.ClusterRouting;
 import io.freshpipe.server.http.NodeGateway;
@@ -250,6 +251,15 @@ public record ClientBackend(
   @Override
   public CompletableFuture<?> reportSource(SourceWatermarks.SourceId id, long eventTime) {
     return client.reportSource(id.streamId(), id.source(), eventTime);
+  }
+
+  @Override
+  public CompletableFuture<Long> fetchSourceWatermark(SourceWatermarks.SourceId id) {
+    return client
+        .reportSource(id.streamId(), id.source(), 0)
+        .handle(
+            (response, _) ->
+                response instanceof Response.SourceWatermark known ? known.eventTime() : 0L);
   }
 
   @Override

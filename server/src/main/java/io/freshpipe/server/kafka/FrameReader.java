@@ -9,9 +9,9 @@ import java.util.concurrent.Semaphore;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Splits a connection's input into length-prefixed frames. It allocates a frame only after it has
- * acquired the frame's size from the node's byte permits; the caller releases those. Frames before
- * authentication take no permits, so that they cannot block producers.
+ * Splits a connection's input into length-prefixed frames. A frame's buffer grows as its bytes
+ * arrive, so a slow upload holds few of the node's byte permits. The caller releases those of a
+ * complete frame. Frames before authentication take none, so that they cannot block producers.
  */
 final class FrameReader {
   private final Deque<ByteBuf> chunks = new ArrayDeque<>();
@@ -19,14 +19,21 @@ final class FrameReader {
   private final Semaphore bytePermits;
   private @Nullable ByteBuffer frame;
   private long frameStartNanos;
+  private int frameLength;
   private int permitCount;
+  private int missingPermitCount;
+  private boolean isWaitingForPermits;
 
   FrameReader(Semaphore bytePermits) {
     this.bytePermits = bytePermits;
   }
 
   void addChunk(ByteBuf chunk) {
-    chunks.add(chunk);
+    if (chunk.isReadable()) {
+      chunks.add(chunk);
+    } else {
+      chunk.release();
+    }
   }
 
   /** Returns the next frame, or null if it is incomplete or has no permits yet. */
@@ -44,15 +51,27 @@ final class FrameReader {
                 + maxFrameBytes
                 + "; check the producer's security.protocol and max.request.size");
       }
-      permitCount = needsPermits ? length : 0;
-      if (!bytePermits.tryAcquire(permitCount)) {
-        return null;
-      }
+      frameLength = length;
+      permitCount = 0;
+      missingPermitCount = needsPermits ? length : 0;
       lengthPrefix.clear();
-      frame = ByteBuffer.allocate(length);
+      frame = ByteBuffer.allocate(0);
       frameStartNanos = System.nanoTime();
     }
-    if (!fillBuffer(frame)) {
+    while (fillBuffer(frame) && frame.capacity() < frameLength && !chunks.isEmpty()) {
+      int addedBytes =
+          Math.min(
+              frameLength - frame.capacity(),
+              Math.max(frame.capacity(), chunks.element().readableBytes()));
+      isWaitingForPermits = !tryAcquirePermits(Math.min(addedBytes, missingPermitCount));
+      if (isWaitingForPermits) {
+        // The timeout is for the sender's delay, and this one is the node's.
+        frameStartNanos = System.nanoTime();
+        return null;
+      }
+      frame = ByteBuffer.allocate(frame.capacity() + addedBytes).put(frame.flip());
+    }
+    if (frame.position() < frameLength) {
       return null;
     }
     @SuppressWarnings("ByteBufferBackingArray") // The buffer is exactly its array.
@@ -67,7 +86,7 @@ final class FrameReader {
   }
 
   boolean isWaitingForPermits() {
-    return !lengthPrefix.hasRemaining();
+    return isWaitingForPermits;
   }
 
   boolean hasUnreadChunks() {
@@ -81,11 +100,27 @@ final class FrameReader {
   void discardInput() {
     chunks.forEach(ByteBuf::release);
     chunks.clear();
+    isWaitingForPermits = false;
     lengthPrefix.clear();
     if (frame != null) {
       bytePermits.release(permitCount);
       frame = null;
     }
+  }
+
+  /**
+   * Acquires {@code count} permits only if the whole rest of the frame would fit. The frame that
+   * grew last can thus always finish, and incomplete frames cannot deadlock.
+   */
+  private boolean tryAcquirePermits(int count) {
+    synchronized (bytePermits) {
+      if (bytePermits.availablePermits() < missingPermitCount || !bytePermits.tryAcquire(count)) {
+        return false;
+      }
+    }
+    permitCount += count;
+    missingPermitCount -= count;
+    return true;
   }
 
   private boolean fillBuffer(ByteBuffer target) {

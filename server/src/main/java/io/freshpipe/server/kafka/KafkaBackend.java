@@ -67,6 +67,9 @@ public interface KafkaBackend {
   /** Reports a declared source's watermark, and completes whether or not a node took it. */
   CompletableFuture<?> reportSource(SourceWatermarks.SourceId id, long eventTime);
 
+  /** Returns a declared source's highest watermark, or 0 if no node names one. */
+  CompletableFuture<Long> fetchSourceWatermark(SourceWatermarks.SourceId id);
+
   long getClusterTimeMillis();
 
   long getMonotonicMillis();

@@ -50,6 +50,7 @@ import org.slf4j.LoggerFactory;
 final class KafkaConnection extends ChannelInboundHandlerAdapter {
   private static final Logger LOGGER = LoggerFactory.getLogger(KafkaConnection.class);
   private static final long PERMIT_RETRY_MILLIS = 5;
+  private static final short KAFKAJS_PRODUCE_VERSION = 7;
   private static final String NO_TRANSACTIONS =
       "freshpipe does not support transactions or consumer groups; remove transactional.id";
 
@@ -69,6 +70,7 @@ final class KafkaConnection extends ChannelInboundHandlerAdapter {
   private boolean isPermitRetryScheduled;
   private boolean isClosing;
   private boolean isJavaClient;
+  private boolean hasSoftwareName;
 
   private record QueuedRequest(KafkaRequest request, int byteCount) {}
 
@@ -228,6 +230,11 @@ final class KafkaConnection extends ChannelInboundHandlerAdapter {
     CompletableFuture<Outcome> outcome;
     if (first.body() instanceof ProduceRequestData) {
       checkAuthorized();
+      // KafkaJS does not name itself, so other unnamed clients with its version count too.
+      produceHandler
+          .getSources()
+          .setMayReorderRetries(
+              !hasSoftwareName && first.header().apiVersion() == KAFKAJS_PRODUCE_VERSION);
       outcome =
           produceHandler.writeRequests(
               Objects.requireNonNullElse(first.header().clientId(), ""),
@@ -270,6 +277,7 @@ final class KafkaConnection extends ChannelInboundHandlerAdapter {
         switch (request.body()) {
           case ApiVersionsRequestData versions -> {
             isJavaClient = versions.clientSoftwareName().equals("apache-kafka-java");
+            hasSoftwareName = !versions.clientSoftwareName().isEmpty();
             yield SupportedApis.describeVersions(request.header().apiVersion());
           }
           case SaslHandshakeRequestData handshake -> sasl.startHandshake(handshake);
@@ -311,6 +319,7 @@ final class KafkaConnection extends ChannelInboundHandlerAdapter {
           response.setErrorCode(Errors.TRANSACTIONAL_ID_AUTHORIZATION_FAILED.code()));
     }
     long producerId = ThreadLocalRandom.current().nextLong(1L << 53);
+    produceHandler.getSources().setIssuedProducerId(producerId);
     return backend
         .advanceSequence(ProducerSequence.createRegistration(producerId), 0)
         .thenApply(_ -> response.setProducerId(producerId));

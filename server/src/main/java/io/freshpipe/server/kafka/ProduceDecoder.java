@@ -41,6 +41,7 @@ final class ProduceDecoder {
   private final KafkaLimits limits;
   private final String clientId;
   private final LongConsumer heapCounter;
+  private final RepeatCounter repeatCounter;
   private final List<ProduceResponseData> responses = new ArrayList<>();
   private final List<ProduceBatch> batches = new ArrayList<>();
   private long decodedBytes;
@@ -49,7 +50,12 @@ final class ProduceDecoder {
 
   /** See {@link RequestMemory.Reservation#addBytes} for {@code heapCounter}. */
   ProduceDecoder(
-      KafkaBackend backend, KafkaLimits limits, String clientId, LongConsumer heapCounter) {
+      KafkaBackend backend,
+      KafkaLimits limits,
+      String clientId,
+      LongConsumer heapCounter,
+      RepeatCounter repeatCounter) {
+    this.repeatCounter = repeatCounter;
     this.heapCounter = heapCounter;
     this.backend = backend;
     this.limits = limits;
@@ -230,12 +236,23 @@ final class ProduceDecoder {
   private long computeIdentity(ProduceBatch batch, long timestamp, byte[] value) {
     SequenceGuard.Range range = batch.getRange();
     return Hashing.komihash5_0()
-        .hashStream()
-        .putString(clientId)
-        .putLong(range == null ? RecordBatch.NO_PRODUCER_ID : range.sequence().producerId())
-        .putInt((range == null ? 0 : range.baseSequence()) + batch.getRecordCount())
-        .putLong(timestamp)
-        .putByteArray(value)
-        .getAsLong();
+            .hashStream()
+            .putString(clientId)
+            .putLong(range == null ? RecordBatch.NO_PRODUCER_ID : range.sequence().producerId())
+            .putInt((range == null ? 0 : range.baseSequence()) + batch.getRecordCount())
+            .putLong(timestamp)
+            .putByteArray(value)
+            .getAsLong()
+        + (range == null ? countEqualRecords(batch, timestamp, value) : 0);
+  }
+
+  private int countEqualRecords(ProduceBatch batch, long timestamp, byte[] value) {
+    return repeatCounter.countRecord(
+        Hashing.komihash5_0()
+            .hashStream()
+            .putInt(batch.getSchema().id())
+            .putLong(timestamp)
+            .putByteArray(value)
+            .getAsLong());
   }
 }

@@ -4,15 +4,13 @@ import io.freshpipe.client.EncodedEvent;
 import io.freshpipe.client.Limits;
 import io.freshpipe.client.WriteResult;
 import io.freshpipe.client.WriteStatus;
+import io.freshpipe.client.routing.RoutingCore;
 import io.freshpipe.core.control.BlockedProducer;
-import io.freshpipe.core.freshness.SourceWatermarks;
 import io.freshpipe.core.rejected.RejectedCommand;
 import io.freshpipe.core.rejected.RejectedResult;
 import io.freshpipe.server.http.RequestMemory;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
@@ -43,9 +41,12 @@ final class ProduceHandler {
   private final Executor eventLoop;
   private final String remoteHost;
   private final SequenceGuard sequenceGuard;
-  private final Map<SourceWatermarks.SourceId, ProducerSource> sources = new HashMap<>();
+  private final ConnectionSources sources;
+  private final RepeatCounter repeatCounter = new RepeatCounter();
   private @Nullable Attempt runningAttempt;
   private long writeStartNanos;
+  private long lastRunningMillis;
+  private boolean hasPaused;
   private long lastWarningNanos = System.nanoTime() - WARNING_INTERVAL_NANOS;
 
   ProduceHandler(KafkaBackend backend, KafkaLimits limits, Executor eventLoop, String remoteHost) {
@@ -54,6 +55,12 @@ final class ProduceHandler {
     this.eventLoop = eventLoop;
     this.remoteHost = remoteHost;
     sequenceGuard = new SequenceGuard(backend, eventLoop);
+    sources = new ConnectionSources(backend, eventLoop);
+    lastRunningMillis = backend.getMonotonicMillis();
+  }
+
+  ConnectionSources getSources() {
+    return sources;
   }
 
   /** Writes a non-empty prefix of {@code requests}. */
@@ -76,8 +83,18 @@ final class ProduceHandler {
                     .finishWithoutMemory());
   }
 
-  /** Records the producer as blocked if its write has already taken longer than the budget. */
+  /** Returns whether the process has had a long pause since the connection was accepted. */
+  private boolean detectPause() {
+    long nowMillis = backend.getMonotonicMillis();
+    hasPaused |=
+        TimeUnit.MILLISECONDS.toNanos(nowMillis - lastRunningMillis) > RoutingCore.LONG_PAUSE_NANOS;
+    lastRunningMillis = nowMillis;
+    return hasPaused;
+  }
+
+  /** Runs each second, and records the producer as blocked if its write has exceeded the budget. */
   void checkRunningWrite() {
+    detectPause();
     if (runningAttempt != null
         && System.nanoTime() - writeStartNanos > Limits.STALENESS_BUDGET.toNanos()) {
       runningAttempt.recordBlockedProducer(
@@ -104,7 +121,8 @@ final class ProduceHandler {
       this.clientId = clientId;
       this.requests = requests;
       this.isFirst = isFirst;
-      decoder = new ProduceDecoder(backend, limits, clientId, heapCounter);
+      repeatCounter.startWrite();
+      decoder = new ProduceDecoder(backend, limits, clientId, heapCounter, repeatCounter);
       batches = decoder.decodeRequests(requests);
     }
 
@@ -147,8 +165,8 @@ final class ProduceHandler {
     }
 
     private CompletableFuture<Outcome> loadPositions() {
-      return sequenceGuard
-          .loadPositions(batches)
+      return CompletableFuture.allOf(
+              sequenceGuard.loadPositions(batches), sources.resumeSources(clientId, batches))
           .thenComposeAsync(_ -> storeInvalidRecords(), eventLoop);
     }
 
@@ -185,6 +203,10 @@ final class ProduceHandler {
     }
 
     private CompletableFuture<Outcome> writeEvents() {
+      // PauseGuard discards only the requests that the node had not yet read.
+      if (detectPause()) {
+        return failWithTimeout("the node was paused after it had read the request");
+      }
       List<ProduceBatch> admittedBatches = admitBatches();
       List<EncodedEvent> events = new ArrayList<>();
       admittedBatches.forEach(batch -> events.addAll(batch.getEvents()));
@@ -249,18 +271,6 @@ final class ProduceHandler {
                           BlockedProducer.Protocol.KAFKA, name, stream, blockedMillis, reason)));
     }
 
-    private void advanceSources() {
-      for (ProduceBatch batch : batches) {
-        if (!batch.hasFailed() && batch.getSchema().sources().contains(clientId)) {
-          sources
-              .computeIfAbsent(
-                  new SourceWatermarks.SourceId(batch.getSchema().id(), clientId),
-                  id -> new ProducerSource(backend, eventLoop, id))
-              .addStoredBatch(batch);
-        }
-      }
-    }
-
     private CompletableFuture<Outcome> failWithTimeout(String reason) {
       recordBlockedProducer(reason);
       admitBatches().forEach(batch -> batch.fail(Errors.REQUEST_TIMED_OUT, reason));
@@ -272,7 +282,8 @@ final class ProduceHandler {
       recordBlockedProducer(
           sequenceGuard.findRepeatedRefusals(batches),
           "its batches are refused, since an earlier one is not known to be stored");
-      advanceSources();
+      repeatCounter.finishWrite();
+      sources.advanceSources(clientId, batches);
       batches.forEach(backend.getMetrics()::countBatch);
       batches.stream()
           .filter(ProduceBatch::hasFailed)

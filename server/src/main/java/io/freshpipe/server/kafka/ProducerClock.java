@@ -29,6 +29,14 @@ final class ProducerClock {
     }
   }
 
+  /** Adopts what {@link #computeLeadMillis} returned on another connection of the producer. */
+  void setLeadMillis(long leadMillis, long nowMillis, long monotonicMillis) {
+    previousTimestamp = 0;
+    sampleTimestamp =
+        leadMillis == 0 ? 0 : nowMillis + RecordTimes.MAX_ORDER_LEAD_MILLIS + leadMillis;
+    sampleMonotonicMillis = monotonicMillis;
+  }
+
   /** Returns the lead over cluster time {@code nowMillis}, beyond that of a correct clock. */
   long computeLeadMillis(long nowMillis, long monotonicMillis) {
     return Math.max(

@@ -8,6 +8,7 @@ import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -29,6 +30,9 @@ final class ProducerSource {
   private final SourceWatermarks.SourceId id;
   private final FutureEventFilter futureFilter = new FutureEventFilter();
   private final ProducerClock producerClock = new ProducerClock();
+  private @Nullable SharedClockLead sharedLead;
+  private boolean needsHold;
+  private long holdEndMillis = NO_WATERMARK;
   private long acceptedHeartbeatTime;
   private long watermark = NO_WATERMARK;
   private long reportedWatermark = NO_WATERMARK;
@@ -39,6 +43,43 @@ final class ProducerSource {
     this.backend = backend;
     this.eventLoop = eventLoop;
     this.id = id;
+  }
+
+  /** Prepares for a batch with {@code range} that does not directly follow this connection's. */
+  CompletableFuture<Void> resumeProducer(SequenceGuard.Range range, boolean mayReorderRetries) {
+    needsHold |= mayReorderRetries;
+    return getSharedLead(range)
+        .loadLead(
+            eventLoop,
+            leadMillis ->
+                producerClock.setLeadMillis(
+                    leadMillis, backend.getClusterTimeMillis(), backend.getMonotonicMillis()));
+  }
+
+  /** Starts the longest hold, and shortens it once the source's watermark is known. */
+  private void startHold() {
+    needsHold = false;
+    long startMillis = backend.getClusterTimeMillis();
+    long maxEndMillis = RetryHold.computeEndMillis(0, startMillis);
+    holdEndMillis = maxEndMillis;
+    CompletableFuture<?> _ =
+        backend
+            .fetchSourceWatermark(id)
+            .thenAcceptAsync(
+                knownWatermark -> {
+                  if (holdEndMillis == maxEndMillis) {
+                    holdEndMillis = RetryHold.computeEndMillis(knownWatermark, startMillis);
+                  }
+                },
+                eventLoop);
+  }
+
+  private SharedClockLead getSharedLead(SequenceGuard.Range range) {
+    long producerId = range.sequence().producerId();
+    if (sharedLead == null || sharedLead.getProducerId() != producerId) {
+      sharedLead = new SharedClockLead(backend, producerId, id.streamId());
+    }
+    return sharedLead;
   }
 
   /**
@@ -60,8 +101,20 @@ final class ProducerSource {
       logMissingIdempotence(batch.getTopic());
       return;
     }
-    watermark = Math.max(watermark, computeWatermark(batch));
-    reportWatermark();
+    long batchWatermark = computeWatermark(batch);
+    getSharedLead(batch.getRange())
+        .publishLead(
+            producerClock.computeLeadMillis(
+                backend.getClusterTimeMillis(), backend.getMonotonicMillis()));
+    if (needsHold) {
+      startHold();
+    }
+    // An event from after the hold entered the client's queue behind all retries.
+    if (batchWatermark >= holdEndMillis) {
+      holdEndMillis = NO_WATERMARK;
+      watermark = Math.max(watermark, batchWatermark);
+      reportWatermark();
+    }
   }
 
   /**

@@ -289,6 +289,11 @@ final class FakeBackend implements KafkaBackend {
   }
 
   @Override
+  public CompletableFuture<Long> fetchSourceWatermark(SourceWatermarks.SourceId id) {
+    return completedFuture(reportedWatermarks.stream().reduce(0L, Math::max));
+  }
+
+  @Override
   public void recordBlockedProducer(BlockedProducer producer) {
     blockedProducers.add(producer);
   }

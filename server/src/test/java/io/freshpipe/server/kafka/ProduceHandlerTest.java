@@ -54,9 +54,35 @@ class ProduceHandlerTest {
       createBatch("none", (String) null)
     };
     assertThat(writeBatches(batches)).containsOnly(Errors.NONE);
+    handler = createHandler();
     assertThat(writeBatches(batches)).containsOnly(Errors.NONE);
     assertThat(backend.getStoredIds()).containsExactly("a", "b", "d");
     assertThat(backend.getRejectedCount()).isEqualTo(3);
+  }
+
+  @Test
+  void storesEachOfAConnectionsEqualInvalidRecords() {
+    MemoryRecords batch = createBatch("none", "{");
+    for (int connection = 0; connection < 2; connection++) {
+      assertThat(writeBatches(batch, batch)).containsOnly(Errors.NONE);
+      assertThat(writeBatches(batch)).containsOnly(Errors.NONE);
+      assertThat(backend.getRejectedCount()).isEqualTo(3);
+      handler = createHandler();
+    }
+  }
+
+  @Test
+  void storesAnOutstandingBatchAfterTheSequenceHasResumedPastIt() {
+    backend.stopClock();
+    assertThat(writeSequence(0)).isEqualTo(Errors.NONE);
+    assertThat(writeSequence(2)).isEqualTo(Errors.NOT_ENOUGH_REPLICAS);
+    backend.advanceClock(7000);
+    assertThat(writeSequence(2)).isEqualTo(Errors.NONE);
+
+    assertThat(writeSequence(1)).isEqualTo(Errors.NONE);
+    assertThat(writeBatches(createSequencedBatch(2, createEvent("renumbered"))))
+        .containsOnly(Errors.NONE);
+    assertThat(backend.getStoredIds()).containsExactly("0", "2", "1", "renumbered");
   }
 
   @Test

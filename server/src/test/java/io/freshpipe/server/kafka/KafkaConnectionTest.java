@@ -1,0 +1,94 @@
+package io.freshpipe.server.kafka;
+
+import static io.freshpipe.server.kafka.TestRequests.createBatch;
+import static io.freshpipe.server.kafka.TestRequests.createEvent;
+import static io.freshpipe.server.kafka.TestRequests.createRequest;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
+import org.apache.kafka.common.message.ProduceResponseData;
+import org.apache.kafka.common.protocol.ByteBufferAccessor;
+import org.apache.kafka.common.protocol.Errors;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class KafkaConnectionTest {
+  private final FakeBackend backend = new FakeBackend();
+
+  @BeforeEach
+  void createCluster() {
+    backend.setPorts(1, 2, 3);
+    backend.stopClock();
+  }
+
+  @Test
+  void requestThatWasQueuedDuringALongPauseIsNotWritten() {
+    TestConnection connection = new TestConnection(backend);
+    backend.writeGate = new CompletableFuture<>();
+    connection.sendBytes(encodeEvent("running"));
+    connection.sendBytes(encodeEvent("queued"));
+
+    backend.advanceClock(130_000);
+    backend.writeGate.complete(null);
+
+    assertThat(pollError(connection)).isEqualTo(Errors.NONE);
+    assertThat(pollError(connection)).isEqualTo(Errors.REQUEST_TIMED_OUT);
+    assertThat(backend.getStoredIds()).containsExactly("running");
+  }
+
+  @Test
+  void slowUploadBlocksNoOtherProducer() {
+    ByteBuf largeFrame = encodeLargeEvent("slow");
+    Semaphore permits = new Semaphore(largeFrame.readableBytes());
+    TestConnection slowConnection = new TestConnection(backend, permits);
+
+    slowConnection.sendBytes(largeFrame.readRetainedSlice(1000));
+    new TestConnection(backend, permits).sendBytes(encodeEvent("other"));
+    while (largeFrame.isReadable()) {
+      slowConnection.sendBytes(largeFrame.readRetainedSlice(1));
+    }
+
+    assertThat(backend.getStoredIds()).containsExactly("other", "slow");
+    assertThat(permits.availablePermits()).isEqualTo(largeFrame.writerIndex());
+  }
+
+  @Test
+  void incompleteUploadsDoNotDeadlock() {
+    ByteBuf firstFrame = encodeLargeEvent("a");
+    ByteBuf secondFrame = encodeLargeEvent("b");
+    Semaphore permits = new Semaphore(firstFrame.readableBytes());
+    TestConnection first = new TestConnection(backend, permits);
+    TestConnection second = new TestConnection(backend, permits);
+
+    first.sendBytes(firstFrame.readRetainedSlice(4000));
+    second.sendBytes(secondFrame.readRetainedSlice(4000));
+    second.sendBytes(secondFrame);
+    first.sendBytes(firstFrame);
+    second.sendBytes(Unpooled.EMPTY_BUFFER);
+
+    assertThat(backend.getStoredIds()).containsExactly("a", "b");
+  }
+
+  private static ByteBuf encodeEvent(String id) {
+    return encodeValue(createEvent(id));
+  }
+
+  private static ByteBuf encodeLargeEvent(String id) {
+    return encodeValue(createEvent(id) + " ".repeat(10_000));
+  }
+
+  private static ByteBuf encodeValue(String value) {
+    return TestConnection.encodeRequest(
+        createRequest(createBatch("none", value)), TestRequests.PRODUCE_VERSION);
+  }
+
+  private static Errors pollError(TestConnection connection) {
+    return TestRequests.listErrors(
+            new ProduceResponseData(
+                new ByteBufferAccessor(connection.pollResponse()), TestRequests.PRODUCE_VERSION))
+        .getFirst();
+  }
+}

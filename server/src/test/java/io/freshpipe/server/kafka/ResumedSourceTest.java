@@ -1,0 +1,171 @@
+package io.freshpipe.server.kafka;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.message.ApiVersionsRequestData;
+import org.apache.kafka.common.message.InitProducerIdRequestData;
+import org.apache.kafka.common.message.InitProducerIdResponseData;
+import org.apache.kafka.common.protocol.ByteBufferAccessor;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.SimpleRecord;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The watermark of a Kafka source that continues on another connection, or after an error. */
+class ResumedSourceTest {
+  private static final int KAFKAJS_PRODUCE_VERSION = 7;
+  private static final long LEAD_MILLIS = 20_000;
+
+  private final FakeBackend backend = new FakeBackend();
+  private TestConnection connection;
+  private long producerId;
+  private int nextSequence;
+
+  @BeforeEach
+  void startProducer() {
+    backend.setPorts(1, 2, 3);
+    backend.stopClock();
+    connection = new TestConnection(backend);
+    connection.sendRequest(new InitProducerIdRequestData().setTransactionalId(null), 1);
+    producerId =
+        new InitProducerIdResponseData(new ByteBufferAccessor(connection.pollResponse()), (short) 1)
+            .producerId();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void watermarkWaitsForTheRetriesOfKafkaJs(boolean hasStoredBatch) {
+    if (hasStoredBatch) {
+      writeEvent(backend.advanceClock(50));
+    }
+    long retriedTime = backend.advanceClock(50);
+    backend.advanceClock(6000);
+    connection = new TestConnection(backend);
+    for (int i = 0; i < 9; i++) {
+      writeEvent(backend.advanceClock(1000));
+    }
+    assertThat(backend.reportedWatermarks).allMatch(watermark -> watermark < retriedTime);
+
+    writeEvent(retriedTime);
+    assertWatermarkFollows(backend.advanceClock(hasStoredBatch ? 4000 : 24_000));
+  }
+
+  @Test
+  void watermarkWaitsForARetryBehindQueuedSends() {
+    long startTime = backend.advanceClock(50);
+    writeEvent(startTime);
+    backend.advanceClock(6000);
+    connection = new TestConnection(backend);
+    writeEvent(startTime + 100);
+    backend.advanceClock(40_000);
+    writeEvent(startTime + 200);
+
+    assertThat(backend.reportedWatermarks).containsExactly(startTime - 1);
+  }
+
+  @Test
+  void watermarkWaitsAfterARetriableErrorOnTheSameConnection() {
+    long startTime = backend.advanceClock(50);
+    writeEvent(startTime);
+    nextSequence++;
+    MemoryRecords batchAfterGap = createBatch(backend.advanceClock(50));
+    nextSequence--;
+    connection.sendRequest(TestRequests.createRequest(batchAfterGap), KAFKAJS_PRODUCE_VERSION);
+    writeEvent(backend.advanceClock(50));
+
+    assertThat(backend.reportedWatermarks).containsExactly(startTime - 1);
+  }
+
+  @Test
+  void watermarkDoesNotWaitAtTheStartOrAfterAPermanentError() {
+    assertWatermarkFollows(backend.advanceClock(50));
+    backend.fillRejectedStore();
+    connection.sendRequest(
+        TestRequests.createRequest(TestRequests.createBatch("none", "{")), KAFKAJS_PRODUCE_VERSION);
+
+    assertWatermarkFollows(backend.advanceClock(50));
+  }
+
+  @Test
+  void watermarkDoesNotWaitForAClientThatNamesItself() {
+    writeEvent(backend.advanceClock(50));
+    connectLibrdkafka();
+
+    assertWatermarkFollows(backend.advanceClock(6000));
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {10_000, LEAD_MILLIS})
+  void fastClockHidesNoBacklogAfterAFailover(long backlogMillis) {
+    long producedTime = writeEventsOfAFastClock();
+    backend.advanceClock(backlogMillis);
+    connectLibrdkafka();
+    for (int i = 0; i < 4; i++) {
+      backend.advanceClock(500);
+      producedTime += 500;
+      writeEvent(producedTime + LEAD_MILLIS);
+    }
+
+    assertThat(backend.reportedWatermarks.getLast()).isBetween(producedTime, producedTime + 300);
+  }
+
+  @Test
+  void correctionOfTheClockReachesAnEarlierAndALaterConnection() {
+    connectLibrdkafka();
+    writeEventsOfAFastClock();
+    TestConnection earlierConnection = connection;
+    connectLibrdkafka();
+    writeEventsOfAFastClock();
+    writeEvent(backend.advanceClock(500));
+    connectLibrdkafka();
+
+    for (TestConnection nextConnection : List.of(connection, earlierConnection)) {
+      connection = nextConnection;
+      assertWatermarkFollows(backend.advanceClock(500));
+    }
+  }
+
+  /** Returns the cluster time of the last event. */
+  private long writeEventsOfAFastClock() {
+    for (int i = 0; i < 4; i++) {
+      writeEvent(backend.advanceClock(500) + LEAD_MILLIS);
+    }
+    return backend.getClusterTimeMillis();
+  }
+
+  private void connectLibrdkafka() {
+    connection = new TestConnection(backend);
+    connection.sendRequest(
+        new ApiVersionsRequestData()
+            .setClientSoftwareName("librdkafka")
+            .setClientSoftwareVersion("2.0.2"),
+        3);
+  }
+
+  private void assertWatermarkFollows(long eventTime) {
+    writeEvent(eventTime);
+    assertThat(backend.reportedWatermarks).endsWith(eventTime - 1);
+  }
+
+  private void writeEvent(long eventTime) {
+    connection.sendRequest(
+        TestRequests.createRequest(createBatch(eventTime)), KAFKAJS_PRODUCE_VERSION);
+    nextSequence++;
+    assertThat(backend.getStoredIds()).contains(Long.toString(eventTime));
+  }
+
+  private MemoryRecords createBatch(long eventTime) {
+    String event = "{\"event_id\":%1$d,\"event_time\":%1$d,\"card_id\":\"c\"}".formatted(eventTime);
+    return MemoryRecords.withIdempotentRecords(
+        Compression.NONE,
+        producerId,
+        (short) 0,
+        nextSequence,
+        new SimpleRecord(eventTime, event.getBytes(UTF_8)));
+  }
+}
