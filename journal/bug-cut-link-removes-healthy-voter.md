@@ -1,6 +1,6 @@
 # A leader with one cut link removed a healthy voter
 
-**Found by** an independent tester (a model), on separate processes. It is open for a link that refuses connections.
+**Found by** an independent tester (a model), on separate processes.
 
 **Symptom.** The link between nodes 2 and 3 dropped packets, and node 2 was killed 15 s later. The partitions that it had led stayed down, although
 nodes 1 and 3 had always been connected.
@@ -17,7 +17,8 @@ tie-break now applies only to pre-votes that crossed.
 **Cost.** The new leader cannot see when the link heals, so it returns the role to the preferred leader after 10 s. While the link is cut, the group
 therefore has two elections about every 12 s, and one replica lags for about 1.5 s between them.
 
-**Open.** If the link refuses connections, the removal after 1 s comes first. An earlier election would follow every short stall. The leader would
-have to ask the remaining voter whether it reaches the third, which needs a new field.
+**A link that refuses connections.** The removal after 1 s came before that election, and an earlier election would follow every short stall. A follower's reply now says, in an
+optional field, that it is getting pre-votes. The leader then applies the 10 s timeout. A pair forms only after the remaining follower has acknowledged a new entry, so that
+reply is current. A dead process sends no pre-vote, and a later removal is always safe. A voter that restarts behind the cut cannot campaign, and is still removed. This part was run only in the simulator.
 
-**Test.** `CutLeaderLinkTest`, with one expected failure.
+**Test.** `CutLeaderLinkTest`.

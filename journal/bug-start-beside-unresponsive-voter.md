@@ -48,4 +48,9 @@ disks while A is absent, and commit. B then returns with an image of its formatt
 of a first start, so they would found the group again, although only one replica lost data. Today they wait. A cluster that has never run holds
 nothing, so `recover` on it is safe, and only the operator knows that it has never run.
 
+## A third review
+
+Both cases still fail on separate processes, and both arguments hold. The last one covers any automatic rule, also with a fourth node and a running metadata group: B and C
+may have run before any other node started, so no surviving disk records it.
+
 **Tests.** `UnresponsiveVoterTest`, with two expected failures, and `FaultIntegrationTest.cleanRestartJustAfterAPeerFailsNeedsNoOperator`.

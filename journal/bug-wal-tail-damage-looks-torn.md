@@ -14,7 +14,7 @@ that position is damaged. c74e9a4 reads only the first sector, and after a rollb
 would add a second sync to every write.
 
 **Cost.** One unsynced write of 12 bytes for each sync; not measured. After a power loss, the position is that of the kernel's last writeback. Damage
-that starts after it and reaches the end is then still taken for a torn write.
+that starts after it and reaches the end needed [another fix](bug-wal-tail-damage-after-power-loss.md).
 
-**Tests.** `DiskWalTest.marksZerosFromASyncedFragmentToTheEnd` and `doesNotMarkAWriteThatWasTornBeforeItsSync`. One row of
+**Tests.** `DiskWalTest.marksZerosFromASyncedFragmentToTheEnd`. One row of
 `marksDamageBeforeTheEndAcrossRestarts` expected no mark for a damaged last fragment, and now expects one.
