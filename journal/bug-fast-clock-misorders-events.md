@@ -38,11 +38,7 @@ newer, or both clocks are 30 ms fast, and B is older and was delayed. The cluste
 execution gets the wrong order. Within 100 ms it follows the event times, and beyond that the arrival. For the same reason,
 a backfill row from a fast clock beats a later live event from a correct one: the row's event time is all that is known of it.
 
-## Still open
-
-A partition has one cap, and it is above every plausible event time so far. A producer that is 90 ms fast thus makes another key's future-dated event
-hide that key's next 90 ms, as in c74e9a4. A cap for each key needs an order time for each record in the log, and a source time for each record in the
-acknowledgment. It was not built. `EventOrderTest#futureDatedEventHidesNoLaterEventBesideAnotherKeysFastProducer` is an expected failure.
+One cap for a whole partition let [another key's clock](bug-other-keys-clock-hides-events.md) raise it, so each key now has its own.
 
 ## Cost
 

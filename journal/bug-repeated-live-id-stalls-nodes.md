@@ -14,8 +14,8 @@ mark from the record, so a restart or a new leader does not change a window.
 **Rejected.** Undoing the aliases would bring back a double count after a single retry. Hashing an alias's time would need no limit, but a whole-second row could no
 longer find it, and history lookups would still compare every probe with every alias of the id.
 
-**Cost.** The ninth and later retries with new times leave no record, as in c74e9a4, so they count again if they are imported or resent after the window
-(`importOfTheNinthRetryCountsOnce` is an expected failure). A slot's source time has 23 bits instead of 24. The encoding of corrections in segments, which is
+**Cost.** The ninth and later retries with new times left no record, and could count again. [Buckets of event times](bug-resent-duplicate-counts-twice.md) have since
+replaced the limit of 8. A slot's source time has 23 bits instead of 24. The encoding of corrections in segments, which is
 unreleased, changed.
 
-**Tests.** `TimeCorrectionTest#repeatedIdStoresABoundedNumberOfAliases` and `#retryDoesNotExtendTheResendWindow`; `scripts/mutate aliases`.
+**Tests.** `RepeatedBackfillIdTest#retryAliasesAreSpreadOverAllShardsAndFoundByTheirSecond` and `TimeCorrectionTest#retryDoesNotExtendTheResendWindow`; `scripts/mutate aliases`.

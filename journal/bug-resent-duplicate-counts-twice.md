@@ -1,4 +1,4 @@
-# The resend of a duplicate counted twice (open for duplicate rows, conflicts and ninth retries)
+# The resend of a duplicate counted twice
 
 **Found by** an independent tester (a model). A live event was retried with a new time and acknowledged as `DUPLICATE`. That copy was then imported, or resent after
 130 s, and a sum of 100 became 200. So did a live retry with a new time, if the first live copy had duplicated a backfill row. c74e9a4 has the same fault.
@@ -12,13 +12,20 @@ lookups it is a live record. The acknowledgment waits for its commit, so it is a
 **Cost.** One more stored record and id for each such duplicate, and the source time column in replays of its segment; neither was measured. At first, aliases
 were unbounded and each restarted the 2 minutes, which was [a regression](bug-repeated-live-id-stalls-nodes.md).
 
-**Not fixed.**
+That left three kinds of duplicate without a record:
 
-| duplicate | why it gets no alias |
-| --- | --- |
-| A whole-second row of a live event. It counts again if it is sent live, with the row's time, over 2 minutes later. | Every export that overlaps live events would store them twice. |
-| The ninth and later retries with new times within 2 minutes. One counts again if it is imported, or resent later. | A repeated id must not lengthen its probe sequence without bound. |
-| A conflict. It counts again if it has a new time, and is imported or resent after 2 minutes. | Its resends would find equal fields, and no longer report the conflict. |
+| duplicate | fix | cost |
+| --- | --- | --- |
+| A whole-second row of a live event, later sent live with the row's time. | A live record on a whole second matches live records of that second, as a row does. An alias would have stored every overlapping export twice. | Two live events with one key and id in one second count once if the later one is on the whole second, even over 2 minutes apart. |
+| The ninth and later retries with new times. | Every one has an alias. Its hash covers a 20 ms bucket of event times, which bounds the probe sequence. History lookups compare only the records of a probe's second. | Each takes the disk and id memory of an event. A whole second takes up to 50 probes. |
+| A conflict with a new time. | Its alias has its own kind, whose fields hash is inverted, so resends still report the conflict. It starts no window, and prevents no correction. | The same. After the window, a copy with that time is a conflict even with the counted copy's fields. |
+
+Refusing the ninth retry was rejected: a write has no refusal for one record, so the client would bisect each batch while the partition's other keys wait.
+
+**What is not a resend.** The 2 minutes run from the first live copy. If a late exact resend restarted them, a producer with a constant id could have its events
+dropped without end, so `retryDoesNotExtendTheResendWindow` requires the opposite. Two backfill rows with different times are two events, and both are `ACCEPTED`,
+even if one time is the other's second. Matching them would drop rows of files that repeat an id, which c74e9a4 imports. Below feature level 2 no alias can be stored,
+since c74e9a4 must be able to read the log.
 
 **Tests.** `TimeCorrectionTest#resendOfADuplicateCountsOnce`; `scripts/mutate aliases`. The simulator's resends with new times now store aliases under every
-fault. `lateLiveResendOfADuplicateRowCountsOnce` is an expected failure.
+fault. `lateLiveResendOfADuplicateRowCountsOnce`, `everyRetryOfARepeatedIdStaysADuplicate` and `conflictWithAnotherTimeStaysAConflict` show the three later cases.

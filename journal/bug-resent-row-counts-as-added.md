@@ -1,4 +1,4 @@
-# A resent row that was already present counted as added (open for live writes)
+# A resent row that was already present counted as added
 
 **Found by** a review of [the design](input-rules.md), and reproduced in the simulator. A row is imported, and again 300 ms later while
 its leader is cut off. The resend was a `DUPLICATE`, but had an `addedKeyCount` of 1. Only that count and the import's summary were wrong.
@@ -13,7 +13,12 @@ Milliseconds in the slot were rejected: the ages come from two leaders' clocks, 
 
 **Cost.** Up to 5 bytes in a backfill's log entry. Two rows with one id and different times are now told apart by 75 hash bits, as two ids are.
 
-**Not fixed.** The age still decides for a live write, at feature level 1, and for a sealed copy. That last age has milliseconds, so it errs only if a concurrent
-import stored the row between two attempts. Live writes share entries, and their slots have no spare bits, so an id for each would cost a fifth more id memory.
+**Live writes** share entries, so an entry has 13 bits of each record's batch id, and so does its slot. A copy with another tag is already present. Between equal tags the
+age decides, so 1 in 8,191 of the former errors remains. A slot makes room by storing the event time relative to the source time. An event that is over 220 s late
+does not fit, so its shard allocates 2 more bytes for each slot. The log grows by 2 bytes for each live record.
 
-**Tests.** `ResentBackfillTest`; its `liveCopyFromTheSameSecondIsAlreadyPresent` is an expected failure.
+2 more bytes in every slot were tried first. The sustainable write rate fell by 9%, and three overload tests failed.
+
+**Limits.** The age still decides at feature level 1, and for a copy that only history has, or whose id was loaded from it after a restart.
+
+**Tests.** `ResentBackfillTest`; `scripts/mutate resends`.

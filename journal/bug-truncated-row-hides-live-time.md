@@ -1,4 +1,4 @@
-# A whole-second row hid its live event's time (open for `first`)
+# A whole-second row hid its live event's time
 
 **Found by** an independent tester (a model). A key has events at .100 and .900 of one second. The second is imported with a time in whole
 seconds before it arrives live. `last` then stayed at the first.
@@ -23,14 +23,12 @@ time in a segment. `last` folds it like any live event. `last_n` also removes th
 | Order such a row at the end of its second. | An older row would overwrite newer live events of that second. |
 | A retraction record and a replacement. | A read between the two would miss the event. |
 
-**`first` has no fix within a bounded row.** Take `k` rows of one second. Corrections can follow for any `k - 1` of them, and `first` is then the
-remaining one. So the row needs all `k` values, and for an export with only dates that is a day's events in each bucket. The alternative is to
-fold the key again from history at each correction, which the live path cannot do. `first` keeps the row's time, as in the previous release.
+`first` needed [a fix of its own](bug-first-keeps-truncated-time.md).
 
 **Cost.** Not measured: a second pass over a live write that had a history lookup, one more stored record for each correction, and the source time column in
 replays of its segment. Two ties can differ from log order: a correction precedes its write's other events of the same millisecond, and of a second's rows with
 equal values, the newest is removed.
 
 **Tests.** `EventOrderTest#liveEventAfterItsTruncatedRowIsOrderedByItsOwnTime`, `TimeCorrectionTest` and `CorrectionFoldTest`; `scripts/mutate corrections`.
-`TimeCorrectionTest#firstFollowsTheLiveTime` is an expected failure. `ConflictingCopyTest` had required a resend of the live event with a new time to be accepted
+`ConflictingCopyTest` had required a resend of the live event with a new time to be accepted
 at once, which is a double count. It is now a duplicate for 2 minutes.

@@ -10,7 +10,6 @@ import io.freshpipe.protocol.message.Request;
 import io.freshpipe.protocol.message.Response;
 import io.freshpipe.protocol.message.RoutingTable;
 import io.freshpipe.protocol.message.StreamFingerprint;
-import io.freshpipe.protocol.record.RecordBatch;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -298,7 +297,7 @@ final class PartitionWriter {
                     mainWriter == null && !profile.isBackfill(),
                     sentBatch.streams,
                     targetId,
-                    profile.isBackfill() ? sentBatch.computeId() : RecordBatch.NO_BATCH_ID),
+                    sentBatch.computeId()),
             handler);
   }
 
@@ -419,7 +418,8 @@ final class PartitionWriter {
     for (int i = 0; i < sentBatch.records.size(); i++) {
       if (!written.deferred().get(i)) {
         long recordOffset = written.duplicates().get(i) ? written.lastOffset() : ++offset;
-        sentBatch.records.get(i).acknowledge(recordOffset, written.sourceTime(), outcomes.get(i));
+        long sourceTime = written.sourceTimesByIndex().getOrDefault(i, written.sourceTime());
+        sentBatch.records.get(i).acknowledge(recordOffset, sourceTime, outcomes.get(i));
       }
     }
   }

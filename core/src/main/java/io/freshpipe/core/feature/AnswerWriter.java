@@ -9,6 +9,7 @@ import io.freshpipe.protocol.catalog.FeatureFunction;
 import io.freshpipe.protocol.record.ValueTag;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.IntPredicate;
 
 /** Evaluates a row's features, for {@link AnswerComposer}. */
@@ -57,7 +58,14 @@ final class AnswerWriter {
               : ((CappedValues) row.openSection(extension.cappedSectionIndex()))
                   .selectEntries(time);
       switch (program.features.get(i)) {
-        case FeaturePlan.Bucketed plan -> writeBucketed(i, plan, capped, output);
+        case FeaturePlan.Bucketed plan when plan.function() == FeatureFunction.FIRST ->
+            writeFirst(
+                i,
+                plan,
+                (FirstCandidates) row.openSection(extension.candidateSectionIndex()),
+                capped,
+                output);
+        case FeaturePlan.Bucketed plan -> writeBucketed(i, plan, output);
         case FeaturePlan.Recent plan ->
             writeRecent(
                 i,
@@ -87,20 +95,43 @@ final class AnswerWriter {
             .hasFailure(plan.input(), plan.window().computeMinEventTime(evaluatedAt));
   }
 
-  private void writeBucketed(
-      int index, FeaturePlan.Bucketed plan, List<CappedValues.Entry> capped, ByteWriter output) {
+  private void writeFirst(
+      int index,
+      FeaturePlan.Bucketed plan,
+      FirstCandidates candidates,
+      List<CappedValues.Entry> capped,
+      ByteWriter output) {
+    BucketPage total = totals[plan.totalIndex()];
+    long count = total.cells[plan.countColumn()];
+    Selection selection = (Selection) Objects.requireNonNull(plan.accumulator());
+    selection.evaluateTotal(plan.function(), total, count, value);
+    long rank = count == 0 ? Long.MAX_VALUE : selection.getFirstRank(total);
+    FirstCandidates.Candidate candidate = candidates.findOldest(evaluatedAt);
+    if (candidate != null) {
+      // Of equal ranks, a row that is not replaceable came first in the log, and so did a
+      // correction.
+      if (candidate.rank() < rank
+          || (candidate.rank() == rank && !Updates.isBackfill(candidate.rank()))) {
+        rank = candidate.rank();
+        ValueCodec.readTagged(new ByteReader(candidate.taggedValue()), value);
+      }
+      if (candidate.minRank() < rank) {
+        incompleteFeatures.set(index);
+      }
+    }
+    if (!capped.isEmpty() && !isOlderThanCapped(rank, RecentValues.NO_RANK, capped.getFirst())) {
+      ValueCodec.readTagged(new ByteReader(capped.getFirst().taggedValue()), value);
+    }
+    writeFeature(index, output);
+  }
+
+  private void writeBucketed(int index, FeaturePlan.Bucketed plan, ByteWriter output) {
     BucketPage total = totals[plan.totalIndex()];
     long count = total.cells[plan.countColumn()];
     Accumulator accumulator = plan.accumulator();
     if (accumulator == null) {
       value.setLong(count);
-    } else if (!capped.isEmpty()
-        && (count == 0
-            || !isOlderThanCapped(
-                ((Selection) accumulator).getFirstRank(total),
-                RecentValues.NO_RANK,
-                capped.getFirst()))) {
-      ValueCodec.readTagged(new ByteReader(capped.getFirst().taggedValue()), value);
+
     } else if (plan.function() == FeatureFunction.SUM
         && accumulator instanceof LongSum sum
         && sum.exceedsLongRange(total)) {

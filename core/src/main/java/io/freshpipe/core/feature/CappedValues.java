@@ -97,10 +97,8 @@ final class CappedValues extends RowSection {
   void addUpdates(Updates updates, int start, int end, SectionScratch scratch) {
     for (int i = start; i < end; i++) {
       UpdateExtension extension = updates.extensions[i];
-      if (extension != null
-          && extension.isOrderTimeCapped
-          && !(prefersOldest && extension.replacedFingerprints != null)
-          && updates.hasValueOrNull(input, i)) {
+      if (extension != null && extension.isOrderTimeCapped && updates.hasValueOrNull(input, i)) {
+
         Value value = new Value();
         updates.loadValue(input, i, value);
         ByteWriter tagged = new ByteWriter(Long.BYTES + 1);

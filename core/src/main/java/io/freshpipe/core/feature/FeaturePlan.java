@@ -25,10 +25,15 @@ sealed interface FeaturePlan {
    * Where a feature finds the effects of {@link UpdateExtension}s.
    *
    * @param cappedSectionIndex its {@link CappedValues}, or {@link #NO_SECTION}
+   * @param candidateSectionIndex its {@link FirstCandidates}, or {@link #NO_SECTION}
    * @param failureSectionIndex its stream's {@link FailureTimes}, or {@link #NO_SECTION}
    */
   record ExtensionPlan(
-      Input input, Window window, int cappedSectionIndex, int failureSectionIndex) {
+      Input input,
+      Window window,
+      int cappedSectionIndex,
+      int failureSectionIndex,
+      int candidateSectionIndex) {
     static final int NO_SECTION = -1;
   }
 

@@ -235,7 +235,12 @@ public final class RowState {
       }
     }
     for (int index : updates.stream.extensionSectionIndexes) {
-      openSection(index).addUpdates(updates, start, end, scratch);
+      RowSection section = openSection(index);
+      section.addUpdates(updates, start, end, scratch);
+      if (section instanceof FirstCandidates candidates
+          && updates.findCorrection(start, start + 1) == start) {
+        candidates.replaceRow(updates, start, this);
+      }
     }
   }
 

@@ -12,6 +12,9 @@ import java.util.Arrays;
  * value's rank. Strings compare by their UTF-8 bytes, and NaN is the greatest double.
  */
 final class Selection extends Accumulator {
+  /** Ranks a row that {@link FirstCandidates} holds behind every other value. */
+  private static final long REPLACEABLE_RANK_OFFSET = 1L << 48;
+
   private final boolean isFirst;
   private final int direction;
   private final boolean isString;
@@ -46,7 +49,7 @@ final class Selection extends Accumulator {
               cells[index] = value;
             }
             if (isFirst) {
-              cells[index + 1] = updates.ranks[update];
+              cells[index + 1] = computeFirstRank(updates, update);
             }
           }
         });
@@ -57,7 +60,8 @@ final class Selection extends Accumulator {
     boolean isEmpty = total.cells[countColumn] == 0;
     for (int base = start; base < end; base += page.stride) {
       if (page.cells[base + countColumn] != 0) {
-        mergeValue(total, isEmpty, page, base + column);
+        boolean isOlder = isFirst && page.cells[base + column + 1] < total.cells[column + 1];
+        mergeValue(total, isEmpty || isOlder, page, base + column);
         isEmpty = false;
       }
     }
@@ -125,9 +129,15 @@ final class Selection extends Accumulator {
     return Updates.computeRank(page.cells[base] * resolutionMillis, true);
   }
 
+  private static long computeFirstRank(Updates updates, int update) {
+    UpdateExtension extension = updates.extensions[update];
+    return updates.ranks[update]
+        + (extension != null && extension.isReplaceableRow ? REPLACEABLE_RANK_OFFSET : 0);
+  }
+
   private int compareUpdate(Updates updates, int update, long value, BucketPage page, int index) {
     if (isFirst) {
-      return Long.compare(updates.ranks[update], page.cells[index + 1]);
+      return Long.compare(computeFirstRank(updates, update), page.cells[index + 1]);
     }
     if (!isString) {
       return compareBits(value, page.cells[index]);

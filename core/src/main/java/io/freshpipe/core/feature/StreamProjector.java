@@ -6,6 +6,7 @@ import io.freshpipe.protocol.ByteWriter;
 import io.freshpipe.protocol.catalog.FieldType;
 import io.freshpipe.protocol.record.FieldValues;
 import io.freshpipe.protocol.record.RecordBlock;
+import io.freshpipe.protocol.record.RecordKind;
 import io.freshpipe.protocol.record.RecordTimes;
 import io.freshpipe.protocol.record.ValueTag;
 import java.util.Arrays;
@@ -76,8 +77,8 @@ final class StreamProjector {
     long age = Window.computeAge(eventTime, evictionTime);
     updates.clearExtensions();
     setTimes(0, eventTime, event.getSourceTimeMillis(), backfill);
-    if (event.isCorrection()) {
-      projectReplacedRow(0, event);
+    if (event.getKind() != RecordKind.EVENT) {
+      projectKind(0, event);
     }
     for (int i = 0; i < stream.operands.length; i++) {
       states[i + 1][0] = age <= stream.operands[i].maxAge() ? evaluateOperand(i, event, 0) : NULL;
@@ -124,8 +125,8 @@ final class StreamProjector {
     if (newBlock.hasSourceTimes()) {
       for (int i = 0; i < count; i++) {
         setTimes(i, times[i], newBlock.getSourceTime(i), (positions[i] & 1) != 0);
-        if (newBlock.isCorrection(i)) {
-          projectReplacedRow(i, newBlock.selectRecord(i));
+        if (newBlock.getKind(i) != RecordKind.EVENT) {
+          projectKind(i, newBlock.selectRecord(i));
         }
       }
     } else {
@@ -191,6 +192,14 @@ final class StreamProjector {
       UpdateExtension extension = updates.openExtension(update);
       extension.isOrderTimeCapped = true;
       extension.skewMillis = eventTime - maxOrderTime;
+    }
+  }
+
+  private void projectKind(int update, FieldValues record) {
+    if (record.isCorrection()) {
+      projectReplacedRow(update, record);
+    } else {
+      updates.openExtension(update).isReplaceableRow = true;
     }
   }
 

@@ -12,6 +12,7 @@ final class UpdateExtension {
   private static final int CAPPED_FLAG = 1;
   private static final int DROPPED_VALUE_FLAG = 2;
   private static final int CORRECTION_FLAG = 4;
+  private static final int REPLACEABLE_ROW_FLAG = 8;
 
   /** Whether the order time is the cap that the source time sets. */
   boolean isOrderTimeCapped;
@@ -37,11 +38,15 @@ final class UpdateExtension {
   /** Whether the correction is an alias. It is not encoded, since no row stores an alias. */
   boolean isAlias;
 
+  /** Whether the update is a backfill row that a correction can replace in a {@code first}. */
+  boolean isReplaceableRow;
+
   void writeTo(ByteWriter output) {
     output.writeByte(
         (isOrderTimeCapped ? CAPPED_FLAG : 0)
             | (droppedValueMaxAge > 0 ? DROPPED_VALUE_FLAG : 0)
-            | (replacedFingerprints != null ? CORRECTION_FLAG : 0));
+            | (replacedFingerprints != null ? CORRECTION_FLAG : 0)
+            | (isReplaceableRow ? REPLACEABLE_ROW_FLAG : 0));
     output.writeVarLong(skewMillis);
     output.writeBytes(failedInputs.toByteArray());
     output.writeBytes(nullInputs.toByteArray());
@@ -62,6 +67,7 @@ final class UpdateExtension {
     UpdateExtension extension = new UpdateExtension();
     int flags = input.readByte();
     extension.isOrderTimeCapped = (flags & CAPPED_FLAG) != 0;
+    extension.isReplaceableRow = (flags & REPLACEABLE_ROW_FLAG) != 0;
     extension.skewMillis = input.readVarLong();
     extension.failedInputs.or(BitSet.valueOf(input.readBytes()));
     extension.nullInputs.or(BitSet.valueOf(input.readBytes()));

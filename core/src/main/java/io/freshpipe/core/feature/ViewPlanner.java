@@ -119,6 +119,13 @@ final class ViewPlanner {
         .forEachOrdered(i -> features[i] = planFeature(i, definitions.get(i)));
     // These sections come last, so a row without extensions has no bytes for them.
     definitions.forEach(feature -> extensions.add(planExtensions(feature)));
+    // These stay empty below feature level 2, so the previous release never finds them in a row.
+    for (int i = 0; i < features.length; i++) {
+      if (features[i] instanceof FeaturePlan.Bucketed plan
+          && plan.function() == FeatureFunction.FIRST) {
+        extensions.set(i, planCandidates(definitions.get(i), plan, extensions.get(i)));
+      }
+    }
   }
 
   StreamPlan[] createStreamPlans() {
@@ -191,7 +198,24 @@ final class ViewPlanner {
         input,
         window,
         cappedSectionIndex,
-        canFail ? stream.failureSectionIndex : ExtensionPlan.NO_SECTION);
+        canFail ? stream.failureSectionIndex : ExtensionPlan.NO_SECTION,
+        ExtensionPlan.NO_SECTION);
+  }
+
+  private ExtensionPlan planCandidates(
+      Feature feature, FeaturePlan.Bucketed plan, ExtensionPlan extension) {
+    TotalPlan total = totals.get(plan.totalIndex());
+    int sectionIndex =
+        addExtensionSection(
+            Objects.requireNonNull(streams.get(feature.streamId())),
+            total.window().computeMaxAge(),
+            () -> new FirstCandidates(plan, total));
+    return new ExtensionPlan(
+        extension.input(),
+        extension.window(),
+        extension.cappedSectionIndex(),
+        extension.failureSectionIndex(),
+        sectionIndex);
   }
 
   private int addExtensionSection(StreamPlanner stream, long maxAge, Supplier<RowSection> factory) {

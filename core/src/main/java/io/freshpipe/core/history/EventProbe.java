@@ -24,7 +24,7 @@ final class EventProbe {
     this.recordIndex = recordIndex;
     eventTime = record.getTimeMillis();
     minTime = RecordTimes.computeTruncatedCopyTime(eventTime, isBackfill);
-    maxTime = RecordTimes.computeMaxLiveCopyTime(eventTime, isBackfill);
+    maxTime = RecordTimes.computeMaxLiveCopyTime(eventTime);
     int keyStart = record.getKeyStart();
     key = Arrays.copyOfRange(record.getArray(), keyStart, keyStart + record.getKeyLength());
     int idStart = record.getEventIdStart();
@@ -115,7 +115,7 @@ final class EventProbe {
               new StoredCopy(
                   isConflict,
                   record.getSourceTimeMillis(),
-                  time < eventTime,
+                  time < eventTime || (isConflict && record.isRetryAlias()),
                   time == eventTime && !record.isBackfill(),
                   RecordBatch.NO_BATCH_ID));
     }

@@ -2,6 +2,7 @@ package io.freshpipe.core.history;
 
 import io.freshpipe.protocol.ByteWriter;
 import io.freshpipe.protocol.record.RecordCursor;
+import io.freshpipe.protocol.record.RecordKind;
 import io.freshpipe.protocol.record.ValueTag;
 
 /** Hashes a record's fields, with the same result for its encodings in the log and in history. */
@@ -10,8 +11,13 @@ public final class FieldHasher {
 
   public static int hashFields(RecordCursor record) {
     int start = record.getEventIdStart() + record.getEventIdLength() + Long.BYTES;
-    return hashEncodedFields(
-        record.getArray(), start, record.getRecordStart() + record.getRecordLength());
+    int end = record.getRecordStart() + record.getRecordLength();
+    return applyKind(hashEncodedFields(record.getArray(), start, end), record.getKind());
+  }
+
+  /** Changes the hash of a conflict's alias, so that its resends have other fields too. */
+  public static int applyKind(int fieldsHash, RecordKind kind) {
+    return kind == RecordKind.CONFLICT_ALIAS ? ~fieldsHash : fieldsHash;
   }
 
   int hashStoredFields(SortedRecords record) {
@@ -28,7 +34,7 @@ public final class FieldHasher {
         default -> {}
       }
     }
-    return hashEncodedFields(fields.getArray(), 0, fields.getSize());
+    return applyKind(hashEncodedFields(fields.getArray(), 0, fields.getSize()), record.getKind());
   }
 
   /** Ignores trailing zero bytes, since a null field equals one that the record lacks. */

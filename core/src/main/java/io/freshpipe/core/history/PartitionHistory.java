@@ -208,11 +208,14 @@ public final class PartitionHistory {
    * last tick is missing.
    *
    * @param jobId the scheduler job to which the scan belongs
+   * @param throughOffset segments that start above it are skipped, since the caller's log has their
+   *     records
    * @param onDone receives an upper bound of the event times of the records that were not yielded,
    *     or {@link Long#MIN_VALUE} if there are none
    */
   public void scanRecentRecords(
       int jobId,
+      long throughOffset,
       long minTimeMillis,
       RecentRecordConsumer consumer,
       LongConsumer onDone,
@@ -225,7 +228,8 @@ public final class PartitionHistory {
                   ? () -> {
                     throw new IOException("history lacks records since " + minTimeMillis);
                   }
-                  : new RecentScanTask(pinSnapshot(), minTimeMillis, maxMissingTime, consumer);
+                  : new RecentScanTask(
+                      pinSnapshot(), throughOffset, minTimeMillis, maxMissingTime, consumer);
           tasks.submitTask(
               resources.getExecutor(), WorkClass.RECOVERY, jobId, task, onDone::accept, onFailure);
         });

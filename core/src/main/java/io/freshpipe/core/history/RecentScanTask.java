@@ -16,6 +16,7 @@ final class RecentScanTask implements SlicedTask<Long> {
   private static final int RECORDS_PER_SLICE = 1024;
 
   private final HistorySnapshot snapshot;
+  private final long throughOffset;
   private final long minTimeMillis;
   private final RecentRecordConsumer consumer;
 
@@ -31,10 +32,12 @@ final class RecentScanTask implements SlicedTask<Long> {
 
   RecentScanTask(
       HistorySnapshot snapshot,
+      long throughOffset,
       long minTimeMillis,
       long maxMissingEventTime,
       RecentRecordConsumer consumer) {
     this.snapshot = snapshot;
+    this.throughOffset = throughOffset;
     this.minTimeMillis = minTimeMillis;
     this.consumer = consumer;
 
@@ -44,7 +47,9 @@ final class RecentScanTask implements SlicedTask<Long> {
   @Override
   public @Nullable Long runSlice() throws IOException {
     if (!isPlanned) {
-      snapshot.getCoverage().findRanges(OffsetRange.ALL).forEach(this::planScans);
+      snapshot.getCoverage().findRanges(OffsetRange.ALL).stream()
+          .filter(range -> range.getFirstOffset() <= throughOffset)
+          .forEach(this::planScans);
       isPlanned = true;
       if (heapBytes > 0) {
         return null;

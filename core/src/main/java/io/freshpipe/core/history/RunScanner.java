@@ -3,6 +3,7 @@ package io.freshpipe.core.history;
 import io.freshpipe.protocol.ByteWriter;
 import io.freshpipe.protocol.record.FieldValues;
 import io.freshpipe.protocol.record.RecordBlock;
+import io.freshpipe.protocol.record.RecordKind;
 import java.io.Closeable;
 import java.io.IOException;
 import java.util.Arrays;
@@ -40,7 +41,13 @@ public final class RunScanner implements RecordBlock, Closeable {
     long sectionId = SegmentFormat.computeSectionId(query.streamId(), query.entityId());
     records =
         new SegmentScanner(
-            range, file, sectionId, query.fieldIndexes(), false, false, query.minEventTime());
+            range,
+            file,
+            sectionId,
+            query.fieldIndexes(),
+            false,
+            query.needsReplaceableRows(),
+            query.minEventTime());
     timeEquivalence = query.timeEquivalence();
     this.index = index;
     keys = records.selectColumn(SegmentFormat.KEY_COLUMN);
@@ -92,8 +99,8 @@ public final class RunScanner implements RecordBlock, Closeable {
   }
 
   @Override
-  public boolean isCorrection(int recordIndex) {
-    return records.isCorrection(recordIndex);
+  public RecordKind getKind(int recordIndex) {
+    return records.getKind(recordIndex);
   }
 
   @Override

@@ -160,6 +160,11 @@ final class SectionLookup implements Closeable {
     return index;
   }
 
+  /** Any number of records can share an id, but a copy is in its probe's second. */
+  private static long hashIdAndSecond(long idHash, long eventTime) {
+    return idHash + EventFilter.truncateToSecond(eventTime);
+  }
+
   /** Compares probes with the stored records, which makes the answer exact. */
   private void matchNextBlock() throws IOException {
     boolean isWide = section.fieldCount() > MAX_RETAINED_FIELD_COUNT;
@@ -178,7 +183,10 @@ final class SectionLookup implements Closeable {
     }
     Map<Long, List<EventProbe>> probesByIdHash = new HashMap<>();
     for (EventProbe probe : probesByBlock.pollFirstEntry().getValue()) {
-      probesByIdHash.computeIfAbsent(probe.getIdHash(), _ -> new ArrayList<>()).add(probe);
+      probesByIdHash
+          .computeIfAbsent(
+              hashIdAndSecond(probe.getIdHash(), probe.getEventTime()), _ -> new ArrayList<>())
+          .add(probe);
     }
     FieldHasher hasher = new FieldHasher();
     int recordCount = records.decodeNextBlock();
@@ -187,7 +195,9 @@ final class SectionLookup implements Closeable {
       long idHash =
           EventFilter.hashBytes(
               records.getEventIdArray(), records.getEventIdStart(), records.getEventIdLength());
-      for (EventProbe probe : probesByIdHash.getOrDefault(idHash, List.of())) {
+      for (EventProbe probe :
+          probesByIdHash.getOrDefault(
+              hashIdAndSecond(idHash, records.getTimeMillis()), List.of())) {
         probe.compareRecord(records, section, hasher);
       }
     }

@@ -5,6 +5,7 @@ package io.freshpipe.core.history;
  *
  * @param fieldIndexes the fields to read
  * @param minEventTime records with an earlier event time may be omitted
+ * @param needsReplaceableRows if false, such rows may have the kind of other events
  */
 @SuppressWarnings("ArrayRecordComponent") // Never compared or hashed.
 public record SectionQuery(
@@ -13,7 +14,8 @@ public record SectionQuery(
     int entityId,
     int[] fieldIndexes,
     long minEventTime,
-    TimeEquivalence timeEquivalence) {
+    TimeEquivalence timeEquivalence,
+    boolean needsReplaceableRows) {
   /**
    * Estimates the heap of a scan.
    *

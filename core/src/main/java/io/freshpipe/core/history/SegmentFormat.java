@@ -2,6 +2,7 @@ package io.freshpipe.core.history;
 
 import io.freshpipe.protocol.MalformedDataException;
 import io.freshpipe.protocol.record.FieldValues;
+import io.freshpipe.protocol.record.RecordKind;
 import io.freshpipe.protocol.record.ValueTag;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
@@ -67,23 +68,24 @@ final class SegmentFormat {
     return (int) sectionId;
   }
 
-  /** Returns the value of {@link #SOURCE_TIME_COLUMN}, which is negative for a correction. */
+  /**
+   * Returns the value of {@link #SOURCE_TIME_COLUMN}, which is negative unless the kind is {@link
+   * RecordKind#EVENT}.
+   */
   static long encodeSourceTime(FieldValues record) {
     long sourceTime = record.getSourceTimeMillis();
-    int flags = (record.isAlias() ? 1 : 0) | (record.isRetryAlias() ? 2 : 0);
-    return record.isCorrection() ? -4 * sourceTime - flags : sourceTime;
+    RecordKind kind = record.getKind();
+    return kind == RecordKind.EVENT
+        ? sourceTime
+        : -((sourceTime << RecordKind.CODE_BITS) + kind.getCode());
   }
 
   static long decodeSourceTime(long encodedTime) {
-    return encodedTime < 0 ? -encodedTime / 4 : encodedTime;
+    return encodedTime < 0 ? -encodedTime >> RecordKind.CODE_BITS : encodedTime;
   }
 
-  static boolean isRetryAlias(long encodedTime) {
-    return encodedTime < 0 && (-encodedTime & 2) != 0;
-  }
-
-  static boolean isAlias(long encodedTime) {
-    return encodedTime < 0 && (encodedTime & 1) != 0;
+  static RecordKind decodeKind(long encodedTime) {
+    return encodedTime < 0 ? RecordKind.decode(-encodedTime) : RecordKind.EVENT;
   }
 
   /** Sets the last 4 bytes of a page to the checksum of the others. */

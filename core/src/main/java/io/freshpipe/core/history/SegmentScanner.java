@@ -1,5 +1,6 @@
 package io.freshpipe.core.history;
 
+import io.freshpipe.protocol.record.RecordKind;
 import io.freshpipe.protocol.record.RecordTimes;
 import io.freshpipe.protocol.record.ValueTag;
 import java.io.Closeable;
@@ -174,22 +175,12 @@ public final class SegmentScanner implements SortedRecords, Closeable {
   }
 
   @Override
-  public boolean isCorrection() {
-    return isCorrection(row);
+  public RecordKind getKind() {
+    return getKind(row);
   }
 
-  boolean isCorrection(int recordIndex) {
-    return sourceTimes[recordIndex] < 0;
-  }
-
-  @Override
-  public boolean isRetryAlias() {
-    return SegmentFormat.isRetryAlias(sourceTimes[row]);
-  }
-
-  @Override
-  public boolean isAlias() {
-    return SegmentFormat.isAlias(sourceTimes[row]);
+  RecordKind getKind(int recordIndex) {
+    return SegmentFormat.decodeKind(sourceTimes[recordIndex]);
   }
 
   @Override

@@ -2,6 +2,7 @@ package io.freshpipe.core.history;
 
 import io.freshpipe.protocol.ByteWriter;
 import io.freshpipe.protocol.record.RecordCursor;
+import io.freshpipe.protocol.record.RecordKind;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -205,18 +206,8 @@ final class SortedRun implements SortedRecords {
   }
 
   @Override
-  public boolean isCorrection() {
-    return sourceTime < 0;
-  }
-
-  @Override
-  public boolean isRetryAlias() {
-    return SegmentFormat.isRetryAlias(sourceTime);
-  }
-
-  @Override
-  public boolean isAlias() {
-    return SegmentFormat.isAlias(sourceTime);
+  public RecordKind getKind() {
+    return SegmentFormat.decodeKind(sourceTime);
   }
 
   @Override

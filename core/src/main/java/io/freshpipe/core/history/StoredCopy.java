@@ -9,7 +9,8 @@ import org.jspecify.annotations.Nullable;
  * @param isConflict whether their fields differ
  * @param maxSourceTime an upper bound of its source time, or 0 if it was stored without one
  * @param isTruncatedRow whether it is a backfill row at the start of a live record's second, and no
- *     other kind of copy was found
+ *     other kind of copy was found. A conflicting alias prevents no correction, so it is true for
+ *     that too
  * @param hasExactLiveCopy whether any copy that was found is live, and has the same event time
  * @param batchId its {@link RecordBatch#batchId}, which history does not keep
  */

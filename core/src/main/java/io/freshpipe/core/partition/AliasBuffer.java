@@ -3,6 +3,7 @@ package io.freshpipe.core.partition;
 import io.freshpipe.protocol.ByteWriter;
 import io.freshpipe.protocol.record.RecordBatch;
 import io.freshpipe.protocol.record.RecordCursor;
+import io.freshpipe.protocol.record.RecordKind;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -13,11 +14,11 @@ import java.util.List;
  */
 final class AliasBuffer {
   private final List<ByteWriter> entries = new ArrayList<>();
-  private final boolean isRetry;
+  private final RecordKind kind;
   private int recordCount;
 
-  AliasBuffer(boolean isRetry) {
-    this.isRetry = isRetry;
+  AliasBuffer(RecordKind kind) {
+    this.kind = kind;
   }
 
   void addRecord(RecordCursor record) {
@@ -34,8 +35,7 @@ final class AliasBuffer {
       int count =
           Math.min(WriteQueue.MAX_ENTRY_RECORDS, recordCount - i * WriteQueue.MAX_ENTRY_RECORDS);
       RecordBatch batch =
-          RecordBatch.createAliases(
-              log.getLastOffset() + 1, count, sourceTime, isRetry, entries.get(i));
+          RecordBatch.create(log.getLastOffset() + 1, count, sourceTime, kind, entries.get(i));
       log.getGroup().propose(batch.payload());
     }
   }

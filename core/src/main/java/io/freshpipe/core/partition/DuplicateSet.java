@@ -1,6 +1,7 @@
 package io.freshpipe.core.partition;
 
 import io.freshpipe.core.history.StoredCopy;
+import io.freshpipe.protocol.message.Request.Write;
 import io.freshpipe.protocol.message.Response;
 import io.freshpipe.protocol.record.RecordBatch;
 import io.freshpipe.protocol.record.RecordTimes;
@@ -29,16 +30,22 @@ final class DuplicateSet {
 
   /** Returns the stored copy of the next record, which arrives at {@code nowMillis}, or null. */
   @Nullable StoredCopy checkRecord(
-      int recordIndex, @Nullable StoredCopy recentCopy, long nowMillis, int batchId) {
+      int recordIndex, @Nullable StoredCopy recentCopy, long nowMillis, Write request) {
     StoredCopy copy = selectCopy(recordIndex, recentCopy);
     if (copy != null) {
       long ageMillis =
           copy.maxSourceTime() == RecordTimes.UNKNOWN_SOURCE_TIME
               ? Long.MAX_VALUE
               : Math.max(0, nowMillis - copy.maxSourceTime());
+      int batchId = request.batchId();
       if (batchId != RecordBatch.NO_BATCH_ID && copy.batchId() != RecordBatch.NO_BATCH_ID) {
         // The client takes a copy that is no older than its batch for its own.
-        ageMillis = copy.batchId() == batchId ? 0 : Long.MAX_VALUE;
+        if (request.backfill()) {
+          ageMillis = copy.batchId() == batchId ? 0 : Long.MAX_VALUE;
+        } else if (copy.batchId() != RecordBatch.computeBatchTag(batchId)) {
+          // Tags can collide, so the age decides between equal ones.
+          ageMillis = Long.MAX_VALUE;
+        }
       }
       indexes.set(recordIndex);
       details.add(new Response.Duplicate(copy.isConflict(), ageMillis));

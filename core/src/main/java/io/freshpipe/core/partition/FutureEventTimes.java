@@ -25,13 +25,14 @@ final class FutureEventTimes {
   }
 
   /**
-   * Returns whether a record with a source time up to {@code horizon} may have {@code eventTime}.
+   * Returns whether a record with a source time up to {@code horizon} may be a copy of one with
+   * {@code eventTime}.
    */
   boolean mayContain(long eventTime, long horizon) {
     Second second = seconds.isEmpty() ? null : seconds.get(eventTime / 1000);
     return second != null
         && second.minSourceTime <= horizon
-        && second.millis.get((int) (eventTime % 1000));
+        && (eventTime % 1000 == 0 || second.millis.get((int) (eventTime % 1000)));
   }
 
   void removeBefore(long horizon) {

@@ -15,7 +15,6 @@ import io.freshpipe.core.raft.RaftGroup;
 import io.freshpipe.core.raft.RaftListener;
 import io.freshpipe.core.raft.TransferReason;
 import io.freshpipe.core.runtime.SlicedTask;
-import io.freshpipe.protocol.ByteWriter;
 import io.freshpipe.protocol.message.Request;
 import io.freshpipe.protocol.message.Response;
 import io.freshpipe.protocol.record.RecordBatch;
@@ -424,13 +423,6 @@ public final class PartitionLog implements RaftListener {
     return getTailBytes() > getTailLimitBytes() * ResourceLimits.LIVE_STOP_FRACTION
         ? "the partition's unsealed entries have reached their memory limit; the disk is slow or full"
         : host.getLimits().findExceededLiveLimit();
-  }
-
-  void appendBatch(
-      int recordCount, long sourceTime, boolean backfill, int batchId, ByteWriter records) {
-    group.propose(
-        RecordBatch.create(lastOffset + 1, recordCount, sourceTime, backfill, batchId, records)
-            .payload());
   }
 
   /** Tells history what it must hold, and what it may drop. */

@@ -6,7 +6,9 @@ import io.freshpipe.protocol.record.RecordCursor;
 import java.nio.ByteBuffer;
 import java.util.BitSet;
 import java.util.HashSet;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 
 /** A write at its partition's leader, until it is answered. */
@@ -17,6 +19,7 @@ final class PendingWrite {
   final DuplicateSet duplicates = new DuplicateSet();
   final BitSet deferred = new BitSet();
   final SourceTimes sourceTimes = new SourceTimes();
+  final Map<Integer, Long> sourceTimesByIndex = new TreeMap<>();
   int recordCount;
   // The metadata version and the log's last index when the write arrived.
   long validatedVersion;
@@ -59,6 +62,7 @@ final class PendingWrite {
             sourceTime,
             duplicates.getIndexes(),
             duplicates.getDetails(),
-            deferred));
+            deferred,
+            sourceTimesByIndex));
   }
 }

@@ -8,6 +8,7 @@ import io.freshpipe.core.history.StoredCopy;
 import io.freshpipe.protocol.ByteWriter;
 import io.freshpipe.protocol.record.RecordBatch;
 import io.freshpipe.protocol.record.RecordCursor;
+import io.freshpipe.protocol.record.RecordKind;
 import io.freshpipe.protocol.record.RecordTimes;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -22,8 +23,9 @@ import org.jspecify.annotations.Nullable;
  * window. The horizon rises before a record becomes evictable, so an absent record's event time is
  * at or below it, or else is in {@link FutureEventTimes}. An identity is a 76-bit hash of stream,
  * entity, key and event id. A backfill record's hash also covers its event time, since any number
- * of them can share an id, and would otherwise share one probe sequence. The table is sharded so
- * that no rebuild pauses the event loop for long. See journal/live-path.md.
+ * of them can share an id, and would otherwise share one probe sequence. So can aliases that start
+ * no resend window, whose hash covers a bucket of event times. The table is sharded so that no
+ * rebuild pauses the event loop for long. See journal/live-path.md.
  */
 final class RecentIds {
   /** The promised 2 minutes, and a margin for rounding and for clock error between leaders. */
@@ -32,14 +34,15 @@ final class RecentIds {
   /** A slot of 20 bytes at a load of one half. A steady stream's mean load is higher. */
   static final long BYTES_PER_ID = 40;
 
-  /** The limit for one identity in a resend window, which bounds its live probe sequence. */
-  private static final int MAX_RETRY_ALIASES = 8;
+  /** Bounds the probe sequence of an id's retry aliases. A whole second takes 50 probes. */
+  private static final int RETRY_BUCKET_MILLIS = 20;
 
   private static final Hasher128 HASHER = Hashing.xxh3_128();
   private static final int SHARD_COUNT = 32;
   private static final int MIN_SLOT_COUNT = 16;
   private static final int PREFETCH_COUNT = 32;
   private static final long[] NO_SLOTS = new long[0];
+  private static final char[] NO_TAGS = new char[0];
 
   // A shard evicts at FULL_LOAD, and is resized if the rest is outside MIN_LOAD to MAX_LOAD.
   private static final double FULL_LOAD = 0.85;
@@ -50,18 +53,27 @@ final class RecentIds {
   private static final double RESIZED_LOAD_STEP = 0.15 / SHARD_COUNT;
 
   // A slot is two longs. The first has 64 hash bits, or 0 if the slot is free. The second has the
-  // event time's low 32 bits, 7 hash bits, the live and retry flags, and the low 23 bits of the
+  // event time's low 32 bits, 7 hash bits, three flags, and the low 22 bits of the
   // record's time in seconds. The shard's index is 5 more hash bits. fieldsHashes has an int for
   // each slot. A backfill slot has its batch id instead of the event time, which its hash covers.
+  // A packed live slot has 19 bits of event time, relative to those seconds, and its batch tag.
+  // A late event's time does not fit, so its tag is in batchTags, which a shard allocates on
+  // demand.
   private static final int SLOT_LONGS = 2;
 
   private static final long HASH_MASK = 0xFE00_0000L;
   private static final long LIVE_FLAG = 1L << 24;
   private static final long RETRY_FLAG = 1L << 23;
-  private static final long SECONDS_MASK = RETRY_FLAG - 1;
+  private static final long PACKED_FLAG = 1L << 22;
+  private static final long SECONDS_MASK = PACKED_FLAG - 1;
+  private static final int TAG_BITS = RecordBatch.BATCH_TAG_BITS;
+
+  /** Leaves 5 minutes of a packed time's range for future-dated events. */
+  private static final long MAX_PACKED_DELAY_MILLIS = 220_000;
 
   private final long[][] shards = new long[SHARD_COUNT][];
   private final int[][] fieldsHashes = new int[SHARD_COUNT][];
+  private final char[][] batchTags = new char[SHARD_COUNT][];
   private final int[] usedSlotCounts = new int[SHARD_COUNT];
   private final ByteWriter identity = new ByteWriter();
   private final FutureEventTimes futureTimes = new FutureEventTimes();
@@ -78,6 +90,8 @@ final class RecentIds {
   private long slotHashLow;
   private int fieldsHash;
   private long maxBackfillTime = Long.MIN_VALUE;
+  private long minRetryTime = Long.MAX_VALUE;
+  private long maxRetryTime = Long.MIN_VALUE;
   private @Nullable LiveCounts liveCounts;
   private long newestSeconds;
   private long horizonMillis = Long.MIN_VALUE;
@@ -115,6 +129,7 @@ final class RecentIds {
 
   RecentIds() {
     Arrays.fill(shards, NO_SLOTS);
+    Arrays.fill(batchTags, NO_TAGS);
   }
 
   /** Counts the live records that are added from now on, within a range of source times. */
@@ -204,6 +219,15 @@ final class RecentIds {
   @Nullable StoredCopy findCopy(long eventTime, boolean isLive, long nowMillis) {
     selectSlotHash(eventTime, /* isLive= */ true);
     StoredCopy copy = probeSlots(eventTime, isLive, nowMillis, /* isTruncatedRow= */ false);
+    long maxTime = Math.min(maxRetryTime, RecordTimes.computeMaxLiveCopyTime(eventTime));
+    for (long time = Math.max(minRetryTime, eventTime);
+        time <= maxTime;
+        time += RETRY_BUCKET_MILLIS - Math.floorMod(time, RETRY_BUCKET_MILLIS)) {
+      selectRetrySlotHash(time);
+      copy =
+          StoredCopy.selectClosest(
+              copy, probeSlots(eventTime, isLive, nowMillis, /* isTruncatedRow= */ false));
+    }
     long truncatedTime = RecordTimes.computeTruncatedCopyTime(eventTime, !isLive);
     if (eventTime <= maxBackfillTime) {
       selectSlotHash(eventTime, /* isLive= */ false);
@@ -225,6 +249,11 @@ final class RecentIds {
     slotHashLow = isLive ? hashLow : HASHER.hashLongLongToLong(hashLow, eventTime);
   }
 
+  private void selectRetrySlotHash(long eventTime) {
+    // No backfill record has a negative event time.
+    selectSlotHash(-1 - eventTime / RETRY_BUCKET_MILLIS, /* isLive= */ false);
+  }
+
   private @Nullable StoredCopy probeSlots(
       long eventTime, boolean isLive, long nowMillis, boolean isTruncatedRow) {
     int shardIndex = getShardIndex(slotHashLow);
@@ -239,17 +268,14 @@ final class RecentIds {
       if (matchesIdentity(slots, slot)
           && matchesTime(slots[slot + 1], eventTime, isLive, nowMillis)) {
         boolean isConflict = fieldsHashes[shardIndex][slot / SLOT_LONGS] != fieldsHash;
-        int batchId =
-            isLive(slots[slot + 1])
-                ? RecordBatch.NO_BATCH_ID
-                : (int) (slots[slot + 1] >>> Integer.SIZE);
+        int batchId = getBatchIdOrTag(shardIndex, slot);
         copy =
             StoredCopy.selectClosest(
                 copy,
                 new StoredCopy(
                     isConflict,
                     getTimeMillis(slots[slot + 1]),
-                    isTruncatedRow,
+                    isTruncatedRow || (isConflict && (slots[slot + 1] & RETRY_FLAG) != 0),
                     isLive(slots[slot + 1]) && hasEventTime(slots[slot + 1], eventTime),
                     batchId));
       }
@@ -257,35 +283,56 @@ final class RecentIds {
     return copy;
   }
 
+  private int getBatchIdOrTag(int shardIndex, int slot) {
+    long fields = shards[shardIndex][slot + 1];
+    int highBits = (int) (fields >>> Integer.SIZE);
+    if (!isLive(fields)) {
+      return highBits;
+    }
+    if ((fields & PACKED_FLAG) != 0) {
+      return highBits & ((1 << TAG_BITS) - 1);
+    }
+    char[] tags = batchTags[shardIndex];
+    return tags.length == 0 ? RecordBatch.NO_BATCH_ID : tags[slot / SLOT_LONGS];
+  }
+
+  private void storeLateTag(int shardIndex, int slot, int tag) {
+    if (batchTags[shardIndex].length == 0) {
+      if (tag == RecordBatch.NO_BATCH_ID) {
+        return;
+      }
+      batchTags[shardIndex] = new char[shards[shardIndex].length / SLOT_LONGS];
+      memoryBytes += (long) batchTags[shardIndex].length * Character.BYTES;
+    }
+    batchTags[shardIndex][slot / SLOT_LONGS] = (char) tag;
+  }
+
   /** Returns whether the selected identity has a live record whose resend window has not ended. */
   boolean isInResendWindow(long nowMillis) {
-    return countRecentSlots(LIVE_FLAG, nowMillis) > 0;
-  }
 
-  boolean canAddRetryAlias(long nowMillis) {
-    return countRecentSlots(LIVE_FLAG | RETRY_FLAG, nowMillis) < MAX_RETRY_ALIASES;
-  }
-
-  private int countRecentSlots(long flags, long nowMillis) {
     selectSlotHash(/* eventTime= */ 0, /* isLive= */ true);
     long[] slots = shards[getShardIndex(slotHashLow)];
     if (slots.length == 0) {
-      return 0;
+      return false;
     }
-    int slotCount = 0;
     for (int slot = getHomeSlot(slotHashHigh, slots);
         slots[slot] != 0;
         slot = getNextSlot(slot, slots)) {
-      if (matchesIdentity(slots, slot) && isRecentSlot(slots[slot + 1], flags, nowMillis)) {
-        slotCount++;
+      if (matchesIdentity(slots, slot) && hasOpenWindow(slots[slot + 1], nowMillis)) {
+        return true;
       }
     }
-    return slotCount;
+    return false;
   }
 
-  private boolean isRecentSlot(long fields, long flags, long nowMillis) {
-    return (fields & (LIVE_FLAG | RETRY_FLAG)) == flags
+  private boolean hasOpenWindow(long fields, long nowMillis) {
+    return (fields & (LIVE_FLAG | RETRY_FLAG)) == LIVE_FLAG
         && nowMillis - getTimeMillis(fields) <= RESEND_WINDOW_MILLIS;
+  }
+
+  void addAlias(long eventTime, long sourceTime, RecordKind kind) {
+    fieldsHash = FieldHasher.applyKind(fieldsHash, kind);
+    addLiveRecord(eventTime, sourceTime, kind.matchesOnlyItsTime());
   }
 
   void addLiveRecord(long eventTime, long sourceTime, boolean isRetryAlias) {
@@ -312,7 +359,13 @@ final class RecentIds {
         && sourceTime <= liveCounts.throughTime()) {
       liveCounts.countsBySecond().merge(sourceTime / 1000, 1L, Long::sum);
     }
-    selectSlotHash(eventTime, isLive);
+    if (isRetryAlias) {
+      selectRetrySlotHash(eventTime);
+      minRetryTime = Math.min(minRetryTime, eventTime);
+      maxRetryTime = Math.max(maxRetryTime, eventTime);
+    } else {
+      selectSlotHash(eventTime, isLive);
+    }
     int shardIndex = getShardIndex(slotHashLow);
     if (usedSlotCounts[shardIndex] + 1 > shards[shardIndex].length * (FULL_LOAD / SLOT_LONGS)) {
       rebuildShard(shardIndex, Integer.MAX_VALUE);
@@ -327,13 +380,18 @@ final class RecentIds {
     }
     usedSlotCounts[shardIndex] += slots[slot] == 0 ? 1 : 0;
     slots[slot] = slotHashHigh;
+    long relativeTime = eventTime - seconds * 1000 + MAX_PACKED_DELAY_MILLIS;
+    boolean isPacked = isLive && relativeTime >>> (Integer.SIZE - TAG_BITS) == 0;
+    long liveBits = isPacked ? (relativeTime << TAG_BITS) | batchId : eventTime;
     slots[slot + 1] =
-        ((isLive ? eventTime : batchId) << Integer.SIZE)
+        ((isLive ? liveBits : batchId) << Integer.SIZE)
+            | (isPacked ? PACKED_FLAG : 0)
             | (slotHashLow & HASH_MASK)
             | (isLive ? LIVE_FLAG : 0)
             | (isRetryAlias ? RETRY_FLAG : 0)
             | (seconds & SECONDS_MASK);
     fieldsHashes[shardIndex][slot / SLOT_LONGS] = fieldsHash;
+    storeLateTag(shardIndex, slot, isLive && !isPacked ? batchId : RecordBatch.NO_BATCH_ID);
     if (!isLive) {
       maxBackfillTime = Math.max(maxBackfillTime, eventTime);
       raiseHorizon(eventTime);
@@ -383,13 +441,18 @@ final class RecentIds {
 
   /** Removes the selected record, whose entry has left the log. */
   void discardRecord(long eventTime) {
+    selectSlotHash(eventTime, /* isLive= */ true);
+    if (tryDiscardSlot(eventTime, /* isLive= */ true)) {
+      return;
+    }
+    selectRetrySlotHash(eventTime);
     if (!tryDiscardSlot(eventTime, /* isLive= */ true)) {
+      selectSlotHash(eventTime, /* isLive= */ false);
       tryDiscardSlot(eventTime, /* isLive= */ false);
     }
   }
 
   private boolean tryDiscardSlot(long eventTime, boolean isLive) {
-    selectSlotHash(eventTime, isLive);
     int shardIndex = getShardIndex(slotHashLow);
     long[] slots = shards[shardIndex];
     if (slots.length == 0) {
@@ -402,7 +465,7 @@ final class RecentIds {
         slots[slot] = 0;
         usedSlotCounts[shardIndex]--;
         for (slot = getNextSlot(slot, slots); slots[slot] != 0; slot = getNextSlot(slot, slots)) {
-          reinsertSlot(slots, fieldsHashes[shardIndex], slot, shardIndex);
+          reinsertSlot(slots, fieldsHashes[shardIndex], batchTags[shardIndex], slot, shardIndex);
         }
         return true;
       }
@@ -473,14 +536,17 @@ final class RecentIds {
       return;
     }
     int[] oldHashes = fieldsHashes[shardIndex];
+    char[] oldTags = batchTags[shardIndex];
     if (length != oldSlots.length) {
       shards[shardIndex] = new long[length];
       fieldsHashes[shardIndex] = new int[slotCount];
+      batchTags[shardIndex] = NO_TAGS;
+      memoryBytes -= (long) oldTags.length * Character.BYTES;
     }
     // No probe sequence crosses freeSlot, so from there each entry moves only into visited slots.
     for (int i = 0, slot = freeSlot; i < oldSlots.length; i += SLOT_LONGS) {
       if (oldSlots[slot] != 0) {
-        reinsertSlot(oldSlots, oldHashes, slot, shardIndex);
+        reinsertSlot(oldSlots, oldHashes, oldTags, slot, shardIndex);
       }
       slot = getNextSlot(slot, oldSlots);
     }
@@ -509,7 +575,7 @@ final class RecentIds {
   }
 
   /**
-   * Returns the source time, rounded up to the last millisecond of its second. An age above 97 days
+   * Returns the source time, rounded up to the last millisecond of its second. An age above 48 days
    * wraps, which can only delay the eviction.
    */
   private long getTimeMillis(long fields) {
@@ -518,16 +584,19 @@ final class RecentIds {
 
   private boolean matchesTime(long fields, long eventTime, boolean isLive, long nowMillis) {
     return !isLive(fields)
-        || (isLive && isRecentSlot(fields, LIVE_FLAG, nowMillis))
-        || decodeEventTime(fields, eventTime)
-            <= RecordTimes.computeMaxLiveCopyTime(eventTime, !isLive);
+        || (isLive && hasOpenWindow(fields, nowMillis))
+        || decodeEventTime(fields, eventTime) <= RecordTimes.computeMaxLiveCopyTime(eventTime);
   }
 
-  private void reinsertSlot(long[] source, int[] sourceHashes, int slot, int shardIndex) {
+  private void reinsertSlot(
+      long[] source, int[] sourceHashes, char[] sourceTags, int slot, int shardIndex) {
     long hash = source[slot];
     source[slot] = 0;
     int targetSlot = insertSlot(shards[shardIndex], hash, source[slot + 1]);
     fieldsHashes[shardIndex][targetSlot / SLOT_LONGS] = sourceHashes[slot / SLOT_LONGS];
+    if (sourceTags.length > 0) {
+      storeLateTag(shardIndex, targetSlot, sourceTags[slot / SLOT_LONGS]);
+    }
   }
 
   /** Returns the slot that it has filled. */
@@ -541,8 +610,17 @@ final class RecentIds {
     return slot;
   }
 
-  /** Returns the lowest time from {@code minTime} on that has the slot's 32 bits (49 days). */
+  /**
+   * Returns the lowest time from {@code minTime} on that has the slot's bits, which span 48 days.
+   */
   private static long decodeEventTime(long fields, long minTime) {
+    if ((fields & PACKED_FLAG) != 0) {
+      long time =
+          (fields & SECONDS_MASK) * 1000
+              + (fields >>> (Integer.SIZE + TAG_BITS))
+              - MAX_PACKED_DELAY_MILLIS;
+      return minTime + Math.floorMod(time - minTime, (SECONDS_MASK + 1) * 1000);
+    }
     return minTime + Integer.toUnsignedLong((int) (fields >>> Integer.SIZE) - (int) minTime);
   }
 

@@ -124,6 +124,7 @@ final class RecentIdsMaintainer {
     long minSourceTime = computeRecentMinTime();
     history.scanRecentRecords(
         selectJobId(),
+        sealedOffset,
         minSourceTime,
         (streamId,
             entityId,
@@ -231,8 +232,8 @@ final class RecentIdsMaintainer {
 
   static void addIds(RecordBatch batch, RecordCursor cursor, RecentIds ids) {
     batch.resetCursor(cursor);
-    while (cursor.next()) {
-      ids.bufferRecord(cursor, !batch.backfill(), batch.sourceTime(), batch.batchId());
+    for (int i = 0; cursor.next(); i++) {
+      ids.bufferRecord(cursor, !batch.backfill(), batch.sourceTime(), batch.getBatchIdOrTag(i));
     }
   }
 }

@@ -10,8 +10,8 @@ import io.freshpipe.protocol.record.RecordCursor;
  * source time, so the source time sets that cap.
  *
  * <p>The cap must be above every plausible event time so far, or it would reorder correct events.
- * Otherwise it is the present, so that a future-dated event precedes those created after it. See
- * journal/bug-fast-clock-misorders-events.md.
+ * Otherwise it is the present, so that a future-dated event precedes those created after it. {@link
+ * OrderCaps} lowers it for each key. See journal/bug-fast-clock-misorders-events.md.
  */
 final class SourceTimes {
   private long maxPlausibleTime;

@@ -4,6 +4,7 @@ import io.freshpipe.core.history.StoredCopy;
 import io.freshpipe.protocol.ByteWriter;
 import io.freshpipe.protocol.record.RecordBatch;
 import io.freshpipe.protocol.record.RecordCursor;
+import io.freshpipe.protocol.record.RecordKind;
 import io.freshpipe.protocol.record.RecordTimes;
 import java.util.Objects;
 
@@ -18,7 +19,8 @@ final class TimeCorrections {
    * Appends the corrections of a live {@code write}. They must precede its other records, whose
    * offsets a client counts back from the last one. Each is a live copy, so a resend appends none.
    */
-  static void appendCorrections(PendingWrite write, long sourceTime, PartitionLog log) {
+  static void appendCorrections(
+      PendingWrite write, long sourceTime, PartitionLog log, OrderCaps orderCaps) {
     RecentIds recentIds = Objects.requireNonNull(log.getRecentIds());
     RecordCursor cursor = new RecordCursor();
     cursor.reset(write.request.records(), 0, write.getByteCount());
@@ -31,6 +33,7 @@ final class TimeCorrections {
           write.duplicates.selectCopy(i, recentIds.findCopy(eventTime, true, sourceTime));
       if (!write.deferred.get(i) && copy != null && needsCorrection(copy, eventTime, sourceTime)) {
         recentIds.addRecord(eventTime, true, sourceTime);
+        orderCaps.raiseKeyCap(cursor, sourceTime);
         records.writeRaw(cursor.getArray(), cursor.getRecordStart(), cursor.getRecordLength());
         recordCount++;
       }
@@ -38,8 +41,12 @@ final class TimeCorrections {
           || (recordCount > 0 && i == write.recordCount - 1)) {
         log.getGroup()
             .propose(
-                RecordBatch.createCorrections(
-                        log.getLastOffset() + 1, recordCount, sourceTime, records)
+                RecordBatch.create(
+                        log.getLastOffset() + 1,
+                        recordCount,
+                        sourceTime,
+                        RecordKind.CORRECTION,
+                        records)
                     .payload());
         records.truncate(0);
         recordCount = 0;

@@ -5,16 +5,14 @@ import io.freshpipe.core.feature.ViewProgram;
 import io.freshpipe.core.history.LookupSize;
 import io.freshpipe.core.history.StoredCopy;
 import io.freshpipe.core.runtime.WorkClass;
-import io.freshpipe.protocol.ByteWriter;
 import io.freshpipe.protocol.MalformedDataException;
 import io.freshpipe.protocol.catalog.StreamSchema;
 import io.freshpipe.protocol.message.ErrorCode;
 import io.freshpipe.protocol.message.Request.Write;
 import io.freshpipe.protocol.message.Response;
-import io.freshpipe.protocol.record.RecordBatch;
 import io.freshpipe.protocol.record.RecordCursor;
+import io.freshpipe.protocol.record.RecordKind;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.LinkedHashSet;
@@ -65,6 +63,7 @@ final class WriteQueue {
   private final RecordCursor cursor = new RecordCursor();
   private final ArrayDeque<PendingWrite> catalogQueue = new ArrayDeque<>();
   private final LiveAdmission liveAdmission;
+  private final OrderCaps orderCaps = new OrderCaps();
   private final ArrayDeque<PendingWrite> liveQueue = new ArrayDeque<>();
   private final ArrayDeque<PendingWrite> backfillQueue = new ArrayDeque<>();
   // Each lookup keeps in memory the recent ids that it does not cover.
@@ -77,70 +76,6 @@ final class WriteQueue {
   // The size of the writes in catalogQueue, liveQueue and stagedWrites.
   private long waitingBytes;
   private long slowLookupExpiryNanos;
-
-  /**
-   * The records of an entry that is not yet in the log. It lasts for one step of the event loop.
-   */
-  private final class OpenEntry {
-    final boolean isBackfill;
-    final long baseTime = SourceTimes.computeBaseTime(host);
-    final long sourceTime;
-    final List<PendingWrite> writes = new ArrayList<>();
-    final ByteWriter records;
-    final AliasBuffer aliases = new AliasBuffer(/* isRetry= */ false);
-    final AliasBuffer retryAliases = new AliasBuffer(/* isRetry= */ true);
-    int recordCount;
-    int batchId = RecordBatch.NO_BATCH_ID;
-
-    OpenEntry(boolean isBackfill, long expectedBytes, Collection<PendingWrite> candidates) {
-      long minTime = Math.max(log.getLastSourceTime(), baseTime);
-      for (PendingWrite write : candidates) {
-        minTime = Math.max(minTime, write.sourceTimes.computeMinTime());
-      }
-      sourceTime = minTime;
-      // Later heartbeats prove nothing until this entry commits.
-      log.getGroup().applyHeartbeats(host.getNowNanos());
-      this.isBackfill = isBackfill;
-      records = new ByteWriter((int) Math.min(expectedBytes, 1 << 16));
-    }
-
-    void addRecord() {
-      records.writeRaw(cursor.getArray(), cursor.getRecordStart(), cursor.getRecordLength());
-      if (++recordCount == MAX_ENTRY_RECORDS) {
-        appendToLog();
-      }
-    }
-
-    /** Adds a write whose records have all been added, or found to be duplicates. */
-    void addWrite(PendingWrite write) {
-      write.lastOffset = log.getLastOffset() + recordCount;
-      writes.add(write);
-    }
-
-    void close() {
-      if (recordCount > 0) {
-        appendToLog();
-      }
-      aliases.appendToLog(log, sourceTime);
-      retryAliases.appendToLog(log, sourceTime);
-      // A duplicate's first copy is at or below the log's end, so a write waits for that to commit.
-      for (PendingWrite write : writes) {
-        write.index = log.getGroup().getLastIndex();
-        write.sourceTime = write.sourceTimes.computeAcknowledgedTime(log.getLastSourceTime(), host);
-        commitQueue.addLast(write);
-        if (write.index == write.arrivalIndex) {
-          log.getGroup().requestProof();
-        }
-      }
-      log.onProgress();
-    }
-
-    private void appendToLog() {
-      log.appendBatch(recordCount, sourceTime, isBackfill, batchId, records);
-      records.truncate(0);
-      recordCount = 0;
-    }
-  }
 
   /** A search of history for the copies of a write's {@code candidates}. */
   private static final class Lookup {
@@ -338,7 +273,7 @@ final class WriteQueue {
   }
 
   private void appendStagedWrites() {
-    OpenEntry entry = new OpenEntry(false, waitingBytes, stagedWrites);
+    OpenEntry entry = new OpenEntry(log, host, orderCaps, false, waitingBytes, stagedWrites);
     while (!stagedWrites.isEmpty()) {
       PendingWrite write = stagedWrites.removeFirst();
       waitingBytes -= write.getByteCount();
@@ -346,7 +281,7 @@ final class WriteQueue {
         addRecords(write, entry);
       }
     }
-    entry.close();
+    entry.close(commitQueue);
   }
 
   /**
@@ -651,17 +586,14 @@ final class WriteQueue {
               + " backfill records would take the memory reserved for live writes");
     } else if (checkWritable(write)) {
       OpenEntry entry =
-          new OpenEntry(write.request.backfill(), write.getByteCount(), List.of(write));
-      if (host.usesRevisedOrder()) {
-        if (write.request.backfill()) {
-          entry.batchId = write.request.batchId();
-        } else {
-          // A live record in the second of any backfill row has a lookup, so it takes this path.
-          TimeCorrections.appendCorrections(write, entry.sourceTime, log);
-        }
+          new OpenEntry(
+              log, host, orderCaps, write.request.backfill(), write.getByteCount(), List.of(write));
+      if (host.usesRevisedOrder() && !write.request.backfill()) {
+        // A live record in the second of any backfill row has a lookup, so it takes this path.
+        TimeCorrections.appendCorrections(write, entry.sourceTime, log, orderCaps);
       }
       addRecords(write, entry);
-      entry.close();
+      entry.close(commitQueue);
     }
   }
 
@@ -683,24 +615,29 @@ final class WriteQueue {
               i,
               recentIds.findCopy(cursor.getTimeMillis(), isLive, sourceTime),
               entry.baseTime,
-              entry.batchId);
+              write.request);
       if (copy != null) {
         if (copy.isConflict()) {
           host.getIngestStatistics().addConflict(cursor.getStreamId());
-        } else if (isLive && !copy.hasExactLiveCopy() && host.usesRevisedOrder()) {
-          boolean isRetry = recentIds.isInResendWindow(sourceTime);
-          if (!isRetry || recentIds.canAddRetryAlias(sourceTime)) {
-            recentIds.addLiveRecord(cursor.getTimeMillis(), sourceTime, isRetry);
-            (isRetry ? entry.retryAliases : entry.aliases).addRecord(cursor);
-          }
+        }
+        if (isLive && !copy.hasExactLiveCopy() && host.usesRevisedOrder()) {
+          RecordKind kind =
+              copy.isConflict()
+                  ? RecordKind.CONFLICT_ALIAS
+                  : recentIds.isInResendWindow(sourceTime)
+                      ? RecordKind.RETRY_ALIAS
+                      : RecordKind.ALIAS;
+          recentIds.addAlias(cursor.getTimeMillis(), sourceTime, kind);
+          entry.addAlias(cursor, kind);
         }
         continue;
       }
-      recentIds.addRecord(cursor.getTimeMillis(), isLive, sourceTime, entry.batchId);
+      recentIds.addRecord(
+          cursor.getTimeMillis(), isLive, sourceTime, entry.computeBatchIdOrTag(write));
       if (isLive) {
         host.getIngestStatistics().addRecord(write.request.partition(), cursor, nowMillis);
       }
-      entry.addRecord();
+      entry.addRecord(cursor, write, i);
     }
     entry.addWrite(write);
   }

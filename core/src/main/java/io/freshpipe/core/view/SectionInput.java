@@ -3,6 +3,7 @@ package io.freshpipe.core.view;
 import io.freshpipe.core.feature.ViewProgram;
 import io.freshpipe.core.history.SectionQuery;
 import io.freshpipe.core.history.SegmentRange;
+import io.freshpipe.protocol.catalog.FeatureFunction;
 
 /** One stream's records in a segment range, as the input of a program. */
 record SectionInput(ViewProgram program, SegmentRange range, int streamId, long evictionTime) {
@@ -27,7 +28,11 @@ record SectionInput(ViewProgram program, SegmentRange range, int streamId, long 
         program.getDefinition().entityId(),
         program.getFieldIndexes(streamId, getMaxEventTime(), evictionTime),
         program.computeMinEventTime(streamId, evictionTime),
-        (minTime, maxTime) -> program.areTimesEquivalent(streamId, minTime, maxTime, evictionTime));
+        (minTime, maxTime) -> program.areTimesEquivalent(streamId, minTime, maxTime, evictionTime),
+        program.getDefinition().features().stream()
+            .anyMatch(
+                feature ->
+                    feature.streamId() == streamId && feature.function() == FeatureFunction.FIRST));
   }
 
   /** Returns the heap that reading and projecting the section takes. */

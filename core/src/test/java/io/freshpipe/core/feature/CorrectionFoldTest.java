@@ -26,7 +26,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 final class CorrectionFoldTest {
   @ParameterizedTest
   @ValueSource(longs = {1, 2, 3, 4})
-  void correctionReplacesItsRowOnlyInLastAndLastN(long seed) throws IOException {
+  void correctionReplacesItsRowOnlyInOrderedFunctions(long seed) throws IOException {
     List<Feature> features =
         List.of(
             new Feature("status", 1, LAST, "merchant", null, 0, 1, 0),
@@ -34,6 +34,8 @@ final class CorrectionFoldTest {
             new Feature("two", 1, LAST_N, "merchant", null, 2000, 500, 2),
             new Feature("five", 1, LAST_N, "merchant", null, 2000, 500, 5),
             new Feature("first", 1, FIRST, "merchant", null, 2000, 500, 0),
+            new Feature("coarse", 1, FIRST, "merchant", null, 3000, 3000, 0),
+            new Feature("exact", 1, FIRST, "merchant", null, 3000, 1, 0),
             new Feature("count", 1, COUNT, null, null, MINUTE, 500, 0));
     SplittableRandom random = new SplittableRandom(seed);
     for (int round = 0; round < 100; round++) {
@@ -67,7 +69,7 @@ final class CorrectionFoldTest {
                   feature ->
                       switch (feature.function()) {
                         case COUNT -> (Object) (long) counted.size();
-                        case FIRST -> evaluateBySorting(feature, counted, evaluatedAt);
+
                         default -> evaluateBySorting(feature, corrected, evaluatedAt);
                       })
               .toArray());
@@ -92,6 +94,44 @@ final class CorrectionFoldTest {
         List.of(row, createRow(NOW, NOW + 1000, "xx"), createCorrection(row, 900, NOW + 1000)),
         NOW + 1000,
         List.of(901L, 2L));
+  }
+
+  @Test
+  void firstIsIncompleteOnlyWhileItsValueIsBeyondTheKeptRows() throws IOException {
+    int rowCount = FirstCandidates.MAX_ROWS_PER_BUCKET + 1;
+    List<TestEvent> log = new ArrayList<>();
+    for (int i = 0; i < rowCount; i++) {
+      log.add(createRow(NOW, NOW + 1000, "row" + i));
+    }
+    for (int i = 0; i < rowCount; i++) {
+      log.add(createCorrection(log.get(i), 900 - i, NOW + 1000));
+    }
+    List<Feature> features =
+        List.of(new Feature("first", 1, FIRST, "merchant", null, MINUTE, 1000, 0));
+
+    assertAnswer(features, log.subList(0, log.size() - 2), NOW + 1000, "row255");
+    assertAnswer(features, log, NOW + 1000, "row256");
+    assertAnswer(
+        features,
+        log.subList(0, log.size() - 1),
+        NOW + 1000,
+        "row255",
+        new TestView.IncompleteFeatures(List.of(0)));
+  }
+
+  @Test
+  void replayReplacesARowOfAnEarlierSegmentInFirst() throws IOException {
+    TestEvent row = createRow(NOW, NOW + 1000, "corrected");
+    SegmentReplay replay = new SegmentReplay();
+    replay.sealSegment(
+        List.of(row.createBatch(1), createRow(NOW, NOW + 1000, "other").createBatch(2)));
+    replay.sealSegment(List.of(createCorrection(row, 900, NOW + 1000).createBatch(3)));
+    try (TestView view =
+        new TestView(new Feature("first", 1, FIRST, "merchant", null, MINUTE, 1000, 0))) {
+      replay.runBuild(view.rows, 3, NOW);
+
+      assertThat(view.readFeatures("a", NOW + 1000)).containsExactly("other");
+    }
   }
 
   @Test

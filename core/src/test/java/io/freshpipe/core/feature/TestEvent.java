@@ -3,6 +3,7 @@ package io.freshpipe.core.feature;
 import io.freshpipe.protocol.ByteWriter;
 import io.freshpipe.protocol.record.FieldValues;
 import io.freshpipe.protocol.record.RecordBatch;
+import io.freshpipe.protocol.record.RecordKind;
 import io.freshpipe.protocol.record.RecordWriter;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
@@ -41,9 +42,22 @@ record TestEvent(
     return new TestEvent(1, key, eventTime, true, Arrays.asList(fields));
   }
 
+  @Override
+  public RecordKind getKind() {
+    if (isCorrection) {
+      return RecordKind.CORRECTION;
+    }
+    return backfill && sourceTime > 0 && eventTime % 1000 == 0
+        ? RecordKind.REPLACEABLE_ROW
+        : RecordKind.EVENT;
+  }
+
   RecordBatch createBatch(long offset) {
+    if (backfill && sourceTime > 0) {
+      return RecordBatch.create(offset, 1, sourceTime, RecordKind.REPLACEABLE_ROW, encodeRecord());
+    }
     return isCorrection
-        ? RecordBatch.createCorrections(offset, 1, sourceTime, encodeRecord())
+        ? RecordBatch.create(offset, 1, sourceTime, RecordKind.CORRECTION, encodeRecord())
         : RecordBatch.create(offset, 1, sourceTime, backfill, encodeRecord());
   }
 

@@ -138,6 +138,7 @@ class HistoryLookupTest {
     CompletableFuture<Long> result = new CompletableFuture<>();
     source.history.scanRecentRecords(
         /* jobId= */ 0,
+        Long.MAX_VALUE,
         minTime,
         (_, _, key, keyStart, keyLength, id, idStart, idLength, _, _, sourceTime, _) ->
             yielded.add(

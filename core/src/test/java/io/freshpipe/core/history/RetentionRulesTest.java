@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.freshpipe.core.pipeline.PipelineCompiler;
 import io.freshpipe.protocol.catalog.Catalog;
 import io.freshpipe.protocol.record.RecordBatch;
+import io.freshpipe.protocol.record.RecordKind;
 import java.io.IOException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -110,7 +111,8 @@ class RetentionRulesTest {
     List<TestEvent> aliases = List.of(TestEvent.create("a", "1", START_MILLIS - 100, "open"));
     log.events.addAll(aliases);
     log.batches.add(
-        RecordBatch.createAliases(3, 1, START_MILLIS, true, TestEvent.encodeAll(aliases)));
+        RecordBatch.create(
+            3, 1, START_MILLIS, RecordKind.RETRY_ALIAS, TestEvent.encodeAll(aliases)));
     replica.sealBatches(log.batches);
 
     assertThat(

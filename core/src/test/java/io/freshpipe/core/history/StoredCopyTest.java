@@ -33,13 +33,38 @@ class StoredCopyTest {
         .isEqualTo(new StoredCopy(false, 0, false));
     assertThat(replica.findCopy(TestEvent.create("a", "live", SECOND_START, "blocked", 6L), true))
         .isEqualTo(new StoredCopy(true, 0, false));
-    assertThat(replica.findCopy(TestEvent.create("a", "live", SECOND_START), false)).isNull();
+    assertThat(replica.findCopy(TestEvent.create("a", "live", SECOND_START), false))
+        .isEqualTo(new StoredCopy(true, 0, false));
+    assertThat(replica.findCopy(TestEvent.create("a", "live", SECOND_START + 1), false)).isNull();
     assertThat(replica.findCopy(TestEvent.create("a", "imported", SECOND_START), true)).isNull();
     for (long difference : new long[] {-1000, 1, 1000}) {
       assertThat(replica.findCopy(TestEvent.create("a", "live", SECOND_START + difference), true))
           .isNull();
     }
     assertThat(replica.findDuplicates(log.events).cardinality()).isEqualTo(3);
+  }
+
+  @Test
+  void recentScanSkipsSegmentsThatTheLogStillHas() {
+    TestLog recentLog = new TestLog();
+    TestReplica replica = new TestReplica();
+    for (int i = 1; i <= 2; i++) {
+      replica.sealBatches(
+          recentLog.appendBatch(START_MILLIS, false, List.of(TestEvent.create("a", "e-" + i, i))));
+    }
+    List<Long> eventTimes = new ArrayList<>();
+    CompletableFuture<Long> result = new CompletableFuture<>();
+
+    replica.history.scanRecentRecords(
+        0,
+        /* throughOffset= */ 1,
+        START_MILLIS,
+        (_, _, _, _, _, _, _, _, _, eventTime, _, _) -> eventTimes.add(eventTime),
+        result::complete,
+        result::completeExceptionally);
+    replica.awaitResult(result);
+
+    assertThat(eventTimes).containsExactly(1L);
   }
 
   @Test
@@ -98,6 +123,7 @@ class StoredCopyTest {
     CompletableFuture<Long> result = new CompletableFuture<>();
     replica.history.scanRecentRecords(
         /* jobId= */ 0,
+        Long.MAX_VALUE,
         0,
         (_, _, _, _, _, _, _, _, hash, _, _, _) -> hashes.add(hash),
         result::complete,

@@ -133,8 +133,26 @@ class RecentIdsTest {
 
     assertThat(containsCopy(futureTime, true, NOW + 130_000)).isFalse();
     assertThat(ids.needsHistoryLookup(futureTime)).isTrue();
-    assertThat(ids.needsHistoryLookup(futureTime - 500)).isFalse();
+    assertThat(ids.needsHistoryLookup(futureTime - 500)).as("its whole second").isTrue();
+    assertThat(ids.needsHistoryLookup(futureTime - 499)).isFalse();
     assertThat(ids.needsHistoryLookup(futureTime + 1)).isFalse();
+  }
+
+  @Test
+  void punctualAndLateRecordsKeepTheirTimesAndBatchTagsThroughResizes() {
+    for (int i = 0; i < 8000; i++) {
+      selectIdentity("c-1", "p-" + i);
+      ids.addRecord(NOW - 400_000 + 101L * i, true, NOW + i, i + 1);
+    }
+
+    for (int i = 0; i < 8000; i++) {
+      selectIdentity("c-1", "p-" + i);
+      long eventTime = NOW - 400_000 + 101L * i;
+      assertThat(ids.findCopy(eventTime, true, NOW + 200_000).batchId()).isEqualTo(i + 1);
+      assertThat(containsCopy(eventTime + 1, true, NOW + 200_000)).isFalse();
+      assertThat(containsCopy(eventTime + (1 << 19), true, NOW + 200_000)).isFalse();
+      ids.discardRecord(eventTime);
+    }
   }
 
   @Test
@@ -168,7 +186,8 @@ class RecentIdsTest {
     assertThat(containsCopy(NOW + 1, false, NOW)).isFalse();
     assertThat(containsCopy(NOW + 1000, false, NOW)).isFalse();
     assertThat(containsCopy(NOW - 1000, false, NOW)).isFalse();
-    assertThat(containsCopy(NOW, true, NOW + 200_000)).isFalse();
+    assertThat(containsCopy(NOW, true, NOW + 200_000)).isTrue();
+    assertThat(containsCopy(NOW + 1, true, NOW + 200_000)).isFalse();
 
     selectIdentity("c-1", "backfilled");
     ids.addRecord(NOW + 5, false, NOW);

@@ -34,6 +34,27 @@ class RepeatedBackfillIdTest {
     }
   }
 
+  /** Retries with one hash would take quadratic time too. */
+  @Test
+  void retryAliasesAreSpreadOverAllShardsAndFoundByTheirSecond() {
+    RecentIds aliases = new RecentIds();
+    byte[] text = {'m'};
+    aliases.selectIdentity(1, 1, text, 0, 1, text, 0, 1, 0);
+    for (int i = 1; i <= 100_000; i++) {
+      aliases.addLiveRecord(NOW - i, NOW, true);
+    }
+    aliases.addLiveRecord(NOW + 999, NOW, true);
+    assertThat(aliases.findCopy(NOW, false, NOW)).isNotNull();
+    assertThat(aliases.findCopy(NOW + 998, true, NOW)).isNull();
+    aliases.discardRecord(NOW + 999);
+    assertThat(aliases.findCopy(NOW, false, NOW)).isNull();
+
+    long totalBytes = aliases.getMemoryBytes();
+    aliases.setEvictionLimit(new RecentIds.EvictionLimit(NOW + 200_000, NOW + 200_000));
+    aliases.sweepNextShard();
+    assertThat(totalBytes - aliases.getMemoryBytes()).isBetween(totalBytes / 64, totalBytes / 16);
+  }
+
   @Test
   void discardingOneRowKeepsTheOthers() {
     for (int i = 0; i < ROW_COUNT; i += 2) {

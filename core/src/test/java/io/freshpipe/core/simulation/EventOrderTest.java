@@ -162,9 +162,6 @@ class EventOrderTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a partition has one order cap, which another key's plausible event time has raised",
-      withExceptions = InvariantViolation.class)
   void futureDatedEventHidesNoLaterEventBesideAnotherKeysFastProducer() {
     startCluster(2);
     writeEvent("routed", nodes.timeline.getWallMillis());
@@ -185,6 +182,26 @@ class EventOrderTest {
     if (readStatus().equals("earlier")) {
       throw new InvariantViolation("event order", "last has the earlier event's value");
     }
+  }
+
+  @Test
+  void eachKeyOfAWriteHasItsOwnCap() {
+    startCluster(2);
+    writeEvent("routed", nodes.timeline.getWallMillis());
+    long nowMillis = nodes.timeline.getWallMillis();
+    List<WriteResult> results =
+        nodes.writeEvents(
+            client,
+            "accounts",
+            List.of(
+                Map.of("event_id", "a", "event_time", nowMillis + 90, "card", "other"),
+                createEvent("fast", nowMillis + 40),
+                createEvent("capped", nowMillis + 60_000)));
+
+    assertThat(results.getLast().sourceTime() + 100).isEqualTo(nowMillis + 41);
+    assertThat(readStatus()).isEqualTo("capped");
+    writeEvent("later", nowMillis + 41);
+    assertThat(readStatus()).isEqualTo("later");
   }
 
   private static final class InconsistentOrderError extends AssertionError {

@@ -13,7 +13,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A row that was already present must not count as added when its batch is resent. */
 class ResentBackfillTest {
@@ -33,15 +34,13 @@ class ResentBackfillTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Live writes share log entries, so they have no batch ids",
-      withExceptions = CountedAsAddedException.class)
   void liveCopyFromTheSameSecondIsAlreadyPresent() throws CountedAsAddedException {
     checkRepeatedEvent(300, false);
   }
 
-  @Test
-  void ownCopyCountsAsAddedAtTheNextLeader() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void ownCopyCountsAsAddedAtTheNextLeader(boolean isBackfill) {
     try (DirectedCluster test = new DirectedCluster(3, 1)) {
       test.applyPipeline(
           1, "streams: {accounts: {retention: 1d, fields: {card: string}, keys: {card: card}}}");
@@ -58,7 +57,10 @@ class ResentBackfillTest {
       long lastIndex = followers.getFirst().getLastIndex();
 
       List<WriteResult> results =
-          startImport(client, Map.of("event_id", "b", "event_time", eventTime, "card", "c"));
+          startWrite(
+              client,
+              Map.of("event_id", "b", "event_time", eventTime + 30_000, "card", "c"),
+              isBackfill);
       assertThat(
               test.timeline.runUntil(
                   () -> followers.stream().allMatch(group -> group.getLastIndex() > lastIndex),
@@ -105,20 +107,24 @@ class ResentBackfillTest {
     }
   }
 
-  private static List<WriteResult> startImport(SimulatedClient client, Map<String, ?> event) {
+  private static List<WriteResult> startWrite(
+      SimulatedClient client, Map<String, ?> event, boolean isBackfill) {
     List<WriteResult> results = new ArrayList<>();
     EncodedEvent encoded = client.getCore().getEncoder().encode("accounts", event);
     client.runOnLoop(
-        () ->
-            client
-                .getCore()
-                .writeBackfill(List.of(encoded), WriteOptions.DEFAULT, results::addAll));
+        () -> {
+          if (isBackfill) {
+            client.getCore().writeBackfill(List.of(encoded), WriteOptions.DEFAULT, results::addAll);
+          } else {
+            client.getCore().write(List.of(encoded), WriteOptions.DEFAULT, results::addAll);
+          }
+        });
     return results;
   }
 
   private static WriteResult importRow(
       DirectedCluster test, SimulatedClient client, Map<String, ?> event) {
-    List<WriteResult> results = startImport(client, event);
+    List<WriteResult> results = startWrite(client, event, true);
     test.waitUntil(() -> !results.isEmpty());
     assertThat(results).allMatch(WriteResult::isAcknowledged);
     return results.getFirst();

@@ -71,6 +71,8 @@ class TimeCorrectionTest {
     "live 100, live 1300, 140, row 1300",
     "live 100, live 1300, 140, live 1300",
     "row 0, live 300, 0, row 300",
+    "live 100, live 1990, 0, row 1000",
+    "live 100, live 1990, 140, live 1000",
     "row 300, live 300, 0, live 1300",
     "row 300, live 300, 80, live 1300"
   })
@@ -94,12 +96,15 @@ class TimeCorrectionTest {
   }
 
   @Test
-  void repeatedIdStoresABoundedNumberOfAliases() {
+  void everyRetryOfARepeatedIdStaysADuplicate() {
     startCluster(2);
+    sendRepeatedId(3000);
+    sendRepeatedId(3000);
+    nodes.timeline.runFor(140 * SECOND);
 
-    sendRepeatedId(1000);
+    sendRepeatedId(3000);
 
-    assertThat(nodes.cluster.getObserver().getRecords(0)).hasSize(9);
+    assertThat(nodes.cluster.getObserver().getRecords(0)).hasSize(3000);
     assertSteps(List.of(1L));
   }
 
@@ -124,9 +129,6 @@ class TimeCorrectionTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "an id gets at most 8 retry aliases in a resend window",
-      withExceptions = InvariantViolation.class)
   void importOfTheNinthRetryCountsOnce() {
     startCluster(2);
     sendRepeatedId(10);
@@ -138,9 +140,6 @@ class TimeCorrectionTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a duplicate backfill row gets no alias, so its time is not stored",
-      withExceptions = InvariantViolation.class)
   void lateLiveResendOfADuplicateRowCountsOnce() {
     startCluster(2);
     sendCopy("live 300");
@@ -151,6 +150,40 @@ class TimeCorrectionTest {
     if (readValues().get("total").equals(2L)) {
       throw new InvariantViolation("a resent event counts once", "the count is 2");
     }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"live 100, 0", "live 100, 140", "row 1000, 0", "row 1000, 140"})
+  void conflictWithAnotherTimeStaysAConflict(String storedCopy, int delaySeconds) {
+    startCluster(2);
+    sendCopy(storedCopy);
+    sendConflict(1300);
+    sendConflict(1300);
+    nodes.timeline.runFor(delaySeconds * SECOND);
+    nodes.cluster.getMachines().forEach(SimulatedMachine::killProcess);
+    nodes.cluster.getMachines().forEach(SimulatedMachine::startProcess);
+    nodes.timeline.runFor(5 * SECOND);
+
+    sendConflict(1300);
+    sendCopy("row 1300");
+
+    assertSteps(List.of(1L));
+    assertThat(nodes.cluster.getObserver().getRecords(0)).hasSize(2);
+    assertRebuildIsEqual();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 140})
+  void conflictPreventsNoCorrection(int delaySeconds) {
+    startCluster(2);
+    writeSteps(List.of(100L));
+    sendCopy("row 0");
+    sendConflict(900);
+    nodes.timeline.runFor(delaySeconds * SECOND);
+
+    sendCopy("live 900");
+
+    assertSteps(List.of(1L, 100L));
   }
 
   @Test
@@ -173,6 +206,22 @@ class TimeCorrectionTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "a row from before feature level 2 has displaced the other values of its bucket",
+      withExceptions = InvariantViolation.class)
+  void firstFollowsTheLiveTimeOfARowFromBeforeFinalization() {
+    startCluster(1);
+    writeSteps(List.of(100L));
+    importSteps(List.of(900L));
+    nodes.runCommand(1, new AdminCommand.FinalizeUpgrade());
+    writeSteps(List.of(900L));
+
+    if (readValues().get("oldest").equals(900L)) {
+      throw new InvariantViolation("event order", "first has the newer event's value");
+    }
+  }
+
+  @Test
   void conflictingEventLeavesTheRow() {
     startCluster(2);
     importSteps(List.of(900L));
@@ -186,10 +235,6 @@ class TimeCorrectionTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value =
-          "first keeps one value for each bucket, so it has lost the one that the row displaced",
-      withExceptions = InvariantViolation.class)
   void firstFollowsTheLiveTime() {
     startCluster(2);
     writeSteps(List.of(100L));
@@ -229,6 +274,13 @@ class TimeCorrectionTest {
                 .features()
                 .getValues())
         .isEqualTo(readValues());
+  }
+
+  private void sendConflict(long millisecond) {
+    Map<String, Object> event =
+        Map.of("event_id", "e-1", "event_time", secondStart + millisecond, "card", "c", "step", 7L);
+    assertThat(nodes.writeEvents(client, "accounts", List.of(event)))
+        .allMatch(WriteResult::conflict);
   }
 
   /** Sends step 1 live, at each millisecond from 0 to {@code copyCount - 1}. */
@@ -271,6 +323,7 @@ class TimeCorrectionTest {
     assertThat(readValues())
         .containsEntry("newest", expected.getFirst())
         .containsEntry("steps", expected)
+        .containsEntry("oldest", expected.getLast())
         .containsEntry("total", (long) expected.size());
   }
 

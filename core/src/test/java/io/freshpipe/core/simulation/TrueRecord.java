@@ -37,9 +37,9 @@ record TrueRecord(
           new TrueRecord(
               firstOffset + records.size(),
               acceptedNanos,
-              batch.sourceTime(),
+              batch.recordSourceTime(),
               batch.backfill(),
-              batch.isAlias(),
+              batch.kind().isAlias(),
               cursor.getStreamId(),
               new String(cursor.getArray(), cursor.getKeyStart(), cursor.getKeyLength(), UTF_8),
               new String(

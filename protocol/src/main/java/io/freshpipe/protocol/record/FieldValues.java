@@ -18,26 +18,22 @@ public interface FieldValues {
     return getTimeMillis();
   }
 
-  /**
-   * Returns whether this is the live copy of a backfill row that has the same fields, and the start
-   * of this record's second as its event time. It replaces that row in {@code last} and {@code
-   * last_n}, and other functions ignore it.
-   */
+  default RecordKind getKind() {
+    return RecordKind.EVENT;
+  }
+
+  /** Returns whether this is a {@link RecordKind#CORRECTION} or an alias, which adds no event. */
   default boolean isCorrection() {
-    return false;
+    return getKind() == RecordKind.CORRECTION || isAlias();
   }
 
-  /**
-   * Returns whether this is a correction that every function ignores. It stores the event time and
-   * the source time of a live duplicate, so that its own resends are duplicates too.
-   */
   default boolean isAlias() {
-    return false;
+    return getKind().isAlias();
   }
 
-  /** Returns whether this alias arrived in another record's resend window, so it starts none. */
+  /** See {@link RecordKind#matchesOnlyItsTime}. */
   default boolean isRetryAlias() {
-    return false;
+    return getKind().matchesOnlyItsTime();
   }
 
   boolean isNull(int fieldIndex);

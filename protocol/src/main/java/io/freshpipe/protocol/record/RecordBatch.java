@@ -2,7 +2,6 @@ package io.freshpipe.protocol.record;
 
 import io.freshpipe.protocol.ByteReader;
 import io.freshpipe.protocol.ByteWriter;
-import io.freshpipe.protocol.MalformedDataException;
 
 /**
  * Consecutive records of a partition: the payload of one log entry. Offsets count records and start
@@ -11,9 +10,11 @@ import io.freshpipe.protocol.MalformedDataException;
  * @param sourceTime the cluster time at which the leader appended the batch; it never decreases
  * @param batchId the positive id that a client gives all attempts of one backfill batch, or {@link
  *     #NO_BATCH_ID}. A log stores it from feature level 2
- * @param isCorrection see {@link FieldValues#isCorrection}
- * @param isAlias see {@link FieldValues#isAlias}
- * @param isRetryAlias see {@link FieldValues#isRetryAlias}
+ * @param recordSourceTime the source time of its records, which sets their order cap. From feature
+ *     level 2, it can be below {@code sourceTime}
+ * @param kind that of its records. {@link RecordKind#REPLACEABLE_ROW} applies only to those on a
+ *     whole second
+ * @param hasBatchTags whether the header ends with each live record's {@link #computeBatchTag}
  * @param keepsSourceTime false for a batch from 0.1.0 or earlier. Another replica may have sealed
  *     it without its source time, so its records have none on any replica
  * @param recordsStart the position in {@code payload} at which the records begin
@@ -25,25 +26,62 @@ public record RecordBatch(
     long sourceTime,
     boolean backfill,
     int batchId,
-    boolean isCorrection,
-    boolean isAlias,
-    boolean isRetryAlias,
+    long recordSourceTime,
+    RecordKind kind,
+    boolean hasBatchTags,
     boolean keepsSourceTime,
     byte[] payload,
     int recordsStart) {
   public static final int NO_BATCH_ID = 0;
+  public static final int BATCH_TAG_BITS = 13;
 
   private static final int BACKFILL_FLAG = 1;
   private static final int SOURCE_TIME_FLAG = 2;
-  private static final int CORRECTION_FLAG = 4;
+  private static final int RECORD_TIME_FLAG = 4;
   private static final int BATCH_ID_FLAG = 8;
-  private static final int ALIAS_FLAG = 16;
-  private static final int RETRY_FLAG = 32;
+  private static final int BATCH_TAGS_FLAG = 16;
+  private static final int KIND_SHIFT = Byte.SIZE - RecordKind.CODE_BITS;
+
+  /** The fields of a batch's header that need feature level 2 unless they keep their defaults. */
+  public static final class Options {
+    public RecordKind kind = RecordKind.EVENT;
+    public int batchId = NO_BATCH_ID;
+
+    /** The batch's source time minus that of its records. */
+    public long sourceTimeLagMillis;
+
+    private final ByteWriter batchTags = new ByteWriter(0);
+
+    /** Adds the tag of the next record. Either all records of a batch have one, or none. */
+    public void addBatchTag(char tag) {
+      batchTags.writeByte(tag & 0xFF);
+      batchTags.writeByte(tag >>> Byte.SIZE);
+    }
+
+    public void clearBatchTags() {
+      batchTags.truncate(0);
+    }
+  }
+
+  /**
+   * Returns the bits that stand for a live write's batch id. They are never {@link #NO_BATCH_ID}.
+   */
+  public static char computeBatchTag(int batchId) {
+    return (char) (1 + Math.floorMod(batchId, (1 << BATCH_TAG_BITS) - 1));
+  }
 
   /** Encodes a batch from concatenated records. */
   public static RecordBatch create(
       long firstOffset, int recordCount, long sourceTime, boolean backfill, ByteWriter records) {
-    return create(firstOffset, recordCount, sourceTime, backfill, NO_BATCH_ID, records);
+    return create(firstOffset, recordCount, sourceTime, backfill, new Options(), records);
+  }
+
+  public static RecordBatch create(
+      long firstOffset, int recordCount, long sourceTime, RecordKind kind, ByteWriter records) {
+    Options options = new Options();
+    options.kind = kind;
+    return create(
+        firstOffset, recordCount, sourceTime, kind == RecordKind.REPLACEABLE_ROW, options, records);
   }
 
   public static RecordBatch create(
@@ -51,40 +89,27 @@ public record RecordBatch(
       int recordCount,
       long sourceTime,
       boolean backfill,
-      int batchId,
+      Options options,
       ByteWriter records) {
-    return encodeBatch(
-        firstOffset, recordCount, sourceTime, backfill ? BACKFILL_FLAG : 0, batchId, records);
-  }
-
-  /** Encodes a batch of corrections, which needs feature level 2. */
-  public static RecordBatch createCorrections(
-      long firstOffset, int recordCount, long sourceTime, ByteWriter records) {
-    return encodeBatch(firstOffset, recordCount, sourceTime, CORRECTION_FLAG, NO_BATCH_ID, records);
-  }
-
-  /** Encodes a batch of aliases, which needs feature level 2. */
-  public static RecordBatch createAliases(
-      long firstOffset, int recordCount, long sourceTime, boolean isRetry, ByteWriter records) {
-    int flags = CORRECTION_FLAG | ALIAS_FLAG | (isRetry ? RETRY_FLAG : 0);
-    return encodeBatch(firstOffset, recordCount, sourceTime, flags, NO_BATCH_ID, records);
-  }
-
-  private static RecordBatch encodeBatch(
-      long firstOffset,
-      int recordCount,
-      long sourceTime,
-      int flags,
-      int batchId,
-      ByteWriter records) {
-    ByteWriter writer = new ByteWriter(records.getSize() + 32);
+    ByteWriter tags = options.batchTags;
+    ByteWriter writer = new ByteWriter(records.getSize() + tags.getSize() + 32);
     writer.writeVarLong(firstOffset);
     writer.writeVarLong(recordCount);
     writer.writeVarLong(sourceTime);
-    writer.writeByte(SOURCE_TIME_FLAG | flags | (batchId == NO_BATCH_ID ? 0 : BATCH_ID_FLAG));
-    if (batchId != NO_BATCH_ID) {
-      writer.writeVarLong(batchId);
+    writer.writeByte(
+        SOURCE_TIME_FLAG
+            | (backfill ? BACKFILL_FLAG : 0)
+            | (options.sourceTimeLagMillis == 0 ? 0 : RECORD_TIME_FLAG)
+            | (options.batchId == NO_BATCH_ID ? 0 : BATCH_ID_FLAG)
+            | (tags.getSize() == 0 ? 0 : BATCH_TAGS_FLAG)
+            | (options.kind.getCode() << KIND_SHIFT));
+    if (options.batchId != NO_BATCH_ID) {
+      writer.writeVarLong(options.batchId);
     }
+    if (options.sourceTimeLagMillis != 0) {
+      writer.writeVarLong(options.sourceTimeLagMillis);
+    }
+    writer.writeRaw(tags.getArray(), 0, tags.getSize());
     writer.writeRaw(records.getArray(), 0, records.getSize());
     return decode(writer.toByteArray());
   }
@@ -95,29 +120,33 @@ public record RecordBatch(
     int recordCount = reader.readVarInt();
     long sourceTime = reader.readVarLong();
     int flags = reader.readByte();
-    if ((flags
-            & ~(BACKFILL_FLAG
-                | SOURCE_TIME_FLAG
-                | CORRECTION_FLAG
-                | BATCH_ID_FLAG
-                | ALIAS_FLAG
-                | RETRY_FLAG))
-        != 0) {
-      throw new MalformedDataException(
-          "the batch at offset " + firstOffset + " has the unknown flags " + flags);
+    int batchId = (flags & BATCH_ID_FLAG) == 0 ? NO_BATCH_ID : reader.readVarInt();
+    long lagMillis = (flags & RECORD_TIME_FLAG) == 0 ? 0 : reader.readVarLong();
+    boolean hasBatchTags = (flags & BATCH_TAGS_FLAG) != 0;
+    if (hasBatchTags) {
+      reader.skipBytes(recordCount * Character.BYTES);
     }
     return new RecordBatch(
         firstOffset,
         recordCount,
         sourceTime,
         (flags & BACKFILL_FLAG) != 0,
-        (flags & BATCH_ID_FLAG) == 0 ? NO_BATCH_ID : reader.readVarInt(),
-        (flags & CORRECTION_FLAG) != 0,
-        (flags & ALIAS_FLAG) != 0,
-        (flags & RETRY_FLAG) != 0,
+        batchId,
+        sourceTime - lagMillis,
+        RecordKind.decode(flags >>> KIND_SHIFT),
+        hasBatchTags,
         (flags & SOURCE_TIME_FLAG) != 0,
         payload,
         reader.getPosition());
+  }
+
+  /** Returns a live record's batch tag if it has one, and otherwise {@link #batchId}. */
+  public int getBatchIdOrTag(int recordIndex) {
+    if (!hasBatchTags) {
+      return batchId;
+    }
+    int position = recordsStart - (recordCount - recordIndex) * Character.BYTES;
+    return (payload[position] & 0xFF) | ((payload[position + 1] & 0xFF) << Byte.SIZE);
   }
 
   public long getLastOffset() {

@@ -41,8 +41,8 @@ public interface RecordBlock {
   /** Returns a record's source time. It may be unknown unless it determines the order time. */
   long getSourceTime(int recordIndex);
 
-  /** See {@link FieldValues#isCorrection}. A block with a correction has source times. */
-  boolean isCorrection(int recordIndex);
+  /** Returns a record's kind. A block with a correction or an alias has source times. */
+  RecordKind getKind(int recordIndex);
 
   /** Returns a field's values, or null if only {@link #selectRecord} gives access to them. */
   @Nullable Column findColumn(int fieldIndex);

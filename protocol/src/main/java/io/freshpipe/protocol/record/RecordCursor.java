@@ -35,9 +35,7 @@ public final class RecordCursor implements FieldValues {
   private long eventTime;
   private long sourceTime;
   private boolean backfill;
-  private boolean isCorrection;
-  private boolean isAlias;
-  private boolean isRetryAlias;
+  private RecordKind kind = RecordKind.EVENT;
   private int decodedFieldCount;
   private byte[] tags = new byte[16];
   // A long, the bits of a double, or a string's start and length in the high and low 32 bits.
@@ -47,19 +45,16 @@ public final class RecordCursor implements FieldValues {
   public void reset(byte[] array, int start, int length) {
     records.reset(array, start, length);
     sourceTime = RecordTimes.UNKNOWN_SOURCE_TIME;
-    isCorrection = false;
-    isAlias = false;
-    isRetryAlias = false;
+    kind = RecordKind.EVENT;
   }
 
   /** Positions the cursor before the record at {@code start} of a batch's payload. */
   public void reset(RecordBatch batch, int start, int length) {
     records.reset(batch.payload(), start, length);
-    sourceTime = batch.keepsSourceTime() ? batch.sourceTime() : RecordTimes.UNKNOWN_SOURCE_TIME;
+    sourceTime =
+        batch.keepsSourceTime() ? batch.recordSourceTime() : RecordTimes.UNKNOWN_SOURCE_TIME;
     backfill = batch.backfill();
-    isCorrection = batch.isCorrection();
-    isAlias = batch.isAlias();
-    isRetryAlias = batch.isRetryAlias();
+    kind = batch.kind();
   }
 
   /** Advances to the next record, and returns false if there is none. */
@@ -154,18 +149,8 @@ public final class RecordCursor implements FieldValues {
   }
 
   @Override
-  public boolean isCorrection() {
-    return isCorrection;
-  }
-
-  @Override
-  public boolean isRetryAlias() {
-    return isRetryAlias;
-  }
-
-  @Override
-  public boolean isAlias() {
-    return isAlias;
+  public RecordKind getKind() {
+    return kind == RecordKind.REPLACEABLE_ROW && eventTime % 1000 != 0 ? RecordKind.EVENT : kind;
   }
 
   @Override

@@ -12,10 +12,11 @@ public final class RecordTimes {
 
   /**
    * Returns the highest event time of a live record that a new one can duplicate. Warehouses
-   * truncate times, so a backfill row on a whole second stands for any time in that second.
+   * truncate times, so a backfill row on a whole second stands for any time in that second. So does
+   * a live record, which may be that row, sent again.
    */
-  public static long computeMaxLiveCopyTime(long eventTime, boolean backfill) {
-    return backfill && eventTime % 1000 == 0 ? eventTime + 999 : eventTime;
+  public static long computeMaxLiveCopyTime(long eventTime) {
+    return eventTime % 1000 == 0 ? eventTime + 999 : eventTime;
   }
 
   /** Returns the time, apart from its own, of a backfill row that a new record duplicates. */

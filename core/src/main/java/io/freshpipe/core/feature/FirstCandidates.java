@@ -1,0 +1,226 @@
+package io.freshpipe.core.feature;
+
+import io.freshpipe.core.expression.Value;
+import io.freshpipe.core.feature.FeaturePlan.TotalPlan;
+import io.freshpipe.protocol.ByteReader;
+import io.freshpipe.protocol.ByteWriter;
+import io.freshpipe.protocol.catalog.FieldType;
+import io.freshpipe.protocol.record.RecordTimes;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The replaceable rows and the corrections of a {@code first}, which an answer merges with its
+ * {@link Selection}. A correction stays in its row's second, so each bucket needs the rows of one
+ * second, and one correction. See journal/bug-first-keeps-truncated-time.md.
+ */
+final class FirstCandidates extends RowSection {
+  /** Bounds a row even if an export has only dates. */
+  static final int MAX_ROWS_PER_BUCKET = 256;
+
+  private static final int RANK_HEAP_BYTES = 128;
+  private static final int VALUE_HEAP_BYTES = 24;
+
+  /** The values of one rank, in log order, and the number of later ones that were not kept. */
+  private static final class Values {
+    final List<byte[]> taggedValues = new ArrayList<>(1);
+    long omittedCount;
+  }
+
+  /**
+   * The oldest kept value.
+   *
+   * @param minRank below {@code rank} if an older row remains whose value was not kept
+   */
+  @SuppressWarnings("ArrayRecordComponent") // Never compared or hashed.
+  record Candidate(long rank, long minRank, byte[] taggedValue) {}
+
+  private final Selection selection;
+  private final int countColumn;
+  private final TotalPlan series;
+  private final Input input;
+  private final Window window;
+  private final NavigableMap<Long, Values> valuesByRank = new TreeMap<>();
+  private long minEventTime;
+
+  FirstCandidates(FeaturePlan.Bucketed plan, TotalPlan series) {
+    selection = (Selection) Objects.requireNonNull(plan.accumulator());
+    countColumn = plan.countColumn();
+    this.series = series;
+    input = selection.input;
+    window = series.window();
+  }
+
+  @Nullable Candidate findOldest(long evaluatedAt) {
+    if (valuesByRank.isEmpty()) {
+      return null;
+    }
+    var inWindow =
+        valuesByRank.tailMap(Updates.computeRank(window.computeMinEventTime(evaluatedAt), true));
+    for (Map.Entry<Long, Values> entry : inWindow.entrySet()) {
+      if (!entry.getValue().taggedValues.isEmpty()) {
+        return new Candidate(
+            entry.getKey(), inWindow.firstKey(), entry.getValue().taggedValues.getFirst());
+      }
+    }
+    return null;
+  }
+
+  @Override
+  void reset(long evictionTime) {
+    valuesByRank.clear();
+    setEvictionTime(evictionTime);
+  }
+
+  @Override
+  void setEvictionTime(long evictionTime) {
+    minEventTime = window.computeMinEventTime(evictionTime);
+  }
+
+  @Override
+  void addUpdates(Updates updates, int start, int end, SectionScratch scratch) {
+    for (int i = start; i < end; i++) {
+      UpdateExtension extension = updates.extensions[i];
+      if (extension != null && extension.isReplaceableRow && updates.hasValueOrNull(input, i)) {
+        addValue(updates, i);
+      }
+    }
+  }
+
+  /** Folds the correction at {@code index}. This section belongs to {@code row}. */
+  void replaceRow(Updates updates, int index, RowState row) {
+    if (!updates.hasValueOrNull(input, index)) {
+      return;
+    }
+    UpdateExtension extension = Objects.requireNonNull(updates.extensions[index]);
+    Long fingerprint = Objects.requireNonNull(extension.replacedFingerprints).get(input.index());
+    long rank = updates.ranks[index];
+    if (fingerprint != null) {
+      long rowTime = RecordTimes.computeTruncatedCopyTime(Updates.extractEventTime(rank), false);
+      removeValue(Updates.computeRank(rowTime, true), fingerprint);
+    }
+    // A correction that is kept thus precedes the other live values of its rank.
+    if (!hasLiveValueUpTo(rank, row)) {
+      addValue(updates, index);
+    }
+  }
+
+  @Override
+  long removeExpired(SectionScratch scratch) {
+    if (!valuesByRank.isEmpty()) {
+      valuesByRank.headMap(Updates.computeRank(minEventTime, true)).clear();
+    }
+    return countBytes(2, 0);
+  }
+
+  @Override
+  void writeTo(ByteWriter output, SectionScratch scratch) {
+    long previousRank = 0;
+    for (Map.Entry<Long, Values> entry : valuesByRank.entrySet()) {
+      output.writeVarLong(entry.getKey() - previousRank);
+      previousRank = entry.getKey();
+      output.writeVarLong(entry.getValue().omittedCount);
+      output.writeList(entry.getValue().taggedValues, output::writeBytes);
+    }
+  }
+
+  @Override
+  void readFrom(ByteReader source) {
+    long rank = 0;
+    while (source.hasRemaining()) {
+      rank += source.readVarLong();
+      Values values = new Values();
+      values.omittedCount = source.readVarLong();
+      values.taggedValues.addAll(source.readList(source::readBytes));
+      valuesByRank.put(rank, values);
+    }
+  }
+
+  @Override
+  long estimateHeapBytes() {
+    return countBytes(RANK_HEAP_BYTES, VALUE_HEAP_BYTES);
+  }
+
+  private long countBytes(int bytesPerRank, int bytesPerValue) {
+    long byteCount = (long) bytesPerRank * valuesByRank.size();
+    for (Values values : valuesByRank.values()) {
+      for (byte[] taggedValue : values.taggedValues) {
+        byteCount += bytesPerValue + taggedValue.length;
+      }
+    }
+    return byteCount;
+  }
+
+  /** Keeps the lowest rank of rows, and that of corrections, in the update's bucket. */
+  private void addValue(Updates updates, int index) {
+    long rank = updates.ranks[index];
+    long bucketStart =
+        window.computeBucket(Updates.extractEventTime(rank)) * window.resolutionMillis();
+    if (bucketStart < minEventTime) {
+      return;
+    }
+    boolean isRow = Updates.isBackfill(rank);
+    var bucket =
+        valuesByRank.subMap(
+            Updates.computeRank(bucketStart, true),
+            Updates.computeRank(bucketStart + window.resolutionMillis(), true));
+    bucket.keySet().removeIf(other -> other > rank && Updates.isBackfill(other) == isRow);
+    if (bucket.keySet().stream()
+        .anyMatch(other -> other < rank && Updates.isBackfill(other) == isRow)) {
+      return;
+    }
+    Values values = valuesByRank.computeIfAbsent(rank, _ -> new Values());
+    if (values.omittedCount == 0
+        && values.taggedValues.size() < (isRow ? MAX_ROWS_PER_BUCKET : 1)) {
+      Value value = new Value();
+      updates.loadValue(input, index, value);
+      ByteWriter tagged = new ByteWriter(Long.BYTES + 1);
+      ValueCodec.writeTagged(input.type(), value, tagged);
+      values.taggedValues.add(tagged.toByteArray());
+    } else if (isRow) {
+      values.omittedCount++;
+    }
+  }
+
+  /** Removes the newest row with the replaced value, as {@link RecentValues} does. */
+  private void removeValue(long rank, long fingerprint) {
+    Values values = valuesByRank.get(rank);
+    if (values == null) {
+      return;
+    }
+    int index = values.taggedValues.size() - 1;
+    while (index >= 0 && computeFingerprint(values.taggedValues.get(index)) != fingerprint) {
+      index--;
+    }
+    if (index >= 0) {
+      values.taggedValues.remove(index);
+    } else if (values.omittedCount > 0) {
+      values.omittedCount--;
+    }
+    if (values.taggedValues.isEmpty() && values.omittedCount == 0) {
+      valuesByRank.remove(rank);
+    }
+  }
+
+  private long computeFingerprint(byte[] taggedValue) {
+    Value value = new Value();
+    ValueCodec.readTagged(new ByteReader(taggedValue), value);
+    long bits =
+        input.type() == FieldType.STRING
+            ? Updates.packString(value.getStringStart(), value.getStringLength())
+            : value.getLong();
+    return Fingerprints.computeFingerprint(input.type(), bits, value.getStringArray());
+  }
+
+  private boolean hasLiveValueUpTo(long rank, RowState row) {
+    BucketPage total = series.layout().createPage();
+    ((BucketSeries) row.openSection(series.sectionIndex()))
+        .computeTotal(window.computeBucket(Updates.extractEventTime(rank)), total);
+    return total.cells[countColumn] > 0 && selection.getFirstRank(total) <= rank;
+  }
+}
