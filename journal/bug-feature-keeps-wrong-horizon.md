@@ -15,7 +15,7 @@ has that id, so every replica builds the group from history.
 | A regrouping in the background. | The old group would serve wrong answers until it ends. |
 | Refuse the `apply`. | The cluster cannot tell that most clocks are wrong. |
 
-**Cost.** Reads of the view are refused during the build. Answers are still wrong for up to 4 s after the clocks are corrected, or until there is a metadata leader.
+**Cost.** Reads of the view are refused during the build, and, since [a later fix](bug-corrected-clocks-leave-wrong-times.md), in the 4 s before it.
 If most clocks are *behind* by more than that margin plus a feature's age, it is rebuilt needlessly. Events that the wrong horizon deleted do not return.
 
 **Tests.** `RetentionHorizonsTest` and `PrematureFeatureTest`.

@@ -7,7 +7,16 @@ its peers, reads with `on_stale=mark` and a timeout of 50 or 200 ms were `REFUSE
 
 **Fix.** That client's `waitMillis` is its remaining time, capped at 50 ms. Below the cap, the node waits for three quarters of it. A shorter wait can only raise a bound.
 
-**Open.** All longer timeouts give the same request. A wait of 37 ms for them would make default reads stale on slow links between nodes, and
-removing the check would bring back a false `FRESH`.
+**Longer timeouts** all give the same request. An early unproven answer would make default reads stale whenever the links between nodes stall. But that client retries after `BEHIND`,
+every 50 ms at most, and a retry in its last 50 ms states the remaining time. So once all peers' echoes are 25 ms later than twice their last delay, the node
+fails such a read with `BEHIND`. After 750 ms of silence it answers at once.
 
-**Tests.** `SuspendedNodeTest.readOfThePreviousReleaseIsAnsweredWithinAShortTimeout`. `readOfThePreviousReleaseIsAnsweredWithinALongerTimeout` is the expected failure.
+With two of three nodes paused, the client of c74e9a4 had 4 of 8 reads refused at a timeout of 200 ms. It now had 1 of 9, and 0 of 20 at 100 and 500 ms.
+
+**Cost.** After a sudden rise in the delay between nodes, such a read takes a second round trip. One that starts 750 ms into a silence no longer waits for its end.
+
+**Open.** The retries are a round trip more than 50 ms apart, so they can skip the last 50 ms. No node can prevent that: a request with 51 ms left equals one with 1 s left, for which a stale
+answer would be premature.
+
+**Tests.** `SuspendedNodeTest.readOfThePreviousRelease*`, of which `...IsAnsweredWithNoTimeForARetry` is the expected failure. The former expected failure required an answer to
+the first request. It now retries as that client does, within the same timeout.

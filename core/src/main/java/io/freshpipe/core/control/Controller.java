@@ -197,6 +197,9 @@ final class Controller {
         delta = topology.createDelta(metadata, group, nowNanos);
       }
     }
+    if (delta == null) {
+      delta = FeatureLevels.createTimeCorrection(metadata, timeMillis);
+    }
     // Horizons precede commands, so that an apply after an upgrade finds one.
     if (delta == null && !commands.isApplyInProgress(metadata.catalog())) {
       Catalog catalog = horizons.raiseHorizons(metadata.catalog(), timeMillis, nowNanos);

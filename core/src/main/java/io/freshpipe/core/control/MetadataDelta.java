@@ -20,7 +20,8 @@ import org.jspecify.annotations.Nullable;
  * @param featureLevel the new feature level, or 0 if it is unchanged
  * @param skippedVersionCount how far the resulting version is above {@code version}; see {@link
  *     VersionGap}
- * @param featureLevelTimeMillis the cluster time of a new {@code featureLevel}, or 0
+ * @param featureLevelTimeMillis the cluster time of a new {@code featureLevel}; without one, a
+ *     corrected {@link ClusterMetadata#secondLevelTimeMillis}; or 0
  */
 record MetadataDelta(
     long version,
@@ -89,6 +90,7 @@ record MetadataDelta(
         Math.max(featureLevel, base.featureLevel()),
         skippedVersionCount == 0 ? base.versionGaps() : addVersionGap(base),
         base.featureLevel() < FeatureLevels.SECOND
+                || (featureLevel == 0 && featureLevelTimeMillis != 0)
             ? featureLevelTimeMillis
             : base.secondLevelTimeMillis());
   }

@@ -22,10 +22,20 @@ import org.slf4j.LoggerFactory;
  * ahead. Their rows lack events, so their groups get new ids, and every replica builds them again.
  * See journal/bug-feature-keeps-wrong-horizon.md.
  */
-final class PrematureFeatures {
+public final class PrematureFeatures {
   private static final Logger LOGGER = LoggerFactory.getLogger(PrematureFeatures.class);
 
   private Set<Integer> prematureGroupIds = Set.of();
+
+  /** Returns whether {@code view} ignores events that are retained at {@code timeMillis}. */
+  public static boolean hasPrematureFeature(ViewDefinition view, Catalog catalog, long timeMillis) {
+    for (Feature feature : view.features()) {
+      if (isPremature(feature, catalog, timeMillis)) {
+        return true;
+      }
+    }
+    return false;
+  }
 
   /**
    * Returns {@code catalog} without the groups that this scan and the previous one found premature.
@@ -37,8 +47,7 @@ final class PrematureFeatures {
     List<FeatureGroup> groups = new ArrayList<>(catalog.groups());
     for (FeatureGroup group : catalog.groups()) {
       int groupId = group.definition().id();
-      if (group.definition().features().stream()
-          .anyMatch(each -> isPremature(each, catalog, timeMillis))) {
+      if (hasPrematureFeature(group.definition(), catalog, timeMillis)) {
         ViewDefinition replacement =
             lowerTimes(
                 group.definition(), catalog.nextViewId() + newIds.size(), catalog, timeMillis);

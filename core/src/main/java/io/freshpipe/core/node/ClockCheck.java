@@ -4,6 +4,7 @@ import io.freshpipe.core.control.ClusterMetadata;
 import io.freshpipe.core.control.NodeEntry;
 import io.freshpipe.core.freshness.FreshnessBudget;
 import io.freshpipe.core.freshness.Watermark;
+import io.freshpipe.core.serving.ReadSource;
 import io.freshpipe.core.transport.SuspensionDetector;
 import io.freshpipe.protocol.message.ClockLimits;
 import io.freshpipe.protocol.message.Request.Read;
@@ -29,6 +30,7 @@ final class ClockCheck {
   private static final int MAX_SESSION_WAIT_MILLIS = 50;
 
   private final NodeContext context;
+  private final ReadSource stages;
   private final SuspensionDetector detector;
   private final Read request;
   private final long arrivalNanos;
@@ -37,8 +39,9 @@ final class ClockCheck {
   private int requiredEchoCount;
   private boolean hasRequestedEchoes;
 
-  ClockCheck(NodeContext context, Read request, long arrivalNanos) {
+  ClockCheck(NodeContext context, ReadSource stages, Read request, long arrivalNanos) {
     this.context = context;
+    this.stages = stages;
     this.detector = context.getNetwork().getSuspensionDetector();
     this.request = request;
     this.arrivalNanos = arrivalNanos;
@@ -61,10 +64,27 @@ final class ClockCheck {
     if (!hasRequestedEchoes) {
       hasRequestedEchoes = true;
       askedPeerIds.forEach(peerId -> detector.awaitEcho(peerId, nowNanos, retry));
+      if (remotePeerIds.size() < askedPeerIds.size()) {
+        // If the other machine is down, only a proof from the local peer can end the wait.
+        stages.requestProof();
+      }
+    }
+    if (request.clockCheckMillis() == 0 && areEchoesOverdue(timeoutMillis, nowNanos)) {
+      return false;
     }
     // An answer that is stale in any case waits only for a peer that can still verify its bound.
     return watermark.computeBoundNanos(nowNanos) <= FreshnessBudget.NANOS
         || !listComparablePeerIds(proofNanos, nowNanos).isEmpty();
+  }
+
+  /**
+   * Returns whether a waiting read must fail, since its client may time out first. That client
+   * retries, and states its remaining time once that is short.
+   */
+  boolean needsRetry(long nowNanos) {
+    return request.clockCheckMillis() == 0
+        && request.waitMillis() >= MAX_SESSION_WAIT_MILLIS
+        && areEchoesOverdue(MAX_SESSION_WAIT_MILLIS / 2, nowNanos);
   }
 
   /** Returns the watermark's bound, or the unproven one if that could omit a suspension. */
@@ -102,6 +122,12 @@ final class ClockCheck {
     List<Integer> peerIds = new ArrayList<>(remotePeerIds);
     peerIds.removeIf(id -> !detector.isVerified(id, proofNanos, nowNanos - FreshnessBudget.NANOS));
     return peerIds;
+  }
+
+  private boolean areEchoesOverdue(int delayMillis, long nowNanos) {
+    long delayNanos = TimeUnit.MILLISECONDS.toNanos(delayMillis);
+    return askedPeerIds.stream()
+        .allMatch(id -> detector.computeOverdueNanos(id, nowNanos) > delayNanos);
   }
 
   private int selectTimeoutMillis() {

@@ -1,5 +1,6 @@
 package io.freshpipe.core.node;
 
+import io.freshpipe.core.control.PrematureFeatures;
 import io.freshpipe.core.feature.AnswerComposer;
 import io.freshpipe.core.freshness.FreshnessBudget;
 import io.freshpipe.core.freshness.SourceWatermarks;
@@ -86,7 +87,7 @@ final class ReadQueue implements ReadHandler {
             request.latest() ? nowNanos : Watermark.NO_PROOF,
             nowNanos
                 + TimeUnit.MILLISECONDS.toNanos(Math.min(request.waitMillis(), MAX_WAIT_MILLIS)),
-            new ClockCheck(context, request, nowNanos));
+            new ClockCheck(context, stages, request, nowNanos));
     if (tryAnswer(read, nowNanos)) {
       return;
     }
@@ -221,12 +222,26 @@ final class ReadQueue implements ReadHandler {
               + request.view()
               + " is "
               + view.state());
-    } else if (groups == null || !context.getClusterClock().isTrusted()) {
+    } else if (!context.getClusterClock().isTrusted()) {
+      String blockedReason = stages.getBlockedReason();
+      fail(
+          read,
+          ErrorCode.UNAVAILABLE,
+          (blockedReason == null ? "" : blockedReason + "; ")
+              + "the node has no cluster time until most machines run and their wall clocks agree within 1 s");
+    } else if (groups == null) {
       fail(
           read,
           ErrorCode.UNAVAILABLE,
           Objects.requireNonNullElse(
               stages.getBlockedReason(), "the replica is still building view " + request.view()));
+    } else if (PrematureFeatures.hasPrematureFeature(
+        view.definition(), context.getCatalog(), context.getClusterClock().getUpperTimeMillis())) {
+      fail(
+          read,
+          ErrorCode.UNAVAILABLE,
+          "view %s lacks events until the metadata leader rebuilds it; most wall clocks are or were wrong"
+              .formatted(request.view()));
     } else {
       return tryAnswerFromGroups(read, view.definition(), groups, nowNanos);
     }
@@ -328,7 +343,11 @@ final class ReadQueue implements ReadHandler {
       return isExpired;
     }
     if (read.clockCheck().awaitPeers(watermark, nowNanos, new RowListener(this, read))) {
-      return false;
+      boolean needsRetry = read.clockCheck().needsRetry(nowNanos);
+      if (needsRetry) {
+        fail(read, ErrorCode.BEHIND, "no peer has confirmed that the node was not suspended");
+      }
+      return needsRetry;
     }
     boolean hasPermit = context.getLargeAnswerBudget().hasPermit(nowNanos);
     if (!hasPermit && largeReads.contains(read)) {

@@ -189,9 +189,13 @@ final class HistoryCheck {
         .toList();
   }
 
-  /** A young stream has accepted no event as old as its horizon. */
+  /**
+   * A young stream has accepted no event as old as its horizon. A time far below the first horizon
+   * shows that wrong clocks set one of them, so the stream's age is unknown.
+   */
   static boolean canExcludeEvents(StreamSchema stream, long minEventTime) {
-    return minEventTime > stream.firstHorizon() + stream.computeHorizonMarginMillis();
+    return minEventTime > 0
+        && Math.abs(minEventTime - stream.firstHorizon()) > stream.computeHorizonMarginMillis();
   }
 
   private StreamSchema getStream(Feature feature) {

@@ -34,6 +34,7 @@ public final class SuspensionDetector {
     long verifiedFromNanos = Long.MAX_VALUE;
     long echoNanos;
     long lossDetectedNanos;
+    long lastEchoWaitNanos;
 
     long computeOffsetLimitNanos(long nowNanos) {
       return maxOffsetNanos + Math.ceilDiv(nowNanos - receivedNanos, Watermark.DRIFT_DIVISOR);
@@ -68,6 +69,14 @@ public final class SuspensionDetector {
     }
     listeners.add(new EchoListener(nowNanos, action));
     echoRequestPeerIds.add(peerId);
+  }
+
+  /** Returns how far the oldest wait for a peer's echo exceeds twice the last completed wait. */
+  public long computeOverdueNanos(int peerId, long nowNanos) {
+    PeerClock peer = getPeer(peerId);
+    return peer.listeners.isEmpty()
+        ? 0
+        : nowNanos - peer.listeners.element().addedNanos() - 2 * peer.lastEchoWaitNanos;
   }
 
   public boolean hasEchoRequests() {
@@ -113,6 +122,7 @@ public final class SuspensionDetector {
     peer.receivedNanos = nowNanos;
     peer.echoNanos = stamp.echoNanos();
     while (!peer.listeners.isEmpty() && peer.listeners.element().addedNanos() <= peer.echoNanos) {
+      peer.lastEchoWaitNanos = nowNanos - peer.listeners.element().addedNanos();
       peer.listeners.remove().action().run();
     }
     return hasLoss;

@@ -28,6 +28,7 @@ import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 
 /** A simulated cluster with blocking operations, for tests that script each step. */
@@ -59,7 +60,11 @@ final class DirectedCluster implements AutoCloseable {
   }
 
   DirectedCluster(SimulatedCluster.Shape shape, int featureLevel) {
-    cluster = new SimulatedCluster(new SplittableRandom(1), shape, featureLevel);
+    this(shape, featureLevel, IntUnaryOperator.identity());
+  }
+
+  DirectedCluster(SimulatedCluster.Shape shape, int featureLevel, IntUnaryOperator machineNumbers) {
+    cluster = new SimulatedCluster(new SplittableRandom(1), shape, featureLevel, machineNumbers);
     timeline = cluster.getTimeline();
     timeline.runFor(3 * SECOND);
   }

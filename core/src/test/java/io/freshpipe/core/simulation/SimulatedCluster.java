@@ -18,6 +18,7 @@ import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.IntUnaryOperator;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 
@@ -27,6 +28,7 @@ final class SimulatedCluster implements AutoCloseable {
 
   private final RandomGenerator random;
   private final Shape shape;
+  private final IntUnaryOperator machineNumbers;
   private final Timeline timeline = new Timeline();
   private final SimulatedNetwork network;
   private final LogObserver observer = new LogObserver(timeline);
@@ -52,6 +54,13 @@ final class SimulatedCluster implements AutoCloseable {
   }
 
   SimulatedCluster(RandomGenerator random, Shape shape, int featureLevel) {
+    this(random, shape, featureLevel, IntUnaryOperator.identity());
+  }
+
+  /** {@code machineNumbers} maps a node id to the number in its {@code machine} setting. */
+  SimulatedCluster(
+      RandomGenerator random, Shape shape, int featureLevel, IntUnaryOperator machineNumbers) {
+    this.machineNumbers = machineNumbers;
     this.random = random;
     this.shape = shape;
     network = new SimulatedNetwork(timeline, random, shape.networkDelayNanos());
@@ -88,7 +97,7 @@ final class SimulatedCluster implements AutoCloseable {
     String host = "machine-" + nodeId;
     return new NodeInfo(
         new NodeAddress(nodeId, host + ":4", host + ":3", "http://" + host + ":1", host + ":2"),
-        host,
+        "machine-" + machineNumbers.applyAsInt(nodeId),
         "zone",
         isIndexNode ? NodeRole.INDEX : NodeRole.REPLICA,
         new VersionRange(

@@ -11,6 +11,7 @@ import io.freshpipe.client.OnStale;
 import io.freshpipe.client.ReadOptions;
 import io.freshpipe.client.ReadResult;
 import io.freshpipe.client.ReadStatus;
+import io.freshpipe.core.simulation.SimulatedNetwork.Link;
 import io.freshpipe.protocol.message.Request;
 import io.freshpipe.protocol.message.Response;
 import java.util.ArrayList;
@@ -129,26 +130,64 @@ class SuspendedNodeTest {
     checkAnswerWithinTimeout(40);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {200, 500, 1000})
+  void readOfThePreviousReleaseIsAnsweredWithinALongerTimeout(int timeoutMillis) {
+    checkAnswerWithinTimeout(timeoutMillis);
+  }
+
   @Test
   @ExpectedToFail(
       value = "the previous release's request is the same for every timeout of 50 ms or more",
       withExceptions = TimeoutViolation.class)
-  void readOfThePreviousReleaseIsAnsweredWithinALongerTimeout() {
+  void readOfThePreviousReleaseIsAnsweredWithNoTimeForARetry() {
     checkAnswerWithinTimeout(200);
+
+    checkAnswerWithinTimeout(50);
+  }
+
+  @Test
+  void readOfThePreviousReleaseIsAnsweredAtOnceAfterALongSilence() {
+    checkAnswerWithinTimeout(1000);
+
+    checkAnswerWithinTimeout(50);
+  }
+
+  @Test
+  void readOfThePreviousReleaseIsFreshOnSlowLinks() {
+    for (int peerId : listOtherNodes()) {
+      nodes
+          .cluster
+          .getNetwork()
+          .delayLink(new Link(nodeId, peerId), 200 * MILLISECOND, 60 * SECOND);
+    }
+
+    for (int i = 0; i < 10; i++) {
+      assertThat(readWithRetries(1000).boundNanos()).isLessThan(2 * SECOND);
+    }
   }
 
   private void checkAnswerWithinTimeout(int timeoutMillis) {
     nodes.cutLinks(List.of(nodeId), listOtherNodes());
-    long startNanos = nodes.timeline.getNowNanos();
-    Request read =
-        new Request.Read(
-            1, 0, "card", 1, "c".getBytes(UTF_8), 0, false, Math.min(timeoutMillis, 50));
 
-    assertThat(nodes.sendRequest(nodeId, read)).isInstanceOf(Response.Context.class);
+    assertThat(readWithRetries(timeoutMillis).boundNanos())
+        .isEqualTo(Response.Context.UNPROVEN_BOUND_NANOS);
+  }
 
-    if (nodes.timeline.getNowNanos() - startNanos > timeoutMillis * MILLISECOND) {
-      throw new TimeoutViolation();
+  /** Reads like a client of the previous release whose backoff has reached its limit of 50 ms. */
+  private Response.Context readWithRetries(int timeoutMillis) {
+    long deadlineNanos = nodes.timeline.getNowNanos() + timeoutMillis * MILLISECOND;
+    while (nodes.timeline.getNowNanos() < deadlineNanos) {
+      int waitMillis =
+          (int) Math.min((deadlineNanos - nodes.timeline.getNowNanos()) / MILLISECOND, 50);
+      Request read = new Request.Read(1, 0, "card", 1, "c".getBytes(UTF_8), 0, false, waitMillis);
+      if (nodes.sendRequest(nodeId, read) instanceof Response.Context answer
+          && nodes.timeline.getNowNanos() <= deadlineNanos) {
+        return answer;
+      }
+      nodes.timeline.runFor(50 * MILLISECOND);
     }
+    throw new TimeoutViolation();
   }
 
   private static final class TimeoutViolation extends AssertionError {

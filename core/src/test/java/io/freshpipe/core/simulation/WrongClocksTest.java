@@ -10,6 +10,8 @@ import io.freshpipe.client.WriteResult;
 import io.freshpipe.core.node.Node;
 import io.freshpipe.core.node.NodeInspector;
 import io.freshpipe.core.partition.LogTuning;
+import io.freshpipe.protocol.message.Request;
+import io.freshpipe.protocol.message.Response;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.AutoClose;
@@ -158,6 +160,23 @@ class WrongClocksTest {
     if (reason != null && reason.contains("wall clocks")) {
       throw new InvariantViolation("progress", reason);
     }
+  }
+
+  @Test
+  void readOnANodeWithNoTrustedTimeNamesTheClocks() {
+    nodes = new DirectedCluster(3, 1);
+    nodes.applyPipeline(1, SimulatedPipeline.createFile("card", 1));
+    nodes.waitUntilReady("card", 1);
+    nodes.timeline.runFor(5 * SECOND);
+    nodes.cluster.getMachines().forEach(SimulatedMachine::killProcess);
+    getMachine(2).setWallErrorMillis(1500);
+    List.of(1, 2).forEach(id -> getMachine(id).startProcess());
+    nodes.timeline.runFor(SECOND);
+
+    Response response =
+        nodes.sendRequest(1, new Request.Read(1, 0, "card", 1, new byte[] {1}, 0, false, 0));
+
+    assertThat(((Response.Failure) response).message()).contains("wall clocks");
   }
 
   @Test

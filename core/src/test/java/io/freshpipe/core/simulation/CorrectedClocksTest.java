@@ -1,0 +1,116 @@
+package io.freshpipe.core.simulation;
+
+import static io.freshpipe.core.simulation.Timeline.MILLISECOND;
+import static io.freshpipe.core.simulation.Timeline.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.freshpipe.client.EncodedEvent;
+import io.freshpipe.client.KeyRead;
+import io.freshpipe.client.ReadResult;
+import io.freshpipe.client.ReadStatus;
+import io.freshpipe.client.WriteOptions;
+import io.freshpipe.client.WriteResult;
+import io.freshpipe.core.control.AdminCommand;
+import io.freshpipe.core.control.AdminResult;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+
+/** Times that the metadata stored while all clocks were a day ahead, after their correction. */
+class CorrectedClocksTest {
+  private static final long DAY_MILLIS = 86_400_000;
+  private static final String STREAM =
+      "streams: {accounts: {retention: 1h, fields: {status: string, card: string}, keys: {card: card}}}";
+
+  @AutoClose
+  private final DirectedCluster nodes =
+      new DirectedCluster(SimulatedCluster.Shape.SINGLE_PARTITION, 1);
+
+  @Test
+  void readIsRefusedUntilAPrematureFeatureIsRebuilt() {
+    runWithFastClocks(
+        () -> {
+          nodes.applyPipeline(1, STREAM);
+          applyView(1, "status");
+        });
+    writeEvent("open", 0);
+
+    for (int i = 0; i < 10; i++) {
+      assertThat(readKey())
+          .matches(
+              result ->
+                  result.status() == ReadStatus.REFUSED
+                      || "open".equals(result.features().getValue("status")));
+      nodes.timeline.runFor(500 * MILLISECOND);
+    }
+    assertThat(readKey().status()).isEqualTo(ReadStatus.FRESH);
+  }
+
+  @Test
+  void promotionThatLosesValuesIsRefused() {
+    runWithFastClocks(() -> nodes.applyPipeline(1, STREAM));
+    nodes.timeline.runFor(5 * SECOND);
+    applyView(1, "status");
+    writeEvent("open", 5000 - 3_600_000);
+    nodes.timeline.runFor(10 * SECOND);
+    applyView(2, "card");
+
+    assertThat(nodes.runCommand(1, new AdminCommand.Promote("account", 2)).status())
+        .isEqualTo(AdminResult.Status.CONFLICT);
+  }
+
+  @Test
+  void olderBackfillRowLosesToAFutureDatedEventAfterFinalization() {
+    runWithFastClocks(() -> nodes.runCommand(1, new AdminCommand.FinalizeUpgrade()));
+    nodes.applyPipeline(1, STREAM);
+    applyView(1, "status");
+
+    writeEvent("newer", 2000);
+    nodes.timeline.runFor(3 * SECOND);
+    SimulatedClient client = nodes.connectClient();
+    EncodedEvent row =
+        client.getCore().getEncoder().encode("accounts", createEvent("older", -2000));
+    List<WriteResult> results = new ArrayList<>();
+    client.runOnLoop(
+        () -> client.getCore().writeBackfill(List.of(row), WriteOptions.DEFAULT, results::addAll));
+    nodes.waitUntil(() -> !results.isEmpty());
+    assertThat(results).allMatch(WriteResult::isAcknowledged);
+
+    assertThat(readKey().features().getValue("status")).isEqualTo("newer");
+  }
+
+  private void runWithFastClocks(Runnable action) {
+    nodes.cluster.getMachines().forEach(machine -> machine.setWallErrorMillis(DAY_MILLIS));
+    nodes.timeline.runFor(3 * SECOND);
+    action.run();
+    nodes.timeline.runFor(3 * SECOND);
+    nodes.cluster.getMachines().forEach(machine -> machine.setWallErrorMillis(0));
+    nodes.timeline.runFor(500 * MILLISECOND);
+  }
+
+  private void applyView(int version, String value) {
+    nodes.applyPipeline(
+        1,
+        "views: {account: {version: %d, entity: card, features: {status: {stream: accounts, function: last, value: %s}}}}"
+            .formatted(version, value));
+    nodes.waitUntilReady("account", version);
+  }
+
+  private Map<String, ?> createEvent(String status, long leadMillis) {
+    long eventTime = nodes.timeline.getWallMillis() + leadMillis;
+    return Map.of("event_id", status, "event_time", eventTime, "card", "c", "status", status);
+  }
+
+  private void writeEvent(String status, long leadMillis) {
+    assertThat(
+            nodes.writeEvents(
+                nodes.connectClient(), "accounts", List.of(createEvent(status, leadMillis))))
+        .allMatch(WriteResult::isAcknowledged);
+  }
+
+  private ReadResult readKey() {
+    return nodes.readKey(nodes.connectClient(), new KeyRead("account", "c"));
+  }
+}

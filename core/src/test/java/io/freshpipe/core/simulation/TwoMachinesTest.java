@@ -1,0 +1,79 @@
+package io.freshpipe.core.simulation;
+
+import static io.freshpipe.core.simulation.Timeline.MILLISECOND;
+import static io.freshpipe.core.simulation.Timeline.SECOND;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.freshpipe.protocol.message.Request;
+import io.freshpipe.protocol.message.Response;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** Nodes 1 and 2 share a machine, and node 3 has another. The feature level is 1. */
+class TwoMachinesTest {
+  @AutoClose
+  private final DirectedCluster nodes =
+      new DirectedCluster(
+          SimulatedCluster.Shape.SINGLE_PARTITION, 1, nodeId -> nodeId == 3 ? 2 : 1);
+
+  @Test
+  void readsStayFreshAfterTheOtherMachineCrashes() {
+    nodes.applyPipeline(1, SimulatedPipeline.createFile("card", 1));
+    nodes.waitUntilReady("card", 1);
+
+    getMachine(3).killProcess();
+
+    for (int i = 0; i < 200; i++) {
+      long startNanos = nodes.timeline.getNowNanos();
+      Request read =
+          new Request.Read(1, 0, "card", 1, "c".getBytes(UTF_8), 0, false, 50, 0, 750, false);
+      assertThat(((Response.Context) nodes.sendRequest(1 + i % 2, read)).boundNanos())
+          .isLessThan(SECOND);
+      assertThat(nodes.timeline.getNowNanos() - startNanos)
+          .as("read %d; only the first may wait for an election", i)
+          .isLessThan(i == 0 ? SECOND : 15 * MILLISECOND);
+      nodes.timeline.runFor(17 * MILLISECOND);
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "neither of two clocks is a majority, and peers share no time at level 1",
+      withExceptions = InvariantViolation.class)
+  void nodeRestartsWhileTheClocksDiffer() {
+    restartWithDifferentClocks();
+
+    String reason = findUnreadyReason();
+
+    if (reason != null && reason.contains("wall clocks")) {
+      throw new InvariantViolation("progress", reason);
+    }
+  }
+
+  @Test
+  void restartedNodeIsReadyOnceTheClocksAgree() {
+    restartWithDifferentClocks();
+
+    getMachine(3).setWallErrorMillis(0);
+
+    nodes.waitUntil(() -> findUnreadyReason() == null);
+  }
+
+  private void restartWithDifferentClocks() {
+    getMachine(3).setWallErrorMillis(1500);
+    nodes.timeline.runFor(3 * SECOND);
+    getMachine(1).killProcess();
+    getMachine(1).startProcess();
+    nodes.timeline.runFor(15 * SECOND);
+  }
+
+  private String findUnreadyReason() {
+    return nodes.cluster.findProcess(1).getNode().findUnreadyReason();
+  }
+
+  private SimulatedMachine getMachine(int nodeId) {
+    return nodes.cluster.getMachines().get(nodeId - 1);
+  }
+}
