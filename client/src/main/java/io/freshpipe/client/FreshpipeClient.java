@@ -474,15 +474,15 @@ public final class FreshpipeClient implements AutoCloseable {
   }
 
   /**
-   * Waits for live writes for up to 5 s, or {@code maxBlock} if that is less. Then ends the
-   * remaining writes as {@code UNKNOWN} and the remaining reads as their timeout would.
+   * Waits for live writes for up to 5 s, except on the client's event loop. Then ends the remaining
+   * writes as {@code UNKNOWN} and the remaining reads as their timeout would.
    */
   @Override
   @SuppressWarnings(
       "FutureReturnValueIgnored") // The task fails only if the event loop has stopped.
   public void close() {
     if (!driver.isOnEventLoop()) {
-      liveBuffer.awaitEmpty(Math.min(maxBlockNanos, MAX_CLOSE_DELAY.toNanos()));
+      liveBuffer.awaitEmpty(MAX_CLOSE_DELAY.toNanos());
     }
     driver.submit(future -> driver.stop());
     if (ownedGroup != null) {

@@ -39,9 +39,14 @@ final class WriteBuffer {
     freeBytes.release(byteCount);
   }
 
+  /** An interrupt from before the call does not end the wait, and stays pending. */
   void awaitEmpty(long timeoutNanos) {
+    boolean wasInterrupted = Thread.interrupted();
     if (reserveBytes(capacityBytes, timeoutNanos)) {
       releaseBytes(capacityBytes);
+    }
+    if (wasInterrupted) {
+      Thread.currentThread().interrupt();
     }
   }
 

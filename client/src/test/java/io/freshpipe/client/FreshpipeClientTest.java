@@ -22,6 +22,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class FreshpipeClientTest {
@@ -207,5 +209,21 @@ class FreshpipeClientTest {
                 .getSSLParameters()
                 .getEndpointIdentificationAlgorithm())
         .isEqualTo("HTTPS");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"PT0S, false", "PT60S, true"})
+  void closeSendsBufferedWrites(Duration maxBlock, boolean isInterrupted) {
+    // The write is still buffered, since the client has no routing table yet.
+    FreshpipeClient client = createBuilder().maxBlock(maxBlock).build();
+    CompletableFuture<WriteResult> result = client.write("payments", createEvent("a"));
+    if (isInterrupted) {
+      Thread.currentThread().interrupt();
+    }
+
+    client.close();
+
+    assertThat(Thread.interrupted()).isEqualTo(isInterrupted);
+    assertThat(result.join().status()).isEqualTo(WriteStatus.ACCEPTED);
   }
 }
