@@ -9,4 +9,4 @@
 
 **Cost.** History that never fits, as on a smaller replacement disk, stays on two replicas for that much longer. `drain` does not wait.
 
-**Test.** `ResourceShortageTest.diskThatIsFullForLessThanTheReplacementDelayKeepsItsReplica`.
+**Test.** `BrieflyFullDiskTest`.

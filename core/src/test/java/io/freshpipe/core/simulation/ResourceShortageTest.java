@@ -5,7 +5,6 @@ import static io.freshpipe.core.simulation.Timeline.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.freshpipe.client.WriteResult;
-import io.freshpipe.core.control.Placement;
 import io.freshpipe.core.partition.LogTuning;
 import io.freshpipe.core.runtime.WorkClass;
 import java.util.List;
@@ -62,19 +61,6 @@ class ResourceShortageTest {
   }
 
   @Test
-  void diskThatIsFullForLessThanTheReplacementDelayKeepsItsReplica() {
-    Placement placement = fixture.cluster.getNewestMetadata().getPlacement(0);
-    SimulatedMachine machine = restartBehindOnFullDisk();
-
-    fixture.timeline.runFor(REPLACEMENT_DELAY_MILLIS * MILLISECOND / 2);
-    machine.getDisk().getFiles().setCapacityBytes(1L << 40);
-    fixture.timeline.runFor(2 * REPLACEMENT_DELAY_MILLIS * MILLISECOND);
-
-    assertThat(fixture.cluster.getNewestMetadata().getPlacement(0)).isEqualTo(placement);
-    assertThat(areHostsReady()).isTrue();
-  }
-
-  @Test
   void nodeThatStartsOnAFullDiskNamesIt() {
     fixture.applyPipeline(
         1,
@@ -87,7 +73,12 @@ class ResourceShortageTest {
             features: {event_count: {stream: payments, function: count, window: 1h}}
         """);
     fixture.waitUntilReady("activity", 1);
-    SimulatedMachine machine = restartBehindOnFullDisk();
+    SimulatedMachine machine = hosts.getLast();
+    machine.killProcess();
+    startWrite(5000);
+    fixture.timeline.runFor(10 * SECOND);
+    machine.getDisk().getFiles().setCapacityBytes(0);
+    machine.startProcess();
 
     fixture.timeline.runFor(5 * SECOND);
 
@@ -102,16 +93,6 @@ class ResourceShortageTest {
   @Test
   void readyNodesAcknowledgeWithinASecondAlthoughIdsLoadSlowly() throws TimeoutException {
     restartHostsAndAwaitWrite(8 * SECOND);
-  }
-
-  private SimulatedMachine restartBehindOnFullDisk() {
-    SimulatedMachine machine = hosts.getLast();
-    machine.killProcess();
-    startWrite(5000);
-    fixture.timeline.runFor(10 * SECOND);
-    machine.getDisk().getFiles().setCapacityBytes(0);
-    machine.startProcess();
-    return machine;
   }
 
   private void replaceDiskAndAwaitThreeCopies(long capacityBytes) throws TimeoutException {
