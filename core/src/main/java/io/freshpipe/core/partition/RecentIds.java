@@ -14,6 +14,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -96,7 +97,8 @@ final class RecentIds {
   private long newestSeconds;
   private long horizonMillis = Long.MIN_VALUE;
   private EvictionLimit evictionLimit = new EvictionLimit(0, 0);
-  private long memoryBytes;
+  // The event loop reads it while a worker loads the table.
+  private final AtomicLong memoryBytes = new AtomicLong();
   private int nextSweptShard;
 
   // Keeps the compiler from removing the loads of prefetchSlots.
@@ -302,7 +304,7 @@ final class RecentIds {
         return;
       }
       batchTags[shardIndex] = new char[shards[shardIndex].length / SLOT_LONGS];
-      memoryBytes += (long) batchTags[shardIndex].length * Character.BYTES;
+      memoryBytes.addAndGet((long) batchTags[shardIndex].length * Character.BYTES);
     }
     batchTags[shardIndex][slot / SLOT_LONGS] = (char) tag;
   }
@@ -500,7 +502,7 @@ final class RecentIds {
   }
 
   long getMemoryBytes() {
-    return memoryBytes;
+    return memoryBytes.get();
   }
 
   private void prefetchSlots(long[] identities, int startIndex, int endIndex) {
@@ -541,7 +543,7 @@ final class RecentIds {
       shards[shardIndex] = new long[length];
       fieldsHashes[shardIndex] = new int[slotCount];
       batchTags[shardIndex] = NO_TAGS;
-      memoryBytes -= (long) oldTags.length * Character.BYTES;
+      memoryBytes.addAndGet(-((long) oldTags.length * Character.BYTES));
     }
     // No probe sequence crosses freeSlot, so from there each entry moves only into visited slots.
     for (int i = 0, slot = freeSlot; i < oldSlots.length; i += SLOT_LONGS) {
@@ -550,7 +552,8 @@ final class RecentIds {
       }
       slot = getNextSlot(slot, oldSlots);
     }
-    memoryBytes += (long) (length - oldSlots.length) * (Long.BYTES + Integer.BYTES / SLOT_LONGS);
+    memoryBytes.addAndGet(
+        (long) (length - oldSlots.length) * (Long.BYTES + Integer.BYTES / SLOT_LONGS));
     usedSlotCounts[shardIndex] = keptCount;
   }
 

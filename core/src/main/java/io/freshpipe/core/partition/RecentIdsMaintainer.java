@@ -62,7 +62,8 @@ final class RecentIdsMaintainer {
   }
 
   long getMemoryBytes() {
-    return table == null ? 0 : table.getMemoryBytes();
+    RecentIds ids = table == null ? loadingTable : table;
+    return ids == null ? 0 : ids.getMemoryBytes();
   }
 
   /** Returns the offset after which a load needs history. */

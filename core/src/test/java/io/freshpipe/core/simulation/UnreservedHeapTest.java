@@ -9,6 +9,7 @@ import io.freshpipe.client.WriteStatus;
 import io.freshpipe.core.control.AdminCommand;
 import io.freshpipe.core.node.NodeInspector;
 import io.freshpipe.core.partition.LogTuning;
+import io.freshpipe.core.partition.ResourceLimits;
 import io.freshpipe.core.runtime.HeapBudget;
 import java.util.List;
 import java.util.Map;
@@ -73,6 +74,24 @@ class UnreservedHeapTest {
                     NodeInspector.getLimits(machine.getProcess().getNode()).getRecentIdBytes()))
         .isLessThan(5000 * 20);
     writeEvents(events.subList(0, 100), WriteStatus.DUPLICATE);
+  }
+
+  @Test
+  void idsCountWhileTheyLoad() {
+    startCluster(1, 256 << 20);
+    writeEvents(createEvents("c", "", 20_000), WriteStatus.ACCEPTED);
+    fixture.timeline.runFor(SECOND);
+    SimulatedMachine machine = fixture.cluster.getMachines().getFirst();
+    machine.killProcess();
+    machine.setExtraDiskNanos(200 * MILLISECOND);
+    machine.startProcess();
+    ResourceLimits limits = NodeInspector.getLimits(machine.getProcess().getNode());
+
+    fixture.waitUntil(() -> limits.getRecentIdBytes() > 0);
+    long firstBytes = limits.getRecentIdBytes();
+    fixture.timeline.runFor(5 * SECOND);
+
+    assertThat(firstBytes).isLessThan(limits.getRecentIdBytes() / 2);
   }
 
   private void startCluster(int partitionCount, long heapBytes) {
