@@ -46,6 +46,9 @@ final class BaseExporter {
       return BaseOffer.NONE;
     }
     LiveRows rows = views.findExportableRows(request.viewId(), request.partition());
+    if (rows == null) {
+      views.recordMissingExport(request.viewId());
+    }
     long offset = rows == null ? BaseOffer.NOT_READY : prepareBase(request, rows, log, nowNanos);
     String diskProblem = findDiskProblem(rows);
     if (diskProblem != null && (offset == BaseOffer.NOT_READY || request.hasLoadFailed())) {

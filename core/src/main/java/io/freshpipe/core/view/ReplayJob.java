@@ -37,6 +37,7 @@ final class ReplayJob implements JobThrottle {
   private boolean isActive;
   private boolean hasLagged;
   private boolean isPreempted;
+  private boolean finishesOnSlack;
   private long recoveryDeadlineNanos = Long.MAX_VALUE;
   private int attachedCount;
   private Runnable detachmentListener = () -> {};
@@ -106,7 +107,12 @@ final class ReplayJob implements JobThrottle {
    * keep up is not needed, and catches up on slack.
    */
   boolean isRequired() {
-    return state == ViewState.READY && !hasLagged;
+    return state == ViewState.READY && !hasLagged && !finishesOnSlack;
+  }
+
+  /** Sets whether the replay stays throttled although index nodes have made its version READY. */
+  void setFinishesOnSlack(boolean finishesOnSlack) {
+    this.finishesOnSlack = finishesOnSlack;
   }
 
   boolean isPaused() {

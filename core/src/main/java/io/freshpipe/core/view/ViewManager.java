@@ -174,6 +174,9 @@ public final class ViewManager {
       view.job()
           .limitInactiveRecovery(!hasActiveRecovery && view.isRecovering(), host.getNowNanos());
       view.job().setHasSlack(hasSlack);
+      if (view.isAttached()) {
+        view.job().setFinishesOnSlack(false);
+      }
       boolean hasTurn = (housekeepingCount + view.job().getViewId()) % turnCount == 0;
       if (hasTurn || !view.isFinished()) {
         steps.execute(() -> runViewHousekeeping(view));
@@ -304,6 +307,14 @@ public final class ViewManager {
     return view == null ? null : getReplica(view, partition).createReport();
   }
 
+  /** Records that an index copy waits for rows. It leaves no slack for them meanwhile. */
+  public void recordMissingExport(int viewId) {
+    LocalView view = views.get(viewId);
+    if (view != null) {
+      view.job().setFinishesOnSlack(false);
+    }
+  }
+
   /** Returns a program's rows if they are live, and its replay is not paused. */
   public @Nullable LiveRows findExportableRows(int viewId, int partition) {
     LocalView view = views.get(viewId);
@@ -397,6 +408,11 @@ public final class ViewManager {
             : (double) partitions.size() / host.getPartitionCount();
     if (job.isActive() && !entry.active()) {
       partitions.values().forEach(stages -> stages.groups().recordDeactivation());
+    }
+    if (!host.hasIndexNodes()) {
+      job.setFinishesOnSlack(false);
+    } else if (job.isShared()) {
+      job.setFinishesOnSlack(job.isCompiled() && !view.isAttached());
     }
     job.setActive(entry.active());
     job.update(entry.state(), entry.maxReplayRate() * share);
