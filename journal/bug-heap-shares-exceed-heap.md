@@ -38,10 +38,13 @@ A dump during the same load then had 201 MiB, though with only 41 MiB of ids.
 
 **Its cost.** On a full heap, tasks of one kind run one at a time, and a second large HTTP body gets 503 sooner. A read allocates three more small objects.
 
-**Open.** The minimums and the queues of Kafka, the binary protocol and the WAL do not yield. With the ids and the log's tail both at their limits, their
-sum still exceeds a heap of 400 MiB. No load has shown that. A table of ids is not counted while it loads.
+**Third fix.** The one piece of each kind kept its size on a full heap. Folds, merges of history and the WAL's backlog now shrink with their shares, which
+costs more passes. A table of ids counts while it loads (`UnreservedHeapTest#idsCountWhileTheyLoad`).
+
+**Open.** The queues of Kafka and the binary protocol, the lookup cache, and a merge or load of one large row do not yield. With the ids and the log's tail both
+at their limits, the sum of all limits still exceeds a heap of 400 MiB. No load has shown that.
 
 **Tests.** `EndedCallHeapTest`, `HeapShareSumTest`, `ResidentHeapTest`, `RequestMemoryTest#residentDataRefusesOnlyARequestThatNeedsItsMemory` and
 `HttpListenerTest#onlyOneMaximalBodyFitsWhileOtherSharesHoldTheHeap`. `allSharesFitInTheHeapTogether` added the shares' maximums, which shares that yield
 never reach together. It moved to `HeapShareSumTest`, and adds the same terms after tasks have reserved all that they can.
-`minimumSharesFitBesideMaximalResidentData` is expected to fail.
+`binaryRequestsAndTheLookupCacheFitBesideThose` is expected to fail.

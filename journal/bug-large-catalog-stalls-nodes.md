@@ -25,6 +25,23 @@ four were profiled for a part of the time.
 With 96, the first second had a stall of 1.6 s. Live traffic comes first, so the limit is 32. Once the log is sealed, about five
 views finish a second, within the least allowance that admission gives. The tester's limit of 100 s is therefore not met.
 
+## Work that grew with views and partitions
+
+| work on the event loop | change |
+| --- | --- |
+| Planning visited all row stores in one step, and did so every 100 ms while chains were above their target. | 1,024 stores have a turn in each housekeeping. Planning visits those with work, or with a large share of the chains. `ManyStoresTest` counts the visits. |
+| The passes over all views' replicas were one step. | Each view is a step, and skips its finished replicas. |
+| Each partition's report searched all views for inactive ones. | They have a list. |
+
+Cost: with 60,000 stores, a due merge or a busy key is found after up to 6 s instead of 3 s.
+
+In single profiled runs on a loaded host, 478 views were `READY` after 100 s before these changes, with 2 failed requests, and 586 after, with none.
+A run between them, without the skip, had 396 and 1, so the noise is as large as the gain.
+
+**Open.** The three cores are saturated, so replay gets about its least allowance: 7 s of CPU time in 100 s, for 60 small folds a view. Each change of the catalog
+is still sent whole, and decoded on every event loop; `LargeCatalogTest#changeOfOneViewDoesNotSendTheOthers` is expected to fail. A fix needs a new format
+of deltas. A scrape of the metrics, and eviction at `memory_limit`, still visit every store.
+
 ## Cost
 
 A 33rd replay waits for an earlier one, even if that has a low rate cap. `replay pause` frees its turn.

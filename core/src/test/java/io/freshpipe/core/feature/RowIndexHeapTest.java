@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Rows and the indexes of bases are off the heap, but the indexes of chains are on it. */
 class RowIndexHeapTest {
@@ -76,6 +77,26 @@ class RowIndexHeapTest {
       assertThat(threads.getCurrentThreadAllocatedBytes() - startBytes).isLessThan(HEAP_BYTES);
       assertThat(reopened.getIndexBytes()).isGreaterThan(HEAP_BYTES);
       assertThat(reopened.getSizeBytes()).isEqualTo(base.getSizeBytes());
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The index of a base is never evicted",
+      withExceptions = AssertionError.class)
+  void baseIndexStaysWithinTheMemoryLimit() {
+    long limitBytes = 64 << 10;
+    try (TestView limitedView =
+        new TestView(new TestRows(view.rows.getProgram(), limitBytes, 1 << 30))) {
+      limitedView.applyEvents(
+          NOW,
+          IntStream.range(0, 5000)
+              .mapToObj(index -> TestEvent.createLive(LONG_PREFIX + index, NOW))
+              .toList());
+      limitedView.rows.compactRows(NOW);
+      limitedView.rows.runHousekeeping(1);
+
+      assertThat(limitedView.rows.memory.getUsedBytes()).isLessThanOrEqualTo(limitBytes);
     }
   }
 

@@ -21,6 +21,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Many views or expressions cause no long step, and are readable once they are {@code READY}. */
 class LargeCatalogTest {
@@ -89,6 +90,23 @@ class LargeCatalogTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "Each change of the catalog sends all of it to every node's event loop",
+      withExceptions = CatalogResentException.class)
+  void changeOfOneViewDoesNotSendTheOthers() {
+    long smallCatalogBytes = measureApplyBytes("first");
+    test.applyPipeline(
+        1, "views: {" + repeatEntry("view_#: {version: 1, " + FEATURES + "}", 300) + "}");
+    test.waitUntil(() -> getCatalog().views().stream().allMatch(LargeCatalogTest::isReady));
+
+    long largeCatalogBytes = measureApplyBytes("last");
+
+    if (largeCatalogBytes > 3 * smallCatalogBytes) {
+      throw new CatalogResentException(largeCatalogBytes + " bytes, after " + smallCatalogBytes);
+    }
+  }
+
+  @Test
   void versionThatReplaysNothingWaitsForNoReplay() {
     String views = repeatEntry("view_#: {version: 1, " + FEATURES + "}", 40);
     Catalog catalog = PipelineCompiler.apply(getCatalog(), "views: {" + views + "}", 0).catalog();
@@ -116,6 +134,28 @@ class LargeCatalogTest {
       assertThat(compiler.runSlice()).isNull();
     }
     assertThat(compiler.runSlice()).isNotNull();
+  }
+
+  private static final class CatalogResentException extends RuntimeException {
+    private static final long serialVersionUID = 1;
+
+    CatalogResentException(String message) {
+      super(message);
+    }
+  }
+
+  /** Returns what all nodes send until a new view is {@code READY}. */
+  private long measureApplyBytes(String view) {
+    long startBytes = sumSentBytes();
+    test.applyPipeline(1, "views: {%s: {version: 1, %s}}".formatted(view, FEATURES));
+    test.waitUntilReady(view, 1);
+    return sumSentBytes() - startBytes;
+  }
+
+  private long sumSentBytes() {
+    return test.cluster.getMachines().stream()
+        .mapToLong(machine -> machine.getProcess().getNode().collectMetrics().sentFrameBytes())
+        .sum();
   }
 
   private void assertAnswersAtOnce(int version) {

@@ -59,7 +59,8 @@ class ProjectionWorkersTest {
 
     machine.setCongested(true);
     setWorkersStalled(WorkClass.SEALING, false);
-    fixture.timeline.runFor(SECOND / 5);
+    // After a longer time, the copies would change their feeder.
+    fixture.timeline.runFor(20 * MILLISECOND);
 
     assertThat(machine.getProcess().getNode().collectMetrics().sentFrameBytes() - startBytes)
         .isLessThan((indexNodeCount + 1L) * FEATURE_COUNT * NOTE.length());

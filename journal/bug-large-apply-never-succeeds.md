@@ -1,0 +1,13 @@
+# A large `apply` never succeeded
+
+Found by an independent tester (a model), by reading. On three shared cores, a file of 0.9 MB with 9,000 distinct expressions got 503 eight times in a row.
+
+The metadata leader drops a command after 10 s. Each attempt parsed every expression again, several times. The leader now caches up to 65,536 analyses,
+so an attempt that times out still makes progress. In one run, the sixth attempt got 200, after about 55 s.
+
+Rejected: committing the command whenever it finishes. Later commands would wait for it, and the caller would still never see a success.
+
+Cost: about 7 MB of heap if the cache is full, by estimate. The caller must still repeat the command, the 503 does not name this cause, and a `promote`
+waits while a file is checked.
+
+Test: `AnalysisCacheTest`.
