@@ -179,6 +179,13 @@ final class PendingRead {
       graceEndsAt = now + GRACE_PERIOD_NANOS;
       return false;
     }
+    // The grace period is for silent replicas, not for one whose fresh answer is being verified.
+    long maxBoundNanos = options.maxStaleness().toNanos();
+    for (ReadAttempt attempt : pendingAttempts.values()) {
+      if (attempt.getSentAt() < graceEndsAt && attempt.hasUnverifiedAnswerWithin(maxBoundNanos)) {
+        return false;
+      }
+    }
     if (options.onStale() == OnStale.MARK) {
       return haveAllResponded() || now >= graceEndsAt;
     }

@@ -65,8 +65,13 @@ final class ReadAttempt {
     return unverifiedAnswer != null;
   }
 
+  boolean hasUnverifiedAnswerWithin(long maxBoundNanos) {
+    return unverifiedAnswer != null && unverifiedAnswer.boundNanos() <= maxBoundNanos;
+  }
+
+  /** Returns whether the answer of a replica that does not lag needs only the readings. */
   boolean isAwaitingReadings() {
-    return unverifiedAnswer != null && !isResent;
+    return hasUnverifiedAnswerWithin(ReplicaSelector.LAG_THRESHOLD_NANOS) && !isResent;
   }
 
   int getAnswerBytes() {
@@ -89,7 +94,7 @@ final class ReadAttempt {
     } else {
       responseHandler.accept(response);
     }
-    if (isAwaitingReadings()) {
+    if (unverifiedAnswer != null && !isResent) {
       // The delay grows with the round trip, so that resends do not double an overload.
       long delayNanos = PendingRead.OVERDUE_DELAY_NANOS + roundTripNanos;
       timer.scheduleAt(now + Math.min(delayNanos, (deadline - now) / 4));

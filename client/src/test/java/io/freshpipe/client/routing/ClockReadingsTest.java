@@ -96,16 +96,39 @@ class ClockReadingsTest {
     assertThat(result.error()).contains("the age is unknown");
   }
 
+  @Test
+  void staleAnswerDelaysNoHedgeWhileItIsVerified() {
+    node.bound = 3 * SECOND;
+    peers.forEach(peer -> peer.delay = 10 * MILLISECOND);
+
+    assertThat(readKey(16).status()).isEqualTo(ReadStatus.FRESH);
+  }
+
+  @Test
+  void freshAnswerIsVerifiedAfterTheGracePeriod() {
+    node.bound = 3 * SECOND;
+    node.beforeRead = () -> node.isPaused = true;
+    peers.get(0).delay = 60 * MILLISECOND;
+    cluster.scheduleTask(MILLISECOND, () -> cluster.getNode(3).isPaused = true);
+
+    assertThat(readKey(200, OPTIONS.withTimeout(Duration.ofSeconds(1))).status())
+        .isEqualTo(ReadStatus.FRESH);
+  }
+
   private void assertNodeChecksItsClock() {
     assertThat(readKey(20).status()).isEqualTo(ReadStatus.FRESH);
     assertThat(node.reads).map(Request.Read::checksClockLimits).containsExactly(true, false);
   }
 
   private ReadResult readKey(long timeoutMillis) {
+    return readKey(timeoutMillis, OPTIONS);
+  }
+
+  private ReadResult readKey(long timeoutMillis, ReadOptions options) {
     DecisionContext decision =
         cluster.awaitResult(
             timeoutMillis,
-            callback -> cluster.core.read(List.of(new KeyRead("cards", "c-1")), OPTIONS, callback));
+            callback -> cluster.core.read(List.of(new KeyRead("cards", "c-1")), options, callback));
     return decision.results().get(0);
   }
 }
