@@ -13,6 +13,8 @@ be gone, so no order that prefers it gives equal answers on all replicas. `final
 
 **Why stored rows cannot be corrected.** Take a future-dated event C, a row B dated before it, and a correct event U between C's acceptance and B's time. c74e9a4 stores the
 same row for C, B and for C, U, B, and after retention the same history. `last` must be C in the first case, and must not be in the second. No function of that state gives both.
+The same holds for a row that is imported after finalization, and dated between B and C: it must lose in the first case and win in the second, and it adds nothing about U.
+The proof does not cover a key that had no row such as B before finalization. That case needs the first design below.
 
 Two designs would cover more, and were not built:
 

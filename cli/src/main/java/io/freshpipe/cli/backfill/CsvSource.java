@@ -5,6 +5,7 @@ import io.freshpipe.client.InputProperty;
 import io.freshpipe.client.InvalidInputException;
 import java.io.IOException;
 import java.io.Reader;
+import java.nio.file.Files;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -45,6 +46,7 @@ final class CsvSource implements RowSource {
   private final SourceFile file;
   private final Header header;
   private final DecimalMarkDetector decimalMarks;
+  private final LineEndReader lines;
   private final JsonParser parser;
   private CsvColumns columns;
   private long rowLine;
@@ -72,7 +74,8 @@ final class CsvSource implements RowSource {
     if (isPadded && file.options().stringMode != InputOptions.StringMode.VERBATIM) {
       csv = csv.with(CsvReadFeature.TRIM_SPACES);
     }
-    this.parser = csv.createParser(reader);
+    this.lines = new LineEndReader(reader);
+    this.parser = csv.createParser(lines);
     try (JsonParser sample = csv.createParser(prefix.substring(header.length()))) {
       sampleRows(sample, /* isWholeFile= */ prefix.length() < RowSources.MAX_ROW_LENGTH);
     }
@@ -131,6 +134,15 @@ final class CsvSource implements RowSource {
   }
 
   private Row createRow(List<@Nullable String> cells) throws IOException {
+    if (lines.hasEndedWithinLine() && !Files.isRegularFile(file.path())) {
+      return new Row(
+          rowLine,
+          0,
+          () -> {
+            throw new InvalidInputException(
+                "the pipe ended with no line ending, so this row may be incomplete; if it is complete, append one, or import a file");
+          });
+    }
     decimalMarks.checkRow(columns, cells, rowLine);
     long characterCount = 0;
     for (String cell : cells) {

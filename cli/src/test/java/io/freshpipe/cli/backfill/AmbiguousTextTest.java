@@ -175,7 +175,7 @@ final class AmbiguousTextTest {
     assertThat(readText(text, "amount")).containsExactly("1.25");
 
     List<String> amounts =
-        readText(text + "b\tTIME\tc\t\"12,50\"\t".replace("\t", delimiter), "amount");
+        readText(text + "b\tTIME\tc\t\"12,50\"\t\n".replace("\t", delimiter), "amount");
     assertThat(amounts.getFirst()).contains("--decimal-mark");
     assertThat(amounts.getLast()).isEqualTo("12.5");
     assertThat(readInputThroughPipe("amount")).isEqualTo(amounts);
@@ -193,6 +193,19 @@ final class AmbiguousTextTest {
     assertThat(amounts.getFirst()).contains("--decimal-mark");
     assertThat(amounts.getLast()).isEqualTo("12.5");
     assertThat(readInputThroughPipe("amount")).isEqualTo(amounts);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"\n", "\r\n", "\r"})
+  void lastRowOfAPipeNeedsALineEnding(String lineEnding) throws IOException, InterruptedException {
+    String text =
+        "event_id,event_time,card_id,amount\na,TIME,c,1\nb,TIME,c,25".replace("\n", lineEnding);
+    assertThat(readText(text, "amount")).containsExactly("1.0", "25.0");
+
+    assertThat(readInputThroughPipe("amount"))
+        .satisfiesExactly(
+            amount -> assertThat(amount).isEqualTo("1.0"),
+            error -> assertThat(error).contains("no line ending"));
   }
 
   @Test
