@@ -234,3 +234,25 @@ tests:
         exp_alerts:
           - exp_labels: {severity: warning, stream: s}
             exp_annotations: {summary: "Events of s reuse an id with other fields, and are discarded."}
+
+  - interval: 1m
+    input_series:
+      - {series: 'freshpipe_history_missing_offsets{instance="a"}', values: NaN NaN NaN NaN NaN NaN NaN NaN NaN NaN NaN NaN}
+      - {series: 'freshpipe_history_missing_offsets{instance="b"}', values: 0x30}
+    alert_rule_test:
+      - eval_time: 11m
+        alertname: FreshpipeNodeNotReady
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: a}
+            exp_annotations: {summary: "a has not been ready since its start."}
+
+  - interval: 1m
+    input_series:
+      - {series: 'freshpipe_http_reads_total{job="a",status="REFUSED"}', values: 0+60x30}
+      - {series: 'freshpipe_http_reads_total{job="b",status="REFUSED"}', values: 0x23 9x6}
+    alert_rule_test:
+      - eval_time: 25m
+        alertname: FreshpipeReadsRefused
+        exp_alerts:
+          - exp_labels: {severity: critical, job: a}
+            exp_annotations: {summary: "HTTP reads are refused."}

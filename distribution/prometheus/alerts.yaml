@@ -9,6 +9,21 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} cannot be scraped."
 
+      # Only NaN differs from itself.
+      - alert: FreshpipeNodeNotReady
+        expr: freshpipe_history_missing_offsets != freshpipe_history_missing_offsets
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has not been ready since its start."
+
+      - alert: FreshpipeReadsRefused
+        expr: sum by (job) (rate(freshpipe_http_reads_total{status="REFUSED"}[2m])) > 0
+        for: 3m
+        labels: {severity: critical}
+        annotations:
+          summary: "HTTP reads are refused."
+
       - alert: FreshpipeWatermarkOverBudget
         expr: freshpipe_watermark_age_seconds{stage="index"} > 2
         for: 30s

@@ -4,9 +4,13 @@ import io.freshpipe.cli.CommandException;
 import io.freshpipe.cli.admin.ApiClient;
 import io.freshpipe.cli.admin.ClientOptions;
 import io.freshpipe.cli.admin.ProgressLine;
+import io.freshpipe.client.Backfill;
 import io.freshpipe.client.FreshpipeClient;
 import io.freshpipe.protocol.catalog.Catalog;
 import io.freshpipe.protocol.catalog.StreamSchema;
+import io.freshpipe.protocol.message.MetadataVersions;
+import io.freshpipe.protocol.message.RoutingTable;
+import io.freshpipe.protocol.message.VersionGap;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -58,13 +62,11 @@ public final class BackfillCommand implements Callable<Integer> {
         ProgressLine progress = new ProgressLine(options.getErr())) {
       report = new ImportReport(progress, isDryRun);
       StreamSchema schema = getSchema(client);
-      new Importer(
-              client.beginBackfill(),
-              () -> refreshSchema(client, schema),
-              inputOptions,
-              report,
-              isDryRun)
+      Backfill backfill = client.beginBackfill();
+      long startVersion = client.getRoutingTable().metadataVersion();
+      new Importer(backfill, () -> refreshSchema(client, schema), inputOptions, report, isDryRun)
           .importFiles(dataFiles);
+      requireRowsKept(client.getRoutingTable(), startVersion);
     }
     options.printResult(report.toJson(), report::formatSummary);
     return report.hasFailures() ? ExitCode.SOFTWARE : ExitCode.OK;
@@ -98,5 +100,17 @@ public final class BackfillCommand implements Callable<Integer> {
     var _ = client.newEventBuilder(schema.name());
     StreamSchema current = client.getRoutingTable().catalog().findStream(schema.name());
     return current != null && current.id() == schema.id() ? current : schema;
+  }
+
+  /** Fails if acknowledged rows may have been discarded since the import began. */
+  private static void requireRowsKept(RoutingTable table, long startVersion) {
+    boolean isRestored =
+        MetadataVersions.getRestoreEpoch(table.metadataVersion())
+                != MetadataVersions.getRestoreEpoch(startVersion)
+            || VersionGap.isSkipped(table.versionGaps(), startVersion);
+    if (isRestored) {
+      throw new CommandException(
+          "the cluster was restored from a backup during the import, so its earlier rows may be gone. Run the same command again; imported rows count once.");
+    }
   }
 }

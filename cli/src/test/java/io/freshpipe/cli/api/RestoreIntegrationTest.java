@@ -17,12 +17,14 @@ import io.freshpipe.protocol.message.MetadataVersions;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
+import java.io.Writer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
+import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tools.jackson.databind.JsonNode;
@@ -92,6 +94,34 @@ class RestoreIntegrationTest {
                   .at("/results/0/features/count_1d")
                   .asInt())
           .isEqualTo(2);
+    }
+  }
+
+  @Test
+  void importFailsIfItsEarlierRowsMayBeGone() throws Exception {
+    try (ClusterFixture fixture = new ClusterFixture(directory)) {
+      fixture.startCluster();
+      LocalCluster cluster = fixture.getCluster();
+
+      long eventTime = System.currentTimeMillis() - 60_000;
+      Path pipe = directory.resolve("pipe");
+      assertThat(new ProcessBuilder("mkfifo", pipe.toString()).start().waitFor()).isZero();
+      var backfill =
+          new FutureTask<>(() -> fixture.runCommand("backfill", "payments", pipe.toString()));
+      Thread.ofPlatform().daemon().start(backfill);
+
+      try (Writer writer = Files.newBufferedWriter(pipe)) {
+
+        cluster.stopAllNodes();
+        Instant time = Instant.now();
+        cluster.getNodes().forEach(node -> assertThat(runRestore(node, time)).startsWith("Marked"));
+        cluster.startAllNodes();
+
+        writer.write(ClusterFixture.createPayment("last", eventTime, "c") + "\n");
+      }
+
+      assertThat(backfill.get().exitCode()).isOne();
+      assertThat(backfill.get().errors()).contains("restored from a backup during the import");
     }
   }
 

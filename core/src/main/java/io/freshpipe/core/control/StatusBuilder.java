@@ -1,5 +1,6 @@
 package io.freshpipe.core.control;
 
+import io.freshpipe.core.freshness.FreshnessBudget;
 import io.freshpipe.protocol.catalog.ViewDefinition;
 import io.freshpipe.protocol.catalog.ViewEntry;
 import io.freshpipe.protocol.catalog.ViewState;
@@ -141,6 +142,11 @@ final class StatusBuilder {
       }
       if (blockedReason == null && replica.blockedReason() != null) {
         blockedReason = "node " + nodeId + ": " + replica.blockedReason();
+      } else if (blockedReason == null
+          && replica.serving()
+          && !placement.getReadHosts().contains(nodeId)
+          && replica.watermarkAgeMillis() > FreshnessBudget.MILLIS) {
+        blockedReason = "node " + nodeId + ": the replica is older than the budget";
       }
     }
     return new ClusterStatus.Partition(

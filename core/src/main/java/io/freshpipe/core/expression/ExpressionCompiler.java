@@ -5,6 +5,7 @@ import com.dynatrace.hash4j.hashing.Hashing;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import io.freshpipe.protocol.catalog.FieldType;
+import java.util.List;
 import org.codehaus.commons.compiler.CompileException;
 import org.codehaus.janino.ClassBodyEvaluator;
 
@@ -30,6 +31,13 @@ public final class ExpressionCompiler {
       Caffeine.newBuilder().maximumSize(1 << 16).executor(Runnable::run).build();
 
   private ExpressionCompiler() {}
+
+  /**
+   * Returns the comments of a valid expression, each from its {@code --} to the end of its line.
+   */
+  public static List<String> listComments(String sql) {
+    return SqlSyntax.listComments(sql);
+  }
 
   /** Makes every check of {@link #compile}, without the cost of loading a class. */
   public static Analysis analyze(String sql, Scope scope) {

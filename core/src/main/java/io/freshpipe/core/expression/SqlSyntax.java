@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.regex.MatchResult;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import net.sf.jsqlparser.expression.Expression;
@@ -81,6 +82,15 @@ final class SqlSyntax {
   static boolean requiresQuotes(String name) {
     return KEYWORDS.contains(name.toUpperCase(Locale.ROOT))
         || !name.matches("[\\p{L}_][\\p{L}\\d_]*");
+  }
+
+  static List<String> listComments(String sql) {
+    return TOKEN
+        .matcher(sql)
+        .results()
+        .map(MatchResult::group)
+        .filter(token -> token.startsWith("--"))
+        .toList();
   }
 
   Expression parse() {

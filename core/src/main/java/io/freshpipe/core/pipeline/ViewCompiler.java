@@ -236,7 +236,17 @@ final class ViewCompiler {
   }
 
   private static Analysis analyzeExpression(YamlValue value, Scope scope) {
-    return locateErrors(value, () -> ExpressionCompiler.analyze(value.readText(), scope));
+    String sql = value.readText();
+    Analysis analysis = locateErrors(value, () -> ExpressionCompiler.analyze(sql, scope));
+    for (String comment : ExpressionCompiler.listComments(sql)) {
+      if (value.isFolded(comment.strip())) {
+        throw value.createError(
+            "YAML joins these lines, so the comment "
+                + quoteText(comment)
+                + " includes the next one; start the expression with | to keep its line breaks");
+      }
+    }
+    return analysis;
   }
 
   private static <T> T locateErrors(YamlValue location, Supplier<T> step) {

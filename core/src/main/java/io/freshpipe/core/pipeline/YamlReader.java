@@ -40,7 +40,7 @@ final class YamlReader {
               .composeString(text)
               .orElseThrow(
                   () -> new PipelineException("the file is empty; expected 'streams' or 'views'"));
-      return YamlValue.createRoot(root, diagnostics);
+      return YamlValue.createRoot(root, text.lines().toList(), diagnostics);
     } catch (MarkedYamlEngineException e) {
       int line = getLine(e.getProblemMark());
       boolean hasTab =

@@ -33,6 +33,7 @@ final class YamlValue {
   private final String path;
   private final int line;
   private final Diagnostics diagnostics;
+  private final List<String> fileLines;
   // The characters that the whole document has returned, which aliases can multiply.
   private final AtomicInteger expandedLength;
 
@@ -42,18 +43,26 @@ final class YamlValue {
       String path,
       int line,
       Diagnostics diagnostics,
+      List<String> fileLines,
       AtomicInteger expandedLength) {
     this.node = node;
     this.key = key;
     this.path = path;
     this.line = line;
     this.diagnostics = diagnostics;
+    this.fileLines = fileLines;
     this.expandedLength = expandedLength;
   }
 
-  static YamlValue createRoot(Node node, Diagnostics diagnostics) {
+  static YamlValue createRoot(Node node, List<String> fileLines, Diagnostics diagnostics) {
     return new YamlValue(
-        node, "", "", YamlReader.getLine(node.getStartMark()), diagnostics, new AtomicInteger());
+        node,
+        "",
+        "",
+        YamlReader.getLine(node.getStartMark()),
+        diagnostics,
+        fileLines,
+        new AtomicInteger());
   }
 
   PipelineException createError(@Nullable String cause) {
@@ -91,6 +100,15 @@ final class YamlValue {
           "aliases expand the file beyond the limit of " + MAX_EXPANDED_LENGTH + " characters");
     }
     return scalar.getValue().strip();
+  }
+
+  /** Returns whether {@code part} of this scalar was joined from several lines of the file. */
+  boolean isFolded(String part) {
+    List<String> lines =
+        fileLines.subList(
+            YamlReader.getLine(node.getStartMark()) - 1,
+            Math.min(YamlReader.getLine(node.getEndMark()), fileLines.size()));
+    return lines.size() > 1 && lines.stream().noneMatch(fileLine -> fileLine.contains(part));
   }
 
   int readPositiveInt(int maximum) {
@@ -152,6 +170,7 @@ final class YamlValue {
                     path,
                     YamlReader.getLine(element.getStartMark()),
                     diagnostics,
+                    fileLines,
                     expandedLength))
         .toList();
   }
@@ -179,6 +198,7 @@ final class YamlValue {
               path.isEmpty() ? label : path + "." + label,
               YamlReader.getLine(name.getStartMark()),
               diagnostics,
+              fileLines,
               expandedLength);
       YamlValue first = entries.putIfAbsent(entry.key, entry);
       if (first != null) {

@@ -25,6 +25,7 @@ final class BaseWriter implements Closeable {
   private final BaseDirectory directory;
   private final String fileName;
   private final RowMemory memory;
+  private final boolean isConversion;
   private final BaseIndex.Builder index;
   private final ByteWriter chunk = new ByteWriter();
   private final ByteWriter header = new ByteWriter();
@@ -40,6 +41,8 @@ final class BaseWriter implements Closeable {
   enum Target {
     IMAGE,
     FILE,
+    /** A file that replaces a checkpoint, and so may use the reserve for history. */
+    CONVERTED_FILE,
     FILE_AND_IMAGE
   }
 
@@ -49,7 +52,8 @@ final class BaseWriter implements Closeable {
     index = new BaseIndex.Builder(memory);
     fileName = directory.getFileName(programId, offset);
     needsFile = target != Target.IMAGE;
-    image = target == Target.FILE ? null : new PagedBuffer(memory);
+    isConversion = target == Target.CONVERTED_FILE;
+    image = target == Target.FILE || isConversion ? null : new PagedBuffer(memory);
   }
 
   void copyRow(BlockCursor row) throws IOException {
@@ -156,7 +160,7 @@ final class BaseWriter implements Closeable {
     boolean isImageKept = chunk.getSize() <= memory.getFreeImageBytes();
     needsFile |= !isImageKept;
     if (needsFile) {
-      if (!directory.hasFreeSpace()) {
+      if (!isConversion && !directory.hasFreeSpace()) {
         throw new IOException("cannot write " + fileName + ": " + BaseDirectory.NO_SPACE_REASON);
       }
       (file == null ? createFile() : file).write(chunk.getArray(), 0, chunk.getSize());

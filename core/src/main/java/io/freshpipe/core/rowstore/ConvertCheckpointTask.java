@@ -52,7 +52,11 @@ public final class ConvertCheckpointTask implements SlicedTask<RowBase> {
     rows = new UpdateChains(memory);
     writer =
         new BaseWriter(
-            directory, checkpoint.programId(), checkpoint.offset(), memory, BaseWriter.Target.FILE);
+            directory,
+            checkpoint.programId(),
+            checkpoint.offset(),
+            memory,
+            BaseWriter.Target.CONVERTED_FILE);
   }
 
   @Override

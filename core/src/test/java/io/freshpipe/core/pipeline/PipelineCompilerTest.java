@@ -223,4 +223,22 @@ class PipelineCompilerTest {
         .isInstanceOf(PipelineException.class)
         .hasMessageContaining(expectedMessage);
   }
+
+  @ParameterizedTest
+  @CsvSource({"''", ">"})
+  void refusesACommentThatIncludesAFoldedLine(String style) {
+    String file = FILE + "      is_low: %s\n        spend > 0 %s\n        AND '--' <> '' -- last\n";
+
+    assertThatThrownBy(
+            () -> PipelineCompiler.apply(Catalog.EMPTY, file.formatted(style, "-- first"), 0))
+        .hasMessageContaining("start the expression with |");
+    assertThat(
+            PipelineCompiler.apply(Catalog.EMPTY, file.formatted(style, ""), 0).catalog().views())
+        .hasSize(1);
+    assertThat(
+            PipelineCompiler.apply(Catalog.EMPTY, file.formatted("|", "-- first"), 0)
+                .catalog()
+                .views())
+        .hasSize(1);
+  }
 }

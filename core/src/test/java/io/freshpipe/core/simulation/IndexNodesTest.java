@@ -15,6 +15,7 @@ import io.freshpipe.client.WriteOptions;
 import io.freshpipe.client.WriteResult;
 import io.freshpipe.core.control.AdminCommand;
 import io.freshpipe.core.control.AdminResult;
+import io.freshpipe.core.control.ClusterStatus;
 import io.freshpipe.core.node.Fault;
 import io.freshpipe.core.node.Node;
 import io.freshpipe.core.node.NodeInspector;
@@ -131,6 +132,21 @@ class IndexNodesTest {
     assertThat(getNode(4).findUnreadyReason()).contains("older than the budget");
     timeline.runFor(7 * SECOND);
     assertThat(readNode(4).boundNanos()).isLessThan(100 * MILLISECOND);
+  }
+
+  @Test
+  void statusNamesAStalledReplica() {
+    int followerId = getLeaderId() % 3 + 1;
+    assertThat(getNode(followerId).injectFault(new Fault.SlowStage(Stage.LOG, 0, 10_000, 10_000)))
+        .isTrue();
+    timeline.runFor(5 * SECOND);
+
+    List<ClusterStatus> statuses = new ArrayList<>();
+    cluster.findProcess(4).runOnLoop(() -> getNode(4).getClusterStatus(true, statuses::add));
+    waitUntil(() -> !statuses.isEmpty());
+
+    assertThat(statuses.getFirst().partitions().getFirst().blockedReason())
+        .isEqualTo("node " + followerId + ": the replica is older than the budget");
   }
 
   @Test

@@ -66,6 +66,7 @@ public final class NodeConfigFile {
       List.of("id", "host", "base_port", "machine", "zone", "role");
   private static final List<String> OWN_ENDPOINT_KEYS =
       List.of("node_id", "advertised_host", "base_port", "machine", "zone", "role");
+  private static final Set<String> NAME_KEYS = Set.of("cluster_id", "data_dir", "machine", "zone");
   private static final YAMLMapper YAML =
       YAMLMapper.builder().enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION).build();
 
@@ -75,8 +76,26 @@ public final class NodeConfigFile {
   public static NodeConfig readConfig(Path file) throws IOException {
     return parseFile(
         file,
-        bytes ->
-            parseConfig(new ConfigSection(YAML.readTree(bytes), "", KEYS), file.toAbsolutePath()));
+        bytes -> {
+          checkNumericNames(bytes);
+          return parseConfig(
+              new ConfigSection(YAML.readTree(bytes), "", KEYS), file.toAbsolutePath());
+        });
+  }
+
+  /** Refuses a name that YAML reads as a number with another spelling, such as 2027.10. */
+  private static void checkNumericNames(byte[] bytes) {
+    try (JsonParser parser = YAML.createParser(bytes)) {
+      while (parser.nextToken() != null) {
+        if (parser.currentToken().isNumeric()
+            && NAME_KEYS.contains(String.valueOf(parser.currentName()))
+            && !parser.getString().equals(parser.getNumberValue().toString())) {
+          throw new ConfigException(
+              "%s: YAML reads %s as the number %s; put the name in quotes, or for an existing node that number"
+                  .formatted(parser.currentName(), parser.getString(), parser.getNumberValue()));
+        }
+      }
+    }
   }
 
   /**

@@ -42,6 +42,16 @@ class NodeConfigFileTest {
   }
 
   @Test
+  void refusesANameThatYamlWouldChange() throws IOException {
+    assertThatThrownBy(() -> readConfig(REQUIRED_KEYS.replace("kestrel", "2027.10") + SEEDS))
+        .hasMessageContaining("cluster_id: YAML reads 2027.10 as the number 2027.1;");
+    assertThatThrownBy(() -> readConfig(REQUIRED_KEYS + SEEDS + "machine: 12e34567"))
+        .hasMessageContaining("machine: YAML reads 12e34567 as the number Infinity;");
+    assertThat(readConfig(REQUIRED_KEYS.replace("kestrel", "2027.1") + SEEDS).clusterId())
+        .isEqualTo("2027.1");
+  }
+
+  @Test
   void readsEveryKey() throws IOException {
     NodeConfig config =
         readConfig(
