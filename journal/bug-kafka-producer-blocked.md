@@ -12,15 +12,28 @@ all that nodes of earlier releases know; the later wins. That doubles the sequen
 sequence of a new stream was rejected, since it allows gaps. A batch that is refused twice makes its producer appear in `problems`.
 `PipelineChangeTest` shows both.
 
-## An invalid record that cannot be stored: open
+## An invalid record without a metadata leader
 
-Without a metadata leader, a batch with an invalid record times out, and blocks its producer. With a full store, it fails whole.
-Nothing that was acknowledged is lost. `UnstoredInvalidRecordTest` has both as expected failures. No fix was built.
+Only the metadata group stored invalid records. Without its leader, a batch with one timed out, and blocked its producer.
 
-- **A full store has no fix.** A produce response has one error code for a batch. Success means that the invalid record is kept,
-  and any store is finite. So the node must refuse the batch, or discard an acknowledged record.
-- **The missing leader has one, which is a new store.** Partition logs would need a record type that belongs to no entity, and a scan
-  to list it. Files on three nodes would need their own repair, and could bring back records that an operator has cleared.
+From feature level 2, `RejectedSpool` writes such records to files on a majority of any one partition's nodes, and the batch is then acknowledged. That is as
+durable as an event. Each holder offers its files to the store, which ignores repeats, and deletes a file only once the store has its records or their stream is dropped.
+Until then it writes the file to a majority again in each pass, which replaces lost and damaged copies. A record type in the partition logs was rejected: every reader
+of history would have to keep it.
+
+**Cost.** The first such batch waits 1 s. Spooled records are not listed until the store has room. A holder that was down can add a record again after it was cleared.
+
+`RejectedSpoolTest` shows it in the simulator, and replaces an expected failure whose fake node had no store at all. The tester's case also needed
+[two more fixes](bug-kafka-producer-starts-on-dead-nodes.md).
+
+## A full store: no fix is possible
+
+A batch with an invalid record fails whole. Later batches succeed, and nothing that was acknowledged is lost.
+
+A produce response has one error code for a batch. Success means that the invalid record is kept, and any store is finite, so some batch must get an error. Its
+valid records can then succeed only if the client resends them without the invalid one. A mock broker tried the 134 codes -1 and 1 to 133 on an idempotent librdkafka 2.0.2
+producer, with 1 invalid record in 100. None made it split the batch: 119 failed all records, 13 left all unacknowledged for 5 s, 1 was fatal, and 1 acknowledged all.
+`UnstoredInvalidRecordTest` is the expected failure.
 
 ## Lost positions
 

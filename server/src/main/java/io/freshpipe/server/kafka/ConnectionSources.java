@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.internal.RecordBatch;
 
 /** The declared sources of one connection. It runs on the connection's event loop. */
@@ -20,7 +21,7 @@ final class ConnectionSources {
   private final Map<SourceId, SequenceGuard.Range> lastRanges = new HashMap<>();
   // The id that this connection issued.
   private long issuedProducerId = RecordBatch.NO_PRODUCER_ID;
-  private boolean mayReorderRetries;
+  private boolean mayBeKafkaJs;
 
   ConnectionSources(KafkaBackend backend, Executor eventLoop) {
     this.backend = backend;
@@ -31,9 +32,9 @@ final class ConnectionSources {
     issuedProducerId = producerId;
   }
 
-  /** Sets whether the client needs a {@link RetryHold}. */
-  void setMayReorderRetries(boolean value) {
-    mayReorderRetries = value;
+  /** KafkaJS needs a {@link RetryHold}, and dates a record only when it transmits it. */
+  void setMayBeKafkaJs(boolean value) {
+    mayBeKafkaJs = value;
   }
 
   /** Resumes each source that may have used another connection, or skipped a batch. */
@@ -45,7 +46,7 @@ final class ConnectionSources {
       if (range != null && isSourceBatch(clientId, batch)) {
         SourceId id = new SourceId(batch.getSchema().id(), clientId);
         if (visitedIds.add(id) && !isContinuation(id, range)) {
-          resumptions.add(getSource(id).resumeProducer(range, mayReorderRetries));
+          resumptions.add(getSource(id).loadClockLead(range));
         }
       }
     }
@@ -57,8 +58,15 @@ final class ConnectionSources {
     for (ProduceBatch batch : batches) {
       if (isSourceBatch(clientId, batch)) {
         SourceId id = new SourceId(batch.getSchema().id(), clientId);
-        getSource(id).addStoredBatch(batch);
-        lastRanges.compute(id, (_, _) -> batch.getRange());
+        SequenceGuard.Range range = batch.getRange();
+        if (mayBeKafkaJs && range != null && !isContinuation(id, range)) {
+          getSource(id).startHold();
+        }
+        getSource(id).addStoredBatch(batch, /* mayBeDatedLate= */ mayBeKafkaJs);
+        lastRanges.compute(id, (_, _) -> range);
+      } else if (batch.getError() == Errors.NOT_ENOUGH_REPLICAS) {
+        // Every other retriable error closes the connection.
+        lastRanges.clear();
       }
     }
   }

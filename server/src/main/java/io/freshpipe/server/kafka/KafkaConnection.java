@@ -1,6 +1,7 @@
 package io.freshpipe.server.kafka;
 
 import io.freshpipe.client.Limits;
+import io.freshpipe.client.routing.SequenceQuorum;
 import io.freshpipe.protocol.message.ProducerSequence;
 import io.freshpipe.server.network.ConnectionLimiter;
 import io.netty.buffer.ByteBuf;
@@ -50,6 +51,8 @@ import org.slf4j.LoggerFactory;
 final class KafkaConnection extends ChannelInboundHandlerAdapter {
   private static final Logger LOGGER = LoggerFactory.getLogger(KafkaConnection.class);
   private static final long PERMIT_RETRY_MILLIS = 5;
+  private static final int MAX_REGISTRATION_ATTEMPTS = 10;
+  private static final long REGISTRATION_TIMEOUT_MILLIS = 500;
   private static final short KAFKAJS_PRODUCE_VERSION = 7;
   private static final String NO_TRANSACTIONS =
       "freshpipe does not support transactions or consumer groups; remove transactional.id";
@@ -233,7 +236,7 @@ final class KafkaConnection extends ChannelInboundHandlerAdapter {
       // KafkaJS does not name itself, so other unnamed clients with its version count too.
       produceHandler
           .getSources()
-          .setMayReorderRetries(
+          .setMayBeKafkaJs(
               !hasSoftwareName && first.header().apiVersion() == KAFKAJS_PRODUCE_VERSION);
       outcome =
           produceHandler.writeRequests(
@@ -318,11 +321,27 @@ final class KafkaConnection extends ChannelInboundHandlerAdapter {
       return CompletableFuture.completedFuture(
           response.setErrorCode(Errors.TRANSACTIONAL_ID_AUTHORIZATION_FAILED.code()));
     }
+    return registerProducerId(MAX_REGISTRATION_ATTEMPTS)
+        .thenApplyAsync(
+            producerId -> {
+              produceHandler.getSources().setIssuedProducerId(producerId);
+              return response.setProducerId(producerId);
+            },
+            channel.eventLoop());
+  }
+
+  /** An id selects the nodes that hold its sequences, and its batches need a quorum of them. */
+  private CompletableFuture<Long> registerProducerId(int attemptCount) {
     long producerId = ThreadLocalRandom.current().nextLong(1L << 53);
-    produceHandler.getSources().setIssuedProducerId(producerId);
     return backend
         .advanceSequence(ProducerSequence.createRegistration(producerId), 0)
-        .thenApply(_ -> response.setProducerId(producerId));
+        .thenApply(SequenceQuorum.Result::hasQuorum)
+        .completeOnTimeout(false, REGISTRATION_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS)
+        .thenCompose(
+            hasQuorum ->
+                (hasQuorum || attemptCount == 1)
+                    ? CompletableFuture.completedFuture(producerId)
+                    : registerProducerId(attemptCount - 1));
   }
 
   private void checkAuthorized() {

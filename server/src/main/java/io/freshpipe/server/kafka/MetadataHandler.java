@@ -7,7 +7,9 @@ import io.freshpipe.core.control.NodeState;
 import io.freshpipe.protocol.catalog.Catalog;
 import io.freshpipe.protocol.catalog.StreamSchema;
 import io.freshpipe.protocol.message.NodeAddress;
+import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -34,6 +36,7 @@ import org.apache.kafka.common.protocol.Errors;
  */
 final class MetadataHandler {
   private static final int MAX_PROBED_NODES = 3;
+  private static final int MAX_PROBED_REPLICA_SETS = 16;
   // Nodes that join later have higher ids, as a rule, and then change no fixed broker id.
   private static final int FIXED_BROKER_ID_COUNT = 3;
 
@@ -117,7 +120,9 @@ final class MetadataHandler {
   private CompletableFuture<Integer> findLeaderId(
       ClusterMetadata metadata, List<NodeAddress> rankedNodes, int rank) {
     if (rank == Math.min(MAX_PROBED_NODES, rankedNodes.size())) {
-      return CompletableFuture.completedFuture(selectUnprobedLeaderId(rankedNodes));
+      return rankedNodes.size() > MAX_PROBED_NODES
+          ? findLeaderIdAmongPeers(metadata, rankedNodes)
+          : CompletableFuture.completedFuture(selectUnprobedLeaderId(rankedNodes));
     }
     int nodeId = rankedNodes.get(rank).id();
     return probeNode(metadata, nodeId)
@@ -126,6 +131,39 @@ final class MetadataHandler {
                 isUsable
                     ? CompletableFuture.completedFuture(nodeId)
                     : findLeaderId(metadata, rankedNodes, rank + 1));
+  }
+
+  /** Several failed nodes can fail the probes of healthy ones, which use one partition each. */
+  private CompletableFuture<Integer> findLeaderIdAmongPeers(
+      ClusterMetadata metadata, List<NodeAddress> rankedNodes) {
+    Set<Set<Integer>> replicaSets = new HashSet<>();
+    List<Integer> partitions = new ArrayList<>();
+    for (int partition = 0;
+        partition < metadata.getPartitionCount() && partitions.size() < MAX_PROBED_REPLICA_SETS;
+        partition++) {
+      List<Integer> hostIds = metadata.getPlacement(partition).hosts();
+      if (hostIds.contains(backend.getNodeId()) && replicaSets.add(Set.copyOf(hostIds))) {
+        partitions.add(partition);
+      }
+    }
+    List<CompletableFuture<List<Integer>>> probes =
+        partitions.stream()
+            .map(
+                partition -> backend.findReachableReplicas(partition).exceptionally(_ -> List.of()))
+            .toList();
+    return CompletableFuture.allOf(probes.toArray(CompletableFuture<?>[]::new))
+        .thenApply(
+            _ ->
+                rankedNodes.stream()
+                    .map(NodeAddress::id)
+                    .filter(
+                        id -> probes.stream().anyMatch(probe -> isUsable(id, probe.resultNow())))
+                    .findFirst()
+                    .orElseGet(() -> selectUnprobedLeaderId(rankedNodes)));
+  }
+
+  private static boolean isUsable(int nodeId, List<Integer> reachableIds) {
+    return reachableIds.contains(nodeId) && reachableIds.size() > 1;
   }
 
   /**
@@ -147,7 +185,7 @@ final class MetadataHandler {
       if (metadata.getPlacement(partition).hosts().contains(nodeId)) {
         return backend
             .findReachableReplicas(partition)
-            .thenApply(ids -> ids.contains(nodeId) && ids.size() > 1)
+            .thenApply(ids -> isUsable(nodeId, ids))
             .exceptionally(_ -> false);
       }
     }

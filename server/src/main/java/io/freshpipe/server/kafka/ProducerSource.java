@@ -1,6 +1,7 @@
 package io.freshpipe.server.kafka;
 
 import io.freshpipe.client.EncodedEvent;
+import io.freshpipe.client.Limits;
 import io.freshpipe.client.routing.FutureEventFilter;
 import io.freshpipe.core.freshness.SourceWatermarks;
 import io.freshpipe.protocol.record.RecordTimes;
@@ -31,7 +32,7 @@ final class ProducerSource {
   private final FutureEventFilter futureFilter = new FutureEventFilter();
   private final ProducerClock producerClock = new ProducerClock();
   private @Nullable SharedClockLead sharedLead;
-  private boolean needsHold;
+  private long previousTimestamp;
   private long holdEndMillis = NO_WATERMARK;
   private long acceptedHeartbeatTime;
   private long watermark = NO_WATERMARK;
@@ -46,8 +47,7 @@ final class ProducerSource {
   }
 
   /** Prepares for a batch with {@code range} that does not directly follow this connection's. */
-  CompletableFuture<Void> resumeProducer(SequenceGuard.Range range, boolean mayReorderRetries) {
-    needsHold |= mayReorderRetries;
+  CompletableFuture<Void> loadClockLead(SequenceGuard.Range range) {
     return getSharedLead(range)
         .loadLead(
             eventLoop,
@@ -57,8 +57,7 @@ final class ProducerSource {
   }
 
   /** Starts the longest hold, and shortens it once the source's watermark is known. */
-  private void startHold() {
-    needsHold = false;
+  void startHold() {
     long startMillis = backend.getClusterTimeMillis();
     long maxEndMillis = RetryHold.computeEndMillis(0, startMillis);
     holdEndMillis = maxEndMillis;
@@ -85,8 +84,16 @@ final class ProducerSource {
   /**
    * Advances the watermark past a batch that is stored, as all earlier ones are. A batch without a
    * producer id has no such order, and advances nothing.
+   *
+   * @param mayBeDatedLate whether the client may set a timestamp long after the record was sent
    */
-  void addStoredBatch(ProduceBatch batch) {
+  void addStoredBatch(ProduceBatch batch, boolean mayBeDatedLate) {
+    long gapMillis = batch.getHeartbeatTime() - previousTimestamp;
+    previousTimestamp = Math.max(batch.getHeartbeatTime(), batch.getLastTimestamp());
+    if (mayBeDatedLate && gapMillis > Limits.STALENESS_BUDGET.toMillis()) {
+      // The events of the gap may be waiting behind this heartbeat.
+      batch.setHeartbeatTime(0);
+    }
     // After cluster time has stepped back, the watermark would suppress all reports.
     if (FutureEventFilter.isFuture(watermark, backend.getClusterTimeMillis())) {
       watermark = NO_WATERMARK;
@@ -106,9 +113,6 @@ final class ProducerSource {
         .publishLead(
             producerClock.computeLeadMillis(
                 backend.getClusterTimeMillis(), backend.getMonotonicMillis()));
-    if (needsHold) {
-      startHold();
-    }
     // An event from after the hold entered the client's queue behind all retries.
     if (batchWatermark >= holdEndMillis) {
       holdEndMillis = NO_WATERMARK;

@@ -38,6 +38,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntPredicate;
+import java.util.function.LongPredicate;
 import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 
@@ -76,6 +77,7 @@ final class FakeBackend implements KafkaBackend {
 
   volatile boolean isRejectedStoreAvailable = true;
   volatile boolean hasSequenceQuorum = true;
+  volatile LongPredicate stalledProducerIds = _ -> false;
   volatile RequestMemory memory = new RequestMemory(new HeapBudget(1 << 30), Duration.ofSeconds(5));
   volatile boolean hasMetadataLeader = true;
   volatile boolean hasRoutingTable = true;
@@ -220,7 +222,7 @@ final class FakeBackend implements KafkaBackend {
   public synchronized CompletableFuture<SequenceQuorum.Result> advanceSequence(
       ProducerSequence sequence, int position) {
     int newPosition =
-        hasSequenceQuorum
+        (hasSequenceQuorum && !stalledProducerIds.test(sequence.producerId()))
             ? sequences.advanceSequence(sequence, position)
             : ProducerSequence.UNKNOWN_POSITION;
     return completedFuture(

@@ -7,8 +7,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
+import org.apache.kafka.common.message.InitProducerIdRequestData;
+import org.apache.kafka.common.message.InitProducerIdResponseData;
 import org.apache.kafka.common.message.ProduceResponseData;
 import org.apache.kafka.common.protocol.ByteBufferAccessor;
 import org.apache.kafka.common.protocol.Errors;
@@ -37,6 +41,20 @@ class KafkaConnectionTest {
     assertThat(pollError(connection)).isEqualTo(Errors.NONE);
     assertThat(pollError(connection)).isEqualTo(Errors.REQUEST_TIMED_OUT);
     assertThat(backend.getStoredIds()).containsExactly("running");
+  }
+
+  @Test
+  void issuesAProducerIdWhoseSequencesHaveAQuorum() {
+    List<Long> triedIds = new ArrayList<>();
+    backend.stalledProducerIds = id -> triedIds.add(id) && triedIds.size() < 3;
+    TestConnection connection = new TestConnection(backend);
+
+    connection.sendRequest(new InitProducerIdRequestData().setTransactionalId(null), 1);
+
+    InitProducerIdResponseData response =
+        new InitProducerIdResponseData(
+            new ByteBufferAccessor(connection.pollResponse()), (short) 1);
+    assertThat(triedIds).hasSize(3).endsWith(response.producerId());
   }
 
   @Test

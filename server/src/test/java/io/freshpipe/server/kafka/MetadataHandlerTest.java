@@ -10,6 +10,8 @@ import java.util.stream.IntStream;
 import org.apache.kafka.common.message.MetadataRequestData;
 import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class MetadataHandlerTest {
   private static final short REQUEST_VERSION = 12;
@@ -32,6 +34,25 @@ class MetadataHandlerTest {
   void isolatedNodeNamesNoNodeWithAnErasedAddress() {
     backend.unreachableNodeIds.addAll(List.of(2, 3));
     assertThat(collectNamedLeaderIds(FakeBackend.NO_PORT)).containsExactly(2);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"2, 3", "2, 4", "3, 4"})
+  void namesARunningNodeWhileTwoOfFourAreDown(int firstDeadId, int secondDeadId) {
+    backend.setPorts(7002, 7012, 7022, 7032);
+    backend.unreachableNodeIds.addAll(List.of(firstDeadId, secondDeadId));
+    MetadataHandler handler = new MetadataHandler(backend);
+    MetadataRequestData request = new MetadataRequestData().setTopics(null);
+
+    assertThat(
+            IntStream.range(0, 200)
+                .mapToObj(
+                    i ->
+                        handler
+                            .describeCluster(request, REQUEST_VERSION, "producer" + i, false)
+                            .join()
+                            .controllerId()))
+        .doesNotContain(firstDeadId, secondDeadId);
   }
 
   @Test

@@ -81,6 +81,30 @@ class ResumedSourceTest {
     assertThat(backend.reportedWatermarks).containsExactly(startTime - 1);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void retriedHeartbeatWithANewTimestampAdvancesNothing(boolean hasNewConnection) {
+    writeEvent(backend.advanceClock(50));
+    long heartbeatTime = backend.advanceClock(50);
+    writeHeartbeat(heartbeatTime);
+    nextSequence--;
+    connection = hasNewConnection ? new TestConnection(backend) : connection;
+
+    writeHeartbeat(backend.advanceClock(1500));
+
+    assertThat(backend.reportedWatermarks).endsWith(heartbeatTime - 1);
+  }
+
+  @Test
+  void firstHeartbeatAfterAGapAdvancesNothing() {
+    long startTime = backend.advanceClock(50);
+    writeEvent(startTime);
+    writeHeartbeat(backend.advanceClock(5000));
+    writeHeartbeat(backend.advanceClock(1000));
+
+    assertThat(backend.reportedWatermarks).containsExactly(startTime - 1, startTime + 5999);
+  }
+
   @Test
   void watermarkDoesNotWaitAtTheStartOrAfterAPermanentError() {
     assertWatermarkFollows(backend.advanceClock(50));
@@ -157,6 +181,16 @@ class ResumedSourceTest {
         TestRequests.createRequest(createBatch(eventTime)), KAFKAJS_PRODUCE_VERSION);
     nextSequence++;
     assertThat(backend.getStoredIds()).contains(Long.toString(eventTime));
+  }
+
+  private void writeHeartbeat(long timestamp) {
+    SimpleRecord heartbeat =
+        new SimpleRecord(timestamp, "freshpipe-watermark".getBytes(UTF_8), null);
+    connection.sendRequest(
+        TestRequests.createRequest(
+            MemoryRecords.withIdempotentRecords(
+                Compression.NONE, producerId, (short) 0, nextSequence++, heartbeat)),
+        KAFKAJS_PRODUCE_VERSION);
   }
 
   private MemoryRecords createBatch(long eventTime) {

@@ -7,7 +7,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import org.apache.kafka.common.InvalidRecordException;
-import org.apache.kafka.common.errors.TimeoutException;
 import org.apache.kafka.common.message.ProduceResponseData;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -15,16 +14,6 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 /** A batch's valid events should not depend on the store of rejected records. */
 class UnstoredInvalidRecordTest {
   private final FakeBackend backend = new FakeBackend();
-
-  @Test
-  @ExpectedToFail(
-      value = "Only the metadata group stores invalid records",
-      withExceptions = TimeoutException.class)
-  void validEventsAreAcknowledgedWithoutAMetadataLeader() {
-    backend.isRejectedStoreAvailable = false;
-
-    writeMixedBatch();
-  }
 
   @Test
   @ExpectedToFail(
