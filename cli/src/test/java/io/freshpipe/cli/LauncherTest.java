@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -42,5 +43,16 @@ class LauncherTest {
 
     assertThat(process.onExit().join().exitValue()).as(output).isZero();
     assertThat(output).containsPattern(" MaxHeapSize += " + (expectedHeapMib << 20) + " ");
+  }
+
+  /** A package is named after its version, and is unpacked beside the previous release's. */
+  @Test
+  void versionDiffersFromEveryArchivedRelease() {
+    String version =
+        Main.createCommandLine().getCommandSpec().version()[0].replace("freshpipe ", "");
+
+    assertThat(Path.of("src/test/resources/data-archives"))
+        .isNotEmptyDirectory()
+        .isDirectoryNotContaining("glob:**/" + version + ".zip");
   }
 }
