@@ -100,6 +100,11 @@ final class ProduceDecoder {
   }
 
   private ProduceResponseData decodeRequest(ProduceRequestData request) {
+    // KafkaJS omits its records when a broker's id changes, and takes any response as their
+    // success.
+    if (request.topicData().isEmpty()) {
+      throw new ProtocolViolationException("the produce request has no topic");
+    }
     if (request.topicData().stream()
             .mapToLong(topic -> Math.max(1, topic.partitionData().size()))
             .sum()

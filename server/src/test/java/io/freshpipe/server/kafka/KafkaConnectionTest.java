@@ -13,6 +13,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import org.apache.kafka.common.message.InitProducerIdRequestData;
 import org.apache.kafka.common.message.InitProducerIdResponseData;
+import org.apache.kafka.common.message.ProduceRequestData;
 import org.apache.kafka.common.message.ProduceResponseData;
 import org.apache.kafka.common.protocol.ByteBufferAccessor;
 import org.apache.kafka.common.protocol.Errors;
@@ -55,6 +56,16 @@ class KafkaConnectionTest {
         new InitProducerIdResponseData(
             new ByteBufferAccessor(connection.pollResponse()), (short) 1);
     assertThat(triedIds).hasSize(3).endsWith(response.producerId());
+  }
+
+  @Test
+  void produceRequestWithoutATopicGetsNoResponse() {
+    TestConnection connection = new TestConnection(backend);
+
+    connection.sendRequest(
+        new ProduceRequestData().setAcks((short) -1), TestRequests.PRODUCE_VERSION);
+
+    assertThat(connection.pollResponse()).isNull();
   }
 
   @Test
