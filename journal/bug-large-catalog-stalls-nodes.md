@@ -36,7 +36,7 @@ views finish a second, within the least allowance that admission gives. The test
 Cost: with 60,000 stores, a due merge or a busy key is found after up to 6 s instead of 3 s.
 
 In single profiled runs on a loaded host, 478 views were `READY` after 100 s before these changes, with 2 failed requests, and 586 after, with none.
-A run between them, without the skip, had 396 and 1, so the noise is as large as the gain.
+A run between them, without the skip, had 396 and 1. The unchanged script then had 438 and none. So no gain in `READY` views is shown.
 
 **Open.** The three cores are saturated, so replay gets about its least allowance: 7 s of CPU time in 100 s, for 60 small folds a view. Each change of the catalog
 is still sent whole, and decoded on every event loop; `LargeCatalogTest#changeOfOneViewDoesNotSendTheOthers` is expected to fail. A fix needs a new format

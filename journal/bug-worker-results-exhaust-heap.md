@@ -16,6 +16,7 @@ applies or sends it. A feed's task starts only while its link has space, and the
 groups and one of the inactive ones, and a link exceeds its limit by at most those. A task is cancelled when its group or subscription ends.
 A batch names each deferred group's offset, so sending one group's step alone changes no watermark.
 
-In one run, no node exited, and another view was `FRESH` for all keys. Cost: the feeds share the one worker too.
+In two runs, no node exited, and another view was then `FRESH` for all keys. In one, six nodes on three cores took 158 s to serve the 1.9 GB of rows.
+Cost: the feeds share the one worker too.
 
 Tests: `ProjectionWorkersTest`, with and without index nodes, and `SerialExecutorTest`.
