@@ -1,5 +1,6 @@
 package io.freshpipe.server.http;
 
+import io.freshpipe.client.ReadStatus;
 import io.prometheus.metrics.core.metrics.Counter;
 import io.prometheus.metrics.core.metrics.Histogram;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
@@ -67,6 +68,11 @@ public final class RequestMetrics {
           .classicUpperBounds(0.01, 0.025, 0.05, 0.1, 0.25, 0.5, 1, 2, 10)
           .withoutExemplars()
           .register(registry);
+
+  RequestMetrics() {
+    // Prometheus computes no rate from the first sample of a series.
+    reads.initLabelValues(ReadStatus.REFUSED.name());
+  }
 
   void recordRequest(String route, int statusCode, long durationNanos) {
     requests.labelValues(route, Integer.toString(statusCode)).inc();
