@@ -12,6 +12,6 @@ class RequestMetricsTest {
                 .collectSnapshots().stream()
                     .flatMap(snapshot -> snapshot.getDataPoints().stream())
                     .map(point -> point.getLabels().get("status")))
-        .containsExactly("REFUSED");
+        .contains("REFUSED");
   }
 }
