@@ -76,9 +76,6 @@ final class CsvSource implements RowSource {
     }
     this.lines = new LineEndReader(reader);
     this.parser = csv.createParser(lines);
-    try (JsonParser sample = csv.createParser(prefix.substring(header.length()))) {
-      sampleRows(sample, /* isWholeFile= */ prefix.length() < RowSources.MAX_ROW_LENGTH);
-    }
   }
 
   /** Returns whether the rest of the file could change the reading of the first rows. */
@@ -88,7 +85,7 @@ final class CsvSource implements RowSource {
 
   /** Looks for a decimal comma in all rows of {@code copy}, a second source of the same file. */
   void sampleFile(CsvSource copy) {
-    sampleRows(copy.parser, /* isWholeFile= */ true);
+    sampleRows(copy.parser);
   }
 
   @Override
@@ -174,7 +171,7 @@ final class CsvSource implements RowSource {
   }
 
   /** Looks for a decimal comma in the rows of {@code sample}, before any row is converted. */
-  private void sampleRows(JsonParser sample, boolean isWholeFile) {
+  private void sampleRows(JsonParser sample) {
     SourceFile silentFile = file.withoutWarnings();
     CsvColumns current = columns;
     try {
@@ -183,13 +180,10 @@ final class CsvSource implements RowSource {
         List<@Nullable String> cells = readCells(sample);
         hasRow = cells.size() <= MAX_CELL_COUNT && sample.nextToken() != null;
         current = Objects.requireNonNullElse(bindHeader(silentFile, current, cells), current);
-        // The prefix can end within a number, and 1,25 is no evidence if 1,250 follows.
-        if (hasRow || isWholeFile) {
-          decimalMarks.sampleRow(current, cells);
-        }
+        decimalMarks.sampleRow(current, cells);
       }
     } catch (JacksonException | IOException _) {
-      // The prefix ends within a quoted cell, or readRow reports the error at its line.
+      // readRow reports the error at its line.
     }
   }
 
