@@ -17,6 +17,9 @@ the row, keeps the rows of each bucket's earliest second, and its oldest correct
 
 **Cost.** Not measured: one more value in each bucket that has such a row, an extension for each such update, and the source time column in replays of a `first`.
 
+The section first had objects for each second, of about 160 bytes. An independent tester (a model) found that 150,000 rows then made a key with a
+resolution of 1 ms oversized. It now keeps encoded pages of 64 s, and decodes one at a time, which takes under 12 bytes for a small number.
+
 ## What cannot be fixed
 
 Of `k` rows in one second, any `k - 1` can be corrected, so an exact `first` needs all `k` values. An export with only dates would then make a busy key's row

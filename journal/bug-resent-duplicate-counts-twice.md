@@ -18,7 +18,7 @@ That left three kinds of duplicate without a record:
 | --- | --- | --- |
 | A whole-second row of a live event, later sent live with the row's time. | A live record on a whole second matches live records of that second, as a row does. An alias would have stored every overlapping export twice. | Two live events with one key and id in one second count once if the later one is on the whole second, even over 2 minutes apart. |
 | The ninth and later retries with new times. | Every one has an alias. Its hash covers a 20 ms bucket of event times, which bounds the probe sequence. History lookups compare only the records of a probe's second. | Each takes the disk and id memory of an event. A whole second takes up to 50 probes. |
-| A conflict with a new time. | Its alias has its own kind, whose fields hash is inverted, so resends still report the conflict. It starts no window, and prevents no correction. | The same. After the window, a copy with that time is a conflict even with the counted copy's fields. |
+| A conflict with a new time. | Its alias has its own kind, whose fields hash is inverted, so resends still report the conflict. It prevents no correction, and [starts a window](bug-conflict-starts-no-resend-window.md) only if none is open. | The same. After the window, a copy with that time is a conflict even with the counted copy's fields. |
 
 Refusing the ninth retry was rejected: a write has no refusal for one record, so the client would bisect each batch while the partition's other keys wait.
 

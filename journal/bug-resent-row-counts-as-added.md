@@ -14,7 +14,7 @@ Milliseconds in the slot were rejected: the ages come from two leaders' clocks, 
 **Cost.** Up to 5 bytes in a backfill's log entry. Two rows with one id and different times are now told apart by 75 hash bits, as two ids are.
 
 **Live writes** share entries, so an entry has 13 bits of each record's batch id, and so does its slot. A copy with another tag is already present. Between equal tags the
-age decides, so 1 in 8,191 of the former errors remains. A slot makes room by storing the event time relative to the source time. An event that is over 220 s late
+age decides, so 1 in 8,190 of the former errors remains. A slot makes room by storing the event time relative to the source time. An event that is over 220 s late
 does not fit, so its shard allocates 2 more bytes for each slot. The log grows by 2 bytes for each live record.
 
 2 more bytes in every slot were tried first. The sustainable write rate fell by 9%, and three overload tests failed.

@@ -23,8 +23,11 @@ final class FirstCandidates extends RowSection {
   /** Bounds a row even if an export has only dates. */
   static final int MAX_ROWS_PER_BUCKET = 256;
 
-  private static final int RANK_HEAP_BYTES = 128;
-  private static final int VALUE_HEAP_BYTES = 24;
+  /** A page has whole buckets. Pages stay encoded, since a busy key has a rank for each second. */
+  private static final long MIN_PAGE_MILLIS = 64_000;
+
+  private static final int PAGE_HEAP_BYTES = 88;
+  private static final long NO_PAGE = Long.MIN_VALUE;
 
   /** The values of one rank, in log order, and the number of later ones that were not kept. */
   private static final class Values {
@@ -45,7 +48,11 @@ final class FirstCandidates extends RowSection {
   private final TotalPlan series;
   private final Input input;
   private final Window window;
+  private final long pageMillis;
+  private final NavigableMap<Long, byte[]> pages = new TreeMap<>();
+  // The content of the open page, which is not in pages.
   private final NavigableMap<Long, Values> valuesByRank = new TreeMap<>();
+  private long openPageIndex = NO_PAGE;
   private long minEventTime;
 
   FirstCandidates(FeaturePlan.Bucketed plan, TotalPlan series) {
@@ -54,18 +61,26 @@ final class FirstCandidates extends RowSection {
     this.series = series;
     input = selection.input;
     window = series.window();
+    pageMillis =
+        Math.ceilDiv(MIN_PAGE_MILLIS, window.resolutionMillis()) * window.resolutionMillis();
   }
 
   @Nullable Candidate findOldest(long evaluatedAt) {
-    if (valuesByRank.isEmpty()) {
-      return null;
-    }
-    var inWindow =
-        valuesByRank.tailMap(Updates.computeRank(window.computeMinEventTime(evaluatedAt), true));
-    for (Map.Entry<Long, Values> entry : inWindow.entrySet()) {
-      if (!entry.getValue().taggedValues.isEmpty()) {
-        return new Candidate(
-            entry.getKey(), inWindow.firstKey(), entry.getValue().taggedValues.getFirst());
+    closePage();
+    long startTime = window.computeMinEventTime(evaluatedAt);
+    long minRank = Long.MAX_VALUE;
+    for (byte[] page : pages.tailMap(Math.floorDiv(startTime, pageMillis)).values()) {
+      ByteReader source = new ByteReader(page);
+      for (long rank = 0; source.hasRemaining(); ) {
+        rank += source.readVarLong();
+        List<byte[]> taggedValues = readValues(source).taggedValues;
+        if (Updates.extractEventTime(rank) < startTime) {
+          continue;
+        }
+        minRank = Math.min(minRank, rank);
+        if (!taggedValues.isEmpty()) {
+          return new Candidate(rank, minRank, taggedValues.getFirst());
+        }
       }
     }
     return null;
@@ -73,7 +88,9 @@ final class FirstCandidates extends RowSection {
 
   @Override
   void reset(long evictionTime) {
+    pages.clear();
     valuesByRank.clear();
+    openPageIndex = NO_PAGE;
     setEvictionTime(evictionTime);
   }
 
@@ -112,48 +129,87 @@ final class FirstCandidates extends RowSection {
 
   @Override
   long removeExpired(SectionScratch scratch) {
-    if (!valuesByRank.isEmpty()) {
+    closePage();
+    long firstIndex = Math.floorDiv(minEventTime, pageMillis);
+    pages.headMap(firstIndex).clear();
+    if (pages.containsKey(firstIndex)) {
+      openPage(minEventTime);
       valuesByRank.headMap(Updates.computeRank(minEventTime, true)).clear();
     }
-    return countBytes(2, 0);
+    return countPageBytes();
   }
 
   @Override
   void writeTo(ByteWriter output, SectionScratch scratch) {
-    long previousRank = 0;
-    for (Map.Entry<Long, Values> entry : valuesByRank.entrySet()) {
-      output.writeVarLong(entry.getKey() - previousRank);
-      previousRank = entry.getKey();
-      output.writeVarLong(entry.getValue().omittedCount);
-      output.writeList(entry.getValue().taggedValues, output::writeBytes);
+    closePage();
+    long previousIndex = 0;
+    for (Map.Entry<Long, byte[]> page : pages.entrySet()) {
+      output.writeVarLong(page.getKey() - previousIndex);
+      previousIndex = page.getKey();
+      output.writeBytes(page.getValue());
     }
   }
 
   @Override
   void readFrom(ByteReader source) {
-    long rank = 0;
+    long index = 0;
     while (source.hasRemaining()) {
-      rank += source.readVarLong();
-      Values values = new Values();
-      values.omittedCount = source.readVarLong();
-      values.taggedValues.addAll(source.readList(source::readBytes));
-      valuesByRank.put(rank, values);
+      index += source.readVarLong();
+      pages.put(index, source.readBytes());
     }
   }
 
   @Override
   long estimateHeapBytes() {
-    return countBytes(RANK_HEAP_BYTES, VALUE_HEAP_BYTES);
+    return countPageBytes() + (long) PAGE_HEAP_BYTES * pages.size();
   }
 
-  private long countBytes(int bytesPerRank, int bytesPerValue) {
-    long byteCount = (long) bytesPerRank * valuesByRank.size();
-    for (Values values : valuesByRank.values()) {
-      for (byte[] taggedValue : values.taggedValues) {
-        byteCount += bytesPerValue + taggedValue.length;
-      }
+  private long countPageBytes() {
+    closePage();
+    long byteCount = 0;
+    for (byte[] page : pages.values()) {
+      byteCount += page.length;
     }
     return byteCount;
+  }
+
+  private void openPage(long eventTime) {
+    long index = Math.floorDiv(eventTime, pageMillis);
+    if (index == openPageIndex) {
+      return;
+    }
+    closePage();
+    openPageIndex = index;
+    ByteReader source =
+        new ByteReader(Objects.requireNonNullElse(pages.remove(index), Updates.NO_BYTES));
+    long rank = 0;
+    while (source.hasRemaining()) {
+      rank += source.readVarLong();
+      valuesByRank.put(rank, readValues(source));
+    }
+  }
+
+  private static Values readValues(ByteReader source) {
+    Values values = new Values();
+    values.omittedCount = source.readVarLong();
+    values.taggedValues.addAll(source.readList(source::readBytes));
+    return values;
+  }
+
+  private void closePage() {
+    if (!valuesByRank.isEmpty()) {
+      ByteWriter output = new ByteWriter();
+      long previousRank = 0;
+      for (Map.Entry<Long, Values> entry : valuesByRank.entrySet()) {
+        output.writeVarLong(entry.getKey() - previousRank);
+        previousRank = entry.getKey();
+        output.writeVarLong(entry.getValue().omittedCount);
+        output.writeList(entry.getValue().taggedValues, output::writeBytes);
+      }
+      pages.put(openPageIndex, output.toByteArray());
+      valuesByRank.clear();
+    }
+    openPageIndex = NO_PAGE;
   }
 
   /** Keeps the lowest rank of rows, and that of corrections, in the update's bucket. */
@@ -164,6 +220,7 @@ final class FirstCandidates extends RowSection {
     if (bucketStart < minEventTime) {
       return;
     }
+    openPage(bucketStart);
     boolean isRow = Updates.isBackfill(rank);
     var bucket =
         valuesByRank.subMap(
@@ -189,6 +246,7 @@ final class FirstCandidates extends RowSection {
 
   /** Removes the newest row with the replaced value, as {@link RecentValues} does. */
   private void removeValue(long rank, long fingerprint) {
+    openPage(Updates.extractEventTime(rank));
     Values values = valuesByRank.get(rank);
     if (values == null) {
       return;

@@ -115,7 +115,7 @@ final class EventProbe {
               new StoredCopy(
                   isConflict,
                   record.getSourceTimeMillis(),
-                  time < eventTime || (isConflict && record.isRetryAlias()),
+                  time < eventTime || (isConflict && record.getKind().isConflict()),
                   time == eventTime && !record.isBackfill(),
                   RecordBatch.NO_BATCH_ID));
     }

@@ -17,7 +17,7 @@ public final class FieldHasher {
 
   /** Changes the hash of a conflict's alias, so that its resends have other fields too. */
   public static int applyKind(int fieldsHash, RecordKind kind) {
-    return kind == RecordKind.CONFLICT_ALIAS ? ~fieldsHash : fieldsHash;
+    return kind.isConflict() ? ~fieldsHash : fieldsHash;
   }
 
   int hashStoredFields(SortedRecords record) {

@@ -1,5 +1,7 @@
 package io.freshpipe.core.history;
 
+import io.freshpipe.protocol.record.RecordKind;
+
 /** Receives the identities of recent live records on a worker. Arrays are valid during the call. */
 public interface RecentRecordConsumer {
   /**
@@ -18,5 +20,5 @@ public interface RecentRecordConsumer {
       int fieldsHash,
       long eventTime,
       long maxSourceTime,
-      boolean isRetryAlias);
+      RecordKind kind);
 }

@@ -132,6 +132,6 @@ final class RecentScanTask implements SlicedTask<Long> {
         hasher.hashStoredFields(record),
         eventTime,
         sourceTime,
-        record.isRetryAlias());
+        record.getKind());
   }
 }

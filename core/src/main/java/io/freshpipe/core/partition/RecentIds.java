@@ -69,6 +69,9 @@ final class RecentIds {
   private static final long SECONDS_MASK = PACKED_FLAG - 1;
   private static final int TAG_BITS = RecordBatch.BATCH_TAG_BITS;
 
+  /** Marks the alias of a conflict. */
+  private static final int CONFLICT_TAG = RecordBatch.RESERVED_BATCH_TAG;
+
   /** Leaves 5 minutes of a packed time's range for future-dated events. */
   private static final long MAX_PACKED_DELAY_MILLIS = 220_000;
 
@@ -277,7 +280,7 @@ final class RecentIds {
                 new StoredCopy(
                     isConflict,
                     getTimeMillis(slots[slot + 1]),
-                    isTruncatedRow || (isConflict && (slots[slot + 1] & RETRY_FLAG) != 0),
+                    isTruncatedRow || (isLive(slots[slot + 1]) && batchId == CONFLICT_TAG),
                     isLive(slots[slot + 1]) && hasEventTime(slots[slot + 1], eventTime),
                     batchId));
       }
@@ -334,11 +337,12 @@ final class RecentIds {
 
   void addAlias(long eventTime, long sourceTime, RecordKind kind) {
     fieldsHash = FieldHasher.applyKind(fieldsHash, kind);
-    addLiveRecord(eventTime, sourceTime, kind.matchesOnlyItsTime());
+    addLiveRecord(eventTime, sourceTime, kind);
   }
 
-  void addLiveRecord(long eventTime, long sourceTime, boolean isRetryAlias) {
-    addSlot(eventTime, /* isLive= */ true, sourceTime, RecordBatch.NO_BATCH_ID, isRetryAlias);
+  void addLiveRecord(long eventTime, long sourceTime, RecordKind kind) {
+    int tag = kind.isConflict() ? CONFLICT_TAG : RecordBatch.NO_BATCH_ID;
+    addSlot(eventTime, /* isLive= */ true, sourceTime, tag, kind.matchesOnlyItsTime());
   }
 
   void addRecord(long eventTime, boolean isLive, long sourceTime) {
@@ -407,7 +411,7 @@ final class RecentIds {
    * a buffer across entries lets the cache misses of their records overlap.
    */
   void bufferRecord(RecordCursor record, boolean isLive, long sourceTime, int batchId) {
-    bufferedBatchIds[bufferedCount] = batchId;
+    bufferedBatchIds[bufferedCount] = record.getKind().isConflict() ? CONFLICT_TAG : batchId;
     hashRecord(record, buffer, bufferedCount);
     bufferedLiveFlags[bufferedCount] = isLive;
     bufferedRetryFlags[bufferedCount] = record.isRetryAlias();

@@ -138,7 +138,7 @@ final class RecentIdsMaintainer {
             fieldsHash,
             eventTime,
             sourceTime,
-            isRetryAlias) -> {
+            kind) -> {
           if (sourceTime < minSourceTime) {
             ids.addExpiredRecord(eventTime, sourceTime);
             return;
@@ -153,7 +153,7 @@ final class RecentIdsMaintainer {
               idStart,
               idLength,
               fieldsHash);
-          ids.addLiveRecord(eventTime, sourceTime, isRetryAlias);
+          ids.addLiveRecord(eventTime, sourceTime, kind);
         },
         horizon -> {
           if (Objects.equals(loadingTable, ids)) {

@@ -622,11 +622,7 @@ final class WriteQueue {
         }
         if (isLive && !copy.hasExactLiveCopy() && host.usesRevisedOrder()) {
           RecordKind kind =
-              copy.isConflict()
-                  ? RecordKind.CONFLICT_ALIAS
-                  : recentIds.isInResendWindow(sourceTime)
-                      ? RecordKind.RETRY_ALIAS
-                      : RecordKind.ALIAS;
+              RecordKind.selectAliasKind(copy.isConflict(), recentIds.isInResendWindow(sourceTime));
           recentIds.addAlias(cursor.getTimeMillis(), sourceTime, kind);
           entry.addAlias(cursor, kind);
         }

@@ -135,6 +135,43 @@ final class CorrectionFoldTest {
   }
 
   @Test
+  void firstFollowsShuffledRowsAndCorrectionsOfManyMinutes() throws IOException {
+    Feature feature = new Feature("first", 1, FIRST, "merchant", null, 10 * MINUTE, 300, 0);
+    SplittableRandom random = new SplittableRandom(1);
+    List<TestEvent> log = new ArrayList<>();
+    for (int i = 0; i < 400; i++) {
+      log.add(createRow(NOW - 1000L * random.nextInt(1, 300), NOW, "row" + i));
+    }
+    List<TestEvent> corrected = new ArrayList<>(log.subList(300, 400));
+    for (int i = 0; i < 300; i++) {
+      log.add(createCorrection(log.get(i), random.nextInt(1, 1000), NOW));
+      corrected.add(log.getLast());
+    }
+
+    for (long time = NOW + 5 * MINUTE; time <= NOW + 10 * MINUTE; time += 3100) {
+      assertAnswer(List.of(feature), log, time, evaluateBySorting(feature, corrected, time));
+    }
+  }
+
+  @Test
+  void replaceableRowsOfABusyKeyTakeLittleHeap() {
+    ViewProgram program =
+        TestView.compileView(
+            List.of(new Feature("first", 1, FIRST, "amount", null, 600 * MINUTE, 1, 0)), List.of());
+    RowSection candidates =
+        program.sections.get(program.extensions.getFirst().candidateSectionIndex()).factory().get();
+    candidates.reset(NOW);
+    StreamProjector projector = new StreamProjector(program.streams[0], 1);
+    SectionScratch scratch = program.createRewriteWorkspace().scratch;
+    for (int i = 0; i < 10_000; i++) {
+      projector.projectEvent(createRow(NOW - 1000L * i, NOW, "row"), true, NOW);
+      candidates.addUpdates(projector.updates, 0, 1, scratch);
+    }
+
+    assertThat(candidates.estimateHeapBytes()).isBetween(10_000L, 120_000L);
+  }
+
+  @Test
   void combinedReplayCountsNoCorrection() throws IOException {
     SegmentReplay replay = new SegmentReplay();
     // A replay combines records only if they are in many segments.

@@ -2,6 +2,7 @@ package io.freshpipe.core.partition;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.freshpipe.protocol.record.RecordKind;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -41,9 +42,9 @@ class RepeatedBackfillIdTest {
     byte[] text = {'m'};
     aliases.selectIdentity(1, 1, text, 0, 1, text, 0, 1, 0);
     for (int i = 1; i <= 100_000; i++) {
-      aliases.addLiveRecord(NOW - i, NOW, true);
+      aliases.addLiveRecord(NOW - i, NOW, RecordKind.RETRY_ALIAS);
     }
-    aliases.addLiveRecord(NOW + 999, NOW, true);
+    aliases.addLiveRecord(NOW + 999, NOW, RecordKind.RETRY_ALIAS);
     assertThat(aliases.findCopy(NOW, false, NOW)).isNotNull();
     assertThat(aliases.findCopy(NOW + 998, true, NOW)).isNull();
     aliases.discardRecord(NOW + 999);

@@ -186,6 +186,24 @@ class TimeCorrectionTest {
     assertSteps(List.of(1L, 100L));
   }
 
+  @ParameterizedTest
+  @CsvSource({"row 0, false", "row 500, false", "row 0, true"})
+  void conflictWithARowStartsTheResendWindow(String row, boolean restartsNodes) {
+    startCluster(2);
+    sendCopy(row);
+    sendConflict(500);
+    if (restartsNodes) {
+      nodes.timeline.runFor(80 * SECOND);
+      nodes.cluster.getMachines().forEach(SimulatedMachine::killProcess);
+      nodes.cluster.getMachines().forEach(SimulatedMachine::startProcess);
+      nodes.timeline.runFor(5 * SECOND);
+    }
+
+    sendConflict(1700);
+
+    assertSteps(List.of(1L));
+  }
+
   @Test
   void correctionsOfOneWriteCanExceedALogEntry() {
     startCluster(2);

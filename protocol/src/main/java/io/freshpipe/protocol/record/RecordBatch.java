@@ -35,6 +35,9 @@ public record RecordBatch(
   public static final int NO_BATCH_ID = 0;
   public static final int BATCH_TAG_BITS = 13;
 
+  /** The highest tag, which no write has. */
+  public static final int RESERVED_BATCH_TAG = (1 << BATCH_TAG_BITS) - 1;
+
   private static final int BACKFILL_FLAG = 1;
   private static final int SOURCE_TIME_FLAG = 2;
   private static final int RECORD_TIME_FLAG = 4;
@@ -67,7 +70,7 @@ public record RecordBatch(
    * Returns the bits that stand for a live write's batch id. They are never {@link #NO_BATCH_ID}.
    */
   public static char computeBatchTag(int batchId) {
-    return (char) (1 + Math.floorMod(batchId, (1 << BATCH_TAG_BITS) - 1));
+    return (char) (1 + Math.floorMod(batchId, RESERVED_BATCH_TAG - 1));
   }
 
   /** Encodes a batch from concatenated records. */

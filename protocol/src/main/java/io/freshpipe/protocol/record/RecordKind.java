@@ -21,8 +21,10 @@ public enum RecordKind {
   ALIAS,
   /** An alias that arrived in another record's resend window, so it starts none. */
   RETRY_ALIAS,
-  /** The alias of a conflict. It starts no resend window, and its resends are conflicts too. */
-  CONFLICT_ALIAS;
+  /** A {@link #RETRY_ALIAS} of a conflict, whose resends are conflicts too. */
+  CONFLICT_ALIAS,
+  /** The alias of a conflict that arrived outside any resend window, so it starts one. */
+  FIRST_CONFLICT_ALIAS;
 
   public static final int CODE_BITS = 3;
 
@@ -37,13 +39,24 @@ public enum RecordKind {
     return KINDS[code];
   }
 
+  public static RecordKind selectAliasKind(boolean isConflict, boolean isInResendWindow) {
+    if (isConflict) {
+      return isInResendWindow ? CONFLICT_ALIAS : FIRST_CONFLICT_ALIAS;
+    }
+    return isInResendWindow ? RETRY_ALIAS : ALIAS;
+  }
+
   @SuppressWarnings("EnumOrdinal") // The order of the constants is part of the formats.
   public int getCode() {
     return ordinal();
   }
 
   public boolean isAlias() {
-    return this == ALIAS || matchesOnlyItsTime();
+    return this == ALIAS || this == RETRY_ALIAS || isConflict();
+  }
+
+  public boolean isConflict() {
+    return this == CONFLICT_ALIAS || this == FIRST_CONFLICT_ALIAS;
   }
 
   /** Returns whether this is an alias that starts no resend window. */
