@@ -24,6 +24,7 @@ resolution of 1 ms oversized. It now keeps encoded pages of 64 s, and decodes on
 
 Of `k` rows in one second, any `k - 1` can be corrected, so an exact `first` needs all `k` values. An export with only dates would then make a busy key's row
 oversized, which refuses all of its features. The section keeps 256 and counts the rest. If only those remain, the answer names the feature as incomplete.
+An independent tester (a model) found that mark missing if an older live event had displaced every correction. It no longer needs a kept value.
 
 For a row from before finalization, the stored bucket is the same whatever value the row displaced, so no function of it and the correction gives that value. Below
 level 2 the bucket must keep the form that c74e9a4 reads. Only a replay could recover the value, and it would then change a served value with no new event.

@@ -6,6 +6,7 @@ import io.freshpipe.protocol.ByteReader;
 import io.freshpipe.protocol.ByteWriter;
 import io.freshpipe.protocol.catalog.FieldType;
 import io.freshpipe.protocol.record.RecordTimes;
+import io.freshpipe.protocol.record.ValueTag;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -36,7 +37,7 @@ final class FirstCandidates extends RowSection {
   }
 
   /**
-   * The oldest kept value.
+   * The oldest kept value, or a null with the highest rank.
    *
    * @param minRank below {@code rank} if an older row remains whose value was not kept
    */
@@ -83,7 +84,9 @@ final class FirstCandidates extends RowSection {
         }
       }
     }
-    return null;
+    return minRank == Long.MAX_VALUE
+        ? null
+        : new Candidate(Long.MAX_VALUE, minRank, new byte[] {ValueTag.NULL});
   }
 
   @Override

@@ -117,6 +117,13 @@ final class CorrectionFoldTest {
         NOW + 1000,
         "row255",
         new TestView.IncompleteFeatures(List.of(0)));
+    log.add(rowCount, new TestEvent(1, "a", NOW + 50, false, List.of(1L, "live"), NOW + 1000));
+    assertAnswer(
+        features,
+        log.subList(0, log.size() - 1),
+        NOW + 1000,
+        "live",
+        new TestView.IncompleteFeatures(List.of(0)));
   }
 
   @Test

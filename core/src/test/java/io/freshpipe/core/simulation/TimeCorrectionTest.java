@@ -240,6 +240,24 @@ class TimeCorrectionTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "rows hold no event ids, so a correction removes the newest row with its value",
+      withExceptions = InvariantViolation.class)
+  void correctionRemovesItsOwnRowAmongEqualValues() {
+    startCluster(2);
+    nodes.applyPipeline(1, PIPELINE.formatted(2).replace("value: step", "value: step % 2"));
+    nodes.waitUntilReady("account", 2);
+    importSteps(List.of(900L, 1L, 2L));
+    writeSteps(List.of(900L));
+
+    var values =
+        nodes.readKey(nodes.connectClient(), new KeyRead("account", 2, "c")).features().getValues();
+    if (values.get("oldest").equals(0L)) {
+      throw new InvariantViolation("event order", "first has the replaced row's value");
+    }
+  }
+
+  @Test
   void conflictingEventLeavesTheRow() {
     startCluster(2);
     importSteps(List.of(900L));
