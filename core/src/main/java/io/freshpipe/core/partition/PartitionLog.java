@@ -336,9 +336,12 @@ public final class PartitionLog implements RaftListener {
 
   @Override
   public boolean canAcceptEntries() {
-    return history.isLoaded()
-        && getTailBytes() <= getTailLimitBytes()
-        && !host.getLimits().isExhausted();
+    return history.isLoaded();
+  }
+
+  @Override
+  public boolean hasMemoryForEntries() {
+    return getTailBytes() <= getTailLimitBytes() && !host.getLimits().isExhausted();
   }
 
   @Override

@@ -20,8 +20,10 @@ final class FollowerState {
   private long leaderDurableIndex;
   private int probeId;
   private long claimedIndex;
-  // The leader's last index when an entry was last refused for lack of WAL space.
+  // The leader's last index when an entry was last refused for lack of WAL space or memory.
   private long refusedThroughIndex;
+  // The last index that may exceed the memory limit, or 0 if none has since memory was last free.
+  private long overflowThroughIndex;
   private @Nullable AppendReply lastReply;
   private boolean hasRepliedSinceTick;
   private boolean isReplyDue;
@@ -121,7 +123,7 @@ final class FollowerState {
       if (!log.matches(entry.index(), entry.term())) {
         // The next heartbeat is rejected, which makes the leader resend what is skipped here.
         if (entry.kind() == LogEntry.Kind.DATA
-            && !(listener.canAcceptEntries() && admitToWal(entry, append))) {
+            && !(listener.canAcceptEntries() && admitEntry(entry, append))) {
           return;
         }
         if (entry.index() <= log.getLastIndex()) {
@@ -175,13 +177,20 @@ final class FollowerState {
   }
 
   /**
-   * Keeps a full disk's last WAL space for membership changes, and for the entries that precede
-   * them and cannot commit without this replica. Such an entry is still uncommitted when the leader
-   * resends it.
+   * While WAL space or memory is short, admits only entries that cannot commit without this
+   * replica. Such an entry is still uncommitted when the leader resends it. Membership changes need
+   * that commit, and so does sealing, which frees the memory.
    */
-  private boolean admitToWal(LogEntry entry, Append append) {
-    if (!storage.isWalLowOnSpace()
-        || (entry.index() > append.commitIndex() && entry.index() <= refusedThroughIndex)) {
+  private boolean admitEntry(LogEntry entry, Append append) {
+    boolean isNeeded = entry.index() > append.commitIndex() && entry.index() <= refusedThroughIndex;
+    boolean hasMemory = listener.hasMemoryForEntries();
+    if (hasMemory) {
+      overflowThroughIndex = 0;
+    } else if (isNeeded && overflowThroughIndex == 0) {
+      overflowThroughIndex = append.lastIndex();
+    }
+    if ((hasMemory || entry.index() <= overflowThroughIndex)
+        && (isNeeded || (hasMemory && !storage.isWalLowOnSpace()))) {
       return true;
     }
     refusedThroughIndex = append.lastIndex();

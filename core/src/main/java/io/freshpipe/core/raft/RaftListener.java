@@ -27,8 +27,15 @@ public interface RaftListener {
 
   default void onSnapshotInstalled() {}
 
-  /** Returns false while memory is too short to take more entries from the leader. */
+  /** Returns false while the replica can take no data entry from the leader. */
   default boolean canAcceptEntries() {
+    return true;
+  }
+
+  /**
+   * Returns false while memory suffices only for entries that cannot commit without this replica.
+   */
+  default boolean hasMemoryForEntries() {
     return true;
   }
 

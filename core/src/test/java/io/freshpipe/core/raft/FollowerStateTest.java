@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.freshpipe.core.raft.RaftMessage.Append;
 import io.freshpipe.core.runtime.ManualClock;
 import java.util.List;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 class FollowerStateTest {
@@ -26,6 +27,48 @@ class FollowerStateTest {
     assertThat(
             follower.takeReply(COMMIT_INDEX, () -> LeaderEligibility.SERVING).rejectedAfterIndex())
         .isEqualTo(COMMIT_INDEX);
+  }
+
+  /** Beside a slow follower, every resent entry is uncommitted. */
+  @Test
+  void onlyOneResendMayExceedTheMemoryLimit() {
+    GroupStorage storage =
+        new SharedWal(null, new ManualClock())
+            .createGroup(0, LogSnapshot.createFounding(List.of(1, 2, 3), 1, new byte[0]));
+    RaftListener listener =
+        new RaftListener() {
+          @Override
+          public boolean hasMemoryForEntries() {
+            return false;
+          }
+        };
+    FollowerState follower =
+        new FollowerState(new Heartbeats().getLink(2), storage, listener, () -> false);
+
+    LongStream lastIndexes =
+        LongStream.of(2, 2, 3, 3)
+            .map(
+                index -> {
+                  List<LogEntry> entries =
+                      List.of(new LogEntry(index, 3, LogEntry.Kind.DATA, new byte[1]));
+                  follower.storeEntries(
+                      new Append(
+                          3,
+                          index - 1,
+                          storage.getLog().getTerm(index - 1),
+                          entries,
+                          COMMIT_INDEX,
+                          0,
+                          index,
+                          0,
+                          1,
+                          true,
+                          false),
+                      COMMIT_INDEX);
+                  return storage.getLog().getLastIndex();
+                });
+
+    assertThat(lastIndexes).containsExactly(1L, 2L, 2L, 2L);
   }
 
   private static Append createAppend(long previousIndex) {
