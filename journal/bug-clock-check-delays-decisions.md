@@ -36,6 +36,21 @@ within 15 ms plus the answer's round trip. If that gets no response either, the 
 | Reuse a recent reading. | The suspension may have come after it. |
 | Read the features from two replicas. | It doubles the row loads. |
 
+The first version failed `scale` with 70 `STALE` answers beside one slow index. In unit tests, its grace period ended while a fresh answer waited for readings,
+and a stale answer's wait delayed the hedge. Both are fixed, and the next run passed.
+
+## Results
+
+These are all runs after the experiment, and one of c74e9a4 before it. Nodes and generator shared eight cores of a busy machine.
+
+| decisions that were not fresh | c74e9a4 | with the fix |
+| --- | --- | --- |
+| `one-node`, nodes on five cores, of 270,000 | 135; 11 | 27; 102; 31 |
+| `one-node`, nodes on six cores | 1 | 0 |
+| `scale`, nodes on five cores, of 162,000 | 75,354; 109,197 | 92,537; 105,030 |
+
+With no check at all, `scale` had 103,590. It saturates these cores on every build.
+
 ## Cost
 
 A decision sends a small request to each replica of its partitions, in place of the nodes' polls. That was not measured on a large cluster. A client that reaches only one node
