@@ -7,7 +7,10 @@ so an attempt that times out still makes progress. In one run, the sixth attempt
 
 Rejected: committing the command whenever it finishes. Later commands would wait for it, and the caller would still never see a success.
 
-Cost: about 7 MB of heap if the cache is full, by estimate. The caller must still repeat the command, the 503 does not name this cause, and a `promote`
-waits while a file is checked.
+Cost: about 7 MB of heap if the cache is full, by estimate. A `promote` waits while a file is checked.
 
-Test: `AnalysisCacheTest`.
+**The 503 blamed the metadata leader,** because the origin's timeout wrote it. The leader now answers after 9 s that a file is still being checked, and
+`freshpipe apply` resends on that message alone, up to 30 times. An `apply` is idempotent, so a resend is safe even if an earlier attempt commits. No
+format changes. Cost: a check has 9 s instead of 10, and an HTTP caller must still resend.
+
+Tests: `AnalysisCacheTest`, `SlowApplyTest` and `ApplyResendTest`.

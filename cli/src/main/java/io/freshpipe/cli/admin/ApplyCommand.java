@@ -1,6 +1,7 @@
 package io.freshpipe.cli.admin;
 
 import io.freshpipe.cli.CommandException;
+import io.freshpipe.core.control.AdminResult;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -30,6 +31,8 @@ import tools.jackson.databind.node.ObjectNode;
     })
 @SuppressWarnings("NullAway.Init") // picocli sets the fields.
 public final class ApplyCommand implements Callable<Integer> {
+  private static final int MAX_ATTEMPT_COUNT = 30;
+
   @Mixin private ClientOptions options;
 
   @Parameters(paramLabel = "FILE", description = "The pipeline file, in YAML.")
@@ -64,8 +67,8 @@ public final class ApplyCommand implements Callable<Integer> {
     try (ApiClient api = options.createApiClient()) {
       ObjectNode result =
           (ObjectNode)
-              api.callRoute(
-                  "POST",
+              sendFile(
+                  api,
                   "/v1/pipeline?rebuild="
                       + shouldRebuild
                       + "&dry_run="
@@ -87,6 +90,20 @@ public final class ApplyCommand implements Callable<Integer> {
       }
     }
     return 0;
+  }
+
+  /** Resends the file while it is being checked. The metadata leader keeps its progress. */
+  static JsonNode sendFile(ApiClient api, String path, byte[] yaml) {
+    for (int attemptCount = 1; ; attemptCount++) {
+      try {
+        return api.callRoute("POST", path, yaml);
+      } catch (CommandException e) {
+        if (attemptCount == MAX_ATTEMPT_COUNT
+            || !AdminResult.CHECK_IN_PROGRESS_MESSAGE.equals(e.getMessage())) {
+          throw e;
+        }
+      }
+    }
   }
 
   private String formatChanges(JsonNode result) {

@@ -11,6 +11,10 @@ import java.util.List;
  */
 public record AdminResult(
     Status status, String message, List<String> changes, List<ViewVersion> views) {
+  /** The message of an {@code UNAVAILABLE} command that succeeds if it is repeated. */
+  public static final String CHECK_IN_PROGRESS_MESSAGE =
+      "a pipeline file with many new expressions is still being checked; send the command again";
+
   /** The kind of answer. */
   public enum Status implements CodedEnum {
     OK(0),

@@ -25,6 +25,10 @@ import org.jspecify.annotations.Nullable;
 final class CommandQueue {
   static final long COMMAND_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
 
+  /** Ends before the origin's timeout, whose message cannot name the cause. */
+  private static final long CHECK_TIMEOUT_NANOS =
+      COMMAND_TIMEOUT_NANOS - TimeUnit.SECONDS.toNanos(1);
+
   private static final long PROPAGATION_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(7);
   private static final long CATCH_UP_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
   private static final int MAX_PENDING_COUNT = 32;
@@ -183,6 +187,11 @@ final class CommandQueue {
           && recent.getFirst().version() > command.request.baseVersion() + 1) {
         String message = "too many commands are running at once; this one may have taken effect";
         sendReply(command, AdminResult.of(Status.UNAVAILABLE, message));
+        return true;
+      }
+      if (isCompiling && nowNanos - command.receivedNanos > CHECK_TIMEOUT_NANOS) {
+        sendReply(
+            command, AdminResult.of(Status.UNAVAILABLE, AdminResult.CHECK_IN_PROGRESS_MESSAGE));
         return true;
       }
       return nowNanos - command.receivedNanos > COMMAND_TIMEOUT_NANOS;

@@ -59,6 +59,7 @@ final class TestNode implements ControlHost, RaftHost, NodeClock, PeerTransport,
   String throttleReason;
 
   boolean isPaused;
+  boolean areWorkersPaused;
   long receivedMessageCount;
   long receivedBytes;
   long freeDiskBytes = 1L << 40;
@@ -149,7 +150,9 @@ final class TestNode implements ControlHost, RaftHost, NodeClock, PeerTransport,
       heartbeats.onTick(getNowNanos(), 0);
       control.onTick();
     }
-    executor.runUntilIdle();
+    if (!areWorkersPaused) {
+      executor.runUntilIdle();
+    }
     while (!callbacks.isEmpty()) {
       callbacks.remove().run();
     }
