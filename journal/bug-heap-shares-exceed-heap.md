@@ -41,10 +41,26 @@ A dump during the same load then had 201 MiB, though with only 41 MiB of ids.
 **Third fix.** The one piece of each kind kept its size on a full heap. Folds, merges of history and the WAL's backlog now shrink with their shares, which
 costs more passes. A table of ids counts while it loads (`UnreservedHeapTest#idsCountWhileTheyLoad`).
 
-**Open.** The queues of Kafka and the binary protocol, the lookup cache, and a merge or load of one large row do not yield. With the ids and the log's tail both
-at their limits, the sum of all limits still exceeds a heap of 400 MiB. No load has shown that.
+**Fourth fix.** The binary protocol's requests and the lookup cache shrink by as much as the total exceeds its budget, and small HTTP bodies follow the
+large ones' current limit. The binary listener had a budget of its own, which knew no resident data. Scaling with the resident data, as folds do, was
+rejected: a busy node's ids alone would have shrunk two limits that live writes depend on. The connections' equal parts do not shrink, or one maximal write
+would refuse all reads. Cost: on a full heap, more filters are read from disk, and a heavy client resends sooner.
+
+**Open.** The sum of all limits still exceeds a heap of 400 MiB. No load has shown that. These are the minimums, in MiB:
+
+| holder | MiB |
+| --- | --- |
+| Ids; the log's tail; cached rows | 109; 54; 25 |
+| Three folds; a merge and a load of a maximal row; small steps | 19; 50; 16 |
+| Decoded requests, large and small; HTTP bodies, large and small | 46; 31 |
+| Kafka's queue; pending answers; features that await encoding | 25; 25; 16 |
+| Binary requests; WAL batches; the lookup cache | 38; 13; 6 |
+
+They add up to 473 MiB before unsent answers and the indexes of chains, and nearly all are documented. So no further yielding above the minimums makes
+them fit. A fix must let one kind's only piece wait for another kind's, which makes live requests wait for throttled work. That was not tried.
 
 **Tests.** `EndedCallHeapTest`, `HeapShareSumTest`, `ResidentHeapTest`, `RequestMemoryTest#residentDataRefusesOnlyARequestThatNeedsItsMemory` and
 `HttpListenerTest#onlyOneMaximalBodyFitsWhileOtherSharesHoldTheHeap`. `allSharesFitInTheHeapTogether` added the shares' maximums, which shares that yield
 never reach together. It moved to `HeapShareSumTest`, and adds the same terms after tasks have reserved all that they can.
-`binaryRequestsAndTheLookupCacheFitBesideThose` is expected to fail.
+`binaryRequestsAndTheLookupCacheFitBesideThose` now asks the budget for the two limits that it had as constants, and passes.
+`mergeAndLoadOfMaximalRowsFitBesideThose` is expected to fail.

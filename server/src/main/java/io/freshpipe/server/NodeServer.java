@@ -167,6 +167,7 @@ public final class NodeServer {
         getListenAddress(endpoint.getClientPort()),
         config.clusterId(),
         security,
+        node.getHeapBudget(),
         (request, reply) -> {
           if (request instanceof Request.Write write
               && write.targetNodeId() != NodeAddress.NO_NODE) {

@@ -34,7 +34,7 @@ public final class HistoryResources {
   private final LongAdder slowReadNanos = new LongAdder();
 
   public HistoryResources(TaskExecutor executor) {
-    this(executor, DEFAULT_CACHE_BYTES, DEFAULT_MIN_FREE_BYTES, () -> Long.MAX_VALUE);
+    this(executor, () -> DEFAULT_CACHE_BYTES, DEFAULT_MIN_FREE_BYTES, () -> Long.MAX_VALUE);
   }
 
   /**
@@ -45,7 +45,10 @@ public final class HistoryResources {
    * @param maxRewriteBytes the heap at which a merge takes no more inputs
    */
   public HistoryResources(
-      TaskExecutor executor, long cacheBytes, long minFreeBytes, LongSupplier maxRewriteBytes) {
+      TaskExecutor executor,
+      LongSupplier cacheBytes,
+      long minFreeBytes,
+      LongSupplier maxRewriteBytes) {
     this.maxRewriteBytes = maxRewriteBytes;
     this.executor = executor;
     this.minFreeBytes = minFreeBytes;

@@ -7,6 +7,7 @@ import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,7 +23,7 @@ final class LookupCache {
   private static final int ENTRY_OVERHEAD_BYTES = 128;
   private static final long MAX_PAGE_BYTES = 64L << 20;
 
-  private final long capacityBytes;
+  private final LongSupplier capacityBytes;
   private final Lock lock;
   private final Queue<Segment> deletedSegments = new ConcurrentLinkedQueue<>();
   private final LinkedHashSet<SparseFilter> sparseFilters = new LinkedHashSet<>();
@@ -35,17 +36,22 @@ final class LookupCache {
 
   private record Entry(Object value, long sizeBytes) {}
 
-  LookupCache(long capacityBytes) {
+  LookupCache(LongSupplier capacityBytes) {
     this(capacityBytes, new ReentrantLock());
   }
 
-  LookupCache(long capacityBytes, Lock lock) {
+  LookupCache(LongSupplier capacityBytes, Lock lock) {
     this.lock = lock;
     this.capacityBytes = capacityBytes;
   }
 
   long getSparseCapacityBytes() {
-    return capacityBytes / 8 * 7;
+    return computeSparseLimitBytes(capacityBytes.getAsLong());
+  }
+
+  /** Evicts what exceeds the current capacity. */
+  void trimToCapacity() {
+    runIfUnlocked(this::evictToCapacity);
   }
 
   /** Returns a sparse filter, which it reads from {@code file} unless it is cached. */
@@ -122,9 +128,14 @@ final class LookupCache {
     sparseBytes -= filter.summary.getSizeBytes() + ENTRY_OVERHEAD_BYTES;
   }
 
+  private static long computeSparseLimitBytes(long limitBytes) {
+    return limitBytes / 8 * 7;
+  }
+
   private void evictToCapacity() {
-    while (pageBytes > MAX_PAGE_BYTES || sparseBytes + pageBytes > capacityBytes) {
-      if (pageBytes > MAX_PAGE_BYTES || sparseBytes <= getSparseCapacityBytes()) {
+    long limitBytes = capacityBytes.getAsLong();
+    while (pageBytes > MAX_PAGE_BYTES || sparseBytes + pageBytes > limitBytes) {
+      if (pageBytes > MAX_PAGE_BYTES || sparseBytes <= computeSparseLimitBytes(limitBytes)) {
         pageBytes -= pages.pollFirstEntry().getValue().sizeBytes();
         continue;
       }

@@ -68,6 +68,7 @@ final class SegmentMaintenance {
       nextRecheckNanos = nowNanos + RETRY_DELAY_NANOS;
       startRecheck();
     }
+    resources.getCache().trimToCapacity();
     resources.getScrubber().startIfDue(nowNanos, context.logTimeMillis());
     writeManifestIfDue();
     if (nowNanos >= nextPrefetchNanos

@@ -105,7 +105,7 @@ final class NodeContext implements RaftHost, ServingHost {
     historyResources =
         new HistoryResources(
             scheduler,
-            Math.min(HistoryResources.DEFAULT_CACHE_BYTES, settings.heapBytes() / 16),
+            () -> heapBudget.computeLookupCacheBytes(HistoryResources.DEFAULT_CACHE_BYTES),
             HistoryResources.DEFAULT_MIN_FREE_BYTES,
             () -> heapBudget.scaleShare(heapBudget.getWorkClassBytes()));
     rowStores =

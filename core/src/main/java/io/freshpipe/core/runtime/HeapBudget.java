@@ -43,6 +43,31 @@ public record HeapBudget(long heapBytes, LongSupplier residentBytes, AtomicLong 
   }
 
   /**
+   * Returns the limit of a cache or queue that reserves nothing. It falls from {@code maxBytes} by
+   * the amount by which {@link #computeFreeBytes} is negative.
+   */
+  private long computeUnreservedLimitBytes(long minBytes, long maxBytes) {
+    return Math.clamp(maxBytes + computeFreeBytes(), minBytes, maxBytes);
+  }
+
+  /** Returns the current capacity of the cache of filters and block indexes. */
+  public long computeLookupCacheBytes(long maxBytes) {
+    long shareBytes = Math.min(maxBytes, heapBytes / 16);
+    return computeUnreservedLimitBytes(shareBytes / 4, shareBytes);
+  }
+
+  /** Returns the share of unanswered binary requests that connections get in equal parts. */
+  public long getConnectionRequestBytes() {
+    return getRequestBytes() / 2;
+  }
+
+  /** Returns the current further share of those requests, which any connection may use. */
+  public long computeSharedBinaryRequestBytes() {
+    return computeUnreservedLimitBytes(
+        getConnectionRequestBytes() / 2, getConnectionRequestBytes());
+  }
+
+  /**
    * Returns the usable part of a share. It falls from all to a quarter as the resident data grows
    * from 10% to 40% of the heap.
    */

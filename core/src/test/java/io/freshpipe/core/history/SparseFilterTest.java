@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.StampedLock;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
@@ -49,7 +50,7 @@ class SparseFilterTest {
 
   @Test
   void fullCacheKeepsTheFilterThatIsInUse() throws IOException {
-    LookupCache cache = new LookupCache(400);
+    LookupCache cache = new LookupCache(() -> 400);
     SparseFilter used = loadFirstFilter(cache, listSegments().getFirst());
     for (Segment segment : listSegments()) {
       used.getPage(0);
@@ -62,11 +63,26 @@ class SparseFilterTest {
   }
 
   @Test
+  void lowerCapacityEvictsWithoutAnotherAddition() throws IOException {
+    AtomicLong capacityBytes = new AtomicLong(1 << 20);
+    LookupCache cache = new LookupCache(capacityBytes::get);
+    Segment segment = listSegments().getFirst();
+    loadFirstFilter(cache, segment);
+    cache.trimToCapacity();
+    assertThat(segment.getCachedFilters()).hasSize(1);
+
+    capacityBytes.set(1);
+    cache.trimToCapacity();
+
+    assertThat(segment.getCachedFilters()).isEmpty();
+  }
+
+  @Test
   @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
   void descheduledLockHolderBlocksNoLookup() throws IOException {
     // This lock is not reentrant, so the test's thread can stand for another holder.
     StampedLock lock = new StampedLock();
-    LookupCache cache = new LookupCache(1 << 20, lock.asWriteLock());
+    LookupCache cache = new LookupCache(() -> 1 << 20, lock.asWriteLock());
     Segment deleted = listSegments().getFirst();
     Segment other = listSegments().getLast();
     loadFirstFilter(cache, deleted);

@@ -3,6 +3,7 @@ package io.freshpipe.server.http;
 import io.freshpipe.core.runtime.HeapShare;
 import io.freshpipe.server.network.ConnectionLimiter;
 import io.netty.buffer.Unpooled;
+import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.socket.ChannelInputShutdownEvent;
@@ -256,20 +257,31 @@ final class ConnectionHandler extends ChannelInboundHandlerAdapter {
     HttpUtil.setKeepAlive(encoded.headers(), request.protocolVersion(), isKeepAlive);
     int responseBytes = response.body().length;
     shared.unsentBytes().addBytes(responseBytes);
-    context
-        .writeAndFlush(encoded)
-        .addListener(
-            write -> {
-              shared.unsentBytes().addBytes(-responseBytes);
-              if (write.isSuccess() && isKeepAlive && state == State.SERVING) {
-                state = State.IDLE;
-                unansweredLineCount = backlog.isEmpty() ? 0 : unansweredLineCount;
-                processBacklog(context);
-                startRequestTimer(context);
-              } else {
-                context.close();
-              }
-            });
+    ChannelFuture pendingWrite =
+        context
+            .writeAndFlush(encoded)
+            .addListener(
+                write -> {
+                  shared.unsentBytes().addBytes(-responseBytes);
+                  if (write.isSuccess() && isKeepAlive && state == State.SERVING) {
+                    state = State.IDLE;
+                    unansweredLineCount = backlog.isEmpty() ? 0 : unansweredLineCount;
+                    processBacklog(context);
+                    startRequestTimer(context);
+                  } else {
+                    context.close();
+                  }
+                });
+    // A small response is never refused. It stays unsent only behind responses that are not read.
+    if (!pendingWrite.isDone()
+        && responseBytes <= RequestBody.SMALL_BODY_BYTES
+        && shared.unsentBytes().getUsedBytes()
+            > shared.limits().computeBodyLimitBytes(shared.unsentBytes(), responseBytes)) {
+      LOGGER.warn(
+          "Closing the HTTP connection from {}: unread responses exceed the node's memory for them",
+          context.channel().remoteAddress());
+      context.close();
+    }
   }
 
   /** Replaces a large response while clients have not read their earlier ones. */

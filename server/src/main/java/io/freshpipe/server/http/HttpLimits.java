@@ -48,7 +48,7 @@ public record HttpLimits(
     long extraBytes = maxBufferedBytes / 4;
     return bodyBytes <= extraBytes / maxConnections
         ? Long.MAX_VALUE
-        : maxBufferedBytes + extraBytes;
+        : computeBufferLimitBytes(share) + extraBytes;
   }
 
   /** Returns the current limit of bodies or responses. One maximal body fits beside small ones. */

@@ -29,7 +29,8 @@ public final class ClientListener {
     return bindListener(loop, address, clusterId, security, budget, requestHandler);
   }
 
-  static Channel bindListener(
+  /** Listens with limits that yield to the other users of {@code budget}. */
+  public static Channel bindListener(
       NodeLoop loop,
       InetSocketAddress address,
       String clusterId,
@@ -40,7 +41,7 @@ public final class ClientListener {
     ClientConnection.SharedMemory memory =
         new ClientConnection.SharedMemory(
             new IncompleteFrames(budget.getIncompleteFrameBytes()),
-            new UnansweredRequests(budget.getRequestBytes() / 2),
+            new UnansweredRequests(budget),
             new AtomicLong(budget.getNetworkBufferBytes()));
     return PauseGuard.bindListener(
         loop.getEventLoop(),

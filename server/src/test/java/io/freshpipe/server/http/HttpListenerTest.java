@@ -210,6 +210,27 @@ final class HttpListenerTest {
   }
 
   @Test
+  void unreadSmallResponsesCloseTheirConnectionAboveTheLimit() throws IOException {
+    router.addRoute(HttpMethod.GET, "/large", _ -> answerWith("x".repeat(64 << 20)));
+    router.addRoute(HttpMethod.GET, "/small", _ -> answerWith("x".repeat(30_000)));
+    try (RawConnection holder = openConnection();
+        RawConnection pipelining = openConnection()) {
+      holder.sendRequest("GET /large", new byte[0]);
+      assertThat(holder.readHead().status()).isEqualTo(200);
+      String request = "GET /small HTTP/1.1\r\nHost: localhost\r\n\r\n";
+      pipelining.sendText(request.repeat(1000));
+
+      await()
+          .atMost(LONG_TIMEOUT.dividedBy(2))
+          .untilAsserted(
+              () ->
+                  assertThatThrownBy(() -> pipelining.sendText(request))
+                      .isInstanceOf(IOException.class));
+      assertThat(sendRequest("GET /small", "").body()).hasSize(30_000);
+    }
+  }
+
+  @Test
   void malformedHttpGetsJsonError() throws IOException {
     assertThat(sendRequest("GET /names/" + "x".repeat(20_000), "").status()).isEqualTo(414);
     assertThat(sendRequest("GET /names/a", "", "Cookie: " + "x".repeat(20_000)).status())

@@ -26,6 +26,17 @@ class RequestBodyTest {
   }
 
   @Test
+  void smallBodiesYieldWhileOtherSharesHoldTheHeap() {
+    new HeapShare(budget).addBytes(budget.heapBytes());
+    for (int index = 0; index < limits.maxConnections(); index++) {
+      tryReceiveBody(RequestBody.SMALL_BODY_BYTES);
+    }
+
+    assertThat(share.getUsedBytes()).isEqualTo((18 << 20) + limits.maxBufferedBytes() / 4);
+    assertThat(tryReceiveBody(2000)).isTrue();
+  }
+
+  @Test
   void largeBodiesDoNotRefuseASmallOne() {
     assertThat(tryReceiveBody(limits.maxBodyBytes())).isTrue();
     assertThat(tryReceiveBody(limits.maxBodyBytes())).isTrue();
