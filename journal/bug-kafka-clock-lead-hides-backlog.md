@@ -35,7 +35,8 @@ The argument covers each remaining way to lose the lead, since each has such a p
 | by 1 ms a second | has a drifting clock |
 | if it showed for under a second | dated a few records wrongly |
 
-It does not cover one case: the lead is in memory, so it is also lost if all nodes that have it restart between two batches.
+It does not cover one case: the lead is in memory, so it is also lost if all nodes that have it restart between two batches. Storing it on disk was not tried.
+`ResumedSourceTest.fastClockHidesNoBacklogAfterARestartOfAllNodes` is expected to fail.
 
 **Tests.** `ProduceHandlerTest.fastProducerClockHidesNoBacklog` and `ResumedSourceTest.fastClockHidesNoBacklogAfterAFailover`.
 `ProduceHandlerTest.fastProducerClockHidesNoBacklogOfANewConnection` is the expected failure.

@@ -7,7 +7,15 @@ before that. A write that finds the buffer full, and has a partition with no bac
 partitions' newest records until half of the buffer is free. Those events are `UNKNOWN`, which is the cost. Test:
 `FreshpipeClientTest.burstToAStalledPartitionBlocksNoOtherKey`.
 
-**Kafka, open.** A producer's batches are acknowledged in order, and it keeps at most five in flight. A later key's record can therefore
-be acknowledged only if the stalled record is first stored somewhere else, on a majority. No such store exists. `StalledKeyTest` is expected to fail.
+**Kafka, no fix is possible.** A later batch of an idempotent producer can succeed only after the stalled one has left its queue. That takes one of two answers:
+
+- **Success** would give wrong answers, wherever the record is kept. The node cannot tell two paused replicas from two that are cut off with a reader. Those two are a
+  majority, which serves `FRESH` answers without the acknowledged event.
+- **A permanent error** after the 5 s timeout was built, and passed the tester's case. But a stall of 12 s then made the producer drop 540 of 1,200 valid events,
+  where it otherwise delivers all. It was discarded.
+
+Several topic partitions would not separate the keys: the producer chooses among them, and an event has several keys. `StalledKeyTest` is expected to fail.
+
+A running producer is also blocked by a stall of the one partition whose nodes hold its sequences.
 
 **A slow link** has [its own fix](bug-slow-leader-link-delays-writes.md).

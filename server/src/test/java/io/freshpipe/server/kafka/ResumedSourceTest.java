@@ -3,6 +3,7 @@ package io.freshpipe.server.kafka;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.freshpipe.core.node.SequenceTable;
 import java.util.List;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.message.ApiVersionsRequestData;
@@ -15,6 +16,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The watermark of a Kafka source that continues on another connection, or after an error. */
 class ResumedSourceTest {
@@ -152,6 +154,42 @@ class ResumedSourceTest {
       connection = nextConnection;
       assertWatermarkFollows(backend.advanceClock(500));
     }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "nodes keep a producer's clock lead only in memory",
+      withExceptions = FalseWatermarkError.class)
+  void fastClockHidesNoBacklogAfterARestartOfAllNodes() {
+    long producedTime = writeEventsOfAFastClock();
+    backend.sequences = new SequenceTable();
+    backend.advanceClock(LEAD_MILLIS);
+    connectLibrdkafka();
+    writeEvent(producedTime + LEAD_MILLIS + 1);
+
+    checkWatermarkBelow(producedTime + 2000);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a short wait before a heartbeat is dated looks like a heartbeat interval",
+      withExceptions = FalseWatermarkError.class)
+  void brieflyDelayedHeartbeatPassesNoWaitingEvent() {
+    writeEvent(backend.advanceClock(50));
+    long waitingEventTime = backend.advanceClock(100);
+    writeHeartbeat(backend.advanceClock(1000));
+
+    checkWatermarkBelow(waitingEventTime);
+  }
+
+  private void checkWatermarkBelow(long limit) {
+    if (backend.reportedWatermarks.getLast() >= limit) {
+      throw new FalseWatermarkError();
+    }
+  }
+
+  private static final class FalseWatermarkError extends AssertionError {
+    private static final long serialVersionUID = 1;
   }
 
   /** Returns the cluster time of the last event. */

@@ -7,11 +7,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import org.apache.kafka.common.InvalidRecordException;
+import org.apache.kafka.common.message.ProduceRequestData;
 import org.apache.kafka.common.message.ProduceResponseData;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** A batch's valid events should not depend on the store of rejected records. */
+/** The invalid records that the store of rejected records does not take. */
 class UnstoredInvalidRecordTest {
   private final FakeBackend backend = new FakeBackend();
 
@@ -23,6 +24,29 @@ class UnstoredInvalidRecordTest {
     backend.fillRejectedStore();
 
     writeMixedBatch();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Without idempotence, an equal batch on a new connection has the bytes of a resend",
+      withExceptions = MissingRecordError.class)
+  void equalInvalidRecordsOfTwoConnectionsAreBothStored() {
+    backend.setPorts(1, 2, 3);
+    List<ProduceRequestData> requests = List.of(createRequest(createBatch("none", "{")));
+    for (int connection = 0; connection < 2; connection++) {
+      new ProduceHandler(backend, KafkaLimits.DEFAULT, Runnable::run, "test")
+          .writeRequests("test", requests)
+          .join();
+    }
+
+    if (backend.getRejectedCount() == 1) {
+      throw new MissingRecordError();
+    }
+    assertThat(backend.getRejectedCount()).isEqualTo(2);
+  }
+
+  private static final class MissingRecordError extends AssertionError {
+    private static final long serialVersionUID = 1;
   }
 
   private void writeMixedBatch() {
