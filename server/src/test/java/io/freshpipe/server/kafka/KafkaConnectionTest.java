@@ -85,6 +85,14 @@ class KafkaConnectionTest {
   }
 
   @Test
+  void frameBeforeAuthenticationTakesNoPermits() {
+    FrameReader reader = new FrameReader(new Semaphore(0));
+    reader.addChunk(encodeEvent("a"));
+
+    assertThat(reader.pollFrame(1000, /* needsPermits= */ false)).isNotNull();
+  }
+
+  @Test
   void incompleteUploadsDoNotDeadlock() {
     ByteBuf firstFrame = encodeLargeEvent("a");
     ByteBuf secondFrame = encodeLargeEvent("b");

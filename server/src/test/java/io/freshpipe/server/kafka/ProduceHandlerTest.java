@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.concurrent.CompletionException;
 import java.util.stream.IntStream;
 import java.util.zip.CRC32C;
 import org.apache.kafka.common.compress.Compression;
@@ -449,6 +450,9 @@ class ProduceHandlerTest {
           ? listErrors(handler.writeRequests("test", List.of(request)).join()).toString()
           : "other API";
     } catch (ProtocolViolationException e) {
+      return "closed";
+    } catch (CompletionException e) {
+      assertThat(e).hasCauseInstanceOf(ProtocolViolationException.class);
       return "closed";
     }
   }

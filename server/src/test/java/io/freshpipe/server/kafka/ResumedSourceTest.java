@@ -165,6 +165,10 @@ class ResumedSourceTest {
     backend.sequences = new SequenceTable();
     backend.advanceClock(LEAD_MILLIS);
     connectLibrdkafka();
+    // A lost sequence resumes at the batch's second copy.
+    connection.sendRequest(
+        TestRequests.createRequest(createBatch(producedTime + LEAD_MILLIS + 1)),
+        KAFKAJS_PRODUCE_VERSION);
     writeEvent(producedTime + LEAD_MILLIS + 1);
 
     checkWatermarkBelow(producedTime + 2000);
