@@ -27,7 +27,6 @@ class ClockReadingsTest {
 
   @BeforeEach
   void connectToAllNodes() {
-    cluster.requiredClockCount = 1;
     readKey(10);
     cluster.runFor(10);
     node.reads.clear();

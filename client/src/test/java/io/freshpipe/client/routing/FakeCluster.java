@@ -56,7 +56,7 @@ final class FakeCluster implements ClientTransport {
   Function<Request.Write, ErrorCode> writeValidator = write -> null;
   LongSupplier jitterNanos = () -> 0;
   int answerBytes = 2;
-  int requiredClockCount;
+  int requiredClockCount = 1;
   long now;
 
   private final Map<Long, Node> connections = new LinkedHashMap<>();

@@ -23,6 +23,7 @@ class StallingNodesTest {
   private static final int KEY_COUNT = 3;
 
   private long meanJitterNanos;
+  private int requiredClockCount = 1;
 
   private record Outcome(long lateCount, List<Integer> readCounts, ClientMetrics metrics) {}
 
@@ -46,8 +47,24 @@ class StallingNodesTest {
 
   @Test
   void concurrentReadsOfHotKeysDoNotDelayEachOther() {
+    requiredClockCount = 0;
     meanJitterNanos = 6 * MILLISECOND;
     assertThat(runDecisions(0.3, 0.3, 0.3, 0.3).lateCount()).isLessThan(DECISION_COUNT / 1000);
+  }
+
+  /** A clock check needs two nodes, so concurrent stalls delay some decisions with any keys. */
+  @Test
+  void hotKeysAddNoDelayToClockChecks() {
+    meanJitterNanos = 6 * MILLISECOND;
+    long baselineLateCount = runDecisions(0, 0.3, 0.3, 0.3).lateCount();
+    assertThat(runDecisions(0.3, 0.3, 0.3, 0.3).lateCount() - baselineLateCount)
+        .isLessThan(DECISION_COUNT / 1000);
+  }
+
+  @Test
+  void oneStallingNodeDelaysNoClockCheck() {
+    meanJitterNanos = 6 * MILLISECOND;
+    assertThat(runDecisions(0.3, 0.3, 0, 0).lateCount()).isLessThan(DECISION_COUNT / 1000);
   }
 
   @Test
@@ -74,6 +91,7 @@ class StallingNodesTest {
   /** Sends a decision each millisecond. Each node stalls for its share of the time. */
   private Outcome runDecisions(double hotKeyShare, double... stallShares) {
     FakeCluster cluster = new FakeCluster(NodeAddress.NO_NODE);
+    cluster.requiredClockCount = requiredClockCount;
     SplittableRandom random = new SplittableRandom(1);
     SplittableRandom keyRandom = new SplittableRandom(2);
     SplittableRandom jitterRandom = new SplittableRandom(3);

@@ -35,10 +35,12 @@ class StoredCopyTest {
         .isEqualTo(new StoredCopy(true, 0, false));
     assertThat(replica.findCopy(TestEvent.create("a", "live", SECOND_START), false))
         .isEqualTo(new StoredCopy(true, 0, false));
-    assertThat(replica.findCopy(TestEvent.create("a", "live", SECOND_START + 1), false)).isNull();
+    assertThat(replica.findCopy(TestEvent.create("a", "imported", SECOND_START), false)).isNull();
     assertThat(replica.findCopy(TestEvent.create("a", "imported", SECOND_START), true)).isNull();
     for (long difference : new long[] {-1000, 1, 1000}) {
       assertThat(replica.findCopy(TestEvent.create("a", "live", SECOND_START + difference), true))
+          .isNull();
+      assertThat(replica.findCopy(TestEvent.create("a", "live", SECOND_START + difference), false))
           .isNull();
     }
     assertThat(replica.findDuplicates(log.events).cardinality()).isEqualTo(3);

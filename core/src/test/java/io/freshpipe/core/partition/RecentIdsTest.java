@@ -187,10 +187,13 @@ class RecentIdsTest {
     assertThat(containsCopy(NOW + 1000, false, NOW)).isFalse();
     assertThat(containsCopy(NOW - 1000, false, NOW)).isFalse();
     assertThat(containsCopy(NOW, true, NOW + 200_000)).isTrue();
-    assertThat(containsCopy(NOW + 1, true, NOW + 200_000)).isFalse();
+    for (long difference : new long[] {-1000, 1, 1000}) {
+      assertThat(containsCopy(NOW + difference, true, NOW + 200_000)).isFalse();
+    }
 
     selectIdentity("c-1", "backfilled");
     ids.addRecord(NOW + 5, false, NOW);
+    assertThat(containsCopy(NOW, true, NOW)).isFalse();
     assertThat(containsCopy(NOW, false, NOW)).isFalse();
   }
 

@@ -62,6 +62,32 @@ class ProduceHandlerTest {
   }
 
   @Test
+  void storesTheInvalidRecordsOfAnIdempotentResendOnceOnTheSameConnection() {
+    MemoryRecords batch = createSequencedBatch(0, createEvent("a"), "{", "{");
+    assertThat(writeBatches(batch)).containsOnly(Errors.NONE);
+    assertThat(writeBatches(batch)).containsOnly(Errors.NONE);
+    assertThat(backend.getStoredIds()).containsExactly("a");
+    assertThat(backend.getRejectedCount()).isEqualTo(2);
+  }
+
+  /** On the same connection, a resend without a sequence would count as further records. */
+  @Test
+  void timeoutAfterStoredInvalidRecordsForcesTheResendOntoANewConnection() {
+    MemoryRecords batch = createBatch("none", createEvent("a"), "{", "{");
+    backend.timedOutWrites = _ -> true;
+    Outcome outcome = handler.writeRequests("test", List.of(createRequest(batch))).join();
+    assertThat(listErrors(outcome)).containsExactly(Errors.REQUEST_TIMED_OUT);
+    assertThat(outcome.closesConnection()).isTrue();
+    assertThat(backend.getRejectedCount()).isEqualTo(2);
+
+    backend.timedOutWrites = _ -> false;
+    handler = createHandler();
+    assertThat(writeBatches(batch)).containsOnly(Errors.NONE);
+    assertThat(backend.getStoredIds()).containsExactly("a");
+    assertThat(backend.getRejectedCount()).isEqualTo(2);
+  }
+
+  @Test
   void storesEachOfAConnectionsEqualInvalidRecords() {
     MemoryRecords batch = createBatch("none", "{");
     for (int connection = 0; connection < 2; connection++) {
