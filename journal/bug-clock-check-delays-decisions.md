@@ -24,7 +24,7 @@ The first guess, that the queues were the cause, was wrong.
 The client sends `ReadClock` to the partition's other replicas together with the read. The node answers at once, with `ClockLimits`: for each peer whose echo would
 have verified the bound, the most that its clock can read if the node has lost no time. The client uses the answer once one reading is within its limit, or two for an index node.
 
-This is the comparison of `SuspensionDetector`, with the same peers and the same baseline. The reading follows the start of the attempt instead of its arrival at
+The first version took the limit from the node's own comparison, which [was unsafe](bug-slow-link-hides-suspension.md). The reading follows the start of the attempt instead of its arrival at
 the node. A suspension between the two is counted by the client's clock, unless it stops the client during the read, which no check can exclude.
 
 Everything else falls back to the node's check, by a second request: a reading over the limit, another incarnation, a peer of the previous release, or no reading
@@ -46,7 +46,7 @@ These are all runs after the experiment, and one of c74e9a4 before it. Nodes and
 | decisions that were not fresh | c74e9a4 | with the fix |
 | --- | --- | --- |
 | `one-node`, nodes on five cores, of 270,000 | 135; 11 | 27; 102; 31 |
-| `one-node`, nodes on six cores | 1 | 0 |
+| `one-node`, nodes on six cores | 1 | 0; 68 with [the strict limit](bug-slow-link-hides-suspension.md), 55 of them before any fault |
 | `scale`, nodes on five cores, of 162,000 | 75,354; 109,197 | 92,537; 105,030 |
 
 With no check at all, `scale` had 103,590. It saturates these cores on every build.

@@ -303,7 +303,13 @@ final class PendingRead {
    */
   void releaseFeatures() {
     hasEnded = true;
-    pendingAttempts.values().forEach(ReadAttempt::abandonCheck);
+    pendingAttempts.forEach(
+        (nodeId, attempt) -> {
+          if (attempt.hasUnverifiedAnswer()) {
+            selector.recordResponse(nodeId);
+          }
+          attempt.abandonCheck();
+        });
     if (bestAnswer != null) {
       bestAnswer = bestAnswer.withoutFeatures();
     }

@@ -74,7 +74,8 @@ final class ClockCheck {
     }
     // An answer that is stale in any case waits only for a peer that can still verify its bound.
     return watermark.computeBoundNanos(nowNanos) <= FreshnessBudget.NANOS
-        || !listComparablePeerIds(proofNanos, nowNanos).isEmpty();
+        || remotePeerIds.stream()
+            .anyMatch(id -> detector.isVerified(id, proofNanos, nowNanos - FreshnessBudget.NANOS));
   }
 
   /**
@@ -103,25 +104,21 @@ final class ClockCheck {
     List<ClockLimits.Peer> peers = new ArrayList<>();
     context
         .getNetwork()
-        .getIncarnations(listComparablePeerIds(proofNanos, nowNanos))
+        .getIncarnations(remotePeerIds)
         .forEach(
             (id, incarnation) ->
-                peers.add(
-                    new ClockLimits.Peer(
-                        id, incarnation, detector.computeMaxClockNanos(id, nowNanos))));
+                detector
+                    .findMaxClockNanos(id, proofNanos, nowNanos)
+                    .ifPresent(limit -> peers.add(new ClockLimits.Peer(id, incarnation, limit))));
     return new ClockLimits(requiredEchoCount, peers);
   }
 
   private boolean canDelegateCheck(long proofNanos, long nowNanos) {
     return request.checksClockLimits()
-        && listComparablePeerIds(proofNanos, nowNanos).size() >= requiredEchoCount;
-  }
-
-  /** Returns the peers whose next clock reading can verify the age of {@code proofNanos}. */
-  private List<Integer> listComparablePeerIds(long proofNanos, long nowNanos) {
-    List<Integer> peerIds = new ArrayList<>(remotePeerIds);
-    peerIds.removeIf(id -> !detector.isVerified(id, proofNanos, nowNanos - FreshnessBudget.NANOS));
-    return peerIds;
+        && remotePeerIds.stream()
+                .filter(id -> detector.findMaxClockNanos(id, proofNanos, nowNanos).isPresent())
+                .count()
+            >= requiredEchoCount;
   }
 
   private boolean areEchoesOverdue(int delayMillis, long nowNanos) {

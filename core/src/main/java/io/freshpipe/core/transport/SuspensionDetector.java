@@ -8,8 +8,11 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
+import java.util.OptionalLong;
 import java.util.Queue;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -19,6 +22,8 @@ import java.util.concurrent.TimeUnit;
  */
 public final class SuspensionDetector {
   private static final long MIN_LOSS_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
+  private static final long SAMPLE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+  private static final long SAMPLE_LIFETIME_NANOS = 2 * FreshnessBudget.NANOS;
 
   private final Map<Integer, PeerClock> peers = new HashMap<>();
   private final Set<Integer> echoRequestPeerIds = new HashSet<>();
@@ -35,6 +40,27 @@ public final class SuspensionDetector {
     long echoNanos;
     long lossDetectedNanos;
     long lastEchoWaitNanos;
+    // The peer's clock minus the local one is at least this, unless the peer has lost time.
+    long minOffsetNanos;
+    final NavigableMap<Long, Long> minOffsetsByInstant = new TreeMap<>();
+
+    void recordMinOffset(FrameStamp stamp) {
+      long nowNanos = stamp.receivedNanos();
+      long previousNanos =
+          minOffsetNanos - Math.ceilDiv(nowNanos - receivedNanos, Watermark.DRIFT_DIVISOR);
+      if (previousNanos > stamp.senderNanos() - stamp.echoNanos()) {
+        minOffsetsByInstant.clear();
+      }
+      minOffsetNanos = stamp.senderNanos() - nowNanos;
+      if (!minOffsetsByInstant.isEmpty()) {
+        minOffsetNanos = Math.max(minOffsetNanos, previousNanos);
+      }
+      if (minOffsetsByInstant.isEmpty()
+          || nowNanos - minOffsetsByInstant.lastKey() >= SAMPLE_INTERVAL_NANOS) {
+        minOffsetsByInstant.headMap(nowNanos - SAMPLE_LIFETIME_NANOS).clear();
+        minOffsetsByInstant.put(nowNanos, minOffsetNanos);
+      }
+    }
 
     long computeOffsetLimitNanos(long nowNanos) {
       return maxOffsetNanos + Math.ceilDiv(nowNanos - receivedNanos, Watermark.DRIFT_DIVISOR);
@@ -55,9 +81,18 @@ public final class SuspensionDetector {
     return peer.verifiedFromNanos <= fromNanos && peer.echoNanos >= toNanos;
   }
 
-  /** Returns the highest reading of a peer's clock at {@code nowNanos} that shows no loss. */
-  public long computeMaxClockNanos(int peerId, long nowNanos) {
-    return nowNanos + getPeer(peerId).computeOffsetLimitNanos(nowNanos) + MIN_LOSS_NANOS;
+  /**
+   * Returns a lower limit on a peer's clock at {@code proofNanos}, plus the local time since. While
+   * that clock is within the result, the proof's age omits no time. Only earlier frames count,
+   * since a later one may follow a loss that its transit time hides.
+   */
+  public OptionalLong findMaxClockNanos(int peerId, long proofNanos, long nowNanos) {
+    Map.Entry<Long, Long> sample = getPeer(peerId).minOffsetsByInstant.floorEntry(proofNanos);
+    if (sample == null || nowNanos - sample.getKey() > SAMPLE_LIFETIME_NANOS) {
+      return OptionalLong.empty();
+    }
+    long driftNanos = (proofNanos - sample.getKey()) / Watermark.DRIFT_DIVISOR;
+    return OptionalLong.of(nowNanos + sample.getValue() - driftNanos + MIN_LOSS_NANOS);
   }
 
   /** Runs {@code action} when the peer echoes the present, or never if that takes too long. */
@@ -99,11 +134,13 @@ public final class SuspensionDetector {
 
   void onPeerRestarted(int peerId) {
     getPeer(peerId).verifiedFromNanos = Long.MAX_VALUE;
+    getPeer(peerId).minOffsetsByInstant.clear();
   }
 
   /** Returns whether the frame shows that the local clock has lost time. */
   boolean recordFrame(FrameStamp stamp) {
     PeerClock peer = getPeer(stamp.senderId());
+    peer.recordMinOffset(stamp);
     long nowNanos = stamp.receivedNanos();
     long limitNanos = peer.computeOffsetLimitNanos(nowNanos);
     boolean hasBaseline = peer.verifiedFromNanos != Long.MAX_VALUE;

@@ -57,6 +57,24 @@ class ClientClockCheckTest {
     assertBoundsCoverSuspension(1, suspensionMillis);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {2, 3})
+  void slowLinkHidesNoSuspension(int peerId) {
+    startCluster(1);
+    // A round trip above the budget discards the peer's precise offset.
+    for (long delayMillis : List.of(2200L, 1200L)) {
+      nodes
+          .cluster
+          .getNetwork()
+          .delayLink(new Link(1, peerId), delayMillis * MILLISECOND, 5 * SECOND);
+      nodes.timeline.runFor(5 * SECOND);
+    }
+
+    suspendWithClient(List.of(1), 1000);
+
+    assertBoundsCoverSuspension(1, 1000);
+  }
+
   @Test
   void peerThatHasShownTheLossDoesNotVerifyAnOlderProof() {
     startCluster(1);
@@ -67,7 +85,7 @@ class ClientClockCheckTest {
     suspendWithClient(List.of(1), 5000);
 
     nodes.restoreLinks();
-    nodes.timeline.runFor(80 * MILLISECOND);
+    nodes.timeline.runFor(150 * MILLISECOND);
 
     assertBoundsCoverSuspension(1, 5000);
   }

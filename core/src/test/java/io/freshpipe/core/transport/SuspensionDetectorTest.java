@@ -43,6 +43,21 @@ class SuspensionDetectorTest {
     assertThat(detector.hasEchoWithoutLoss(2, 0, 300 * MILLISECOND)).isTrue();
   }
 
+  @Test
+  void clockLimitUsesNoFrameAfterTheProof() {
+    recordFrame(300, 5700, 302);
+
+    assertThat(detector.findMaxClockNanos(2, 102 * MILLISECOND, 400 * MILLISECOND))
+        .hasValue(5400 * MILLISECOND);
+  }
+
+  @Test
+  void peerThatLostTimeGivesNoLimitForAnEarlierProof() {
+    recordFrame(1300, 5301, 1302);
+
+    assertThat(detector.findMaxClockNanos(2, 200 * MILLISECOND, 1400 * MILLISECOND)).isEmpty();
+  }
+
   private void recordFrame(long echoMillis, long peerMillis, long receivedMillis) {
     detector.recordFrame(
         new FrameStamp(

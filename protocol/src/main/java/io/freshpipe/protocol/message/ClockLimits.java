@@ -15,8 +15,8 @@ public record ClockLimits(int requiredCount, List<Peer> peers) {
   /**
    * A process on another machine.
    *
-   * @param maxClockNanos the most that its monotonic clock read at the instant of the answer,
-   *     unless the answering node has lost time since its proof instant
+   * @param maxClockNanos if its monotonic clock read at most this at the instant of the answer, the
+   *     bound omits no time
    */
   public record Peer(int nodeId, long incarnation, long maxClockNanos) {}
 
