@@ -57,6 +57,7 @@ A decision sends a small request to each replica of its partitions, in place of 
 waits 15 ms longer, for up to 250 ms. Clients of the previous release keep the serial check.
 
 A read still needs two responsive machines, where c74e9a4 needed one. No safe rule needs fewer: until another machine replies, a client and a node that were suspended together
-are in the same state as if they were not.
+are in the same state as if they were not. A review measured that cost in the fake cluster of `StallingNodesTest`, where each node stalls 30% of the time:
+89 of 50,000 decisions were late with hot keys, above the limit of 50 that holds with no check, and 183 without hot keys.
 
 **Tests.** `ClientClockCheckTest` and `ClockReadingsTest`. `scripts/mutate clock-readings` removes each rule. `ReadPathTest` now expects one frame for each replica, not one in all.
