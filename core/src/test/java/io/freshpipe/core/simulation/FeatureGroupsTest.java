@@ -150,14 +150,15 @@ final class FeatureGroupsTest {
                         .formatted(i, i))
             .collect(Collectors.joining("\n      "));
     applyVersion(2, keywords, false);
-    long replayedCount =
-        NodeInspector.getLocallyFoldedCount(test.cluster.findProcess(3).getNode(), 2);
+    setReplayWorkersStalled(true);
 
     writeEvents(1, "x".repeat(200_000) + "w7");
     test.timeline.runFor(2 * SECOND);
 
-    assertThat(NodeInspector.getLocallyFoldedCount(test.cluster.findProcess(3).getNode(), 2))
-        .isGreaterThan(replayedCount);
+    assertThat(sendRead(1, eventCount)).isInstanceOf(Response.Context.class);
+    assertThat(sendRead(2, eventCount)).isInstanceOf(Response.Failure.class);
+    setReplayWorkersStalled(false);
+    test.timeline.runFor(2 * SECOND);
     assertThat(readFeatures(2).getValue("k7")).isEqualTo(1L);
   }
 
@@ -258,6 +259,12 @@ final class FeatureGroupsTest {
         .filter(view -> view.viewId() == groupId)
         .flatMap(view -> view.partitions().stream())
         .anyMatch(NodeReport.ViewPartition::serving);
+  }
+
+  private void setReplayWorkersStalled(boolean isStalled) {
+    test.cluster
+        .getMachines()
+        .forEach(machine -> machine.getProcess().setWorkersStalled(WorkClass.REPLAY, isStalled));
   }
 
   private void stallInactiveGroups(long chargedNanos) {

@@ -217,6 +217,10 @@ public final class DiskFileStore implements FileStore {
     if (!Files.isDirectory(directory)) {
       directoryCreationCount.incrementAndGet();
       try {
+        if (!Files.notExists(
+            directory, LinkOption.NOFOLLOW_LINKS)) { // This renames it if it is corrupt.
+          var _ = listEntries(directory);
+        }
         FileOperations.createDirectoriesDurably(directory);
       } finally {
         directoryCreationCount.decrementAndGet();

@@ -58,4 +58,19 @@ class DamagedInodeTest {
       assertThatThrownBy(() -> files.listFiles("control")).hasMessageContaining("control");
     }
   }
+
+  @Test
+  void fileIsPublishedInADamagedDirectoryThatWasNotListed(@TempDir Path root) throws IOException {
+    try (DataDirectory directory = DataDirectory.openDirectory(root, "test", 1)) {
+      DiskFileStore files = new DiskFileStore(directory, 0);
+      Files.createSymbolicLink(
+          directory.getFilesDirectory().resolve("history"), Path.of("history"));
+
+      try (var writer = files.createFile("history/new")) {
+        writer.publish();
+      }
+
+      assertThat(files.listFiles("history")).containsExactly(new FileInfo("history/new", 0));
+    }
+  }
 }
