@@ -166,11 +166,12 @@ final class FeatureGroupsTest {
   void slowRecoveryOfAnInactiveGroupDoesNotDelayReadiness() {
     startCluster(0);
     applyVersion(2, LARGE_FEATURE, false);
-    writeEvents(3000, "x".repeat(200));
+    writeEvents(12_000, "x".repeat(200));
     getMachine().killProcess();
     getMachine().startProcess();
     test.waitUntil(() -> isGroupServed(1));
     getMachine().getProcess().setWorkersStalled(WorkClass.RECOVERY, true);
+    test.timeline.runFor(SECOND);
     assertThat(isGroupServed(2)).isFalse();
 
     test.waitUntil(() -> getNode().findUnreadyReason() == null && isGroupServed(2));
