@@ -7,7 +7,7 @@ resolved for up to 133 events that no node had received, in 5 of 7 restarts.
 partition for it, and sends a request with no topic. The node answered that, and KafkaJS took the answer as success.
 
 **Fix.** Such a request closes its connection, so KafkaJS retries the `send()`. All topics of a producer have one leader id, so a request has all of its records or none.
-Real broker ids for unnamed clients were rejected by reading: KafkaJS orders its sends only within one broker id, which the [hold for its retries](bug-kafka-source-watermarks.md) relies on.
+KafkaJS now [gets no exchanged ids](bug-broker-id-exchange-blocks-kafkajs.md) either.
 
 **Result.** Four restarts caused 242 such requests, and none of 51,553 acknowledged events was missing.
 

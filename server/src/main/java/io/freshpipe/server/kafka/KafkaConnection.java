@@ -73,6 +73,7 @@ final class KafkaConnection extends ChannelInboundHandlerAdapter {
   private boolean isPermitRetryScheduled;
   private boolean isClosing;
   private boolean isJavaClient;
+  private boolean isLibrdkafka;
   private boolean hasSoftwareName;
 
   private record QueuedRequest(KafkaRequest request, int byteCount) {}
@@ -255,9 +256,7 @@ final class KafkaConnection extends ChannelInboundHandlerAdapter {
                   request,
                   first.header().apiVersion(),
                   remoteHost + "/" + first.header().clientId(),
-                  // Java waits for its request across brokers, and keeps an open connection's
-                  // address.
-                  !isJavaClient)
+                  /* hasFixedLeaderId= */ isLibrdkafka)
               .thenApply(response -> new Outcome(List.of(response), false));
     } else if (first.body() instanceof InitProducerIdRequestData request) {
       checkAuthorized();
@@ -280,6 +279,9 @@ final class KafkaConnection extends ChannelInboundHandlerAdapter {
         switch (request.body()) {
           case ApiVersionsRequestData versions -> {
             isJavaClient = versions.clientSoftwareName().equals("apache-kafka-java");
+            isLibrdkafka =
+                versions.clientSoftwareName().contains("rdkafka")
+                    || versions.clientSoftwareName().startsWith("confluent-kafka");
             hasSoftwareName = !versions.clientSoftwareName().isEmpty();
             yield SupportedApis.describeVersions(request.header().apiVersion());
           }

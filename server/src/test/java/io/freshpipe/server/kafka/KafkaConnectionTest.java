@@ -11,14 +11,19 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
+import org.apache.kafka.common.message.ApiVersionsRequestData;
 import org.apache.kafka.common.message.InitProducerIdRequestData;
 import org.apache.kafka.common.message.InitProducerIdResponseData;
+import org.apache.kafka.common.message.MetadataRequestData;
+import org.apache.kafka.common.message.MetadataResponseData;
 import org.apache.kafka.common.message.ProduceRequestData;
 import org.apache.kafka.common.message.ProduceResponseData;
 import org.apache.kafka.common.protocol.ByteBufferAccessor;
 import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class KafkaConnectionTest {
   private final FakeBackend backend = new FakeBackend();
@@ -66,6 +71,32 @@ class KafkaConnectionTest {
         new ProduceRequestData().setAcks((short) -1), TestRequests.PRODUCE_VERSION);
 
     assertThat(connection.pollResponse()).isNull();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "'', false",
+    "apache-kafka-java, false",
+    "sarama, false",
+    "librdkafka, true",
+    "confluent-kafka-python, true"
+  })
+  void failoverExchangesBrokerIdsOnlyForLibrdkafka(String softwareName, boolean isExchanged) {
+    TestConnection connection = new TestConnection(backend);
+    connection.sendRequest(new ApiVersionsRequestData().setClientSoftwareName(softwareName), 3);
+    assertThat(connection.pollResponse()).isNotNull();
+    int leaderId = fetchMetadata(connection).controllerId();
+
+    backend.unreachableNodeIds.add(leaderId);
+
+    // Each node's port equals its id.
+    assertThat(fetchMetadata(connection).brokers().find(leaderId).port() != leaderId)
+        .isEqualTo(isExchanged);
+  }
+
+  private static MetadataResponseData fetchMetadata(TestConnection connection) {
+    connection.sendRequest(new MetadataRequestData().setTopics(null), 6);
+    return new MetadataResponseData(new ByteBufferAccessor(connection.pollResponse()), (short) 6);
   }
 
   @Test
