@@ -9,6 +9,6 @@ The gzip reader took trailing zeros for other data.
 and would let stray quotes hide a row whose time is invalid. Zeros after a gzip member are skipped if nothing follows them.
 
 Commons Compress also refused an extra field that has no subfields, which gzip and c74e9a4 accept. `GzipMembers` removes the field from each
-member before the library reads it.
+member before the library reads it. HTTP bodies had the same fault, and now use that class too (`RequestBodyTest`).
 
 **Test.** `AmbiguousTextTest`.

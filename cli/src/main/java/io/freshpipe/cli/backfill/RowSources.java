@@ -2,6 +2,7 @@ package io.freshpipe.cli.backfill;
 
 import io.freshpipe.client.InvalidInputException;
 import io.freshpipe.server.http.EventParser;
+import io.freshpipe.server.http.GzipMembers;
 import java.io.BufferedInputStream;
 import java.io.BufferedReader;
 import java.io.FileInputStream;

@@ -10,7 +10,6 @@ import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.Arrays;
-import org.apache.commons.compress.compressors.gzip.GzipCompressorInputStream;
 
 /**
  * One request's body, counted against the body limit and the node's total of buffered bytes. One
@@ -77,12 +76,7 @@ final class RequestBody {
     InputStream compressed = new ByteArrayInputStream(bytes, 0, length);
     bytes = new byte[0];
     length = 0;
-    // The JDK's stream would silently end at bytes between two members.
-    try (InputStream input =
-        GzipCompressorInputStream.builder()
-            .setInputStream(compressed)
-            .setDecompressConcatenated(true)
-            .get()) {
+    try (InputStream input = GzipMembers.openGzip(compressed)) {
       byte[] chunk = new byte[SMALL_BODY_BYTES];
       for (int count = input.read(chunk); count >= 0; count = input.read(chunk)) {
         reserveBytes(count);

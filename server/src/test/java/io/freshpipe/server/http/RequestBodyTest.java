@@ -8,6 +8,10 @@ import io.netty.buffer.Unpooled;
 import io.netty.handler.codec.http.DefaultHttpRequest;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpVersion;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.Test;
 
 class RequestBodyTest {
@@ -43,6 +47,24 @@ class RequestBodyTest {
 
     assertThat(tryReceiveBody(RequestBody.SMALL_BODY_BYTES + 1)).isFalse();
     assertThat(tryReceiveBody(RequestBody.SMALL_BODY_BYTES)).isTrue();
+  }
+
+  @Test
+  void gzipExtraFieldNeedsNoSubfields() throws IOException {
+    var output = new ByteArrayOutputStream();
+    try (var gzip = new GZIPOutputStream(output)) {
+      gzip.write(42);
+    }
+    byte[] member = output.toByteArray();
+    ByteBuffer extended = ByteBuffer.allocate(member.length + 3);
+    extended.put(member, 0, 10).put(new byte[] {1, 0, 'x'}).put(member, 10, member.length - 10);
+    extended.put(3, (byte) 4); // FLG.FEXTRA
+    var request = new DefaultHttpRequest(HttpVersion.HTTP_1_1, HttpMethod.POST, "/");
+    request.headers().set("Content-Encoding", "gzip");
+    RequestBody body = new RequestBody(request, limits, share);
+    body.appendContent(Unpooled.wrappedBuffer(extended.array()));
+
+    assertThat(body.decodeBytes()).containsExactly(42);
   }
 
   private boolean tryReceiveBody(int byteCount) {

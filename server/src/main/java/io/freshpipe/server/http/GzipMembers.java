@@ -1,4 +1,4 @@
-package io.freshpipe.cli.backfill;
+package io.freshpipe.server.http;
 
 import java.io.BufferedInputStream;
 import java.io.IOException;
@@ -7,7 +7,7 @@ import org.apache.commons.compress.compressors.gzip.GzipCompressorInputStream;
 import org.apache.commons.compress.utils.ByteUtils;
 
 /** Removes what gzip ignores and Commons Compress refuses: extra fields, and final zero padding. */
-final class GzipMembers extends BufferedInputStream {
+public final class GzipMembers extends BufferedInputStream {
   private static final int HEADER_BYTES = 10;
   private static final int FLAGS_INDEX = 3;
   private static final byte EXTRA_FIELD_FLAG = 4;
@@ -17,7 +17,7 @@ final class GzipMembers extends BufferedInputStream {
   }
 
   /** Unlike the JDK's stream, this one fails on trailing bytes that are not a complete member. */
-  static InputStream openGzip(InputStream input) throws IOException {
+  public static InputStream openGzip(InputStream input) throws IOException {
     GzipMembers members = new GzipMembers(input);
     members.prepareMember();
     return GzipCompressorInputStream.builder()
