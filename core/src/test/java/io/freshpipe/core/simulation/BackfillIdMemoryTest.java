@@ -30,6 +30,12 @@ class BackfillIdMemoryTest {
             .toList();
 
     client.runOnLoop(() -> client.getCore().writeBackfill(events, WriteOptions.DEFAULT, _ -> {}));
+    long addedCount = 0;
+    for (int i = 0; i < 1000 && addedCount == 0; i++) {
+      fixture.timeline.runFor(Timeline.MILLISECOND);
+      addedCount = fixture.readKey(client, new KeyRead("card", "c")).offset();
+    }
+    assertThat(addedCount).as("the records of the first appended batch").isBetween(1L, 400L);
     fixture.timeline.runFor(3 * SECOND);
 
     assertThat(
