@@ -27,7 +27,7 @@ time in a segment. `last` folds it like any live event. `last_n` also removes th
 
 **Cost.** Not measured: a second pass over a live write that had a history lookup, one more stored record for each correction, and the source time column in
 replays of its segment. Two ties can differ from log order: a correction precedes its write's other events of the same millisecond, and of a second's rows with
-equal values, the newest is removed.
+equal values, the newest is removed. The second has [since been fixed](bug-correction-removes-equal-row.md).
 
 **Tests.** `EventOrderTest#liveEventAfterItsTruncatedRowIsOrderedByItsOwnTime`, `TimeCorrectionTest` and `CorrectionFoldTest`; `scripts/mutate corrections`.
 `ConflictingCopyTest` had required a resend of the live event with a new time to be accepted

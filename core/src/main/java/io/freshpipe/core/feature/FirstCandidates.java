@@ -24,16 +24,29 @@ final class FirstCandidates extends RowSection {
   /** Bounds a row even if an export has only dates. */
   static final int MAX_ROWS_PER_BUCKET = 256;
 
+  /** A second keeps no further row once its values have this size. */
+  private static final int MAX_VALUE_BYTES_PER_BUCKET = 4096;
+
   /** A page has whole buckets. Pages stay encoded, since a busy key has a rank for each second. */
   private static final long MIN_PAGE_MILLIS = 64_000;
 
   private static final int PAGE_HEAP_BYTES = 88;
   private static final long NO_PAGE = Long.MIN_VALUE;
 
+  @SuppressWarnings("ArrayRecordComponent") // Never compared or hashed.
+  private record Entry(int idHash, byte[] taggedValue) {}
+
   /** The values of one rank, in log order, and the number of later ones that were not kept. */
   private static final class Values {
-    final List<byte[]> taggedValues = new ArrayList<>(1);
+    final List<Entry> entries = new ArrayList<>(1);
     long omittedCount;
+
+    boolean hasCapacity(int maxCount) {
+      return omittedCount == 0
+          && entries.size() < maxCount
+          && entries.stream().mapToInt(entry -> entry.taggedValue().length).sum()
+              < MAX_VALUE_BYTES_PER_BUCKET;
+    }
   }
 
   /**
@@ -74,13 +87,13 @@ final class FirstCandidates extends RowSection {
       ByteReader source = new ByteReader(page);
       for (long rank = 0; source.hasRemaining(); ) {
         rank += source.readVarLong();
-        List<byte[]> taggedValues = readValues(source).taggedValues;
+        List<Entry> entries = readValues(source).entries;
         if (Updates.extractEventTime(rank) < startTime) {
           continue;
         }
         minRank = Math.min(minRank, rank);
-        if (!taggedValues.isEmpty()) {
-          return new Candidate(rank, minRank, taggedValues.getFirst());
+        if (!entries.isEmpty()) {
+          return new Candidate(rank, minRank, entries.getFirst().taggedValue());
         }
       }
     }
@@ -122,7 +135,7 @@ final class FirstCandidates extends RowSection {
     long rank = updates.ranks[index];
     if (fingerprint != null) {
       long rowTime = RecordTimes.computeTruncatedCopyTime(Updates.extractEventTime(rank), false);
-      removeValue(Updates.computeRank(rowTime, true), fingerprint);
+      removeValue(Updates.computeRank(rowTime, true), extension.idHash, fingerprint);
     }
     // A correction that is kept thus precedes the other live values of its rank.
     if (!hasLiveValueUpTo(rank, row)) {
@@ -194,9 +207,24 @@ final class FirstCandidates extends RowSection {
 
   private static Values readValues(ByteReader source) {
     Values values = new Values();
-    values.omittedCount = source.readVarLong();
-    values.taggedValues.addAll(source.readList(source::readBytes));
+    int header = source.readVarInt();
+    values.omittedCount = header % 2 == 0 ? 0 : source.readVarLong();
+    for (int i = 0; i < header / 2; i++) {
+      values.entries.add(new Entry(source.readVarInt(), source.readBytes()));
+    }
     return values;
+  }
+
+  /** The header is twice the entry count, plus 1 if an omitted count follows. */
+  private static void writeValues(Values values, ByteWriter output) {
+    output.writeVarLong(2L * values.entries.size() + Long.signum(values.omittedCount));
+    if (values.omittedCount > 0) {
+      output.writeVarLong(values.omittedCount);
+    }
+    for (Entry entry : values.entries) {
+      output.writeVarLong(entry.idHash());
+      output.writeBytes(entry.taggedValue());
+    }
   }
 
   private void closePage() {
@@ -206,8 +234,7 @@ final class FirstCandidates extends RowSection {
       for (Map.Entry<Long, Values> entry : valuesByRank.entrySet()) {
         output.writeVarLong(entry.getKey() - previousRank);
         previousRank = entry.getKey();
-        output.writeVarLong(entry.getValue().omittedCount);
-        output.writeList(entry.getValue().taggedValues, output::writeBytes);
+        writeValues(entry.getValue(), output);
       }
       pages.put(openPageIndex, output.toByteArray());
       valuesByRank.clear();
@@ -235,35 +262,36 @@ final class FirstCandidates extends RowSection {
       return;
     }
     Values values = valuesByRank.computeIfAbsent(rank, _ -> new Values());
-    if (values.omittedCount == 0
-        && values.taggedValues.size() < (isRow ? MAX_ROWS_PER_BUCKET : 1)) {
+    if (values.hasCapacity(isRow ? MAX_ROWS_PER_BUCKET : 1)) {
       Value value = new Value();
       updates.loadValue(input, index, value);
       ByteWriter tagged = new ByteWriter(Long.BYTES + 1);
       ValueCodec.writeTagged(input.type(), value, tagged);
-      values.taggedValues.add(tagged.toByteArray());
+      int idHash = Objects.requireNonNull(updates.extensions[index]).idHash;
+      values.entries.add(new Entry(idHash, tagged.toByteArray()));
     } else if (isRow) {
       values.omittedCount++;
     }
   }
 
-  /** Removes the newest row with the replaced value, as {@link RecentValues} does. */
-  private void removeValue(long rank, long fingerprint) {
+  private void removeValue(long rank, int idHash, long fingerprint) {
     openPage(Updates.extractEventTime(rank));
     Values values = valuesByRank.get(rank);
     if (values == null) {
       return;
     }
-    int index = values.taggedValues.size() - 1;
-    while (index >= 0 && computeFingerprint(values.taggedValues.get(index)) != fingerprint) {
+    int index = values.entries.size() - 1;
+    while (index >= 0
+        && (values.entries.get(index).idHash() != idHash
+            || computeFingerprint(values.entries.get(index).taggedValue()) != fingerprint)) {
       index--;
     }
     if (index >= 0) {
-      values.taggedValues.remove(index);
+      values.entries.remove(index);
     } else if (values.omittedCount > 0) {
       values.omittedCount--;
     }
-    if (values.taggedValues.isEmpty() && values.omittedCount == 0) {
+    if (values.entries.isEmpty() && values.omittedCount == 0) {
       valuesByRank.remove(rank);
     }
   }

@@ -76,7 +76,11 @@ final class LastCombiner implements SectionCombiner {
     }
     RecentValues recent = (RecentValues) section.get();
     recent.addValue(
-        cells[base + RANK], cells[base + STATE] == HAS_NULL, cells[base + VALUE], strings);
+        cells[base + RANK],
+        UpdateExtension.NO_ID_HASH,
+        cells[base + STATE] == HAS_NULL,
+        cells[base + VALUE],
+        strings);
     if (cells[base + LIVE_RANK] < cells[base + RANK]) {
       recent.recordDisplacedRank(cells[base + LIVE_RANK]);
     }

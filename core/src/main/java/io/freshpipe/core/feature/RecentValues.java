@@ -1,5 +1,7 @@
 package io.freshpipe.core.feature;
 
+import static io.freshpipe.core.feature.UpdateExtension.NO_ID_HASH;
+
 import io.freshpipe.core.expression.Value;
 import io.freshpipe.protocol.ByteReader;
 import io.freshpipe.protocol.ByteWriter;
@@ -17,6 +19,12 @@ import org.jspecify.annotations.Nullable;
 final class RecentValues extends RowSection {
   static final long NO_RANK = Long.MIN_VALUE;
 
+  /**
+   * The high half of a varint that precedes an entry, and has its id hash in the low half. No rank
+   * is that large.
+   */
+  private static final long ID_HASH_MARKER = 1 << 16;
+
   private static final int STRING_OVERHEAD_BYTES = 24;
   private static final byte[] NO_BYTES = new byte[0];
 
@@ -27,6 +35,7 @@ final class RecentValues extends RowSection {
   // The entries from start to end - 1 are in use, oldest first.
   private long[] ranks = new long[2];
   private long[] values = new long[2];
+  private int[] idHashes = new int[2];
   private byte[][] strings = new byte[2][];
   private int start;
   private int end;
@@ -72,8 +81,10 @@ final class RecentValues extends RowSection {
         i < updateEnd;
         i = findHigherRank(updates.ranks, i + 1, firstKept, minKeptRank)) {
       if (updates.isOrderedByRank(input, i, hasExtension)) {
+        UpdateExtension extension = limit > 1 ? updates.extensions[i] : null;
         addValue(
             updates.ranks[i],
+            extension != null && extension.isReplaceableRow ? extension.idHash : NO_ID_HASH,
             updates.presence[input.index()][i] == 0,
             updates.values[input.valueIndex()][i],
             updates.stringArrays[input.valueIndex()]);
@@ -82,8 +93,8 @@ final class RecentValues extends RowSection {
   }
 
   /**
-   * Removes the newest row of the correction's second that has the replaced value. The correction
-   * has a higher order time, so no displaced value belongs in its place.
+   * Removes the row that the correction replaces. The correction has a higher order time, so no
+   * displaced value belongs in its place.
    */
   @Override
   void addCorrection(Updates updates, int index, SectionScratch scratch) {
@@ -93,17 +104,21 @@ final class RecentValues extends RowSection {
       long rowTime =
           RecordTimes.computeTruncatedCopyTime(
               Updates.extractEventTime(updates.ranks[index]), false);
-      removeValue(Updates.computeRank(rowTime, true), fingerprint);
+      removeValue(Updates.computeRank(rowTime, true), extension.idHash, fingerprint);
     }
     addUpdates(updates, index, index + 1, scratch);
   }
 
-  private void removeValue(long rank, long fingerprint) {
+  /** A row from below feature level 2 has no id hash, so it matches by value alone. */
+  private void removeValue(long rank, int idHash, long fingerprint) {
     for (int i = end - 1; i >= start && ranks[i] >= rank; i--) {
-      if (ranks[i] == rank && computeFingerprint(i) == fingerprint) {
+      if (ranks[i] == rank
+          && (idHashes[i] == idHash || idHashes[i] == NO_ID_HASH)
+          && computeFingerprint(i) == fingerprint) {
         end--;
         System.arraycopy(ranks, i + 1, ranks, i, end - i);
         System.arraycopy(values, i + 1, values, i, end - i);
+        System.arraycopy(idHashes, i + 1, idHashes, i, end - i);
         System.arraycopy(strings, i + 1, strings, i, end - i);
         strings[end] = NO_BYTES;
         return;
@@ -131,7 +146,7 @@ final class RecentValues extends RowSection {
   }
 
   /** {@code value} is an element of {@link Updates#values}, and a string is in {@code array}. */
-  void addValue(long rank, boolean isNullValue, long value, byte[] array) {
+  void addValue(long rank, int idHash, boolean isNullValue, long value, byte[] array) {
     if (Updates.extractEventTime(rank) < minEventTime) {
       return;
     }
@@ -142,7 +157,7 @@ final class RecentValues extends RowSection {
       }
       start++;
     }
-    int index = insertEntry(rank);
+    int index = insertEntry(rank, idHash);
     isNull = isNullValue;
     if (isNull) {
       strings[index] = NO_BYTES;
@@ -202,6 +217,9 @@ final class RecentValues extends RowSection {
   @Override
   void writeTo(ByteWriter output, SectionScratch scratch) {
     for (int i = start; i < end; i++) {
+      if (idHashes[i] != NO_ID_HASH) {
+        output.writeVarLong(ID_HASH_MARKER << Integer.SIZE | idHashes[i]);
+      }
       output.writeVarLong(ranks[i] - (i == start ? 0 : ranks[i - 1]));
       if (isNull) {
         // A kept null is a rank without a value.
@@ -218,8 +236,10 @@ final class RecentValues extends RowSection {
   void readFrom(ByteReader source) {
     long rank = 0;
     while (source.hasRemaining()) {
-      rank += source.readVarLong();
-      int index = insertEntry(rank);
+      long prefix = source.readVarLong();
+      boolean hasIdHash = prefix >>> Integer.SIZE == ID_HASH_MARKER;
+      rank += hasIdHash ? source.readVarLong() : prefix;
+      int index = insertEntry(rank, hasIdHash ? (int) prefix : NO_ID_HASH);
       isNull = input.keepsNulls() && !source.hasRemaining();
       if (isNull) {
         strings[index] = NO_BYTES;
@@ -233,7 +253,7 @@ final class RecentValues extends RowSection {
 
   @Override
   long estimateHeapBytes() {
-    long byteCount = (long) ranks.length * (2 * Long.BYTES + Integer.BYTES);
+    long byteCount = (long) ranks.length * (2 * Long.BYTES + 2 * Integer.BYTES);
     for (int i = start; isString && i < end; i++) {
       byteCount += STRING_OVERHEAD_BYTES + strings[i].length;
     }
@@ -249,7 +269,7 @@ final class RecentValues extends RowSection {
   }
 
   /** Inserts an entry after all entries of the same or a lower rank, and returns its index. */
-  private int insertEntry(long rank) {
+  private int insertEntry(long rank, int idHash) {
     if (start == end) {
       start = 0;
       end = 0;
@@ -257,6 +277,7 @@ final class RecentValues extends RowSection {
       int newEnd = start + 2 * (end - start) + 2;
       ranks = Arrays.copyOfRange(ranks, start, newEnd);
       values = Arrays.copyOfRange(values, start, newEnd);
+      idHashes = Arrays.copyOfRange(idHashes, start, newEnd);
       strings = Arrays.copyOfRange(strings, start, newEnd);
       end -= start;
       start = 0;
@@ -266,9 +287,11 @@ final class RecentValues extends RowSection {
     for (; index > start && ranks[index - 1] > rank; index--) {
       ranks[index] = ranks[index - 1];
       values[index] = values[index - 1];
+      idHashes[index] = idHashes[index - 1];
       strings[index] = strings[index - 1];
     }
     ranks[index] = rank;
+    idHashes[index] = idHash;
     strings[index] = reusableString;
     return index;
   }

@@ -1,5 +1,6 @@
 package io.freshpipe.core.feature;
 
+import com.dynatrace.hash4j.hashing.Hashing;
 import io.freshpipe.core.expression.CompiledExpression;
 import io.freshpipe.core.expression.Value;
 import io.freshpipe.protocol.ByteWriter;
@@ -196,6 +197,11 @@ final class StreamProjector {
   }
 
   private void projectKind(int update, FieldValues record) {
+    int idHash =
+        Hashing.komihash5_0()
+            .hashBytesToInt(
+                record.getEventIdArray(), record.getEventIdStart(), record.getEventIdLength());
+    updates.openExtension(update).idHash = 1 + Math.floorMod(idHash, UpdateExtension.MAX_ID_HASH);
     if (record.isCorrection()) {
       projectReplacedRow(update, record);
     } else {

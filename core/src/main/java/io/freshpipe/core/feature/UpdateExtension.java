@@ -9,6 +9,11 @@ import org.jspecify.annotations.Nullable;
 
 /** The attributes that few updates have: a capped order time, failed inputs and kept nulls. */
 final class UpdateExtension {
+  static final int NO_ID_HASH = 0;
+
+  /** The highest varint of four bytes. */
+  static final int MAX_ID_HASH = (1 << 28) - 1;
+
   private static final int CAPPED_FLAG = 1;
   private static final int DROPPED_VALUE_FLAG = 2;
   private static final int CORRECTION_FLAG = 4;
@@ -41,6 +46,11 @@ final class UpdateExtension {
   /** Whether the update is a backfill row that a correction can replace in a {@code first}. */
   boolean isReplaceableRow;
 
+  /**
+   * Of a correction or a replaceable row, a hash of the event id that is not {@link #NO_ID_HASH}.
+   */
+  int idHash = NO_ID_HASH;
+
   void writeTo(ByteWriter output) {
     output.writeByte(
         (isOrderTimeCapped ? CAPPED_FLAG : 0)
@@ -52,6 +62,9 @@ final class UpdateExtension {
     output.writeBytes(nullInputs.toByteArray());
     if (droppedValueMaxAge > 0) {
       output.writeVarLong(droppedValueMaxAge);
+    }
+    if (isReplaceableRow || replacedFingerprints != null) {
+      output.writeVarLong(idHash);
     }
     if (replacedFingerprints != null) {
       output.writeVarLong(replacedFingerprints.size());
@@ -72,6 +85,9 @@ final class UpdateExtension {
     extension.failedInputs.or(BitSet.valueOf(input.readBytes()));
     extension.nullInputs.or(BitSet.valueOf(input.readBytes()));
     extension.droppedValueMaxAge = (flags & DROPPED_VALUE_FLAG) == 0 ? 0 : input.readVarLong();
+    if ((flags & (REPLACEABLE_ROW_FLAG | CORRECTION_FLAG)) != 0) {
+      extension.idHash = input.readVarInt();
+    }
     if ((flags & CORRECTION_FLAG) != 0) {
       extension.replacedFingerprints = new TreeMap<>();
       for (int count = input.readVarInt(); count > 0; count--) {

@@ -5,7 +5,8 @@ package io.freshpipe.core.history;
  *
  * @param fieldIndexes the fields to read
  * @param minEventTime records with an earlier event time may be omitted
- * @param needsReplaceableRows if false, such rows may have the kind of other events
+ * @param needsReplaceableRows if false, such rows may have the kind of other events, and event ids
+ *     are empty
  */
 @SuppressWarnings("ArrayRecordComponent") // Never compared or hashed.
 public record SectionQuery(

@@ -15,10 +15,13 @@ interface SortedRecords extends FieldValues {
 
   int getKeyLength();
 
+  @Override
   byte[] getEventIdArray();
 
+  @Override
   int getEventIdStart();
 
+  @Override
   int getEventIdLength();
 
   long getOffset();

@@ -32,7 +32,9 @@ record SectionInput(ViewProgram program, SegmentRange range, int streamId, long 
         program.getDefinition().features().stream()
             .anyMatch(
                 feature ->
-                    feature.streamId() == streamId && feature.function() == FeatureFunction.FIRST));
+                    feature.streamId() == streamId
+                        && (feature.function() == FeatureFunction.FIRST
+                            || feature.function() == FeatureFunction.LAST_N)));
   }
 
   /** Returns the heap that reading and projecting the section takes. */

@@ -12,15 +12,20 @@ import static io.freshpipe.protocol.catalog.FeatureFunction.LAST_N;
 import static io.freshpipe.protocol.catalog.FeatureFunction.SUM;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.freshpipe.core.expression.Value;
 import io.freshpipe.core.view.SegmentReplay;
+import io.freshpipe.protocol.ByteReader;
+import io.freshpipe.protocol.ByteWriter;
 import io.freshpipe.protocol.catalog.ViewDefinition.Feature;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.function.IntFunction;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The effect of corrections on each function, live and in both kinds of replay. */
 final class CorrectionFoldTest {
@@ -74,6 +79,97 @@ final class CorrectionFoldTest {
                       })
               .toArray());
     }
+  }
+
+  @Test
+  void correctionRemovesItsOwnRowAmongEqualValues() throws IOException {
+    SplittableRandom random = new SplittableRandom(1);
+    for (int round = 0; round < 40; round++) {
+      List<TestEvent> log = new ArrayList<>();
+      for (long i = 0; i < 8; i++) {
+        log.add(new TestEvent(1, "a", NOW, true, List.of(i, "v" + random.nextInt(2)), NOW + 1000));
+      }
+      List<TestEvent> corrected = new ArrayList<>(log);
+      for (int i = 0; i < 2; i++) {
+        log.add(createCorrection(corrected.remove(random.nextInt(8 - i)), 900, NOW + 1000));
+        corrected.add(log.getLast());
+      }
+
+      for (Feature feature :
+          List.of(
+              new Feature("first", 1, FIRST, "merchant", null, MINUTE, 1000, 0),
+              new Feature("recent", 1, LAST_N, "merchant", null, MINUTE, 1000, 6))) {
+        assertAnswer(
+            List.of(feature), log, NOW + 1000, evaluateBySorting(feature, corrected, NOW + 1000));
+      }
+    }
+  }
+
+  @Test
+  void rowFromBeforeFinalizationMatchesByValue() throws IOException {
+    assertOldestUnmarkedRowIsReplaced("DE");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a row from before finalization has no id hash",
+      withExceptions = AssertionError.class)
+  void rowFromBeforeFinalizationIsFoundAmongEqualValues() throws IOException {
+    assertOldestUnmarkedRowIsReplaced("US");
+  }
+
+  @Test
+  void encodedLastNKeepsItsIdHashes() {
+    ViewProgram program =
+        TestView.compileView(
+            List.of(new Feature("recent", 1, LAST_N, "amount % 2", null, MINUTE, 1000, 3)),
+            List.of());
+    RecentValues recent = (RecentValues) program.sections.getFirst().factory().get();
+    StreamProjector projector = new StreamProjector(program.streams[0], 1);
+    SectionScratch scratch = program.createRewriteWorkspace().scratch;
+    List<TestEvent> rows = new ArrayList<>();
+    recent.reset(NOW);
+    for (long i = 0; i < 3; i++) {
+      rows.add(new TestEvent(1, "a", NOW, true, List.of(i), NOW + 1000));
+      projector.projectEvent(rows.getLast(), true, NOW);
+      recent.addUpdates(projector.updates, 0, 1, scratch);
+    }
+    ByteWriter encoded = new ByteWriter();
+    recent.writeTo(encoded, scratch);
+    recent.reset(NOW);
+    recent.readFrom(new ByteReader(encoded.toByteArray()));
+
+    projector.projectEvent(createCorrection(rows.getFirst(), 900, NOW + 1000), false, NOW);
+    recent.addCorrection(projector.updates, 0, scratch);
+
+    assertThat(recent.countValues(NOW)).isEqualTo(3);
+    Value oldest = new Value();
+    recent.loadValue(2, oldest);
+    assertThat(oldest.getLong()).isEqualTo(1);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a row stays in a feature whose where rejects its correction",
+      withExceptions = AssertionError.class)
+  void correctionOutsideTheFilterRemovesItsRow() throws IOException {
+    TestEvent row = createRow(NOW, NOW + 2000, "replaced");
+
+    assertAnswer(
+        List.of(
+            new Feature(
+                "first", 1, FIRST, "merchant", "event_time % 1000 < 500", MINUTE, MINUTE, 0)),
+        List.of(
+            row, createRow(NOW + 1000, NOW + 2000, "next"), createCorrection(row, 900, NOW + 2000)),
+        NOW + 2000,
+        "next");
+  }
+
+  @Test
+  void longStringsOfOneSecondTakeLittleHeap() {
+    assertThat(
+            measureCandidateBytes("merchant", 256, i -> createRow(NOW, NOW, "x".repeat(3000) + i)))
+        .isBetween(3000L, 8000L);
   }
 
   @Test
@@ -162,20 +258,25 @@ final class CorrectionFoldTest {
 
   @Test
   void replaceableRowsOfABusyKeyTakeLittleHeap() {
+    assertThat(measureCandidateBytes("amount", 10_000, i -> createRow(NOW - 1000L * i, NOW, "row")))
+        .isBetween(10_000L, 120_000L);
+  }
+
+  private static long measureCandidateBytes(
+      String value, int rowCount, IntFunction<TestEvent> rowFactory) {
     ViewProgram program =
         TestView.compileView(
-            List.of(new Feature("first", 1, FIRST, "amount", null, 600 * MINUTE, 1, 0)), List.of());
+            List.of(new Feature("first", 1, FIRST, value, null, 600 * MINUTE, 1, 0)), List.of());
     RowSection candidates =
         program.sections.get(program.extensions.getFirst().candidateSectionIndex()).factory().get();
     candidates.reset(NOW);
     StreamProjector projector = new StreamProjector(program.streams[0], 1);
     SectionScratch scratch = program.createRewriteWorkspace().scratch;
-    for (int i = 0; i < 10_000; i++) {
-      projector.projectEvent(createRow(NOW - 1000L * i, NOW, "row"), true, NOW);
+    for (int i = 0; i < rowCount; i++) {
+      projector.projectEvent(rowFactory.apply(i), true, NOW);
       candidates.addUpdates(projector.updates, 0, 1, scratch);
     }
-
-    assertThat(candidates.estimateHeapBytes()).isBetween(10_000L, 120_000L);
+    return candidates.estimateHeapBytes();
   }
 
   @Test
@@ -201,6 +302,19 @@ final class CorrectionFoldTest {
 
       assertThat(view.readFeatures("a", NOW + 1000)).containsExactly("row0", 400L, 1L);
     }
+  }
+
+  private static void assertOldestUnmarkedRowIsReplaced(String newestValue) throws IOException {
+    TestEvent row = createRow(NOW, 0, "US");
+    assertAnswer(
+        List.of(new Feature("recent", 1, LAST_N, "merchant", null, MINUTE, 1000, 5)),
+        List.of(
+            row,
+            createRow(NOW, 0, "FR"),
+            createRow(NOW, 0, newestValue),
+            createCorrection(row, 900, NOW + 1000)),
+        NOW + 1000,
+        List.of("US", newestValue, "FR"));
   }
 
   private static TestEvent createRow(long eventTime, long sourceTime, String merchant) {

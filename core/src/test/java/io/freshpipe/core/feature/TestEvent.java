@@ -52,6 +52,17 @@ record TestEvent(
         : RecordKind.EVENT;
   }
 
+  /** A row and its correction have an id that depends on their fields. */
+  @Override
+  public byte[] getEventIdArray() {
+    return new byte[] {getKind() == RecordKind.EVENT ? 1 : (byte) fields.hashCode()};
+  }
+
+  @Override
+  public int getEventIdLength() {
+    return 1;
+  }
+
   RecordBatch createBatch(long offset) {
     if (backfill && sourceTime > 0) {
       return RecordBatch.create(offset, 1, sourceTime, RecordKind.REPLACEABLE_ROW, encodeRecord());
@@ -64,7 +75,7 @@ record TestEvent(
   /** Returns the event's record for entity 1. */
   ByteWriter encodeRecord() {
     RecordWriter writer = new RecordWriter();
-    writer.beginEvent(new byte[] {1}, getTimeMillis());
+    writer.beginEvent(getEventIdArray(), getTimeMillis());
     for (Object field : fields) {
       switch (field) {
         case null -> writer.addNull();

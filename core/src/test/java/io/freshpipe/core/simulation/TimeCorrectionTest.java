@@ -240,9 +240,6 @@ class TimeCorrectionTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "rows hold no event ids, so a correction removes the newest row with its value",
-      withExceptions = InvariantViolation.class)
   void correctionRemovesItsOwnRowAmongEqualValues() {
     startCluster(2);
     nodes.applyPipeline(1, PIPELINE.formatted(2).replace("value: step", "value: step % 2"));

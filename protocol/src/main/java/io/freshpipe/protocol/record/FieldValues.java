@@ -18,6 +18,19 @@ public interface FieldValues {
     return getTimeMillis();
   }
 
+  /** Returns the array that holds the event id of a record of the log or of history. */
+  default byte[] getEventIdArray() {
+    return new byte[0];
+  }
+
+  default int getEventIdStart() {
+    return 0;
+  }
+
+  default int getEventIdLength() {
+    return 0;
+  }
+
   default RecordKind getKind() {
     return RecordKind.EVENT;
   }

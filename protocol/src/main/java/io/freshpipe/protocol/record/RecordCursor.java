@@ -107,10 +107,17 @@ public final class RecordCursor implements FieldValues {
     return keyLength;
   }
 
+  @Override
+  public byte[] getEventIdArray() {
+    return getArray();
+  }
+
+  @Override
   public int getEventIdStart() {
     return eventIdStart;
   }
 
+  @Override
   public int getEventIdLength() {
     return eventIdLength;
   }
