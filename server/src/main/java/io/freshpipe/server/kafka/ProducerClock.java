@@ -30,8 +30,8 @@ final class ProducerClock {
   }
 
   /** Adopts what {@link #computeLeadMillis} returned on another connection of the producer. */
-  void setLeadMillis(long leadMillis, long nowMillis, long monotonicMillis) {
-    previousTimestamp = 0;
+  void setLeadMillis(long leadMillis, long lastTimestamp, long nowMillis, long monotonicMillis) {
+    previousTimestamp = lastTimestamp;
     sampleTimestamp =
         leadMillis == 0 ? 0 : nowMillis + RecordTimes.MAX_ORDER_LEAD_MILLIS + leadMillis;
     sampleMonotonicMillis = monotonicMillis;

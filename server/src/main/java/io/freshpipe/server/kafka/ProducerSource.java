@@ -50,10 +50,14 @@ final class ProducerSource {
   CompletableFuture<Void> loadClockLead(SequenceGuard.Range range) {
     return getSharedLead(range)
         .loadLead(
+            range,
             eventLoop,
-            leadMillis ->
+            (leadMillis, lastTimestamp) ->
                 producerClock.setLeadMillis(
-                    leadMillis, backend.getClusterTimeMillis(), backend.getMonotonicMillis()));
+                    leadMillis,
+                    lastTimestamp,
+                    backend.getClusterTimeMillis(),
+                    backend.getMonotonicMillis()));
   }
 
   /** Starts the longest hold, and shortens it once the source's watermark is known. */
@@ -89,7 +93,10 @@ final class ProducerSource {
    */
   void addStoredBatch(ProduceBatch batch, boolean mayBeDatedLate) {
     long gapMillis = batch.getHeartbeatTime() - previousTimestamp;
-    previousTimestamp = Math.max(batch.getHeartbeatTime(), batch.getLastTimestamp());
+    long lastTimestamp = Math.max(batch.getHeartbeatTime(), batch.getLastTimestamp());
+    if (lastTimestamp > 0) {
+      previousTimestamp = lastTimestamp;
+    }
     if (mayBeDatedLate && gapMillis > Limits.STALENESS_BUDGET.toMillis()) {
       // The events of the gap may be waiting behind this heartbeat.
       batch.setHeartbeatTime(0);
@@ -112,7 +119,8 @@ final class ProducerSource {
     getSharedLead(batch.getRange())
         .publishLead(
             producerClock.computeLeadMillis(
-                backend.getClusterTimeMillis(), backend.getMonotonicMillis()));
+                backend.getClusterTimeMillis(), backend.getMonotonicMillis()),
+            previousTimestamp);
     // An event from after the hold entered the client's queue behind all retries.
     if (batchWatermark >= holdEndMillis) {
       holdEndMillis = NO_WATERMARK;

@@ -1,10 +1,11 @@
 package io.freshpipe.server.kafka;
 
+import io.freshpipe.client.routing.SequenceQuorum;
 import io.freshpipe.protocol.message.ProducerSequence;
 import io.freshpipe.protocol.record.RecordTimes;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.function.LongConsumer;
+import java.util.function.BiConsumer;
 
 /**
  * Passes the lead of a producer's clock to its later connections, through the nodes that hold its
@@ -17,6 +18,8 @@ final class SharedClockLead {
 
   private final KafkaBackend backend;
   private final ProducerSequence sequence;
+  // Its position is the low 31 bits of the last timestamp.
+  private final ProducerSequence timestampSequence;
   private int position;
   private CompletableFuture<?> publication = CompletableFuture.completedFuture(0);
 
@@ -25,29 +28,60 @@ final class SharedClockLead {
     // No batch has the stream id 0, and the producer's registration has the topic partition 0.
     int topicPartition = streamId;
     sequence = new ProducerSequence(producerId, 0, 0, topicPartition);
+    timestampSequence = new ProducerSequence(producerId, 1, 0, topicPartition);
   }
 
   long getProducerId() {
     return sequence.producerId();
   }
 
-  /** Calls {@code onChange} on {@code eventLoop} if another connection has published a lead. */
-  CompletableFuture<Void> loadLead(Executor eventLoop, LongConsumer onChange) {
-    return backend
-        .advanceSequence(sequence, ProducerSequence.UNKNOWN_POSITION)
-        .thenAcceptAsync(
+  /**
+   * Calls {@code onChange} on {@code eventLoop} with the lead that another connection has
+   * published, and a timestamp from before {@code range}, or 0.
+   */
+  CompletableFuture<Void> loadLead(
+      SequenceGuard.Range range, Executor eventLoop, BiConsumer<Integer, Long> onChange) {
+    return readPosition(sequence)
+        .thenComposeAsync(
             result -> {
-              if (result.position() > 0
-                  && (position == 0 || !ProducerSequence.hasReached(position, result.position()))) {
-                position = result.position();
-                onChange.accept(position & MAX_LEAD_MILLIS);
+              if (result.position() <= 0
+                  || (position != 0 && ProducerSequence.hasReached(position, result.position()))) {
+                return CompletableFuture.allOf();
               }
+              position = result.position();
+              return loadTimestampBefore(range)
+                  .thenAcceptAsync(
+                      timestamp -> onChange.accept(position & MAX_LEAD_MILLIS, timestamp),
+                      eventLoop);
             },
             eventLoop);
   }
 
+  /** Returns 0 if {@code range} may be a resend, whose earlier timestamps are no step back. */
+  private CompletableFuture<Long> loadTimestampBefore(SequenceGuard.Range range) {
+    // A batch's position is published before its timestamp, so it is read afterwards.
+    return readPosition(timestampSequence)
+        .thenCompose(
+            timestamp ->
+                readPosition(range.sequence())
+                    .thenApply(
+                        stored ->
+                            (stored.hasQuorum() && stored.position() == range.baseSequence())
+                                ? restoreTimestamp(timestamp.position())
+                                : 0L));
+  }
+
+  private long restoreTimestamp(int lowBits) {
+    long limit = backend.getClusterTimeMillis() + MAX_LEAD_MILLIS;
+    return lowBits > 0 ? limit - ((limit - lowBits) & Integer.MAX_VALUE) : 0;
+  }
+
+  private CompletableFuture<SequenceQuorum.Result> readPosition(ProducerSequence key) {
+    return backend.advanceSequence(key, ProducerSequence.UNKNOWN_POSITION);
+  }
+
   /** Also repeats an unchanged lead, since a node that restarts loses it. */
-  void publishLead(long leadMillis) {
+  void publishLead(long leadMillis, long lastTimestamp) {
     int lead = (int) Math.min(leadMillis, MAX_LEAD_MILLIS);
     boolean isChanged =
         Math.abs(lead - (position & MAX_LEAD_MILLIS)) > RecordTimes.MAX_ORDER_LEAD_MILLIS;
@@ -56,7 +90,12 @@ final class SharedClockLead {
       position = (version << LEAD_BITS) | lead;
     }
     if (isChanged || (position != 0 && publication.isDone())) {
-      publication = backend.advanceSequence(sequence, position);
+      // One wrongly dated record must not supersede the later timestamps.
+      long timestamp = Math.min(lastTimestamp, backend.getClusterTimeMillis() + lead);
+      publication =
+          CompletableFuture.allOf(
+              backend.advanceSequence(sequence, position),
+              backend.advanceSequence(timestampSequence, (int) (timestamp & Integer.MAX_VALUE)));
     }
   }
 }

@@ -141,6 +141,35 @@ class ResumedSourceTest {
   }
 
   @Test
+  void correctionOfTheClockDuringAFailoverEndsTheLead() {
+    writeEventsOfAFastClock();
+    connectLibrdkafka();
+
+    assertWatermarkFollows(backend.advanceClock(500));
+  }
+
+  @Test
+  void resendAfterAFailoverKeepsTheLead() {
+    long producedTime = writeEventsOfAFastClock();
+    backend.advanceClock(LEAD_MILLIS);
+    connectLibrdkafka();
+    nextSequence -= 2;
+    writeEvent(producedTime - 500 + LEAD_MILLIS);
+
+    checkWatermarkBelow(producedTime + 300);
+  }
+
+  @Test
+  void batchWithOnlyATombstoneMakesNoGap() {
+    writeEvent(backend.advanceClock(50));
+    writeTombstone(backend.advanceClock(50), "deleted-key");
+    long heartbeatTime = backend.advanceClock(50);
+    writeHeartbeat(heartbeatTime);
+
+    assertThat(backend.reportedWatermarks).endsWith(heartbeatTime - 1);
+  }
+
+  @Test
   void correctionOfTheClockReachesAnEarlierAndALaterConnection() {
     connectLibrdkafka();
     writeEventsOfAFastClock();
@@ -226,12 +255,15 @@ class ResumedSourceTest {
   }
 
   private void writeHeartbeat(long timestamp) {
-    SimpleRecord heartbeat =
-        new SimpleRecord(timestamp, "freshpipe-watermark".getBytes(UTF_8), null);
+    writeTombstone(timestamp, "freshpipe-watermark");
+  }
+
+  private void writeTombstone(long timestamp, String key) {
+    SimpleRecord tombstone = new SimpleRecord(timestamp, key.getBytes(UTF_8), null);
     connection.sendRequest(
         TestRequests.createRequest(
             MemoryRecords.withIdempotentRecords(
-                Compression.NONE, producerId, (short) 0, nextSequence++, heartbeat)),
+                Compression.NONE, producerId, (short) 0, nextSequence++, tombstone)),
         KAFKAJS_PRODUCE_VERSION);
   }
 
