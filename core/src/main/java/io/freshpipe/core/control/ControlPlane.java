@@ -348,7 +348,8 @@ public final class ControlPlane {
 
   /**
    * Runs a command at most once. {@code callback} runs once: when every running node has the
-   * command's effect, or after 10 s.
+   * command's effect, or after 10 s. An apply has 10 s more if a metadata leader is in contact,
+   * since its check can leave no time for the rest.
    */
   public void handleAdmin(AdminCommand command, Consumer<AdminResult> callback) {
     if (command instanceof AdminCommand.Apply apply
@@ -367,6 +368,9 @@ public final class ControlPlane {
         callback,
         () -> findLocalResult(commandId),
         nowNanos);
+    if (command instanceof AdminCommand.Apply) {
+      adminRequests.allowExtension(commandId);
+    }
     adminRequests.onTick(reporter.getLeaderId(), nowNanos);
   }
 

@@ -21,7 +21,8 @@ final class RequestForwarder<T> {
     final ControlMessage request;
     final Consumer<T> callback;
     final Supplier<T> fallback;
-    final long deadlineNanos;
+    long deadlineNanos;
+    boolean isExtensible;
     int recipientId = NodeAddress.NO_NODE;
     long resendNanos;
 
@@ -59,6 +60,14 @@ final class RequestForwarder<T> {
     }
   }
 
+  /** Doubles a request's timeout if a leader is known when it first expires. */
+  void allowExtension(long requestId) {
+    PendingRequest<T> pending = pendingRequests.get(requestId);
+    if (pending != null) {
+      pending.isExtensible = true;
+    }
+  }
+
   void completeRequest(long requestId, T reply) {
     PendingRequest<T> pending = pendingRequests.remove(requestId);
     if (pending != null) {
@@ -74,6 +83,12 @@ final class RequestForwarder<T> {
     new LinkedHashMap<>(pendingRequests)
         .forEach(
             (requestId, pending) -> {
+              if (nowNanos >= pending.deadlineNanos
+                  && pending.isExtensible
+                  && leaderId != NodeAddress.NO_NODE) {
+                pending.isExtensible = false;
+                pending.deadlineNanos += timeoutNanos;
+              }
               if (nowNanos >= pending.deadlineNanos) {
                 completeRequest(requestId, pending.fallback.get());
               } else if (pending.recipientId != leaderId || nowNanos >= pending.resendNanos) {

@@ -24,6 +24,24 @@ class SlowApplyTest {
     assertThat(cluster.getMetadata().catalog().views()).hasSize(2);
   }
 
+  @Test
+  void longCheckLeavesTimeForPropagation() {
+    assertThat(applyVersion(1).status()).isEqualTo(Status.OK);
+    TestNode leader = cluster.getLeader();
+    List<AdminResult> results = new ArrayList<>();
+    leader.areWorkersPaused = true;
+    cluster.getNonMember().control.handleAdmin(AdminCommandTest.createApply(2), results::add);
+    cluster.runFor(8000);
+
+    leader.areWorkersPaused = false;
+    cluster.isMessageDropped = (_, message) -> message instanceof ControlMessage.Deltas;
+    cluster.runFor(3000);
+    cluster.isMessageDropped = (_, _) -> false;
+    cluster.waitUntil(() -> !results.isEmpty());
+
+    assertThat(results).extracting(AdminResult::status).containsExactly(Status.OK);
+  }
+
   private AdminResult applyVersion(int version) {
     List<AdminResult> results = new ArrayList<>();
     cluster.getNonMember().control.handleAdmin(AdminCommandTest.createApply(version), results::add);
