@@ -38,7 +38,8 @@ public final class KeyMerger implements Closeable {
   public int addSection(SectionQuery query) {
     SegmentFile file =
         files.computeIfAbsent(
-            query.range().getSegment(), segment -> new SegmentFile(segment, decoder));
+            query.range().getSegment(),
+            segment -> new SegmentFile(segment, decoder, segment.findCache()));
     scanners[scannerCount] = new RunScanner(query, file, scannerCount);
     return scanners[scannerCount++].getMaxBlockRecordCount();
   }

@@ -11,9 +11,9 @@ import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A node's cache of filters and block indexes. Sparse filters, which most late events test, keep
- * seven eighths of it whatever a backfill reads. Their segments refer to them, so a test takes no
- * lock, and they are evicted by the clock algorithm. Thread-safe.
+ * A node's cache of filters, block indexes and small segments. Sparse filters, which most late
+ * events test, keep seven eighths of it whatever a backfill reads. Their segments refer to them, so
+ * a test takes no lock, and they are evicted by the clock algorithm. Thread-safe.
  *
  * <p>No method waits for the lock, since its holder may be a descheduled worker of idle priority.
  * Without the lock, a search is a miss, an addition is skipped, and a removal is left to a later

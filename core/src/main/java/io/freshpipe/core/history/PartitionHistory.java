@@ -66,7 +66,8 @@ public final class PartitionHistory {
     this.partition = partition;
     this.runtime = runtime;
     this.resources = resources;
-    segments = new SegmentSet(new SegmentDirectory(runtime.files(), partition));
+    segments =
+        new SegmentSet(new SegmentDirectory(runtime.files(), partition, resources.getCache()));
     tasks = new TaskGroup(partition);
     urgentFetcher =
         new GapFetcher(

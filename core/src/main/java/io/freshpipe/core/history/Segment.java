@@ -112,6 +112,10 @@ final class Segment {
     return health == Health.INTACT;
   }
 
+  @Nullable LookupCache findCache() {
+    return directory.findCache();
+  }
+
   FileStore.Reader openFileForRandomReads() throws IOException {
     return directory.getFiles().openFileForRandomReads(getPath());
   }

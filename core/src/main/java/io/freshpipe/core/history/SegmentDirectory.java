@@ -5,23 +5,34 @@ import java.io.IOException;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
+import org.jspecify.annotations.Nullable;
 
 /** The files of one partition's history. Thread-safe. */
 final class SegmentDirectory {
   private final FileStore files;
   private final String partitionPath;
+  private final @Nullable LookupCache cache;
   private final AtomicBoolean healthChanged = new AtomicBoolean();
   // Keeps the last slice of a cancelled task from recreating a deleted partition.
   private final ReadWriteLock deletionLock = new ReentrantReadWriteLock();
   private boolean deleted;
 
   SegmentDirectory(FileStore files, int partition) {
+    this(files, partition, null);
+  }
+
+  SegmentDirectory(FileStore files, int partition, @Nullable LookupCache cache) {
+    this.cache = cache;
     this.files = files;
     partitionPath = PartitionHistory.getPartitionPath(partition);
   }
 
   FileStore getFiles() {
     return files;
+  }
+
+  @Nullable LookupCache findCache() {
+    return cache;
   }
 
   String getPath() {

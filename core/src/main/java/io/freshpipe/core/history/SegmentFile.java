@@ -11,8 +11,12 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads one segment, opening it at the first read. Any failure marks the segment damaged. */
 final class SegmentFile implements Closeable {
+  private static final int MAX_CACHED_FILE_BYTES = 16 << 10;
+  private static final long WHOLE_FILE_POSITION = -1;
+
   private final Segment segment;
   private final PageDecoder decoder;
+  private final @Nullable LookupCache cache;
   private FileStore.@Nullable Reader reader;
   private @Nullable SlowReadMeter meter;
 
@@ -22,6 +26,16 @@ final class SegmentFile implements Closeable {
 
   /** Shares {@code decoder} with other files, all of which must be closed together. */
   SegmentFile(Segment segment, PageDecoder decoder) {
+    this(segment, decoder, null);
+  }
+
+  /**
+   * Keeps a small file whole in {@code cache}, since opening it costs more than folding it. No
+   * entry is invalidated: contents that fail a checksum make the {@link Segment} corrupt
+   * permanently.
+   */
+  SegmentFile(Segment segment, PageDecoder decoder, @Nullable LookupCache cache) {
+    this.cache = segment.getSizeBytes() <= MAX_CACHED_FILE_BYTES ? cache : null;
     this.segment = segment;
     this.decoder = decoder;
   }
@@ -31,6 +45,21 @@ final class SegmentFile implements Closeable {
   }
 
   void readFully(long position, byte[] destination, int start, int length) throws IOException {
+    if (cache == null || position < 0 || position > segment.getSizeBytes() - length) {
+      readFromDisk(position, destination, start, length);
+      return;
+    }
+    byte[] contents = cache.findValue(segment, WHOLE_FILE_POSITION, byte[].class);
+    if (contents == null) {
+      contents = new byte[(int) segment.getSizeBytes()];
+      readFromDisk(0, contents, 0, contents.length);
+      cache.putValue(segment, WHOLE_FILE_POSITION, contents, contents.length);
+    }
+    System.arraycopy(contents, (int) position, destination, start, length);
+  }
+
+  private void readFromDisk(long position, byte[] destination, int start, int length)
+      throws IOException {
     long startNanos = meter == null ? 0 : meter.startRead();
     try {
       if (reader == null) {
