@@ -19,4 +19,4 @@ A batch names each deferred group's offset, so sending one group's step alone ch
 In two runs, no node exited, and another view was then `FRESH` for all keys. In one, six nodes on three cores took 158 s to serve the 1.9 GB of rows.
 Cost: the feeds share the one worker too.
 
-Tests: `ProjectionWorkersTest`, with and without index nodes, and `SerialExecutorTest`.
+Tests: `ProjectionWorkersTest`, with and without index nodes, and `ProjectionQueueTest`.

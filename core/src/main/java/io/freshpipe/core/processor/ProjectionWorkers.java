@@ -1,6 +1,5 @@
 package io.freshpipe.core.processor;
 
-import io.freshpipe.core.runtime.SerialExecutor;
 import io.freshpipe.core.runtime.SlicedTask;
 import io.freshpipe.core.runtime.TaskExecutor;
 import io.freshpipe.core.runtime.WorkClass;
@@ -9,42 +8,45 @@ import java.util.function.Consumer;
 
 /**
  * Runs the projections that are too costly for the event loop. No heap share counts their results,
- * so one task of the active groups and one of the inactive groups run at a time.
+ * so a node has one {@link ProjectionQueue} for the active groups and one for the inactive groups.
  */
 public final class ProjectionWorkers {
-  private final SerialExecutor activeTasks;
-  private final SerialExecutor inactiveTasks;
+  private final ProjectionQueue activeTasks;
+  private final ProjectionQueue inactiveTasks;
+  private final BooleanSupplier canStart;
 
+  /** An active group holds the log's memory until its task ends, so it needs no permit. */
   public ProjectionWorkers(TaskExecutor scheduler) {
-    this(new SerialExecutor(scheduler), new SerialExecutor(scheduler));
+    this(
+        new ProjectionQueue(scheduler, WorkClass.SEALING),
+        new ProjectionQueue(scheduler, WorkClass.REPLAY),
+        () -> true);
   }
 
-  private ProjectionWorkers(SerialExecutor activeTasks, SerialExecutor inactiveTasks) {
+  private ProjectionWorkers(
+      ProjectionQueue activeTasks, ProjectionQueue inactiveTasks, BooleanSupplier canStart) {
     this.activeTasks = activeTasks;
     this.inactiveTasks = inactiveTasks;
+    this.canStart = canStart;
   }
 
-  /** Returns workers that pass a task on to these only while {@code canStart} is true. */
-  public ProjectionWorkers withStartCondition(BooleanSupplier canStart) {
-    return new ProjectionWorkers(
-        new SerialExecutor(activeTasks, canStart), new SerialExecutor(inactiveTasks, canStart));
+  /**
+   * Returns workers with the same queues, whose tasks start only while {@code condition} is true.
+   */
+  public ProjectionWorkers withStartCondition(BooleanSupplier condition) {
+    return new ProjectionWorkers(activeTasks, inactiveTasks, condition);
   }
 
   /** Must be called when the start condition may have become true. */
   public void startWaitingTasks() {
-    activeTasks.startWaitingTask();
-    inactiveTasks.startWaitingTask();
+    if (canStart.getAsBoolean()) {
+      activeTasks.startBatch();
+      inactiveTasks.startBatch();
+    }
   }
 
-  /** An active group holds the log's memory until its task ends, so it needs no permit. */
-  <T> TaskExecutor.Handle submitTask(
-      boolean isActive, SlicedTask<T> task, Consumer<T> onSuccess, Consumer<Exception> onFailure) {
-    return (isActive ? activeTasks : inactiveTasks)
-        .submitTask(
-            isActive ? WorkClass.SEALING : WorkClass.REPLAY,
-            TaskExecutor.PROJECTION_JOB_ID,
-            task,
-            onSuccess,
-            onFailure);
+  <T extends ProjectionQueue.Result> TaskExecutor.Handle submitTask(
+      boolean isActive, SlicedTask<T> task, Consumer<T> onSuccess) {
+    return (isActive ? activeTasks : inactiveTasks).submitTask(task, canStart, onSuccess);
   }
 }

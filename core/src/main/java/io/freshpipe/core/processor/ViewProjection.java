@@ -42,7 +42,13 @@ public final class ViewProjection {
   private record WorkerTask(TaskExecutor.Handle handle, boolean isActive) {}
 
   private record WorkerResult(
-      long afterOffset, long offset, UpdateBatch updates, long inputCount, long failureCount) {}
+      long afterOffset, long offset, UpdateBatch updates, long inputCount, long failureCount)
+      implements ProjectionQueue.Result {
+    @Override
+    public long getSizeBytes() {
+      return updates.getByteCount();
+    }
+  }
 
   public ViewProjection(ViewProgram program) {
     this.program = program;
@@ -224,15 +230,6 @@ public final class ViewProjection {
                   workerTask = null;
                   options.onResult().run();
                   workerResult = null;
-                },
-                error -> {
-                  throw new IllegalStateException(
-                      "projecting the records after offset "
-                          + afterOffset
-                          + " for group "
-                          + getViewId()
-                          + " failed",
-                      error);
                 });
     workerTask = new WorkerTask(handle, options.isActive());
   }
