@@ -20,7 +20,8 @@ the row, keeps the rows of each bucket's earliest second, and its oldest correct
 The section first had objects for each second, of about 160 bytes. An independent tester (a model) found that 150,000 rows then made a key with a
 resolution of 1 ms oversized. It now keeps encoded pages of 64 s, and decodes one at a time, which takes under 12 bytes for a small number.
 
-A tester's lead was that 256 long strings in each bucket could do the same: 256 of 3,000 bytes take 768 kB where c74e9a4 keeps one. A second now keeps no
+A tester's lead was that 256 long strings in each bucket could do the same. They did: 28 dates with 256 rows of 4 kB each made a key `REFUSED`
+on three nodes with 640 MB heaps. A second now keeps no
 further row once its values take 4 KiB, which 256 numbers never reach. The cost is that a `first` of strings becomes incomplete after fewer corrections:
 two for such strings, and about 100 for UUIDs. `CorrectionFoldTest#longStringsOfOneSecondTakeLittleHeap` shows it.
 
