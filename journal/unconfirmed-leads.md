@@ -9,7 +9,6 @@ Independent testers (models) and reviews noted these while reading the code. Non
 - A node that missed a restore, but is in the next backup, may get the others' epoch at the next `restore`, with a divergent log.
 - Seen: an open Java client of c74e9a4 gets no `CLUSTER_RESTORED` after an unmarked restore.
 - Seen: two imports of one event, with and without milliseconds, count twice. No promise covers that.
-- Cluster time may fall back after a pause of over 10 s (0 of 6 tries), or after a restart behind links with a delay of over 1.6 s.
 - `addedKeyCount` may be too low if a batch is dissolved after an ambiguous attempt. A Java client of c74e9a4 may report a `sourceTime` up to 100 ms too high.
 
 ## Crash or outage
@@ -19,7 +18,6 @@ Independent testers (models) and reviews noted these while reading the code. Non
 - Seen: one partition that is stalled on all of its replicas fails `/readyz` on all of their nodes.
 - Seen: an index copy can fail since a merge has replaced the offered base. Behind slow links, that may repeat forever.
 - Seen: KafkaJS producers stayed blocked during a cut of one node. It refreshes no metadata after a timeout.
-- A cancelled `DeclaredSource.write` of a rejected batch may hold the watermark.
 - An erased or rolled-back node can report before it registers. A voter that restarts behind a refusing link is still removed after 1 s.
 - A renamed directory that cannot be listed may block the deletion of its partition. A drain whose receiver fills up may wait for `replacement_delay_seconds`.
 - Small Kafka requests may starve a frame that needs nearly all permits. A costly inactive group may make another repeat its work.

@@ -49,7 +49,9 @@ public final class DeclaredSource implements AutoCloseable {
               lateIndexes.stream()
                   .forEach(index -> flagged.set(index, results.get(index).markLate()));
               return flagged;
-            });
+            })
+        // Cancelling the caller's future must not skip the tracker.
+        .copy();
   }
 
   public CompletableFuture<WriteResult> write(Map<String, ? extends @Nullable Object> properties) {

@@ -4,6 +4,7 @@ import static io.freshpipe.client.Fixtures.createEvent;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.freshpipe.client.routing.SourceTracker;
 import io.freshpipe.protocol.catalog.Catalog;
 import io.freshpipe.protocol.catalog.FieldType;
 import io.freshpipe.protocol.catalog.StreamSchema;
@@ -225,5 +226,27 @@ class FreshpipeClientTest {
 
     assertThat(Thread.interrupted()).isEqualTo(isInterrupted);
     assertThat(result.join().status()).isEqualTo(WriteStatus.ACCEPTED);
+  }
+
+  @Test
+  void cancelledWriteOfARejectedBatchDoesNotHoldTheWatermark() throws Exception {
+    try (FreshpipeClient client = createBuilder().connect()) {
+      SourceTracker tracker = new SourceTracker(Duration.ZERO, client::getClusterTimeMillis);
+      DeclaredSource source = new DeclaredSource(client, "payments", tracker, null);
+      EncodedEvent event = client.encode("payments", createEvent("a"));
+      List<EncodedEvent> batch = List.of(event, EncodedEvent.createInvalid("invalid"));
+
+      // The event loop can finish a write before it is cancelled.
+      boolean isCancelled = false;
+      while (!isCancelled) {
+        isCancelled =
+            source.write(batch, WriteOptions.DEFAULT.withWholeBatchRejection()).cancel(false);
+      }
+      client.writeBlocking("payments", createEvent("b"));
+      tracker.advanceTo(event.getEventTime());
+
+      assertThat(tracker.publishWatermark().getValue(event.getRecords().get(0).partition()))
+          .isEqualTo(event.getEventTime());
+    }
   }
 }

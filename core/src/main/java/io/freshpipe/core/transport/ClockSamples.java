@@ -43,6 +43,14 @@ final class ClockSamples {
           > MAX_SAMPLE_DELAY_MILLIS;
     }
 
+    /**
+     * Returns whether only a long transit would put this sample's vote below {@code offsetMillis}.
+     */
+    boolean isDelayedFrom(long offsetMillis) {
+      return offsetMillis > lowerMillis + MAX_SAMPLE_DELAY_MILLIS
+          && offsetMillis < upperMillis + MAX_SAMPLE_DELAY_MILLIS;
+    }
+
     long clampOffset(long offsetMillis) {
       // A sample is accepted with any echo, so its upper limit can be far ahead.
       double limitMillis = Math.min(upperMillis, lowerMillis + MAX_SAMPLE_DELAY_MILLIS);

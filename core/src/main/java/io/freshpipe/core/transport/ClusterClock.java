@@ -138,6 +138,9 @@ public final class ClusterClock {
     }
 
     Sample sample = Sample.fromFrame(stamp, peerWallMillis);
+    if (isTrusted && !hasLostTime && sample.isDelayedFrom(offsetMillis)) {
+      return;
+    }
     Sample previous = samples.addSample(stamp.senderId(), sample);
     if (previous == null ? !isTrusted : sample.isStepFrom(previous)) {
       // If the local monotonic clock has stopped, the other samples are outdated too.
