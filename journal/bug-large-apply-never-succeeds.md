@@ -13,4 +13,7 @@ Cost: about 7 MB of heap if the cache is full, by estimate. A `promote` waits wh
 `freshpipe apply` resends on that message alone, up to 30 times. An `apply` is idempotent, so a resend is safe even if an earlier attempt commits. No
 format changes. Cost: a check has 9 s instead of 10, and an HTTP caller must still resend.
 
+On real processes, a file that was checked just in time was then committed, and still got the old 503, since the origin's 10 s ended during its propagation.
+An `apply` now has 10 s more if a leader is known by then. The same file then succeeded in 10 s. Only the tests have shown a resend.
+
 Tests: `AnalysisCacheTest`, `SlowApplyTest` and `ApplyResendTest`.

@@ -42,6 +42,24 @@ A run between them, without the skip, had 396 and 1. The unchanged script then h
 is still sent whole, and decoded on every event loop; `LargeCatalogTest#changeOfOneViewDoesNotSendTheOthers` is expected to fail. A fix needs a new format
 of deltas. A scrape of the metrics, and eviction at `memory_limit`, still visit every store.
 
+## The cost of a small build
+
+The rate fell from up to 19 views a second to about 4 when the logs were first sealed. From then on, each build opened a small segment and read it with direct I/O,
+out of an allowance of 0.05 cores. Folds now keep segments of up to 16 KiB whole in the lookup cache (`SmallSegmentCacheTest`). Pages are still checked against their
+checksums. Scrubs, merges and copies read the disk, so only they find damage that appears after a file was cached.
+
+These are single runs on a loaded host:
+
+| change | `READY` | failed live requests |
+| --- | --- | --- |
+| None (profiled) | 376 after 65 s | 0 |
+| A: no statuses, copies or synced bases for a short log (profiled; dropped, since it showed no gain) | 392 after 65 s | 0 |
+| A, and a least allowance of 0.25 cores (rejected: live traffic pays for it) | all after 92 s | 1 |
+| A, and a prototype of the cache | all after 74 s | 0 |
+| The cache alone, which was kept; the tester's script, twice | all within 100 s; 778 after 100 s | 1; 0 |
+
+So the script still fails. The one refusal was a read that waited for 1 s; its cause is unknown.
+
 ## Cost
 
 A 33rd replay waits for an earlier one, even if that has a low rate cap. `replay pause` frees its turn.
