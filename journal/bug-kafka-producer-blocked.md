@@ -12,19 +12,15 @@ all that nodes of earlier releases know; the later wins. That doubles the sequen
 sequence of a new stream was rejected, since it allows gaps. A batch that is refused twice makes its producer appear in `problems`.
 `PipelineChangeTest` shows both.
 
-## An invalid record without a metadata leader
+## An invalid record without a metadata leader: open
 
-Only the metadata group stored invalid records. Without its leader, a batch with one timed out, and blocked its producer.
+Only the metadata group stores invalid records. Without its leader, a batch with one times out, and blocks its producer.
+Nothing that was acknowledged is lost. `UnstoredInvalidRecordTest` is the expected failure.
 
-From feature level 2, `RejectedSpool` writes such records to files on a majority of any one partition's nodes, and the batch is then acknowledged. That is as
-durable as an event. Each holder offers its files to the store, which ignores repeats, and deletes a file only once the store has its records or their stream is dropped.
-Until then it writes the file to a majority again in each pass, which replaces lost and damaged copies. A record type in the partition logs was rejected: every reader
-of history would have to keep it.
+**Failed attempt.** A spool kept such records in files on a majority of one partition's nodes, and acknowledged the batch. It passed the tester's case, but
+[lost acknowledged records](bug-drain-loses-spooled-records.md), and was removed. [Two other fixes](bug-kafka-producer-starts-on-dead-nodes.md) that the case needed remain.
 
-**Cost.** The first such batch waits 1 s. Spooled records are not listed until the store has room. A holder that was down can add a record again after it was cleared.
-
-`RejectedSpoolTest` shows it in the simulator, and replaces an expected failure whose fake node had no store at all. The tester's case also needed
-[two more fixes](bug-kafka-producer-starts-on-dead-nodes.md).
+**Not attempted.** A record type in the partition logs would be as durable as events, but every reader of history would have to keep it.
 
 ## A full store: no fix is possible
 

@@ -79,13 +79,6 @@ sealed interface ControlMessage {
 
   record RejectedReply(long requestId, RejectedResult result) implements ControlMessage {}
 
-  /** Asks any node to keep invalid records in its {@link SpoolFiles}. It needs feature level 2. */
-  @SuppressWarnings("ArrayRecordComponent") // The contents are shared, not copied or compared.
-  record SpoolRequest(long requestId, byte[] contents) implements ControlMessage {}
-
-  /** Confirms that the contents of a {@link SpoolRequest} are on the sender's disk. */
-  record SpoolReply(long requestId) implements ControlMessage {}
-
   /** A status without nodes and partitions, and those encoded, if the request asked for them. */
   record StatusReply(long requestId, ClusterStatus summary, @Nullable ByteBuffer topology)
       implements ControlMessage {}

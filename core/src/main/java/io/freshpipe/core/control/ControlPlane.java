@@ -137,7 +137,7 @@ public final class ControlPlane {
             store::getVersion,
             envelope -> dispatchMessage(self.id(), self.id(), envelope));
     relay = new ControlRelay(channel);
-    rejectedRecords = new RejectedStoreService(channel, host, runtime, executor);
+    rejectedRecords = new RejectedStoreService(channel, host, runtime);
     reporter = new NodeReporter(self, seedIds, channel, relay, host, cache::getStoredVersion);
     adminRequests = new RequestForwarder<>(channel, CommandQueue.COMMAND_TIMEOUT_NANOS);
     statusRequests = new RequestForwarder<>(channel, STATUS_TIMEOUT_NANOS);
@@ -439,9 +439,6 @@ public final class ControlPlane {
       case ControlMessage.RejectedRequest request ->
           rejectedRecords.onRequest(senderId, hopId, request);
       case ControlMessage.RejectedReply reply -> rejectedRecords.onReply(reply);
-      case ControlMessage.SpoolRequest request ->
-          rejectedRecords.getSpool().onRequest(senderId, request);
-      case ControlMessage.SpoolReply reply -> rejectedRecords.getSpool().onReply(senderId, reply);
       case RelayRequest request -> relay.forwardMessage(senderId, envelope, request);
       case Relayed relayed ->
           dispatchMessage(

@@ -7,7 +7,6 @@ import io.freshpipe.core.rejected.RejectedRecord;
 import io.freshpipe.core.rejected.RejectedResult;
 import io.freshpipe.core.rejected.RejectedStore;
 import io.freshpipe.core.runtime.NodeRuntime;
-import io.freshpipe.core.runtime.TaskExecutor;
 import io.freshpipe.protocol.ByteReader;
 import io.freshpipe.protocol.ByteWriter;
 import io.freshpipe.protocol.catalog.Catalog;
@@ -39,7 +38,6 @@ public final class RejectedStoreService {
   private final ControlHost host;
   private final NodeRuntime runtime;
   private final RequestForwarder<RejectedResult> requests;
-  private final RejectedSpool spool;
   // By origin, the node from which its latest request arrived.
   private final Map<Integer, Integer> returnHopIds = new HashMap<>();
   private RejectedStore store = new RejectedStore();
@@ -51,22 +49,11 @@ public final class RejectedStoreService {
   /** The payload of a log entry. */
   record Proposal(int originId, long requestId, long timeMillis, RejectedCommand command) {}
 
-  RejectedStoreService(
-      ControlChannel channel, ControlHost host, NodeRuntime runtime, TaskExecutor executor) {
+  RejectedStoreService(ControlChannel channel, ControlHost host, NodeRuntime runtime) {
     this.channel = channel;
     this.host = host;
     this.runtime = runtime;
     requests = new RequestForwarder<>(this::sendRequest, TimeUnit.SECONDS.toNanos(TIMEOUT_SECONDS));
-    spool =
-        new RejectedSpool(
-            channel,
-            runtime,
-            executor,
-            (command, callback) -> sendCommand(runtime.random().nextLong(), command, callback));
-  }
-
-  RejectedSpool getSpool() {
-    return spool;
   }
 
   /** Returns what this node's replica holds, or nothing if it has none. */
@@ -74,24 +61,8 @@ public final class RejectedStoreService {
     return host.getMetadataGroup() == null ? List.of() : store.listUsages();
   }
 
-  /**
-   * Runs a command at the metadata leader, perhaps repeatedly. {@code callback} runs once. Without
-   * a leader, records count as added once they are in the {@link RejectedSpool}.
-   */
+  /** Runs a command at the metadata leader, perhaps repeatedly. {@code callback} runs once. */
   public void submitCommand(RejectedCommand command, Consumer<RejectedResult> callback) {
-    long requestId = runtime.random().nextLong();
-    if (command instanceof RejectedCommand.AddBatches add) {
-      spool.addCandidate(
-          requestId,
-          add,
-          runtime.clock().getMonotonicNanos(),
-          () -> requests.completeRequest(requestId, new RejectedResult.Added(List.of())));
-    }
-    sendCommand(requestId, command, callback.andThen(_ -> spool.removeCandidate(requestId)));
-  }
-
-  private void sendCommand(
-      long requestId, RejectedCommand command, Consumer<RejectedResult> callback) {
     long byteCount = countRecordBytes(command);
     if (pendingBytes > 0 && pendingBytes + byteCount > MAX_PENDING_BYTES) {
       callback.accept(
@@ -100,6 +71,7 @@ public final class RejectedStoreService {
       return;
     }
     pendingBytes += byteCount;
+    long requestId = runtime.random().nextLong();
     long nowNanos = runtime.clock().getMonotonicNanos();
     requests.addRequest(
         requestId,
@@ -143,7 +115,6 @@ public final class RejectedStoreService {
   }
 
   void onReply(ControlMessage.RejectedReply reply) {
-    spool.onStoreReply();
     requests.completeRequest(reply.requestId(), reply.result());
   }
 
@@ -156,9 +127,6 @@ public final class RejectedStoreService {
               .toList();
     }
     requests.onTick(leaderId, nowNanos);
-    if (metadata != null) {
-      spool.onTick(metadata, leaderId != NodeAddress.NO_NODE, nowNanos);
-    }
     if (metadata != null && leaderId == channel.getNodeId() && nowNanos >= expiryDeadlineNanos) {
       expiryDeadlineNanos = nowNanos + EXPIRY_INTERVAL_NANOS;
       store

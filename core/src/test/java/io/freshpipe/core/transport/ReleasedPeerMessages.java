@@ -17,8 +17,7 @@ import java.util.stream.Stream;
 /** The bytes that the last release sends to its peers at feature level 1. */
 public final class ReleasedPeerMessages {
   /** The message types that are sent only above feature level 1, and so have no fixture. */
-  private static final Set<String> LATER_LEVEL_NAMES =
-      Set.of("CONTROL.SpoolRequest", "CONTROL.SpoolReply");
+  private static final Set<String> LATER_LEVEL_NAMES = Set.of();
 
   private ReleasedPeerMessages() {}
 

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import org.apache.kafka.common.InvalidRecordException;
+import org.apache.kafka.common.errors.TimeoutException;
 import org.apache.kafka.common.message.ProduceRequestData;
 import org.apache.kafka.common.message.ProduceResponseData;
 import org.junit.jupiter.api.Test;
@@ -15,6 +16,16 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 /** The invalid records that the store of rejected records does not take. */
 class UnstoredInvalidRecordTest {
   private final FakeBackend backend = new FakeBackend();
+
+  @Test
+  @ExpectedToFail(
+      value = "Only the metadata group stores invalid records",
+      withExceptions = TimeoutException.class)
+  void validEventsAreAcknowledgedWithoutAMetadataLeader() {
+    backend.isRejectedStoreAvailable = false;
+
+    writeMixedBatch();
+  }
 
   @Test
   @ExpectedToFail(
