@@ -18,7 +18,8 @@ final class SharedClockLead {
 
   private final KafkaBackend backend;
   private final ProducerSequence sequence;
-  // Its position is the low 31 bits of the last timestamp.
+  // Its position is the low 31 bits of the last timestamp minus the published lead. A position
+  // cannot decrease, and that difference still increases when the producer's clock steps back.
   private final ProducerSequence timestampSequence;
   private int position;
   private CompletableFuture<?> publication = CompletableFuture.completedFuture(0);
@@ -73,7 +74,8 @@ final class SharedClockLead {
 
   private long restoreTimestamp(int lowBits) {
     long limit = backend.getClusterTimeMillis() + MAX_LEAD_MILLIS;
-    return lowBits > 0 ? limit - ((limit - lowBits) & Integer.MAX_VALUE) : 0;
+    long clusterTime = limit - ((limit - lowBits) & Integer.MAX_VALUE);
+    return lowBits > 0 ? clusterTime + (position & MAX_LEAD_MILLIS) : 0;
   }
 
   private CompletableFuture<SequenceQuorum.Result> readPosition(ProducerSequence key) {
@@ -91,11 +93,15 @@ final class SharedClockLead {
     }
     if (isChanged || (position != 0 && publication.isDone())) {
       // One wrongly dated record must not supersede the later timestamps.
-      long timestamp = Math.min(lastTimestamp, backend.getClusterTimeMillis() + lead);
+      long clusterTime =
+          Math.max(
+              0,
+              Math.min(
+                  lastTimestamp - (position & MAX_LEAD_MILLIS), backend.getClusterTimeMillis()));
       publication =
           CompletableFuture.allOf(
               backend.advanceSequence(sequence, position),
-              backend.advanceSequence(timestampSequence, (int) (timestamp & Integer.MAX_VALUE)));
+              backend.advanceSequence(timestampSequence, (int) (clusterTime & Integer.MAX_VALUE)));
     }
   }
 }

@@ -148,6 +148,25 @@ class ResumedSourceTest {
     assertWatermarkFollows(backend.advanceClock(500));
   }
 
+  @ParameterizedTest
+  @ValueSource(longs = {-10_000, 7000, 70_000})
+  void clockStepBeforeAFailoverKeepsTheNewLead(long stepBackMillis) {
+    for (int i = 0; i < 4; i++) {
+      writeEvent(backend.advanceClock(500) + LEAD_MILLIS + stepBackMillis);
+    }
+    long producedTime = writeEventsOfAFastClock() + 500;
+    backend.advanceClock(8000);
+    connectLibrdkafka();
+    writeEvent(producedTime + LEAD_MILLIS);
+    for (int i = 0; i < 4; i++) {
+      backend.advanceClock(500);
+      producedTime += 500;
+      writeEvent(producedTime + LEAD_MILLIS);
+    }
+
+    assertThat(backend.reportedWatermarks.getLast()).isBetween(producedTime, producedTime + 300);
+  }
+
   @Test
   void resendAfterAFailoverKeepsTheLead() {
     long producedTime = writeEventsOfAFastClock();
