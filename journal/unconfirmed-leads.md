@@ -20,6 +20,7 @@ Independent testers (models) and reviews noted these while reading the code. Non
 - Seen: KafkaJS producers stayed blocked during a cut of one node. It refreshes no metadata after a timeout.
 - An erased or rolled-back node can report before it registers. A voter that restarts behind a refusing link is still removed after 1 s.
 - A renamed directory that cannot be listed may block the deletion of its partition. A drain whose receiver fills up may wait for `replacement_delay_seconds`.
+- A follower's allowance above its memory limit has no bound for the whole node, and an idle partition does not renew it within a term.
 - Small Kafka requests may starve a frame that needs nearly all permits. A costly inactive group may make another repeat its work.
 - A scrape of `/metrics`, and eviction at `memory_limit`, visit every group of every partition on the event loop.
 - A replay with a low `--max-rate` keeps its segments. At `disk_reserve`, a large segment may not fit its rewrite or truncation.
@@ -29,5 +30,6 @@ Independent testers (models) and reviews noted these while reading the code. Non
 
 - Seen once: with both index nodes down, `status` showed a replay at 12% as 100%.
 - Seen: an emptied node with no space above `disk_reserve` says only that it is building its views.
+- Seen: `backfill --time-zone` does not apply to an event time that is a `string` field, so such rows are rejected.
 - A write of an interrupted thread, or during `close()`, is reported as a full buffer.
 - `init add-node` puts the new `data_dir` beside the first node's, even if that was edited.
