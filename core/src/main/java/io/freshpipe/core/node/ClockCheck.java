@@ -7,6 +7,8 @@ import io.freshpipe.core.freshness.Watermark;
 import io.freshpipe.core.serving.ReadSource;
 import io.freshpipe.core.transport.SuspensionDetector;
 import io.freshpipe.protocol.message.ClockLimits;
+import io.freshpipe.protocol.message.ErrorCode;
+import io.freshpipe.protocol.message.NodeAddress;
 import io.freshpipe.protocol.message.Request.Read;
 import io.freshpipe.protocol.message.Response;
 import java.util.ArrayList;
@@ -45,6 +47,20 @@ final class ClockCheck {
     this.detector = context.getNetwork().getSuspensionDetector();
     this.request = request;
     this.arrivalNanos = arrivalNanos;
+  }
+
+  /** Returns this node's clock reading, unless a loss of its own could cancel a peer's. */
+  static Response readClock(NodeContext context, long requestId) {
+    long nowNanos = context.getNowNanos();
+    if (context.getNetwork().getSuspensionDetector().hasRecentLoss(nowNanos)) {
+      return new Response.Failure(
+          requestId,
+          ErrorCode.UNAVAILABLE,
+          NodeAddress.NO_NODE,
+          0,
+          "the node's monotonic clock has recently lost time");
+    }
+    return new Response.Clock(requestId, context.getNetwork().getIncarnation(), nowNanos);
   }
 
   /** Returns whether the answer must wait. Then {@code retry} runs when a peer has replied. */
@@ -90,7 +106,11 @@ final class ClockCheck {
 
   /** Returns the watermark's bound, or the unproven one if that could omit a suspension. */
   long computeBoundNanos(Watermark watermark, long nowNanos) {
-    return isVerified(watermark.proofNanos()) || canDelegateCheck(watermark.proofNanos(), nowNanos)
+    if (isVerified(watermark.proofNanos())) {
+      return watermark.computeBoundNanos(
+          nowNanos + computeMaxLossNanos(watermark.proofNanos(), nowNanos));
+    }
+    return canDelegateCheck(watermark.proofNanos(), nowNanos)
         ? watermark.computeBoundNanos(nowNanos)
         : Response.Context.UNPROVEN_BOUND_NANOS;
   }
@@ -136,8 +156,26 @@ final class ClockCheck {
         : DEFAULT_TIMEOUT_MILLIS;
   }
 
+  /** Returns the lowest limit on an undetected loss that the required number of peers support. */
+  private long computeMaxLossNanos(long proofNanos, long nowNanos) {
+    if (needsNoCheck(proofNanos)) {
+      return 0;
+    }
+    return remotePeerIds.stream()
+        .filter(id -> detector.isVerified(id, proofNanos, arrivalNanos))
+        .mapToLong(id -> detector.computeMaxLossNanos(id, proofNanos, nowNanos))
+        .sorted()
+        .limit(requiredEchoCount)
+        .max()
+        .orElseThrow();
+  }
+
+  private boolean needsNoCheck(long proofNanos) {
+    return request.latest() || proofNanos >= arrivalNanos;
+  }
+
   private boolean isVerified(long proofNanos) {
-    if (request.latest() || proofNanos >= arrivalNanos) {
+    if (needsNoCheck(proofNanos)) {
       return true;
     }
     int echoCount = 0;

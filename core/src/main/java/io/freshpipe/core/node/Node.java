@@ -195,10 +195,7 @@ public final class Node {
     }
     switch (request) {
       case Request.GetRouting getRouting -> routing.onRequest(getRouting, reply);
-      case Request.ReadClock read ->
-          reply.accept(
-              new Response.Clock(
-                  read.requestId(), context.getNetwork().getIncarnation(), context.getNowNanos()));
+      case Request.ReadClock read -> reply.accept(ClockCheck.readClock(context, read.requestId()));
       case Request.ReportSource report -> sources.onReport(report, reply);
       case Request.AdvanceSequence advance ->
           reply.accept(

@@ -189,19 +189,25 @@ public final class PeerNetwork {
     ByteReader reader = new ByteReader(frame);
     PeerLink.Header header = PeerLink.Header.readFrom(reader);
     List<Consumer<FrameStamp>> messages = new ArrayList<>();
+    boolean hasLossField = false;
     while (reader.hasRemaining()) {
       int frameLimit = reader.beginDelimited();
       messages.add(receiver.decodeMessage(reader.readCode(CHANNELS), reader));
       if (reader.seekField(PeerLink.RETIREMENT_TAG)) {
         messages.addFirst(stamp -> checkConflict(stamp.senderId(), receiver));
       }
+      hasLossField |= reader.seekField(PeerLink.TIME_LOSS_TAG);
       reader.endDelimited(frameLimit);
     }
-    return () -> applyFrame(header, messages, receiver);
+    boolean hasPeerLostTime = hasLossField;
+    return () -> applyFrame(header, hasPeerLostTime, messages, receiver);
   }
 
   private void applyFrame(
-      PeerLink.Header header, List<Consumer<FrameStamp>> messages, Receiver receiver) {
+      PeerLink.Header header,
+      boolean hasPeerLostTime,
+      List<Consumer<FrameStamp>> messages,
+      Receiver receiver) {
     int peerId = header.senderId();
     if (isPeerBlocked.test(peerId)
         || !receiver.admitFrame(peerId, header.metadataVersion(), header.featureLevel())) {
@@ -232,7 +238,15 @@ public final class PeerNetwork {
     }
     FrameStamp stamp = new FrameStamp(peerId, header.senderNanos(), header.echoNanos(), nowNanos);
     clusterClock.addSample(stamp, header.wallMillis());
+    if (hasPeerLostTime) {
+      suspensionDetector.onPeerLostTime(peerId);
+      // The echo ends the peer's reports.
+      scheduleFrame(link);
+    }
     if (suspensionDetector.recordFrame(stamp)) {
+      for (PeerLink each : links.values()) {
+        each.reportTimeLoss(clock.getMonotonicNanos());
+      }
       clusterClock.recordTimeLoss(peerId);
       requestFrame(peerId);
     }

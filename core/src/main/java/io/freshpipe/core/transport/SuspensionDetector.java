@@ -8,11 +8,10 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.Queue;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -21,12 +20,11 @@ import java.util.concurrent.TimeUnit;
  * suspended. So only a round trip shows that the age of a proof instant is right.
  */
 public final class SuspensionDetector {
-  private static final long MIN_LOSS_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
-  private static final long SAMPLE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
-  private static final long SAMPLE_LIFETIME_NANOS = 2 * FreshnessBudget.NANOS;
+  static final long MIN_LOSS_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
 
   private final Map<Integer, PeerClock> peers = new HashMap<>();
   private final Set<Integer> echoRequestPeerIds = new HashSet<>();
+  private long recentLossEndNanos = Long.MIN_VALUE;
 
   private record EchoListener(long addedNanos, Runnable action) {}
 
@@ -40,27 +38,8 @@ public final class SuspensionDetector {
     long echoNanos;
     long lossDetectedNanos;
     long lastEchoWaitNanos;
-    // The peer's clock minus the local one is at least this, unless the peer has lost time.
-    long minOffsetNanos;
-    final NavigableMap<Long, Long> minOffsetsByInstant = new TreeMap<>();
-
-    void recordMinOffset(FrameStamp stamp) {
-      long nowNanos = stamp.receivedNanos();
-      long previousNanos =
-          minOffsetNanos - Math.ceilDiv(nowNanos - receivedNanos, Watermark.DRIFT_DIVISOR);
-      if (previousNanos > stamp.senderNanos() - stamp.echoNanos()) {
-        minOffsetsByInstant.clear();
-      }
-      minOffsetNanos = stamp.senderNanos() - nowNanos;
-      if (!minOffsetsByInstant.isEmpty()) {
-        minOffsetNanos = Math.max(minOffsetNanos, previousNanos);
-      }
-      if (minOffsetsByInstant.isEmpty()
-          || nowNanos - minOffsetsByInstant.lastKey() >= SAMPLE_INTERVAL_NANOS) {
-        minOffsetsByInstant.headMap(nowNanos - SAMPLE_LIFETIME_NANOS).clear();
-        minOffsetsByInstant.put(nowNanos, minOffsetNanos);
-      }
-    }
+    long senderNanos;
+    final MinOffsetHistory minOffsets = new MinOffsetHistory();
 
     long computeOffsetLimitNanos(long nowNanos) {
       return maxOffsetNanos + Math.ceilDiv(nowNanos - receivedNanos, Watermark.DRIFT_DIVISOR);
@@ -87,12 +66,30 @@ public final class SuspensionDetector {
    * since a later one may follow a loss that its transit time hides.
    */
   public OptionalLong findMaxClockNanos(int peerId, long proofNanos, long nowNanos) {
-    Map.Entry<Long, Long> sample = getPeer(peerId).minOffsetsByInstant.floorEntry(proofNanos);
-    if (sample == null || nowNanos - sample.getKey() > SAMPLE_LIFETIME_NANOS) {
+    MinOffsetHistory.Sample sample = getPeer(peerId).minOffsets.findSample(proofNanos);
+    if (sample == null) {
       return OptionalLong.empty();
     }
-    long driftNanos = (proofNanos - sample.getKey()) / Watermark.DRIFT_DIVISOR;
-    return OptionalLong.of(nowNanos + sample.getValue() - driftNanos + MIN_LOSS_NANOS);
+    long limitNanos = sample.computeMaxClockNanos(proofNanos, nowNanos);
+    // A peer that lost time after the sample gives no reading within this limit: see hasRecentLoss.
+    return limitNanos - sample.senderNanos() > MinOffsetHistory.SAMPLE_LIFETIME_NANOS
+        ? OptionalLong.empty()
+        : OptionalLong.of(limitNanos);
+  }
+
+  /**
+   * Returns the most that the age of {@code proofNanos} can omit, as of the last frame of a peer
+   * for which {@link #isVerified} holds. That check misses a loss below a frame's transit time.
+   */
+  public long computeMaxLossNanos(int peerId, long proofNanos, long nowNanos) {
+    PeerClock peer = getPeer(peerId);
+    MinOffsetHistory.Sample sample = Objects.requireNonNull(peer.minOffsets.findSample(proofNanos));
+    return Math.max(0, peer.senderNanos - sample.computeMaxClockNanos(proofNanos, nowNanos));
+  }
+
+  /** Returns whether a peer's limit on the local clock may precede a loss, and so be too high. */
+  public boolean hasRecentLoss(long nowNanos) {
+    return nowNanos <= recentLossEndNanos;
   }
 
   /** Runs {@code action} when the peer echoes the present, or never if that takes too long. */
@@ -134,14 +131,20 @@ public final class SuspensionDetector {
 
   void onPeerRestarted(int peerId) {
     getPeer(peerId).verifiedFromNanos = Long.MAX_VALUE;
-    getPeer(peerId).minOffsetsByInstant.clear();
+    getPeer(peerId).minOffsets.clear();
+  }
+
+  /** Discards the peer's offsets, since its loss could cancel a local one. */
+  void onPeerLostTime(int peerId) {
+    getPeer(peerId).minOffsets.clear();
   }
 
   /** Returns whether the frame shows that the local clock has lost time. */
   boolean recordFrame(FrameStamp stamp) {
     PeerClock peer = getPeer(stamp.senderId());
-    peer.recordMinOffset(stamp);
     long nowNanos = stamp.receivedNanos();
+    peer.minOffsets.recordFrame(stamp, peer.verifiedFromNanos);
+    peer.verifiedFromNanos = Math.max(peer.verifiedFromNanos, peer.minOffsets.getStartNanos());
     long limitNanos = peer.computeOffsetLimitNanos(nowNanos);
     boolean hasBaseline = peer.verifiedFromNanos != Long.MAX_VALUE;
     // The peer read its clock between the echoed reading and now, so transit never looks like loss.
@@ -149,6 +152,7 @@ public final class SuspensionDetector {
     peer.maxOffsetNanos = stamp.senderNanos() - stamp.echoNanos();
     if (hasLoss) {
       peer.lossDetectedNanos = nowNanos;
+      recentLossEndNanos = nowNanos + MinOffsetHistory.SAMPLE_LIFETIME_NANOS;
     }
     // After a long time without a round trip, the drift allowance could hide a loss.
     if (hasLoss || !hasBaseline || nowNanos - peer.echoNanos > FreshnessBudget.NANOS) {
@@ -157,6 +161,7 @@ public final class SuspensionDetector {
       peer.maxOffsetNanos = Math.min(peer.maxOffsetNanos, limitNanos);
     }
     peer.receivedNanos = nowNanos;
+    peer.senderNanos = stamp.senderNanos();
     peer.echoNanos = stamp.echoNanos();
     while (!peer.listeners.isEmpty() && peer.listeners.element().addedNanos() <= peer.echoNanos) {
       peer.lastEchoWaitNanos = nowNanos - peer.listeners.element().addedNanos();

@@ -2,6 +2,7 @@ package io.freshpipe.core.simulation;
 
 import static io.freshpipe.core.simulation.Timeline.MILLISECOND;
 import static io.freshpipe.core.simulation.Timeline.SECOND;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.freshpipe.client.DecisionContext;
@@ -11,8 +12,11 @@ import io.freshpipe.client.ReadOptions;
 import io.freshpipe.client.ReadResult;
 import io.freshpipe.client.ReadStatus;
 import io.freshpipe.core.node.Fault;
+import io.freshpipe.core.node.NodeInspector;
 import io.freshpipe.core.partition.LogTuning;
 import io.freshpipe.core.simulation.SimulatedNetwork.Link;
+import io.freshpipe.protocol.message.Request;
+import io.freshpipe.protocol.message.Response;
 import io.freshpipe.protocol.message.Stage;
 import java.util.ArrayList;
 import java.util.List;
@@ -20,6 +24,7 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Session reads by a client that reaches the other replicas, and reads their clocks itself. */
 class ClientClockCheckTest {
@@ -76,6 +81,85 @@ class ClientClockCheckTest {
   }
 
   @Test
+  void impreciseBaselineHidesNoSuspensionFromTheNodesCheck() {
+    List<Integer> followerIds = startClusterWithFollowerClient();
+    int nodeId = followerIds.getFirst();
+    int peerId = followerIds.getLast();
+    for (long delayMillis : List.of(2200L, 1200L)) {
+      nodes
+          .cluster
+          .getNetwork()
+          .delayLink(new Link(nodeId, peerId), delayMillis * MILLISECOND, 5 * SECOND);
+      requestEchoesFor(nodeId, 5 * SECOND);
+    }
+    nodes.cutLinks(List.of(nodeId), nodes.listNodesExcept(followerIds));
+
+    suspendNodes(List.of(nodeId), 700);
+    nodes.timeline.runFor(500 * MILLISECOND);
+
+    assertThat(readNodeCheckedBoundNanos(nodeId)).isGreaterThan(1200 * MILLISECOND);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {2400, 2500, 2600})
+  void consecutiveSuspensionsDoNotCancel(long peerSuspensionMillis) {
+    List<Integer> followerIds = startClusterWithFollowerClient();
+    int nodeId = followerIds.getFirst();
+    nodes.cutLinks(List.of(nodeId), List.of(followerIds.getLast()));
+    suspendNodes(List.of(followerIds.getLast()), peerSuspensionMillis);
+
+    suspendWithClient(List.of(nodeId), 2500);
+
+    assertBoundsCoverSuspension(nodeId, 2500);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {700, 800})
+  void consecutiveSuspensionsDoNotCancelInTheNodesCheck(long peerSuspensionMillis) {
+    List<Integer> followerIds = startClusterWithFollowerClient();
+    int nodeId = followerIds.getFirst();
+    nodes.cutLinks(List.of(nodeId), List.of(followerIds.getLast()));
+    suspendNodes(List.of(followerIds.getLast()), peerSuspensionMillis);
+    suspendWithClient(List.of(nodeId), 700);
+
+    nodes.restoreLinks();
+    nodes.cutLinks(List.of(nodeId), nodes.listNodesExcept(followerIds));
+
+    assertThat(readNodeCheckedBoundNanos(nodeId)).isGreaterThan(700 * MILLISECOND);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "neither suspended replica has received a frame that could show its loss",
+      withExceptions = InvariantViolation.class)
+  void boundCoversConsecutiveSuspensionsOfCutOffReplicas() {
+    List<Integer> followerIds = startClusterWithFollowerClient();
+    int nodeId = followerIds.getFirst();
+    nodes.cutLinks(List.of(client.getId()), nodes.listNodesExcept(followerIds));
+    suspendWithClient(List.of(followerIds.getLast()), 800);
+    suspendWithClient(List.of(nodeId), 700);
+
+    ReadResult result = readKey();
+
+    if (result.stalenessBoundMillis().orElseThrow() < 700) {
+      throw new InvariantViolation("true bound", result.toString());
+    }
+  }
+
+  @Test
+  void resumedPeerVerifiesLaterProofs() {
+    List<Integer> followerIds = startClusterWithFollowerClient();
+    suspendNodes(List.of(followerIds.getLast()), 1000);
+    nodes.timeline.runFor(300 * MILLISECOND);
+    nodes.cluster.findProcess(nodes.listNodesExcept(followerIds).getFirst()).pause();
+
+    for (int i = 0; i < 100; i++) {
+      assertThat(readKey().status()).isEqualTo(ReadStatus.FRESH);
+      nodes.timeline.runFor(50 * MILLISECOND);
+    }
+  }
+
+  @Test
   void peerThatHasShownTheLossDoesNotVerifyAnOlderProof() {
     startCluster(1);
     SimulatedProcess process = nodes.cluster.findProcess(1);
@@ -112,10 +196,39 @@ class ClientClockCheckTest {
     assertThat(readKey().nodeId()).isEqualTo(preferredNodeId);
   }
 
+  /** Returns the followers, which have just compared clocks. The client prefers the first. */
+  private List<Integer> startClusterWithFollowerClient() {
+    startCluster(1);
+    int leaderId = NodeInspector.findGroup(nodes.cluster.findProcess(1).getNode(), 0).getLeaderId();
+    List<Integer> followerIds = nodes.listNodesExcept(List.of(leaderId));
+    client = new SimulatedClient(nodes.cluster, 201, followerIds.getFirst());
+    readKeyFor(SECOND);
+    requestEchoesFor(followerIds.getFirst(), SECOND);
+    return followerIds;
+  }
+
+  private void requestEchoesFor(int nodeId, long durationNanos) {
+    long endNanos = nodes.timeline.getNowNanos() + durationNanos;
+    while (nodes.timeline.getNowNanos() < endNanos) {
+      readNodeCheckedBoundNanos(nodeId);
+      nodes.timeline.runFor(100 * MILLISECOND);
+    }
+  }
+
+  private long readNodeCheckedBoundNanos(int nodeId) {
+    Request read = new Request.Read(1, 0, "card", 1, "c".getBytes(UTF_8), 0, false, 0);
+    return ((Response.Context) nodes.sendRequest(nodeId, read)).boundNanos();
+  }
+
   /** Leaves the nodes cut off from the others, which the client still reaches. */
   private void suspendWithClient(List<Integer> nodeIds, long suspensionMillis) {
     nodes.cutLinks(nodeIds, nodes.listNodesExcept(nodeIds));
     nodes.timeline.runFor(10 * MILLISECOND);
+    suspendNodes(nodeIds, suspensionMillis);
+  }
+
+  /** Stops the nodes, their clocks and the client's clock. */
+  private void suspendNodes(List<Integer> nodeIds, long suspensionMillis) {
     List<SimulatedProcess> processes = nodeIds.stream().map(nodes.cluster::findProcess).toList();
     long startNanos = nodes.timeline.getNowNanos();
     processes.forEach(SimulatedProcess::pause);

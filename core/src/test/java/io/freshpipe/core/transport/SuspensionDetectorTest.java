@@ -58,6 +58,33 @@ class SuspensionDetectorTest {
     assertThat(detector.findMaxClockNanos(2, 200 * MILLISECOND, 1400 * MILLISECOND)).isEmpty();
   }
 
+  @Test
+  void frameWithAnOldEchoDoesNotRenewAnOffset() {
+    recordFrame(100, 5110, 10_000);
+
+    assertThat(detector.findMaxClockNanos(2, 10_000 * MILLISECOND, 10_010 * MILLISECOND)).isEmpty();
+  }
+
+  @Test
+  void maxLossCoversALossWithinTheAgeOfTheBaselinesEcho() {
+    recordFrame(2000, 8101, 3102);
+    recordFrame(3300, 9001, 3302);
+
+    assertThat(detector.isVerified(2, 3200 * MILLISECOND, 3300 * MILLISECOND)).isTrue();
+    assertThat(detector.computeMaxLossNanos(2, 3200 * MILLISECOND, 3302 * MILLISECOND))
+        .isBetween(699 * MILLISECOND, 701 * MILLISECOND);
+  }
+
+  @Test
+  void maxLossOfAnOldProofIsWithinTheDriftAllowance() {
+    for (long millis = 200; millis <= 3_600_000; millis += 100) {
+      recordFrame(millis, millis + 5001, millis + 2);
+    }
+
+    assertThat(detector.computeMaxLossNanos(2, 3_540_000 * MILLISECOND, 3_600_002 * MILLISECOND))
+        .isLessThan(60 * MILLISECOND);
+  }
+
   private void recordFrame(long echoMillis, long peerMillis, long receivedMillis) {
     detector.recordFrame(
         new FrameStamp(
