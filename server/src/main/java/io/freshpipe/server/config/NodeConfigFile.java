@@ -117,9 +117,7 @@ public final class NodeConfigFile {
           }
           ConfigSection section = new ConfigSection(keys, "", KEYS);
           return parseEndpoint(
-              section,
-              section.getInteger("node_id", 1, MAX_NODE_ID),
-              parseHost(section, "advertised_host"));
+              section, section.getInteger("node_id", 1, MAX_NODE_ID), parseAdvertisedHost(section));
         });
   }
 
@@ -148,14 +146,9 @@ public final class NodeConfigFile {
     if (!isValidClusterId(clusterId)) {
       throw section.createValueError("cluster_id", "1 to 64 letters, digits, '.', '_' or '-'");
     }
-    String listenHost =
-        section.hasKey("listen_host") ? parseHost(section, "listen_host") : LOOPBACK_HOST;
-    String advertisedHost =
-        section.hasKey("advertised_host") ? parseHost(section, "advertised_host") : listenHost;
-    if (WILDCARD_HOSTS.contains(advertisedHost)) {
-      throw new ConfigException(
-          "advertised_host must be set to a host that peers can reach, not " + advertisedHost);
-    }
+    String listenHost = parseListenHost(section);
+    String advertisedHost = parseAdvertisedHost(section);
+
     NodeEndpoint endpoint = parseEndpoint(section, nodeId, advertisedHost);
     List<NodeEndpoint> foundingNodes = parseEndpoints(section, "founding_nodes");
     List<NodeEndpoint> seeds =
@@ -270,6 +263,22 @@ public final class NodeConfigFile {
           case "index" -> NodeRole.INDEX;
           default -> throw section.createValueError("role", "replica or index");
         });
+  }
+
+  private static String parseListenHost(ConfigSection section) {
+    return section.hasKey("listen_host") ? parseHost(section, "listen_host") : LOOPBACK_HOST;
+  }
+
+  private static String parseAdvertisedHost(ConfigSection section) {
+    String host =
+        section.hasKey("advertised_host")
+            ? parseHost(section, "advertised_host")
+            : parseListenHost(section);
+    if (WILDCARD_HOSTS.contains(host)) {
+      throw new ConfigException(
+          "advertised_host must be set to a host that peers can reach, not " + host);
+    }
+    return host;
   }
 
   private static String parseHost(ConfigSection section, String key) {

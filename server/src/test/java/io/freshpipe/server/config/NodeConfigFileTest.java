@@ -52,6 +52,14 @@ class NodeConfigFileTest {
   }
 
   @Test
+  void endpointHasTheDefaultsOfTheWholeFile() throws IOException {
+    Path file = Files.writeString(directory.resolve("node.yaml"), REQUIRED_KEYS + SEEDS);
+
+    assertThat(NodeConfigFile.readEndpoint(file))
+        .isEqualTo(NodeConfigFile.readConfig(file).endpoint());
+  }
+
+  @Test
   void readsEveryKey() throws IOException {
     NodeConfig config =
         readConfig(
