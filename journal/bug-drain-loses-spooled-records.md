@@ -19,3 +19,6 @@ store at about 25 a second, and a queued file got no new copy.
 **Cost.** Without a metadata leader, an invalid record again blocks its producer.
 
 **Test.** `RejectedStoreQuorumTest` fails with the spool.
+
+The removal also ends two lesser bugs that the tester found. Each holder forwarded its own copy, so 52 of 300 cleared records were stored again. Each file counted as at least
+4,096 bytes, so the spool was full with under 100 KB of values.
