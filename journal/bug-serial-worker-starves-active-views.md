@@ -9,7 +9,8 @@ needed about 2,300 a second.
 `ProjectionQueue` replaces the serial executors. A round trip now takes up to 64 waiting tasks, and ends once their results reach 64 KiB. So the heap, and a
 congested link, hold at most that much more than before. The unfinished tasks keep their position.
 
-Rejected: a tighter estimate alone, since some expression will always be overestimated. A prefix test under `coalesce` or `substring` still counts as a scan.
+Rejected: a tighter estimate alone, since some expression will always be overestimated. A second tester found that the script still failed with batches alone.
+It passes since the estimate also looks through `coalesce`. A use under `substring` or `CASE` still counts as a scan, which is an expected failure of `WildcardPatternCostTest`.
 
 In one run of five nodes on three shared cores, the tester's script passed. That view's refusals in four periods of 6 s were 12 of 18, 21 of 39, 1 of 183 and
 0 of 297, so the start of the load is still worse than in c74e9a4. Cost: a finished result waits for the later tasks of its batch.

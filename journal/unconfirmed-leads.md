@@ -9,6 +9,7 @@ Independent testers (models) and reviews noted these while reading the code. Non
 - A node that missed a restore, but is in the next backup, may get the others' epoch at the next `restore`, with a divergent log.
 - Seen: an open Java client of c74e9a4 gets no `CLUSTER_RESTORED` after an unmarked restore.
 - Seen: two imports of one event, with and without milliseconds, count twice. No promise covers that.
+- If cluster time steps back, a fast Kafka producer that reconnects before it has caught up may lose its clock lead.
 - `addedKeyCount` may be too low if a batch is dissolved after an ambiguous attempt. A Java client of c74e9a4 may report a `sourceTime` up to 100 ms too high.
 
 ## Crash or outage
@@ -17,6 +18,7 @@ Independent testers (models) and reviews noted these while reading the code. Non
 - Seen once each: a staying replica's restart during a drain gave writes of 1.7 s, and an import stalled for 30 s during a rollback.
 - Seen: one partition that is stalled on all of its replicas fails `/readyz` on all of their nodes.
 - Seen: an index copy can fail since a merge has replaced the offered base. Behind slow links, that may repeat forever.
+- Sarama after 1.22.1 may be taken for KafkaJS by default, so that its source is stale for up to 31 s at its start.
 - Seen: KafkaJS producers stayed blocked during a cut of one node. It refreshes no metadata after a timeout.
 - An erased or rolled-back node can report before it registers. A voter that restarts behind a refusing link is still removed after 1 s.
 - A renamed directory that cannot be listed may block the deletion of its partition. A drain whose receiver fills up may wait for `replacement_delay_seconds`.

@@ -172,6 +172,8 @@ final class Binder {
         && type == STRING
         && others.stream().allMatch(Term.Literal.class::isInstance)) {
       inputUses.remove(Integer.valueOf(index));
+    } else if (text instanceof Term.Coalesce coalesce) {
+      coalesce.operands().forEach(operand -> removeBoundedUse(operand, others));
     }
     return text;
   }

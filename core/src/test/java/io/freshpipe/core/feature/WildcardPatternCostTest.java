@@ -9,6 +9,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class WildcardPatternCostTest {
   @Test
@@ -64,6 +65,7 @@ class WildcardPatternCostTest {
           merchant LIKE '%a' OR merchant LIKE 'a%b%' OR merchant ILIKE 'a%'; 3
           merchant LIKE 'aaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaa%'; 1
           lower(merchant) = 'a' OR merchant = 'b'; 1
+          coalesce(merchant, '') LIKE 'a%' OR coalesce(merchant, lower(merchant)) = 'b'; 1
           merchant IN ('a', merchant) OR starts_with(merchant, merchant); 4
           """)
   void onlyUsesThatMayScanAStringCount(String expression, int expectedScanCount) {
@@ -78,5 +80,13 @@ class WildcardPatternCostTest {
     cursor.next();
 
     assertThat(program.estimateEvaluatedBytes(cursor)).isEqualTo(10_000L * expectedScanCount);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a use under substring or CASE counts as a scan",
+      withExceptions = AssertionError.class)
+  void shortSubstringIsNoScan() {
+    onlyUsesThatMayScanAStringCount("substring(merchant, 1, 3) = 'abc'", 0);
   }
 }
