@@ -16,6 +16,7 @@ Independent testers (models) and reviews noted these while reading the code. Non
 
 - Seen once: the `full-disk` drill left 17,184 writes unacknowledged as its outage ended.
 - Seen once each: a staying replica's restart during a drain gave writes of 1.7 s, and an import stalled for 30 s during a rollback.
+- Seen once each: a cut from the clients alone delayed writes by 4.2 s, and a new leader at once transferred its leadership for slow lookups.
 - Seen: one partition that is stalled on all of its replicas fails `/readyz` on all of their nodes.
 - Seen: an index copy can fail since a merge has replaced the offered base. Behind slow links, that may repeat forever.
 - Sarama after 1.22.1 may be taken for KafkaJS by default, so that its source is stale for up to 31 s at its start.
