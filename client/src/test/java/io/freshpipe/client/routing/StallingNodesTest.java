@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Reads from nodes that stall independently, for 20 ms on average, in virtual time. */
 class StallingNodesTest {
@@ -57,8 +58,18 @@ class StallingNodesTest {
   void hotKeysAddNoDelayToClockChecks() {
     meanJitterNanos = 6 * MILLISECOND;
     long baselineLateCount = runDecisions(0, 0.3, 0.3, 0.3).lateCount();
-    assertThat(runDecisions(0.3, 0.3, 0.3, 0.3).lateCount() - baselineLateCount)
-        .isLessThan(DECISION_COUNT / 1000);
+    assertThat(runDecisions(0.3, 0.3, 0.3, 0.3).lateCount())
+        .isLessThan(baselineLateCount)
+        .isLessThan(DECISION_COUNT / 500);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a clock check needs two nodes that do not stall",
+      withExceptions = AssertionError.class)
+  void clockChecksAreTimelyWhileAllNodesStall() {
+    meanJitterNanos = 6 * MILLISECOND;
+    assertThat(runDecisions(0.3, 0.3, 0.3, 0.3).lateCount()).isLessThan(DECISION_COUNT / 1000);
   }
 
   @Test
