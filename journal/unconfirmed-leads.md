@@ -10,6 +10,7 @@ Independent testers (models) and reviews noted these while reading the code. Non
 - Seen: an open Java client of c74e9a4 gets no `CLUSTER_RESTORED` after an unmarked restore.
 - Seen: two imports of one event, with and without milliseconds, count twice. No promise covers that.
 - If cluster time steps back, a fast Kafka producer that reconnects before it has caught up may lose its clock lead.
+- An index node may rely on one replica that was suspended with it, if its second peer has just restarted.
 - `addedKeyCount` may be too low if a batch is dissolved after an ambiguous attempt. A Java client of c74e9a4 may report a `sourceTime` up to 100 ms too high.
 
 ## Crash or outage
