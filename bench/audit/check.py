@@ -295,10 +295,12 @@ class Checker:
         if event.source_time is not None:
             order_time = min(event.event_time, event.source_time + MAX_ORDER_LEAD_MS)
             return order_time, order_time
-        # The stored source time is up to 100 ms before the acceptance.
-        lead_ms = math.inf if event.origin == "backfill" else self.epoch_offset_ms
-        return (min(event.event_time, event.sent + lead_ms - self.clock_error_ms),
-                min(event.event_time, event.acknowledged + lead_ms + MAX_ORDER_LEAD_MS + self.clock_error_ms))
+        min_acceptance = event.sent + self.epoch_offset_ms - self.clock_error_ms
+        if event.origin == "backfill" or event.event_time < min_acceptance + MAX_ORDER_LEAD_MS:
+            return event.event_time, event.event_time
+        # An event that was further ahead is ordered at its acceptance, or after an earlier event that was less far ahead.
+        max_acceptance = event.acknowledged + self.epoch_offset_ms + self.clock_error_ms
+        return min_acceptance, min(event.event_time, max_acceptance + MAX_ORDER_LEAD_MS)
 
     def check_membership(self, key: Key, answer: Answer) -> None:
         offset, covered = answer.result["offset"], answer.sent - answer.result["staleness_bound_ms"]
