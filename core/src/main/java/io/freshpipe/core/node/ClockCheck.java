@@ -15,6 +15,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -80,8 +81,10 @@ final class ClockCheck {
     if (!hasRequestedEchoes) {
       hasRequestedEchoes = true;
       askedPeerIds.forEach(peerId -> detector.awaitEcho(peerId, nowNanos, retry));
-      if (remotePeerIds.size() < askedPeerIds.size()) {
-        // If the other machine is down, only a proof from the local peer can end the wait.
+      // Only a new proof ends the wait if the other machine is down, or a peer has just started.
+      if (remotePeerIds.size() < askedPeerIds.size()
+          || askedPeerIds.stream().filter(id -> detector.hasBaseline(id, proofNanos)).count()
+              < requiredEchoCount) {
         stages.requestProof();
       }
     }
@@ -161,8 +164,16 @@ final class ClockCheck {
     if (needsNoCheck(proofNanos)) {
       return 0;
     }
-    return remotePeerIds.stream()
-        .filter(id -> detector.isVerified(id, proofNanos, arrivalNanos))
+    return Math.max(
+        computeMaxLossNanos(
+            remotePeerIds.stream().filter(id -> detector.isVerified(id, proofNanos, arrivalNanos)),
+            proofNanos,
+            nowNanos),
+        computeMaxLossNanos(streamEchoingPeers(proofNanos), proofNanos, nowNanos));
+  }
+
+  private long computeMaxLossNanos(Stream<Integer> peerIds, long proofNanos, long nowNanos) {
+    return peerIds
         .mapToLong(id -> detector.computeMaxLossNanos(id, proofNanos, nowNanos))
         .sorted()
         .limit(requiredEchoCount)
@@ -178,12 +189,13 @@ final class ClockCheck {
     if (needsNoCheck(proofNanos)) {
       return true;
     }
-    int echoCount = 0;
-    for (int peerId : askedPeerIds) {
-      echoCount += detector.hasEchoWithoutLoss(peerId, proofNanos, arrivalNanos) ? 1 : 0;
-    }
-    return echoCount >= requiredEchoCount
+    return streamEchoingPeers(proofNanos).count() >= requiredEchoCount
         && remotePeerIds.stream().anyMatch(id -> detector.isVerified(id, proofNanos, arrivalNanos));
+  }
+
+  private Stream<Integer> streamEchoingPeers(long proofNanos) {
+    return askedPeerIds.stream()
+        .filter(id -> detector.hasEchoWithoutLoss(id, proofNanos, arrivalNanos));
   }
 
   /**

@@ -46,12 +46,20 @@ public final class SuspensionDetector {
     }
   }
 
+  /** Returns whether the peer's current clock was sampled by {@code nanos}, to measure a loss. */
+  public boolean hasBaseline(int peerId, long nanos) {
+    return getPeer(peerId).minOffsets.findSample(nanos) != null;
+  }
+
   /**
-   * Returns whether a peer has echoed {@code toNanos}, and shown no loss since {@code fromNanos}.
+   * Returns whether a peer with a baseline at {@code fromNanos} has echoed {@code toNanos}, and
+   * shown no loss in between.
    */
   public boolean hasEchoWithoutLoss(int peerId, long fromNanos, long toNanos) {
     PeerClock peer = getPeer(peerId);
-    return peer.lossDetectedNanos <= fromNanos && peer.echoNanos >= toNanos;
+    return hasBaseline(peerId, fromNanos)
+        && peer.lossDetectedNanos <= fromNanos
+        && peer.echoNanos >= toNanos;
   }
 
   /** Returns whether a peer's frames show that the local clock ran between two of its readings. */
@@ -79,7 +87,8 @@ public final class SuspensionDetector {
 
   /**
    * Returns the most that the age of {@code proofNanos} can omit, as of the last frame of a peer
-   * for which {@link #isVerified} holds. That check misses a loss below a frame's transit time.
+   * that has a baseline. Detection misses a loss below a frame's transit time or the drift
+   * allowance.
    */
   public long computeMaxLossNanos(int peerId, long proofNanos, long nowNanos) {
     PeerClock peer = getPeer(peerId);
@@ -143,7 +152,7 @@ public final class SuspensionDetector {
   boolean recordFrame(FrameStamp stamp) {
     PeerClock peer = getPeer(stamp.senderId());
     long nowNanos = stamp.receivedNanos();
-    peer.minOffsets.recordFrame(stamp, peer.verifiedFromNanos);
+    peer.minOffsets.recordFrame(stamp, peer.lossDetectedNanos);
     peer.verifiedFromNanos = Math.max(peer.verifiedFromNanos, peer.minOffsets.getStartNanos());
     long limitNanos = peer.computeOffsetLimitNanos(nowNanos);
     boolean hasBaseline = peer.verifiedFromNanos != Long.MAX_VALUE;

@@ -6,6 +6,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.freshpipe.core.partition.LogTuning;
+import io.freshpipe.core.simulation.SimulatedNetwork.Link;
 import io.freshpipe.protocol.message.Request;
 import io.freshpipe.protocol.message.Response;
 import java.util.List;
@@ -22,11 +23,65 @@ class SuspendedIndexNodeTest {
 
   @Test
   void replicaOnTheSameMachineDoesNotProveTheBound() {
+    startCluster();
+    suspendNodes(5 * SECOND, () -> {});
+
+    assertThat(readBoundNanos()).isGreaterThan(5 * SECOND);
+  }
+
+  @Test
+  void replicaThatRestartedDuringTheSuspensionDoesNotProveTheBound() {
+    SimulatedMachine machine = nodes.cluster.getMachines().get(1);
+    startCluster();
+    suspendNodes(
+        5 * SECOND,
+        () -> {
+          machine.killProcess();
+          machine.startProcess();
+        });
+    connectIndexNodeToReplica2();
+    nodes.timeline.runFor(500 * MILLISECOND);
+
+    assertThat(readBoundNanos()).isGreaterThan(5 * SECOND);
+  }
+
+  @Test
+  void slowReplyHidesNoSuspensionFromTheSecondReplica() {
+    startCluster();
+    // A round trip above the budget discards the precise offset of replica 2.
+    for (long delayMillis : List.of(2200L, 1200L)) {
+      nodes.cluster.getNetwork().delayLink(new Link(4, 2), delayMillis * MILLISECOND, 5 * SECOND);
+      for (int i = 0; i < 50; i++) {
+        readBoundNanos();
+        nodes.timeline.runFor(100 * MILLISECOND);
+      }
+    }
+    nodes.cutLinks(List.of(4), List.of(2));
+    nodes.timeline.runFor(2500 * MILLISECOND);
+    readBoundNanos();
+    nodes.timeline.runFor(200 * MILLISECOND);
+    suspendNodes(700 * MILLISECOND, () -> {});
+    connectIndexNodeToReplica2();
+
+    assertThat(readBoundNanos()).isGreaterThan(700 * MILLISECOND);
+  }
+
+  private void connectIndexNodeToReplica2() {
+    nodes.restoreLinks();
+    nodes.cutLinks(List.of(1), List.of(2, 3, 5));
+    nodes.cutLinks(List.of(4), List.of(3, 5));
+  }
+
+  private void startCluster() {
     nodes.applyPipeline(1, SimulatedPipeline.createFile("card", 1));
     nodes.waitUntilReady("card", 1);
     readBoundNanos();
     nodes.timeline.runFor(500 * MILLISECOND);
     assertThat(readBoundNanos()).isLessThan(SECOND);
+  }
+
+  /** Runs {@code fault} at the start of the suspension, and leaves both nodes cut off. */
+  private void suspendNodes(long suspensionNanos, Runnable fault) {
     List<Integer> suspendedIds = List.of(1, 4);
     nodes.cutLinks(suspendedIds, nodes.listNodesExcept(suspendedIds));
     nodes.timeline.runFor(10 * MILLISECOND);
@@ -35,11 +90,10 @@ class SuspendedIndexNodeTest {
     long startNanos = nodes.timeline.getNowNanos();
 
     processes.forEach(SimulatedProcess::pause);
-    nodes.timeline.runFor(5 * SECOND);
+    fault.run();
+    nodes.timeline.runFor(suspensionNanos);
     processes.forEach(process -> process.getClock().omitTimeSince(startNanos));
     processes.forEach(SimulatedProcess::resume);
-
-    assertThat(readBoundNanos()).isGreaterThan(5 * SECOND);
   }
 
   private long readBoundNanos() {

@@ -22,8 +22,8 @@ class SuspensionDetectorTest {
 
     assertThat(detector.isVerified(2, 200 * MILLISECOND, 300 * MILLISECOND)).isTrue();
     assertThat(detector.isVerified(2, 200 * MILLISECOND, 301 * MILLISECOND)).isFalse();
-    assertThat(detector.hasEchoWithoutLoss(2, 0, 300 * MILLISECOND)).isTrue();
-    assertThat(detector.hasEchoWithoutLoss(2, 0, 301 * MILLISECOND)).isFalse();
+    assertThat(detector.hasEchoWithoutLoss(2, 200 * MILLISECOND, 300 * MILLISECOND)).isTrue();
+    assertThat(detector.hasEchoWithoutLoss(2, 200 * MILLISECOND, 301 * MILLISECOND)).isFalse();
   }
 
   @Test
@@ -40,7 +40,7 @@ class SuspensionDetectorTest {
     recordFrame(300, 1, 302);
 
     assertThat(detector.isVerified(2, 200 * MILLISECOND, 300 * MILLISECOND)).isFalse();
-    assertThat(detector.hasEchoWithoutLoss(2, 0, 300 * MILLISECOND)).isTrue();
+    assertThat(detector.hasEchoWithoutLoss(2, 200 * MILLISECOND, 300 * MILLISECOND)).isFalse();
   }
 
   @Test
