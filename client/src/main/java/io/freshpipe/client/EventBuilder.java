@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.function.ToLongBiFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -135,6 +136,15 @@ public final class EventBuilder {
    * Converts and builds an event from the values of {@link InputMapping#getProperties}, by index.
    */
   public EncodedEvent buildFromValues(@Nullable Object[] values) {
+    return buildFromValues(values, InputTimes::toEpochMillis);
+  }
+
+  /**
+   * Like {@link #buildFromValues(Object[])}. If the event time is also a string field, {@code
+   * timeParser} gets that field's name and text, and returns epoch milliseconds.
+   */
+  public EncodedEvent buildFromValues(
+      @Nullable Object[] values, ToLongBiFunction<String, String> timeParser) {
     boolean hasConvertedValue = false;
     try {
       InputProperty time = mapping.getEventTime();
@@ -142,7 +152,7 @@ public final class EventBuilder {
           InputValues.toText(schema.eventIdField(), convertRequired(mapping.getEventId(), values)),
           time.isStoredAsTime()
               ? (Long) convertRequired(time, values)
-              : InputTimes.toEpochMillis(time.name(), convertRequired(time, values)));
+              : parseTimeField(time.name(), convertRequired(time, values), timeParser));
       for (int i = 0; i < isPresent.length; i++) {
         Object value = mapping.getProperties().get(i).convertValue(values[i]);
         hasConvertedValue |=
@@ -163,6 +173,13 @@ public final class EventBuilder {
       return EncodedEvent.createInvalid(String.valueOf(e.getMessage()));
     }
     return encodeEvent(hasConvertedValue);
+  }
+
+  private static long parseTimeField(
+      String name, Object value, ToLongBiFunction<String, String> timeParser) {
+    return value instanceof String text
+        ? timeParser.applyAsLong(name, text)
+        : InputTimes.toEpochMillis(name, value);
   }
 
   private static Object convertRequired(InputProperty property, @Nullable Object[] values) {

@@ -10,6 +10,7 @@ final class WriteBuffer {
   private final int capacityBytes;
   // Fair, so that small writes do not starve a large one.
   private final Semaphore freeBytes;
+  private volatile boolean isClosing;
 
   WriteBuffer(int capacityBytes) {
     this.capacityBytes = capacityBytes;
@@ -39,8 +40,12 @@ final class WriteBuffer {
     freeBytes.release(byteCount);
   }
 
-  /** An interrupt from before the call does not end the wait, and stays pending. */
+  /**
+   * Waits for the client's close. An interrupt from before the call does not end the wait, and
+   * stays pending.
+   */
   void awaitEmpty(long timeoutNanos) {
+    isClosing = true;
     boolean wasInterrupted = Thread.interrupted();
     if (reserveBytes(capacityBytes, timeoutNanos)) {
       releaseBytes(capacityBytes);
@@ -59,8 +64,15 @@ final class WriteBuffer {
   }
 
   List<WriteResult> createFullResults(List<EncodedEvent> events) {
-    String error =
-        "the event was not sent: the client's write buffer of " + capacityBytes + " bytes is full";
+    String cause;
+    if (Thread.currentThread().isInterrupted()) {
+      cause = "the calling thread was interrupted";
+    } else if (isClosing) {
+      cause = "the client is closing";
+    } else {
+      cause = "the client's write buffer of " + capacityBytes + " bytes is full";
+    }
+    String error = "the event was not sent: " + cause;
     return Collections.nCopies(
         events.size(), WriteResult.createFailure(WriteStatus.UNKNOWN, error));
   }

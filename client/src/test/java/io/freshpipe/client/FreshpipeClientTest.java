@@ -229,6 +229,18 @@ class FreshpipeClientTest {
   }
 
   @Test
+  void writeOfAnInterruptedThreadNamesTheInterrupt() {
+    try (FreshpipeClient client = createBuilder().connect()) {
+      Thread.currentThread().interrupt();
+
+      CompletableFuture<WriteResult> result = client.write("payments", createEvent("a"));
+
+      assertThat(Thread.interrupted()).isTrue();
+      assertThat(result.join().error()).contains("interrupted");
+    }
+  }
+
+  @Test
   void cancelledWriteOfARejectedBatchDoesNotHoldTheWatermark() throws Exception {
     try (FreshpipeClient client = createBuilder().connect()) {
       SourceTracker tracker = new SourceTracker(Duration.ZERO, client::getClusterTimeMillis);

@@ -129,10 +129,11 @@ final class Importer {
 
   private Chunk convertRows(Path file, InputMapping mapping, double progress, List<Row> rows) {
     EventBuilder builder = backfill.newEventBuilder(mapping);
+    TimeParser timeParser = new TimeParser(options);
     List<EncodedEvent> events = new ArrayList<>(rows.size());
     for (Row row : rows) {
       try {
-        events.add(builder.buildFromValues(row.converter().get()));
+        events.add(builder.buildFromValues(row.converter().get(), timeParser::parseTime));
       } catch (InvalidInputException e) {
         events.add(EncodedEvent.createInvalid(String.valueOf(e.getMessage())));
       }

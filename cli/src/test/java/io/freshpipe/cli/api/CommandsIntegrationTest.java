@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.freshpipe.cli.api.ClusterFixture.CommandResult;
 import java.io.IOException;
 import java.time.Duration;
+import java.time.Instant;
+import java.time.ZoneId;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -77,6 +79,37 @@ final class CommandsIntegrationTest extends SharedClusterTest {
         .contains("FRESH")
         .containsPattern("count_1d +2\n")
         .containsPattern("last_status +\"today\"");
+  }
+
+  @Test
+  void timeZoneAppliesToAnEventTimeThatIsAStringField() throws Exception {
+    String pipeline =
+        """
+        streams:
+          logins:
+            {retention: 1d, event_time_field: at, fields: {user: string, at: string}, keys: {user: user}}
+        views:
+          logins:
+            version: 1
+            entity: user
+            features:
+              text: {stream: logins, function: last, value: at}
+              time: {stream: logins, function: last, value: event_time}
+        """;
+    fixture.runSuccessfully("apply", fixture.writeFile("logins.yaml", pipeline), "--wait");
+    String text =
+        Instant.ofEpochMilli(now).atZone(ZoneId.of("Asia/Tokyo")).toLocalDateTime().toString();
+    String file = fixture.writeFile("logins.csv", "event_id,at,user\nl-1," + text + ",u\n");
+
+    fixture.runSuccessfully("backfill", "logins", file, "--time-zone", "Asia/Tokyo");
+
+    JsonNode features =
+        fixture
+            .runSuccessfully("get", "logins", "u", "--json")
+            .parseJson()
+            .at("/results/0/features");
+    assertThat(features.path("text").asString()).isEqualTo(text);
+    assertThat(features.path("time").asLong()).isEqualTo(now);
   }
 
   @Test

@@ -25,12 +25,14 @@ final class ReplayProgress {
 
   private static final class Measurement {
     final long[] partitionCounts;
+    final long[] partitionTotals;
     final ArrayDeque<Sample> samples = new ArrayDeque<>();
     long totalEventCount;
     boolean coversAllPartitions;
 
     Measurement(int partitionCount) {
       partitionCounts = new long[partitionCount];
+      partitionTotals = new long[partitionCount];
     }
   }
 
@@ -127,9 +129,11 @@ final class ReplayProgress {
     for (int partition = 0; partition < partitionCount; partition++) {
       if (slowestCounts[partition] != Long.MAX_VALUE) {
         counts[partition] = Math.max(counts[partition], slowestCounts[partition]);
+        measurement.partitionTotals[partition] = totalCounts[partition];
       }
       eventCount += counts[partition];
-      measurement.totalEventCount += Math.max(counts[partition], totalCounts[partition]);
+      measurement.totalEventCount +=
+          Math.max(counts[partition], measurement.partitionTotals[partition]);
     }
     measurement.samples.addLast(new Sample(nowNanos, raiseCount(viewId, eventCount)));
     while (nowNanos - measurement.samples.getFirst().nanos() > RATE_WINDOW_NANOS) {

@@ -135,6 +135,22 @@ class IndexNodesTest {
   }
 
   @Test
+  void replayKeepsItsTotalWhileTheIndexNodesAreDown() {
+    runCommand(new AdminCommand.Apply(SimulatedPipeline.createFile("card", 2), 50, true, false));
+    timeline.runFor(5 * SECOND);
+    List.of(4, 5, 6).forEach(id -> cluster.getMachines().get(id - 1).killProcess());
+    timeline.runFor(10 * SECOND);
+
+    List<ClusterStatus> statuses = new ArrayList<>();
+    cluster.findProcess(1).runOnLoop(() -> getNode(1).getClusterStatus(false, statuses::add));
+    waitUntil(() -> !statuses.isEmpty());
+
+    ClusterStatus.View view = statuses.getFirst().views().getLast();
+    assertThat(view.replayedEventCount()).isLessThan(EVENT_COUNT);
+    assertThat(view.totalEventCount()).isEqualTo(EVENT_COUNT);
+  }
+
+  @Test
   void statusNamesAStalledReplica() {
     int followerId = getLeaderId() % 3 + 1;
     assertThat(getNode(followerId).injectFault(new Fault.SlowStage(Stage.LOG, 0, 10_000, 10_000)))
