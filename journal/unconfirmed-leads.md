@@ -6,11 +6,11 @@ Independent testers (models) and reviews noted these while reading the code. Non
 
 - A version gap misses metadata sequences that are ahead of the clock, as after a long drain.
 - A client or an empty node that reaches only a copy of its cluster cannot tell it from a restore.
-- A node that missed a restore, but is in the next backup, may get the others' epoch at the next `restore`, with a divergent log.
+- At feature level 1, a node that missed a restore, but is in the next backup, may get the others' epoch at the next `restore`, with a divergent log.
+  At level 2, one run on separate processes showed that the version gap refuses it.
 - Seen: an open Java client of c74e9a4 gets no `CLUSTER_RESTORED` after an unmarked restore.
 - Seen: two imports of one event, with and without milliseconds, count twice. No promise covers that.
 - If cluster time steps back, a fast Kafka producer that reconnects before it has caught up may lose its clock lead.
-- An index node may rely on one replica that was suspended with it, if its second peer has just restarted.
 - `addedKeyCount` may be too low if a batch is dissolved after an ambiguous attempt. A Java client of c74e9a4 may report a `sourceTime` up to 100 ms too high.
 
 ## Crash or outage
@@ -19,7 +19,6 @@ Independent testers (models) and reviews noted these while reading the code. Non
 - Seen once each: a staying replica's restart during a drain gave writes of 1.7 s, and an import stalled for 30 s during a rollback.
 - Seen once each: a cut from the clients alone delayed writes by 4.2 s, and a new leader at once transferred its leadership for slow lookups.
 - Seen: one partition that is stalled on all of its replicas fails `/readyz` on all of their nodes.
-- Seen: an index copy can fail since a merge has replaced the offered base. Behind slow links, that may repeat forever.
 - Sarama after 1.22.1 may be taken for KafkaJS by default, so that its source is stale for up to 31 s at its start.
 - Seen: KafkaJS producers stayed blocked during a cut of one node. It refreshes no metadata after a timeout.
 - An erased or rolled-back node can report before it registers. A voter that restarts behind a refusing link is still removed after 1 s.
@@ -32,8 +31,5 @@ Independent testers (models) and reviews noted these while reading the code. Non
 
 ## Misleading reports
 
-- Seen once: with both index nodes down, `status` showed a replay at 12% as 100%.
 - Seen: an emptied node with no space above `disk_reserve` says only that it is building its views.
-- Seen: `backfill --time-zone` does not apply to an event time that is a `string` field, so such rows are rejected.
-- A write of an interrupted thread, or during `close()`, is reported as a full buffer.
 - `init add-node` puts the new `data_dir` beside the first node's, even if that was edited.

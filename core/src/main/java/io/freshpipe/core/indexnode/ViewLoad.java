@@ -12,6 +12,7 @@ import io.freshpipe.core.runtime.TaskExecutor;
 import io.freshpipe.core.runtime.WorkClass;
 import io.freshpipe.core.serving.Index;
 import io.freshpipe.protocol.catalog.ViewState;
+import java.nio.file.NoSuchFileException;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -42,6 +43,7 @@ final class ViewLoad implements LiveRows.Owner {
   private long foldedCount;
   private long requestDeadlineNanos;
   private boolean hasLoadFailed;
+  private long failedOffset = BaseOffer.NOT_READY;
   private boolean isRequired = true;
   private long lagRecordCount;
 
@@ -269,7 +271,9 @@ final class ViewLoad implements LiveRows.Owner {
         feederId,
         failure.toString());
     state = new Requesting();
-    hasLoadFailed = true;
+    // A merge may have replaced the file. Another one would also replace the next offered base.
+    hasLoadFailed = !(failure instanceof NoSuchFileException) || offer.offset() == failedOffset;
+    failedOffset = offer.offset();
     requestDeadlineNanos = host.getNowNanos() + RETRY_NANOS;
   }
 

@@ -196,6 +196,34 @@ class IndexNodesTest {
   }
 
   @Test
+  void copyThatOpensItsBaseLateDoesNotKeepReplacingIt() {
+    SimulatedMachine machine = cluster.getMachines().get(3);
+    machine.killProcess();
+    machine.setFileTransferBlocked(true);
+    machine.startProcess();
+    timeline.runFor(3 * SECOND);
+    SimulatedProcess process = machine.getProcess();
+    process.setWorkersStalled(WorkClass.RECOVERY, true);
+    machine.setFileTransferBlocked(false);
+    // A periodic merge replaces the base that node 4 was offered.
+    timeline.runFor(SECOND);
+    writeEvents(1);
+    timeline.runFor(30 * SECOND);
+
+    for (int round = 0; round < 10; round++) {
+      process.setWorkersStalled(WorkClass.RECOVERY, false);
+      timeline.runFor(100 * MILLISECOND);
+      process.setWorkersStalled(WorkClass.RECOVERY, true);
+      for (int step = 0; step < 10; step++) {
+        writeEvents(1);
+        timeline.runFor(50 * MILLISECOND);
+      }
+    }
+
+    assertThat(readNode(4).offset()).isEqualTo(writtenCount);
+  }
+
+  @Test
   void deadIndexNodeIsReplacedAndTheLastTwoCannotBeDrained() {
     cluster.getMachines().get(3).killProcess();
     timeline.runFor(REPLACEMENT_DELAY_MILLIS * MILLISECOND + 5 * SECOND);
