@@ -7,6 +7,6 @@
 **Cause.** A merge had replaced the offered file. The copy reported a failed load, which requests a merge to repair a damaged base.
 That merge replaced the next offered file before the copy opened it.
 
-**Fix.** A missing file requests a merge only if the same base is missing twice.
+**Fix.** A copy requests a merge only if the same base fails twice.
 
 **Test.** `IndexNodesTest.copyThatOpensItsBaseLateDoesNotKeepReplacingIt`; `scripts/mutate missing-base-requests-no-merge`.

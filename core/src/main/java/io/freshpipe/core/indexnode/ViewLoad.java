@@ -12,7 +12,6 @@ import io.freshpipe.core.runtime.TaskExecutor;
 import io.freshpipe.core.runtime.WorkClass;
 import io.freshpipe.core.serving.Index;
 import io.freshpipe.protocol.catalog.ViewState;
-import java.nio.file.NoSuchFileException;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -272,7 +271,7 @@ final class ViewLoad implements LiveRows.Owner {
         failure.toString());
     state = new Requesting();
     // A merge may have replaced the file. Another one would also replace the next offered base.
-    hasLoadFailed = !(failure instanceof NoSuchFileException) || offer.offset() == failedOffset;
+    hasLoadFailed = offer.offset() == failedOffset;
     failedOffset = offer.offset();
     requestDeadlineNanos = host.getNowNanos() + RETRY_NANOS;
   }
