@@ -5,6 +5,7 @@ import io.freshpipe.protocol.ByteWriter;
 import io.freshpipe.protocol.MalformedDataException;
 import io.freshpipe.protocol.message.MetadataVersions;
 import io.freshpipe.protocol.message.RoutingTable;
+import io.freshpipe.protocol.message.SourceTimeGaps;
 import io.freshpipe.protocol.message.VersionGap;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -25,7 +26,7 @@ public final class Session {
   /** A token is shorter than this many characters. */
   public static final int TOKEN_LENGTH_LIMIT = 2048;
 
-  // Version 2 adds the restore epoch. Only a restored cluster needs it.
+  // Version 2 adds the restore epoch and hasUnreportedReset. Only a restored cluster needs it.
   private static final int TOKEN_VERSION = 1;
   private static final int RESTORED_TOKEN_VERSION = 2;
   // Leaves room for the header and one more entry in the 1,535 bytes that 2,047 characters encode.
@@ -33,9 +34,13 @@ public final class Session {
 
   // A token has the metadata sequence as this partition's offset, which earlier releases pass on.
   private static final int SEQUENCE_PARTITION = Integer.MAX_VALUE;
+  // Likewise, it has partition p's source time as the offset of this partition plus p.
+  private static final int FIRST_TIME_PARTITION = 1 << 17;
 
   // In order of update, so that a token omits the least recently used partitions.
   private final Map<Integer, Long> offsets = new LinkedHashMap<>();
+  // The highest committed source time in each partition, in order of update. See SourceTimeGaps.
+  private final Map<Integer, Long> sourceTimes = new LinkedHashMap<>();
   // The writes to omitted partitions, which a read that was already in flight may lack.
   private final Map<Integer, Long> omittedWriteOffsets = new HashMap<>();
   private final Map<PartitionKey, KeyFloor> floors = new HashMap<>();
@@ -43,6 +48,7 @@ public final class Session {
   private int restoreEpoch;
   private long metadataSequence;
   private boolean hasUnreportedReset;
+  private int resetCount;
 
   private record PartitionKey(int partition, String key) {}
 
@@ -114,27 +120,36 @@ public final class Session {
 
   /** Returns an opaque, URL-safe token. A read of a partition that it omits uses {@code latest}. */
   public synchronized String toToken() {
-    List<Map.Entry<Integer, Long>> entries = new ArrayList<>(offsets.entrySet());
     ByteWriter body = new ByteWriter();
     if (metadataSequence != 0) {
       body.writeVarLong(SEQUENCE_PARTITION);
       body.writeVarLong(metadataSequence);
     }
-    int entryCount = 0;
-    while (entryCount < entries.size() && body.getSize() < MAX_TOKEN_ENTRY_BYTES) {
-      Map.Entry<Integer, Long> entry = entries.get(entries.size() - ++entryCount);
-      body.writeVarLong(entry.getKey());
-      body.writeVarLong(entry.getValue());
-    }
+    boolean hasAllOffsets = writeNewestEntries(offsets, 0, body);
+    writeNewestEntries(sourceTimes, FIRST_TIME_PARTITION, body);
+    boolean isRestored = restoreEpoch != 0 || hasUnreportedReset;
     ByteWriter token = new ByteWriter();
-    token.writeByte(restoreEpoch == 0 ? TOKEN_VERSION : RESTORED_TOKEN_VERSION);
-    token.writeBoolean(hasOmittedPartitions || entryCount < entries.size());
+    token.writeByte(isRestored ? RESTORED_TOKEN_VERSION : TOKEN_VERSION);
+    token.writeBoolean(hasOmittedPartitions || !hasAllOffsets);
     token.writeBytes(body.getArray(), 0, body.getSize());
-    if (restoreEpoch != 0) {
+    if (isRestored) {
       token.writeVarLong(restoreEpoch);
       token.writeBoolean(hasUnreportedReset);
     }
     return Base64.getUrlEncoder().withoutPadding().encodeToString(token.toByteArray());
+  }
+
+  /** Writes entries until {@code body} is full, and returns whether it has all of them. */
+  private static boolean writeNewestEntries(
+      Map<Integer, Long> valuesByPartition, int firstPartition, ByteWriter body) {
+    List<Map.Entry<Integer, Long>> entries = new ArrayList<>(valuesByPartition.entrySet());
+    int entryCount = 0;
+    while (entryCount < entries.size() && body.getSize() < MAX_TOKEN_ENTRY_BYTES) {
+      Map.Entry<Integer, Long> entry = entries.get(entries.size() - ++entryCount);
+      body.writeVarLong(firstPartition + entry.getKey());
+      body.writeVarLong(entry.getValue());
+    }
+    return entryCount == entries.size();
   }
 
   /** Returns the offset that a read must reach, or empty if a token omitted the partition. */
@@ -198,11 +213,47 @@ public final class Session {
     return metadataSequence;
   }
 
+  /** Returns the partition's highest recorded source time, or 0. For the routing core. */
+  public synchronized long getSourceTime(int partition) {
+    return sourceTimes.getOrDefault(partition, SourceTimeGaps.NO_TIME);
+  }
+
+  /**
+   * Notes the source time of a committed entry. It first discards the offsets if the previous time
+   * is in one of the partition's {@code gaps}. For the routing core.
+   */
+  public synchronized void recordSourceTime(int partition, long sourceTime, SourceTimeGaps gaps) {
+    if (!gaps.isEmpty() && gaps.containsTime(getSourceTime(partition))) {
+      discardOffsets();
+    }
+    if (sourceTime != SourceTimeGaps.NO_TIME) {
+      raiseValue(sourceTimes, partition, sourceTime);
+    }
+  }
+
+  /** Returns how often the offsets were discarded. For the routing core. */
+  public synchronized int getResetCount() {
+    return resetCount;
+  }
+
+  /**
+   * Discards the offsets, unless that has happened since {@link #getResetCount} returned {@code
+   * expectedResetCount}. For the routing core.
+   */
+  public synchronized void discardOffsetsOnce(int expectedResetCount) {
+    if (resetCount == expectedResetCount) {
+      discardOffsets();
+    }
+  }
+
   private void discardOffsets() {
+    resetCount++;
     metadataSequence = 0;
-    hasUnreportedReset |= !offsets.isEmpty() || !omittedWriteOffsets.isEmpty();
+    hasUnreportedReset |=
+        !offsets.isEmpty() || !omittedWriteOffsets.isEmpty() || !sourceTimes.isEmpty();
     hasOmittedPartitions |= hasUnreportedReset;
     offsets.clear();
+    sourceTimes.clear();
     omittedWriteOffsets.clear();
     floors.values().forEach(floor -> floor.offset = 0);
   }
@@ -222,8 +273,13 @@ public final class Session {
   }
 
   private void raiseOffset(int partition, long offset) {
-    Long previousOffset = offsets.remove(partition);
-    offsets.put(partition, previousOffset == null ? offset : Math.max(previousOffset, offset));
+    raiseValue(offsets, partition, offset);
+  }
+
+  private static void raiseValue(Map<Integer, Long> valuesByPartition, int partition, long value) {
+    Long previousValue = valuesByPartition.remove(partition);
+    valuesByPartition.put(
+        partition, previousValue == null ? value : Math.max(previousValue, value));
   }
 
   private static Session readToken(ByteReader reader) {
@@ -256,6 +312,8 @@ public final class Session {
       }
       if (entry.getKey() == SEQUENCE_PARTITION) {
         session.metadataSequence = entry.getValue();
+      } else if (entry.getKey() >= FIRST_TIME_PARTITION) {
+        raiseValue(session.sourceTimes, entry.getKey() - FIRST_TIME_PARTITION, entry.getValue());
       } else {
         session.raiseOffset(entry.getKey(), entry.getValue());
       }

@@ -3,6 +3,7 @@ package io.freshpipe.client;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.freshpipe.protocol.message.SourceTimeGaps;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -42,6 +43,22 @@ class SessionTest {
     read.recordDelivery(7);
 
     assertThat(session.getOffset(0)).hasValue(8);
+  }
+
+  @Test
+  void sourceTimesTakeOnlyTheSpaceThatOffsetsLeave() {
+    long sourceTime = 1_800_000_000_000L;
+    Session session = new Session();
+    for (int partition = 0; partition < 200; partition++) {
+      session.recordWrite(partition, 100_000_000);
+      session.recordSourceTime(partition, sourceTime, SourceTimeGaps.NONE);
+    }
+    Session continued = Session.fromToken(session.toToken());
+
+    assertThat(continued.getOffset(0)).hasValue(100_000_000);
+    assertThat(continued.getOffset(200)).hasValue(0);
+    assertThat(continued.getSourceTime(199)).isEqualTo(sourceTime);
+    assertThat(continued.getSourceTime(0)).isEqualTo(SourceTimeGaps.NO_TIME);
   }
 
   @Test

@@ -75,7 +75,8 @@ record Answer(
             context.limitingSource(),
             new byte[0],
             context.viewFingerprint(),
-            context.clockLimits());
+            context.clockLimits(),
+            context.committedSourceTime());
     return new Answer(nodeId, view, header, nodeBoundNanos, sentAt, receivedAt);
   }
 }

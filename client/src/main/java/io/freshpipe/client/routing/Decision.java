@@ -48,6 +48,7 @@ final class Decision {
   private boolean isStarted;
   private int restoreEpoch;
   private long sessionSequence;
+  private int sessionResetCount;
   private boolean isSessionReset;
   private boolean isComplete;
 
@@ -111,6 +112,7 @@ final class Decision {
       restoreEpoch = MetadataVersions.getRestoreEpoch(table.metadataVersion());
       session.observeTable(table);
       sessionSequence = session.getMetadataSequence();
+      sessionResetCount = session.getResetCount();
       isSessionReset = session.takeUnreportedReset();
     }
     Map<EntityKey, PendingRead> lastReadByKey = new HashMap<>();
@@ -163,6 +165,7 @@ final class Decision {
 
   private boolean isRestored(RoutingTable table) {
     return MetadataVersions.getRestoreEpoch(table.metadataVersion()) != restoreEpoch
+        || session.getResetCount() != sessionResetCount
         || (session.matchesEpoch(table.metadataVersion())
             && VersionGap.isSkipped(table.versionGaps(), sessionSequence));
   }

@@ -3,12 +3,14 @@ package io.freshpipe.client.routing;
 import static io.freshpipe.client.routing.Scheduler.MILLISECOND;
 import static io.freshpipe.protocol.message.MetadataVersions.getRestoreEpoch;
 
+import io.freshpipe.client.Session;
 import io.freshpipe.client.routing.WriteOperation.PendingRecord;
 import io.freshpipe.protocol.message.ErrorCode;
 import io.freshpipe.protocol.message.NodeAddress;
 import io.freshpipe.protocol.message.Request;
 import io.freshpipe.protocol.message.Response;
 import io.freshpipe.protocol.message.RoutingTable;
+import io.freshpipe.protocol.message.SourceTimeGaps;
 import io.freshpipe.protocol.message.StreamFingerprint;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
@@ -297,8 +299,24 @@ final class PartitionWriter {
                     mainWriter == null && !profile.isBackfill(),
                     sentBatch.streams,
                     targetId,
-                    sentBatch.computeId()),
+                    sentBatch.computeId(),
+                    findMinSessionTime(sentBatch)),
             handler);
+  }
+
+  /** Returns the lowest source time that a session of the batch holds, or 0 if none has any. */
+  private long findMinSessionTime(Batch sentBatch) {
+    long minTime = Long.MAX_VALUE;
+    Session previousSession = null;
+    for (PendingRecord record : sentBatch.records) {
+      Session session = record.getSession();
+      if (session != null && !session.equals(previousSession)) {
+        long sourceTime = session.getSourceTime(partition);
+        minTime = sourceTime == SourceTimeGaps.NO_TIME ? minTime : Math.min(minTime, sourceTime);
+        previousSession = session;
+      }
+    }
+    return minTime == Long.MAX_VALUE ? SourceTimeGaps.NO_TIME : minTime;
   }
 
   private Batch formBatch(RoutingTable table) {
@@ -419,7 +437,7 @@ final class PartitionWriter {
       if (!written.deferred().get(i)) {
         long recordOffset = written.duplicates().get(i) ? written.lastOffset() : ++offset;
         long sourceTime = written.sourceTimesByIndex().getOrDefault(i, written.sourceTime());
-        sentBatch.records.get(i).acknowledge(recordOffset, sourceTime, outcomes.get(i));
+        sentBatch.records.get(i).acknowledge(recordOffset, sourceTime, outcomes.get(i), written);
       }
     }
   }

@@ -20,6 +20,7 @@ import io.freshpipe.protocol.message.MetadataVersions;
 import io.freshpipe.protocol.message.Request;
 import io.freshpipe.protocol.message.Response;
 import io.freshpipe.protocol.message.RoutingTable;
+import io.freshpipe.protocol.message.SourceTimeGaps;
 import io.freshpipe.protocol.message.ViewFingerprint;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
@@ -64,6 +65,7 @@ final class PendingRead {
   private final DeliveredAnswers.Entry equalReads;
   private final long sessionOffset;
   private final long sessionSequence;
+  private final int sessionResetCount;
   private final boolean isLatest;
   // The decision's previous read of the same key, whose offset this one must not be below.
   private final @Nullable PendingRead previousRead;
@@ -110,6 +112,7 @@ final class PendingRead {
     floor = session.beginRead(partition, storedKey);
     OptionalLong knownOffset = session.getOffset(partition);
     sessionSequence = session.getMetadataSequence();
+    sessionResetCount = session.getResetCount();
     sessionOffset = knownOffset.orElse(0);
     isLatest = options.consistency() == Consistency.LATEST || knownOffset.isEmpty();
   }
@@ -270,7 +273,8 @@ final class PendingRead {
         waitMillis,
         sessionSequence,
         clockCheckMillis,
-        checksClockLimits);
+        checksClockLimits,
+        session.getSourceTime(partition));
   }
 
   /** Classifies the best answer at {@code now}, advances the session, and ends the read. */
@@ -283,7 +287,10 @@ final class PendingRead {
     }
     if (result.status() != ReadStatus.REFUSED) {
       floor.recordDelivery(result.offset());
-      session.recordVersion(Objects.requireNonNull(bestAnswer).context().metadataVersion());
+      Response.Context answer = Objects.requireNonNull(bestAnswer).context();
+      session.recordVersion(answer.metadataVersion());
+      // The replica has checked its gaps.
+      session.recordSourceTime(partition, answer.committedSourceTime(), SourceTimeGaps.NONE);
     }
     floor.release();
     equalReads.endRead(result.status() == ReadStatus.REFUSED ? null : bestAnswer);
@@ -337,6 +344,10 @@ final class PendingRead {
       errorsByNode.put(nodeId, Endpoint.describeFailure(response));
       if (response instanceof Response.Failure failure) {
         context.routing().observeVersion(nodeId, failure.metadataVersion());
+        if (failure.code() == ErrorCode.HISTORY_DISCARDED
+            && session.matchesEpoch(failure.metadataVersion())) {
+          session.discardOffsetsOnce(sessionResetCount);
+        }
         // A node whose metadata is older than the client's cannot show that a view is unknown.
         boolean isOutdated =
             failure.code() == ErrorCode.UNKNOWN_VIEW
@@ -434,7 +445,7 @@ final class PendingRead {
         graceEndsAt = Math.min(graceEndsAt, now + GRACE_PERIOD_NANOS);
       }
       case ROW_TOO_LARGE -> isRowTooLarge = true;
-      case BEHIND -> {
+      case BEHIND, HISTORY_DISCARDED -> {
         // No penalty: the offset may come from a forged token, and other sessions share the
         // ranking.
       }

@@ -36,7 +36,9 @@ final class WriteForwarder {
           written.duplicates(),
           written.duplicateDetails(),
           written.deferred(),
-          written.sourceTimesByIndex());
+          written.sourceTimesByIndex(),
+          written.committedSourceTime(),
+          written.sourceTimeGaps());
     }
     return response instanceof Response.Failure failure
         ? new Response.Failure(

@@ -10,7 +10,9 @@ import io.freshpipe.client.WriteOptions;
 import io.freshpipe.client.WriteResult;
 import io.freshpipe.client.WriteStatus;
 import io.freshpipe.protocol.catalog.Catalog;
+import io.freshpipe.protocol.message.Response;
 import io.freshpipe.protocol.message.RoutingTable;
+import io.freshpipe.protocol.message.SourceTimeGaps;
 import io.freshpipe.protocol.record.RecordCursor;
 import java.nio.ByteBuffer;
 import java.time.Duration;
@@ -64,6 +66,8 @@ final class WriteOperation {
     private boolean isNeverApplied;
     private long offset;
     private long sourceTime;
+    private long committedSourceTime;
+    private SourceTimeGaps sourceTimeGaps = SourceTimeGaps.NONE;
     private @Nullable String error;
 
     private PendingRecord(int eventIndex, EncodedEvent.KeyRecord record, long metadataVersion) {
@@ -182,7 +186,12 @@ final class WriteOperation {
       return isAcknowledged || error != null || isComplete;
     }
 
-    void acknowledge(long newOffset, long newSourceTime, RecordOutcome newOutcome) {
+    @Nullable Session getSession() {
+      return options.session();
+    }
+
+    void acknowledge(
+        long newOffset, long newSourceTime, RecordOutcome newOutcome, Response.Written written) {
       KeyListener listener = options.keyListener();
       if (listener != null && !isComplete) {
         listener.onKeyAcknowledged(eventIndex, record.entity());
@@ -191,6 +200,8 @@ final class WriteOperation {
       oldestAcknowledgedEpoch = Math.min(oldestAcknowledgedEpoch, getRestoreEpoch(metadataVersion));
       offset = newOffset;
       sourceTime = newSourceTime;
+      committedSourceTime = written.committedSourceTime();
+      sourceTimeGaps = written.sourceTimeGaps();
       outcome = newOutcome;
       countResolvedRecord();
     }
@@ -375,6 +386,8 @@ final class WriteOperation {
       session.observeTable(routing.getTable());
       for (PendingRecord record : records) {
         if (record.isAcknowledged && session.matchesEpoch(record.metadataVersion)) {
+          session.recordSourceTime(
+              record.getPartition(), record.committedSourceTime, record.sourceTimeGaps);
           session.recordWrite(record.getPartition(), record.offset);
         }
       }

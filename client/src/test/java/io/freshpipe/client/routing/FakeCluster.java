@@ -237,7 +237,8 @@ final class FakeCluster implements ClientTransport {
                   table.catalog().views().get(0).definition(),
                   table.catalog(),
                   table.replicas().size()),
-              read.checksClockLimits() ? createClockLimits(node) : ClockLimits.NONE);
+              read.checksClockLimits() ? createClockLimits(node) : ClockLimits.NONE,
+              0);
     } else if (request instanceof Request.ReadClock) {
       return node.supportsClockReads
           ? new Response.Clock(id, node.id + node.restartCount, now - node.lostClockTime)

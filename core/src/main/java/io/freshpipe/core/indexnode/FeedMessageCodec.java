@@ -22,6 +22,7 @@ import io.freshpipe.core.serving.UpdateBatchPool;
 import io.freshpipe.protocol.ByteReader;
 import io.freshpipe.protocol.ByteWriter;
 import io.freshpipe.protocol.MalformedDataException;
+import io.freshpipe.protocol.message.SourceTimeGaps;
 import java.util.List;
 import java.util.Objects;
 
@@ -41,6 +42,8 @@ public final class FeedMessageCodec {
   private static final int CATCH_UP = 2;
   private static final int VIEW_BEHIND = 3;
   private static final int RESTART = 4;
+
+  private static final int DELIVERY_GAPS_TAG = 1;
 
   private FeedMessageCodec() {}
 
@@ -70,9 +73,17 @@ public final class FeedMessageCodec {
         writeFields(output, offer.foldedCount(), offer.totalCount());
         output.writeString(Objects.requireNonNullElse(offer.throttleReason(), ""));
       }
-      case Delivery(int partition, long subscriptionId, long sequence, Payload payload) -> {
+      case Delivery(
+              int partition,
+              long subscriptionId,
+              long sequence,
+              Payload payload,
+              SourceTimeGaps gaps) -> {
         writeFields(output, DELIVERY, partition, subscriptionId, sequence);
         writePayload(payload, output);
+        if (gaps != null) {
+          output.writeField(DELIVERY_GAPS_TAG, () -> gaps.writeTo(output));
+        }
       }
     }
   }
@@ -102,7 +113,8 @@ public final class FeedMessageCodec {
               input.readVarInt(),
               input.readVarLong(),
               input.readVarLong(),
-              readPayload(input, pool));
+              readPayload(input, pool),
+              input.seekField(DELIVERY_GAPS_TAG) ? SourceTimeGaps.readFrom(input) : null);
       default -> throw new MalformedDataException("unknown feed message type " + type);
     };
   }

@@ -275,6 +275,14 @@ final class ReadQueue implements ReadHandler {
 
   private boolean tryAnswerFromGroups(
       PendingRead read, ViewDefinition view, List<RowStore> groups, long nowNanos) {
+    if (stages.getSourceTimeGaps().containsTime(read.request().sessionSourceTime())) {
+      fail(
+          read,
+          ErrorCode.HISTORY_DISCARDED,
+          "the session has seen events that a restore discarded from partition "
+              + stages.partition());
+      return true;
+    }
     Watermark watermark = getWatermark(groups.getFirst());
     boolean hasOneOffset = true;
     for (RowStore rows : groups) {
@@ -449,7 +457,8 @@ final class ReadQueue implements ReadHandler {
         oldestSource != null && isSourceLimiting ? oldestSource.name() : null,
         features.toByteArray(),
         ViewFingerprint.computeHash(view, context.getCatalog(), context.getPartitionCount()),
-        read.clockCheck().createClockLimits(watermark, nowNanos));
+        read.clockCheck().createClockLimits(watermark, nowNanos),
+        stages.index().getMark().getSourceTime());
   }
 
   private void fail(PendingRead read, ErrorCode code, String message) {

@@ -17,6 +17,7 @@ import io.freshpipe.core.raft.TransferReason;
 import io.freshpipe.core.runtime.SlicedTask;
 import io.freshpipe.protocol.message.Request;
 import io.freshpipe.protocol.message.Response;
+import io.freshpipe.protocol.message.SourceTimeGaps;
 import io.freshpipe.protocol.record.RecordBatch;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -45,6 +46,7 @@ public final class PartitionLog implements RaftListener {
 
   private @Nullable OfferedSnapshot offeredSnapshot;
   private IndexedWatermark mark;
+  private GapTracker gapTracker;
   private long lastOffset;
   private long lastSourceTime;
   // The entry that ends at lastOffset, or 0 if that is unknown, and its source time.
@@ -99,6 +101,7 @@ public final class PartitionLog implements RaftListener {
     group = new RaftGroup(host.getRaftHost(), storage, this);
 
     mark = SnapshotStateCodec.decodeMark(group.getSnapshot());
+    gapTracker = new GapTracker(group.getSnapshot());
     archiver = new LogArchiver(this, host, mark);
     writes = new WriteQueue(this, host);
     recentIds = new RecentIdsMaintainer(this, host);
@@ -141,6 +144,11 @@ public final class PartitionLog implements RaftListener {
   /** Returns the log's watermark. */
   public IndexedWatermark getMark() {
     return mark;
+  }
+
+  /** Returns the known gaps, through at least the log's watermark. */
+  public SourceTimeGaps getSourceTimeGaps() {
+    return gapTracker.getGaps();
   }
 
   /** Returns the mark of the log's base, up to which records are only in history. */
@@ -281,6 +289,7 @@ public final class PartitionLog implements RaftListener {
     if (commit == null) {
       return;
     }
+    gapTracker.scanEntries(group, mark, commit.commitIndex());
     long proofNanos =
         CatalogCheck.selectProof(host, commit.proofNanos(), mark.watermark().proofNanos());
     isProofWithheld = proofNanos < commit.proofNanos();
@@ -322,6 +331,7 @@ public final class PartitionLog implements RaftListener {
   @Override
   public void onSnapshotInstalled() {
     mark = getSnapshotWatermark();
+    gapTracker = new GapTracker(group.getSnapshot());
     lastBatchIndex = 0;
     lastOffset = mark.getOffset();
     recentIds.addUncountedRange(lastSourceTime, mark.getSourceTime());
@@ -416,6 +426,20 @@ public final class PartitionLog implements RaftListener {
 
   long getLastSourceTime() {
     return lastSourceTime;
+  }
+
+  /**
+   * Returns the source time of the last batch through {@code committedIndex}, or of a later
+   * committed one. {@link #getLastSourceTime} can be that of a truncated entry.
+   */
+  long findCommittedSourceTime(long committedIndex) {
+    for (long index = committedIndex; index > mark.index(); index--) {
+      RecordBatch batch = getBatch(index);
+      if (batch != null) {
+        return batch.sourceTime();
+      }
+    }
+    return mark.getSourceTime();
   }
 
   /** Returns why the replica admits no more writes, or null. */

@@ -2,6 +2,7 @@ package io.freshpipe.core.partition;
 
 import io.freshpipe.protocol.message.Request.Write;
 import io.freshpipe.protocol.message.Response;
+import io.freshpipe.protocol.message.SourceTimeGaps;
 import io.freshpipe.protocol.record.RecordCursor;
 import java.nio.ByteBuffer;
 import java.util.BitSet;
@@ -54,7 +55,7 @@ final class PendingWrite {
     }
   }
 
-  void sendAcknowledgment() {
+  void sendAcknowledgment(PartitionLog log) {
     reply.accept(
         new Response.Written(
             request.requestId(),
@@ -63,6 +64,10 @@ final class PendingWrite {
             duplicates.getIndexes(),
             duplicates.getDetails(),
             deferred,
-            sourceTimesByIndex));
+            sourceTimesByIndex,
+            log.findCommittedSourceTime(index),
+            request.sessionSourceTime() == SourceTimeGaps.NO_TIME
+                ? SourceTimeGaps.NONE
+                : log.getSourceTimeGaps().selectAfter(request.sessionSourceTime())));
   }
 }

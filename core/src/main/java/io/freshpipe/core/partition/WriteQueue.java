@@ -332,7 +332,7 @@ final class WriteQueue {
         // STALE_CATALOG would mean that no record is applied. The resend gets that code.
         fail(write, ErrorCode.UNAVAILABLE, "a stream was dropped before the write committed");
       } else {
-        write.sendAcknowledgment();
+        write.sendAcknowledgment(log);
       }
     }
   }

@@ -2,6 +2,7 @@ package io.freshpipe.core.serving;
 
 import io.freshpipe.core.freshness.Watermark;
 import io.freshpipe.protocol.message.Response;
+import io.freshpipe.protocol.message.SourceTimeGaps;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -20,6 +21,9 @@ public interface ReadSource {
   default Watermark getGroupWatermark(int groupId) {
     return index().getMark().watermark();
   }
+
+  /** Returns the log's known gaps, through at least the index's watermark. */
+  SourceTimeGaps getSourceTimeGaps();
 
   /** Starts a quorum round, so that the proof instant soon passes the present. */
   void requestProof();

@@ -6,6 +6,7 @@ import io.freshpipe.core.processor.LiveGroups;
 import io.freshpipe.core.processor.Processor;
 import io.freshpipe.core.serving.Index;
 import io.freshpipe.core.serving.ReadSource;
+import io.freshpipe.protocol.message.SourceTimeGaps;
 import org.jspecify.annotations.Nullable;
 
 /** The stages of one replica, which a feature group joins once it is built. */
@@ -25,6 +26,11 @@ public record PartitionStages(
   @Override
   public Watermark getGroupWatermark(int groupId) {
     return groups.getWatermark(groupId);
+  }
+
+  @Override
+  public SourceTimeGaps getSourceTimeGaps() {
+    return log.getSourceTimeGaps();
   }
 
   @Override

@@ -8,6 +8,7 @@ import io.freshpipe.client.ReadOptions;
 import io.freshpipe.client.ReadResult;
 import io.freshpipe.client.ReadStatus;
 import io.freshpipe.client.Session;
+import io.freshpipe.client.WriteOptions;
 import io.freshpipe.client.WriteResult;
 import io.freshpipe.core.control.ClusterMetadata;
 import io.freshpipe.core.control.ControlPlane;
@@ -29,7 +30,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** All nodes start from a cold backup, without the {@code restore} command. */
+/** Nodes start from a cold backup, without the {@code restore} command. */
 class UnmarkedRestoreTest {
   private static final String PIPELINE =
       """
@@ -112,7 +113,8 @@ class UnmarkedRestoreTest {
             50,
             session.getMetadataSequence(),
             0,
-            false);
+            false,
+            0);
 
     assertThat(test.sendRequest(1, read))
         .isInstanceOfSatisfying(
@@ -173,9 +175,6 @@ class UnmarkedRestoreTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "without a metadata leader, a session sees no version that the backup lacks",
-      withExceptions = UndetectedRestoreError.class)
   void sessionIsRefusedIfNoLeaderFollowedTheBackup() {
     takeBackup();
     test.cutLinks(metadataIds, metadataIds);
@@ -184,31 +183,93 @@ class UnmarkedRestoreTest {
     assertThat(readKey(client, session).offset()).isEqualTo(10);
     test.restoreLinks();
 
-    requireRefusalAfterRestore();
+    assertRefusedOnceAfterRestore();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 2})
+  void sessionIsRefusedAtFeatureLevel1(int indexNodeCount) {
+    startAtFeatureLevel1(indexNodeCount);
+
+    assertRefusedOnceAfterRestore();
+  }
+
+  @Test
+  void sessionIsRefusedIfTheMetadataGroupKeepsItsDisks() {
+    List<SimulatedDisk> disks = new ArrayList<>(copyDisks());
+    int partition = readKey(client, session).partition();
+    for (int nodeId : test.cluster.getNewestMetadata().getPlacement(partition).hosts()) {
+      disks.set(nodeId - 1, backup.get(nodeId - 1));
+    }
+    observerRollbacks.get(partition - ClusterMetadata.METADATA_GROUP).run();
+    restartWithDisks(disks);
+    writeEvents("other", 10);
+
+    assertRefusedOnce(test.connectClient(), Session.fromToken(session.toToken()));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void writeOfTheSessionDoesNotHideTheRestore(int featureLevel) {
+    if (featureLevel == 1) {
+      startAtFeatureLevel1(0);
+    }
+    restoreBackup();
+    writeEvents("other", 10, session);
+
+    assertRefusedOnce(test.connectClient(), Session.fromToken(session.toToken()));
+  }
+
+  @Test
+  void sessionWhoseWriteWasDiscardedIsRefused() {
+    startAtFeatureLevel1(0);
+    session = new Session();
+    writeEvents("discarded", 1, session);
+
+    assertRefusedOnceAfterRestore();
+  }
+
+  @Test
+  void gapSurvivesCompactionAndARestart() {
+    startAtFeatureLevel1(0);
+    restoreBackup();
+    writeEvents("other", 10);
+    test.timeline.runFor(2 * LogTuning.DEFAULT.sealAgeNanos());
+    restartWithDisks(copyDisks());
+
+    assertRefusedOnce(test.connectClient(), session);
+  }
+
+  @Test
+  void sessionSurvivesARestoreThatKeepsItsEvents() {
+    startAtFeatureLevel1(0);
+    takeBackup();
+    restartWithDisks(copyDisks());
+    Session laterSession = new Session();
+    writeEvents("discarded", 1, laterSession);
+    restoreBackup();
+    writeEvents("other", 10, session);
+
+    assertThat(readKey(client, session).offset()).isEqualTo(15);
+    assertRefusedOnce(client, laterSession);
   }
 
   @Test
   @ExpectedToFail(
-      value = "the previous release cannot apply a version gap",
+      value = "the token has no space for the partition's source time",
       withExceptions = UndetectedRestoreError.class)
-  void sessionIsRefusedAtFeatureLevel1() {
-    test.close();
-    test =
-        new DirectedCluster(
-            new SimulatedCluster.Shape(
-                9,
-                0,
-                PARTITION_COUNT,
-                Timeline.MILLISECOND,
-                1L << 30,
-                1L << 30,
-                3_600_000,
-                LogTuning.DEFAULT),
-            1);
-    session = new Session();
-    readEventsThatTheBackupLacks();
+  void fullTokenIsRefusedAtFeatureLevel1() {
+    startAtFeatureLevel1(0);
+    // Stands for the reads of a cluster with 1,000 partitions.
+    for (int partition = PARTITION_COUNT; partition < 1000; partition++) {
+      session.recordWrite(partition, 1);
+    }
+    restoreBackup();
+    writeEvents("other", 10);
 
-    requireRefusalAfterRestore();
+    if (readKey(client, Session.fromToken(session.toToken())).status() != ReadStatus.REFUSED) {
+      throw new UndetectedRestoreError();
+    }
   }
 
   @Test
@@ -222,12 +283,29 @@ class UnmarkedRestoreTest {
     private static final long serialVersionUID = 1;
   }
 
-  private void requireRefusalAfterRestore() {
+  /** Replaces the cluster by one without version gaps, so that only source times show a restore. */
+  private void startAtFeatureLevel1(int indexNodeCount) {
+    test.close();
+    test =
+        new DirectedCluster(
+            new SimulatedCluster.Shape(
+                9,
+                indexNodeCount,
+                PARTITION_COUNT,
+                Timeline.MILLISECOND,
+                1L << 30,
+                1L << 30,
+                3_600_000,
+                LogTuning.DEFAULT),
+            1);
+    session = new Session();
+    readEventsThatTheBackupLacks();
+  }
+
+  private void assertRefusedOnceAfterRestore() {
     restoreBackup();
     writeEvents("other", 10);
-    if (readKey(test.connectClient(), session).status() != ReadStatus.REFUSED) {
-      throw new UndetectedRestoreError();
-    }
+    assertRefusedOnce(test.connectClient(), Session.fromToken(session.toToken()));
   }
 
   private void takeBackup() {
@@ -269,22 +347,28 @@ class UnmarkedRestoreTest {
   }
 
   private void writeEvents(String idPrefix, int eventCount) {
-    assertThat(
-            test.writeEvents(
-                test.connectClient(),
-                "payments",
-                IntStream.range(0, eventCount)
-                    .mapToObj(
-                        index ->
-                            Map.of(
-                                "event_id",
-                                idPrefix + index,
-                                "event_time",
-                                test.timeline.getWallMillis(),
-                                "card",
-                                key))
-                    .toList()))
-        .allMatch(WriteResult::isAcknowledged);
+    writeEvents(idPrefix, eventCount, new Session());
+  }
+
+  private void writeEvents(String idPrefix, int eventCount, Session writeSession) {
+    List<WriteResult> results =
+        test.startWrite(
+            test.connectClient(),
+            "payments",
+            IntStream.range(0, eventCount)
+                .mapToObj(
+                    index ->
+                        Map.of(
+                            "event_id",
+                            idPrefix + index,
+                            "event_time",
+                            test.timeline.getWallMillis(),
+                            "card",
+                            key))
+                .toList(),
+            WriteOptions.DEFAULT.withSession(writeSession));
+    test.waitUntil(() -> !results.isEmpty());
+    assertThat(results).allMatch(WriteResult::isAcknowledged);
   }
 
   private ReadResult readKey(SimulatedClient reader, Session readSession) {

@@ -32,6 +32,8 @@ public enum ErrorCode implements CodedEnum {
   REDIRECTED(30, NOT_LEADER),
   /** The key's row has exceeded the size limit, and lacks events. Other keys are not affected. */
   ROW_TOO_LARGE(20, BEHIND),
+  /** The read's {@code sessionSourceTime} is in one of the partition's {@link SourceTimeGaps}. */
+  HISTORY_DISCARDED(40, BEHIND),
   /**
    * A newer catalog may have a field for a property that the write dropped, or lacks one of its
    * streams. Nothing was appended; refresh the routing table, and encode the events again.

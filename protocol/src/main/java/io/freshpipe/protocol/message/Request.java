@@ -27,6 +27,8 @@ public sealed interface Request {
    * @param targetNodeId the leader to which the receiver forwards the write, since the client
    *     cannot reach it, or {@code NO_NODE}
    * @param batchId see {@link RecordBatch#batchId}
+   * @param sessionSourceTime the lowest source time that the records' sessions hold for the
+   *     partition, or 0. The acknowledgment has the {@link SourceTimeGaps} after it
    */
   record Write(
       long requestId,
@@ -38,7 +40,8 @@ public sealed interface Request {
       boolean allowsDeferral,
       List<StreamFingerprint> streams,
       int targetNodeId,
-      int batchId)
+      int batchId,
+      long sessionSourceTime)
       implements Request {
     public Write(
         long requestId,
@@ -60,7 +63,8 @@ public sealed interface Request {
           allowsDeferral,
           streams,
           targetNodeId,
-          RecordBatch.NO_BATCH_ID);
+          RecordBatch.NO_BATCH_ID,
+          SourceTimeGaps.NO_TIME);
     }
 
     public Write(
@@ -109,7 +113,8 @@ public sealed interface Request {
           allowsDeferral,
           streams,
           newTargetNodeId,
-          batchId);
+          batchId,
+          sessionSourceTime);
     }
   }
 
@@ -125,6 +130,8 @@ public sealed interface Request {
    * @param clockCheckMillis how long the replica may wait for a peer to show that it was not
    *     suspended, before it answers with an unproven bound; 0 for the default
    * @param checksClockLimits whether the replica may skip that wait, and return {@link ClockLimits}
+   * @param sessionSourceTime the source time that the session holds for the partition, or 0. The
+   *     read fails if it is in one of the {@link SourceTimeGaps}
    */
   record Read(
       long requestId,
@@ -137,7 +144,8 @@ public sealed interface Request {
       int waitMillis,
       long sessionSequence,
       int clockCheckMillis,
-      boolean checksClockLimits)
+      boolean checksClockLimits,
+      long sessionSourceTime)
       implements Request {
 
     public Read(
@@ -149,7 +157,7 @@ public sealed interface Request {
         long minOffset,
         boolean latest,
         int waitMillis) {
-      this(requestId, partition, view, version, key, minOffset, latest, waitMillis, 0, 0, false);
+      this(requestId, partition, view, version, key, minOffset, latest, waitMillis, 0, 0, false, 0);
     }
 
     /** Returns a read that waits for {@code offset} in place of the latest writes. */
@@ -165,7 +173,8 @@ public sealed interface Request {
           waitMillis,
           sessionSequence,
           clockCheckMillis,
-          checksClockLimits);
+          checksClockLimits,
+          sessionSourceTime);
     }
   }
 

@@ -37,6 +37,9 @@ public sealed interface Response {
    *     before any later record of their keys; empty unless the write allows deferral
    * @param sourceTimesByIndex the source times of future-dated records, where they are below {@code
    *     sourceTime}
+   * @param committedSourceTime the source time of a committed entry at or after {@code lastOffset},
+   *     or 0 if the node sent none
+   * @param sourceTimeGaps the gaps after the write's {@code sessionSourceTime}
    */
   record Written(
       long requestId,
@@ -45,7 +48,9 @@ public sealed interface Response {
       BitSet duplicates,
       List<Duplicate> duplicateDetails,
       BitSet deferred,
-      Map<Integer, Long> sourceTimesByIndex)
+      Map<Integer, Long> sourceTimesByIndex,
+      long committedSourceTime,
+      SourceTimeGaps sourceTimeGaps)
       implements Response {
     public Written(
         long requestId,
@@ -54,7 +59,16 @@ public sealed interface Response {
         BitSet duplicates,
         List<Duplicate> duplicateDetails,
         BitSet deferred) {
-      this(requestId, lastOffset, sourceTime, duplicates, duplicateDetails, deferred, Map.of());
+      this(
+          requestId,
+          lastOffset,
+          sourceTime,
+          duplicates,
+          duplicateDetails,
+          deferred,
+          Map.of(),
+          SourceTimeGaps.NO_TIME,
+          SourceTimeGaps.NONE);
     }
 
     public Written(long requestId, long lastOffset, long sourceTime, BitSet duplicates) {
@@ -82,6 +96,8 @@ public sealed interface Response {
    * @param features a value with a {@code ValueTag} for each feature and derived feature
    * @param viewFingerprint see {@link ViewFingerprint}
    * @param clockLimits what the client must check before it uses {@code boundNanos}
+   * @param committedSourceTime the source time of a committed entry at or after {@code offset}, or
+   *     0 if the node sent none
    */
   record Context(
       long requestId,
@@ -96,7 +112,8 @@ public sealed interface Response {
       @Nullable String limitingSource,
       byte[] features,
       long viewFingerprint,
-      ClockLimits clockLimits)
+      ClockLimits clockLimits,
+      long committedSourceTime)
       implements Response {
     /** The bound of an answer whose age the node cannot prove: 50 years. */
     public static final long UNPROVEN_BOUND_NANOS = TimeUnit.DAYS.toNanos(50 * 365);
@@ -127,7 +144,8 @@ public sealed interface Response {
           limitingSource,
           features,
           ViewFingerprint.NONE,
-          ClockLimits.NONE);
+          ClockLimits.NONE,
+          SourceTimeGaps.NO_TIME);
     }
 
     /** Returns this answer for a client that could not check its {@code clockLimits}. */
@@ -145,7 +163,8 @@ public sealed interface Response {
           lacksSourceWatermark() ? limitingSource : null,
           features,
           viewFingerprint,
-          ClockLimits.NONE);
+          ClockLimits.NONE,
+          committedSourceTime);
     }
 
     /**

@@ -69,6 +69,11 @@ public final class WireCodec {
   private static final int ROUTING_UNCONFIRMED_TAG = 1;
   private static final int ROUTING_VERSION_GAPS_TAG = 2;
   private static final int READ_SESSION_SEQUENCE_TAG = 1;
+  private static final int READ_SESSION_TIME_TAG = 4;
+  private static final int WRITE_SESSION_TIME_TAG = 6;
+  private static final int CONTEXT_COMMITTED_TIME_TAG = 3;
+  private static final int WRITTEN_COMMITTED_TIME_TAG = 4;
+  private static final int WRITTEN_GAPS_TAG = 5;
 
   private static final int FIRST_DELIMITED_VERSION = 2;
 
@@ -103,6 +108,7 @@ public final class WireCodec {
       if (read.checksClockLimits()) {
         writer.writeField(READ_CHECKS_CLOCK_LIMITS_TAG, () -> {});
       }
+      writeTimeField(READ_SESSION_TIME_TAG, read.sessionSourceTime(), writer);
     } else if (request instanceof Request.ReadClock) {
       writeHeader(READ_CLOCK, request.requestId(), writer);
     } else if (request instanceof Request.Write write) {
@@ -128,6 +134,7 @@ public final class WireCodec {
       if (write.batchId() != RecordBatch.NO_BATCH_ID) {
         writer.writeField(WRITE_BATCH_ID_TAG, () -> writer.writeVarLong(write.batchId()));
       }
+      writeTimeField(WRITE_SESSION_TIME_TAG, write.sessionSourceTime(), writer);
     } else if (request instanceof Request.ReportSource report) {
       writeHeader(REPORT_SOURCE, report.requestId(), writer);
       writer.writeVarLong(report.streamId());
@@ -188,7 +195,8 @@ public final class WireCodec {
               reader.readVarInt(),
               seekField.test(READ_SESSION_SEQUENCE_TAG) ? reader.readVarLong() : 0,
               seekField.test(READ_CLOCK_CHECK_TAG) ? reader.readVarInt() : 0,
-              seekField.test(READ_CHECKS_CLOCK_LIMITS_TAG));
+              seekField.test(READ_CHECKS_CLOCK_LIMITS_TAG),
+              readTimeField(READ_SESSION_TIME_TAG, seekField, reader));
       case READ_CLOCK -> new Request.ReadClock(requestId);
       case WRITE ->
           new Request.Write(
@@ -203,7 +211,8 @@ public final class WireCodec {
                   ? reader.readList(() -> readFingerprint(reader))
                   : List.of(),
               seekField.test(WRITE_TARGET_NODE_TAG) ? reader.readVarInt() : NodeAddress.NO_NODE,
-              seekField.test(WRITE_BATCH_ID_TAG) ? reader.readVarInt() : RecordBatch.NO_BATCH_ID);
+              seekField.test(WRITE_BATCH_ID_TAG) ? reader.readVarInt() : RecordBatch.NO_BATCH_ID,
+              readTimeField(WRITE_SESSION_TIME_TAG, seekField, reader));
       case INSPECT -> new Request.Inspect(requestId, reader.readVarInt());
       case REPORT_SOURCE ->
           new Request.ReportSource(
@@ -268,6 +277,10 @@ public final class WireCodec {
         writer.writeField(
             WRITTEN_SOURCE_TIMES_TAG, () -> writeSourceTimes(written.sourceTimesByIndex(), writer));
       }
+      writeTimeField(WRITTEN_COMMITTED_TIME_TAG, written.committedSourceTime(), writer);
+      if (!written.sourceTimeGaps().isEmpty()) {
+        writer.writeField(WRITTEN_GAPS_TAG, () -> written.sourceTimeGaps().writeTo(writer));
+      }
     } else if (response instanceof Response.Failure failure
         && failure.code() != failure.code().getGeneralError()) {
       writer.writeField(FAILURE_SPECIFIC_CODE_TAG, () -> writer.writeCode(failure.code()));
@@ -300,6 +313,17 @@ public final class WireCodec {
     if (context.clockLimits().isCheckRequired()) {
       writer.writeField(CONTEXT_CLOCK_LIMITS_TAG, () -> context.clockLimits().writeTo(writer));
     }
+    writeTimeField(CONTEXT_COMMITTED_TIME_TAG, context.committedSourceTime(), writer);
+  }
+
+  private static void writeTimeField(int tag, long sourceTime, ByteWriter writer) {
+    if (sourceTime != SourceTimeGaps.NO_TIME) {
+      writer.writeField(tag, () -> writer.writeVarLong(sourceTime));
+    }
+  }
+
+  private static long readTimeField(int tag, IntPredicate seekField, ByteReader reader) {
+    return seekField.test(tag) ? reader.readVarLong() : SourceTimeGaps.NO_TIME;
   }
 
   private static void writeRoutingFields(Response.Routing routing, ByteWriter writer) {
@@ -397,7 +421,11 @@ public final class WireCodec {
               reader.seekField(WRITTEN_DEFERRED_TAG)
                   ? BitSet.valueOf(reader.readBytes())
                   : new BitSet(),
-              reader.seekField(WRITTEN_SOURCE_TIMES_TAG) ? readSourceTimes(reader) : Map.of());
+              reader.seekField(WRITTEN_SOURCE_TIMES_TAG) ? readSourceTimes(reader) : Map.of(),
+              readTimeField(WRITTEN_COMMITTED_TIME_TAG, reader::seekField, reader),
+              reader.seekField(WRITTEN_GAPS_TAG)
+                  ? SourceTimeGaps.readFrom(reader)
+                  : SourceTimeGaps.NONE);
       case FAILURE -> readFailure(requestId, reader);
       case SEQUENCE_POSITION ->
           new Response.SequencePosition(requestId, (int) reader.readSignedVarLong());
@@ -524,7 +552,8 @@ public final class WireCodec {
         reader.seekField(CONTEXT_FINGERPRINT_TAG) ? reader.readLong() : ViewFingerprint.NONE,
         reader.seekField(CONTEXT_CLOCK_LIMITS_TAG)
             ? ClockLimits.readFrom(reader)
-            : ClockLimits.NONE);
+            : ClockLimits.NONE,
+        readTimeField(CONTEXT_COMMITTED_TIME_TAG, reader::seekField, reader));
   }
 
   private static Response readFailure(long requestId, ByteReader reader) {
