@@ -255,15 +255,19 @@ class UnmarkedRestoreTest {
   }
 
   @Test
+  void fullTokenIsRefusedOnce() {
+    fillToken();
+
+    assertRefusedOnceAfterRestore();
+  }
+
+  @Test
   @ExpectedToFail(
       value = "the token has no space for the partition's source time",
       withExceptions = UndetectedRestoreError.class)
   void fullTokenIsRefusedAtFeatureLevel1() {
     startAtFeatureLevel1(0);
-    // Stands for the reads of a cluster with 1,000 partitions.
-    for (int partition = PARTITION_COUNT; partition < 1000; partition++) {
-      session.recordWrite(partition, 1);
-    }
+    fillToken();
     restoreBackup();
     writeEvents("other", 10);
 
@@ -306,6 +310,13 @@ class UnmarkedRestoreTest {
     restoreBackup();
     writeEvents("other", 10);
     assertRefusedOnce(test.connectClient(), Session.fromToken(session.toToken()));
+  }
+
+  /** Stands for the reads of a cluster with 1,000 partitions, which displace all source times. */
+  private void fillToken() {
+    for (int partition = PARTITION_COUNT; partition < 1000; partition++) {
+      session.recordWrite(partition, 1);
+    }
   }
 
   private void takeBackup() {
