@@ -18,8 +18,11 @@ Refusing those would also cut off a node with an old disk, and `recover`, from c
 
 A voter has the same state and receives the same messages in both cases, so no rule separates them.
 
-**Attempt.** Letting a member of the metadata group fetch only from the group's hosts made the expected failure pass. It was not kept. By
-reasoning, `recover` on a lagging voter would then discard committed commands, and its gap would exclude every node that has them. Sessions would
-also still move backward on restored nodes outside the group, or whenever one voter keeps its disk.
+Sessions no longer depend on that: [source time gaps](bug-unmarked-restore-moves-session-backward.md#second-fix-source-time-gaps) refuse them in each partition
+that lost events, whichever metadata survives. The surviving metadata still hides the restore from a session that those gaps miss.
 
-**Test.** `PartialRestoreTest`; `scripts/mutate metadata-of-index-nodes`.
+**Attempt.** Letting a member of the metadata group fetch only from the group's hosts made the expected failure pass. It was not kept. By
+reasoning, `recover` on a lagging voter would then discard committed commands, and its gap would exclude every node that has them. Version gaps would
+also still miss the restore on restored nodes outside the group, or whenever one voter keeps its disk.
+
+**Test.** `PartialRestoreTest`, `UnmarkedRestoreTest#sessionIsRefusedIfTheMetadataGroupKeepsItsDisks`; `scripts/mutate metadata-of-index-nodes`.
