@@ -40,7 +40,8 @@ Each answer and acknowledgment gives the session the source time of a committed 
 and the range before it contains the time of every discarded entry. Each replica keeps such ranges, and refuses a read whose time is in one.
 
 **No valid session is refused.** Its time is that of an entry in the log, and a gap has no such time. That holds for any clocks, and for an incomplete list
-of gaps. A wrong clock can only hide a restore. The simulator fails on any `CLUSTER_RESTORED` in its random runs.
+of gaps. A wrong clock can only hide a restore. The simulator fails on `CLUSTER_RESTORED` unless its scenario has discarded committed entries.
+Of 40 runs that damage all WALs, 5 lost acknowledged writes, and 5 refused a session.
 
 A source time beside each offset had been rejected for these reasons:
 

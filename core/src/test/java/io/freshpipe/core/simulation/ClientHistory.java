@@ -153,8 +153,8 @@ final class ClientHistory {
   }
 
   void recordRead(int clientId, ReadResult result, long requiredOffset) {
-    if (result.cause() == ReadCause.CLUSTER_RESTORED) {
-      throw new InvariantViolation("only a restore resets a session", result.toString());
+    if (result.cause() == ReadCause.CLUSTER_RESTORED && !observer.hasRolledBack()) {
+      throw new InvariantViolation("only a loss of entries resets a session", result.toString());
     }
     if (result.status() == ReadStatus.REFUSED || !observer.isChecked(result.partition())) {
       return;

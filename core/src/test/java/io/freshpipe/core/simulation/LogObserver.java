@@ -35,6 +35,7 @@ final class LogObserver {
   private final ViewHistory views = new ViewHistory();
   private ClusterMetadata newestMetadata;
   private int partitionStride = 1;
+  private boolean hasRolledBack;
 
   /** A step of the protocol just after which a fault is most likely to expose a bug. */
   enum Milestone {
@@ -81,6 +82,11 @@ final class LogObserver {
     return groupId == ClusterMetadata.METADATA_GROUP || groupId % partitionStride == 0;
   }
 
+  /** Returns whether an action of {@link #prepareRollback} has run. */
+  boolean hasRolledBack() {
+    return hasRolledBack;
+  }
+
   ViewHistory getViews() {
     return views;
   }
@@ -106,6 +112,7 @@ final class LogObserver {
     Set<Long> terms = Set.copyOf(truth.leaderByTerm.keySet());
     Map<Long, Long> proofByOffset = Map.copyOf(truth.proofByOffset);
     return () -> {
+      hasRolledBack = true;
       truth.leaderByTerm.keySet().retainAll(terms);
       truth.acceptedNanos.keySet().removeIf(position -> !terms.contains(position.term()));
       truth.committedEntries.keySet().removeIf(index -> index > commitIndex);
