@@ -303,7 +303,7 @@ public final class IndexCopy implements ReadSource {
               position.mark().getOffset());
         }
         views.values().forEach(ViewLoad::release);
-        position = restart.position();
+        position = withCheckedProof(restart.position(), Watermark.NO_PROOF);
         logWatermark = position.mark().watermark();
         index.skipTo(position.mark());
         laggingGroups.clearQueue();
@@ -319,10 +319,8 @@ public final class IndexCopy implements ReadSource {
       feeder.recordProgress(batch.leaderId());
     }
     // A proof also holds for every later offset.
-    mark =
-        mark.withProof(
-            CatalogCheck.selectProof(host, mark.watermark().proofNanos(), knownProofNanos));
-    position = new Position(mark, batch.position().term());
+    position = withCheckedProof(batch.position(), knownProofNanos);
+    mark = position.mark();
     logWatermark =
         batch.logWatermark().proofNanos() < knownProofNanos
             ? mark.watermark()
@@ -330,6 +328,14 @@ public final class IndexCopy implements ReadSource {
     laggingGroups.enqueueBatch(batch.laggingViews());
     index.enqueueBatch(new IndexBatch(++batchCount, mark, batch.recordCount(), batch.views()));
     commitBatches(host.getNowNanos());
+  }
+
+  /** Keeps {@code knownProofNanos} if the feeder's proof is older, or follows a missed command. */
+  private Position withCheckedProof(Position received, long knownProofNanos) {
+    IndexedWatermark mark = received.mark();
+    long proofNanos =
+        CatalogCheck.selectProof(host, mark.watermark().proofNanos(), knownProofNanos);
+    return new Position(mark.withProof(proofNanos), received.term());
   }
 
   private void commitBatches(long nowNanos) {

@@ -79,6 +79,50 @@ class MissedCommandTest {
   }
 
   @Test
+  void reloadedIndexCopyProvesNoBoundUnderItsFormerCatalog() {
+    startCluster(2, new LogTuning(10_000, 200 * MILLISECOND, 500));
+    applyVersion(2);
+    int nodeId = getMetadata().getPlacement(partition).getReadHosts().getLast();
+    test.cutLinks(List.of(nodeId), replicaIds);
+    // Only the replicas will be reconnected, so no leader sends the metadata unasked.
+    test.listNodesExcept(replicaIds)
+        .forEach(peerId -> test.cluster.getNetwork().cutLink(new Link(peerId, nodeId)));
+    test.cluster.findProcess(nodeId).pause();
+    // The replicas truncate their logs, so the copy must start again from a base.
+    SimulatedClient client = test.connectClient();
+    for (int i = 0; i < 65; i++) {
+      long time = test.timeline.getWallMillis();
+      test.writeEvents(
+          client, "payments", List.of(Map.of("event_id", i, "event_time", time, "card", key)));
+      test.timeline.runFor(200 * MILLISECOND);
+    }
+    requireSuccess(new AdminCommand.Promote("cards", 2));
+    SimulatedProcess process = test.cluster.findProcess(nodeId);
+    process.resume();
+    test.timeline.runFor(50 * MILLISECOND);
+    // The echoes of a session read arrive while the node cannot send, so its request for metadata
+    // is lost. The copy reloads before the second one.
+    test.restoreLinks();
+    replicaIds.forEach(
+        id ->
+            test.cluster
+                .getNetwork()
+                .delayLink(new Link(id, nodeId), 20 * MILLISECOND, 5 * MILLISECOND));
+    Request read =
+        new Request.Read(
+            1, partition, "cards", Catalog.ACTIVE_VERSION, key.getBytes(UTF_8), 0, false, 0);
+    process.runOnLoop(() -> process.getNode().onClientRequest(read, _ -> {}));
+    test.timeline.runFor(5 * MILLISECOND);
+
+    assertThat(reconnectAndRead(nodeId, read))
+        .filteredOn(Response.Context.class::isInstance)
+        .map(Response.Context.class::cast)
+        .filteredOn(answer -> answer.boundNanos() < 2 * SECOND)
+        .extracting(Response.Context::viewId)
+        .containsOnly(getMetadata().catalog().findView("cards", 2).definition().id());
+  }
+
+  @Test
   void clientIgnoresTheDenialOfANodeWithAnOlderCatalog() {
     startCluster(0);
     List<Integer> isolatedIds = List.of(replicaIds.getLast());
@@ -112,7 +156,7 @@ class MissedCommandTest {
     isolateNodes(List.of(replicaIds.getLast()));
     applyVersion(2);
 
-    assertThat(reconnectAndRead(replicaIds.getLast(), 2))
+    assertThat(reconnectAndRead(replicaIds.getLast(), createLatestRead(2)))
         .isNotEmpty()
         .noneMatch(
             response ->
@@ -244,6 +288,10 @@ class MissedCommandTest {
   }
 
   private void startCluster(int indexNodeCount) {
+    startCluster(indexNodeCount, LogTuning.DEFAULT);
+  }
+
+  private void startCluster(int indexNodeCount, LogTuning tuning) {
     test =
         new DirectedCluster(
             new SimulatedCluster.Shape(
@@ -254,7 +302,7 @@ class MissedCommandTest {
                 1L << 30,
                 1L << 30,
                 3_600_000,
-                LogTuning.DEFAULT));
+                tuning));
     List<Integer> metadataIds = getMetadata().metadataPlacement().hosts();
     adminNodeId = metadataIds.getFirst();
     partition =
@@ -303,15 +351,14 @@ class MissedCommandTest {
   }
 
   /**
-   * Returns the responses to a {@code latest} read in each millisecond. The node receives before it
-   * can send, so its first request for metadata is lost.
+   * Returns the responses to {@code read} in each millisecond. The node receives before it can
+   * send, so its first request for metadata is lost.
    */
-  private List<Response> reconnectAndRead(int nodeId, int version) {
+  private List<Response> reconnectAndRead(int nodeId, Request read) {
     for (int peerId : test.listNodesExcept(List.of(nodeId))) {
       test.cluster.getNetwork().cutLink(new Link(nodeId, peerId), 50 * MILLISECOND);
     }
     test.restoreLinks();
-    Request read = createLatestRead(version);
     List<Response> responses = new ArrayList<>();
     SimulatedProcess process = test.cluster.findProcess(nodeId);
     for (int i = 0; i < 2000; i++) {
