@@ -1,8 +1,11 @@
 package io.freshpipe.core.simulation;
 
+import io.freshpipe.core.control.ClusterMetadata;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** Scenarios with several wrong wall clocks. */
 final class ClockScenarios {
@@ -20,6 +23,10 @@ final class ClockScenarios {
     context.runBetween(1000, 3000);
     machines.forEach(SimulatedMachine::killProcess);
     Collections.shuffle(machines, context.random);
+    // A spare node that is DOWN has no vote, so most voters would be wrong: see SpareNodeClockTest.
+    machines.sort(
+        Comparator.comparing(
+            machine -> machine.getWallErrorMillis() != 0 || isHost(context, machine.getId())));
     for (SimulatedMachine machine : machines) {
       context.traceStep(
           "node "
@@ -32,5 +39,11 @@ final class ClockScenarios {
     }
     context.runBetween(1000, 2000);
     machines.forEach(machine -> machine.setWallErrorMillis(0));
+  }
+
+  private static boolean isHost(ScenarioContext context, int nodeId) {
+    ClusterMetadata metadata = context.cluster.getNewestMetadata();
+    return Stream.concat(Stream.of(metadata.metadataPlacement()), metadata.partitions().stream())
+        .anyMatch(each -> each.hosts().contains(nodeId) || each.getReadHosts().contains(nodeId));
   }
 }
